@@ -1,0 +1,1 @@
+harbor_layer(base USES fmt::fmt spdlog::spdlog isal)

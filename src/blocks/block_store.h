@@ -1,0 +1,34 @@
+#pragma once
+
+#include "blocks/messages.h"
+#include "runtime/disk.h"
+#include "runtime/rpc.h"
+
+namespace harbor {
+
+struct BlockStoreOptions {
+  uint64_t disk_limit = 0;             // Use no more than this; 0 is the whole disk.
+  uint64_t disk_reserve = 512 * kMiB;  // Kept for takeover, flush and trim.
+  size_t journal_bytes = 2 * kMiB;     // Each of the two journal files.
+};
+
+// A node's disk: everything under blocks/. Serves blocks/messages.h.
+class BlockStore {
+ public:
+  struct Usage {
+    uint64_t disk_bytes = 0;
+    uint64_t free_bytes = 0;
+    bool full = false;  // Only the reserve is left.
+  };
+
+  // Replays the journal and registers the handlers.
+  static Task<std::unique_ptr<BlockStore>> Open(std::shared_ptr<Disk> disk, RpcServer& server,
+                                                Incarnation incarnation, BlockStoreOptions options);
+  virtual ~BlockStore() = default;
+
+  virtual Usage usage() const = 0;
+  // From now on, refuses appends, fences, vouching and deletes by epochs of earlier generations.
+  virtual void RequireGeneration(uint32_t generation) = 0;
+};
+
+}  // namespace harbor

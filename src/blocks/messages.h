@@ -1,0 +1,94 @@
+#pragma once
+
+// What a node's block store offers. To it, a copy is an append-only run of bytes.
+
+#include "erasure/stripe.h"
+
+namespace harbor {
+
+// Adds bytes at the end of a copy, creating it at offset 0, and answers once they are synced.
+// kFenced: the copy's epoch is below the log's fence or the node's generation.
+// kRefused: another incarnation, a gap, or a copy that was deleted. A repeat changes nothing.
+struct AppendBlocks {
+  static constexpr std::string_view kMethod = "blocks.append";
+  using Reply = Empty;
+
+  CopyId copy;
+  Incarnation incarnation{};
+  uint64_t offset = 0;
+  Priority priority = Priority::kCommit;
+  Bytes bytes;
+  MSGPACK_DEFINE(copy, incarnation, offset, priority, bytes);
+};
+
+// Short at the end of the copy. kNotFound if there is no such copy.
+struct ReadBlocks {
+  static constexpr std::string_view kMethod = "blocks.read";
+  using Reply = Bytes;
+
+  CopyId copy;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  Priority priority = Priority::kRead;
+  MSGPACK_DEFINE(copy, offset, size, priority);
+};
+
+struct FenceReply {
+  Incarnation incarnation{};
+  std::optional<uint64_t> length;  // Of all that was ever accepted. Empty if the copy is unknown.
+  MSGPACK_DEFINE(incarnation, length);
+};
+
+// Refuses the log's appends from earlier epochs until this node restarts, waits for those already
+// accepted, and reports on one copy. kFenced if a later epoch has fenced the log.
+struct FenceLog {
+  static constexpr std::string_view kMethod = "blocks.fence";
+  using Reply = FenceReply;
+
+  Epoch epoch{};
+  CopyId copy;
+  MSGPACK_DEFINE(epoch, copy);
+};
+
+// Succeeds if an append by this epoch would still pass; fails as AppendBlocks does. Uses no disk.
+struct VouchForOwner {
+  static constexpr std::string_view kMethod = "blocks.vouch";
+  using Reply = Empty;
+
+  LogId log{};
+  Epoch epoch{};
+  Incarnation incarnation{};
+  MSGPACK_DEFINE(log, epoch, incarnation);
+};
+
+// Answers once the space is free. Ignores unknown copies, and those of an epoch after `epoch`.
+struct DeleteCopies {
+  static constexpr std::string_view kMethod = "blocks.delete";
+  using Reply = Empty;
+
+  Epoch epoch{};
+  std::vector<CopyId> copies;
+  MSGPACK_DEFINE(epoch, copies);
+};
+
+struct StoredCopy {
+  CopyId id;
+  uint64_t length = 0;
+  MSGPACK_DEFINE(id, length);
+};
+
+struct CopyList {
+  Incarnation incarnation{};
+  std::vector<StoredCopy> copies;
+  MSGPACK_DEFINE(incarnation, copies);
+};
+
+struct ListCopies {
+  static constexpr std::string_view kMethod = "blocks.list";
+  using Reply = CopyList;
+
+  LogId log{};
+  MSGPACK_DEFINE(log);
+};
+
+}  // namespace harbor

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "cluster/view.h"
+
+namespace harbor {
+
+// This node's window on its cluster: the view, and calls to members.
+class Cluster {
+ public:
+  Cluster(Network& network, MetaStore& meta, NodeId self, View view)
+      : network_(network), meta_(meta), self_(self), view_(std::move(view)) {}
+
+  Network& network() { return network_; }
+  MetaStore& meta() { return meta_; }
+  NodeId self() const { return self_; }
+  const View& view() const { return view_; }
+  const Settings& settings() const { return view_.settings; }
+  // Notified when the view changes, and when a node becomes a suspect.
+  Signal& changed() { return changed_; }
+
+  void Learn(const MetaStore::Record& record);
+
+  // Notes that a node just failed or was slow, so that it is avoided for a few seconds.
+  void Suspect(NodeId node);
+  // Up, and not a suspect.
+  bool Healthy(NodeId node) const;
+
+  template <class Request>
+  Task<typename Request::Reply> Call(NodeId node, const Request& request,
+                                     CallOptions options = {}) {
+    const Member* member = view_.Find(node);
+    if (member == nullptr) return NoSuchNode<typename Request::Reply>(node);
+    return network_.Call(member->address, request, options);
+  }
+
+  std::string NameOf(NodeId node) const;
+
+ private:
+  template <class Reply>
+  static Task<Reply> NoSuchNode(NodeId node) {
+    Fail(Fault::kUnreachable, "node {:08x} is not a member", Raw(node));
+    co_return Reply{};
+  }
+
+  struct Suspicion {
+    Incarnation incarnation;
+    Instant until;
+  };
+
+  Network& network_;
+  MetaStore& meta_;
+  NodeId self_;
+  View view_;
+  Signal changed_;
+  std::map<NodeId, Suspicion> suspects_;
+};
+
+}  // namespace harbor

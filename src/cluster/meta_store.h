@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "base/pack.h"
+#include "runtime/task.h"
+
+namespace harbor {
+
+// The cluster's etcd. Keys are never deleted. The simulator replaces it.
+// Calls fail within a few seconds with kUnreachable or kTimeout; a failed Commit may have happened.
+class MetaStore {
+ public:
+  using Revision = int64_t;
+
+  struct Record {
+    std::string key;
+    Bytes value;
+    Revision revision = 0;  // Of its last change. 0 if the key does not exist.
+    MSGPACK_DEFINE(key, value, revision);
+  };
+
+  struct Transaction {
+    std::vector<std::pair<std::string, Revision>> expect;  // 0 expects no such key.
+    std::vector<std::pair<std::string, Bytes>> put;
+    std::vector<std::string> get;
+  };
+
+  struct Outcome {
+    bool applied = false;
+    Revision revision = 0;    // Of the puts, if applied.
+    std::vector<Record> got;  // One for each `get`, after the puts, whether applied or not.
+  };
+
+  struct Changes {
+    Revision through = 0;
+    std::vector<Record> records;
+    MSGPACK_DEFINE(through, records);
+  };
+
+  virtual ~MetaStore() = default;
+
+  // Linearizable, also with no puts.
+  virtual Task<Outcome> Commit(Transaction transaction) = 0;
+
+  // The records under `prefix` changed after `since`, perhaps with older ones. With `since` 0, all
+  // of them, at once and linearizably. Otherwise waits some seconds for a change, then yields none.
+  virtual Task<Changes> Watch(std::string prefix, Revision since) = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/cluster.h"
+
+namespace harbor {
+
+// Every choice below is of distinct nodes that take work, with at most m in one failure domain.
+// Suspects, full nodes and those in `avoid` are used only when there are too few others.
+// Throws kUnavailable when there are too few at all.
+
+// The k+m holders of a table extent: one of a fixed set of groups, picked by `seed`.
+std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed);
+
+// The k+m holders of a log or directory extent. The same for all of this node's logs, so that their
+// commits share connections, and starting with this node, which saves a message.
+std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid = {});
+
+// One more holder to stand beside `others`.
+NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
+
+// Whether an extent can be placed without full nodes.
+bool HasRoom(const Cluster& cluster);
+
+}  // namespace harbor

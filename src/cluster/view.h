@@ -1,0 +1,136 @@
+#pragma once
+
+// What etcd holds about a cluster, and the keys it is held under.
+
+#include <map>
+
+#include "cluster/meta_store.h"
+#include "erasure/stripe.h"
+#include "runtime/rpc.h"
+
+namespace harbor {
+
+enum class Role : uint8_t {
+  kStandby = 1,
+  kPrimary = 2,
+  kDeposed = 3,  // Was the primary. Serves reads and ships, but takes neither writes nor batches.
+};
+
+// The keys that a copy holds: those with any of these prefixes, or all if there are none.
+struct Filter {
+  std::vector<Bytes> prefixes;
+
+  bool Keeps(BytesView key) const;
+  // Whether this keeps every key that `other` does.
+  bool Covers(const Filter& other) const;
+  bool operator==(const Filter&) const = default;
+  MSGPACK_DEFINE(prefixes);
+};
+
+// A cluster that this one ships to.
+struct Peer {
+  std::string name;                // The peer's own cluster name.
+  std::vector<Address> addresses;  // Link addresses of some of its nodes.
+  Filter filter;
+  uint64_t bytes_per_second = 0;  // For each server; 0 is unlimited.
+  bool paused = false;
+
+  bool operator==(const Peer&) const = default;
+  MSGPACK_DEFINE(name, addresses, filter, bytes_per_second, paused);
+};
+
+// Binds a log once that log has committed it to its directory.
+struct Settings {
+  uint64_t version = 0;  // Grows with each change.
+  ClusterId id{};
+  std::string name;
+  Code code;
+  uint32_t logs = 0;
+  uint32_t generation = 0;  // How often etcd's contents were rebuilt.
+  Role role = Role::kStandby;
+  uint64_t era = 0;  // Grows with each promotion. A later era supersedes an earlier one.
+  std::vector<Peer> peers;
+
+  const Peer* FindPeer(std::string_view peer_name) const;
+  MSGPACK_DEFINE(version, id, name, code, logs, generation, role, era, peers);
+};
+
+enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
+
+struct Member {
+  std::string name;
+  std::string domain;    // Its failure domain.
+  Address address;       // For its own cluster.
+  Address link_address;  // For other clusters.
+  Address client_address;
+  Address http_address;
+  Incarnation incarnation{};
+  bool up = false;
+  WallMs since_ms = 0;    // When `up` last changed.
+  bool stopping = false;  // Handing its logs over before it exits.
+  bool full = false;
+  Duty duty = Duty::kServing;
+
+  NodeId id() const;
+  // Whether it should be given logs and new extents.
+  bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
+  MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
+                 since_ms, stopping, full, duty);
+};
+
+struct Owner {
+  NodeId node{};  // 0 before the first claim.
+  Epoch epoch{};
+  MSGPACK_DEFINE(node, epoch);
+};
+
+NodeId NodeIdOf(std::string_view name);
+
+// Every node watches the keys under this prefix.
+inline constexpr std::string_view kViewPrefix = "harbor/view/";
+std::string SettingsKey();
+std::string MemberKey(std::string_view name);
+std::string OwnerKey(LogId log);
+// Outside the watched prefix, since only a log's owner reads it.
+std::string PointerKey(LogId log);
+
+constexpr uint8_t kMetaVersion = 1;
+
+template <class T>
+Bytes PackMeta(const T& value) {
+  return PackVersioned(kMetaVersion, value);
+}
+
+template <class T>
+T UnpackMeta(BytesView bytes) {
+  return UnpackVersioned<T>(kMetaVersion, "a record in etcd", bytes);
+}
+
+// A copy of the watched keys. It may be stale, so it decides only when and where to act.
+class View {
+ public:
+  Settings settings;  // Version 0 if the cluster does not exist.
+  std::map<NodeId, Member> members;
+
+  // Keeps the newer of each record. Returns whether anything changed.
+  bool Merge(const MetaStore::Record& record);
+
+  const Member* Find(NodeId node) const;
+  Owner OwnerOf(LogId log) const;
+  MetaStore::Revision RevisionOf(const std::string& key) const;
+  const std::map<std::string, MetaStore::Record>& records() const { return records_; }
+
+ private:
+  std::map<LogId, Owner> owners_;
+  std::map<std::string, MetaStore::Record> records_;
+};
+
+// Reads the whole view, linearizably.
+Task<View> ReadView(MetaStore& meta);
+
+// Reads, changes and writes one record until no other writer comes between. `change` may throw,
+// may run more than once, and must be safe to apply to its own result.
+Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change);
+Task<Member> UpdateMember(MetaStore& meta, std::string name, std::function<void(Member&)> change);
+
+}  // namespace harbor

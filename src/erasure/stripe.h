@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/pack.h"
+
+namespace harbor {
+
+// Reed-Solomon with k data and m parity blocks. Three copies are (1,2).
+struct Code {
+  uint8_t k = 1;
+  uint8_t m = 2;
+
+  size_t width() const { return k + m; }
+  bool operator==(const Code&) const = default;
+  MSGPACK_DEFINE(k, m);
+};
+
+enum class StreamKind : uint8_t { kDirectory = 1, kLog = 2, kTable = 3 };
+
+// Names one node's stored share of an extent, and is never reused. An extent is named by the id of
+// its original copies; a rebuilt copy gets a new one.
+struct CopyId {
+  LogId log{};
+  Epoch epoch{};  // Of the owner that made it.
+  uint64_t serial = 0;
+  StreamKind kind{};
+
+  auto operator<=>(const CopyId&) const = default;
+  MSGPACK_DEFINE(log, epoch, serial, kind);
+};
+
+// The blocks of a stripe have one size, so they start at one offset in every copy.
+struct StripeId {
+  CopyId extent;
+  uint64_t offset = 0;
+};
+
+// A block that passed its checksum. Points into the bytes it was parsed from.
+struct Block {
+  size_t index = 0;
+  BytesView stored;  // Header and contents. The next stripe starts after it.
+};
+
+// The stored size of each block of a stripe with this much payload.
+size_t BlockSize(Code code, size_t payload_size);
+
+// The k+m blocks of a stripe, ready to store.
+std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload);
+
+// The block at the start of `bytes`, if it is whole, intact, and the one named.
+std::optional<Block> ParseBlock(BytesView bytes, const StripeId& stripe, size_t index);
+
+// Whether `copy`, a whole copy from its start, holds any intact block that starts after `offset`.
+bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset);
+
+// The payload, checked against the writer's checksum. Blocks may come in any order, with repeats.
+// Throws kUnavailable with fewer than k distinct blocks, and kCorrupt on a mismatch.
+Bytes DecodeStripe(Code code, const StripeId& stripe, std::span<const Block> blocks);
+
+}  // namespace harbor

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace harbor {
+
+struct MirrorOptions {
+  Duration batch_interval = 5ms;    // A log sends at most one partly filled batch in this time.
+  size_t batch_bytes = 512 * kKiB;  // Before compression.
+  size_t window_bytes = 8 * kMiB;   // In flight for each log and peer, before compression.
+};
+
+}  // namespace harbor

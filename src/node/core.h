@@ -1,0 +1,34 @@
+#pragma once
+
+#include "node/core_options.h"
+#include "node/messages.h"
+#include "partition/served_log.h"
+
+namespace harbor {
+
+// What a node runs on. The simulator replaces all of it. It outlives the Core.
+struct Surroundings {
+  Network& network;
+  std::shared_ptr<Disk> disk;
+  MetaStore& meta;
+  EngineFactory& engines;
+};
+
+// A whole node but for its client and HTTP ports. Destroying it is a crash.
+class Core {
+ public:
+  // Joins or creates the cluster, waiting for etcd as long as it takes. Throws if this node must
+  // not join, saying why.
+  static Task<std::unique_ptr<Core>> Start(Surroundings surroundings, CoreOptions options);
+  virtual ~Core() = default;
+
+  virtual LogRouter& logs() = 0;
+  virtual Cluster& cluster() = 0;
+  virtual RpcServer& server() = 0;
+  virtual NodeStatus Status() = 0;
+
+  // Hands this node's logs to others before a clean stop. Gives up after some seconds.
+  virtual Task<> Leave() = 0;
+};
+
+}  // namespace harbor

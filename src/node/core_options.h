@@ -1,0 +1,23 @@
+#pragma once
+
+#include "blocks/block_store.h"
+#include "cluster/detector_options.h"
+#include "mirror/options.h"
+#include "partition/options.h"
+#include "repair/repairer.h"
+
+namespace harbor {
+
+struct CoreOptions {
+  Member self;  // Its name, domain and addresses.
+  // Name, code, logs, role and peers. Used only by the node that creates the cluster.
+  Settings initial;
+
+  BlockStoreOptions blocks;
+  DetectorOptions detector;
+  PartitionOptions partition;
+  MirrorOptions mirror;
+  RepairOptions repair;
+};
+
+}  // namespace harbor

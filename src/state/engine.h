@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/pack.h"
+#include "runtime/task.h"
+#include "state/entry.h"
+
+namespace harbor {
+
+// How far a state reaches: its last entry, and that entry's time.
+struct Applied {
+  Position position = 0;
+  WallMs time_ms = 0;
+  MSGPACK_DEFINE(position, time_ms);
+};
+
+// A log's state at one position, as rows (see state/rows.h). Usable from any thread, and after its
+// engine is gone. Reads may block, so never call them on the loop. They throw kUnavailable.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual Applied applied() const = 0;
+  virtual std::optional<Bytes> Get(BytesView row_key) const = 0;
+  // Visits the rows in [from, to) in order, until `visit` returns false. An empty `to` has no end.
+  virtual void Scan(BytesView from, BytesView to,
+                    const std::function<bool(BytesView key, BytesView value)>& visit) const = 0;
+};
+
+using Rows = std::vector<std::pair<Bytes, Bytes>>;
+
+// An engine's files, kept in the log's directory and in stripes. Each change is durable and atomic
+// when it returns, and waits for as long as too few nodes are up. Any set of files that has existed
+// must open as the state at some position: checkpoints are made by remembering one.
+class FileStore {
+ public:
+  // A table file being written. Dropping it unfinished leaves no trace.
+  class TableWriter {
+   public:
+    virtual ~TableWriter() = default;
+    // Stores one extent: at most kMaxTableExtentBytes.
+    virtual Task<> Add(Bytes part, Priority priority) = 0;
+    virtual Task<> Finish(std::string name) = 0;
+  };
+
+  virtual ~FileStore() = default;
+
+  // False below full width, when the engine must open without changing any file.
+  virtual bool writable() const = 0;
+  virtual std::vector<std::string> List() const = 0;
+  virtual std::optional<uint64_t> SizeOf(const std::string& name) const = 0;
+  // Short only at the end of the file. Throws kNotFound or kUnavailable.
+  virtual Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) = 0;
+
+  // Small files live in the directory itself. Creates the file if needed.
+  virtual Task<> WriteSmall(std::string name, Bytes bytes, bool append) = 0;
+  virtual std::unique_ptr<TableWriter> NewTable() = 0;
+  // Replaces `to`.
+  virtual Task<> Rename(std::string from, std::string to) = 0;
+  virtual Task<> Remove(std::string name) = 0;
+};
+
+// The key-value state of one log. RocksDB, or the simulator's stand-in. After any error it is
+// unusable and must be opened again. Its destructor does not block, and ends all use of its files.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  // Applies committed runs that follow on from applied(). One call at a time; waits when memory is
+  // full.
+  virtual Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) = 0;
+  // Stores a seed's rows, and says that the state stands at `at`. Takes turns with Apply.
+  virtual Task<> Load(Rows rows, Applied at) = 0;
+
+  // Covers every call that has finished. No snapshot taken now, and no file, is ahead of the calls
+  // that have started.
+  virtual Applied applied() const = 0;
+  // What the files alone are known to hold. They may hold more.
+  virtual Applied flushed() const = 0;
+  // Puts all that is applied into files. May run beside Apply.
+  virtual Task<> Flush() = 0;
+
+  // Never blocks. At least at applied().
+  virtual std::shared_ptr<const Snapshot> TakeSnapshot() = 0;
+};
+
+// One for each node: its engines share memory and threads.
+class EngineFactory {
+ public:
+  virtual ~EngineFactory() = default;
+  // With no files, makes an empty state. `files` outlives the engine.
+  virtual Task<std::unique_ptr<Engine>> Open(FileStore& files) = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "state/transaction.h"
+
+namespace harbor {
+
+// Some commands for one log. Run is called at most once, on any thread, so a job owns all it
+// touches. Its replies may be shown only after its future succeeds.
+class Job {
+ public:
+  virtual ~Job() = default;
+
+  // May throw kUnavailable from a read, if it has ended no entry yet.
+  virtual void Run(Transaction& transaction) = 0;
+
+  // True if Run only calls SetString and EndEntry, so that it need not leave the loop.
+  virtual bool blind() const { return false; }
+};
+
+}  // namespace harbor

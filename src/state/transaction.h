@@ -1,0 +1,58 @@
+#pragma once
+
+#include "state/engine.h"
+
+namespace harbor {
+
+// Notes whether a key has changed, for WATCH.
+struct KeyWatch;
+
+// What commands see: strings and hashes with expiry, over a snapshot, the committed entries that it
+// lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable.
+class Transaction {
+ public:
+  enum class Type : uint8_t { kNone, kString, kHash };
+
+  struct Key {
+    Type type = Type::kNone;
+    WallMs expires_ms = 0;  // 0 is never.
+    Bytes value;            // Of a string.
+    uint64_t field_count = 0;
+  };
+
+  // Return false to stop.
+  using KeyVisitor = std::function<bool(BytesView key, Type type)>;
+  using FieldVisitor = std::function<bool(BytesView field, BytesView value)>;
+
+  virtual ~Transaction() = default;
+
+  virtual WallMs now_ms() const = 0;
+  virtual Key Get(BytesView key) = 0;
+  // `key` must be a hash, here and in ScanFields.
+  virtual std::optional<Bytes> GetField(BytesView key, BytesView field) = 0;
+  // In byte order, from `from` on.
+  virtual void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) = 0;
+  // Keys of one type in byte order, from `from` on.
+  virtual void ScanKeys(Type type, BytesView from, const KeyVisitor& visit) = 0;
+
+  // Replaces a key of any type.
+  virtual void SetString(BytesView key, BytesView value, WallMs expires_ms) = 0;
+  // Each returns whether the key or field existed.
+  virtual bool Delete(BytesView key) = 0;
+  virtual bool SetExpiry(BytesView key, WallMs expires_ms) = 0;
+  // `key` must not be a string. A hash appears with its first field and goes with its last.
+  virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
+  virtual bool DeleteField(BytesView key, BytesView field) = 0;
+
+  // Makes the changes since the last call one entry, if there are any. Past kMaxEntryBytes it drops
+  // them and throws kInvalid.
+  virtual void EndEntry() = 0;
+  // Drops the changes since the last EndEntry.
+  virtual void AbandonEntry() = 0;
+
+  // Only in jobs given to Partition::Submit. A watch from another owner counts as changed.
+  virtual std::shared_ptr<KeyWatch> Watch(BytesView key) = 0;
+  virtual bool Changed(const KeyWatch& watch) = 0;
+};
+
+}  // namespace harbor

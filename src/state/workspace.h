@@ -1,0 +1,42 @@
+#pragma once
+
+#include "state/transaction.h"
+
+namespace harbor {
+
+// A Transaction that only reads.
+class Reading {
+ public:
+  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms);
+  virtual ~Reading() = default;
+
+  virtual Transaction& transaction() = 0;
+  // The latest expiry time that hid a key, or 0. The log must reach that time before a reply is
+  // shown, or an owner with a slower clock could bring the key back.
+  virtual WallMs latest_expiry_seen() const = 0;
+};
+
+// Where a primary's writes become entries, one batch after another. Remembers entries until the
+// engine has applied them. Used by one thread at a time.
+class Workspace {
+ public:
+  // `snapshot` is at the end of the log. Blocks.
+  static std::unique_ptr<Workspace> Create(const Snapshot& snapshot);
+  virtual ~Workspace() = default;
+
+  // Starts a batch after the last one. `now_ms` never decreases.
+  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) = 0;
+  // Whether SetString would now neither read nor block.
+  virtual bool SetsAreBlind() const = 0;
+  // The last entry ended, and the bytes of this batch so far.
+  virtual Position last() const = 0;
+  virtual size_t batch_bytes() const = 0;
+  // As Reading's, for this batch.
+  virtual WallMs latest_expiry_seen() const = 0;
+  // Deletes a bounded number of expired hashes, which compaction cannot drop. Blocks.
+  virtual void SweepExpired() = 0;
+  // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
+  virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
+};
+
+}  // namespace harbor
