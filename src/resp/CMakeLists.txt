@@ -1,0 +1,1 @@
+harbor_layer(resp USES runtime OpenSSL::SSL Boost::boost)
