@@ -4,47 +4,40 @@
 #include <memory>
 
 #include "node/core.h"
+#include "resp/counters.h"
+#include "resp/users.h"
 
-namespace boost::asio::ssl {
+namespace boost::asio {
+class io_context;
+namespace ssl {
 class context;
 }
+}  // namespace boost::asio
 
 namespace harbor {
 
-class AsioLoop;
-
-// One figure for /metrics from a layer that Core does not cover.
-struct ExtraMetric {
-  enum class Kind : uint8_t { kCounter, kGauge };
-
-  std::string name;
-  std::string help;
-  Kind kind = Kind::kCounter;
-  double value = 0;
-};
-
 struct WebOptions {
-  Address listen;
-  // The context for each new connection, so that certificates can change. Unset is plain HTTP.
-  std::function<std::shared_ptr<boost::asio::ssl::context>()> tls;
-  // Whether this user may look. Unset lets everyone in. The two health checks never ask.
-  std::function<bool(std::string_view user, std::string_view password)> check_password;
-  std::function<std::vector<ExtraMetric>()> extra_metrics;
-
+  std::vector<User> users;  // Any of them may look. With none, everyone may.
   size_t max_connections = 256;
   Duration request_timeout = 10s;  // To send a request, and again to take its answer.
 };
 
-// A node's HTTP port: /metrics, /healthz, /readyz, /api/status and the dashboard.
+// A node's HTTP port: /metrics, /healthz, /readyz, /api/status and the dashboard. Create, use and
+// destroy it on the loop that runs `io`.
 class WebServer {
  public:
-  // Listens at once. Throws if the port is taken, or is beyond loopback without TLS and passwords.
-  static std::unique_ptr<WebServer> Start(AsioLoop& loop, WebOptions options);
+  // Asked for each new connection, so that certificates can be replaced.
+  using TlsSource = std::function<std::shared_ptr<boost::asio::ssl::context>()>;
+
+  // Listens on `address`, an "ip:port", with TLS if `tls` is set.
+  // Throws kIo if it cannot listen, and kRefused beyond loopback without both TLS and users.
+  static std::unique_ptr<WebServer> Listen(boost::asio::io_context& io, const Address& address,
+                                           WebOptions options, TlsSource tls = {});
   virtual ~WebServer() = default;
 
-  // The node to show. Until then, and with null, it is alive but not ready. Destroy this server or
-  // attach null before destroying the Core.
-  virtual void Attach(Core* core) = 0;
+  // Starts showing this node, here and to `harbor status`. Until then it is alive but not ready.
+  // Call it once. Both arguments outlive the server.
+  virtual void Attach(Core& core, const RespCounters& clients) = 0;
   virtual uint16_t port() const = 0;
 };
 
