@@ -7,6 +7,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(HARBOR_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-include ${PROJECT_SOURCE_DIR}/cmake/shared_fmt.h)
 add_compile_definitions(MSGPACK_NO_BOOST HARBOR_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=lld-19)
 if(HARBOR_SANITIZE)

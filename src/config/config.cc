@@ -1,0 +1,33 @@
+#include "config/config.h"
+
+namespace harbor {
+
+Address JoinAddress(std::string_view host, uint16_t port) {
+  const bool ipv6 = host.find(':') != std::string_view::npos;
+  return ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+std::vector<Address> Config::EtcdAddresses() const {
+  std::vector<Address> addresses;
+  addresses.reserve(etcd.size());
+  for (const EtcdMember& member : etcd) {
+    addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
+const NodeConfig& Config::Node(std::string_view node_name) const {
+  for (const NodeConfig& node : nodes) {
+    if (node.name == node_name) return node;
+  }
+  Fail(Fault::kInvalid, "{} has no node named '{}'", path.string(), node_name);
+}
+
+const EtcdMember& Config::Etcd(std::string_view member_name) const {
+  for (const EtcdMember& member : etcd) {
+    if (member.name == member_name) return member;
+  }
+  Fail(Fault::kInvalid, "{} has no etcd member named '{}'", path.string(), member_name);
+}
+
+}  // namespace harbor
