@@ -88,7 +88,8 @@ int Main(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   // Standard output is for results. Only a node logs routine events, unless SPDLOG_LEVEL says so.
-  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+  spdlog::set_default_logger(spdlog::stderr_color_mt("harbor"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::warn);
   spdlog::cfg::load_env_levels();
   return harbor::Main(argc, argv);
