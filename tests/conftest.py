@@ -1,0 +1,47 @@
+import pytest
+
+from harness import HARBOR, Pair, PortRange
+
+
+def _pair_starter(tmp_path_factory):
+    pairs = []
+
+    def start(binary=HARBOR, **options):
+        pairs.append(Pair(tmp_path_factory.mktemp("pair"), binary))
+        return pairs[-1].up(**options)
+
+    yield start
+    for started in pairs:
+        started.close()
+
+
+@pytest.fixture
+def start_pair(tmp_path_factory):
+    """A function that takes the arguments of Pair.up, and returns a serving Pair."""
+    yield from _pair_starter(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def start_module_pair(tmp_path_factory):
+    """The same, for a Pair that a module's tests share."""
+    yield from _pair_starter(tmp_path_factory)
+
+
+@pytest.fixture
+def pair(start_pair):
+    """The default 4 + 18 nodes, for one test."""
+    return start_pair()
+
+
+@pytest.fixture(scope="module")
+def shared_pair(start_module_pair):
+    """The default 4 + 18 nodes, for a module whose tests cause no faults."""
+    return start_module_pair()
+
+
+@pytest.fixture
+def ports():
+    """Free ports, from `ports.base` to `ports.base + 199`."""
+    reserved = PortRange()
+    yield reserved
+    reserved.release()
