@@ -8,7 +8,7 @@ namespace harbor {
 
 struct BlockStoreOptions {
   uint64_t disk_limit = 0;             // Use no more than this; 0 is the whole disk.
-  uint64_t disk_reserve = 512 * kMiB;  // Kept for takeover, flush and trim.
+  uint64_t disk_reserve = 512 * kMiB;  // Kept for takeover, flush and trim; half the limit at most.
   size_t journal_bytes = 2 * kMiB;     // Each of the two journal files.
 };
 
@@ -19,6 +19,7 @@ class BlockStore {
     uint64_t disk_bytes = 0;
     uint64_t free_bytes = 0;
     bool full = false;  // Only the reserve is left.
+    uint64_t bytes_read_for_repair = 0;
   };
 
   // Replays the journal and registers the handlers.
@@ -27,6 +28,9 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   virtual Usage usage() const = 0;
+  // What the handlers do, for callers on this node.
+  virtual Task<Empty> Append(AppendBlocks request) = 0;
+  virtual Task<Bytes> Read(ReadBlocks request) = 0;
   // From now on, refuses appends, fences, vouching and deletes by epochs of earlier generations.
   virtual void RequireGeneration(uint32_t generation) = 0;
 };

@@ -9,6 +9,8 @@ namespace harbor {
 // Adds bytes at the end of a copy, creating it at offset 0, and answers once they are synced.
 // kFenced: the copy's epoch is below the log's fence or the node's generation.
 // kRefused: another incarnation, a gap, or a copy that was deleted. A repeat changes nothing.
+// kNoSpace: no room; compaction and repair may not use the reserve.
+// Once a write has failed, the copy takes no more.
 struct AppendBlocks {
   static constexpr std::string_view kMethod = "blocks.append";
   using Reply = Empty;
@@ -21,7 +23,8 @@ struct AppendBlocks {
   MSGPACK_DEFINE(copy, incarnation, offset, priority, bytes);
 };
 
-// Short at the end of the copy. kNotFound if there is no such copy.
+// Short at the end of the copy. kNotFound if there is no such copy. kInvalid if the answer would
+// not fit in a message.
 struct ReadBlocks {
   static constexpr std::string_view kMethod = "blocks.read";
   using Reply = Bytes;
@@ -31,6 +34,23 @@ struct ReadBlocks {
   uint64_t size = 0;
   Priority priority = Priority::kRead;
   MSGPACK_DEFINE(copy, offset, size, priority);
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  MSGPACK_DEFINE(offset, size);
+};
+
+// As ReadBlocks, for several ranges of one copy.
+struct ReadRanges {
+  static constexpr std::string_view kMethod = "blocks.ranges";
+  using Reply = std::vector<Bytes>;
+
+  CopyId copy;
+  std::vector<ByteRange> ranges;
+  Priority priority = Priority::kRead;
+  MSGPACK_DEFINE(copy, ranges, priority);
 };
 
 struct FenceReply {
@@ -62,6 +82,7 @@ struct VouchForOwner {
 };
 
 // Answers once the space is free. Ignores unknown copies, and those of an epoch after `epoch`.
+// kFenced if a later epoch has fenced the log.
 struct DeleteCopies {
   static constexpr std::string_view kMethod = "blocks.delete";
   using Reply = Empty;
@@ -83,6 +104,7 @@ struct CopyList {
   MSGPACK_DEFINE(incarnation, copies);
 };
 
+// What is on the disk now.
 struct ListCopies {
   static constexpr std::string_view kMethod = "blocks.list";
   using Reply = CopyList;

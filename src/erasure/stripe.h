@@ -1,22 +1,14 @@
 #pragma once
 
+// Stripes of logs and directories: one commit each, in blocks that describe themselves.
+
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "base/pack.h"
+#include "erasure/coder.h"
 
 namespace harbor {
-
-// Reed-Solomon with k data and m parity blocks. Three copies are (1,2).
-struct Code {
-  uint8_t k = 1;
-  uint8_t m = 2;
-
-  size_t width() const { return k + m; }
-  bool operator==(const Code&) const = default;
-  MSGPACK_DEFINE(k, m);
-};
 
 enum class StreamKind : uint8_t { kDirectory = 1, kLog = 2, kTable = 3 };
 
@@ -38,11 +30,17 @@ struct StripeId {
   uint64_t offset = 0;
 };
 
+// Starts the checksum of anything stored at this place, so that bytes from elsewhere fail it.
+uint32_t ChecksumSeed(const StripeId& stripe);
+
 // A block that passed its checksum. Points into the bytes it was parsed from.
 struct Block {
   size_t index = 0;
   BytesView stored;  // Header and contents. The next stripe starts after it.
+  Code code;
 };
+
+constexpr size_t kBlockHeaderBytes = 16;
 
 // The stored size of each block of a stripe with this much payload.
 size_t BlockSize(Code code, size_t payload_size);
@@ -52,6 +50,12 @@ std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView pay
 
 // The block at the start of `bytes`, if it is whole, intact, and the one named.
 std::optional<Block> ParseBlock(BytesView bytes, const StripeId& stripe, size_t index);
+
+// The same for a copy whose index and code are not known. The block tells them.
+std::optional<Block> ParseAnyBlock(BytesView bytes, const StripeId& stripe);
+
+// The stored size that the header at the start of `bytes` claims. Nothing has checked it.
+std::optional<size_t> ClaimedBlockSize(BytesView bytes, const StripeId& stripe);
 
 // Whether `copy`, a whole copy from its start, holds any intact block that starts after `offset`.
 bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset);

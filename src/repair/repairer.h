@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blocks/block_store.h"
 #include "cluster/cluster.h"
 #include "repair/catalog.h"
 
@@ -53,7 +54,7 @@ class LogRepair {
 class Repairer {
  public:
   // `lag` gives the worst current lag of the logs that this node ships or receives.
-  static std::unique_ptr<Repairer> Create(Cluster& cluster, RpcServer& server,
+  static std::unique_ptr<Repairer> Create(Cluster& cluster, RpcServer& server, BlockStore& store,
                                           std::function<Duration()> lag, RepairOptions options);
   virtual ~Repairer() = default;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/view.h"
+#include "erasure/table_layout.h"
 
 namespace harbor {
 
@@ -21,7 +22,9 @@ struct Extent {
   uint64_t length = 0;          // Committed bytes in each copy. A copy may hold more.
   uint64_t payload_bytes = 0;
   uint64_t stripes = 0;
-  MSGPACK_DEFINE(id, code, holders, length, payload_bytes, stripes);
+  Layout layout = Layout::kBlocks;
+  std::vector<uint32_t> checksums;  // Of a table extent: the writer's, of each whole copy.
+  MSGPACK_DEFINE(id, code, holders, length, payload_bytes, stripes, layout, checksums);
 };
 
 }  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(blocks USES erasure runtime)

@@ -1,0 +1,407 @@
+#include "blocks/block_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "blocks/disk_scheduler.h"
+#include "blocks/disk_space.h"
+#include "blocks/journal.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kWatchPeriod = 1s;
+constexpr size_t kMaxUnsyncedBytes = 192 * kMiB;  // For commits, and again for all other appends.
+constexpr size_t kMaxTombstones = 16384;
+constexpr size_t kRemovalsPerTurn = 16;
+
+// A node has a million of these.
+struct Copy {
+  uint64_t accepted = 0;  // Never shrinks: a fence reports it, and a short one ends a log.
+  uint64_t stored = 0;    // Synced, and not known to be lost.
+  // Counts of appends: those accepted, those that the next may follow into the journal, those done.
+  uint32_t turns = 0;
+  uint32_t ordered = 0;
+  uint32_t finished = 0;
+  bool appendable : 1 = false;  // Made in this incarnation, and nothing has gone wrong since.
+  bool exists : 1 = false;
+  bool journaled : 1 = false;
+  bool name_synced : 1 = false;
+  bool deleting : 1 = false;
+};
+
+struct Log {
+  Epoch fence{};
+  bool failing = false;  // Its last commit here could not be written.
+  std::map<CopyId, Copy> copies;
+  Signal progress;  // An append has moved on.
+};
+
+class Store final : public BlockStore {
+ public:
+  Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
+      : files_(std::make_shared<CopyFiles>(std::move(disk))),
+        incarnation_(incarnation),
+        space_(options),
+        journal_(files_, options.journal_bytes) {}
+
+  Task<> Start() {
+    const Result<> loaded = co_await Try(Load());
+    if (loaded.Is(Fault::kRefused)) throw Error(loaded.error());
+    if (!loaded.ok()) spdlog::warn("cannot load the blocks yet: {}", loaded.error().what());
+    co_await MeasureSpace();
+    scope_.Spawn(Watch());
+  }
+
+  void Serve(RpcServer& server) {
+    server.Handle<AppendBlocks>([this](auto request) { return Append(std::move(request)); });
+    server.Handle<ReadBlocks>([this](auto request) { return Read(request); });
+    server.Handle<ReadRanges>([this](auto request) { return ReadMany(std::move(request)); });
+    server.Handle<FenceLog>([this](auto request) { return Fence(request); });
+    server.Handle<VouchForOwner>([this](auto request) { return Vouch(request); });
+    server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
+    server.Handle<ListCopies>([this](auto request) { return List(request.log); });
+  }
+
+  Usage usage() const override {
+    return {space_.used(), space_.free(), space_.full(), bytes_read_for_repair_};
+  }
+
+  void RequireGeneration(uint32_t generation) override {
+    generation_ = std::max(generation_, generation);
+  }
+
+  Task<Empty> Append(AppendBlocks request) override {
+    const CopyId id = request.copy;
+    CheckEpoch(id.log, id.epoch);
+    CheckIncarnation(request.incarnation);
+    const Copy* known = Find(id);
+    if (deleted_.contains(id) || (known && !known->appendable)) {
+      Fail(Fault::kRefused, "{} was deleted or takes no more appends", PathOf(id));
+    }
+    const uint64_t length = known ? known->accepted : 0;
+    if (known && request.offset <= length && request.bytes.size() <= length - request.offset) {
+      co_await AppendsFinished(id);
+      known = Find(id);
+      if (known && known->appendable) co_return Empty{};
+      Fail(Fault::kRefused, "{} was deleted or takes no more appends", PathOf(id));
+    }
+    if (request.offset != length) {
+      Fail(Fault::kRefused, "{} ends at {}, not at {}", PathOf(id), length, request.offset);
+    }
+    co_await Accept(std::move(request)).Get();
+    co_return Empty{};
+  }
+
+  Task<Bytes> Read(ReadBlocks request) override {
+    ReadRanges one{request.copy, {{request.offset, request.size}}, request.priority};
+    co_return std::move((co_await ReadMany(std::move(one)))[0]);
+  }
+
+ private:
+  // Lists the copies even if the replay fails, so that a full disk can still be read and emptied.
+  Task<> Load() {
+    Result<> recovered = co_await Try(journal_.Recover());
+    const auto logs = co_await Blocking([files = files_] { return files->ListLogs(); });
+    for (const LogId log : logs) {
+      Adopt(logs_[log], co_await Blocking([files = files_, log] { return files->List(log); }));
+    }
+    if (!recovered.ok()) throw Error(recovered.error());
+    loaded_ = true;
+  }
+
+  Copy* Find(const CopyId& id) {
+    auto& copies = logs_[id.log].copies;
+    const auto found = copies.find(id);
+    return found == copies.end() ? nullptr : &found->second;
+  }
+
+  void CheckEpoch(LogId log, Epoch epoch) {
+    if (epoch < logs_[log].fence || GenerationOf(epoch) < generation_) {
+      Fail(Fault::kFenced, "log {} has an owner later than epoch {}", Raw(log), Raw(epoch));
+    }
+  }
+
+  void CheckIncarnation(Incarnation incarnation) const {
+    if (incarnation != incarnation_) Fail(Fault::kRefused, "this node has restarted");
+  }
+
+  size_t& UnsyncedBytes(Priority priority) { return unsynced_[priority == Priority::kCommit]; }
+
+  // From here on the append counts for a fence, and goes on even if its caller is cancelled.
+  Future<> Accept(AppendBlocks request) {
+    const size_t size = request.bytes.size();
+    if (!space_.Admits(request.priority, size)) {
+      Fail(Fault::kNoSpace, "the disk is full: {} bytes are free", space_.free());
+    }
+    if (UnsyncedBytes(request.priority) + size > kMaxUnsyncedBytes) {
+      Fail(Fault::kUnavailable, "the disk is overloaded");
+    }
+    if (request.priority == Priority::kCommit) scheduler_.NoteCommit();
+    Log& log = logs_[request.copy.log];
+    Copy& copy = log.copies.try_emplace(request.copy, Copy{.appendable = true}).first->second;
+    copy.accepted += size;
+    const Future<> done;
+    scope_.Spawn(Write(log, copy, {request.copy, request.offset, std::move(request.bytes)},
+                       request.priority, done));
+    return done;
+  }
+
+  // A copy's appends finish in order. Whatever the journal cannot take is synced in its own file.
+  Task<> Write(Log& log, Copy& copy, JournalRecord record, Priority priority, Future<> done) {
+    const uint32_t turn = copy.turns++;
+    const size_t size = record.bytes.size();
+    space_.Take(size);
+    UnsyncedBytes(priority) += size;
+
+    bool journaled = false;
+    if (journal_.Takes(size)) {
+      while (copy.ordered < turn) {
+        co_await log.progress.Wait();
+      }
+      copy.ordered = turn + 1;
+      copy.journaled = true;
+      log.progress.Notify();
+      journaled = (co_await Try(journal_.Add(record))).ok();
+    }
+    while (copy.finished < turn) {
+      co_await log.progress.Wait();
+    }
+    Result<> result = Done{};
+    if (!journaled && copy.appendable) {
+      result = co_await Try(WriteOwnFile(copy, std::move(record), priority));
+    }
+    if (result.ok() && !copy.appendable) result = Error(Fault::kIo, "the copy has lost bytes");
+
+    if (result.ok()) {
+      copy.stored += size;
+      copy.exists = true;
+    } else {
+      copy.appendable = false;
+      space_.GiveBack(size);
+    }
+    if (priority == Priority::kCommit) log.failing = result.Is(Fault::kIo);
+    UnsyncedBytes(priority) -= size;
+    copy.finished = turn + 1;
+    copy.ordered = std::max(copy.ordered, copy.finished);
+    log.progress.Notify();
+    done.Set(std::move(result));
+  }
+
+  Task<> WriteOwnFile(Copy& copy, JournalRecord record, Priority priority) {
+    const size_t size = record.bytes.size();
+    auto write = [files = files_, record = std::move(record), name_synced = copy.name_synced] {
+      const auto file = files->OpenToWrite(record.copy, record.offset);
+      file->Write(record.offset, record.bytes);
+      file->Sync();
+      if (!name_synced) files->SyncNames(record.copy.log);
+    };
+    const Result<> written = co_await Try(scheduler_.Run(priority, size, std::move(write)));
+    if (!written.ok()) {
+      if (copy.journaled) journal_.Distrust();
+      if (written.Is(Fault::kNoSpace)) space_.SetDeviceFree(0);
+      throw Error(written.error());
+    }
+    copy.name_synced = true;
+  }
+
+  // Waits for the copy's appends that have been accepted so far.
+  Task<> AppendsFinished(CopyId id) {
+    const Copy* copy = Find(id);
+    const uint32_t turns = copy ? copy->turns : 0;
+    while ((copy = Find(id)) && copy->finished < turns) {
+      co_await logs_[id.log].progress.Wait();
+    }
+  }
+
+  // Opens the file each time, since an open one would hide its removal.
+  Task<std::vector<Bytes>> ReadMany(ReadRanges request) {
+    const CopyId id = request.copy;
+    const Copy* copy = Find(id);
+    if (!copy || !copy->exists) Fail(Fault::kNotFound, "there is no {}", PathOf(id));
+    size_t total = 0;
+    for (ByteRange& range : request.ranges) {
+      range.offset = std::min(range.offset, copy->stored);
+      range.size = std::min(range.size, copy->stored - range.offset);
+      total += range.size;
+    }
+    if (total > kMaxMessageBytes) Fail(Fault::kInvalid, "{} bytes are too many to read", total);
+
+    auto read = [files = files_, id, ranges = request.ranges] {
+      const auto file = files->disk().Open(PathOf(id), false);
+      std::vector<Bytes> pieces;
+      for (const ByteRange& range : ranges) {
+        pieces.push_back(file->Read(range.offset, range.size));
+      }
+      return pieces;
+    };
+    auto pieces = co_await Try(scheduler_.Run(request.priority, total, std::move(read)));
+    if (pieces.Is(Fault::kNotFound)) NoteLoss(id, std::nullopt);
+    for (size_t i = 0; i < pieces->size(); ++i) {
+      const size_t size = (*pieces)[i].size();
+      if (size < request.ranges[i].size) NoteLoss(id, request.ranges[i].offset + size);
+      if (request.priority == Priority::kRepair) bytes_read_for_repair_ += size;
+    }
+    co_return std::move(*pieces);
+  }
+
+  // The file has at most `length` bytes, or is gone.
+  void NoteLoss(const CopyId& id, std::optional<uint64_t> length) {
+    Copy* copy = Find(id);
+    if (!copy || copy->deleting) return;
+    if (!std::exchange(warned_of_loss_, true)) {
+      spdlog::warn("{} was removed or cut short from outside; others may be too", PathOf(id));
+    }
+    const uint64_t left = std::min(copy->stored, length.value_or(0));
+    space_.GiveBack(copy->stored - left);
+    copy->stored = left;
+    copy->exists = length.has_value();
+    copy->appendable = false;
+  }
+
+  Task<FenceReply> Fence(FenceLog request) {
+    CheckEpoch(request.copy.log, request.epoch);
+    logs_[request.copy.log].fence = request.epoch;
+    co_await AppendsFinished(request.copy);
+    const Copy* copy = Find(request.copy);
+    if (!loaded_ && !(copy && copy->turns > 0)) Fail(Fault::kIo, "this disk is not yet recovered");
+    co_return FenceReply{incarnation_, copy ? std::optional(copy->accepted) : std::nullopt};
+  }
+
+  Task<Empty> Vouch(VouchForOwner request) {
+    CheckEpoch(request.log, request.epoch);
+    CheckIncarnation(request.incarnation);
+    if (logs_[request.log].failing) Fail(Fault::kIo, "this node's disk is failing");
+    co_return Empty{};
+  }
+
+  Task<Empty> Delete(DeleteCopies request) {
+    std::erase_if(request.copies, [&](const CopyId& id) { return id.epoch > request.epoch; });
+    for (const CopyId& id : request.copies) {
+      CheckEpoch(id.log, request.epoch);
+    }
+    const Future<> done;
+    scope_.Spawn(RemoveAll(std::move(request.copies), done));
+    co_await done.Get();
+    co_return Empty{};
+  }
+
+  Task<> RemoveAll(std::vector<CopyId> ids, Future<> done) {
+    for (const CopyId& id : ids) {
+      // An append that is still on its way must not bring the copy back.
+      if (deleted_.insert(id).second) deleted_in_order_.push_back(id);
+      if (deleted_in_order_.size() > kMaxTombstones) {
+        deleted_.erase(deleted_in_order_.front());
+        deleted_in_order_.pop_front();
+      }
+    }
+    std::erase_if(ids, [this](const CopyId& id) { return Find(id) == nullptr; });
+    Result<> result = Done{};
+    for (size_t at = 0; at < ids.size() && result.ok(); at += kRemovalsPerTurn) {
+      const auto some = std::span(ids).subspan(at, std::min(kRemovalsPerTurn, ids.size() - at));
+      result = co_await Try(Remove({some.begin(), some.end()}));
+    }
+    done.Set(std::move(result));
+  }
+
+  Task<> Remove(std::vector<CopyId> ids) {
+    for (const CopyId& id : ids) {
+      co_await AppendsFinished(id);
+      Copy* copy = Find(id);
+      if (!copy) continue;
+      copy->deleting = true;
+      copy->appendable = false;
+      JournalRecord record{.copy = id, .deletes = true};
+      // If this fails, a replay may bring back an orphan, which its owner's sweep removes.
+      if (copy->journaled) (void)co_await Try(journal_.Add(record));
+    }
+    co_await scheduler_.Run(Priority::kFlush, 0, [files = files_, ids] {
+      for (const CopyId& id : ids) {
+        files->disk().Remove(PathOf(id));
+      }
+    });
+    for (const CopyId& id : ids) {
+      if (const Copy* copy = Find(id)) space_.GiveBack(copy->stored);
+      logs_[id.log].copies.erase(id);
+    }
+  }
+
+  Task<CopyList> List(LogId id) {
+    Log& log = logs_[id];
+    CopyList list{incarnation_};
+    if (loaded_ && log.copies.empty()) co_return list;
+
+    // Only what was stored before the listing began can be missed in it.
+    std::vector<StoredCopy> expected;
+    for (const auto& [copy_id, copy] : log.copies) {
+      if (copy.exists) expected.push_back({copy_id, copy.stored});
+    }
+    const auto found = co_await scheduler_.Run(Priority::kRead, 0,
+                                               [files = files_, id] { return files->List(id); });
+    for (const StoredCopy& copy : expected) {
+      const auto file = found.find(copy.id);
+      if (file == found.end()) {
+        NoteLoss(copy.id, std::nullopt);
+      } else if (file->second < copy.length) {
+        NoteLoss(copy.id, file->second);
+      }
+    }
+    Adopt(log, found);
+    for (const auto& [copy_id, copy] : log.copies) {
+      if (copy.exists || found.contains(copy_id)) list.copies.push_back({copy_id, copy.stored});
+    }
+    co_return list;
+  }
+
+  // Takes in files that this incarnation did not write.
+  void Adopt(Log& log, const CopyFiles::Lengths& found) {
+    for (const auto& [id, length] : found) {
+      if (deleted_.contains(id)) continue;
+      Copy& copy = log.copies[id];
+      if (copy.turns > 0 || (copy.exists && length <= copy.stored)) continue;
+      space_.Take(length - copy.stored);
+      copy = {.accepted = length, .stored = length, .exists = true};
+    }
+  }
+
+  Task<> MeasureSpace() {
+    auto free = co_await Try(Blocking([files = files_] { return files->disk().FreeBytes(); }));
+    if (free.ok()) space_.SetDeviceFree(*free);
+  }
+
+  Task<> Watch() {
+    while (true) {
+      co_await Sleep(kWatchPeriod);
+      if (!loaded_) (void)co_await Try(Load());
+      co_await MeasureSpace();
+      co_await journal_.CheckFiles();
+    }
+  }
+
+  std::shared_ptr<CopyFiles> files_;
+  Incarnation incarnation_;
+  uint32_t generation_ = 0;
+  DiskSpace space_;
+  std::array<size_t, 2> unsynced_{};
+  uint64_t bytes_read_for_repair_ = 0;
+  bool loaded_ = false;
+  bool warned_of_loss_ = false;
+  std::map<LogId, Log> logs_;
+  std::set<CopyId> deleted_;
+  std::deque<CopyId> deleted_in_order_;
+  DiskScheduler scheduler_;
+  Journal journal_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<BlockStore>> BlockStore::Open(std::shared_ptr<Disk> disk, RpcServer& server,
+                                                   Incarnation incarnation,
+                                                   BlockStoreOptions options) {
+  auto store = std::make_unique<Store>(std::move(disk), incarnation, options);
+  co_await store->Start();
+  store->Serve(server);
+  co_return store;
+}
+
+}  // namespace harbor

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+
+#include "blocks/block_store.h"
+
+namespace harbor {
+
+// Keeps count of a disk's space, and says who may use the rest.
+class DiskSpace {
+ public:
+  explicit DiskSpace(const BlockStoreOptions& options)
+      : limit_(options.disk_limit == 0 ? UINT64_MAX : options.disk_limit),
+        reserve_(std::min(options.disk_reserve, limit_ / 2)),
+        used_(2 * options.journal_bytes) {}
+
+  uint64_t used() const { return used_; }
+  uint64_t free() const { return std::min(device_free_, UnderLimit()); }
+  bool full() const { return free() <= reserve_; }
+
+  // Urgent work is left to find out from the device itself whether it fits there.
+  bool Admits(Priority priority, uint64_t bytes) const {
+    return priority <= Priority::kFlush ? bytes <= UnderLimit() : bytes + reserve_ <= free();
+  }
+
+  void Take(uint64_t bytes) {
+    used_ += bytes;
+    device_free_ -= std::min(device_free_, bytes);
+  }
+  void GiveBack(uint64_t bytes) {
+    used_ -= bytes;
+    device_free_ += bytes;
+  }
+  void SetDeviceFree(uint64_t bytes) { device_free_ = bytes; }
+
+ private:
+  uint64_t UnderLimit() const { return limit_ - std::min(limit_, used_); }
+
+  uint64_t limit_;
+  uint64_t reserve_;
+  uint64_t used_;
+  uint64_t device_free_ = 0;
+};
+
+}  // namespace harbor

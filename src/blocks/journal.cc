@@ -1,0 +1,130 @@
+#include "blocks/journal.h"
+
+#include <spdlog/spdlog.h>
+
+namespace harbor {
+namespace {
+
+// Above this, writing the bytes twice costs more than a sync of their own.
+constexpr size_t kMaxJournaledBytes = 128 * kKiB;
+constexpr Duration kRetryPause = 1s;
+
+size_t CostOf(const JournalRecord& record) { return record.bytes.size() + kJournalRecordOverhead; }
+
+}  // namespace
+
+Task<> Journal::Recover() {
+  if (recovered_) co_return;
+  co_await Blocking([files = files_, bytes = journal_bytes_] { RecoverJournal(*files, bytes); });
+  recovered_ = true;
+  sides_.fill({State::kFree});
+}
+
+bool Journal::Takes(size_t size) const {
+  return size <= kMaxJournaledBytes && size + kJournalRecordOverhead <= journal_bytes_ / 4;
+}
+
+Task<Done> Journal::Add(JournalRecord& record) {
+  const Future<> stored;
+  waiting_.push_back({&record, stored});
+  if (!writing_) scope_.Spawn(WriteGroups());
+  return stored.Get();
+}
+
+void Journal::Distrust() {
+  for (Side& side : sides_) {
+    if (side.state != State::kFree) side.distrusted = true;
+  }
+}
+
+Task<> Journal::CheckFiles() {
+  const auto found = co_await Try(Blocking(
+      [files = files_, side = current_] { files->disk().Open(JournalPath(side), false); }));
+  if (!found.Is(Fault::kNotFound)) co_return;
+  removed_ = true;
+  (void)co_await Try(Blocking([files = files_] { files->disk().MakeFolder(kBlocksFolder); }));
+}
+
+Task<> Journal::WriteGroups() {
+  writing_ = true;
+  // Appends that arrived together with the first share its sync.
+  const Future<> turn;
+  Loop::current->Post([turn] { turn.Set(Done{}); });
+  co_await turn.Get();
+
+  while (!waiting_.empty()) {
+    if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > room_) EndLap();
+    if (lap_ || co_await StartLap()) {
+      co_await WriteGroup();
+      continue;
+    }
+    for (const Waiting& waiting : std::exchange(waiting_, {})) {
+      waiting.stored.Set(Error(Fault::kIo, "the block journal cannot be reused yet"));
+    }
+  }
+  writing_ = false;
+}
+
+Task<bool> Journal::StartLap() {
+  Side& next = sides_[1 - current_];
+  while (next.state == State::kSyncing) {
+    co_await side_changed_.Wait();
+  }
+  if (next.state == State::kStuck) co_return false;
+  current_ = 1 - current_;
+  next.state = State::kWriting;
+  lap_ = std::make_shared<JournalLap>(files_, current_, journal_bytes_, Random());
+  room_ = journal_bytes_;
+  co_return true;
+}
+
+void Journal::EndLap() {
+  if (std::exchange(lap_, nullptr)) scope_.Spawn(Free(current_));
+}
+
+Task<> Journal::WriteGroup() {
+  std::vector<Waiting> group;
+  const auto records = std::make_shared<std::vector<JournalRecord>>();
+  while (!waiting_.empty() && (group.empty() || CostOf(*waiting_.front().record) <= room_)) {
+    JournalRecord& record = *waiting_.front().record;
+    room_ -= std::min(room_, CostOf(record));
+    sides_[current_].copies.insert(record.copy);
+    records->push_back(std::move(record));
+    group.push_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+
+  auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  if (!errors.ok()) EndLap();
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (errors.ok() && !errors->contains(i)) {
+      group[i].stored.Set(Done{});
+      continue;
+    }
+    *group[i].record = std::move((*records)[i]);
+    group[i].stored.Set(errors.ok() ? errors->at(i) : errors.error());
+  }
+}
+
+Task<> Journal::Free(size_t side) {
+  Side& freed = sides_[side];
+  freed.state = State::kSyncing;
+  auto synced = co_await Try(Blocking(
+      [files = files_, copies = std::exchange(freed.copies, {})] { SyncCopies(*files, copies); }));
+  if (!synced.ok()) {
+    spdlog::warn("cannot sync the copies in the block journal: {}", synced.error().what());
+    Distrust();
+  }
+  while (std::exchange(freed.distrusted, false)) {
+    synced = co_await Try(Blocking([files = files_, side] { RewriteCopies(*files, side); }));
+    if (synced.ok()) continue;
+    freed.state = State::kStuck;
+    side_changed_.Notify();
+    Distrust();
+    co_await Sleep(kRetryPause);
+  }
+  freed.state = State::kFree;
+  side_changed_.Notify();
+}
+
+}  // namespace harbor

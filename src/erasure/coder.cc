@@ -1,0 +1,174 @@
+#include "erasure/coder.h"
+
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <map>
+
+#include "erasure/generator.h"
+
+namespace harbor {
+namespace {
+
+// ISA-L is a hundred times slower on anything shorter.
+constexpr size_t kVectorBytes = 64;
+constexpr size_t kMaxParts = kMaxWidth * kPiggybackParts;
+constexpr size_t kMaxCachedRecipes = 512;
+
+// Writes each wanted part as a sum of candidates, by Gaussian elimination. Null if one cannot be.
+std::shared_ptr<const Recipe> Solve(const Generator& generator, std::span<const Part> candidates,
+                                    std::span<const Part> wanted) {
+  // Each row is followed by the multiples of the candidates that have been added to it.
+  const size_t columns = generator.RowOf({}).size();
+  std::vector<std::pair<size_t, Row>> pivots;
+  const auto reduce = [&](Part part) {
+    Row row = generator.RowOf(part);
+    row.resize(columns + candidates.size());
+    for (const auto& [column, pivot] : pivots) {
+      AddScaled(row, pivot, row[column]);
+    }
+    const auto lead = std::ranges::find_if(row, [](uint8_t value) { return value != 0; });
+    return std::pair(static_cast<size_t>(lead - row.begin()), std::move(row));
+  };
+
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    auto [lead, row] = reduce(candidates[i]);
+    if (lead >= columns) continue;
+    row[columns + i] = 1;
+    Row pivot(row.size());
+    AddScaled(pivot, row, gf_inv(row[lead]));
+    pivots.emplace_back(lead, std::move(pivot));
+  }
+
+  std::vector<Row> sums;
+  for (const Part part : wanted) {
+    const auto [lead, row] = reduce(part);
+    if (lead < columns) return nullptr;
+    sums.emplace_back(row.begin() + static_cast<ptrdiff_t>(columns), row.end());
+  }
+  return std::make_shared<Recipe>(candidates, wanted, sums);
+}
+
+}  // namespace
+
+Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
+               const std::vector<Row>& rows) {
+  std::vector<size_t> used;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    if (std::ranges::none_of(rows, [i](const Row& row) { return row[i] != 0; })) continue;
+    used.push_back(i);
+    inputs_.push_back(candidates[i]);
+  }
+
+  // Parts of one number depend on much the same inputs.
+  for (size_t number = 0; number < kPiggybackParts; ++number) {
+    Pass pass;
+    for (size_t out = 0; out < outputs.size(); ++out) {
+      if (outputs[out].number == number) pass.outputs.push_back(out);
+    }
+    if (pass.outputs.empty()) continue;
+    for (size_t in = 0; in < used.size(); ++in) {
+      const auto needs = [&](size_t out) { return rows[out][used[in]] != 0; };
+      if (std::ranges::any_of(pass.outputs, needs)) pass.inputs.push_back(in);
+    }
+    Row matrix;
+    for (const size_t out : pass.outputs) {
+      for (const size_t in : pass.inputs) {
+        matrix.push_back(rows[out][used[in]]);
+      }
+    }
+    pass.tables.resize(matrix.size() * 32);
+    ec_init_tables(static_cast<int>(pass.inputs.size()), static_cast<int>(pass.outputs.size()),
+                   matrix.data(), pass.tables.data());
+    passes_.push_back(std::move(pass));
+  }
+}
+
+void Recipe::Run(std::span<const char* const> in, std::span<char* const> out, size_t size) const {
+  HARBOR_CHECK(in.size() == inputs_.size());
+  if (size < kVectorBytes) return RunPadded(in, out, size);
+
+  std::array<uint8_t*, kMaxParts> sources;
+  std::array<uint8_t*, kMaxWidth> targets;
+  for (const Pass& pass : passes_) {
+    for (size_t i = 0; i < pass.inputs.size(); ++i) {
+      sources[i] = reinterpret_cast<uint8_t*>(const_cast<char*>(in[pass.inputs[i]]));
+    }
+    for (size_t i = 0; i < pass.outputs.size(); ++i) {
+      targets[i] = reinterpret_cast<uint8_t*>(out[pass.outputs[i]]);
+    }
+    ec_encode_data(static_cast<int>(size), static_cast<int>(pass.inputs.size()),
+                   static_cast<int>(pass.outputs.size()), const_cast<uint8_t*>(pass.tables.data()),
+                   sources.data(), targets.data());
+  }
+}
+
+void Recipe::RunPadded(std::span<const char* const> in, std::span<char* const> out,
+                       size_t size) const {
+  Bytes scratch((in.size() + out.size()) * kVectorBytes, '\0');
+  std::vector<char*> padded(in.size() + out.size());
+  for (size_t i = 0; i < padded.size(); ++i) {
+    padded[i] = scratch.data() + i * kVectorBytes;
+    if (i < in.size()) std::memcpy(padded[i], in[i], size);
+  }
+  Run(std::span(padded).first(in.size()), std::span(padded).last(out.size()), kVectorBytes);
+  for (size_t i = 0; i < out.size(); ++i) {
+    std::memcpy(out[i], padded[in.size() + i], size);
+  }
+}
+
+std::vector<Part> Coder::PartsOf(BlockSet blocks) const {
+  std::vector<Part> parts;
+  parts.reserve(blocks.count() * parts_);
+  for (uint8_t block = 0; block < code_.width(); ++block) {
+    for (uint8_t number = 0; blocks[block] && number < parts_; ++number) {
+      parts.push_back({block, number});
+    }
+  }
+  return parts;
+}
+
+std::shared_ptr<const Recipe> Coder::Encoder() const {
+  const BlockSet data((uint64_t{1} << code_.k) - 1);
+  return Plan(data, PartsOf(~data));
+}
+
+std::shared_ptr<const Recipe> Coder::Plan(BlockSet usable, std::span<const Part> wanted) const {
+  using Key = std::tuple<uint8_t, uint8_t, size_t, uint64_t, std::vector<Part>>;
+  thread_local std::map<Key, std::shared_ptr<const Recipe>> cache;
+
+  Key key(code_.k, code_.m, parts_, usable.to_ullong(), {wanted.begin(), wanted.end()});
+  if (const auto found = cache.find(key); found != cache.end()) return found->second;
+  if (cache.size() == kMaxCachedRecipes) cache.clear();
+  return cache[std::move(key)] = Search(usable, wanted);
+}
+
+std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Part> wanted) const {
+  HARBOR_CHECK(code_.k > 0 && code_.width() <= kMaxWidth && !wanted.empty());
+  const Generator generator(code_, parts_);
+  std::shared_ptr<const Recipe> best;
+  const auto consider = [&](std::vector<Part> candidates) {
+    std::erase_if(candidates, [&](Part part) { return !usable[part.block]; });
+    auto recipe = Solve(generator, candidates, wanted);
+    if (recipe && (!best || recipe->inputs().size() < best->inputs().size())) best = recipe;
+  };
+
+  consider({wanted.begin(), wanted.end()});
+  if (best) return best;
+  std::vector<Part> all = PartsOf(usable);
+  consider(all);
+  if (parts_ == 1) return best;
+
+  consider(generator.Shortcut(wanted[0].block));
+  // Which parity parts are free of piggybacks depends on the part wanted.
+  const auto parity = std::ranges::find_if(all, [&](Part part) { return part.block >= code_.k; });
+  for (size_t turn = parts_; turn < static_cast<size_t>(all.end() - parity); turn += parts_) {
+    std::rotate(parity, parity + kPiggybackParts, all.end());
+    consider(all);
+  }
+  return best;
+}
+
+}  // namespace harbor

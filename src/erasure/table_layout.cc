@@ -1,0 +1,100 @@
+#include "erasure/table_layout.h"
+
+#include <cstring>
+
+#include "base/checksum.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kChecksumBytes = sizeof(uint32_t);
+
+size_t DivideUp(size_t amount, size_t among) {
+  return std::max<size_t>(1, (amount + among - 1) / among);
+}
+
+uint32_t Load(const char* from) {
+  uint32_t value;
+  std::memcpy(&value, from, sizeof value);
+  return value;
+}
+
+void Store(char* to, uint32_t value) { std::memcpy(to, &value, sizeof value); }
+
+}  // namespace
+
+TableLayout::TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes)
+    : extent_(extent), code_(code), coder_(code, layout == Layout::kPiggybackedCells) {
+  if (layout != Layout::kPlainCells && layout != Layout::kPiggybackedCells) {
+    Fail(Fault::kRefused, "a table extent has layout {}; this build reads 1 and 2", Raw(layout));
+  }
+  const size_t part_payload = DivideUp(payload_bytes, code.k * coder_.parts());
+  rows_ = DivideUp(part_payload, kMaxCellBytes - 2 * kChecksumBytes);
+  cell_payload_ = DivideUp(part_payload, rows_);
+}
+
+uint32_t TableLayout::Checksum(size_t block, uint64_t offset, BytesView bytes) const {
+  return Crc32c(bytes, ChecksumSeed({extent_, offset * kMaxWidth + block}));
+}
+
+// A data copy with the writer's checksums, but not yet sealed.
+Bytes TableLayout::LayOut(size_t block, BytesView payload) const {
+  Bytes copy(copy_bytes(), '\0');
+  size_t from = block * coder_.parts() * rows_ * cell_payload_;
+  for (size_t at = 0; at < copy.size(); at += cell_bytes(), from += cell_payload_) {
+    char* cell = copy.data() + at;
+    if (from < payload.size()) payload.copy(cell, cell_payload_, from);
+    Store(cell + cell_payload_, Checksum(block, at, {cell, cell_payload_}));
+  }
+  return copy;
+}
+
+void TableLayout::Seal(size_t block, uint64_t offset, std::span<char> cells) const {
+  const size_t coded = cell_payload_ + kChecksumBytes;
+  for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
+    // Without the inversion, every data cell would get the same value: a CRC's residue.
+    Store(&cells[at + coded], Checksum(block, ~(offset + at), {&cells[at], coded}));
+  }
+}
+
+std::vector<Bytes> TableLayout::Encode(BytesView payload) const {
+  std::vector<Bytes> copies;
+  std::vector<char*> parts;
+  copies.reserve(code_.width());
+  for (size_t block = 0; block < code_.width(); ++block) {
+    copies.push_back(block < code_.k ? LayOut(block, payload) : Bytes(copy_bytes(), '\0'));
+    for (uint8_t number = 0; number < coder_.parts(); ++number) {
+      parts.push_back(copies.back().data() + OffsetOf({0, number}, 0));
+    }
+  }
+  if (code_.m > 0) {
+    const size_t data_parts = code_.k * coder_.parts();
+    const std::span all(parts);
+    coder_.Encoder()->Run(all.first(data_parts), all.subspan(data_parts), rows_ * cell_bytes());
+  }
+  for (size_t block = 0; block < copies.size(); ++block) {
+    Seal(block, 0, copies[block]);
+  }
+  return copies;
+}
+
+bool TableLayout::Intact(size_t block, uint64_t offset, BytesView cells) const {
+  if (cells.size() % cell_bytes() != 0) return false;
+  const size_t coded = cell_payload_ + kChecksumBytes;
+  for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
+    const uint32_t expected = Checksum(block, ~(offset + at), cells.substr(at, coded));
+    if (Load(&cells[at + coded]) != expected) return false;
+  }
+  return true;
+}
+
+bool TableLayout::Finish(size_t block, uint64_t offset, std::span<char> cells) const {
+  for (size_t at = 0; block < code_.k && at < cells.size(); at += cell_bytes()) {
+    const uint32_t expected = Checksum(block, offset + at, {&cells[at], cell_payload_});
+    if (Load(&cells[at + cell_payload_]) != expected) return false;
+  }
+  Seal(block, offset, cells);
+  return true;
+}
+
+}  // namespace harbor

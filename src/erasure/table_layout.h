@@ -1,0 +1,57 @@
+#pragma once
+
+// How a table extent is coded. Its payload is cut into cells of one size, and data copy i holds the
+// i-th run of them, so a small read goes to one node. The cells at one row of every part of every
+// copy make a stripe.
+//
+//   stored cell:  payload | writer's checksum | checksum of this stored cell
+//                 \------ coded ------------/
+
+#include "erasure/stripe.h"
+
+namespace harbor {
+
+// The version of an extent's format.
+enum class Layout : uint8_t { kBlocks = 0, kPlainCells = 1, kPiggybackedCells = 2 };
+
+// A shorter payload gets smaller cells rather than padding.
+constexpr size_t kMaxCellBytes = 4 * kKiB;
+
+// Thread-safe.
+class TableLayout {
+ public:
+  // Throws kRefused for a layout that is not one of cells.
+  TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes);
+
+  const Coder& coder() const { return coder_; }
+  size_t rows() const { return rows_; }
+  size_t cell_bytes() const { return cell_payload_ + 2 * sizeof(uint32_t); }
+  size_t cell_payload() const { return cell_payload_; }
+  uint64_t copy_bytes() const { return coder_.parts() * rows_ * cell_bytes(); }
+  // Where a cell starts in its copy.
+  uint64_t OffsetOf(Part part, size_t row) const {
+    return (part.number * rows_ + row) * cell_bytes();
+  }
+
+  // The k+m copies, ready to store.
+  std::vector<Bytes> Encode(BytesView payload) const;
+
+  // Whether `cells`, read at `offset` in copy `block`, are whole and intact.
+  bool Intact(size_t block, uint64_t offset, BytesView cells) const;
+  // Makes freshly decoded cells as they were stored. False if a data cell fails its writer's
+  // checksum; parity cells have none, and are checked as a whole copy.
+  bool Finish(size_t block, uint64_t offset, std::span<char> cells) const;
+
+ private:
+  uint32_t Checksum(size_t block, uint64_t offset, BytesView bytes) const;
+  Bytes LayOut(size_t block, BytesView payload) const;
+  void Seal(size_t block, uint64_t offset, std::span<char> cells) const;
+
+  CopyId extent_;
+  Code code_;
+  Coder coder_;
+  size_t rows_;
+  size_t cell_payload_;
+};
+
+}  // namespace harbor
