@@ -25,8 +25,11 @@ class Drive {
   // The drive as one process sees it. Every call fails once `loop` has stopped.
   std::shared_ptr<Disk> Mount(SimLoop& loop);
 
-  uint64_t capacity = 64 * kGiB;
-  Duration sync_time = 300us;
+  static constexpr uint64_t kCapacity = 64 * kGiB;
+  static constexpr Duration kSyncTime = 300us;
+
+  uint64_t capacity = kCapacity;
+  Duration sync_time = kSyncTime;
   double error_chance = 0;  // Of kIo, for each call.
 
   // Calls `trip` just before the change (write, sync, create, rename or remove) that follows

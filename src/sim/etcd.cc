@@ -98,7 +98,7 @@ MetaStore::Outcome Etcd::Apply(const MetaStore::Transaction& transaction) {
 }
 
 MetaStore::Changes Etcd::ChangesSince(const std::string& prefix, MetaStore::Revision since) const {
-  MetaStore::Changes changes{.through = std::max(since, revision_)};
+  MetaStore::Changes changes{.through = revision_};
   for (const auto& [key, record] : records_) {
     if (record.revision > since && key.starts_with(prefix)) changes.records.push_back(record);
   }
