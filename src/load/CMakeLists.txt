@@ -1,0 +1,1 @@
+harbor_layer(load USES base OpenSSL::SSL Threads::Threads)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "load/dataset.h"
+#include "load/reply.h"
+
+namespace harbor::load {
+
+// What a reader may find in the keys of a lane, after its run.
+class Expectation {
+ public:
+  enum class Verdict {
+    kRight,
+    kAbsent,   // Not there, and not promised.
+    kMissing,  // Not there or out of date, though promised.
+    kWrong,    // Never written.
+  };
+
+  // The acknowledged writes below `promised` must be there. Takes time in proportion to the lane.
+  Expectation(const Plan& plan, const LaneRecord& lane, uint64_t promised);
+
+  const Dataset& data() const { return data_; }
+  const LaneRecord& lane() const { return lane_; }
+  uint64_t promised() const { return promised_; }
+  bool WasWritten(uint64_t rank) const { return hot_[rank].most > 0; }
+
+  Verdict OfNewKey(uint64_t sequence, const Reply& found) const;
+  Verdict OfHotKey(uint64_t rank, const Reply& found) const;
+
+ private:
+  // Of a counter: its value. Of another key: one more than the number of the write it holds.
+  struct Bounds {
+    uint64_t least = 0;
+    uint64_t most = 0;
+  };
+
+  const bool counters_;
+  const Dataset data_;
+  const LaneRecord lane_;
+  const uint64_t promised_;
+  std::vector<Bounds> hot_;
+};
+
+}  // namespace harbor::load

@@ -1,0 +1,113 @@
+#pragma once
+
+// What a run of the bench did. Keys and values follow from the plan, so the size of a record
+// depends on the run's length and its failures, and not on the number of writes.
+
+#include <map>
+
+#include "base/pack.h"
+#include "load/histogram.h"
+
+namespace harbor::load {
+
+enum class Workload : uint8_t { kPayments, kCounters, kSetNx, kHashes, kTransactions, kBlobs };
+
+// The same for all the clients of one run.
+struct Plan {
+  uint64_t seed = 0;
+  Workload workload = Workload::kPayments;
+  uint32_t value_bytes = 4096;  // Of a blob.
+  uint32_t hot_percent = 50;
+  uint64_t hot_keys = 10'000'000;  // Over all lanes.
+  uint32_t lanes = 0;
+
+  bool operator==(const Plan&) const = default;
+  MSGPACK_DEFINE(seed, workload, value_bytes, hot_percent, hot_keys, lanes);
+};
+
+// A set of sequence numbers, added in rising order.
+class Ranges {
+ public:
+  void Add(uint64_t first, uint64_t end);
+  bool Contains(uint64_t sequence) const;
+  uint64_t CountBelow(uint64_t end) const;
+  bool empty() const { return bounds_.empty(); }
+
+  MSGPACK_DEFINE(bounds_);
+
+ private:
+  std::vector<uint64_t> bounds_;  // First, end, first, end, ...
+};
+
+// A lane is one ordered sequence of requests, numbered from 0, to keys of its own in one log.
+struct LaneRecord {
+  uint32_t id = 0;
+  uint32_t first_slot = 0;
+  uint32_t end_slot = 0;
+  uint64_t offered = 0;
+  uint64_t sent = 0;     // Those below were acknowledged, unless they are unknown or refused.
+  uint64_t covered = 0;  // A watermark covered those below that were acknowledged.
+  Ranges unknown;
+  Ranges refused;
+
+  bool Acknowledged(uint64_t sequence) const;
+  uint64_t AcknowledgedBelow(uint64_t end) const;
+
+  MSGPACK_DEFINE(id, first_slot, end_slot, offered, sent, covered, unknown, refused);
+};
+
+// Counts of events, with a description of the first few kinds.
+struct Complaints {
+  uint64_t count = 0;
+  std::map<std::string, uint64_t> examples;
+
+  void Add(const std::string& text, uint64_t times = 1);
+  void Merge(const Complaints& other);
+
+  MSGPACK_DEFINE(count, examples);
+};
+
+constexpr Duration kLagTick = 10ms;
+
+// Times count from the start of the run.
+struct Measurements {
+  struct Second {
+    Histogram latency;  // Of the requests acknowledged in this second.
+    Histogram lag;      // Likewise.
+    MSGPACK_DEFINE(latency, lag);
+  };
+
+  std::vector<Second> seconds;
+  std::vector<int64_t> worst_lag_us;  // By tick.
+  Complaints wrong;
+  Complaints errors;
+
+  Second& At(Duration time);
+  void RaiseWorstLag(size_t tick, Duration lag);
+  void Merge(const Measurements& other);
+
+  MSGPACK_DEFINE(seconds, worst_lag_us, wrong, errors);
+};
+
+struct Record {
+  Plan plan;
+  bool reads = false;  // The run read another's writes.
+  bool lag_measured = false;
+  int64_t start_unix_us = 0;
+  int64_t load_us = 0;  // How long load was offered.
+  std::vector<LaneRecord> lanes;
+  Measurements measured;
+
+  // The end of the writes that a later reader must find.
+  uint64_t Promised(const LaneRecord& lane) const {
+    return lag_measured ? lane.covered : lane.sent;
+  }
+
+  MSGPACK_DEFINE(plan, reads, lag_measured, start_unix_us, load_us, lanes, measured);
+};
+
+void SaveRecord(const Record& record, const std::string& path);
+// Merges the records of some clients of one run. Throws kInvalid.
+Record LoadRecords(const std::vector<std::string>& paths);
+
+}  // namespace harbor::load

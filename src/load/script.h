@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "load/record.h"
+#include "load/reply.h"
+
+namespace harbor::load {
+
+// The requests of a lane, and their right answers.
+class Script {
+ public:
+  virtual ~Script() = default;
+
+  // How many commands make up each request.
+  virtual size_t commands() const { return 1; }
+  virtual void Append(uint64_t sequence, Bytes& out) = 0;
+  // Judges the reply, which is no error, to a request's last command. Called in order.
+  virtual bool IsRight(uint64_t sequence, const Reply& reply) = 0;
+};
+
+// `lane` is the lane's record so far, and must outlive the script.
+std::unique_ptr<Script> WriteScript(const Plan& plan, const LaneRecord& lane);
+// Reads the keys of writes picked at random from those that an earlier run promised.
+std::unique_ptr<Script> ReadScript(const Record& earlier, const LaneRecord& written);
+
+}  // namespace harbor::load
