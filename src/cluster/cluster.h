@@ -19,6 +19,10 @@ class Cluster {
   Signal& changed() { return changed_; }
 
   void Learn(const MetaStore::Record& record);
+  // Starts afresh, as after etcd's contents were rebuilt.
+  void Reset(View view);
+  // Commits a transaction, and learns the watched records that it read.
+  Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
   // Notes that a node just failed or was slow, so that it is avoided for a few seconds.
   void Suspect(NodeId node);

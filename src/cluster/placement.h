@@ -20,7 +20,7 @@ std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId
 // One more holder to stand beside `others`.
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
 
-// Whether an extent can be placed without full nodes.
+// False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);
 
 }  // namespace harbor

@@ -72,6 +72,7 @@ struct Member {
   Duty duty = Duty::kServing;
 
   NodeId id() const;
+  bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
   MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
@@ -91,6 +92,7 @@ inline constexpr std::string_view kViewPrefix = "harbor/view/";
 std::string SettingsKey();
 std::string MemberKey(std::string_view name);
 std::string OwnerKey(LogId log);
+std::string CompleteKey();
 // Outside the watched prefix, since only a log's owner reads it.
 std::string PointerKey(LogId log);
 
@@ -111,6 +113,7 @@ class View {
  public:
   Settings settings;  // Version 0 if the cluster does not exist.
   std::map<NodeId, Member> members;
+  WallMs complete_ms = 0;  // On a standby: every log is known to hold all entries before this time.
 
   // Keeps the newer of each record. Returns whether anything changed.
   bool Merge(const MetaStore::Record& record);

@@ -1,0 +1,1 @@
+harbor_layer(cluster USES runtime TEST_USES sim)

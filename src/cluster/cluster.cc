@@ -1,0 +1,48 @@
+#include "cluster/cluster.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kSuspectFor = 5s;
+
+}  // namespace
+
+void Cluster::Learn(const MetaStore::Record& record) {
+  if (view_.Merge(record)) changed_.Notify();
+}
+
+void Cluster::Reset(View view) {
+  view_ = std::move(view);
+  changed_.Notify();
+}
+
+Task<MetaStore::Outcome> Cluster::Commit(MetaStore::Transaction transaction) {
+  MetaStore::Outcome outcome = co_await meta_.Commit(std::move(transaction));
+  for (const auto& record : outcome.got) {
+    Learn(record);
+  }
+  co_return outcome;
+}
+
+void Cluster::Suspect(NodeId node) {
+  const Member* member = view_.Find(node);
+  if (member == nullptr) return;
+  const bool news = Healthy(node);
+  suspects_[node] = {member->incarnation, Now() + kSuspectFor};
+  if (news) changed_.Notify();
+}
+
+bool Cluster::Healthy(NodeId node) const {
+  const Member* member = view_.Find(node);
+  if (member == nullptr || !member->Alive()) return false;
+  const auto found = suspects_.find(node);
+  return found == suspects_.end() || found->second.incarnation != member->incarnation ||
+         found->second.until <= Now();
+}
+
+std::string Cluster::NameOf(NodeId node) const {
+  const Member* member = view_.Find(node);
+  return member != nullptr ? member->name : fmt::format("{:08x}", Raw(node));
+}
+
+}  // namespace harbor

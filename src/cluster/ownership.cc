@@ -1,0 +1,101 @@
+#include "cluster/ownership.h"
+
+#include <set>
+
+namespace harbor {
+
+Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
+  const View& view = cluster.view();
+  const uint64_t generation_start = uint64_t{view.settings.generation} << kGenerationShift;
+  Claim claim(cluster, log, Epoch{std::max(Raw(view.OwnerOf(log).epoch), generation_start) + 1});
+  const std::string key = OwnerKey(log);
+  // Expecting the settings too means that a new owner never starts from stale ones.
+  const auto outcome = co_await cluster.Commit(
+      {.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
+       .put = {{key, PackMeta(Owner{cluster.self(), claim.epoch_})}},
+       .get = {PointerKey(log), key, SettingsKey()}});
+  if (!outcome.applied) Fail(Fault::kRefused, "log {} changed before it was claimed", Raw(log));
+  claim.owner_revision_ = outcome.revision;
+  claim.pointer_ = outcome.got.at(0);
+  co_return claim;
+}
+
+void Claim::CheckOwner(const MetaStore::Record& owner) const {
+  if (owner.revision != owner_revision_ || UnpackMeta<Owner>(owner.value).epoch != epoch_) {
+    Fail(Fault::kFenced, "log {} has a later owner", Raw(log_));
+  }
+}
+
+Task<> Claim::MovePointer(Bytes pointer) {
+  while (pointer_.value != pointer) {
+    // Expecting the old pointer keeps a delayed earlier try from moving it back.
+    auto outcome = co_await Try(cluster_->Commit(
+        {.expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
+         .put = {{PointerKey(log_), pointer}},
+         .get = {OwnerKey(log_), PointerKey(log_)}}));
+    if (!outcome.ok()) {
+      co_await Sleep(100ms);
+      continue;
+    }
+    CheckOwner(outcome->got.at(0));
+    pointer_ = outcome->got.at(1);
+  }
+}
+
+Task<> Claim::Confirm() {
+  const auto outcome = co_await cluster_->Commit({.get = {OwnerKey(log_)}});
+  CheckOwner(outcome.got.at(0));
+}
+
+Task<> Claim::HandTo(NodeId node) {
+  const Owner next{node, Epoch{Raw(epoch_) + 1}};
+  co_await cluster_->Commit({.expect = {{OwnerKey(log_), owner_revision_}},
+                             .put = {{OwnerKey(log_), PackMeta(next)}},
+                             .get = {OwnerKey(log_)}});
+}
+
+std::vector<Move> PlanMoves(const View& view, bool balance) {
+  std::map<NodeId, std::vector<LogId>> owned;
+  for (const auto& [id, member] : view.members) {
+    if (member.TakesWork()) owned[id];
+  }
+  if (owned.empty()) return {};
+
+  std::vector<Move> moves;
+  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+    const LogId log{number};
+    const NodeId node = view.OwnerOf(log).node;
+    const Member* owner = view.Find(node);
+    if (owner == nullptr || !owner->Alive()) {
+      moves.push_back({.log = log});
+    } else if (!owner->TakesWork()) {
+      moves.push_back({.log = log, .from = node});
+    } else {
+      owned[node].push_back(log);
+    }
+  }
+
+  std::set<std::pair<size_t, NodeId>> by_load;
+  for (const auto& [id, logs] : owned) {
+    by_load.emplace(logs.size(), id);
+  }
+  const auto give_to_lightest = [&by_load] {
+    const auto [load, node] = by_load.extract(by_load.begin()).value();
+    by_load.emplace(load + 1, node);
+    return node;
+  };
+  for (Move& move : moves) {
+    move.to = give_to_lightest();
+  }
+  if (!balance || !moves.empty()) return moves;
+
+  while (by_load.rbegin()->first >= by_load.begin()->first + 2) {
+    const auto [load, node] = by_load.extract(std::prev(by_load.end())).value();
+    moves.push_back({.log = owned[node].back(), .from = node, .to = give_to_lightest()});
+    owned[node].pop_back();
+    by_load.emplace(load - 1, node);
+  }
+  return moves;
+}
+
+}  // namespace harbor

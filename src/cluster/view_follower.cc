@@ -1,0 +1,85 @@
+#include "cluster/view_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kRelays = 24;
+constexpr size_t kRelayTries = 4;
+// Short, so that a silent relay is left before its followers miss a failover.
+constexpr Duration kRelayWait = 500ms;
+
+}  // namespace
+
+std::optional<NodeId> ViewFollower::PickRelay(size_t failures) const {
+  std::vector<NodeId> relays;
+  for (const auto& [id, member] : cluster_.view().members) {
+    if (member.Alive()) relays.push_back(id);
+    if (relays.size() == kRelays) break;
+  }
+  const bool is_relay = relays.size() < kRelays || cluster_.self() <= relays.back();
+  if (is_relay || failures >= kRelayTries) return std::nullopt;
+  return relays[(Raw(cluster_.self()) + failures) % kRelays];
+}
+
+Task<> ViewFollower::Run() {
+  // The view was read whole, so it has everything up to its newest record.
+  through_ = 0;
+  watching_etcd_ = false;
+  for (const auto& [key, record] : cluster_.view().records()) {
+    through_ = std::max(through_, record.revision);
+  }
+  const uint32_t generation = cluster_.settings().generation;
+  size_t failures = 0;
+  while (cluster_.settings().generation == generation) {
+    const std::optional<NodeId> relay = PickRelay(failures);
+    const CallOptions options{.timeout = 2 * kRelayWait};
+    watching_etcd_ = !relay;
+    auto changes =
+        co_await Try(relay ? cluster_.Call(*relay, GetViewChanges{generation, through_}, options)
+                           : cluster_.meta().Watch(std::string(kViewPrefix), through_));
+    if (!changes.ok()) {
+      watching_etcd_ = false;
+      failures = relay ? failures + 1 : 0;
+      co_await Sleep(relay ? 20ms : 300ms);
+      continue;
+    }
+    if (!relay && changes->through < through_) co_return co_await WaitForRebuild();
+    if (!relay) failures = 0;
+    for (const auto& record : changes->records) {
+      cluster_.Learn(record);
+    }
+    through_ = std::max(through_, changes->through);
+    advanced_.Notify();
+  }
+}
+
+Task<> ViewFollower::WaitForRebuild() {
+  spdlog::error("etcd has lost its contents; logs run on, but cannot move until `harbor recover`");
+  watching_etcd_ = false;
+  while (true) {
+    co_await Sleep(1s);
+    auto read = co_await Try(cluster_.meta().Commit({.get = {SettingsKey()}}));
+    if (!read.ok() || read->got.at(0).revision == 0) continue;
+    const auto settings = UnpackMeta<Settings>(read->got[0].value);
+    if (settings.generation > cluster_.settings().generation) co_return;
+  }
+}
+
+Task<MetaStore::Changes> ViewFollower::Relay(GetViewChanges request) {
+  if (through_ <= request.since) co_await advanced_.WaitFor(kRelayWait);
+  if (!watching_etcd_ || request.generation != cluster_.settings().generation) {
+    Fail(Fault::kUnavailable, "this node is not watching etcd");
+  }
+  MetaStore::Changes changes{.through = through_};
+  if (through_ <= request.since) co_return changes;
+  for (const auto& [key, record] : cluster_.view().records()) {
+    if (record.revision > request.since) changes.records.push_back(record);
+  }
+  co_return changes;
+}
+
+}  // namespace harbor

@@ -1,0 +1,135 @@
+#include "stream/extent_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "blocks/messages.h"
+#include "cluster/placement.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kViewCheckInterval = 200ms;
+
+Duration AppendTimeout(Priority priority, size_t block_bytes) {
+  const Duration base = priority == Priority::kCommit ? 5s : 30s;
+  return base + block_bytes / kMiB * 500ms;
+}
+
+bool StillHolds(const Cluster& cluster, const Holder& holder) {
+  const Member* member = cluster.view().Find(holder.node);
+  return member != nullptr && member->Alive() && member->incarnation == holder.incarnation;
+}
+
+[[noreturn]] void Leave(Cluster& cluster, const Holder& holder, std::string_view why) {
+  // A node that has restarted since is not to blame.
+  if (StillHolds(cluster, holder)) cluster.Suspect(holder.node);
+  Fail(Fault::kUnavailable, "{}: {}", cluster.NameOf(holder.node), why);
+}
+
+}  // namespace
+
+DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
+                      std::span<const NodeId> nodes) {
+  const Draft draft = ids.Next(kind);
+  Extent extent{.id = *draft, .code = cluster.settings().code};
+  for (const NodeId node : nodes) {
+    extent.holders.push_back({node, *draft, cluster.view().Find(node)->incarnation});
+  }
+  return {std::move(extent), draft};
+}
+
+Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
+                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder) {
+  const Instant start = Now();
+  const size_t width = extent.holders.size();
+  const size_t block_bytes = blocks.at(0).size();
+  const CallOptions options{priority, AppendTimeout(priority, block_bytes)};
+  Gather<Empty> appends;
+  std::set<size_t> waiting;
+  for (size_t i = 0; i < width; ++i) {
+    const Holder& holder = extent.holders[i];
+    const AppendBlocks request{holder.copy, holder.incarnation, offset, priority,
+                               std::move(blocks[i])};
+    appends.Add(i, cluster.Call(holder.node, request, options));
+    waiting.insert(i);
+  }
+
+  Instant give_up = kNever;
+  while (!waiting.empty()) {
+    auto answer = co_await appends.Next(std::min(give_up, Now() + kViewCheckInterval));
+    if (!answer) {
+      const bool late = Now() >= give_up;
+      for (const size_t i : waiting) {
+        if (late) cluster.Suspect(extent.holders[i].node);
+        if (!StillHolds(cluster, extent.holders[i])) Leave(cluster, extent.holders[i], "is down");
+      }
+      if (late) Leave(cluster, extent.holders[*waiting.begin()], "is slow");
+      continue;
+    }
+    if (answer->result.Is(Fault::kFenced)) *answer->result;
+    if (!answer->result.ok()) {
+      Leave(cluster, extent.holders[answer->tag], answer->result.error().what());
+    }
+    waiting.erase(answer->tag);
+    // Slowness is judged against the other holders, so that an overload of all is no alarm.
+    if (give_up == kNever && 2 * waiting.size() < width) {
+      give_up = Now() + slow_holder + 3 * (Now() - start);
+    }
+  }
+}
+
+std::vector<NodeId> ExtentWriter::nodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(extent().holders.size());
+  for (const Holder& holder : extent().holders) {
+    nodes.push_back(holder.node);
+  }
+  return nodes;
+}
+
+Task<bool> ExtentWriter::Append(BytesView payload) {
+  if (failed_) co_return false;
+  Extent& extent = fresh_.extent;
+  std::vector<Bytes> blocks = EncodeStripe(extent.code, {extent.id, extent.length}, payload);
+  const size_t block_bytes = blocks[0].size();
+  try {
+    co_await AppendToHolders(cluster_, extent, extent.length, std::move(blocks), Priority::kCommit,
+                             slow_holder_);
+  } catch (const Error& error) {
+    failed_ = true;
+    if (error.fault() == Fault::kFenced) throw;
+    spdlog::info("log {} leaves an extent: {}", Raw(extent.id.log), error.what());
+    co_return false;
+  }
+  extent.length += block_bytes;
+  extent.payload_bytes += payload.size();
+  ++extent.stripes;
+  co_return true;
+}
+
+bool ExtentWriter::Sound() const {
+  const auto fit = [this](const Holder& holder) {
+    if (!StillHolds(cluster_, holder)) return false;
+    const Member& member = *cluster_.view().Find(holder.node);
+    return member.TakesWork() && !(member.full && HasRoom(cluster_));
+  };
+  return !failed_ && std::ranges::all_of(extent().holders, fit);
+}
+
+Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout) {
+  Gather<Empty> vouchers;
+  for (const Holder& holder : extent.holders) {
+    const VouchForOwner request{extent.id.log, extent.id.epoch, holder.incarnation};
+    vouchers.Add(0, cluster.Call(holder.node, request, {Priority::kCommit, timeout}));
+  }
+  while (auto answer = co_await vouchers.Next()) {
+    if (answer->result.Is(Fault::kFenced)) *answer->result;
+    if (!answer->result.ok()) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace harbor
