@@ -1,0 +1,44 @@
+"""The takeover rule holds in Spin's exhaustive search, and each weakening of it fails."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+CHECK = Path(__file__).resolve().parents[1] / "model" / "check.py"
+SMALL = "K=2 M=1"
+SPARE = "K=1 M=1 APPENDS=1 RECOVERERS=1 SPARE"
+ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"
+
+
+def check(defines):
+    command = [sys.executable, CHECK, "--quick", *defines.split()]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.mark.parametrize("defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED])
+def test_takeover_rule_holds(defines):
+    assert "no property fails" in check(defines)
+
+
+@pytest.mark.parametrize(
+    "defines, broken",
+    [
+        (f"{SMALL} QUORUM_COMMIT", "still_decodes"),
+        (f"{SMALL} QUORUM_READ", "no_stale_read"),
+        (f"{SMALL} NO_FENCE", "nothing_dropped"),
+        (f"{SMALL} NO_INCARNATION", "nothing_dropped"),
+        (f"{SMALL} UNKNOWN_IS_ABSENT", "nothing_dropped"),
+        (f"{SMALL} ROT_IS_ABSENT", "nothing_dropped"),
+        (f"{SMALL} ONLY_ABSENT", "not_stuck"),
+        (f"{SMALL} EVICT_SLOW", "nothing_dropped"),
+        (f"{SMALL} NO_REWRITE", "still_decodes"),
+        (f"{SMALL} SERVE_EARLY", "nothing_dropped"),
+        (f"{SPARE} IGNORE_SPARE", "nothing_dropped"),
+        (f"{SPARE} NO_OVERRIDE", "nothing_twice"),
+        (f"{ALL_WIPED} NO_WITNESS", "nothing_dropped"),
+    ],
+)
+def test_weakened_rule_fails(defines, broken):
+    assert f"{broken} fails" in check(defines)
