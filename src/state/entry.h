@@ -4,6 +4,12 @@
 // and applying a run of entries again, in order, changes nothing. One with no effects is a
 // heartbeat or was filtered. Encoded entries are self-contained, so runs are cut and joined as
 // plain bytes.
+//
+//   entry   time_ms, length of the effects, the effects
+//   effect  kind (one byte, plus 0x80 if it expires), key, [field], [value], [field_count],
+//           [expires_ms]
+//
+// Numbers are varints, and strings follow their lengths. Whatever carries entries has the version.
 
 #include <optional>
 #include <span>
@@ -12,6 +18,10 @@
 #include "base/types.h"
 
 namespace harbor {
+
+constexpr size_t kMaxFieldBytes = kMaxKeyBytes;
+// The most effects that keep a whole entry, with its time and length, within kMaxEntryBytes.
+constexpr size_t kMaxEffectsBytes = kMaxEntryBytes - 16;
 
 enum class EffectKind : uint8_t {
   kPutString = 1,  // key, value, expires_ms
@@ -22,6 +32,16 @@ enum class EffectKind : uint8_t {
   kDeleteField = 6,
   kDeleteFields = 7,  // key: every field
 };
+
+constexpr bool HasField(EffectKind kind) {
+  return kind == EffectKind::kPutField || kind == EffectKind::kDeleteField;
+}
+constexpr bool HasValue(EffectKind kind) {
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutField;
+}
+constexpr bool MayExpire(EffectKind kind) {
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash;
+}
 
 struct Effect {
   EffectKind kind{};
@@ -43,6 +63,7 @@ void AppendEffect(Bytes& effects, const Effect& effect);
 void AppendEntry(Bytes& run, WallMs time_ms, BytesView effects);
 
 // These take one item off the front, or yield nothing at the end. They throw kCorrupt.
+// TakeEntry does not look inside the effects.
 std::optional<Entry> TakeEntry(BytesView& run);
 std::optional<Effect> TakeEffect(BytesView& effects);
 
@@ -54,5 +75,19 @@ struct Run {
   WallMs last_time_ms = 0;
   Bytes entries;
 };
+
+// Checks every entry and effect, that there is an entry, and that times never decrease. Throws
+// kCorrupt.
+Run ParseRun(Position first, Bytes entries);
+
+// Calls `visit(const Effect&)` for each effect of some encoded entries.
+template <class Visit>
+void ForEachEffect(BytesView entries, Visit visit) {
+  while (auto entry = TakeEntry(entries)) {
+    while (const auto effect = TakeEffect(entry->effects)) {
+      visit(*effect);
+    }
+  }
+}
 
 }  // namespace harbor

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "state/engine.h"
+
+namespace harbor {
+
+struct RocksOptions {
+  // For all the logs of a node together: unflushed writes, and cached blocks, indexes and filters.
+  size_t memory_bytes = 512 * kMiB;
+  // How many compactions the node runs at once.
+  int compaction_threads = 2;
+};
+
+class RocksNode;
+
+// Keeps each log's state in RocksDB, whose files live in the log's FileStore. Create it, use it and
+// destroy it on one loop. Destroy it after its engines and their snapshots, and before the loop.
+class RocksEngineFactory final : public EngineFactory {
+ public:
+  // Throws kInvalid for options that cannot work.
+  explicit RocksEngineFactory(RocksOptions options = {});
+  // Waits for the threads of closed engines, which no longer need the loop.
+  ~RocksEngineFactory() override;
+
+  Task<std::unique_ptr<Engine>> Open(FileStore& files) override;
+
+ private:
+  std::shared_ptr<RocksNode> node_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(state USES runtime OpenSSL::Crypto)

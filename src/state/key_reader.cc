@@ -1,0 +1,57 @@
+#include "state/key_reader.h"
+
+namespace harbor {
+
+bool KeyReader::Hides(WallMs expires_ms) {
+  if (!HasExpired(expires_ms, now_ms_)) return false;
+  latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
+  return true;
+}
+
+Transaction::Key KeyReader::StoredString(BytesView key) {
+  const Bytes row_key = RowKey(RowKind::kString, key);
+  std::optional<Bytes> stored = rows().Get(row_key);
+  if (!stored) return {};
+  const Row row = ParseRow(row_key, *stored);
+  stored->erase(0, stored->size() - row.value.size());
+  return {.type = Type::kString, .expires_ms = row.expires_ms, .value = std::move(*stored)};
+}
+
+Transaction::Key KeyReader::StoredHash(BytesView key) {
+  if (!MayHaveHashes()) return {};
+  const Bytes row_key = RowKey(RowKind::kHash, key);
+  const std::optional<Bytes> stored = rows().Get(row_key);
+  if (!stored) return {};
+  const Row row = ParseRow(row_key, *stored);
+  return {.type = Type::kHash, .expires_ms = row.expires_ms, .field_count = row.field_count};
+}
+
+Transaction::Key KeyReader::Get(BytesView key) {
+  if (Key string = StoredString(key); IsLive(string)) return string;
+  if (Key hash = StoredHash(key); IsLive(hash)) return hash;
+  return {};
+}
+
+std::optional<Bytes> KeyReader::GetField(BytesView key, BytesView field) {
+  return rows().Get(RowKey(RowKind::kField, key, field));
+}
+
+void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
+  const Bytes prefix = RowKey(RowKind::kField, key);
+  rows().Scan(RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
+              [&](BytesView row_key, BytesView value) {
+                return visit(row_key.substr(prefix.size()), value);
+              });
+}
+
+void KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
+  HARBOR_CHECK(type != Type::kNone);
+  const RowKind kind = type == Type::kString ? RowKind::kString : RowKind::kHash;
+  rows().Scan(RowKey(kind, from), PrefixEnd(RowKey(kind, "")),
+              [&](BytesView row_key, BytesView value) {
+                const Row row = ParseRow(row_key, value);
+                return Hides(row.expires_ms) || visit(row.key, type);
+              });
+}
+
+}  // namespace harbor

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "state/row_layer.h"
+#include "state/rows.h"
+#include "state/transaction.h"
+
+namespace harbor {
+
+// The reading half of a Transaction: turns rows into keys, and hides the expired ones.
+class KeyReader : public Transaction {
+ public:
+  WallMs now_ms() const final { return now_ms_; }
+  Key Get(BytesView key) final;
+  std::optional<Bytes> GetField(BytesView key, BytesView field) final;
+  void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;
+  void ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
+
+ protected:
+  virtual const Snapshot& rows() = 0;
+  // False only if there is no hash row at all.
+  virtual bool MayHaveHashes() const { return true; }
+
+  // The key's row of one type, expired or not. Its type is kNone if there is no such row.
+  Key StoredString(BytesView key);
+  Key StoredHash(BytesView key);
+  // Whether the key exists now.
+  bool IsLive(const Key& stored) { return stored.type != Type::kNone && !Hides(stored.expires_ms); }
+  // Whether this expiry time has come. If so, it counts as seen.
+  bool Hides(WallMs expires_ms);
+
+  WallMs now_ms_ = 0;
+  WallMs latest_expiry_seen_ = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "state/row_map.h"
+
+namespace harbor {
+
+// The end of a primary's log that its engine has not applied: finished batches, the open batch and
+// the open entry. Reads see all of them over the engine's snapshot. They are indexed only when
+// something reads, and only by one thread at a time.
+class PendingLog final : public Snapshot {
+ public:
+  explicit PendingLog(Applied end) : end_(end) {}
+
+  // Opens a batch, and forgets those that `base` has. `base` never goes back.
+  void Begin(std::shared_ptr<const Snapshot> base);
+  // Adds to the open entry. An effect that breaks a size limit spoils the entry instead.
+  void Add(const Effect& effect);
+  // Drops the last effect if it puts this hash's header. The caller must put it again.
+  void RetractHeader(BytesView key);
+  // The open entry's effects.
+  BytesView effects() const { return effects_; }
+  // Throws kInvalid, having dropped the open entry, if it is spoiled.
+  void CheckEntry();
+  void EndEntry(WallMs time_ms);
+  void AbandonEntry();
+  size_t batch_bytes() const { return batch_.entries.size(); }
+  // Null if the batch has no entry. Reads are not allowed until the next Begin.
+  std::shared_ptr<const Run> Finish();
+
+  // The last entry ended.
+  Applied applied() const override { return end_; }
+  std::optional<Bytes> Get(BytesView row_key) const override;
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override;
+
+ private:
+  // The changes from some point at or before the base's position up to these marks. Changes that
+  // the base has too are harmless, as replaying them would be.
+  struct Index {
+    RowMap rows;
+    size_t runs = 0;
+    size_t batch_bytes = 0;
+    size_t effects_bytes = 0;
+    size_t stale_bytes = 0;  // Of the runs in `rows` that were forgotten since.
+  };
+
+  const RowMap& Indexed() const;
+  void ClearEntry();
+
+  std::shared_ptr<const Snapshot> base_;
+  Applied end_;
+  std::deque<std::shared_ptr<const Run>> runs_;
+  size_t runs_bytes_ = 0;
+  Run batch_;
+  size_t last_batch_bytes_ = 0;
+  Bytes effects_;
+  size_t last_effect_offset_ = 0;
+  std::string spoiled_;  // Why the open entry cannot be ended.
+  mutable Index index_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,81 @@
+#include "state/row_layer.h"
+
+#include "state/rows.h"
+
+namespace harbor {
+namespace {
+
+class LayeredSnapshot final : public Snapshot {
+ public:
+  LayeredSnapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const RowLayer> layer,
+                  Applied applied)
+      : base_(std::move(base)), layer_(std::move(layer)), applied_(applied) {}
+
+  Applied applied() const override { return applied_; }
+  std::optional<Bytes> Get(BytesView row_key) const override {
+    return layer_->GetOver(*base_, row_key);
+  }
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    layer_->ScanOver(*base_, from, to, visit);
+  }
+
+ private:
+  std::shared_ptr<const Snapshot> base_;
+  std::shared_ptr<const RowLayer> layer_;
+  Applied applied_;
+};
+
+class NoRows final : public Snapshot {
+ public:
+  Applied applied() const override { return {}; }
+  std::optional<Bytes> Get(BytesView) const override { return std::nullopt; }
+  void Scan(BytesView, BytesView, const RowVisitor&) const override {}
+};
+
+// Visits the cursor's rows below `end`, or all if it is empty. False if `visit` asked to stop.
+bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit) {
+  for (; cursor.valid() && (end.empty() || cursor.key() < end); cursor.Next()) {
+    const RowLayer::Value value = cursor.value();
+    if (value && !visit(cursor.key(), *value)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<Bytes> RowLayer::GetOver(const Snapshot& base, BytesView row_key) const {
+  if (const auto found = Find(row_key)) return std::optional<Bytes>(*found);
+  if (DeletedPrefixOf(row_key)) return std::nullopt;
+  return base.Get(row_key);
+}
+
+void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to,
+                        const RowVisitor& visit) const {
+  const std::unique_ptr<Cursor> cursor = Seek(from, to);
+  bool wanted = true;
+  // The scan of `base` starts afresh after each deleted prefix, however many rows that hides.
+  std::optional<Bytes> restart(from);
+  while (restart && (to.empty() || *restart < to)) {
+    const Bytes start = *std::exchange(restart, std::nullopt);
+    base.Scan(start, to, [&](BytesView key, BytesView value) {
+      wanted = VisitBelow(*cursor, key, visit);
+      if (!wanted) return false;
+      if (const auto prefix = DeletedPrefixOf(key)) {
+        restart = PrefixEnd(*prefix);
+        return false;
+      }
+      if (!cursor->valid() || cursor->key() != key) wanted = visit(key, value);
+      return wanted;
+    });
+  }
+  if (wanted) VisitBelow(*cursor, to, visit);
+}
+
+std::shared_ptr<const Snapshot> Layered(std::shared_ptr<const Snapshot> base,
+                                        std::shared_ptr<const RowLayer> layer, Applied applied) {
+  return std::make_shared<LayeredSnapshot>(std::move(base), std::move(layer), applied);
+}
+
+std::shared_ptr<const Snapshot> EmptySnapshot() { return std::make_shared<NoRows>(); }
+
+}  // namespace harbor

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "state/engine.h"
+
+namespace harbor {
+
+using RowVisitor = std::function<bool(BytesView key, BytesView value)>;
+
+// Changes to rows, held in memory, that hide the rows of a snapshot beneath them.
+class RowLayer {
+ public:
+  // A row's new value, or nothing if it was deleted.
+  using Value = std::optional<BytesView>;
+
+  // Walks the rows that were put or deleted one by one, in order.
+  class Cursor {
+   public:
+    virtual ~Cursor() = default;
+    virtual bool valid() const = 0;
+    virtual BytesView key() const = 0;
+    virtual Value value() const = 0;
+    virtual void Next() = 0;
+  };
+
+  virtual ~RowLayer() = default;
+
+  // Nothing, unless this row was put or deleted by itself.
+  virtual std::optional<Value> Find(BytesView row_key) const = 0;
+  // Covers at least [from, to). An empty `to` has no end.
+  virtual std::unique_ptr<Cursor> Seek(BytesView from, BytesView to) const = 0;
+  // The deleted prefix that hides this row of the snapshot beneath, if there is one.
+  virtual std::optional<BytesView> DeletedPrefixOf(BytesView row_key) const = 0;
+
+  // As Snapshot's Get and Scan, of `base` with these changes.
+  std::optional<Bytes> GetOver(const Snapshot& base, BytesView row_key) const;
+  void ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit) const;
+};
+
+// `base` with the changes in `layer`, which must stay as they are.
+std::shared_ptr<const Snapshot> Layered(std::shared_ptr<const Snapshot> base,
+                                        std::shared_ptr<const RowLayer> layer, Applied applied);
+
+// No rows, at position 0.
+std::shared_ptr<const Snapshot> EmptySnapshot();
+
+}  // namespace harbor

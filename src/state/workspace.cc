@@ -1,0 +1,222 @@
+#include "state/workspace.h"
+
+#include "state/key_reader.h"
+#include "state/pending_log.h"
+#include "state/watch_table.h"
+
+namespace harbor {
+namespace {
+
+// Range deletes slow every later read of a table, so small hashes lose their fields one by one.
+constexpr uint64_t kMaxListedFields = 32;
+constexpr size_t kMaxListedNameBytes = 4 * kKiB;
+constexpr size_t kMaxListingEntryBytes = 1 * kMiB;
+
+// A sweep looks at this many hashes, and more for each expiry that was set since the last one, so
+// that it keeps pace with any load.
+constexpr size_t kMinSweepRows = 128;
+constexpr size_t kSweepRowsPerExpiry = 4;
+constexpr size_t kMaxSweepRows = 64 * 1024;
+constexpr size_t kMaxSweepKeyBytes = 512 * kKiB;
+
+class LogWorkspace final : public Workspace, private KeyReader {
+ public:
+  explicit LogWorkspace(const Snapshot& snapshot) : log_(snapshot.applied()) {
+    const Bytes hashes = RowKey(RowKind::kHash, "");
+    snapshot.Scan(hashes, PrefixEnd(hashes), [this](BytesView, BytesView) {
+      may_have_hashes_ = true;
+      return false;
+    });
+  }
+
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) override {
+    log_.Begin(std::move(snapshot));
+    now_ms_ = std::max(now_ms, log_.applied().time_ms);
+    latest_expiry_seen_ = 0;
+    watches_.Tidy();
+    return *this;
+  }
+
+  bool SetsAreBlind() const override { return !may_have_hashes_; }
+  Position last() const override { return log_.applied().position; }
+  size_t batch_bytes() const override { return log_.batch_bytes(); }
+  WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
+
+  void SweepExpired() override {
+    HARBOR_CHECK(log_.effects().empty());
+    if (!may_have_hashes_) return;
+    for (const Bytes& key : NextExpiredHashes()) {
+      // Listing the fields would cost a read for each hash, and could fail part way.
+      log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
+    }
+    // Watches are not told: these keys were gone already.
+    if (!log_.effects().empty()) log_.EndEntry(now_ms_);
+  }
+
+  std::shared_ptr<const Run> Finish(bool heartbeat) override {
+    log_.AbandonEntry();
+    if (heartbeat && log_.batch_bytes() == 0) log_.EndEntry(now_ms_);
+    return log_.Finish();
+  }
+
+ private:
+  const Snapshot& rows() override { return log_; }
+  bool MayHaveHashes() const override { return may_have_hashes_; }
+
+  void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
+    if (may_have_hashes_) DropHash(key, StoredHash(key));
+    PutString(key, value, expires_ms);
+  }
+
+  bool Delete(BytesView key) override {
+    const Key found = Get(key);
+    if (found.type == Type::kString) log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+    if (found.type == Type::kHash) DropHash(key, found);
+    return found.type != Type::kNone;
+  }
+
+  bool SetExpiry(BytesView key, WallMs expires_ms) override {
+    Key found = Get(key);
+    if (found.type == Type::kString) PutString(key, found.value, expires_ms);
+    if (found.type == Type::kHash) {
+      found.expires_ms = expires_ms;
+      PutHeader(key, found);
+      if (expires_ms != 0) ++expiries_since_sweep_;
+    }
+    return found.type != Type::kNone;
+  }
+
+  bool SetField(BytesView key, BytesView field, BytesView value) override {
+    Key hash = StoredHash(key);
+    bool existed = false;
+    if (IsLive(hash)) {
+      existed = GetField(key, field).has_value();
+    } else {
+      // An expired string may stay: no entry is older than this one, so it never shows again.
+      DropHash(key, std::exchange(hash, {}));
+    }
+    if (!existed) log_.RetractHeader(key);
+    log_.Add({.kind = EffectKind::kPutField, .key = key, .field = field, .value = value});
+    if (existed) return true;
+    ++hash.field_count;
+    PutHeader(key, hash);
+    return false;
+  }
+
+  bool DeleteField(BytesView key, BytesView field) override {
+    Key hash = StoredHash(key);
+    if (!IsLive(hash) || !GetField(key, field)) return false;
+    log_.RetractHeader(key);
+    log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
+    if (--hash.field_count > 0) {
+      PutHeader(key, hash);
+    } else {
+      log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+    }
+    return true;
+  }
+
+  void EndEntry() override {
+    log_.CheckEntry();
+    if (log_.effects().empty()) return;
+    watches_.NoteEffects(log_.effects());
+    log_.EndEntry(now_ms_);
+  }
+
+  void AbandonEntry() override { log_.AbandonEntry(); }
+
+  std::shared_ptr<KeyWatch> Watch(BytesView key) override {
+    return watches_.Watch(key, Get(key).expires_ms);
+  }
+
+  bool Changed(const KeyWatch& watch) override {
+    return watches_.Changed(watch) || Hides(watch.expires_ms);
+  }
+
+  // Entries hold no negative times; any time in the past does as well.
+  static WallMs Storable(WallMs expires_ms) { return expires_ms < 0 ? 1 : expires_ms; }
+
+  void PutString(BytesView key, BytesView value, WallMs expires_ms) {
+    log_.Add({.kind = EffectKind::kPutString,
+              .key = key,
+              .value = value,
+              .expires_ms = Storable(expires_ms)});
+  }
+
+  void PutHeader(BytesView key, const Key& hash) {
+    may_have_hashes_ = true;
+    log_.Add({.kind = EffectKind::kPutHash,
+              .key = key,
+              .field_count = hash.field_count,
+              .expires_ms = Storable(hash.expires_ms)});
+  }
+
+  // Deletes a stored hash, expired or not, with all its fields. Reads before it changes anything.
+  void DropHash(BytesView key, const Key& stored) {
+    if (stored.type != Type::kHash) return;
+    if (const auto fields = ListFewFields(key, stored)) {
+      for (const Bytes& field : *fields) {
+        log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
+      }
+    } else {
+      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
+    }
+    log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+  }
+
+  // Nothing, if naming them all would take much room.
+  std::optional<std::vector<Bytes>> ListFewFields(BytesView key, const Key& hash) {
+    if (hash.field_count > kMaxListedFields || log_.effects().size() > kMaxListingEntryBytes) {
+      return std::nullopt;
+    }
+    std::vector<Bytes> fields;
+    size_t name_bytes = 0;
+    ScanFields(key, "", [&](BytesView field, BytesView) {
+      name_bytes += key.size() + field.size();
+      if (name_bytes > kMaxListedNameBytes) return false;
+      fields.emplace_back(field);
+      return fields.size() < hash.field_count;
+    });
+    if (fields.size() < hash.field_count) return std::nullopt;
+    return fields;
+  }
+
+  // Looks at the next stretch of hashes, going round and round.
+  std::vector<Bytes> NextExpiredHashes() {
+    const Bytes hashes = RowKey(RowKind::kHash, "");
+    const size_t limit =
+        std::min(kMinSweepRows + kSweepRowsPerExpiry * expiries_since_sweep_, kMaxSweepRows);
+    std::vector<Bytes> expired;
+    size_t seen = 0;
+    size_t key_bytes = 0;
+    Bytes next;
+    log_.Scan(hashes + sweep_from_, PrefixEnd(hashes), [&](BytesView row_key, BytesView value) {
+      const Row row = ParseRow(row_key, value);
+      if (seen++ == limit || key_bytes > kMaxSweepKeyBytes) {
+        next = row.key;
+        return false;
+      }
+      if (HasExpired(row.expires_ms, now_ms_)) key_bytes += expired.emplace_back(row.key).size();
+      return true;
+    });
+    if (seen == 0 && sweep_from_.empty()) may_have_hashes_ = false;
+    sweep_from_ = std::move(next);
+    expiries_since_sweep_ -= std::min(expiries_since_sweep_, seen / kSweepRowsPerExpiry + 1);
+    return expired;
+  }
+
+  PendingLog log_;
+  WatchTable watches_;
+  bool may_have_hashes_ = false;
+  Bytes sweep_from_;
+  size_t expiries_since_sweep_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Workspace> Workspace::Create(const Snapshot& snapshot) {
+  return std::make_unique<LogWorkspace>(snapshot);
+}
+
+}  // namespace harbor
