@@ -37,6 +37,15 @@ uint32_t TableLayout::Checksum(size_t block, uint64_t offset, BytesView bytes) c
   return Crc32c(bytes, ChecksumSeed({extent_, offset * kMaxWidth + block}));
 }
 
+// Scrambled, or the stored checksum would be the same for every data cell: a CRC's residue.
+uint32_t TableLayout::WriterChecksum(size_t block, uint64_t offset, const char* cell) const {
+  return static_cast<uint32_t>(Mix(Checksum(block, offset, {cell, cell_payload_})));
+}
+
+uint32_t TableLayout::StoredChecksum(size_t block, uint64_t offset, const char* cell) const {
+  return Checksum(block, offset, {cell, cell_payload_ + kChecksumBytes});
+}
+
 // A data copy with the writer's checksums, but not yet sealed.
 Bytes TableLayout::LayOut(size_t block, BytesView payload) const {
   Bytes copy(copy_bytes(), '\0');
@@ -44,7 +53,7 @@ Bytes TableLayout::LayOut(size_t block, BytesView payload) const {
   for (size_t at = 0; at < copy.size(); at += cell_bytes(), from += cell_payload_) {
     char* cell = copy.data() + at;
     if (from < payload.size()) payload.copy(cell, cell_payload_, from);
-    Store(cell + cell_payload_, Checksum(block, at, {cell, cell_payload_}));
+    Store(cell + cell_payload_, WriterChecksum(block, at, cell));
   }
   return copy;
 }
@@ -52,8 +61,7 @@ Bytes TableLayout::LayOut(size_t block, BytesView payload) const {
 void TableLayout::Seal(size_t block, uint64_t offset, std::span<char> cells) const {
   const size_t coded = cell_payload_ + kChecksumBytes;
   for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
-    // Without the inversion, every data cell would get the same value: a CRC's residue.
-    Store(&cells[at + coded], Checksum(block, ~(offset + at), {&cells[at], coded}));
+    Store(&cells[at + coded], StoredChecksum(block, offset + at, &cells[at]));
   }
 }
 
@@ -78,19 +86,25 @@ std::vector<Bytes> TableLayout::Encode(BytesView payload) const {
   return copies;
 }
 
+uint32_t TableLayout::CopyChecksum(BytesView cells, uint32_t so_far) const {
+  for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
+    so_far = Crc32c(cells.substr(at + cell_bytes() - kChecksumBytes, kChecksumBytes), so_far);
+  }
+  return so_far;
+}
+
 bool TableLayout::Intact(size_t block, uint64_t offset, BytesView cells) const {
   if (cells.size() % cell_bytes() != 0) return false;
   const size_t coded = cell_payload_ + kChecksumBytes;
   for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
-    const uint32_t expected = Checksum(block, ~(offset + at), cells.substr(at, coded));
-    if (Load(&cells[at + coded]) != expected) return false;
+    if (Load(&cells[at + coded]) != StoredChecksum(block, offset + at, &cells[at])) return false;
   }
   return true;
 }
 
 bool TableLayout::Finish(size_t block, uint64_t offset, std::span<char> cells) const {
   for (size_t at = 0; block < code_.k && at < cells.size(); at += cell_bytes()) {
-    const uint32_t expected = Checksum(block, offset + at, {&cells[at], cell_payload_});
+    const uint32_t expected = WriterChecksum(block, offset + at, &cells[at]);
     if (Load(&cells[at + cell_payload_]) != expected) return false;
   }
   Seal(block, offset, cells);

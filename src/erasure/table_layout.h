@@ -36,6 +36,10 @@ class TableLayout {
   // The k+m copies, ready to store.
   std::vector<Bytes> Encode(BytesView payload) const;
 
+  // The checksum that the writer keeps of a whole copy. It covers the cells' own checksums, so they
+  // must be intact. Pass an earlier result to extend it.
+  uint32_t CopyChecksum(BytesView cells, uint32_t so_far = 0) const;
+
   // Whether `cells`, read at `offset` in copy `block`, are whole and intact.
   bool Intact(size_t block, uint64_t offset, BytesView cells) const;
   // Makes freshly decoded cells as they were stored. False if a data cell fails its writer's
@@ -44,6 +48,8 @@ class TableLayout {
 
  private:
   uint32_t Checksum(size_t block, uint64_t offset, BytesView bytes) const;
+  uint32_t WriterChecksum(size_t block, uint64_t offset, const char* cell) const;
+  uint32_t StoredChecksum(size_t block, uint64_t offset, const char* cell) const;
   Bytes LayOut(size_t block, BytesView payload) const;
   void Seal(size_t block, uint64_t offset, std::span<char> cells) const;
 

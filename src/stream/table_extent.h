@@ -10,12 +10,17 @@ namespace harbor {
 constexpr size_t kMaxTableExtentBytes = 20 * kMiB;
 
 // Stores `payload` at full width, starting again on other nodes when a holder fails or is slow, and
-// waiting while there are too few. Throws only kFenced.
-Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload,
-                                   Priority priority);
+// waiting while there are too few. Throws only kFenced. A code that cannot be piggybacked is plain.
+Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
+                                   Layout layout = Layout::kPiggybackedCells);
 
 // Exactly these bytes of the payload, or kUnavailable. Decodes around losses as ReadStripes does.
 Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
                             Priority priority, DamageReport report);
+
+// The whole copies `wanted`, in order, from one set of reads, and checked against the writer's
+// checksums. Those that are `lost` are read only as a last resort; others are simply fetched.
+Task<std::vector<Bytes>> RebuildTableCopies(Cluster& cluster, Extent extent, BlockSet wanted,
+                                            BlockSet lost, DamageReport report);
 
 }  // namespace harbor

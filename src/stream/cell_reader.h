@@ -1,0 +1,48 @@
+#pragma once
+
+#include "stream/extent_reader.h"
+
+namespace harbor {
+
+// The same rows of some parts of a table extent.
+struct Cells {
+  std::vector<Part> parts;
+  size_t first_row = 0;
+  size_t rows = 0;
+};
+
+// Fetches cells of one table extent from their holders, or else decodes them from others.
+class CellReader {
+ public:
+  // Holders in `lost` are asked only as a last resort.
+  CellReader(Cluster& cluster, Extent extent, Priority priority, BlockSet lost,
+             DamageReport report);
+
+  const TableLayout& layout() const { return layout_; }
+
+  // The stored bytes of each part, verified. Throws kUnavailable.
+  Task<std::vector<Bytes>> Read(Cells wanted);
+
+ private:
+  enum class Standing : uint8_t { kGood, kDoubtful, kSlow, kFailed };
+  using Fetched = std::map<Part, Bytes>;
+
+  Task<std::vector<Bytes>> ReadWithout(const Cells& wanted, std::optional<size_t> banned);
+  Task<std::vector<Bytes>> ReadInHalves(const Cells& wanted);
+  std::shared_ptr<const Recipe> Plan(const Cells& wanted, std::span<const Standing> standing) const;
+  Task<Fetched> Fetch(size_t block, Cells cells);
+  Task<std::vector<Bytes>> Compute(const Cells& wanted, std::shared_ptr<const Recipe> recipe,
+                                   Fetched fetched);
+  void CheckWholeCopies(const Cells& wanted, std::span<const Bytes> bytes) const;
+
+  Cluster& cluster_;
+  Extent extent_;
+  TableLayout layout_;
+  Priority priority_;
+  BlockSet lost_;
+  DamageReport report_;
+  std::vector<size_t> order_;
+  bool met_damage_ = false;
+};
+
+}  // namespace harbor

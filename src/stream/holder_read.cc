@@ -1,0 +1,58 @@
+#include "stream/holder_read.h"
+
+#include <algorithm>
+
+namespace harbor {
+
+std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent) {
+  std::vector<std::tuple<bool, bool, size_t>> ranked;
+  for (size_t index = 0; index < extent.holders.size(); ++index) {
+    const NodeId node = extent.holders[index].node;
+    const bool local_copy = extent.code.k == 1 && node == cluster.self();
+    ranked.emplace_back(!cluster.Healthy(node), !local_copy, index);
+  }
+  std::ranges::sort(ranked);
+  std::vector<size_t> order;
+  order.reserve(ranked.size());
+  for (const auto& [unhealthy, remote, index] : ranked) {
+    order.push_back(index);
+  }
+  return order;
+}
+
+Duration HedgeDelay(Priority priority, size_t bytes) {
+  // Going around a holder costs k reads, which must not turn a busy moment into an overload.
+  const Duration base = priority <= Priority::kRead ? 100ms : 2s;
+  return base + static_cast<int64_t>(bytes / (16 * kKiB)) * 1ms;
+}
+
+Task<std::vector<Bytes>> ReadFromHolder(Cluster& cluster, Holder holder,
+                                        std::vector<ByteRange> ranges, Priority priority) {
+  size_t total = 0;
+  for (const ByteRange& range : ranges) {
+    total += range.size;
+  }
+  // A node that is marked down is still asked, since the view may be stale, but only briefly.
+  const Member* member = cluster.view().Find(holder.node);
+  const Duration patience = !member || !member->up ? 1s : priority <= Priority::kRead ? 5s : 30s;
+  const CallOptions options{priority, patience + static_cast<int64_t>(total / kMiB) * 500ms};
+  auto pieces =
+      co_await Try(cluster.Call(holder.node, ReadRanges{holder.copy, ranges, priority}, options));
+
+  if (pieces.Is(Fault::kNotFound) || pieces.Is(Fault::kIo)) {
+    Fail(Fault::kCorrupt, "{}: {}", cluster.NameOf(holder.node), pieces.error().what());
+  }
+  if (pieces.Is(Fault::kUnreachable) || pieces.Is(Fault::kTimeout)) cluster.Suspect(holder.node);
+  if (!std::ranges::equal(*pieces, ranges, {}, &Bytes::size, &ByteRange::size)) {
+    Fail(Fault::kCorrupt, "{}: a copy is too short", cluster.NameOf(holder.node));
+  }
+  co_return std::move(*pieces);
+}
+
+void FailUnreadable(const Extent& extent, std::string_view last_problem) {
+  Fail(Fault::kUnavailable,
+       "extent {}-{} of log {} has more than {} blocks lost or out of reach ({})",
+       Raw(extent.id.epoch), extent.id.serial, Raw(extent.id.log), extent.code.m, last_problem);
+}
+
+}  // namespace harbor

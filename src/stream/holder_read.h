@@ -1,0 +1,23 @@
+#pragma once
+
+// What all readers of extents share: whom to ask, how long to wait, and what counts as damage.
+
+#include "blocks/messages.h"
+#include "stream/extent_reader.h"
+
+namespace harbor {
+
+// Block indices, best first: healthy holders before others, data before parity, and this node
+// first among plain copies.
+std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent);
+
+// How long to wait for a holder's bytes before asking others too.
+Duration HedgeDelay(Priority priority, size_t bytes);
+
+// Reads from one copy. Throws kCorrupt if the copy is missing, short or unreadable.
+Task<std::vector<Bytes>> ReadFromHolder(Cluster& cluster, Holder holder,
+                                        std::vector<ByteRange> ranges, Priority priority);
+
+[[noreturn]] void FailUnreadable(const Extent& extent, std::string_view last_problem);
+
+}  // namespace harbor

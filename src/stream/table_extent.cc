@@ -1,0 +1,164 @@
+#include "stream/table_extent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "blocks/messages.h"
+#include "cluster/placement.h"
+#include "stream/cell_reader.h"
+#include "stream/extent_writer.h"
+
+namespace harbor {
+namespace {
+
+// A longer write would keep commits waiting on the holder's device. One coded copy fits.
+constexpr size_t kMaxAppendBytes = 2 * kMiB + 64 * kKiB;
+constexpr Duration kSlowHolder = 2s;
+constexpr Duration kFirstPause = 20ms;
+constexpr Duration kLongestPause = 1s;
+
+struct Encoded {
+  std::vector<std::vector<Bytes>> appends;  // Each has a piece for every holder.
+  std::vector<uint32_t> checksums;
+};
+
+Encoded Encode(const TableLayout& layout, BytesView payload) {
+  Encoded encoded;
+  std::vector<Bytes> copies = layout.Encode(payload);
+  for (const Bytes& copy : copies) {
+    encoded.checksums.push_back(layout.CopyChecksum(copy));
+  }
+  if (layout.copy_bytes() <= kMaxAppendBytes) {
+    encoded.appends.push_back(std::move(copies));
+    return encoded;
+  }
+  for (size_t at = 0; at < layout.copy_bytes(); at += kMaxAppendBytes) {
+    std::vector<Bytes>& pieces = encoded.appends.emplace_back();
+    for (const Bytes& copy : copies) {
+      pieces.push_back(copy.substr(at, kMaxAppendBytes));
+    }
+  }
+  return encoded;
+}
+
+Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payload,
+             Priority priority) {
+  const TableLayout layout(extent.id, extent.code, extent.layout, payload->size());
+  Encoded encoded = co_await Blocking([layout, payload] { return Encode(layout, *payload); });
+  for (std::vector<Bytes>& pieces : encoded.appends) {
+    const size_t size = pieces[0].size();
+    co_await AppendToHolders(cluster, extent, extent.length, std::move(pieces), priority,
+                             kSlowHolder);
+    extent.length += size;
+  }
+  extent.payload_bytes = payload->size();
+  extent.stripes = layout.rows() * layout.coder().parts();
+  extent.checksums = std::move(encoded.checksums);
+}
+
+Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<const Bytes> payload,
+                            Priority priority, Layout layout) {
+  const std::vector<NodeId> nodes = PlaceInGroup(cluster, Random());
+  const auto full = [&](NodeId node) { return cluster.view().Find(node)->full; };
+  if (priority > Priority::kFlush && std::ranges::any_of(nodes, full)) {
+    Fail(Fault::kNoSpace, "only the reserve is left on the disks");
+  }
+  DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kTable, nodes);
+  fresh.extent.layout = Coder::CanPiggyback(fresh.extent.code) ? layout : Layout::kPlainCells;
+  Result<> stored = co_await Try(Store(cluster, fresh.extent, std::move(payload), priority));
+  if (stored.ok()) co_return fresh;
+
+  // No directory has heard of these copies. The sweep finds any that this misses.
+  for (const NodeId node : nodes) {
+    (void)cluster.Call(node, DeleteCopies{ids.epoch(), {fresh.extent.id}}, {priority});
+  }
+  throw Error(stored.error());
+}
+
+// The cells from `first` to before `end`, in runs that each lie in one copy.
+std::vector<Cells> RunsOf(const TableLayout& layout, size_t first, size_t end) {
+  const size_t parts = layout.coder().parts();
+  std::vector<Cells> runs;
+  while (first < end) {
+    const size_t nth_part = first / layout.rows();
+    const Part part{static_cast<uint8_t>(nth_part / parts), static_cast<uint8_t>(nth_part % parts)};
+    const size_t row = first % layout.rows();
+    const size_t rows = std::min(layout.rows() - row, end - first);
+    if (part.number > 0 && rows == layout.rows() && !runs.empty() && runs.back().rows == rows) {
+      runs.back().parts.push_back(part);
+    } else {
+      runs.push_back({{part}, row, rows});
+    }
+    first += rows;
+  }
+  return runs;
+}
+
+}  // namespace
+
+Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
+                                   Layout layout) {
+  HARBOR_CHECK(payload.size() <= kMaxTableExtentBytes);
+  const auto shared = std::make_shared<const Bytes>(std::move(payload));
+  for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    auto written = co_await Try(WriteOnce(cluster, ids, shared, priority, layout));
+    if (written.ok() || written.Is(Fault::kFenced)) co_return std::move(*written);
+    if (pause == kFirstPause) {
+      spdlog::info("log {} writes a table extent again: {}", Raw(ids.log()),
+                   written.error().what());
+    }
+    co_await Sleep(pause);
+  }
+}
+
+Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
+                            Priority priority, DamageReport report) {
+  if (offset > extent.payload_bytes || size > extent.payload_bytes - offset) {
+    Fail(Fault::kInvalid, "{} bytes at {} are not in a table extent of {}", size, offset,
+         extent.payload_bytes);
+  }
+  if (size == 0) co_return Bytes();
+  CellReader reader(cluster, std::move(extent), priority, {}, std::move(report));
+  const TableLayout& layout = reader.layout();
+  const size_t per_cell = layout.cell_payload();
+  const std::vector<Cells> runs =
+      RunsOf(layout, offset / per_cell, (offset + size + per_cell - 1) / per_cell);
+
+  std::vector<std::vector<Bytes>> stored(runs.size());
+  Gather<std::vector<Bytes>> reads;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    reads.Add(i, reader.Read(runs[i]));
+  }
+  while (auto answer = co_await reads.Next()) {
+    stored[answer->tag] = std::move(*answer->result);
+  }
+
+  Bytes payload;
+  payload.reserve(size);
+  size_t skip = offset % per_cell;
+  for (const std::vector<Bytes>& run : stored) {
+    for (const Bytes& cells : run) {
+      for (size_t at = 0; at < cells.size(); at += layout.cell_bytes(), skip = 0) {
+        payload.append(cells, at + skip, std::min(per_cell - skip, size - payload.size()));
+      }
+    }
+  }
+  co_return payload;
+}
+
+Task<std::vector<Bytes>> RebuildTableCopies(Cluster& cluster, Extent extent, BlockSet wanted,
+                                            BlockSet lost, DamageReport report) {
+  CellReader reader(cluster, std::move(extent), Priority::kRepair, lost, std::move(report));
+  const TableLayout& layout = reader.layout();
+  const std::vector<Part> parts = layout.coder().PartsOf(wanted);
+  std::vector<Bytes> pieces = co_await reader.Read({parts, 0, layout.rows()});
+  std::vector<Bytes> copies;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].number == 0) copies.emplace_back().reserve(layout.copy_bytes());
+    copies.back() += pieces[i];
+  }
+  co_return copies;
+}
+
+}  // namespace harbor
