@@ -26,6 +26,7 @@ class ExtentWriter {
 
   // At its committed length.
   const Extent& extent() const { return fresh_.extent; }
+  const Draft& draft() const { return fresh_.draft; }
   std::vector<NodeId> nodes() const;
 
   // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.

@@ -1,0 +1,1 @@
+harbor_layer(partition USES repair state stream zstd TEST_USES sim)

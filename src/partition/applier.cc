@@ -1,0 +1,103 @@
+#include "partition/applier.h"
+
+#include <spdlog/spdlog.h>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kApplyBytes = 1 * kMiB;
+// Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
+constexpr Duration kGatherTime = 10ms;
+
+Task<> Await(Future<> future) { co_await future.Get(); }
+
+}  // namespace
+
+Applier::Applier(Tenure& tenure, Directory& directory, Log& log, EngineFactory& engines)
+    : tenure_(tenure),
+      directory_(directory),
+      log_(log),
+      engines_(engines),
+      files_(tenure, directory),
+      scope_(tenure.CloseOnError()) {
+  scope_.Spawn(Run());
+}
+
+Task<> Applier::Run() {
+  while (true) {
+    auto ended = co_await Try(OpenAndFollow());
+    engine_calls_.Cancel();
+    engine_.reset();
+    if (ended.Is(Fault::kFenced)) *ended;
+    problem_ = fmt::format("the state cannot be read: {}", ended.error().what());
+    spdlog::warn("log {}: {}", Raw(tenure_.claim.log()), problem_);
+    ++failures_;
+    progressed_.Notify();
+    co_await Sleep(500ms);
+    // The next engine must see every file change that the last one had asked for.
+    if (tenure_.writable) co_await directory_.Commit({}).Get();
+  }
+}
+
+Task<> Applier::OpenAndFollow() {
+  failure_ = {};
+  engine_ = co_await engines_.Open(files_);
+  problem_.clear();
+  progressed_.Notify();
+  co_await FirstOf(Follow(), Await(failure_));
+}
+
+Position Applier::Next() const {
+  // A seed's first rows may not have reached the files yet.
+  return directory_.state().seed.copying ? log_.last() + 1 : applied() + 1;
+}
+
+Task<> Applier::Follow() {
+  while (true) {
+    while (Next() > log_.last()) {
+      co_await log_.grew().Wait();
+    }
+    const bool few = log_.BytesAfter(applied()) < kApplyBytes / 4;
+    if (few && wanted_ <= applied()) co_await hurry_.WaitFor(kGatherTime);
+    co_await engine_->Apply(co_await log_.Read(Next(), kApplyBytes, Priority::kRead));
+    progressed_.Notify();
+  }
+}
+
+Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position) {
+  const uint64_t failures = failures_;
+  while (!engine_ || applied() < position) {
+    if (failures_ != failures) throw Error(Fault::kUnavailable, problem_);
+    wanted_ = std::max(wanted_, position);
+    hurry_.Notify();
+    co_await progressed_.Wait();
+  }
+  co_return engine_->TakeSnapshot();
+}
+
+Task<> Applier::CatchUpTo(uint64_t bytes) {
+  while (log_.BytesAfter(applied()) > bytes) {
+    hurry_.Notify();
+    co_await progressed_.Wait();
+  }
+}
+
+Task<> Applier::InEngine(Task<> call) {
+  const Future<> failure = failure_;
+  auto outcome = co_await Start(engine_calls_, std::move(call)).Outcome();
+  if (outcome.ok()) co_return;
+  failure.Set(outcome.error());
+  Fail(Fault::kUnavailable, "the state cannot be written: {}", outcome.error().what());
+}
+
+Task<> Applier::Flush() {
+  co_await SnapshotFrom(directory_.state().seed.copying ? 0 : log_.last());
+  co_await InEngine(engine_->Flush());
+}
+
+Task<> Applier::Load(Rows rows) {
+  co_await SnapshotFrom(0);
+  co_await InEngine(engine_->Load(std::move(rows), log_.end()));
+}
+
+}  // namespace harbor

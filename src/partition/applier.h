@@ -1,0 +1,54 @@
+#pragma once
+
+#include "partition/directory_files.h"
+#include "partition/log.h"
+
+namespace harbor {
+
+// Keeps a log's engine open and following the committed entries. If the engine fails it is opened
+// again; the log goes on meanwhile.
+class Applier {
+ public:
+  Applier(Tenure& tenure, Directory& directory, Log& log, EngineFactory& engines);
+
+  // 0 while the engine is not open.
+  Position applied() const { return engine_ ? engine_->applied().position : 0; }
+  Position flushed() const { return engine_ ? engine_->flushed().position : 0; }
+  // Counts the times that the engine has lost what it had not flushed.
+  uint64_t failures() const { return failures_; }
+  const std::string& problem() const { return problem_; }
+
+  // A snapshot that covers `position`. Throws kUnavailable if the engine fails first.
+  Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position);
+  // Waits until at most `bytes` of this owner's commits are still to be applied.
+  Task<> CatchUpTo(uint64_t bytes);
+
+  // These throw if the engine fails. Flush covers all that was committed at the call.
+  Task<> Flush();
+  Task<> Load(Rows rows);
+
+ private:
+  Task<> Run();
+  Task<> OpenAndFollow();
+  Task<> Follow();
+  Position Next() const;
+  // Runs a call into the engine so that it ends if the engine is closed.
+  Task<> InEngine(Task<> call);
+
+  Tenure& tenure_;
+  Directory& directory_;
+  Log& log_;
+  EngineFactory& engines_;
+  DirectoryFiles files_;
+  std::unique_ptr<Engine> engine_;
+  Future<> failure_;  // Of the engine that is open.
+  uint64_t failures_ = 0;
+  Position wanted_ = 0;  // Someone is waiting for this to be applied.
+  std::string problem_;
+  Signal progressed_;
+  Signal hurry_;
+  Scope engine_calls_;
+  Scope scope_;
+};
+
+}  // namespace harbor

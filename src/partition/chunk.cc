@@ -1,0 +1,86 @@
+#include "partition/chunk.h"
+
+#include <zstd.h>
+
+namespace harbor {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+
+Chunk ChunkOf(const Run& run, bool compressed, Bytes bytes) {
+  return {run.first, run.last, run.first_time_ms, run.last_time_ms, compressed, std::move(bytes)};
+}
+
+}  // namespace
+
+Bytes Compress(BytesView bytes) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  Bytes out(ZSTD_compressBound(bytes.size()), '\0');
+  const size_t size = ZSTD_compressCCtx(context.get(), out.data(), out.size(), bytes.data(),
+                                        bytes.size(), kCompressionLevel);
+  HARBOR_CHECK(!ZSTD_isError(size));
+  out.resize(size);
+  return out;
+}
+
+Bytes Decompress(BytesView bytes) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  const auto claimed = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (claimed > kMaxMessageBytes) Fail(Fault::kCorrupt, "compressed data has no valid size");
+  Bytes out(claimed, '\0');
+  const size_t size =
+      ZSTD_decompressDCtx(context.get(), out.data(), out.size(), bytes.data(), bytes.size());
+  if (size != claimed) Fail(Fault::kCorrupt, "compressed data is damaged");
+  return out;
+}
+
+Chunk PlainChunk(const Run& run) { return ChunkOf(run, false, run.entries); }
+
+Chunk CompressedChunk(const Run& run) {
+  Bytes bytes = Compress(run.entries);
+  if (bytes.size() >= run.entries.size()) return PlainChunk(run);
+  return ChunkOf(run, true, std::move(bytes));
+}
+
+RunPtr RunOf(Chunk chunk) {
+  Bytes entries = chunk.compressed ? Decompress(chunk.bytes) : std::move(chunk.bytes);
+  return std::make_shared<const Run>(
+      Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, std::move(entries)});
+}
+
+void CheckRun(const Run& run) {
+  BytesView rest = run.entries;
+  uint64_t count = 0;
+  WallMs time_ms = run.first_time_ms;
+  while (auto entry = TakeEntry(rest)) {
+    const bool in_order = count++ == 0 ? entry->time_ms == time_ms : entry->time_ms >= time_ms;
+    if (!in_order) Fail(Fault::kCorrupt, "entry times go back");
+    time_ms = entry->time_ms;
+    while (TakeEffect(entry->effects)) {
+    }
+  }
+  if (run.first == 0 || run.last < run.first || count - 1 != run.last - run.first ||
+      time_ms != run.last_time_ms) {
+    Fail(Fault::kCorrupt, "{} entries claim to be {} to {}", count, run.first, run.last);
+  }
+}
+
+RunPtr Slice(const RunPtr& run, Position first, Position last) {
+  if (first <= run->first && last >= run->last) return run;
+  Run slice{.first = std::max(first, run->first), .last = std::min(last, run->last)};
+  HARBOR_CHECK(slice.first <= slice.last);
+  BytesView rest = run->entries;
+  for (Position position = run->first; position <= slice.last; ++position) {
+    const std::optional<Entry> entry = TakeEntry(rest);
+    if (!entry) Fail(Fault::kCorrupt, "entry {} is missing from its run", position);
+    if (position < slice.first) continue;
+    if (position == slice.first) slice.first_time_ms = entry->time_ms;
+    slice.last_time_ms = entry->time_ms;
+    slice.entries += entry->encoded;
+  }
+  return std::make_shared<const Run>(std::move(slice));
+}
+
+}  // namespace harbor

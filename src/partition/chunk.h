@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "base/pack.h"
+#include "state/entry.h"
+
+namespace harbor {
+
+using RunPtr = std::shared_ptr<const Run>;
+
+// A run of entries as it is stored and shipped. A standby stores the chunks that it is sent, so
+// they are compressed only once.
+struct Chunk {
+  Position first = 0;
+  Position last = 0;
+  WallMs first_time_ms = 0;
+  WallMs last_time_ms = 0;
+  bool compressed = false;
+  Bytes bytes;
+  MSGPACK_DEFINE(first, last, first_time_ms, last_time_ms, compressed, bytes);
+};
+
+// These may be called from any thread.
+Bytes Compress(BytesView bytes);
+Bytes Decompress(BytesView bytes);  // Throws kCorrupt.
+
+Chunk PlainChunk(const Run& run);
+Chunk CompressedChunk(const Run& run);
+RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
+
+// Throws kCorrupt unless the run holds exactly the well-formed entries that it claims.
+void CheckRun(const Run& run);
+// The entries of `run` from `first` to `last`, which must overlap it.
+RunPtr Slice(const RunPtr& run, Position first, Position last);
+
+}  // namespace harbor

@@ -1,0 +1,102 @@
+#include "partition/directory.h"
+
+namespace harbor {
+
+Directory::Directory(Tenure& tenure, DirectoryState state, std::optional<Extent> inherited)
+    : tenure_(tenure), state_(std::move(state)), scope_(tenure.CloseOnError()) {
+  if (inherited) former_.push_back(std::move(*inherited));
+}
+
+Task<> Directory::Establish() {
+  co_await MoveToNewExtent(state_);
+  scope_.Spawn(CommitEdits());
+  scope_.Spawn(WatchHolders());
+}
+
+Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
+  if (!tenure_.writable) return Failed<Done>(Fault::kUnavailable, tenure_.problem);
+  queue_.push_back({std::move(edit), std::move(drafts), {}});
+  queue_.back().committed.MayTakeEffect();
+  work_.Notify();
+  return queue_.back().committed.future();
+}
+
+std::vector<Extent> Directory::extents() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->extent());
+  return extents;
+}
+
+Task<> Directory::CommitEdits() {
+  while (true) {
+    while (queue_.empty() && !move_now_) {
+      co_await work_.Wait();
+    }
+    // They stay in the queue meanwhile, so their drafts are held even if this task fails.
+    std::vector<Edit> edits;
+    for (Pending& pending : queue_) {
+      edits.push_back(std::move(pending.edit));
+    }
+    if (move_now_ || !co_await writer_->Append(PackStripe(edits))) {
+      co_await MoveOnceThereAreNodes(edits);
+    }
+    for (const Edit& edit : edits) {
+      std::vector<Holder> unused = state_.Apply(edit);
+      queue_.front().committed.Set(Done{});
+      queue_.pop_front();
+      if (!unused.empty()) tenure_.Release(std::move(unused));
+    }
+    changed_.Notify();
+  }
+}
+
+Task<> Directory::MoveOnceThereAreNodes(const std::vector<Edit>& edits) {
+  DirectoryState next = state_;
+  for (const Edit& edit : edits) {
+    next.Apply(edit);
+  }
+  while (true) {
+    auto moved = co_await Try(MoveToNewExtent(next));
+    if (!moved.Is(Fault::kUnavailable)) {
+      *moved;
+      co_return;
+    }
+    co_await tenure_.cluster.changed().WaitFor(1s);
+  }
+}
+
+Task<> Directory::MoveToNewExtent(const DirectoryState& state) {
+  const auto snapshot = [&state](const Extent& self) {
+    return PackStripe(DirectorySnapshot{self, state});
+  };
+  do {
+    auto fresh = co_await tenure_.OpenExtent(StreamKind::kDirectory, {}, snapshot);
+    if (writer_) former_.push_back(writer_->extent());
+    writer_ = std::move(fresh);
+    snapshot_bytes_ = writer_->extent().payload_bytes;
+    co_await tenure_.claim.MovePointer(PackMeta(Pointer{writer_->extent()}));
+  } while (!co_await writer_->Append(PackStripe(std::vector<Edit>{})));
+  abandoned_ = move_now_ = false;
+  for (Extent& extent : std::exchange(former_, {})) {
+    tenure_.Release(std::move(extent.holders));
+  }
+}
+
+Task<> Directory::WatchHolders() {
+  while (true) {
+    co_await Sleep(250ms);
+    const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
+    const bool too_long = edit_bytes > std::max(tenure_.options.directory_bytes, snapshot_bytes_);
+    if (move_now_ || !former_.empty() || !(too_long || abandoned_ || !writer_->Sound())) continue;
+    // A move that cannot finish would stop edits that can still be committed here.
+    if (!tenure_.FullWidth()) continue;
+    const CopyId in_use = writer_->extent().id;
+    auto owner = co_await Try(tenure_.claim.Confirm());
+    if (owner.Is(Fault::kFenced)) *owner;
+    if (!owner.ok() || writer_->extent().id != in_use) continue;
+    move_now_ = true;
+    work_.Notify();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "partition/formats.h"
+#include "partition/tenure.h"
+#include "runtime/promise.h"
+
+namespace harbor {
+
+// A log's directory: one extent that starts with a snapshot and goes on with edits. When a holder
+// fails or the edits grow long, a new snapshot starts a new extent and etcd's pointer moves to it.
+class Directory {
+ public:
+  // `inherited` is the extent that the state was read from, if any.
+  Directory(Tenure& tenure, DirectoryState state, std::optional<Extent> inherited);
+
+  // Commits the state to an extent of this epoch, and starts taking edits. Throws kUnavailable if
+  // there are too few nodes.
+  Task<> Establish();
+
+  // Only what is committed.
+  const DirectoryState& state() const { return state_; }
+  Signal& changed() { return changed_; }
+
+  // Edits apply in the order given, and wait for as long as there are too few nodes. `drafts` are
+  // held until then, even if the caller gives up.
+  Future<> Commit(Edit edit, std::vector<Draft> drafts = {});
+
+  // Its extents that may still be needed; the last is the one in use.
+  std::vector<Extent> extents() const;
+  // Moves to a new extent when that is possible.
+  void Abandon() { abandoned_ = true; }
+
+ private:
+  struct Pending {
+    Edit edit;
+    std::vector<Draft> drafts;
+    Promise<> committed;
+  };
+
+  Task<> CommitEdits();
+  Task<> WatchHolders();
+  Task<> MoveToNewExtent(const DirectoryState& state);
+  Task<> MoveOnceThereAreNodes(const std::vector<Edit>& edits);
+
+  Tenure& tenure_;
+  DirectoryState state_;
+  std::unique_ptr<ExtentWriter> writer_;
+  // Extents that the pointer has named, until a later one is known to be in use.
+  std::vector<Extent> former_;
+  uint64_t snapshot_bytes_ = 0;
+  std::deque<Pending> queue_;
+  bool abandoned_ = false;
+  bool move_now_ = false;
+  Signal work_;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,41 @@
+#include "partition/directory_catalog.h"
+
+namespace harbor {
+
+std::vector<Extent> DirectoryCatalog::open() const {
+  const DirectoryState& state = directory_.state();
+  std::vector<Extent> extents = directory_.extents();
+  const Extent* in_use = writer_.open();
+  for (const std::optional<Extent>& recorded : {state.open, state.spare}) {
+    if (!recorded) continue;
+    extents.push_back(in_use != nullptr && in_use->id == recorded->id ? *in_use : *recorded);
+  }
+  return extents;
+}
+
+void DirectoryCatalog::Abandon(const CopyId& extent) {
+  if (directory_.extents().back().id == extent) directory_.Abandon();
+  writer_.Abandon(extent);
+}
+
+Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Draft draft) {
+  const Edit::ReplaceHolder replace{extent, static_cast<uint32_t>(index), holder};
+  co_await directory_.Commit({.replace_holder = replace}, {std::move(draft)}).Get();
+}
+
+void DirectoryCatalog::ExpectTrimThrough(Position position) {
+  const DirectoryState& state = directory_.state();
+  fading_.clear();
+  for (const Segment& segment : state.segments) {
+    if (segment.last > position) break;
+    fading_.insert(segment.extent);
+  }
+  for (size_t i = 0; i + 1 < state.checkpoints.size(); ++i) {
+    if (state.checkpoints[i + 1].low > position) break;
+    for (const auto& [name, file] : state.checkpoints[i].files) {
+      if (!state.files.contains(name)) fading_.insert(file.extents.begin(), file.extents.end());
+    }
+  }
+}
+
+}  // namespace harbor

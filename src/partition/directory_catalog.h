@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "partition/log_writer.h"
+#include "repair/catalog.h"
+
+namespace harbor {
+
+// Shows a log's directory to repair.
+class DirectoryCatalog final : public Catalog {
+ public:
+  DirectoryCatalog(Tenure& tenure, Directory& directory, LogWriter& writer)
+      : tenure_(tenure), directory_(directory), writer_(writer) {}
+
+  CopyIds& ids() override { return tenure_.ids; }
+  const std::map<CopyId, Extent>& sealed() const override { return directory_.state().extents; }
+  std::vector<Extent> open() const override;
+  void Abandon(const CopyId& extent) override;
+  bool Fading(const CopyId& extent) const override { return fading_.contains(extent); }
+  Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
+  bool writable() const override { return tenure_.writable && !tenure_.closed; }
+
+  // Notes which extents will be gone once the log is trimmed through `position`.
+  void ExpectTrimThrough(Position position);
+
+ private:
+  Tenure& tenure_;
+  Directory& directory_;
+  LogWriter& writer_;
+  std::set<CopyId> fading_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,101 @@
+#include "partition/directory_files.h"
+
+#include "stream/table_extent.h"
+
+namespace harbor {
+namespace {
+
+class Table final : public FileStore::TableWriter {
+ public:
+  Table(Tenure& tenure, Directory& directory) : tenure_(tenure), directory_(directory) {}
+
+  Task<> Add(Bytes part, Priority priority) override {
+    DraftExtent stored =
+        co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(part), priority);
+    extents_.push_back(std::move(stored.extent));
+    drafts_.push_back(std::move(stored.draft));
+  }
+
+  Task<> Finish(std::string name) override {
+    Edit::WriteFile write{.name = std::move(name), .extents = std::move(extents_)};
+    co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts_)).Get();
+  }
+
+ private:
+  Tenure& tenure_;
+  Directory& directory_;
+  std::vector<Extent> extents_;
+  std::vector<Draft> drafts_;
+};
+
+}  // namespace
+
+const StoredFile& DirectoryFiles::Find(const std::string& name) const {
+  const StoredFiles& files = directory_.state().files;
+  const auto found = files.find(name);
+  if (found == files.end()) Fail(Fault::kNotFound, "there is no file {}", name);
+  return found->second;
+}
+
+std::vector<std::string> DirectoryFiles::List() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : directory_.state().files) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+std::optional<uint64_t> DirectoryFiles::SizeOf(const std::string& name) const {
+  if (!directory_.state().files.contains(name)) return std::nullopt;
+  return Find(name).size;
+}
+
+Task<Bytes> DirectoryFiles::Read(std::string name, uint64_t offset, size_t size,
+                                 Priority priority) {
+  const StoredFile& file = Find(name);
+  if (offset >= file.size) co_return Bytes();
+  if (file.extents.empty()) co_return file.small.substr(offset, size);
+
+  // The directory may change during a read, so work from a copy.
+  std::vector<Extent> extents;
+  uint64_t start = 0;  // Of the first of them, in the file.
+  uint64_t end = 0;
+  for (const CopyId& id : file.extents) {
+    const Extent& extent = directory_.state().extents.at(id);
+    if (end > offset && end - offset >= size) break;
+    end += extent.payload_bytes;
+    if (end <= offset) start = end;
+    if (end > offset) extents.push_back(extent);
+  }
+  Bytes bytes;
+  uint64_t skip = offset - start;
+  for (Extent& extent : extents) {
+    const size_t wanted = std::min(size - bytes.size(), extent.payload_bytes - skip);
+    Bytes part = co_await ReadTableExtent(tenure_.cluster, std::move(extent), skip, wanted,
+                                          priority, tenure_.ReportDamage());
+    if (extents.size() == 1) co_return part;
+    bytes += part;
+    skip = 0;
+  }
+  co_return bytes;
+}
+
+Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
+  Edit::WriteFile write{std::move(name), std::move(bytes), append};
+  co_await directory_.Commit({.write_file = std::move(write)}).Get();
+}
+
+std::unique_ptr<FileStore::TableWriter> DirectoryFiles::NewTable() {
+  return std::make_unique<Table>(tenure_, directory_);
+}
+
+Task<> DirectoryFiles::Rename(std::string from, std::string to) {
+  Find(from);
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(from), std::move(to)}}).Get();
+}
+
+Task<> DirectoryFiles::Remove(std::string name) {
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(name)}}).Get();
+}
+
+}  // namespace harbor

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "partition/directory.h"
+
+namespace harbor {
+
+// An engine's files, kept in a log's directory and in table extents.
+class DirectoryFiles final : public FileStore {
+ public:
+  DirectoryFiles(Tenure& tenure, Directory& directory) : tenure_(tenure), directory_(directory) {}
+
+  bool writable() const override { return tenure_.writable; }
+  std::vector<std::string> List() const override;
+  std::optional<uint64_t> SizeOf(const std::string& name) const override;
+  Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override;
+  Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;
+  std::unique_ptr<TableWriter> NewTable() override;
+  Task<> Rename(std::string from, std::string to) override;
+  Task<> Remove(std::string name) override;
+
+ private:
+  const StoredFile& Find(const std::string& name) const;
+
+  Tenure& tenure_;
+  Directory& directory_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,143 @@
+#pragma once
+
+// What a log's directory holds, and the edits that change it. No I/O.
+
+#include <deque>
+
+#include "partition/history.h"
+#include "state/engine.h"
+#include "stream/extent.h"
+
+namespace harbor {
+
+// The entries in one log extent.
+struct Segment {
+  CopyId extent;
+  Position first = 0;
+  Position last = 0;  // first - 1 while it has none.
+  WallMs first_time_ms = 0;
+  WallMs last_time_ms = 0;
+
+  bool empty() const { return last < first; }
+  MSGPACK_DEFINE(extent, first, last, first_time_ms, last_time_ms);
+};
+
+// One of the engine's files: either small, and held here, or a table, held in extents.
+struct StoredFile {
+  Bytes small;
+  std::vector<CopyId> extents;
+  uint64_t size = 0;
+  MSGPACK_DEFINE(small, extents, size);
+};
+
+using StoredFiles = std::map<std::string, StoredFile>;
+
+// The engine's files at one moment. They hold the state at some position from `low` to `high`, so
+// with the log from `low` they give the state at any position from `high` on.
+struct Checkpoint {
+  Position low = 0;
+  Applied high;
+  WallMs taken_ms = 0;
+  StoredFiles files;
+  MSGPACK_DEFINE(low, high, taken_ms, files);
+};
+
+// A copy that began from another cluster's rows instead of from the first entry.
+struct Seed {
+  bool copying = false;
+  ClusterId source{};
+  uint64_t source_era = 0;
+  Bytes next_row;         // The rows before this one are in files.
+  Position ready_at = 0;  // The rows are of mixed ages until the log reaches this position.
+  MSGPACK_DEFINE(copying, source, source_era, next_row, ready_at);
+};
+
+// What a standby knows about where its entries come from.
+struct Origin {
+  std::string name;
+  std::vector<Address> addresses;  // So that shipping can be reversed after a promotion.
+  Filter filter;                   // The keys that this copy holds.
+  MSGPACK_DEFINE(name, addresses, filter);
+};
+
+// Any of its parts may be set. They apply together.
+struct Edit {
+  // Seals the open extent, if `sealed` is set, and names the log's open and spare extents.
+  struct Roll {
+    std::optional<Extent> sealed;
+    Segment segment;
+    Extent open;
+    Extent spare;
+    MSGPACK_DEFINE(sealed, segment, open, spare);
+  };
+  struct WriteFile {
+    std::string name;
+    Bytes small;
+    bool append = false;
+    std::vector<Extent> extents;
+    MSGPACK_DEFINE(name, small, append, extents);
+  };
+  // With no `to`, removes the file.
+  struct MoveFile {
+    std::string from;
+    std::optional<std::string> to;
+    MSGPACK_DEFINE(from, to);
+  };
+  struct ReplaceHolder {
+    CopyId extent;
+    uint32_t index = 0;
+    Holder holder;
+    MSGPACK_DEFINE(extent, index, holder);
+  };
+  // Void if the settings have changed since it was decided.
+  struct Trim {
+    uint64_t settings_version = 0;
+    uint32_t checkpoints = 0;  // How many of the oldest to drop.
+    Position through = 0;
+    MSGPACK_DEFINE(settings_version, checkpoints, through);
+  };
+
+  std::optional<Settings> settings;
+  std::optional<Term> term;
+  std::optional<Roll> roll;
+  std::optional<WriteFile> write_file;
+  std::optional<MoveFile> move_file;
+  std::optional<ReplaceHolder> replace_holder;
+  std::optional<Checkpoint> checkpoint;  // Its files are those that exist when it applies.
+  std::optional<Trim> trim;
+  std::optional<Origin> origin;
+  std::optional<Applied> start_after;  // Makes an empty log begin after this entry, for a seed.
+  std::optional<Seed> seed;
+  std::optional<Position> rewind_to;
+  MSGPACK_DEFINE(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
+                 origin, start_after, seed, rewind_to);
+};
+
+struct DirectoryState {
+  static constexpr size_t kMaxCheckpoints = 3;
+
+  Settings settings;
+  History history;
+  Origin origin;
+  Seed seed;
+  std::map<CopyId, Extent> extents;  // All sealed ones, of the log and of tables.
+  Applied trimmed;                   // The entry before the first that is kept.
+  std::deque<Segment> segments;
+  std::optional<Extent> open;  // Goes on after the segments. Its length is a floor.
+  std::optional<Extent> spare;
+  StoredFiles files;
+  std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
+  std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
+
+  // Yields the copies that nothing needs any more.
+  std::vector<Holder> Apply(const Edit& edit);
+  // Forgets those of the `candidates` that no file or checkpoint has, and yields their copies.
+  std::vector<Holder> DropUnused(std::span<const CopyId> candidates);
+  // The last entry of the sealed extents.
+  Applied SealedEnd() const;
+
+  MSGPACK_DEFINE(settings, history, origin, seed, extents, trimmed, segments, open, spare, files,
+                 checkpoints, rewind_to);
+};
+
+}  // namespace harbor

@@ -1,0 +1,218 @@
+#include "partition/executor.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+#include "partition/takeover.h"
+
+namespace harbor {
+
+// Owns all that it touches, since it may run on another thread after the log has closed.
+struct Executor::Batch {
+  std::shared_ptr<Workspace> workspace;
+  std::shared_ptr<const Snapshot> snapshot;
+  Applied log_end;
+  WallMs now_ms = 0;
+  size_t byte_limit = 0;
+  bool heartbeat = false;
+  bool sweep = false;
+  std::vector<std::shared_ptr<Job>> jobs;
+
+  std::vector<Result<Position>> outcomes;  // Of the jobs that fitted.
+  RunPtr run;
+
+  void Execute() {
+    Transaction& transaction = workspace->Begin(std::move(snapshot), now_ms);
+    for (const auto& job : jobs) {
+      if (workspace->batch_bytes() >= byte_limit) break;
+      const Position before = workspace->last();
+      try {
+        job->Run(transaction);
+        outcomes.emplace_back(workspace->last());
+      } catch (const Error& error) {
+        transaction.AbandonEntry();
+        const bool wrote = workspace->last() != before;
+        outcomes.emplace_back(Error(wrote ? Fault::kUnknownOutcome : error.fault(), error.what()));
+      }
+    }
+    if (sweep && workspace->batch_bytes() < byte_limit) SweepIfReadable(transaction);
+    run = workspace->Finish(heartbeat || workspace->latest_expiry_seen() > log_end.time_ms);
+  }
+
+  void SweepIfReadable(Transaction& transaction) const {
+    try {
+      workspace->SweepExpired();
+    } catch (const Error&) {
+      transaction.AbandonEntry();
+    }
+  }
+};
+
+Executor::Executor(Tenure& tenure, Directory& directory, Log& log, Applier& applier,
+                   OwnershipProof& proof, Mutex& turn)
+    : tenure_(tenure),
+      directory_(directory),
+      log_(log),
+      applier_(applier),
+      proof_(proof),
+      turn_(turn),
+      scope_(tenure.CloseOnError()) {
+  scope_.Spawn(Run());
+}
+
+std::optional<Error> Executor::WhyNotWritable() const {
+  const DirectoryState& state = directory_.state();
+  if (stopped_ || tenure_.closed) return Error(Fault::kNotOwner, "the log is moving");
+  if (state.settings.role != Role::kPrimary || deposed_era_ == state.settings.era) {
+    return Error(Fault::kReadOnly, "this cluster is not the primary");
+  }
+  if (!tenure_.writable) return Error(Fault::kUnavailable, tenure_.problem);
+  if (!IsWhole(state, log_.last())) return Error(Fault::kUnavailable, "the log is being seeded");
+  return std::nullopt;
+}
+
+Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
+  if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
+  waiting_.push_back({std::move(job), {}});
+  work_.Notify();
+  return waiting_.back().done.future();
+}
+
+void Executor::Stop() {
+  stopped_ = true;
+  work_.Notify();
+}
+
+void Executor::FailWaiting(const Error& error) {
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    waiting.done.Set(error);
+  }
+}
+
+WallMs Executor::Tick() {
+  if (!in_batch_) clock_ms_ = std::max({clock_ms_, WallNow(), log_.end().time_ms});
+  return clock_ms_;
+}
+
+Task<> Executor::WaitForWork() {
+  while (waiting_.empty() && needed_time_ms_ <= log_.end().time_ms && Now() < next_heartbeat_) {
+    co_await work_.Wait(next_heartbeat_);
+  }
+}
+
+Task<> Executor::Run() {
+  while (true) {
+    co_await WaitForWork();
+    // The workspace remembers what is not applied yet, so this bounds it.
+    if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.options.tail_bytes / 2);
+    const auto turn = co_await turn_.Lock();
+    std::optional<Error> refusal = WhyNotWritable();
+    if (!refusal && !HasRoom(tenure_.cluster)) {
+      refusal = Error(Fault::kNoSpace,
+                      "the cluster's disks are full; writes resume once log is "
+                      "shipped and trimmed, or space is added");
+      FailWaiting(*refusal);
+      // A read that is waiting for a heartbeat may use the reserve.
+      if (needed_time_ms_ > log_.end().time_ms) refusal.reset();
+    }
+    if (!refusal) {
+      auto ran = co_await Try(RunBatch());
+      if (ran.Is(Fault::kUnavailable)) refusal = ran.error();
+      if (!refusal) *ran;
+    }
+    if (refusal) {
+      FailWaiting(*refusal);
+      needed_time_ms_ = 0;
+      next_heartbeat_ = Now() + std::min<Duration>(tenure_.options.heartbeat_interval, 100ms);
+    }
+    batch_ended_.Notify();
+  }
+}
+
+Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
+  const bool blind = !batch->sweep && workspace_->SetsAreBlind() &&
+                     std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
+  if (blind) {
+    batch->Execute();
+  } else {
+    co_await Blocking([batch] { batch->Execute(); });
+  }
+}
+
+// Throws kUnavailable only before it has started any job.
+Task<> Executor::RunBatch() {
+  if (!workspace_ || workspace_end_ != log_.last()) {
+    auto snapshot = co_await applier_.SnapshotFrom(log_.last());
+    workspace_ = co_await Blocking([snapshot] { return Workspace::Create(*snapshot); });
+    workspace_end_ = log_.last();
+    seen_applied_ = log_.last();
+  }
+  auto batch = std::make_shared<Batch>();
+  // An engine that was opened again must first replay what the workspace has forgotten.
+  batch->snapshot = co_await applier_.SnapshotFrom(seen_applied_);
+  seen_applied_ = batch->snapshot->applied().position;
+  batch->workspace = workspace_;
+  batch->log_end = log_.end();
+  batch->now_ms = Tick();
+  batch->byte_limit = tenure_.options.commit_bytes;
+  batch->sweep = Now() >= next_heartbeat_;
+  batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
+  if (batch->sweep) next_heartbeat_ = Now() + tenure_.options.heartbeat_interval;
+  for (const Waiting& waiting : waiting_) {
+    batch->jobs.push_back(waiting.job);
+  }
+  in_batch_ = true;
+  co_await Execute(batch);
+
+  std::deque<Waiting> started;
+  for (size_t i = 0; i < batch->outcomes.size(); ++i) {
+    started.push_back(std::move(waiting_.front()));
+    started.back().done.MayTakeEffect();
+    waiting_.pop_front();
+  }
+  Result<> certain = Done{};
+  if (batch->run) {
+    // Committing at full width proves ownership too.
+    co_await log_.Append({PlainChunk(*batch->run)}, {batch->run});
+    workspace_end_ = log_.last();
+  } else {
+    certain = co_await Try(proof_.Prove());
+  }
+  in_batch_ = false;
+  for (size_t i = 0; i < started.size(); ++i) {
+    started[i].done.Set(certain.ok() ? std::move(batch->outcomes[i]) : certain.error());
+  }
+}
+
+Task<Position> Executor::Read(std::shared_ptr<Job> job) {
+  if (!IsWhole(directory_.state(), log_.last())) {
+    Fail(Fault::kUnavailable, "the log is being seeded");
+  }
+  // Every entry after `last` will be at least as new as `clock_ms`. A standby has only its entries.
+  const Position last = log_.last();
+  const WallMs clock_ms = WhyNotWritable() ? 0 : Tick();
+  co_await proof_.Prove();
+  auto snapshot = co_await applier_.SnapshotFrom(last);
+  const Applied at = snapshot->applied();
+  const WallMs now_ms = std::max(clock_ms, at.time_ms);
+  const WallMs expiry_ms = co_await Blocking([job, snapshot = std::move(snapshot), now_ms] {
+    const auto reading = Reading::Create(snapshot, now_ms);
+    job->Run(reading->transaction());
+    return reading->latest_expiry_seen();
+  });
+  co_await ReachTime(expiry_ms);
+  co_return at.position;
+}
+
+Task<> Executor::ReachTime(WallMs time_ms) {
+  while (log_.end().time_ms < time_ms) {
+    if (auto refusal = WhyNotWritable()) Fail(Fault::kNotOwner, "{}", refusal->what());
+    needed_time_ms_ = std::max(needed_time_ms_, time_ms);
+    work_.Notify();
+    if (!co_await batch_ended_.WaitFor(5s)) {
+      Fail(Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused");
+    }
+  }
+}
+
+}  // namespace harbor

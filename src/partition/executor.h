@@ -1,0 +1,63 @@
+#pragma once
+
+#include "partition/applier.h"
+#include "partition/ownership_proof.h"
+#include "state/job.h"
+#include "state/workspace.h"
+
+namespace harbor {
+
+// Runs clients' jobs. Those that write run in order, a batch at a time, and each batch is one
+// commit. Those that only read run beside them, on snapshots.
+class Executor {
+ public:
+  // `turn` is held by whoever is adding to the log or changing who may.
+  Executor(Tenure& tenure, Directory& directory, Log& log, Applier& applier, OwnershipProof& proof,
+           Mutex& turn);
+
+  Future<Position> Submit(std::shared_ptr<Job> job);
+  Task<Position> Read(std::shared_ptr<Job> job);
+
+  // Refuses writes in this era, since a peer has a later one.
+  void Depose() { deposed_era_ = directory_.state().settings.era; }
+  // Refuses all jobs that have not started, from now on.
+  void Stop();
+
+ private:
+  struct Waiting {
+    std::shared_ptr<Job> job;
+    Promise<Position> done;
+  };
+  struct Batch;
+
+  std::optional<Error> WhyNotWritable() const;
+  Task<> Run();
+  Task<> WaitForWork();
+  Task<> RunBatch();
+  Task<> Execute(std::shared_ptr<Batch> batch);
+  Task<> ReachTime(WallMs time_ms);
+  void FailWaiting(const Error& error);
+  WallMs Tick();
+
+  Tenure& tenure_;
+  Directory& directory_;
+  Log& log_;
+  Applier& applier_;
+  OwnershipProof& proof_;
+  Mutex& turn_;
+  std::shared_ptr<Workspace> workspace_;
+  Position workspace_end_ = 0;
+  Position seen_applied_ = 0;  // By the last batch.
+  std::deque<Waiting> waiting_;
+  WallMs clock_ms_ = 0;    // No later entry is older.
+  bool in_batch_ = false;  // The clock stands still until the batch is committed.
+  WallMs needed_time_ms_ = 0;
+  Instant next_heartbeat_{};
+  std::optional<uint64_t> deposed_era_;
+  bool stopped_ = false;
+  Signal work_;
+  Signal batch_ended_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,69 @@
+#pragma once
+
+// The payloads of directory and log stripes, and the pointer in etcd. See docs/formats.md.
+
+#include "partition/chunk.h"
+#include "partition/directory_state.h"
+#include "stream/extent_reader.h"
+
+namespace harbor {
+
+// Stripe 0 of a directory extent. Each later stripe is a list of edits. Stripe 1 is written once
+// the pointer has moved here, which lets the pointer be rebuilt from the blocks.
+struct DirectorySnapshot {
+  Extent self;
+  DirectoryState state;
+  MSGPACK_DEFINE(self, state);
+};
+
+// A stripe of a log extent. Stripe 0 is empty: it opens the extent on its holders.
+struct LogStripe {
+  // How the extent before this one ended. Overrides whatever its tail holds.
+  struct Predecessor {
+    Segment segment;
+    uint64_t length = 0;
+    uint64_t payload_bytes = 0;
+    uint64_t stripes = 0;
+    MSGPACK_DEFINE(segment, length, payload_bytes, stripes);
+  };
+
+  std::vector<Chunk> chunks;
+  std::optional<Predecessor> predecessor;
+  MSGPACK_DEFINE(chunks, predecessor);
+};
+
+struct Pointer {
+  // Where a takeover below full width found the extents to end. Later takeovers obey it.
+  struct Ends {
+    uint64_t directory = 0;
+    uint64_t open = 0;
+    uint64_t spare = 0;
+    MSGPACK_DEFINE(directory, open, spare);
+  };
+
+  Extent directory;
+  std::optional<Ends> ends;
+  MSGPACK_DEFINE(directory, ends);
+};
+
+constexpr uint8_t kStripeFormatVersion = 1;
+
+template <class T>
+Bytes PackStripe(const T& payload) {
+  return PackVersioned(kStripeFormatVersion, payload);
+}
+
+template <class T>
+T UnpackStripe(const Stripe& stripe) {
+  return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe", stripe.payload);
+}
+
+// The state that a directory extent's stripes add up to.
+DirectorySnapshot ReplayDirectory(std::span<const Stripe> stripes);
+
+// Makes `segment` cover the next chunk too.
+void Extend(Segment& segment, const Chunk& chunk);
+// A segment with no entries yet, after `end`.
+Segment SegmentAfter(const CopyId& extent, Applied end);
+
+}  // namespace harbor

@@ -1,0 +1,140 @@
+#include "partition/log.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kBookmarks = 16;
+// Counted for each run, so that tiny ones cannot fill memory.
+constexpr size_t kRunOverheadBytes = 128;
+
+}  // namespace
+
+Task<> Log::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
+  co_await writer_.Append(std::move(chunks));
+  for (RunPtr& run : runs) {
+    const size_t bytes = run->entries.size() + kRunOverheadBytes;
+    recent_.push_back({std::move(run), bytes_appended_});
+    bytes_appended_ += bytes;
+  }
+  while (recent_.size() > 1 &&
+         bytes_appended_ - recent_[1].bytes_before > tenure_.options.tail_bytes) {
+    recent_.pop_front();
+  }
+  grew_.Notify();
+}
+
+void Log::Forget(Position position) {
+  while (!recent_.empty() && recent_.front().run->last <= position) {
+    recent_.pop_front();
+  }
+}
+
+std::deque<Log::Recent>::const_iterator Log::FindRecent(Position position) const {
+  if (recent_.empty() || position < recent_.front().run->first) return recent_.end();
+  return std::ranges::lower_bound(recent_, position, {},
+                                  [](const Recent& recent) { return recent.run->last; });
+}
+
+uint64_t Log::BytesAfter(Position position) const {
+  if (position >= last()) return 0;
+  const auto found = FindRecent(position + 1);
+  return bytes_appended_ - (found == recent_.end() ? 0 : found->bytes_before);
+}
+
+LogExtent Log::Locate(Position position) const {
+  const DirectoryState& state = directory_.state();
+  const auto sealed = std::ranges::lower_bound(state.segments, position, {}, &Segment::last);
+  if (sealed != state.segments.end()) return {state.extents.at(sealed->extent), *sealed};
+  std::vector<LogExtent> unsealed = writer_.unsealed();
+  std::erase_if(unsealed, [&](const LogExtent& one) { return one.segment.last < position; });
+  HARBOR_CHECK(!unsealed.empty());
+  return std::move(unsealed.front());
+}
+
+WallMs Log::TimeOf(Position position) const {
+  const auto found = FindRecent(position);
+  return found != recent_.end() ? found->run->first_time_ms
+                                : Locate(position).segment.first_time_ms;
+}
+
+Task<std::vector<RunPtr>> Log::Read(Position from, size_t byte_limit, Priority priority) {
+  if (from < first()) {
+    Fail(Fault::kNotFound, "position {} is trimmed; log {} starts at {}", from,
+         Raw(tenure_.claim.log()), first());
+  }
+  std::vector<RunPtr> runs;
+  if (from > last()) co_return runs;
+  size_t bytes = 0;
+  for (auto recent = FindRecent(from); recent != recent_.end() && bytes < byte_limit; ++recent) {
+    bytes += recent->run->entries.size();
+    runs.push_back(recent->run);
+  }
+  if (runs.empty()) runs = co_await ReadStored(from, byte_limit, priority);
+  runs.front() = Slice(runs.front(), from, runs.front()->last);
+  co_return runs;
+}
+
+Task<std::vector<RunPtr>> Log::ReadStored(Position from, size_t byte_limit, Priority priority) {
+  const LogExtent stored = Locate(from);
+  Bookmark place{.extent = stored.extent.id, .next = stored.segment.first};
+  for (const Bookmark& mark : bookmarks_) {
+    if (mark.extent == place.extent && mark.next <= from && mark.next > place.next) place = mark;
+  }
+  std::vector<RunPtr> runs;
+  size_t bytes = 0;
+  while (runs.empty()) {
+    HARBOR_CHECK(place.offset < stored.extent.length);
+    const size_t wanted = place.next == from ? byte_limit : tenure_.options.extent_bytes;
+    const auto stripes = co_await ReadStripes(tenure_.cluster, stored.extent, place.offset, wanted,
+                                              priority, tenure_.ReportDamage());
+    for (const Stripe& stripe : stripes) {
+      if (bytes >= byte_limit && !runs.empty()) break;
+      for (Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+        HARBOR_CHECK(chunk.first == place.next);
+        place.next = chunk.last + 1;
+        if (chunk.last < from) continue;
+        runs.push_back(RunOf(std::move(chunk)));
+        bytes += runs.back()->entries.size();
+      }
+      place.offset = stripe.next_offset;
+    }
+  }
+  bookmarks_.push_back(place);
+  if (bookmarks_.size() > kBookmarks) bookmarks_.pop_front();
+  co_return runs;
+}
+
+Task<Position> Log::LastBefore(WallMs time_ms) {
+  const DirectoryState& state = directory_.state();
+  if (state.trimmed.position > 0 && state.trimmed.time_ms >= time_ms) {
+    Fail(Fault::kNotFound, "log {} is trimmed past that time", Raw(tenure_.claim.log()));
+  }
+  const auto sealed = std::ranges::lower_bound(state.segments, time_ms, {}, &Segment::last_time_ms);
+  Position next = sealed != state.segments.end() ? sealed->first : state.SealedEnd().position + 1;
+  while (next <= last()) {
+    for (const RunPtr& run : co_await Read(next, kMiB, Priority::kRead)) {
+      BytesView rest = run->entries;
+      while (const auto entry = TakeEntry(rest)) {
+        if (entry->time_ms >= time_ms) co_return next - 1;
+        ++next;
+      }
+    }
+  }
+  co_return next - 1;
+}
+
+uint64_t Log::stored_bytes() const {
+  const DirectoryState& state = directory_.state();
+  uint64_t bytes = 0;
+  for (const Segment& segment : state.segments) {
+    bytes += state.extents.at(segment.extent).payload_bytes;
+  }
+  for (const LogExtent& unsealed : writer_.unsealed()) {
+    if (!state.extents.contains(unsealed.extent.id)) bytes += unsealed.extent.payload_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace harbor

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "partition/log_writer.h"
+
+namespace harbor {
+
+// A log's committed entries: the recent ones from memory, the rest from its extents.
+class Log {
+ public:
+  Log(Tenure& tenure, Directory& directory, LogWriter& writer)
+      : tenure_(tenure), directory_(directory), writer_(writer) {}
+
+  Position first() const { return directory_.state().trimmed.position + 1; }
+  Position last() const { return writer_.end().position; }
+  Applied end() const { return writer_.end(); }
+  // Notified after each commit.
+  Signal& grew() { return grew_; }
+
+  // Commits `chunks`, which hold the entries of `runs`. One call at a time.
+  Task<> Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs);
+
+  // As ServedLog::ReadLog.
+  Task<std::vector<RunPtr>> Read(Position from, size_t byte_limit, Priority priority);
+
+  // The time of a retained entry. If it is not in memory, a time that is not after it.
+  WallMs TimeOf(Position position) const;
+  // The last position whose entry is older than `time_ms`. Throws kNotFound if that is trimmed.
+  Task<Position> LastBefore(WallMs time_ms);
+
+  // The bytes that this owner has committed after `position`.
+  uint64_t BytesAfter(Position position) const;
+  // Lets go of the entries in memory through `position`.
+  void Forget(Position position);
+  uint64_t stored_bytes() const;
+
+ private:
+  struct Recent {
+    RunPtr run;
+    uint64_t bytes_before;
+  };
+  // Where a reader of old entries will go on.
+  struct Bookmark {
+    CopyId extent;
+    Position next = 0;
+    uint64_t offset = 0;
+  };
+
+  std::deque<Recent>::const_iterator FindRecent(Position position) const;
+  LogExtent Locate(Position position) const;
+  Task<std::vector<RunPtr>> ReadStored(Position from, size_t byte_limit, Priority priority);
+
+  Tenure& tenure_;
+  Directory& directory_;
+  LogWriter& writer_;
+  std::deque<Recent> recent_;
+  uint64_t bytes_appended_ = 0;
+  std::deque<Bookmark> bookmarks_;
+  Signal grew_;
+};
+
+}  // namespace harbor

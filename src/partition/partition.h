@@ -1,0 +1,62 @@
+#pragma once
+
+#include "partition/executor.h"
+#include "partition/served_log.h"
+#include "partition/takeover.h"
+#include "partition/trimmer.h"
+#include "repair/repairer.h"
+
+namespace harbor {
+
+// A log that has been taken over, with all of its parts. Callers that may outlive it go through
+// Start(scope, ...), or through `served`.
+class Partition {
+ public:
+  Partition(Tenure& own_tenure, TakenOver taken, EngineFactory& engines, Repairer& repairer);
+  ~Partition();
+
+  LogId id() const { return tenure.claim.log(); }
+  const DirectoryState& state() const { return directory->state(); }
+  bool whole() const { return IsWhole(state(), log.last()); }
+  // The era of its last entry, or a later one in which it is the primary.
+  uint64_t era() const;
+
+  void SetWatermark(const std::string& peer, std::optional<Position> position);
+  // The last committed position, linearizably.
+  Task<Position> ConfirmLast();
+  // Flushes, trims all that no peer needs, and waits until the space is free.
+  Task<> Checkpoint();
+  // Drops the entries after `last` and closes; the next takeover finishes the work. Position 0
+  // empties the log. Only a deposed cluster may do this. Throws kRefused.
+  Task<> Rewind(Position last);
+  // Finishes the commit in flight and starts no other.
+  Task<> Quiesce();
+
+  Tenure& tenure;
+  const std::unique_ptr<Directory> directory;
+  const std::unique_ptr<LogWriter> writer;
+  Log log;
+  Mutex turn;  // Held by whoever is adding to the log, or changing who may.
+  Watermarks watermarks;
+  DirectoryCatalog catalog;
+  const std::unique_ptr<LogRepair> repair;
+  Applier applier;
+  OwnershipProof proof;
+  Executor executor;
+  Trimmer trimmer;
+
+  // Outlives the partition, and then fails every call.
+  std::shared_ptr<ServedLog> served() const;
+  Scope scope;
+
+ private:
+  class Served;
+
+  Task<> BindSettings();
+  Task<> CloseOnceWritable();
+
+  std::shared_ptr<Served> served_;
+  Mutex::Guard quiesced_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,208 @@
+#include "partition/takeover.h"
+
+#include "stream/recovery.h"
+
+namespace harbor {
+namespace {
+
+using Stripes = std::vector<Stripe>;
+
+// What the previous owner left, with every log extent sealed where it was found to end.
+struct Inheritance {
+  std::optional<Pointer> pointer;  // With the ends that were found.
+  DirectoryState state;
+  Stripes last_stripes;  // Of the last segment, if its final stripe is uncertain.
+};
+
+Task<Stripes> Recover(Tenure& tenure, Extent extent, std::optional<uint64_t> recorded_end) {
+  const auto end = recorded_end ? ExtentEnd::kRecorded : ExtentEnd::kUnknown;
+  extent.length = recorded_end.value_or(extent.length);
+  return RecoverExtent(tenure.cluster, tenure.claim.epoch(), std::move(extent), end,
+                       [&tenure](std::string problem) { tenure.problem = std::move(problem); });
+}
+
+void AddSegment(DirectoryState& state, const Extent& extent, const Segment& segment) {
+  if (segment.empty()) return;
+  HARBOR_CHECK(segment.first == state.SealedEnd().position + 1);
+  state.extents[extent.id] = extent;
+  state.segments.push_back(segment);
+}
+
+void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes) {
+  Segment segment = SegmentAfter(extent.id, state.SealedEnd());
+  for (const Stripe& stripe : stripes) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      Extend(segment, chunk);
+    }
+  }
+  EndExtentAfter(extent, stripes);
+  AddSegment(state, extent, segment);
+}
+
+Extent PopSegment(DirectoryState& state) {
+  Extent extent = std::move(state.extents.extract(state.segments.back().extent).mapped());
+  state.segments.pop_back();
+  return extent;
+}
+
+Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::Ends> recorded) {
+  DirectoryState& state = found.state;
+  Pointer::Ends& ends = *found.pointer->ends;
+  Extent open = *std::exchange(state.open, std::nullopt);
+  const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
+
+  Gather<Stripes> open_stripes;
+  open_stripes.Add(0, Recover(tenure, open, recorded ? recorded->open : std::optional<uint64_t>()));
+  Stripes stripes;
+  if (spare) {
+    stripes =
+        co_await Recover(tenure, *spare, recorded ? recorded->spare : std::optional<uint64_t>());
+    ends.spare = stripes.back().next_offset;
+  }
+  if (stripes.size() > 1) {
+    // The writer had moved on, and said where the open extent ends.
+    const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
+    HARBOR_CHECK(before && before->segment.extent == open.id);
+    open.length = before->length;
+    open.payload_bytes = before->payload_bytes;
+    open.stripes = before->stripes;
+    AddSegment(state, open, before->segment);
+    SealAfter(state, *spare, stripes);
+  } else {
+    stripes = std::move(*(co_await open_stripes.Next())->result);
+    ends.open = stripes.back().next_offset;
+    SealAfter(state, open, stripes);
+  }
+  if (stripes.size() > 1) found.last_stripes = std::move(stripes);
+}
+
+Task<Inheritance> Inherit(Tenure& tenure) {
+  Inheritance found;
+  if (tenure.claim.pointer().empty()) co_return found;
+  const auto pointer = UnpackMeta<Pointer>(tenure.claim.pointer());
+  const auto recorded_end = pointer.ends ? pointer.ends->directory : std::optional<uint64_t>();
+  const Stripes stripes = co_await Recover(tenure, pointer.directory, recorded_end);
+  found.pointer = {pointer.directory, Pointer::Ends{.directory = stripes.back().next_offset}};
+  found.state = ReplayDirectory(stripes).state;
+  co_await RecoverLog(tenure, found, pointer.ends);
+  co_return found;
+}
+
+// Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
+// there, to be written again.
+std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
+  const Extent extent = PopSegment(state);
+  std::vector<Chunk> tail;
+  size_t kept = stripes.size();
+  while (tail.empty() || tail.front().first > last) {
+    HARBOR_CHECK(kept > 1);
+    tail = UnpackStripe<LogStripe>(stripes[--kept]).chunks;
+  }
+  SealAfter(state, extent, stripes.first(kept));
+  std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
+  if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));
+  return tail;
+}
+
+// Goes back to the newest checkpoint that is not past `last`, and drops the entries after `last`.
+Task<std::vector<Chunk>> Rewind(Tenure& tenure, DirectoryState& state, Position last) {
+  state.rewind_to.reset();
+  if (last == 0) {
+    state = {.settings = state.settings};
+    co_return {};
+  }
+  while (state.checkpoints.size() > 1 && state.checkpoints.back().high.position > last) {
+    state.checkpoints.pop_back();
+  }
+  HARBOR_CHECK(state.checkpoints.back().high.position <= last);
+  state.files = state.checkpoints.back().files;
+  std::vector<CopyId> tables;
+  for (const auto& [id, extent] : state.extents) {
+    if (id.kind == StreamKind::kTable) tables.push_back(id);
+  }
+  state.DropUnused(tables);
+
+  while (!state.segments.empty() && state.segments.back().first > last) {
+    PopSegment(state);
+  }
+  if (state.segments.empty()) co_return {};
+  const Extent extent = state.extents.at(state.segments.back().extent);
+  Stripes stripes;
+  for (uint64_t offset = 0; offset < extent.length; offset = stripes.back().next_offset) {
+    Stripes more = co_await ReadStripes(tenure.cluster, extent, offset, tenure.options.extent_bytes,
+                                        Priority::kRead, tenure.ReportDamage());
+    std::ranges::move(more, std::back_inserter(stripes));
+  }
+  co_return CutTail(state, stripes, last);
+}
+
+Task<std::unique_ptr<ExtentWriter>> OpenWithTail(Tenure& tenure, std::vector<Chunk> tail) {
+  const LogStripe stripe{.chunks = std::move(tail)};
+  while (true) {
+    auto open = co_await tenure.OpenExtent(StreamKind::kLog, {},
+                                           [](const Extent&) { return PackStripe(LogStripe{}); });
+    if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
+  }
+}
+
+Task<TakenOver> ServeReadsOnly(Tenure& tenure, Inheritance found) {
+  tenure.writable = false;
+  tenure.problem = "too few nodes are up to write a stripe; only reads are served";
+  if (!found.pointer || found.state.rewind_to) {
+    Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
+  }
+  co_await tenure.claim.MovePointer(PackMeta(*found.pointer));
+  const Segment end = SegmentAfter({}, found.state.SealedEnd());
+  found.state.history.DropAfter(end.last);
+  auto directory =
+      std::make_unique<Directory>(tenure, std::move(found.state), found.pointer->directory);
+  auto writer = std::make_unique<LogWriter>(tenure, *directory, nullptr, end);
+  co_return {std::move(directory), std::move(writer)};
+}
+
+}  // namespace
+
+Term NewTerm(const Settings& settings, const History& history, Position last) {
+  const Term* before = history.At(last);
+  return {.first = last + 1,
+          .id = TermId{Random() | 1},
+          .founder = before != nullptr ? before->founder : settings.id,
+          .era = settings.era};
+}
+
+Task<TakenOver> TakeOver(Tenure& tenure) {
+  Inheritance found = co_await Inherit(tenure);
+  tenure.problem.clear();
+  if (!tenure.FullWidth()) co_return co_await ServeReadsOnly(tenure, std::move(found));
+
+  DirectoryState& state = found.state;
+  std::vector<Chunk> tail;
+  if (state.rewind_to) {
+    tail = co_await Rewind(tenure, state, *state.rewind_to);
+  } else if (!found.last_stripes.empty()) {
+    tail = CutTail(state, found.last_stripes, state.SealedEnd().position);
+  }
+  Segment segment = SegmentAfter({}, state.SealedEnd());
+  for (const Chunk& chunk : tail) {
+    Extend(segment, chunk);
+  }
+  auto open = co_await OpenWithTail(tenure, std::move(tail));
+  segment.extent = open->extent().id;
+  state.open = open->extent();
+
+  state.history.DropAfter(segment.last);
+  const Settings& latest = tenure.cluster.settings();
+  if (latest.version > state.settings.version) state.settings = latest;
+  if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
+    state.history.Add(NewTerm(state.settings, state.history, segment.last));
+  }
+
+  std::optional<Extent> inherited;
+  if (found.pointer) inherited = found.pointer->directory;
+  auto directory = std::make_unique<Directory>(tenure, std::move(state), std::move(inherited));
+  co_await directory->Establish();
+  auto writer = std::make_unique<LogWriter>(tenure, *directory, std::move(open), segment);
+  co_return {std::move(directory), std::move(writer)};
+}
+
+}  // namespace harbor

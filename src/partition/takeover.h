@@ -1,0 +1,26 @@
+#pragma once
+
+#include "partition/log_writer.h"
+
+namespace harbor {
+
+struct TakenOver {
+  std::unique_ptr<Directory> directory;
+  std::unique_ptr<LogWriter> writer;
+};
+
+// Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes
+// the uncertain tail again at full width, and records the end by moving the pointer. Below full
+// width it records the end in etcd instead, and clears `tenure.writable`. Creates a log that was
+// never written. Throws kFenced, and kUnavailable if nodes go away meanwhile.
+Task<TakenOver> TakeOver(Tenure& tenure);
+
+// The term that a primary starts after `last`.
+Term NewTerm(const Settings& settings, const History& history, Position last);
+
+// Whether a log with this directory, ending at `last`, has all of its seed.
+inline bool IsWhole(const DirectoryState& state, Position last) {
+  return !state.seed.copying && last >= state.seed.ready_at;
+}
+
+}  // namespace harbor

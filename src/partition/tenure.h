@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/ownership.h"
+#include "partition/options.h"
+#include "repair/repairer.h"
+#include "stream/extent_reader.h"
+#include "stream/extent_writer.h"
+
+namespace harbor {
+
+// What all the parts of an open log share, for one epoch.
+struct Tenure {
+  Tenure(Cluster& own_cluster, const PartitionOptions& own_options, Claim won)
+      : cluster(own_cluster),
+        options(own_options),
+        claim(std::move(won)),
+        ids(claim.log(), claim.epoch()) {}
+
+  // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes until it works,
+  // and throws kUnavailable if there are too few.
+  Task<std::unique_ptr<ExtentWriter>> OpenExtent(StreamKind kind, std::vector<NodeId> avoid,
+                                                 std::function<Bytes(const Extent&)> first_stripe);
+  // Whether there are enough nodes for a new extent.
+  bool FullWidth() const;
+  // These reach repair, if the log is open.
+  DamageReport ReportDamage();
+  void Release(std::vector<Holder> copies);
+
+  // Ends the tenure. Only the first reason counts.
+  void Close(const Error& reason);
+  // For the scopes of the log's parts.
+  std::function<void(const Error&)> CloseOnError() {
+    return [this](const Error& error) { Close(error); };
+  }
+
+  Cluster& cluster;
+  const PartitionOptions options;
+  Claim claim;
+  CopyIds ids;
+  bool writable = true;         // False if it was taken over below full width.
+  std::string problem;          // What it is waiting for, for operators.
+  LogRepair* repair = nullptr;  // Set while the log is open.
+  std::optional<Error> closed;
+  Signal closing;
+};
+
+}  // namespace harbor

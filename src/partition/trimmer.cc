@@ -1,0 +1,137 @@
+#include "partition/trimmer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/placement.h"
+#include "partition/takeover.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kTidyInterval = 1s;
+// How long a requested checkpoint waits for peers to pass it.
+constexpr Duration kPeerWait = 3s;
+
+WallMs Milliseconds(Duration time) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
+}
+
+}  // namespace
+
+Trimmer::Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& log,
+                 Applier& applier, DirectoryCatalog& catalog, const Watermarks& watermarks)
+    : tenure_(tenure),
+      directory_(directory),
+      writer_(writer),
+      log_(log),
+      applier_(applier),
+      catalog_(catalog),
+      watermarks_(watermarks),
+      scope_(tenure.CloseOnError()) {
+  if (!tenure.writable) return;
+  scope_.Spawn(Run());
+  scope_.Spawn(FlushNowAndThen());
+}
+
+Position Trimmer::LowestWatermark() const {
+  Position lowest = log_.last();
+  for (const Peer& peer : directory_.state().settings.peers) {
+    const auto found = watermarks_.find(peer.name);
+    lowest = std::min(lowest, found == watermarks_.end() ? 0 : found->second);
+  }
+  return lowest;
+}
+
+Task<> Trimmer::Run() {
+  while (true) {
+    co_await Sleep(kTidyInterval);
+    log_.Forget(std::min(LowestWatermark(), applier_.applied()));
+    const auto turn = co_await turn_.Lock();
+    if (IsWhole(directory_.state(), log_.last())) co_await Tidy();
+  }
+}
+
+Task<> Trimmer::Tidy() {
+  // When disks are full, only what a peer needs is worth keeping.
+  const bool room = HasRoom(tenure_.cluster);
+  co_await Trim(room);
+  const auto& checkpoints = directory_.state().checkpoints;
+  const WallMs age_ms = WallNow() - checkpoints.back().taken_ms;
+  const bool due =
+      checkpoints.size() == 1 || (checkpoints.size() < DirectoryState::kMaxCheckpoints &&
+                                  2 * age_ms >= Milliseconds(tenure_.options.retention) &&
+                                  checkpoints.back().high.position <= LowestWatermark());
+  if (due && FilesMovedOn()) co_await TakeCheckpoint();
+  catalog_.ExpectTrimThrough(std::min(LowestWatermark(), checkpoints.back().low));
+}
+
+// Entries that are only in memory can be neither trimmed nor quickly replayed.
+Task<> Trimmer::FlushNowAndThen() {
+  Instant last_flush = Now();
+  Position flushed = 0;
+  while (true) {
+    co_await Sleep(kTidyInterval);
+    if (std::exchange(flushed, applier_.flushed()) != applier_.flushed()) last_flush = Now();
+    if (flushed >= log_.last()) continue;
+    const Duration quiet = Now() - last_flush;
+    const bool would_free_space = !HasRoom(tenure_.cluster) && LowestWatermark() == log_.last();
+    if (quiet < tenure_.options.flush_interval && !would_free_space) continue;
+    if (would_free_space) co_await writer_.Seal();
+    const auto done = co_await Try(applier_.Flush());
+    if (done.ok()) last_flush = Now();
+  }
+}
+
+bool Trimmer::FilesMovedOn() const {
+  const DirectoryState& state = directory_.state();
+  const Checkpoint& newest = state.checkpoints.back();
+  const auto same_name = [](const auto& one, const auto& other) {
+    return one.first == other.first;
+  };
+  return applier_.flushed() > newest.low ||
+         !std::ranges::equal(state.files, newest.files, same_name);
+}
+
+Task<> Trimmer::TakeCheckpoint() {
+  // Files never go back, and any that the edit will see were made from entries committed by now.
+  const Position low = std::max(applier_.flushed(), directory_.state().checkpoints.back().low);
+  co_await directory_.Commit({.checkpoint = Checkpoint{low, log_.end(), WallNow()}}).Get();
+}
+
+Task<> Trimmer::Trim(bool retain) {
+  const DirectoryState& state = directory_.state();
+  const WallMs keep_from_ms = WallNow() - Milliseconds(tenure_.options.retention);
+  const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
+    if (checkpoint.high.position > LowestWatermark()) return false;
+    if (!retain) return true;
+    // A standby must be able to go back to the time through which all of its logs are complete.
+    const bool complete = state.settings.role != Role::kStandby ||
+                          checkpoint.high.time_ms < tenure_.cluster.view().complete_ms;
+    return complete && checkpoint.taken_ms <= keep_from_ms;
+  };
+  uint32_t drop = state.checkpoints.size() - 1;
+  while (drop > 0 && !may_be_oldest(state.checkpoints[drop])) {
+    --drop;
+  }
+  const Position through = std::min(state.checkpoints[drop].low, LowestWatermark());
+  const bool frees_log = !state.segments.empty() && state.segments.front().last <= through;
+  if (drop == 0 && !frees_log) co_return;
+  co_await directory_.Commit({.trim = Edit::Trim{state.settings.version, drop, through}}).Get();
+}
+
+Task<> Trimmer::CheckpointNow() {
+  if (!tenure_.writable) throw Error(Fault::kUnavailable, tenure_.problem);
+  if (!IsWhole(directory_.state(), log_.last())) Fail(Fault::kRefused, "the log is being seeded");
+  co_await writer_.Seal();
+  co_await applier_.Flush();
+  const auto turn = co_await turn_.Lock();
+  const Position high = log_.last();
+  co_await TakeCheckpoint();
+  for (const Instant give_up = Now() + kPeerWait; LowestWatermark() < high && Now() < give_up;) {
+    co_await Sleep(20ms);
+  }
+  co_await Trim(false);
+}
+
+}  // namespace harbor

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "partition/applier.h"
+#include "partition/directory_catalog.h"
+
+namespace harbor {
+
+// The positions that peers have reported to this owner, by name.
+using Watermarks = std::map<std::string, Position, std::less<>>;
+
+// Takes checkpoints and trims the log, keeping one checkpoint at or below the lowest watermark and
+// all entries from there. A peer that has not answered holds everything.
+class Trimmer {
+ public:
+  Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& log, Applier& applier,
+          DirectoryCatalog& catalog, const Watermarks& watermarks);
+
+  // Flushes, and trims all that no peer needs, whatever the retention time.
+  Task<> CheckpointNow();
+  // While it is held, the checkpoints stay as they are.
+  Mutex& turn() { return turn_; }
+
+ private:
+  Task<> Run();
+  Task<> Tidy();
+  Task<> FlushNowAndThen();
+  Position LowestWatermark() const;
+  bool FilesMovedOn() const;
+  Task<> TakeCheckpoint();
+  Task<> Trim(bool retain);
+
+  Tenure& tenure_;
+  Directory& directory_;
+  LogWriter& writer_;
+  Log& log_;
+  Applier& applier_;
+  DirectoryCatalog& catalog_;
+  const Watermarks& watermarks_;
+  Mutex turn_;
+  Scope scope_;
+};
+
+}  // namespace harbor
