@@ -11,6 +11,7 @@ class AsioLoop;
 class RpcCaller;
 class RpcListener;
 class RpcHandlers;
+struct WireMessage;
 
 // The real network: calls multiplexed over mutual TLS.
 //
@@ -36,6 +37,7 @@ class TlsNetwork final : public Network {
   size_t connections() const;
 
  private:
+  void CallSelf(WireMessage request, Duration timeout, const Future<Bytes>& reply);
   Task<> Tidy();
 
   AsioLoop& loop_;

@@ -1,0 +1,150 @@
+#include "system/frames.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace harbor {
+namespace {
+
+constexpr BytesView kMagic = "HRBR";
+constexpr size_t kLargestPart = 64 * kKiB;
+
+size_t MemoryOf(const WireMessage& message) { return sizeof message + message.body.size(); }
+
+void AppendHeader(Bytes& out, const FrameHeader& header) {
+  out.append(reinterpret_cast<const char*>(&header), sizeof header);
+}
+
+// Moves bytes from `input` until `out` has `size`. Returns whether it has.
+bool FillTo(Bytes& out, size_t size, BytesView& input) {
+  const BytesView taken = input.substr(0, size - out.size());
+  out += taken;
+  input.remove_prefix(taken.size());
+  return out.size() == size;
+}
+
+void RequireFormat(bool holds) {
+  if (!holds) Fail(Fault::kUnreachable, "the other side sent a malformed frame");
+}
+
+bool IsSignal(FrameKind kind) { return kind == FrameKind::kPing || kind == FrameKind::kPong; }
+
+}  // namespace
+
+FrameWriter::FrameWriter() : preface_(Bytes(kMagic) + static_cast<char>(kWireVersion)) {}
+
+void FrameWriter::Push(WireMessage message) {
+  bytes_ += MemoryOf(message);
+  queues_[Raw(message.priority)].messages.push_back(std::move(message));
+}
+
+void FrameWriter::PushSignal(FrameKind kind) {
+  if (std::ranges::count(signals_, kind) == 0) signals_.push_back(kind);
+}
+
+void FrameWriter::Withdraw(Priority priority, uint64_t call) {
+  Queue& queue = queues_[Raw(priority)];
+  // Requests are queued in the order of their numbers.
+  const auto found = std::ranges::find_if(
+      queue.messages, [call](const WireMessage& message) { return message.call >= call; });
+  if (found == queue.messages.end() || found->call != call) return;
+  if (found == queue.messages.begin() && queue.sent > 0) return;
+  bytes_ -= MemoryOf(*found);
+  queue.messages.erase(found);
+}
+
+bool FrameWriter::Fill(Bytes& out, size_t limit) {
+  out += preface_;
+  preface_.clear();
+  for (const FrameKind kind : signals_) {
+    AppendHeader(out, {.kind = kind});
+  }
+  signals_.clear();
+  for (Queue& queue : queues_) {
+    while (!queue.messages.empty() && out.size() < limit) {
+      AppendFrame(queue, out);
+    }
+  }
+  return bytes_ > 0;
+}
+
+void FrameWriter::AppendFrame(Queue& queue, Bytes& out) {
+  const WireMessage& message = queue.messages.front();
+  const bool first = queue.sent == 0;
+  const BytesView method = first ? BytesView(message.method) : BytesView();
+  const BytesView part = BytesView(message.body).substr(queue.sent, kLargestPart);
+  AppendHeader(out, {.kind = first ? message.kind : FrameKind::kMore,
+                     .priority = message.priority,
+                     .fault = message.fault,
+                     .method_bytes = static_cast<uint8_t>(method.size()),
+                     .part_bytes = static_cast<uint32_t>(part.size()),
+                     .body_bytes = static_cast<uint32_t>(message.body.size()),
+                     .call = message.call});
+  out += method;
+  out += part;
+  queue.sent += part.size();
+  if (queue.sent < message.body.size()) return;
+  bytes_ -= MemoryOf(message);
+  queue.messages.pop_front();
+  queue.sent = 0;
+}
+
+std::optional<WireMessage> FrameReader::Next(BytesView& input) {
+  if (expecting_ == Expecting::kPreface) {
+    if (!FillTo(head_, kMagic.size() + 1, input)) return std::nullopt;
+    CheckPreface();
+    head_.clear();
+    expecting_ = Expecting::kHeader;
+  }
+  while (true) {
+    if (expecting_ == Expecting::kHeader) {
+      if (!FillTo(head_, sizeof frame_, input)) return std::nullopt;
+      std::memcpy(&frame_, head_.data(), sizeof frame_);
+      head_.clear();
+      if (IsSignal(frame_.kind)) return WireMessage{.kind = frame_.kind};
+      BeginFrame();
+      expecting_ = Expecting::kPayload;
+    }
+    std::optional<Unfinished>& unfinished = unfinished_[Raw(frame_.priority)];
+    WireMessage& message = unfinished->message;
+    if (!FillTo(message.method, method_end_, input) || !FillTo(message.body, body_end_, input)) {
+      return std::nullopt;
+    }
+    expecting_ = Expecting::kHeader;
+    if (body_end_ < unfinished->body_bytes) continue;
+    WireMessage whole = std::move(message);
+    unfinished.reset();
+    return whole;
+  }
+}
+
+void FrameReader::CheckPreface() {
+  if (!head_.starts_with(kMagic)) {
+    Fail(Fault::kUnreachable, "the other side does not speak Harbor's node protocol");
+  }
+  const auto version = static_cast<uint8_t>(head_.back());
+  if (version != kWireVersion) {
+    Fail(Fault::kRefused, "the other side speaks wire version {}; this build speaks version {}",
+         version, kWireVersion);
+  }
+}
+
+void FrameReader::BeginFrame() {
+  RequireFormat(frame_.kind >= FrameKind::kRequest && frame_.kind <= FrameKind::kMore);
+  RequireFormat(Raw(frame_.priority) < kPriorities && frame_.body_bytes <= kMaxMessageBytes);
+  std::optional<Unfinished>& unfinished = unfinished_[Raw(frame_.priority)];
+  if (frame_.kind == FrameKind::kMore) {
+    RequireFormat(unfinished && unfinished->message.call == frame_.call);
+    RequireFormat(frame_.method_bytes == 0);
+  } else {
+    RequireFormat(!unfinished);
+    unfinished = {{frame_.kind, frame_.priority, frame_.fault, frame_.call}, frame_.body_bytes};
+    unfinished->message.body.reserve(frame_.body_bytes);
+  }
+  method_end_ = unfinished->message.method.size() + frame_.method_bytes;
+  body_end_ = unfinished->message.body.size() + frame_.part_bytes;
+  RequireFormat(body_end_ <= unfinished->body_bytes);
+}
+
+}  // namespace harbor
