@@ -7,14 +7,16 @@ namespace harbor {
 struct RocksOptions {
   // For all the logs of a node together: unflushed writes, and cached blocks, indexes and filters.
   size_t memory_bytes = 512 * kMiB;
+  // The most that one log gathers for a flush. A takeover replays about as much.
+  size_t buffer_bytes = 64 * kMiB;
   // How many compactions the node runs at once.
   int compaction_threads = 2;
 };
 
-class RocksNode;
+struct RocksNode;
 
 // Keeps each log's state in RocksDB, whose files live in the log's FileStore. Create it, use it and
-// destroy it on one loop. Destroy it after its engines and their snapshots, and before the loop.
+// destroy it on one loop. Destroy it after its engines.
 class RocksEngineFactory final : public EngineFactory {
  public:
   // Throws kInvalid for options that cannot work.

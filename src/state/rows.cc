@@ -34,6 +34,12 @@ Bytes PrefixEnd(BytesView prefix) {
   return end;
 }
 
+BytesView FieldsPrefix(BytesView row_key) {
+  BytesView field = row_key.substr(1);
+  TakeSized(field, kMaxKeyBytes, "a key's length");
+  return row_key.substr(0, row_key.size() - field.size());
+}
+
 Row ParseRow(BytesView row_key, BytesView row_value) {
   if (row_key.empty()) Fail(Fault::kCorrupt, "a row has no key");
   Row row{.kind = static_cast<RowKind>(row_key[0]), .key = row_key.substr(1), .value = row_value};

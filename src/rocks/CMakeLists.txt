@@ -1,0 +1,1 @@
+harbor_layer(rocks USES state rocksdb Threads::Threads TEST_USES system)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "runtime/scope.h"
+#include "runtime/signal.h"
+#include "state/engine.h"
+
+namespace harbor {
+
+// A FileStore for threads that may block. Each call runs on the loop and throws its Error. Once a
+// change has failed, its outcome is unknown, so every later call fails too. Changes take effect in
+// the order of their calls.
+class FileBridge : public std::enable_shared_from_this<FileBridge> {
+ public:
+  enum class TableId : uint64_t {};
+
+  // These two run on the loop. Close fails the calls in flight, and ends all use of the FileStore
+  // and of the loop.
+  explicit FileBridge(FileStore& files) : loop_(*Loop::current), files_(files) {}
+  void Close();
+
+  Bytes Read(const std::string& name, uint64_t offset, size_t size, Priority priority);
+  void WriteSmall(const std::string& name, Bytes bytes, bool append);
+  void Rename(const std::string& from, const std::string& to);
+  TableId NewTable();
+  void AddToTable(TableId table, Bytes part, Priority priority);
+  void FinishTable(TableId table, const std::string& name);
+
+  // These never wait or throw, and do nothing after a failure.
+  void DropTable(TableId table);
+  void Remove(const std::string& name);
+
+  // Makes all calls fail from now on. The first error counts.
+  void Break(const Error& error);
+  // Throws that error, if there is one. Also for the loop.
+  void Check() const;
+  // Waits this long, and then checks; a failure ends the wait.
+  void Pause(Duration time);
+
+ private:
+  enum class Kind { kRead, kAddPart, kChange };
+  struct Call;
+
+  // `start` makes the task, on the loop.
+  std::shared_ptr<Call> Begin(Kind kind, std::function<Task<>(Call&)> start);
+  void Await(Call& call);
+  Task<> Perform(std::shared_ptr<Call> call);
+  void Finish(Call& call, Result<> result);
+  FileStore::TableWriter& Writer(TableId table);
+  Task<> FinishWriter(TableId table, std::string name);
+
+  mutable std::mutex mutex_;
+  std::optional<Error> failure_;
+  std::vector<std::shared_ptr<Call>> calls_;
+  std::condition_variable broken_;
+  uint64_t tables_made_ = 0;
+
+  // Only for the loop, and only until Close.
+  Loop& loop_;
+  FileStore& files_;
+  std::map<TableId, std::unique_ptr<FileStore::TableWriter>> writers_;
+  Mutex change_turn_;
+  Scope scope_;
+};
+
+}  // namespace harbor

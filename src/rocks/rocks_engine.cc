@@ -1,0 +1,242 @@
+#include "rocks/rocks_engine.h"
+
+#include <future>
+
+#include "rocks/database.h"
+#include "rocks/tuning.h"
+#include "runtime/future.h"
+
+namespace harbor {
+
+struct RocksNode {
+  rocksdb::Options database_options;
+  size_t buffer_bytes = 0;
+  size_t all_buffers_bytes = 0;
+  size_t engines = 0;
+  std::vector<std::future<void>> closing;
+};
+
+namespace {
+
+constexpr size_t kMinMemoryBytes = 8 * kMiB;
+// Up to here, applying takes less of the loop's time than a client would notice, and usually less
+// than handing it to another thread.
+constexpr size_t kMaxInlineBytes = 256 * kKiB;
+
+// Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
+// the active buffer over the frozen ones over the tables.
+class RocksEngine final : public Engine {
+ public:
+  RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
+      : node_(std::move(node)),
+        bridge_(std::make_shared<FileBridge>(files)),
+        database_(std::make_shared<Database>(node_->database_options, bridge_)) {
+    ++node_->engines;
+  }
+
+  ~RocksEngine() override {
+    scope_.Cancel();
+    bridge_->Close();
+    --node_->engines;
+    std::erase_if(node_->closing, [](const std::future<void>& closed) {
+      return closed.wait_for(0s) == std::future_status::ready;
+    });
+    node_->closing.push_back(std::async(std::launch::async, &Database::Close, database_));
+  }
+
+  Task<> Open(FileStore& files) {
+    StoredFiles stored = co_await ListStoredFiles(files);
+    writable_ = stored.writable;
+    tables_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
+      return database->Open(std::move(stored));
+    });
+    applied_ = tables_->applied();
+    StartBuffer(0);
+    scope_.Spawn(StoreFrozen());
+  }
+
+  Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
+    for (auto next = runs.begin(); next != runs.end();) {
+      co_await AwaitRoom();
+      std::vector<std::shared_ptr<const Run>> group;
+      Applied end = applied_;
+      size_t bytes = 0;
+      // Tiny rows take several times their encoded size, so a group stays well below a buffer.
+      for (; next != runs.end() && bytes <= BufferLimit() / 16; ++next) {
+        const Run& run = *group.emplace_back(std::move(*next));
+        HARBOR_CHECK(run.first == end.position + 1);
+        end = {run.last, run.last_time_ms};
+        bytes += run.entries.size();
+      }
+      co_await Write(bytes, end, [buffer = active_, group = std::move(group)] {
+        for (const auto& run : group) {
+          ForEachEffect(run->entries, [&](const Effect& effect) { buffer->Apply(effect); });
+        }
+      });
+    }
+  }
+
+  Task<> Load(Rows rows, Applied at) override {
+    co_await AwaitRoom();
+    size_t bytes = 0;
+    for (const auto& [key, value] : rows) {
+      bytes += key.size() + value.size();
+    }
+    co_await Write(bytes, at, [buffer = active_, rows = std::move(rows)] {
+      for (const auto& [key, value] : rows) {
+        ParseRow(key, value);
+        buffer->Put(key, value);
+      }
+    });
+  }
+
+  Applied applied() const override { return applied_; }
+  Applied flushed() const override { return tables_->applied(); }
+
+  Task<> Flush() override {
+    bridge_->Check();
+    if (dirty_ && !writable_) Fail(Fault::kUnavailable, "the log's files cannot be written");
+    const uint64_t target = buffers_stored_ + frozen_.size() + (dirty_ ? 1 : 0);
+    freeze_wanted_ = dirty_;
+    FreezeIfDue();
+    while (buffers_stored_ < target) {
+      co_await changed_.Wait();
+      bridge_->Check();
+    }
+  }
+
+  std::shared_ptr<const Snapshot> TakeSnapshot() override {
+    if (!snapshot_) {
+      std::shared_ptr<const Snapshot> below = tables_;
+      for (const Frozen& frozen : frozen_) {
+        below = Layered(std::move(below), frozen.view, frozen.applied);
+      }
+      snapshot_ = Layered(std::move(below), active_view_, applied_);
+    }
+    return snapshot_;
+  }
+
+ private:
+  struct Frozen {
+    std::shared_ptr<const WriteBuffer::View> view;
+    Applied applied;
+    size_t bytes;
+  };
+
+  size_t MemoryShare() const { return node_->all_buffers_bytes / node_->engines; }
+  size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
+
+  // An engine that cannot write has no frozen buffer, and holds all that it replays.
+  Task<> AwaitRoom() {
+    bridge_->Check();
+    while (!frozen_.empty() && frozen_bytes_ + active_->bytes() >= MemoryShare()) {
+      co_await changed_.Wait();
+      bridge_->Check();
+    }
+  }
+
+  // `fill` adds about `bytes` to the active buffer, and owns all it touches.
+  template <class Fill>
+  Task<> Write(size_t bytes, Applied end, Fill fill) {
+    // It stays set after an error, so that half of a write is never stored.
+    HARBOR_CHECK(!std::exchange(writing_, true));
+    try {
+      if (bytes <= kMaxInlineBytes) {
+        fill();
+      } else {
+        co_await Blocking(std::move(fill));
+      }
+    } catch (const Error& error) {
+      Break(error);
+      throw;
+    }
+    writing_ = false;
+    dirty_ = true;
+    applied_ = end;
+    active_view_ = active_->TakeView();
+    snapshot_.reset();
+    FreezeIfDue();
+  }
+
+  void FreezeIfDue() {
+    if (writing_ || !dirty_ || !writable_) return;
+    if (!freeze_wanted_ && active_->bytes() < BufferLimit()) return;
+    frozen_.push_back({active_view_, applied_, active_->bytes()});
+    frozen_bytes_ += active_->bytes();
+    // The index of the next buffer is made large enough at once, but never a large part of it.
+    StartBuffer(std::min(active_->rows(), BufferLimit() / 128));
+    changed_.Notify();
+  }
+
+  void StartBuffer(size_t expected_rows) {
+    active_ = std::make_shared<WriteBuffer>(expected_rows);
+    active_view_ = active_->TakeView();
+    dirty_ = freeze_wanted_ = false;
+  }
+
+  Task<> StoreFrozen() {
+    while (true) {
+      while (frozen_.empty()) {
+        co_await changed_.Wait();
+      }
+      tables_ = co_await Blocking([database = database_, frozen = frozen_.front()] {
+        return database->Store(*frozen.view, frozen.applied);
+      });
+      frozen_bytes_ -= frozen_.front().bytes;
+      frozen_.pop_front();
+      ++buffers_stored_;
+      snapshot_.reset();
+      changed_.Notify();
+    }
+  }
+
+  void Break(const Error& error) {
+    bridge_->Break(error);
+    changed_.Notify();
+  }
+
+  const std::shared_ptr<RocksNode> node_;
+  const std::shared_ptr<FileBridge> bridge_;
+  const std::shared_ptr<Database> database_;
+  bool writable_ = false;
+
+  std::shared_ptr<const Snapshot> tables_;
+  std::deque<Frozen> frozen_;  // Oldest first.
+  size_t frozen_bytes_ = 0;
+  uint64_t buffers_stored_ = 0;
+
+  std::shared_ptr<WriteBuffer> active_;
+  std::shared_ptr<const WriteBuffer::View> active_view_;  // At `applied_`.
+  Applied applied_;
+  bool writing_ = false;
+  bool dirty_ = false;  // Whether `active_` has taken a write, even one with no rows.
+  bool freeze_wanted_ = false;
+
+  std::shared_ptr<const Snapshot> snapshot_;  // Made when first asked for.
+  Signal changed_;
+  Scope scope_{[this](const Error& error) { Break(error); }};
+};
+
+}  // namespace
+
+RocksEngineFactory::RocksEngineFactory(RocksOptions options) {
+  if (options.memory_bytes < kMinMemoryBytes) {
+    Fail(Fault::kInvalid, "the engine needs at least {} MiB of memory", kMinMemoryBytes / kMiB);
+  }
+  if (options.compaction_threads < 1) Fail(Fault::kInvalid, "the engine needs a compaction thread");
+  node_ = std::make_shared<RocksNode>(RocksNode{
+      .database_options = TunedOptions(options.memory_bytes / 2, options.compaction_threads),
+      .buffer_bytes = options.buffer_bytes,
+      .all_buffers_bytes = options.memory_bytes / 2,
+  });
+}
+
+RocksEngineFactory::~RocksEngineFactory() { node_->closing.clear(); }
+
+Task<std::unique_ptr<Engine>> RocksEngineFactory::Open(FileStore& files) {
+  auto engine = std::make_unique<RocksEngine>(node_, files);
+  co_await engine->Open(files);
+  co_return engine;
+}
+
+}  // namespace harbor

@@ -1,0 +1,223 @@
+#include "rocks/store_file_system.h"
+
+#include <rocksdb/env.h>
+
+#include "rocks/table_files.h"
+#include "rocks/thread_role.h"
+
+namespace harbor {
+namespace {
+
+using rocksdb::FileOptions;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+const std::string kStoredManifest = "MANIFEST";
+const std::string kCurrent = kRocksFolder + "/CURRENT";
+// RocksDB numbers the manifests that it writes from 2 up, except when it makes a new database.
+const std::string kRestoredManifest = "MANIFEST-000001";
+
+bool IsTable(std::string_view path) { return path.ends_with(".sst") || path.ends_with(".blob"); }
+std::string NameOf(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  ManifestWriter(std::unique_ptr<FSWritableFile> in_memory, std::function<IOStatus()> on_sync)
+      : FSWritableFileOwnerWrapper(std::move(in_memory)), on_sync_(std::move(on_sync)) {}
+
+  IOStatus Sync(const IOOptions&, IODebugContext*) override { return on_sync_(); }
+  IOStatus Fsync(const IOOptions&, IODebugContext*) override { return on_sync_(); }
+
+ private:
+  std::function<IOStatus()> on_sync_;
+};
+
+// What is not overridden goes to a file system in memory, never to the local disk.
+class StoreFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  StoreFileSystem(std::unique_ptr<rocksdb::Env> memory, std::shared_ptr<FileBridge> bridge,
+                  StoredFiles stored)
+      : FileSystemWrapper(memory->GetFileSystem()),
+        memory_(std::move(memory)),
+        bridge_(std::move(bridge)),
+        writable_(stored.writable),
+        tables_(std::move(stored.tables)) {
+    HARBOR_CHECK(memory_->CreateDirIfMissing(kRocksFolder).ok());
+    if (stored.manifest) {
+      WriteInMemory(kRocksFolder + "/" + kRestoredManifest, *stored.manifest);
+      WriteInMemory(kCurrent, kRestoredManifest + "\n");
+    }
+    RemoveTable(NameOf(kIncomingTable));
+  }
+
+  const char* Name() const override { return "StoreFileSystem"; }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               IODebugContext* debug) override {
+    if (!IsTable(path)) return target()->NewRandomAccessFile(path, options, file, debug);
+    uint64_t size = 0;
+    IOStatus status = GetFileSize(path, {}, &size, debug);
+    if (status.ok()) *file = NewTableReader(bridge_, NameOf(path), size);
+    return status;
+  }
+
+  IOStatus NewWritableFile(const std::string& path, const FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    const std::string name = NameOf(path);
+    if (IsTable(name)) {
+      HARBOR_CHECK(writable_);
+      RemoveTable(name);
+      *file = NewTableWriter(bridge_, name, [this, name](uint64_t size) {
+        const std::lock_guard lock(tables_mutex_);
+        tables_[name] = size;
+      });
+      return Health();
+    }
+    IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    if (status.ok() && name.starts_with("MANIFEST-")) {
+      *file = std::make_unique<ManifestWriter>(std::move(*file), [this] { return Publish(); });
+    }
+    return status;
+  }
+
+  // Asked of a table only in order to sync it.
+  IOStatus ReopenWritableFile(const std::string& path, const FileOptions& options,
+                              std::unique_ptr<rocksdb::FSWritableFile>* file,
+                              IODebugContext* debug) override {
+    if (IsTable(path)) return IOStatus::NotSupported("tables are written once");
+    return target()->ReopenWritableFile(path, options, file, debug);
+  }
+
+  IOStatus FileExists(const std::string& path, const IOOptions& options,
+                      IODebugContext* debug) override {
+    if (!IsTable(path)) return target()->FileExists(path, options, debug);
+    const std::lock_guard lock(tables_mutex_);
+    return tables_.contains(NameOf(path)) ? IOStatus::OK() : IOStatus::NotFound(path);
+  }
+
+  IOStatus GetFileSize(const std::string& path, const IOOptions& options, uint64_t* size,
+                       IODebugContext* debug) override {
+    if (!IsTable(path)) return target()->GetFileSize(path, options, size, debug);
+    const std::lock_guard lock(tables_mutex_);
+    const auto found = tables_.find(NameOf(path));
+    if (found == tables_.end()) return IOStatus::IOError("the log's directory has no table", path);
+    *size = found->second;
+    return IOStatus::OK();
+  }
+
+  IOStatus GetChildren(const std::string& folder, const IOOptions& options,
+                       std::vector<std::string>* names, IODebugContext* debug) override {
+    IOStatus status = target()->GetChildren(folder, options, names, debug);
+    const std::lock_guard lock(tables_mutex_);
+    for (const auto& [name, size] : tables_) {
+      names->push_back(name);
+    }
+    return status;
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options,
+                      IODebugContext* debug) override {
+    if (!IsTable(path)) return target()->DeleteFile(path, options, debug);
+    RemoveTable(NameOf(path));
+    return Health();
+  }
+
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
+                      IODebugContext* debug) override {
+    if (IsTable(from)) return IOStatus::NotSupported("tables are not renamed");
+    IOStatus status = target()->RenameFile(from, to, options, debug);
+    return status.ok() && to == kCurrent ? Publish() : status;
+  }
+
+  // RocksDB links only the incoming table, and then deletes the old name. So this moves it.
+  IOStatus LinkFile(const std::string& from, const std::string& to, const IOOptions&,
+                    IODebugContext*) override {
+    HARBOR_CHECK(from == kIncomingTable);
+    return StatusOf([&] {
+      bridge_->Rename(NameOf(from), NameOf(to));
+      const std::lock_guard lock(tables_mutex_);
+      tables_[NameOf(to)] = tables_.extract(NameOf(from)).mapped();
+    });
+  }
+
+ private:
+  IOStatus Health() const {
+    return StatusOf([this] { bridge_->Check(); });
+  }
+
+  void RemoveTable(const std::string& name) {
+    const std::lock_guard lock(tables_mutex_);
+    if (tables_.erase(name) > 0 && writable_) bridge_->Remove(name);
+  }
+
+  void WriteInMemory(const std::string& path, BytesView bytes) {
+    HARBOR_CHECK(rocksdb::WriteStringToFile(target(), bytes, path).ok());
+  }
+
+  Bytes ReadInMemory(const std::string& path) {
+    Bytes bytes;
+    HARBOR_CHECK(rocksdb::ReadFileToString(target(), path, &bytes).ok());
+    return bytes;
+  }
+
+  // Brings the stored manifest up to the one that CURRENT names, in one atomic change. RocksDB has
+  // one manifest writer at a time.
+  IOStatus Publish() {
+    // Opening writes a new manifest, but one that says what the stored one says.
+    if (thread_role == ThreadRole::kOpener) return Health();
+    HARBOR_CHECK(writable_);
+    const std::lock_guard lock(manifest_mutex_);
+    std::string current = ReadInMemory(kCurrent);
+    current.pop_back();
+    const Bytes manifest = ReadInMemory(kRocksFolder + "/" + current);
+    if (current != published_name_) published_bytes_ = 0;
+    if (manifest.size() == published_bytes_) return Health();
+    return StatusOf([&] {
+      bridge_->WriteSmall(kStoredManifest, manifest.substr(published_bytes_), published_bytes_ > 0);
+      published_name_ = current;
+      published_bytes_ = manifest.size();
+    });
+  }
+
+  const std::unique_ptr<rocksdb::Env> memory_;
+  const std::shared_ptr<FileBridge> bridge_;
+  const bool writable_;
+
+  std::mutex tables_mutex_;
+  std::map<std::string, uint64_t> tables_;
+
+  std::mutex manifest_mutex_;
+  std::string published_name_;
+  size_t published_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<StoredFiles> ListStoredFiles(FileStore& files) {
+  StoredFiles stored{.writable = files.writable()};
+  for (const std::string& name : files.List()) {
+    if (IsTable(name)) {
+      stored.tables[name] = files.SizeOf(name).value();
+    } else if (name != kStoredManifest) {
+      Fail(Fault::kRefused, "the log's directory has the file {}, which this build does not know",
+           name);
+    }
+  }
+  if (const std::optional<uint64_t> size = files.SizeOf(kStoredManifest)) {
+    stored.manifest = co_await files.Read(kStoredManifest, 0, *size, Priority::kRead);
+    // RocksDB would take a short read as the end, and delete the tables named after it.
+    if (stored.manifest->size() != *size) Fail(Fault::kUnavailable, "the manifest was read short");
+  }
+  co_return stored;
+}
+
+std::shared_ptr<rocksdb::FileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
+                                                        StoredFiles stored) {
+  std::unique_ptr<rocksdb::Env> memory(rocksdb::NewMemEnv(rocksdb::Env::Default()));
+  return std::make_shared<StoreFileSystem>(std::move(memory), std::move(bridge), std::move(stored));
+}
+
+}  // namespace harbor

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include "rocks/file_bridge.h"
+
+namespace harbor {
+
+// The files that a FileStore held when its engine was opened.
+struct StoredFiles {
+  bool writable = false;
+  std::optional<Bytes> manifest;
+  std::map<std::string, uint64_t> tables;  // With their sizes.
+};
+
+Task<StoredFiles> ListStoredFiles(FileStore& files);
+
+// RocksDB's one folder.
+inline const std::string kRocksFolder = "/harbor";
+// Where a table is written before RocksDB adopts it.
+inline const std::string kIncomingTable = kRocksFolder + "/incoming.sst";
+
+// Keeps RocksDB's tables in the FileStore, and a copy of its current manifest there as one small
+// file. Its other files (CURRENT, OPTIONS, LOCK, empty logs) exist only in memory. Opening RocksDB
+// waits for no change, and makes none at all unless `stored.writable`.
+std::shared_ptr<rocksdb::FileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
+                                                        StoredFiles stored);
+
+}  // namespace harbor

@@ -1,0 +1,129 @@
+#include "rocks/table_files.h"
+
+#include <cstring>
+
+#include "rocks/thread_role.h"
+#include "stream/table_extent.h"
+
+namespace harbor {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+
+// A failed flush or compaction ends the engine, so their reads outlast a brief outage. They give up
+// in the end, because a compaction holds a thread that the node's other logs need.
+constexpr Duration kFirstRetry = 10ms;
+constexpr Duration kLastRetry = 60s;
+
+Priority PriorityOfThread() {
+  if (thread_role == ThreadRole::kCompactor) return Priority::kCompaction;
+  return thread_role == ThreadRole::kFlusher ? Priority::kFlush : Priority::kRead;
+}
+
+class TableReader final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableReader(std::shared_ptr<FileBridge> bridge, std::string name, uint64_t size)
+      : bridge_(std::move(bridge)), name_(std::move(name)), size_(size) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
+                IODebugContext*) const override {
+    *result = Slice(scratch, 0);
+    if (offset >= size_ || size == 0) return IOStatus::OK();
+    return StatusOf([&] {
+      const Bytes bytes = ReadPatiently(offset, std::min(size, size_ - offset));
+      std::memcpy(scratch, bytes.data(), bytes.size());
+      *result = Slice(scratch, bytes.size());
+    });
+  }
+
+ private:
+  Bytes ReadPatiently(uint64_t offset, size_t size) const {
+    const Priority priority = PriorityOfThread();
+    for (Duration pause = kFirstRetry;; pause *= 2) {
+      try {
+        Bytes bytes = bridge_->Read(name_, offset, size, priority);
+        if (bytes.size() == size) return bytes;
+        Fail(Fault::kUnavailable, "reading {} bytes of {} gave {}", size, name_, bytes.size());
+      } catch (const Error&) {
+        if (priority == Priority::kRead || pause > kLastRetry) throw;
+      }
+      bridge_->Pause(pause);
+    }
+  }
+
+  const std::shared_ptr<FileBridge> bridge_;
+  const std::string name_;
+  const uint64_t size_;
+};
+
+class TableWriter final : public rocksdb::FSWritableFile {
+ public:
+  TableWriter(std::shared_ptr<FileBridge> bridge, std::string name,
+              std::function<void(uint64_t)> on_stored)
+      : bridge_(std::move(bridge)),
+        name_(std::move(name)),
+        on_stored_(std::move(on_stored)),
+        id_(bridge_->NewTable()) {}
+  ~TableWriter() override {
+    if (!stored_) bridge_->DropTable(id_);
+  }
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    HARBOR_CHECK(!stored_);
+    size_ += data.size();
+    return StatusOf([&] {
+      bridge_->Check();
+      for (BytesView rest = data.ToStringView(); !rest.empty();) {
+        const BytesView piece = rest.substr(0, kMaxTableExtentBytes - part_.size());
+        part_.reserve(kMaxTableExtentBytes);  // Pages that stay untouched cost nothing.
+        part_.append(piece);
+        rest.remove_prefix(piece.size());
+        if (part_.size() == kMaxTableExtentBytes) SendPart();
+      }
+    });
+  }
+
+  IOStatus Sync(const IOOptions&, IODebugContext*) override {
+    if (stored_) return IOStatus::OK();
+    return StatusOf([&] {
+      if (!part_.empty()) SendPart();
+      bridge_->FinishTable(id_, name_);
+      stored_ = true;
+      on_stored_(size_);
+    });
+  }
+
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
+
+ private:
+  void SendPart() { bridge_->AddToTable(id_, std::exchange(part_, {}), PriorityOfThread()); }
+
+  const std::shared_ptr<FileBridge> bridge_;
+  const std::string name_;
+  const std::function<void(uint64_t)> on_stored_;
+  const FileBridge::TableId id_;
+  Bytes part_;
+  uint64_t size_ = 0;
+  bool stored_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(std::shared_ptr<FileBridge> bridge,
+                                                            std::string name, uint64_t size) {
+  return std::make_unique<TableReader>(std::move(bridge), std::move(name), size);
+}
+
+std::unique_ptr<rocksdb::FSWritableFile> NewTableWriter(std::shared_ptr<FileBridge> bridge,
+                                                        std::string name,
+                                                        std::function<void(uint64_t)> on_stored) {
+  return std::make_unique<TableWriter>(std::move(bridge), std::move(name), std::move(on_stored));
+}
+
+}  // namespace harbor

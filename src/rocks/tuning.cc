@@ -1,0 +1,69 @@
+#include "rocks/tuning.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdarg>
+
+namespace harbor {
+namespace {
+
+// Passes on errors only. Without a logger, RocksDB would write a LOG file.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  void Logv(const char*, va_list) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    char text[512];
+    std::vsnprintf(text, sizeof text, format, arguments);
+    spdlog::debug("rocksdb: {}", text);
+  }
+};
+
+rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/3);
+  table.block_size = 16 * kKiB;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.optimize_filters_for_memory = true;
+  // Indexes and filters are cached in small pieces, so that memory does not grow with the data.
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.metadata_block_size = 16 * kKiB;
+  return table;
+}
+
+}  // namespace
+
+rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
+  rocksdb::Options options;
+  options.info_log = std::make_shared<ErrorLogger>();
+  options.info_log->SetInfoLogLevel(rocksdb::ERROR_LEVEL);
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.max_bgerror_resume_count = 0;  // After an error the engine is opened afresh.
+  options.avoid_flush_during_shutdown = true;
+  options.max_background_flushes = 1;
+  options.max_background_compactions = compaction_threads;
+
+  // Tables are remote: open few of them at the start, and read them in large pieces.
+  options.max_open_files = 1000;
+  options.skip_stats_update_on_db_open = true;
+  options.compaction_readahead_size = 2 * kMiB;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(TableOptions(cache_bytes)));
+
+  options.compression = rocksdb::kZSTD;
+  options.compression_opts.level = 1;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.level0_file_num_compaction_trigger = 8;
+  options.max_bytes_for_level_base = 256 * kMiB;
+  options.target_file_size_base = 59 * kMiB;
+  return options;
+}
+
+rocksdb::Options FlushOptions(rocksdb::Options options) { return options; }
+
+}  // namespace harbor

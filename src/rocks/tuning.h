@@ -1,0 +1,19 @@
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include "base/types.h"
+
+namespace harbor {
+
+// A flush waits while there are this many tables in level 0, or this much compaction is owed.
+constexpr uint64_t kMaxLevel0Tables = 24;
+constexpr uint64_t kMaxCompactionDebtBytes = 16 * kGiB;
+
+// The settings that a node's databases share, with one new block cache.
+rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads);
+
+// The settings for the tables that flushes write.
+rocksdb::Options FlushOptions(rocksdb::Options options);
+
+}  // namespace harbor
