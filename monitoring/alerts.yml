@@ -1,0 +1,143 @@
+# Prometheus alert rules for Harbor. Scrape /metrics on every node of every cluster, every 15 s or
+# more often. docs/monitoring.md says what to do about each alert.
+groups:
+  - name: harbor-figures
+    rules:
+      # A former owner may report a log for a moment after it was replaced, hence max and not sum.
+      - record: cluster_peer:harbor_peer_lag_seconds:max
+        expr: max by (cluster, peer) (harbor_peer_lag_seconds)
+
+      - record: cluster:harbor_logs_unserved:count
+        expr: |
+          max by (cluster) (harbor_cluster_logs)
+          - (
+              sum by (cluster) (max by (cluster, log) (harbor_log_open))
+              or 0 * max by (cluster) (harbor_cluster_logs)
+            )
+
+      # Infinite while there is work and none of it gets done.
+      - record: cluster:harbor_repair_seconds_left:estimate
+        expr: |
+          (sum by (cluster) (harbor_repair_pending_bytes) > 0)
+          / sum by (cluster) (rate(harbor_repair_rebuilt_bytes_total[10m]))
+
+      # Has a value only for a disk that is filling.
+      - record: node:harbor_disk_seconds_until_full:estimate
+        expr: harbor_disk_free_bytes / (-deriv(harbor_disk_free_bytes[15m]) > 0)
+
+  - name: harbor-mirror
+    rules:
+      - alert: HarborLagHigh
+        expr: cluster_peer:harbor_peer_lag_seconds:max > 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind {{ $labels.cluster }} on its worst log."
+
+      - alert: HarborLagCritical
+        expr: cluster_peer:harbor_peer_lag_seconds:max > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "Losing {{ $labels.cluster }} now would lose {{ $value | humanizeDuration }} of writes that {{ $labels.peer }} lacks."
+
+      # Every shipped log has harbor_peer_stalled, but an unknown lag has no series.
+      - alert: HarborLagUnknown
+        expr: count by (cluster, peer) (harbor_peer_stalled unless harbor_peer_lag_seconds)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster }} does not know how far behind {{ $labels.peer }} is on {{ $value }} logs."
+
+      # Raised by the standby alone, so it fires when the primary's site and its monitoring are gone.
+      - alert: HarborSourceSilent
+        expr: max by (cluster) (harbor_log_staleness_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A log of {{ $labels.cluster }} has had nothing from its source for {{ $value | humanizeDuration }}."
+
+      # A standby that restarts during an outage has no staleness to report.
+      - alert: HarborSourceUnknown
+        expr: |
+          count by (cluster) (harbor_log_open == 1 unless harbor_log_staleness_seconds)
+          unless on (cluster) (harbor_cluster_primary == 1 or harbor_cluster_deposed == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs of {{ $labels.cluster }} have not heard from a source."
+
+      - alert: HarborLogsUnserved
+        expr: cluster:harbor_logs_unserved:count > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs of {{ $labels.cluster }} have no owner that serves them."
+
+      - alert: HarborDeposed
+        expr: max by (cluster) (harbor_cluster_deposed) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster }} is no longer the primary, and has not rejoined as a standby."
+
+  - name: harbor-storage
+    rules:
+      - alert: HarborNodesDown
+        expr: max by (cluster) (harbor_cluster_nodes_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.cluster }} are down."
+
+      - alert: HarborStripesLowMargin
+        expr: sum by (cluster) (harbor_stripes{spare_blocks="1"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stripes of {{ $labels.cluster }} can lose only one more block."
+
+      - alert: HarborStripesNoMargin
+        expr: sum by (cluster) (harbor_stripes{spare_blocks="0"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes of {{ $labels.cluster }} cannot lose another block."
+
+      - alert: HarborStripesUnreadable
+        expr: sum by (cluster) (harbor_stripes_unreadable) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes of {{ $labels.cluster }} have too few blocks in reach to be read."
+
+      - alert: HarborStripesUnsurveyed
+        expr: sum by (cluster) (harbor_logs_unsurveyed) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The health of the stripes of {{ $value }} logs of {{ $labels.cluster }} is unknown."
+
+      - alert: HarborRepairSlow
+        expr: cluster:harbor_repair_seconds_left:estimate > 8 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "At its present pace, repair in {{ $labels.cluster }} will not finish in 8 hours."
+
+      - alert: HarborPrimaryDiskFilling
+        expr: node:harbor_disk_seconds_until_full:estimate < 6 * 3600 and harbor_cluster_primary == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full in {{ $value | humanizeDuration }}."
+
+      - alert: HarborPrimaryDiskAlmostFull
+        expr: node:harbor_disk_seconds_until_full:estimate < 3600 and harbor_cluster_primary == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full in {{ $value | humanizeDuration }}."
+
+      - alert: HarborDiskFull
+        expr: harbor_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full."

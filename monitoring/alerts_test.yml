@@ -1,0 +1,182 @@
+# promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: one stuck log is not hidden by the healthy ones
+    interval: 1m
+    input_series:
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="0",peer="dr"}', values: 0.05x10}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="1",peer="dr"}', values: 0.05 9 0.05 5 20 90 0.05}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="1",peer="near"}', values: 0.01x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HarborLagHigh}
+      - eval_time: 4m
+        alertname: HarborLagHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p, peer: dr}
+            exp_annotations: {summary: "dr is 20s behind p on its worst log."}
+      - {eval_time: 4m, alertname: HarborLagCritical}
+      - eval_time: 5m
+        alertname: HarborLagCritical
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, peer: dr}
+            exp_annotations: {summary: "Losing p now would lose 1m 30s of writes that dr lacks."}
+      - {eval_time: 6m, alertname: HarborLagHigh}
+
+  - name: an unknown lag is not taken for none
+    interval: 1m
+    input_series:
+      - {series: 'harbor_peer_stalled{cluster="p",log="0",peer="dr"}', values: 0x5}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="0",peer="dr"}', values: 0x5}
+      - {series: 'harbor_peer_stalled{cluster="p",log="1",peer="dr"}', values: 0x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborLagUnknown}
+      - eval_time: 3m
+        alertname: HarborLagUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, peer: dr}
+            exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
+
+  - name: the standby notices a silent source by itself
+    interval: 1m
+    input_series:
+      - {series: 'harbor_log_staleness_seconds{cluster="dr",log="0"}', values: 0.5 1 45}
+      - {series: 'harbor_log_open{cluster="dr",log="0"}', values: 1x3}
+      - {series: 'harbor_log_open{cluster="dr",log="1"}', values: 1x3}
+      - {series: 'harbor_cluster_primary{cluster="dr"}', values: 0x3}
+      - {series: 'harbor_log_open{cluster="p",log="0"}', values: 1x3}
+      - {series: 'harbor_cluster_primary{cluster="p"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborSourceSilent}
+      - eval_time: 2m
+        alertname: HarborSourceSilent
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: dr}
+            exp_annotations: {summary: "A log of dr has had nothing from its source for 45s."}
+      - eval_time: 3m
+        alertname: HarborSourceUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: dr}
+            exp_annotations: {summary: "1 logs of dr have not heard from a source."}
+
+  - name: two claimants of one log do not make up for a log with none
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_logs{cluster="p",node="a"}', values: 3x9}
+      - {series: 'harbor_log_open{cluster="p",node="a",log="0"}', values: 1x9}
+      - {series: 'harbor_log_open{cluster="p",node="b",log="0"}', values: 1x9}
+      - {series: 'harbor_log_open{cluster="p",node="a",log="1"}', values: 1 1 1 1 0 0 0 0}
+      - {series: 'harbor_log_open{cluster="p",node="c",log="2"}', values: 1 1 1 1 stale}
+      - {series: 'harbor_cluster_logs{cluster="dr",node="a"}', values: _x3 4x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HarborLogsUnserved}
+      - eval_time: 7m
+        alertname: HarborLogsUnserved
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p}
+            exp_annotations: {summary: "2 logs of p have no owner that serves them."}
+          - exp_labels: {severity: critical, cluster: dr}
+            exp_annotations: {summary: "4 logs of dr have no owner that serves them."}
+
+  - name: a switchover is not reported as a deposed cluster, but a lasting one is
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_deposed{cluster="p"}', values: 0 1 0 1 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborDeposed}
+      - eval_time: 4m
+        alertname: HarborDeposed
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p}
+            exp_annotations: {summary: "p is no longer the primary, and has not rejoined as a standby."}
+
+  - name: stripes alert by the blocks that they can still lose
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_nodes_down{cluster="dr",node="a"}', values: 3x30}
+      - {series: 'harbor_stripes{cluster="dr",node="a",blocks_remaining="13",spare_blocks="3"}', values: 900x30}
+      - {series: 'harbor_stripes{cluster="dr",node="a",blocks_remaining="11",spare_blocks="1"}', values: 30x30}
+      - {series: 'harbor_stripes{cluster="dr",node="b",blocks_remaining="11",spare_blocks="1"}', values: 12x30}
+      - {series: 'harbor_stripes{cluster="dr",node="a",blocks_remaining="10",spare_blocks="0"}', values: 0x19 7x10}
+      - {series: 'harbor_stripes_unreadable{cluster="dr",node="a"}', values: 0x24 2x5}
+      - {series: 'harbor_logs_unsurveyed{cluster="dr",node="a"}', values: 2x30}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HarborNodesDown}
+      - {eval_time: 10m, alertname: HarborStripesLowMargin}
+      - {eval_time: 16m, alertname: HarborStripesNoMargin}
+      - {eval_time: 22m, alertname: HarborStripesUnreadable}
+      - eval_time: 6m
+        alertname: HarborNodesDown
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr}
+            exp_annotations: {summary: "3 nodes of dr are down."}
+      - eval_time: 16m
+        alertname: HarborStripesLowMargin
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr}
+            exp_annotations: {summary: "42 stripes of dr can lose only one more block."}
+      - eval_time: 16m
+        alertname: HarborStripesUnsurveyed
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr}
+            exp_annotations: {summary: "The health of the stripes of 2 logs of dr is unknown."}
+      - eval_time: 22m
+        alertname: HarborStripesNoMargin
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: dr}
+            exp_annotations: {summary: "7 stripes of dr cannot lose another block."}
+      - eval_time: 25m
+        alertname: HarborStripesUnreadable
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: dr}
+            exp_annotations: {summary: "2 stripes of dr have too few blocks in reach to be read."}
+
+  - name: a repair on pace is quiet, and a slow or stalled one is not
+    interval: 1m
+    input_series:
+      - {series: 'harbor_repair_pending_bytes{cluster="fast"}', values: 8000-35x60}
+      - {series: 'harbor_repair_rebuilt_bytes_total{cluster="fast"}', values: 0+35x60}
+      - {series: 'harbor_repair_pending_bytes{cluster="slow"}', values: 8000-5x60}
+      - {series: 'harbor_repair_rebuilt_bytes_total{cluster="slow"}', values: 0+5x60}
+      - {series: 'harbor_repair_pending_bytes{cluster="stalled"}', values: 8000x60}
+      - {series: 'harbor_repair_rebuilt_bytes_total{cluster="stalled"}', values: 0x60}
+      - {series: 'harbor_repair_pending_bytes{cluster="idle"}', values: 0x60}
+      - {series: 'harbor_repair_rebuilt_bytes_total{cluster="idle"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: HarborRepairSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: slow}
+            exp_annotations: {summary: "At its present pace, repair in slow will not finish in 8 hours."}
+          - exp_labels: {severity: warning, cluster: stalled}
+            exp_annotations: {summary: "At its present pace, repair in stalled will not finish in 8 hours."}
+
+  - name: a primary disk warns hours before it fills
+    interval: 1m
+    input_series:
+      - {series: 'harbor_disk_free_bytes{cluster="p",node="filling"}', values: 24000-60x400}
+      - {series: 'harbor_disk_full{cluster="p",node="filling"}', values: 0x399 1}
+      - {series: 'harbor_cluster_primary{cluster="p",node="filling"}', values: 1x400}
+      - {series: 'harbor_disk_free_bytes{cluster="p",node="emptying"}', values: 100+60x400}
+      - {series: 'harbor_cluster_primary{cluster="p",node="emptying"}', values: 1x400}
+      - {series: 'harbor_disk_free_bytes{cluster="dr",node="standby"}', values: 24000-60x400}
+      - {series: 'harbor_cluster_primary{cluster="dr",node="standby"}', values: 0x400}
+    alert_rule_test:
+      - {eval_time: 40m, alertname: HarborPrimaryDiskFilling}
+      - eval_time: 100m
+        alertname: HarborPrimaryDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p, node: filling}
+            exp_annotations: {summary: "The disk of filling is full in 5h 0m 0s."}
+      - {eval_time: 330m, alertname: HarborPrimaryDiskAlmostFull}
+      - eval_time: 370m
+        alertname: HarborPrimaryDiskAlmostFull
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, node: filling}
+            exp_annotations: {summary: "The disk of filling is full in 30m 0s."}
+      - eval_time: 400m
+        alertname: HarborDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, node: filling}
+            exp_annotations: {summary: "The disk of filling is full."}

@@ -1,0 +1,1 @@
+harbor_layer(status USES cluster TEST_USES sim)

@@ -1,0 +1,270 @@
+#include "status/advice.h"
+
+#include <algorithm>
+#include <list>
+
+#include "status/words.h"
+
+namespace harbor {
+namespace {
+
+constexpr int64_t kDiskWarningSeconds = 6 * 3600;
+constexpr int64_t kDiskCriticalSeconds = 3600;
+// Past this, lag is an outage of the mirror and no longer a hiccup.
+constexpr int64_t kLagCriticalMs = 60'000;
+
+using AdviceList = std::list<Advice>;
+
+// Some logs, each with a reason. Logs with the same reason are told together.
+class LogGroup {
+ public:
+  void Add(const LogReport& log, const std::string& reason) {
+    ids_.push_back(std::to_string(Raw(log.id)));
+    ++reasons_[reason];
+  }
+
+  bool empty() const { return ids_.empty(); }
+
+  // "logs 3, 7".
+  std::string Names() const {
+    return fmt::format("{} {}", ids_.size() == 1 ? "log" : "logs", ListText(ids_));
+  }
+
+  // The most common one.
+  std::string Reason() const {
+    const auto most = std::ranges::max_element(reasons_, {}, [](auto& r) { return r.second; });
+    if (reasons_.size() == 1) return most->first;
+    return fmt::format("{} ({} of them; --json has the rest)", most->first, most->second);
+  }
+
+ private:
+  std::vector<std::string> ids_;
+  std::map<std::string, size_t> reasons_;
+};
+
+std::vector<std::string> NodesWhere(const Report& report,
+                                    std::function<bool(const NodeReport&)> test) {
+  std::vector<std::string> names;
+  for (const NodeReport& node : report.nodes) {
+    if (node.state != NodeState::kEvicted && test(node)) names.push_back(node.name);
+  }
+  return names;
+}
+
+Severity SeverityOf(const Lag& lag) {
+  return lag.worst_known_ms > kLagCriticalMs ? Severity::kCritical : Severity::kWarning;
+}
+
+void AdviseOnRole(const Report& report, AdviceList& advice) {
+  if (report.role == Role::kDeposed) {
+    advice.push_back({Severity::kCritical, "deposed",
+                      "This cluster is no longer the primary, and takes no writes.",
+                      "Send clients to the new primary. Then run `harbor rejoin` here, or run an "
+                      "unfinished `harbor switchover` again."});
+  }
+  if (report.role == Role::kPrimary && report.peers.empty()) {
+    advice.push_back({Severity::kWarning, "no-peer", "No other cluster holds a copy of this one.",
+                      "Add one with `harbor peer add`."});
+  }
+  LogGroup undecided;
+  for (const LogReport& log : report.logs) {
+    if (log.open && log.role != report.role) undecided.Add(log, std::string(NameOf(*log.role)));
+  }
+  if (undecided.empty()) return;
+  advice.push_back({Severity::kWarning, "role",
+                    fmt::format("The cluster's role is {}, but that of {} is {}.",
+                                NameOf(report.role), undecided.Names(), undecided.Reason()),
+                    "If this lasts, run the verb that changed the role again."});
+}
+
+void AdviseOnLogs(const Report& report, AdviceList& advice) {
+  LogGroup unowned;
+  LogGroup opening;
+  LogGroup troubled;
+  for (const LogReport& log : report.logs) {
+    if (!log.owner) {
+      unowned.Add(log, *log.problem);
+    } else if (!log.open) {
+      opening.Add(log, log.problem.value_or("opening"));
+    } else if (log.problem) {
+      troubled.Add(log, *log.problem);
+    }
+  }
+  if (!unowned.empty()) {
+    advice.push_back({Severity::kCritical, "no-owner",
+                      fmt::format("No node serves {}: {}.", unowned.Names(), unowned.Reason()),
+                      report.etcd_answers
+                          ? "A live node adopts a log within seconds. If none does, "
+                            "start the nodes that are down."
+                          : "No node can adopt a log until etcd is back."});
+  }
+  if (!opening.empty()) {
+    advice.push_back(
+        {Severity::kCritical, "takeover",
+         fmt::format("The takeover of {} is not done: {}.", opening.Names(), opening.Reason()),
+         "If it waits for nodes, start them. Use `harbor nodes evict` only for a disk that is gone "
+         "for good."});
+  }
+  if (!troubled.empty()) {
+    advice.push_back({Severity::kWarning, "log",
+                      fmt::format("Trouble with {}: {}.", troubled.Names(), troubled.Reason()),
+                      "It clears by itself once the cause is gone."});
+  }
+}
+
+void AdviseOnLaggingPeer(const Report& report, const std::string& name, const LogGroup& stuck,
+                         AdviceList& advice) {
+  const PeerReport& peer = report.peers.at(name);
+  std::string problem = fmt::format(
+      "{} is {} behind", name,
+      peer.lag.logs_behind > 0 ? SpanText(*peer.lag.worst_known_ms) : "an unknown time");
+  if (!stuck.empty()) problem += fmt::format(" on {}: {}", stuck.Names(), stuck.Reason());
+  problem += ". The log that it lacks is kept, and takes disk space here.";
+
+  const bool limited =
+      peer.limit_bytes_per_second && peer.bytes_per_second > 0.9 * *peer.limit_bytes_per_second;
+  const std::string_view action =
+      limited ? "Shipping is at its rate limit. Raise it with `harbor peer set`."
+              : "Check the link, and `harbor status` there. If that cluster is gone for good, "
+                "`harbor peer remove` frees the space.";
+  advice.push_back({SeverityOf(peer.lag), "lag", problem, std::string(action)});
+}
+
+void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& advice) {
+  const PeerReport& peer = report.peers.at(name);
+  LogGroup forked;
+  LogGroup stuck;
+  for (const LogReport& log : report.logs) {
+    const std::optional<std::string>& problem = log.peers.at(name).problem;
+    if (!problem) continue;
+    (problem->find("fork") == std::string::npos ? stuck : forked).Add(log, *problem);
+  }
+  if (!forked.empty()) {
+    advice.push_back({Severity::kCritical, "fork",
+                      fmt::format("{} refuses {}: {}.", name, forked.Names(), forked.Reason()),
+                      "Run `harbor rejoin` on the cluster that is to be the standby. It exports "
+                      "the writes that it drops."});
+  } else if (peer.paused) {
+    advice.push_back({Severity::kWarning, "paused",
+                      fmt::format("Shipping to {} is paused, so the log cannot be trimmed.", name),
+                      "Run `harbor peer resume`, or `harbor peer remove` to free the space."});
+  } else if (peer.lag.logs_seeding > 0) {
+    advice.push_back({Severity::kNote, "seeding",
+                      fmt::format("{} is being seeded, with {} to go.", name,
+                                  CountText(peer.lag.logs_seeding, "log", "logs")),
+                      "It cannot be promoted until that is done."});
+  } else if (peer.lag.logs_behind > 0 || (!peer.lag.current && !stuck.empty())) {
+    AdviseOnLaggingPeer(report, name, stuck, advice);
+  }
+}
+
+void AdviseOnSource(const SourceReport& source, AdviceList& advice) {
+  const std::string name = source.name.value_or("The source");
+  if (source.lag.logs_seeding > 0) {
+    advice.push_back({Severity::kNote, "seeding",
+                      fmt::format("This standby is being seeded, with {} to go.",
+                                  CountText(source.lag.logs_seeding, "log", "logs")),
+                      "It cannot be promoted until that is done."});
+  } else if (source.lag.logs_behind > 0 && source.worst_staleness_ms <= kCurrentWithinMs &&
+             source.worst_staleness_ms) {
+    advice.push_back(
+        {SeverityOf(source.lag), "lag",
+         fmt::format("{} is shipping, but this copy is {} behind.", name,
+                     SpanText(*source.lag.worst_known_ms)),
+         "If that does not shrink, check the link's capacity and both sites' clocks."});
+  } else if (source.lag.logs_behind > 0) {
+    advice.push_back({SeverityOf(source.lag), "source",
+                      fmt::format("Nothing new has come for {}, for up to {}.",
+                                  CountText(source.lag.logs_behind, "log", "logs"),
+                                  SpanText(*source.lag.worst_known_ms)),
+                      "Check the link and the primary. If the primary is lost, `harbor promote "
+                      "--dry-run` shows what this copy holds."});
+  } else if (!source.name) {
+    advice.push_back({Severity::kWarning, "source", "No cluster is known to ship to this standby.",
+                      "Check the link and the primary, or run `harbor peer add` there."});
+  }
+}
+
+void AdviseOnNodes(const Report& report, AdviceList& advice) {
+  if (!report.etcd_answers) {
+    advice.push_back({Severity::kCritical, "etcd",
+                      "etcd does not answer. Running logs go on, but none can change its owner.",
+                      "Start etcd. If its data is lost, run `harbor recover`."});
+  }
+  const auto up = NodesWhere(report, [](auto& node) { return node.state == NodeState::kUp; });
+  const auto away = NodesWhere(report, [](auto& node) { return node.state != NodeState::kUp; });
+  if (up.size() < report.code.width()) {
+    advice.push_back({Severity::kCritical, "too-few-nodes",
+                      fmt::format("Storing a stripe takes {} nodes, and {} up.",
+                                  report.code.width(), CountText(up.size(), "is", "are")),
+                      "Start or add nodes. Nothing new is stored until then."});
+  }
+  if (away.empty()) return;
+  advice.push_back(
+      {Severity::kWarning, "nodes",
+       fmt::format("{} not up: {}.", CountText(away.size(), "node is", "nodes are"),
+                   ListText(away)),
+       "Start what is down. If a disk is gone for good, `harbor nodes evict` rebuilds it now "
+       "instead of after the repair delay."});
+}
+
+void AdviseOnStripes(const Report& report, AdviceList& advice) {
+  const StripeReport& stripes = report.stripes;
+  if (stripes.unreadable > 0u) {
+    advice.push_back({Severity::kCritical, "unreadable",
+                      fmt::format("{} too few blocks in reach to be read.",
+                                  CountText(*stripes.unreadable, "stripe has", "stripes have")),
+                      "Bring back the nodes that are down, with their disks. Do not evict them."});
+  }
+  if (const auto last = stripes.by_blocks_remaining.find(report.code.k);
+      last != stripes.by_blocks_remaining.end()) {
+    advice.push_back(
+        {Severity::kCritical, "no-margin",
+         fmt::format("{} cannot lose another block.", CountText(last->second, "stripe", "stripes")),
+         "Stop no more nodes. Repair takes these first."});
+  }
+}
+
+void AdviseOnDisks(const Report& report, AdviceList& advice) {
+  std::string action = "Add nodes or disk space, or run `harbor checkpoint`.";
+  for (const auto& [name, peer] : report.peers) {
+    if (peer.lag.current) continue;
+    action = fmt::format(
+        "The log is kept until {} has it. Let it catch up, add space, or as a last "
+        "resort run `harbor peer remove`.",
+        name);
+  }
+  const auto full = NodesWhere(report, &NodeReport::full);
+  const std::optional<int64_t> seconds = report.storage.seconds_until_full;
+  if (!full.empty()) {
+    advice.push_back({Severity::kCritical, "disk-full",
+                      fmt::format("{} full: {}.", CountText(full.size(), "disk is", "disks are"),
+                                  ListText(full)),
+                      action});
+  } else if (seconds && *seconds < kDiskWarningSeconds) {
+    advice.push_back({*seconds < kDiskCriticalSeconds ? Severity::kCritical : Severity::kWarning,
+                      "disk-filling",
+                      fmt::format("At this rate the disk of {} is full in {}.",
+                                  *report.storage.first_to_fill, SpanText(*seconds * 1000)),
+                      action});
+  }
+}
+
+}  // namespace
+
+std::vector<Advice> Advise(const Report& report) {
+  AdviceList advice;
+  AdviseOnRole(report, advice);
+  AdviseOnStripes(report, advice);
+  AdviseOnNodes(report, advice);
+  AdviseOnLogs(report, advice);
+  AdviseOnDisks(report, advice);
+  for (const auto& [name, peer] : report.peers) {
+    AdviseOnPeer(report, name, advice);
+  }
+  if (report.source) AdviseOnSource(*report.source, advice);
+  advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
+  return {advice.begin(), advice.end()};
+}
+
+}  // namespace harbor

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "status/meter.h"
+
+namespace harbor {
+
+// All that one node says about itself.
+struct NodeReading {
+  NodeStatus status;
+  WallMs time_ms = 0;
+  std::optional<Rates> rates;
+  std::optional<double> fill_rate;
+  RebuildSpell rebuild;
+  MSGPACK_DEFINE(status, time_ms, rates, fill_rate, rebuild);
+};
+
+struct GetNodeReading {
+  static constexpr std::string_view kMethod = "status.reading";
+  using Reply = NodeReading;
+  MSGPACK_DEFINE();
+};
+
+// The node's copy of the view, for when etcd is down.
+struct GetNodeView {
+  static constexpr std::string_view kMethod = "status.view";
+  using Reply = std::vector<MetaStore::Record>;
+  MSGPACK_DEFINE();
+};
+
+}  // namespace harbor

@@ -1,0 +1,191 @@
+#include "status/report.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "status/fakes.h"
+#include "status/json.h"
+#include "status/screen.h"
+
+namespace harbor {
+namespace {
+
+using namespace fakes;
+using Json = nlohmann::json;
+
+class ReportTest : public testing::Test {
+ protected:
+  void MakeStandby() { survey_ = HealthySurvey(Role::kStandby, 18); }
+  NodeReading& Reading(size_t node) { return survey_.readings.at(Node(node)); }
+  LogStatus& Log(size_t node) { return Reading(node).status.logs.at(0); }
+
+  void Silence(size_t node, Fault fault = Fault::kUnreachable) {
+    survey_.readings.erase(Node(node));
+    survey_.failures.emplace(Node(node), Error(fault, "no answer"));
+  }
+
+  Json Status() { return Json::parse(ReportJson(BuildReport(survey_))); }
+
+  // Empty if there is none.
+  std::string AdviceOn(std::string_view topic) {
+    for (const Advice& advice : BuildReport(survey_).advice) {
+      if (advice.topic == topic) return advice.problem + " " + advice.action;
+    }
+    return "";
+  }
+
+  Survey survey_ = HealthySurvey(Role::kPrimary, 12);
+};
+
+#define EXPECT_HAS(text, part) EXPECT_PRED_FORMAT2(testing::IsSubstring, part, text)
+
+TEST_F(ReportTest, HealthyPrimaryIsCurrentAndSaysWhatWouldBeLost) {
+  Log(7).peers["dr"].lag_ms = 90;
+  Log(3).last_time_ms = kNow - 900;
+  Json status = Status();
+  EXPECT_EQ(status["current"], true);
+  EXPECT_EQ(status["advice"], Json::array());
+  EXPECT_EQ(status["complete_through_ms"], kNow - 900);
+  EXPECT_EQ(status["peers"]["dr"]["worst_lag_ms"], 90);
+  EXPECT_EQ(status["peers"]["dr"]["worst_log"], 7);
+  EXPECT_EQ(status["peers"]["dr"]["entries_behind"], 120);
+  EXPECT_EQ(status["logs"][7]["peers"]["dr"]["watermark"], 90);
+  EXPECT_EQ(status["stripes"]["degraded"], 0);
+  EXPECT_EQ(status["storage"]["disk_bytes"], 36000);
+  EXPECT_EQ(status["nodes"][10]["name"], "n10");
+}
+
+TEST_F(ReportTest, LogOfASilentOwnerIsUnknownAndNeverZero) {
+  Silence(2, Fault::kTimeout);
+  Json status = Status();
+  EXPECT_EQ(status["nodes"][2]["state"], "silent");
+  EXPECT_EQ(status["current"], false);
+  for (const char* path :
+       {"/logs/2/owner", "/logs/2/first", "/logs/2/last", "/logs/2/peers/dr/watermark",
+        "/logs/2/peers/dr/lag_ms", "/peers/dr/worst_lag_ms", "/peers/dr/entries_behind",
+        "/complete_through_ms", "/stripes/degraded", "/stripes/unreadable", "/repair/bytes_left"}) {
+    EXPECT_TRUE(status.at(Json::json_pointer(path)).is_null()) << path;
+  }
+  EXPECT_EQ(status["peers"]["dr"]["worst_known_lag_ms"], 40);
+  EXPECT_HAS(AdviceOn("no-owner"), "log 2");
+}
+
+TEST_F(ReportTest, HigherEpochWinsWhicheverNodeAnswersFirst) {
+  for (const size_t adopter : {1, 2, 3, 4, 5}) {
+    survey_ = HealthySurvey(Role::kPrimary, 6);
+    LogStatus adopted = Log(0);
+    adopted.epoch = Epoch{6};
+    adopted.last = 200;
+    Reading(adopter).status.logs.push_back(adopted);
+    Json status = Status();
+    EXPECT_EQ(status["logs"][0]["owner"], NodeName(adopter));
+    EXPECT_EQ(status["logs"][0]["last"], 200);
+    EXPECT_EQ(status["stripes"]["healthy"], 60);
+  }
+}
+
+TEST_F(ReportTest, FormerOwnerDoesNotSpeakForASuccessorThatIsSilent) {
+  Put(survey_.view, OwnerKey(LogId{0}), Owner{Node(1), Epoch{6}});
+  Silence(1);
+  EXPECT_TRUE(Status()["logs"][0]["last"].is_null());
+}
+
+TEST_F(ReportTest, PeerThatNeverAnsweredIsNotCurrent) {
+  Log(0).peers["dr"] = {.lag_ms = 0, .problem = "connection refused"};
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_HAS(AdviceOn("lag"), "connection refused");
+}
+
+TEST_F(ReportTest, SeedingIsNotCurrentOnEitherSide) {
+  Log(0).peers["dr"].seeding = true;
+  EXPECT_EQ(Status()["current"], false);
+  MakeStandby();
+  Log(0).seeding = true;
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_TRUE(Status()["complete_through_ms"].is_null());
+  EXPECT_HAS(AdviceOn("seeding"), "cannot be promoted");
+}
+
+TEST_F(ReportTest, StandbyTellsASilentSourceFromCatchingUp) {
+  MakeStandby();
+  EXPECT_EQ(Status()["current"], true);
+  Log(4).last_time_ms = kNow - 600'000;
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_HAS(AdviceOn("lag"), "10 min behind");
+  Log(4).staleness_ms = 600'000;
+  EXPECT_HAS(AdviceOn("source"), "promote --dry-run");
+}
+
+TEST_F(ReportTest, UnsurveyedStripesAreNotHealthyButKnownLossesCount) {
+  MakeStandby();
+  Log(0).health.surveyed = false;
+  EXPECT_EQ(Status()["stripes"]["healthy"], 170);
+  EXPECT_TRUE(Status()["stripes"]["degraded"].is_null());
+
+  Log(0).health.stripes_by_lost = {5, 4, 0, 0, 2, 1};
+  Json stripes = Status()["stripes"];
+  EXPECT_EQ(stripes["degraded"], 7);
+  EXPECT_EQ(stripes["unreadable"], 1);
+  EXPECT_EQ(stripes["by_blocks_remaining"], Json({{"14", 170}, {"13", 4}, {"10", 2}, {"9", 1}}));
+  EXPECT_HAS(AdviceOn("unreadable"), "Do not evict");
+  EXPECT_HAS(AdviceOn("no-margin"), "2 stripes");
+}
+
+TEST_F(ReportTest, RepairProgressCountsNodesThatFinishedButNotOldRepairs) {
+  Log(0).health.bytes_to_rebuild = 500;
+  Reading(0).rebuild = {1000, kNow - 60'000, kNow};
+  Reading(1).rebuild = {1000, kNow - 60'000, kNow - 30'000};
+  Reading(2).rebuild = {9000, kNow - 900'000, kNow - 800'000};
+  EXPECT_TRUE(Status()["repair"]["seconds_left"].is_null());
+  Reading(5).rates->bytes_rebuilt = 20;
+  Reading(6).rates->bytes_rebuilt = 30;
+  EXPECT_EQ(Status()["repair"]["progress"], 0.75);
+  EXPECT_EQ(Status()["repair"]["seconds_left"], 10);
+}
+
+TEST_F(ReportTest, FillingDiskNamesThePeerThatPinsTheLog) {
+  Reading(1).fill_rate = -50;
+  Reading(2).fill_rate = 100;
+  Reading(3).fill_rate = 1000;
+  Log(3).peers["dr"].lag_ms = 3'600'000;
+  EXPECT_EQ(Status()["storage"]["seconds_until_full"], 1000);
+  EXPECT_HAS(AdviceOn("disk-filling"), "n3 is full in 17 min");
+  EXPECT_HAS(AdviceOn("disk-filling"), "until dr has it");
+}
+
+TEST_F(ReportTest, AdviceCoversTakeoversForksAndDeposal) {
+  Log(1) = {.id = LogId{1}, .epoch = Epoch{5}, .problem = "waiting for n4, n9"};
+  Log(2).peers["dr"].problem = "the histories fork after position 17";
+  EXPECT_HAS(AdviceOn("takeover"), "waiting for n4, n9");
+  EXPECT_HAS(AdviceOn("fork"), "harbor rejoin");
+  survey_ = HealthySurvey(Role::kDeposed, 4);
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_HAS(AdviceOn("deposed"), "harbor rejoin");
+}
+
+TEST_F(ReportTest, SixHundredTroubledNodesFitOneScreen) {
+  survey_ = HealthySurvey(Role::kPrimary, 600);
+  EXPECT_LE(std::ranges::count(ReportScreen(BuildReport(survey_), false), '\n'), 12);
+  survey_.etcd_answers = false;
+  for (size_t node = 0; node < 600; ++node) {
+    Log(node).peers["dr"] = {1, 99'000, false, 0, fmt::format("reason {}", node)};
+    Log(node).health.stripes_by_lost = {1, 2, 3, 4};
+    if (node % 3 == 0) Silence(node);
+  }
+  std::istringstream screen(ReportScreen(BuildReport(survey_), false));
+  size_t lines = 0;
+  for (std::string line; std::getline(screen, line); ++lines) {
+    EXPECT_LE(line.size(), 100u) << line;
+  }
+  EXPECT_LE(lines, 24u) << screen.str();
+}
+
+TEST_F(ReportTest, ForeignTextCannotSteerATerminalOrBreakJson) {
+  Log(0).problem = "\x1b[2J{}\n\xff";
+  EXPECT_EQ(ReportScreen(BuildReport(survey_), false).find('\x1b'), std::string::npos);
+  EXPECT_EQ(Status()["logs"][0]["problem"], "\x1b[2J{}\n\uFFFD");
+}
+
+}  // namespace
+}  // namespace harbor

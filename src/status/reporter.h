@@ -1,0 +1,28 @@
+#pragma once
+
+#include "node/core.h"
+#include "status/reading.h"
+
+namespace harbor {
+
+// Samples one node each second, and serves status/reading.h. Destroyed before its Core.
+class Reporter {
+ public:
+  explicit Reporter(Core& core);
+
+  NodeReading Read();
+  const Totals& totals() const { return meter_.totals(); }
+
+ private:
+  static Task<NodeReading> AnswerReading(std::weak_ptr<Reporter*> reporter);
+  static Task<GetNodeView::Reply> AnswerView(Core& core);
+  Task<> Sample();
+
+  Core& core_;
+  Meter meter_;
+  // Handlers stay registered for as long as the Core lives, so they hold this weakly.
+  std::shared_ptr<Reporter*> self_ = std::make_shared<Reporter*>(this);
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,102 @@
+#include "status/survey.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kEtcdPatience = 1500ms;
+constexpr Duration kNodePatience = 1500ms;
+// The first round makes a TLS connection to every node, on one thread.
+constexpr Duration kPatiencePerMember = 3ms;
+// How much longer than the others a node that is marked down is waited for.
+constexpr Duration kDownNodeGrace = 100ms;
+// Views are large, so this many at most are asked for at a time.
+constexpr size_t kViewsAtOnce = 16;
+
+template <class T>
+Task<Result<T>> Before(Instant deadline, Task<T> task) {
+  Gather<T> running;
+  running.Add(0, std::move(task));
+  auto finished = co_await running.Next(deadline);
+  if (!finished) co_return Error(Fault::kTimeout, "no answer in time");
+  co_return std::move(finished->result);
+}
+
+Task<> AskMembers(Network& network, Survey& survey) {
+  const Duration patience = kNodePatience + kPatiencePerMember * survey.view.members.size();
+  Gather<NodeReading> asking;
+  size_t expected = 0;
+  for (const auto& [id, member] : survey.view.members) {
+    if (member.duty == Duty::kEvicted) continue;
+    asking.Add(Raw(id), network.Call(member.address, GetNodeReading{}, {.timeout = patience}));
+    survey.failures.emplace(id, Error(Fault::kTimeout, "no answer in time"));
+    if (member.up) ++expected;
+  }
+
+  Instant deadline = expected > 0 ? kNever : Now() + patience;
+  while (auto answer = co_await asking.Next(deadline)) {
+    const auto id = static_cast<NodeId>(answer->tag);
+    if (answer->result.ok()) {
+      survey.failures.erase(id);
+      survey.readings[id] = std::move(*answer->result);
+    } else {
+      survey.failures.at(id) = answer->result.error();
+    }
+    if (survey.view.members.at(id).up && --expected == 0) deadline = Now() + kDownNodeGrace;
+  }
+  survey.time_ms = WallNow();
+}
+
+// Merges the views of the first nodes to answer, since one alone may be stale.
+Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
+  View view;
+  Gather<GetNodeView::Reply> asking;
+  Instant deadline = kNever;
+  size_t asked = 0;
+  while (true) {
+    while (deadline == kNever && asked < addresses.size() && asking.pending() < kViewsAtOnce) {
+      asking.Add(0, network.Call(addresses[asked++], GetNodeView{}, {.timeout = kNodePatience}));
+    }
+    auto answer = co_await asking.Next(deadline);
+    if (!answer) co_return view;
+    if (!answer->result.ok()) continue;
+    for (const MetaStore::Record& record : *answer->result) {
+      view.Merge(record);
+    }
+    deadline = std::min(deadline, Now() + kDownNodeGrace);
+  }
+}
+
+}  // namespace
+
+Task<Survey> SurveyFromNode(Network& network, MetaStore& meta, View view) {
+  Survey survey{.view = std::move(view)};
+  const Instant deadline = Now() + kEtcdPatience;
+  Gather<MetaStore::Outcome> probe;
+  probe.Add(0, meta.Commit({.get = {SettingsKey()}}));
+  co_await AskMembers(network, survey);
+  const auto probed = co_await probe.Next(deadline);
+  survey.etcd_answers = probed && probed->result.ok();
+  co_return survey;
+}
+
+Task<Survey> SurveyFromOutside(Network& network, MetaStore& meta, std::vector<Address> addresses) {
+  Result<View> stored = co_await Before(Now() + kEtcdPatience, ReadView(meta));
+  Survey survey{.etcd_answers = stored.ok()};
+  if (stored.ok()) {
+    survey.view = std::move(*stored);
+    if (survey.view.settings.version == 0) {
+      Fail(Fault::kUnavailable,
+           "etcd holds no cluster: start the nodes, or run `harbor recover` if its data was lost");
+    }
+  } else {
+    survey.view = co_await AskForView(network, addresses);
+    if (survey.view.settings.version == 0) {
+      Fail(Fault::kUnavailable, "neither etcd ({}) nor any of {} known nodes answers",
+           stored.error().what(), addresses.size());
+    }
+  }
+  co_await AskMembers(network, survey);
+  co_return survey;
+}
+
+}  // namespace harbor

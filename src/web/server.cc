@@ -1,0 +1,106 @@
+#include "web/server.h"
+
+#include <filesystem>
+
+#include "status/reporter.h"
+#include "web/dashboard.h"
+#include "web/doorman.h"
+#include "web/http_port.h"
+#include "web/metrics.h"
+#include "web/shared_report.h"
+
+namespace harbor {
+namespace {
+
+HttpReply ServeFile(std::string_view path) {
+  static const std::map<std::string, std::string_view> kTypes = {
+      {".html", "text/html; charset=utf-8"},
+      {".css", "text/css; charset=utf-8"},
+      {".js", "text/javascript; charset=utf-8"},
+      {".svg", "image/svg+xml"}};
+  if (path == "/") path = "/index.html";
+  const auto& files = DashboardFiles();
+  const auto file = path.starts_with('/') ? files.find(path.substr(1)) : files.end();
+  if (file == files.end()) {
+    return TextReply(404, "no such page; try /, /metrics, /healthz, /readyz or /api/status");
+  }
+  return {.content_type = kTypes.at(std::filesystem::path(file->first).extension()),
+          .body = std::make_shared<std::string>(file->second)};
+}
+
+class Server final : public WebServer {
+ public:
+  Server(boost::asio::io_context& io, const Address& address, const WebOptions& options,
+         TlsSource tls)
+      : doorman_(options.users),
+        port_(io, address, options, std::move(tls), std::bind_front(&Server::Answer, this)) {}
+
+  void Attach(Core& core, const RespCounters& clients) override { node_.emplace(core, clients); }
+  uint16_t port() const override { return port_.port(); }
+
+ private:
+  struct Node {
+    Node(Core& core, const RespCounters& clients) : core(core), clients(clients) {}
+
+    Core& core;
+    const RespCounters& clients;
+    Reporter reporter{core};
+    SharedReport report{core.cluster()};
+  };
+
+  Task<HttpReply> Answer(HttpRequest request) {
+    if (request.path == "/healthz") co_return TextReply(200, "alive");
+    if (request.path == "/readyz") co_return Readiness();
+    if (!co_await doorman_.Admits(request.authorization)) {
+      co_return TextReply(401, "give the name and password of one of the cluster's users");
+    }
+    if (request.path == "/metrics") co_return co_await Metrics();
+    if (request.path != "/api/status") co_return ServeFile(request.path);
+    co_return HttpReply{.content_type = "application/json", .body = co_await node().report.Get()};
+  }
+
+  // Anyone may ask, so the answer names nothing.
+  HttpReply Readiness() {
+    Cluster& cluster = node().core.cluster();
+    const Member* self = cluster.view().Find(cluster.self());
+    if (self == nullptr || !self->up) return TextReply(503, "the cluster counts this node as down");
+    if (self->stopping) return TextReply(503, "stopping");
+    if (self->duty == Duty::kEvicted) return TextReply(503, "evicted");
+    if (!std::ranges::all_of(node().core.Status().logs, &LogStatus::open)) {
+      return TextReply(503, "opening logs");
+    }
+    return TextReply(200, "ready");
+  }
+
+  Task<HttpReply> Metrics() {
+    Node& shown = node();
+    const Mutex::Guard turn = co_await scraping_.Lock();
+    const ProcessUsage process = co_await Blocking(&ReadProcessUsage);
+    std::string text = MetricsText({.view = shown.core.cluster().view(),
+                                    .reading = shown.reporter.Read(),
+                                    .totals = shown.reporter.totals(),
+                                    .clients = shown.clients,
+                                    .process = process});
+    co_return HttpReply{.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                        .body = std::make_shared<std::string>(std::move(text))};
+  }
+
+  Node& node() {
+    if (!node_) Fail(Fault::kUnavailable, "starting: this node has not joined its cluster yet");
+    return *node_;
+  }
+
+  Doorman doorman_;
+  Mutex scraping_;  // Many scrapes at once take one thread, not one each.
+  std::optional<Node> node_;
+  HttpPort port_;
+};
+
+}  // namespace
+
+std::unique_ptr<WebServer> WebServer::Listen(boost::asio::io_context& io, const Address& address,
+                                             WebOptions options, TlsSource tls) {
+  return std::make_unique<Server>(io, address, options, std::move(tls));
+}
+
+}  // namespace harbor
