@@ -6,6 +6,7 @@
 #include "cluster/view.h"
 #include "config/config.h"
 #include "system/asio_loop.h"
+#include "system/tls_credentials.h"
 
 namespace harbor {
 
@@ -107,6 +108,7 @@ class Admin {
   Task<> RefreshUnlessReadSince(Instant since);
 
   Config config_;
+  TlsCredentials credentials_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<MetaStore> meta_;
   View view_;

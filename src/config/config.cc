@@ -16,6 +16,16 @@ std::vector<Address> Config::EtcdAddresses() const {
   return addresses;
 }
 
+Peer Config::AsPeer() const {
+  // More than a code may lose, so that one answers whenever the cluster can.
+  const size_t count = std::min<size_t>(nodes.size(), 2 * core.initial.code.m + 4);
+  Peer peer{.name = name()};
+  for (size_t i = 0; i < count; ++i) {
+    peer.addresses.push_back(nodes[i * nodes.size() / count].link_address);
+  }
+  return peer;
+}
+
 const NodeConfig& Config::Node(std::string_view node_name) const {
   for (const NodeConfig& node : nodes) {
     if (node.name == node_name) return node;

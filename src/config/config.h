@@ -45,6 +45,7 @@ struct Config {
   uint64_t memory_bytes = 1 * kGiB;  // For each node.
 
   std::filesystem::path data_dir;  // Holds the data folders that name no other place.
+  std::string listen_host;         // What processes bind, if not their own host.
   std::filesystem::path tls_dir;
   bool client_tls = false;  // Whether the client and HTTP ports speak TLS.
 
@@ -53,6 +54,8 @@ struct Config {
 
   const std::string& name() const { return core.initial.name; }
   std::vector<Address> EtcdAddresses() const;
+  // This cluster as another would list it: its name, and link addresses spread over its nodes.
+  Peer AsPeer() const;
   // These throw kInvalid for a name that the file does not have.
   const NodeConfig& Node(std::string_view node_name) const;
   const EtcdMember& Etcd(std::string_view member_name) const;

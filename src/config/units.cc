@@ -8,6 +8,8 @@
 #include <regex>
 #include <span>
 
+#include "system/host_port.h"
+
 namespace harbor {
 namespace {
 
@@ -123,6 +125,25 @@ Code ParseCode(std::string_view text) {
   return {static_cast<uint8_t>(k), static_cast<uint8_t>(m)};
 }
 
+Role ParseRole(std::string_view text) {
+  if (text == "primary") return Role::kPrimary;
+  if (text == "standby") return Role::kStandby;
+  Fail(Fault::kInvalid, "'{}' is not a role: use primary or standby", text);
+}
+
+Access ParseAccess(std::string_view text) {
+  for (const Access access : {Access::kReadOnly, Access::kReadWrite, Access::kAdmin}) {
+    if (text == AccessText(access)) return access;
+  }
+  Fail(Fault::kInvalid, "'{}' is not a level of access: use read-only, read-write or admin", text);
+}
+
+uint16_t ParsePort(std::string_view text) {
+  const uint64_t port = ParseCount(text);
+  if (port < 1 || port > UINT16_MAX) Fail(Fault::kInvalid, "{} is not a port (1 to 65535)", port);
+  return port;
+}
+
 std::string SizeText(uint64_t bytes) { return ScaledText(bytes, kSizeUnits); }
 
 std::string DurationText(Duration time) { return ScaledText(time.count(), kTimeUnits); }
@@ -130,6 +151,11 @@ std::string DurationText(Duration time) { return ScaledText(time.count(), kTimeU
 std::string CodeText(Code code) {
   if (code.k == 1) return fmt::format("{}x", code.width());
   return fmt::format("rs({},{})", code.k, code.m);
+}
+
+std::string_view AccessText(Access access) {
+  constexpr std::string_view kNames[] = {"none", "read-only", "read-write", "admin"};
+  return kNames[Raw(access)];
 }
 
 std::string ParseName(std::string_view text) {
@@ -155,15 +181,10 @@ std::string ParseHost(std::string_view text) {
 }
 
 Address ParseAddress(std::string_view text) {
-  const Address address(text);
-  std::smatch match;
-  const std::regex form(R"((?:\[(.{1,45})\]|([^:]{1,253})):(\d{1,5}))");
-  if (!std::regex_match(address, match, form) || std::stoi(match[3]) < 1 ||
-      std::stoi(match[3]) > UINT16_MAX) {
-    Fail(Fault::kInvalid, "'{}' is not an address, such as 10.0.0.5:7400", text);
-  }
-  ParseHost(match[1].matched ? match.str(1) : match.str(2));
-  return address;
+  const HostPort parts = ParseHostPort(text);
+  if (parts.port == 0) Fail(Fault::kInvalid, "'{}' has port 0", text);
+  ParseHost(parts.host);
+  return Address(text);
 }
 
 }  // namespace harbor

@@ -4,6 +4,7 @@
 // example of a good value.
 
 #include "cluster/view.h"
+#include "resp/users.h"
 
 namespace harbor {
 
@@ -16,11 +17,17 @@ Duration ParseDuration(std::string_view text);
 uint64_t ParseCount(std::string_view text);
 // "3x" or "rs(10,4)".
 Code ParseCode(std::string_view text);
+// "primary" or "standby".
+Role ParseRole(std::string_view text);
+// "read-only", "read-write" or "admin".
+Access ParseAccess(std::string_view text);
+uint16_t ParsePort(std::string_view text);
 
 // These are exact: parsing the result gives the value back.
 std::string SizeText(uint64_t bytes);
 std::string DurationText(Duration time);
 std::string CodeText(Code code);
+std::string_view AccessText(Access access);
 
 // Names end up in paths, certificates and metrics, so they are letters, digits, '.', '-' and '_'.
 std::string ParseName(std::string_view text);
