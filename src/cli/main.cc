@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/verb.h"
+#include "server/listeners.h"
 
 namespace harbor {
 namespace {
@@ -92,5 +93,6 @@ int main(int argc, char** argv) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::warn);
   spdlog::cfg::load_env_levels();
+  harbor::RaiseFileLimit();
   return harbor::Main(argc, argv);
 }

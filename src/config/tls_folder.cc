@@ -86,4 +86,37 @@ void TrustEachOther(const Config& one, const Config& other) {
   TrustPeer(other, one.name(), PairAt(one, "ca").certificate);
 }
 
+void ExportForHost(const Config& config, const std::string& host, const fs::path& folder) {
+  std::vector<std::string> names;
+  for (const EtcdMember& member : config.etcd) {
+    if (member.host == host) names.push_back(member.name);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.host == host) names.push_back(node.name);
+  }
+  if (names.empty()) {
+    Fail(Fault::kInvalid, "{} has nothing on the host '{}'", config.path.string(), host);
+  }
+  const fs::path tls_dir = config.tls_dir.lexically_relative(config.path.parent_path());
+  if (*tls_dir.begin() == "..") {
+    Fail(Fault::kInvalid, "the TLS folder must be beside or below {}", config.path.string());
+  }
+
+  const auto copy = [&](const fs::path& file, mode_t mode) {
+    const fs::path target = fs::absolute(folder) / file.lexically_relative(config.path.parent_path());
+    fs::create_directories(target.parent_path());
+    WriteWholeFile(target, ReadWholeFile(file), mode);
+  };
+  copy(PairAt(config, "ca").certificate, 0644);
+  for (const std::string& name : names) {
+    copy(MemberTlsFiles(config, name).certificate, 0644);
+    copy(MemberTlsFiles(config, name).key, 0600);
+  }
+  std::error_code no_peers;
+  for (const auto& peer : fs::directory_iterator(config.tls_dir / "peers", no_peers)) {
+    copy(peer.path(), 0644);
+  }
+  WriteWholeFile(fs::absolute(folder) / "cluster.toml", ReadWholeFile(config.path), 0640);
+}
+
 }  // namespace harbor

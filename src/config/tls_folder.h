@@ -30,4 +30,8 @@ void TrustPeer(const Config& config, const std::string& peer,
                const std::filesystem::path& authority);
 void TrustEachOther(const Config& one, const Config& other);
 
+// Writes `folder`/cluster.toml, and a TLS folder with only what the processes on `host` need.
+void ExportForHost(const Config& config, const std::string& host,
+                   const std::filesystem::path& folder);
+
 }  // namespace harbor

@@ -1,0 +1,129 @@
+// The verbs that act on a folder made by `harbor up`.
+
+#include <thread>
+
+#include "cli/verb.h"
+#include "local/local_pair.h"
+
+namespace harbor {
+namespace {
+
+void AddFolderOption(CLI::App& app, std::string& folder) {
+  app.add_option("--dir", folder, "The folder given to 'harbor up'")->required();
+}
+
+class Down : public Verb {
+ public:
+  void Declare(CLI::App& app) override { AddFolderOption(app, folder_); }
+
+  // All that was acknowledged is synced, and no node is left to hand logs to, so this just kills.
+  int Run() override {
+    fmt::print("Stopped {} processes. The data stays in {}.\n", LocalPair::KillAll(folder_), folder_);
+    return kExitSuccess;
+  }
+
+ private:
+  std::string folder_;
+};
+
+class Start : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddFolderOption(app, folder_);
+    app.add_option("names", names_, "Names from processes.json")->required();
+  }
+
+  int Run() override {
+    LocalPair pair(folder_);
+    pair.Start(names_);
+    // Long enough to report a process that refuses to run. One that waits for etcd is no failure.
+    const auto deadline = std::chrono::steady_clock::now() + kPatience;
+    for (const std::string& name : names_) {
+      const LocalPair::Process& process = pair.Find(name);
+      while (process.started_here && !pair.IsServing(process) &&
+             std::chrono::steady_clock::now() < deadline) {
+        pair.RequireRunning(process);
+        std::this_thread::sleep_for(10ms);
+      }
+      fmt::print("{} {}, pid {}\n", name, process.started_here ? "started" : "was running",
+                 process.id.pid);
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  static constexpr Duration kPatience = 5s;
+
+  std::string folder_;
+  std::vector<std::string> names_;
+};
+
+class Link : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddFolderOption(app, folder_);
+    CLI::App& actions = *app.add_option_group("Actions")->require_option();
+    actions.add_flag("--cut", cut_, "Let nothing through, and tell nobody");
+    actions.add_flag("--heal", heal_, "End a cut")->excludes("--cut");
+    actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
+        ->check(CLI::Range(0.0, 1e6).description(""));
+    actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")
+        ->check(CLI::Range(0, 10'000).description(""));
+    actions.add_flag("--stats", stats_, "Print the bytes carried each way, as JSON");
+    actions.add_flag("--serve", serve_, "Be the link; 'harbor up' runs this");
+    app.add_flag("--json", "Accepted for --stats, which is always JSON");
+  }
+
+  int Run() override {
+    const LocalPair pair(folder_);
+    const std::shared_ptr<LinkState> link = pair.Link();
+    if (cut_ || heal_) link->cut = cut_ ? 1 : 0;
+    if (mbit_) link->SetMbit(*mbit_);
+    if (round_trip_ms_) link->round_trip_us = *round_trip_ms_ * 1000;
+
+    if (serve_) Serve(pair, *link);
+    if (stats_) {
+      fmt::print("{{\"bytes_to_dr\": {}, \"bytes_to_primary\": {}}}\n",
+                 link->bytes_delivered[LinkState::kToDr].load(),
+                 link->bytes_delivered[LinkState::kToPrimary].load());
+    } else {
+      fmt::print("{}\n", link->Describe());
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  static void Serve(const LocalPair& pair, LinkState& link) {
+    boost::asio::io_context io(1);
+    LinkShaper shaper(io, link);
+    for (const LinkShaper::Route& route : pair.LinkRoutes()) {
+      shaper.Relay(route);
+    }
+    io.run();
+  }
+
+  std::string folder_;
+  bool cut_ = false;
+  bool heal_ = false;
+  bool stats_ = false;
+  bool serve_ = false;
+  std::optional<double> mbit_;
+  std::optional<uint64_t> round_trip_ms_;
+};
+
+const RegisterVerb<Down> kDown({.name = "down",
+                                .summary = "Stop the processes of 'harbor up', keeping the data",
+                                .example = "harbor down --dir demo"});
+
+const RegisterVerb<Start> kStart(
+    {.name = "start",
+     .summary = "Start processes of 'harbor up' again, on whatever their folders hold",
+     .example = "harbor start --dir demo dr-3 dr-4"});
+
+const RegisterVerb<Link> kLink(
+    {.name = "link",
+     .summary = "Cut, heal, cap or measure the link of 'harbor up'",
+     .example = "harbor link --dir demo --cut\nharbor link --dir demo --heal --mbit 100"});
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(local USES server)

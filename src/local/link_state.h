@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+namespace harbor {
+
+// The link's conditions and counters: a small file that the shaper and `harbor link` both map. So a
+// change holds from the moment it is stored, and everything outlasts a restart.
+struct LinkState {
+  enum Direction : uint8_t { kToDr, kToPrimary };
+
+  std::atomic<uint64_t> version;
+  std::atomic<uint64_t> round_trip_us;
+  std::atomic<uint64_t> bytes_per_second;  // In each direction; 0 is no cap.
+  std::atomic<uint64_t> cut;
+  std::atomic<uint64_t> bytes_delivered[2];  // By direction.
+
+  void SetMbit(double mbit);
+  std::string Describe() const;
+};
+
+// Creates the file if it is missing.
+std::shared_ptr<LinkState> MapLinkState(const std::filesystem::path& file);
+
+}  // namespace harbor

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace harbor {
+
+// Names one process for good: a pid alone may come to mean another.
+struct ProcessId {
+  pid_t pid = 0;
+  std::string birth;  // The boot, and the time within it.
+
+  enum class State : uint8_t { kRunning, kDying, kGone };
+  State state() const;
+  void Kill() const;
+  // Throws kTimeout if it is still there after a minute.
+  void AwaitGone() const;
+};
+
+// Starts this program again with `arguments`, detached, with its output appended to `log`.
+ProcessId SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& log);
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(server USES config etcd node rocks web)

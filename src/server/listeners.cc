@@ -1,0 +1,68 @@
+#include "server/listeners.h"
+
+#include <sys/resource.h>
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "system/host_port.h"
+
+namespace harbor {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+std::string ListenIp(const Config& config, const std::string& host) {
+  const std::string& name = config.listen_host.empty() ? host : config.listen_host;
+  asio::io_context io;
+  boost::system::error_code error;
+  const auto found = tcp::resolver(io).resolve(name, "", tcp::resolver::flags(), error);
+  if (error) Fail(Fault::kInvalid, "cannot resolve the host '{}': {}", name, error.message());
+  return found.begin()->endpoint().address().to_string();
+}
+
+bool IsLoopbackIp(const std::string& ip) { return asio::ip::make_address(ip).is_loopback(); }
+
+void RequireFreePort(const std::string& ip, uint16_t port, std::string_view purpose) {
+  const tcp::endpoint endpoint(asio::ip::make_address(ip), port);
+  asio::io_context io;
+  tcp::acceptor probe(io);
+  boost::system::error_code error;
+  probe.open(endpoint.protocol(), error);
+  if (!error) probe.set_option(tcp::acceptor::reuse_address(true), error);
+  if (!error) probe.bind(endpoint, error);
+  if (error) {
+    Fail(Fault::kIo, "cannot listen on {}, {}: {}", JoinAddress(ip, port), purpose,
+         error.message());
+  }
+}
+
+void RequireFreePorts(const Config& config, const NodeConfig& node) {
+  const std::string ip = ListenIp(config, node.host);
+  RequireFreePort(ip, node.client_port, "the client port of " + node.name);
+  RequireFreePort(ip, node.http_port, "the HTTP port of " + node.name);
+  RequireFreePort(ip, node.port, "the node port of " + node.name);
+}
+
+void RequireFreePorts(const Config& config, const EtcdMember& member) {
+  const std::string ip = ListenIp(config, member.host);
+  RequireFreePort(ip, member.port, "the client port of " + member.name);
+  RequireFreePort(ip, member.peer_port, "the peer port of " + member.name);
+}
+
+bool IsListening(const Address& address) {
+  const HostPort parts = ParseHostPort(address);
+  asio::io_context io;
+  boost::system::error_code error;
+  const tcp::endpoint endpoint(asio::ip::make_address(parts.host, error), parts.port);
+  if (!error) tcp::socket(io).connect(endpoint, error);
+  return !error;
+}
+
+void RaiseFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace harbor

@@ -1,0 +1,123 @@
+#include "server/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "config/tls_folder.h"
+#include "etcd/etcd_store.h"
+#include "node/core.h"
+#include "resp/server.h"
+#include "rocks/rocks_engine.h"
+#include "server/listeners.h"
+#include "system/asio_loop.h"
+#include "system/posix_disk.h"
+#include "system/tls_network.h"
+#include "web/server.h"
+
+namespace harbor {
+namespace {
+
+std::string SafeListenIp(const Config& config, const NodeConfig& node) {
+  std::string ip = ListenIp(config, node.host);
+  if (!IsLoopbackIp(ip) && (!config.client_tls || config.clients.users.empty())) {
+    Fail(Fault::kInvalid,
+         "{} would listen on {}, beyond loopback, which needs 'clients = true' under [tls] and a "
+         "user (see 'harbor user add') in {}",
+         node.name, ip, config.path.string());
+  }
+  return ip;
+}
+
+CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
+  CoreOptions options = config.core;
+  options.self = {.name = node.name,
+                  .domain = node.domain,
+                  .address = node.address(),
+                  .link_address = node.link_address,
+                  .client_address = node.client_address(),
+                  .http_address = node.http_address()};
+  return options;
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
+      : io_(loop.context()),
+        config_(config),
+        node_(node),
+        ip_(std::move(ip)),
+        signals_(io_, SIGTERM, SIGINT),
+        credentials_(MemberTlsFiles(config, node.name)),
+        disk_(std::make_shared<PosixDisk>(node.data_dir)),
+        network_(loop, credentials_),
+        etcd_(loop, credentials_, config.EtcdAddresses()),
+        engines_(MakeRocksFactory({.memory_bytes = config.memory_bytes})) {}
+
+  Task<> Run() {
+    network_.Listen(JoinAddress(ip_, node_.port), node_.address());
+    // First, so that health checks are answered while the node waits for etcd.
+    web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port),
+                             {.users = config_.clients.users}, ClientTls());
+    AwaitSignal();
+    core_ = co_await Core::Start({network_, disk_, etcd_, *engines_}, OptionsFor(config_, node_));
+    clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
+                                  config_.clients, ClientTls());
+    web_->Attach(*core_, clients_->counters());
+    spdlog::info("{} serves clients on {}", node_.name, node_.client_address());
+
+    co_await stop_.Wait();
+    spdlog::info("{} is handing its logs over", node_.name);
+    co_await core_->Leave();
+    co_await clients_->Drain();
+    spdlog::info("{} has stopped", node_.name);
+  }
+
+ private:
+  RespServer::TlsSource ClientTls() {
+    if (!config_.client_tls) return {};
+    return [this] { return credentials_.ServerContext(); };
+  }
+
+  void AwaitSignal() {
+    signals_.async_wait([this](boost::system::error_code error, int) {
+      if (error) return;
+      // Exiting at once is as safe as a crash, and there is nothing to hand over before the start.
+      if (clients_ == nullptr || std::exchange(stopping_, true)) std::_Exit(EXIT_SUCCESS);
+      stop_.Notify();
+      AwaitSignal();
+    });
+  }
+
+  boost::asio::io_context& io_;
+  const Config& config_;
+  const NodeConfig& node_;
+  const std::string ip_;
+  boost::asio::signal_set signals_;
+  bool stopping_ = false;
+  Signal stop_;
+
+  TlsCredentials credentials_;
+  std::shared_ptr<Disk> disk_;
+  TlsNetwork network_;
+  EtcdStore etcd_;
+  std::unique_ptr<EngineFactory> engines_;
+  std::unique_ptr<Core> core_;
+  std::unique_ptr<RespServer> clients_;
+  std::unique_ptr<WebServer> web_;
+};
+
+}  // namespace
+
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
+  const NodeConfig& node = config.Node(name);
+  const std::string ip = SafeListenIp(config, node);
+  // Before it joins: a node that announced itself and then failed would fence its running twin.
+  RequireFreePorts(config, node);
+  spdlog::info("{} of {} is starting, version {}, in {}", name, config.name(), HARBOR_VERSION,
+               node.data_dir.string());
+  NodeProcess process(loop, config, node, ip);
+  loop.Run(process.Run());
+}
+
+}  // namespace harbor
