@@ -1,10 +1,57 @@
 BUILD ?= build
 SANITIZE ?=
+FUZZ_SECONDS ?= 60
+CORES := $(shell nproc)
+# Each end-to-end test runs some thirty processes.
+TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+# Debian's Python, which sees Debian's packages.
+PYTHON := /usr/bin/python3
+CXX_FILES = $(shell find src cmake -name '*.cc' -o -name '*.h')
 
-.PHONY: all
-all: $(BUILD)/build.ninja
+.PHONY: all test demo lint format fuzz deb bundle clean build-packages test-packages lint-packages
+
+all: $(BUILD)/build.ninja | build-packages
+	ninja -C $(BUILD) harbor
+
+test: $(BUILD)/build.ninja | test-packages
 	ninja -C $(BUILD)
+	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900
+	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
 
-$(BUILD)/build.ninja:
+demo: all
+	$(PYTHON) tools/demo.py $(BUILD)/harbor
+
+lint: $(BUILD)/build.ninja | lint-packages
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy .
+	ninja -C $(BUILD) build.ninja
+	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '/src/'
+
+format: | lint-packages
+	@clang-format-19 -i $(CXX_FILES)
+
+fuzz: | test-packages
+	$(MAKE) BUILD=build-fuzz SANITIZE=address,undefined,fuzzer-no-link build-fuzz/build.ninja
+	ninja -C build-fuzz fuzzers
+	for fuzzer in build-fuzz/*_fuzz; do mkdir -p $$fuzzer.corpus && \
+	  $$fuzzer -max_total_time=$(FUZZ_SECONDS) -artifact_prefix=$$fuzzer. $$fuzzer.corpus || exit 1; done
+
+deb: all
+	packaging/make-deb $(BUILD) dist
+
+bundle: all
+	packaging/make-bundle $(BUILD) dist
+
+clean:
+	rm -rf build build-* dist
+
+$(BUILD)/build.ninja: | build-packages
 	cmake -S . -B $(BUILD) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DHARBOR_SANITIZE=$(SANITIZE)
+
+build-packages:
+	@tools/install-packages tools/packages/build.txt
+
+test-packages lint-packages: %-packages: | build-packages
+	@tools/install-packages tools/packages/$*.txt

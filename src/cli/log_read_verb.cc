@@ -1,7 +1,7 @@
 #include "cli/admin.h"
-#include "cli/entry_json.h"
 #include "cli/verb.h"
 #include "node/messages.h"
+#include "state/entry_json.h"
 
 namespace harbor {
 namespace {

@@ -43,6 +43,8 @@ struct Config {
   CoreOptions core;
   RespOptions clients;  // With the users.
   uint64_t memory_bytes = 1 * kGiB;  // For each node.
+  uint64_t flush_bytes = 64 * kMiB;
+  uint64_t compaction_threads = 2;
 
   std::filesystem::path data_dir;  // Holds the data folders that name no other place.
   std::string listen_host;         // What processes bind, if not their own host.

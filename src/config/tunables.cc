@@ -60,6 +60,9 @@ void AddStorage(Rows& rows, Config& config) {
   BlockStoreOptions& blocks = config.core.blocks;
   rows.Table("storage");
   rows.Size("memory", config.memory_bytes, 64 * kMiB, 1024 * kGiB, "Memory for each node.");
+  rows.Size("flush_size", config.flush_bytes, 64 * kKiB, 4 * kGiB,
+            "The most that a log gathers before it writes a table. A takeover replays as much.");
+  rows.Count("compaction_threads", config.compaction_threads, 64, "For each node.");
   rows.Size("disk_limit", blocks.disk_limit, 0, kPetabyte,
             "The most that a node stores; 0 is its whole disk.");
   rows.Size("disk_reserve", blocks.disk_reserve, 1 * kMiB, kPetabyte,

@@ -40,6 +40,14 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
   return options;
 }
 
+// RocksDB gets half of the memory. The rest is for log tails, batches and clients.
+RocksOptions RocksOptionsFor(const Config& config) {
+  const size_t memory = config.memory_bytes / 2;
+  return {.memory_bytes = memory,
+          .buffer_bytes = std::min(config.flush_bytes, memory / 4),
+          .compaction_threads = static_cast<int>(config.compaction_threads)};
+}
+
 class NodeProcess {
  public:
   NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
@@ -52,7 +60,7 @@ class NodeProcess {
         disk_(std::make_shared<PosixDisk>(node.data_dir)),
         network_(loop, credentials_),
         etcd_(loop, credentials_, config.EtcdAddresses()),
-        engines_(MakeRocksFactory({.memory_bytes = config.memory_bytes})) {}
+        engines_(RocksOptionsFor(config)) {}
 
   Task<> Run() {
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
@@ -60,7 +68,7 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port),
                              {.users = config_.clients.users}, ClientTls());
     AwaitSignal();
-    core_ = co_await Core::Start({network_, disk_, etcd_, *engines_}, OptionsFor(config_, node_));
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_}, OptionsFor(config_, node_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   config_.clients, ClientTls());
     web_->Attach(*core_, clients_->counters());
@@ -101,7 +109,7 @@ class NodeProcess {
   std::shared_ptr<Disk> disk_;
   TlsNetwork network_;
   EtcdStore etcd_;
-  std::unique_ptr<EngineFactory> engines_;
+  RocksEngineFactory engines_;
   std::unique_ptr<Core> core_;
   std::unique_ptr<RespServer> clients_;
   std::unique_ptr<WebServer> web_;
