@@ -1,4 +1,4 @@
-harbor_layer(cli USES runtime)
+harbor_layer(cli USES local)
 
 # Verbs register themselves, so nothing refers to their object files.
 add_executable(harbor main.cc)

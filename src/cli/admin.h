@@ -69,7 +69,9 @@ class Admin {
     for (const auto& [id, member] : view_.members) {
       if (member.duty != Duty::kEvicted) members.push_back(member);
     }
-    const auto call = [&](size_t i) { return network_->Call(members[i].address, request, options); };
+    const auto call = [&](size_t i) {
+      return network_->Call(members[i].address, request, options);
+    };
     auto outcomes = co_await ForEach<typename Request::Reply>(label, members.size(), call);
     std::map<std::string, Result<typename Request::Reply>> by_name;
     for (size_t i = 0; i < members.size(); ++i) {

@@ -59,10 +59,11 @@ class Init : public Verb {
     if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
     SaveConfig(path_, text);
 
-    fmt::print("Wrote {}: {} nodes, {} etcd members, {} logs, {}.\nCertificates are in {}.\n", path_,
-               config.nodes.size(), config.etcd.size(), config.core.initial.logs,
+    fmt::print("Wrote {}: {} nodes, {} etcd members, {} logs, {}.\nCertificates are in {}.\n",
+               path_, config.nodes.size(), config.etcd.size(), config.core.initial.logs,
                CodeText(config.core.initial.code), config.tls_dir.string());
-    if (config.client_tls) fmt::print("The password of 'admin' is in {}.\n", password_file.string());
+    if (config.client_tls)
+      fmt::print("The password of 'admin' is in {}.\n", password_file.string());
     fmt::print("'harbor config list -c {}' shows what to run on each machine.\n", path_);
     return kExitSuccess;
   }
@@ -79,7 +80,8 @@ class Init : public Verb {
     const std::vector<Machine> machines = placement_.Machines();
     const bool local = std::ranges::all_of(machines, NamesLoopback, &Machine::host);
     const fs::path usual_data_dir = local ? config.path.parent_path() : "/var/lib/harbor";
-    config.data_dir = data_dir_.empty() ? usual_data_dir : fs::absolute(data_dir_).lexically_normal();
+    config.data_dir =
+        data_dir_.empty() ? usual_data_dir : fs::absolute(data_dir_).lexically_normal();
     config.tls_dir = config.path.parent_path() / (initial.name + "-tls");
     config.client_tls = secure_ || !local;
     AddEtcdMembers(config, etcd_hosts_.empty() ? ChooseEtcdHosts(machines) : etcd_hosts_,

@@ -18,7 +18,8 @@ class Down : public Verb {
 
   // All that was acknowledged is synced, and no node is left to hand logs to, so this just kills.
   int Run() override {
-    fmt::print("Stopped {} processes. The data stays in {}.\n", LocalPair::KillAll(folder_), folder_);
+    fmt::print("Stopped {} processes. The data stays in {}.\n", LocalPair::KillAll(folder_),
+               folder_);
     return kExitSuccess;
   }
 
@@ -71,7 +72,7 @@ class Link : public Verb {
         ->check(CLI::Range(0, 10'000).description(""));
     actions.add_flag("--stats", stats_, "Print the bytes carried each way, as JSON");
     actions.add_flag("--serve", serve_, "Be the link; 'harbor up' runs this");
-    app.add_flag("--json", "Accepted for --stats, which is always JSON");
+    app.add_flag("--json")->description("Accepted for --stats, which is always JSON");
   }
 
   int Run() override {

@@ -17,7 +17,7 @@ class LogRead : public Verb {
     app.add_option("--from", from_, "The first position; by default the oldest that is kept")
         ->check(CLI::PositiveNumber);
     app.add_flag("--follow", follow_, "Keep printing entries as they are committed");
-    app.add_flag("--json", "Accepted; the output is always JSON Lines");
+    app.add_flag("--json")->description("Accepted; the output is always JSON Lines");
   }
 
   int Run() override {
@@ -41,7 +41,7 @@ class LogRead : public Verb {
       request.from = reply.first;
       BytesView entries = reply.entries;
       while (const std::optional<Entry> entry = TakeEntry(entries)) {
-        fmt::print("{}\n", EntryJson(request.log, request.from++, *entry));
+        fmt::print("{}\n", EntryToJson(request.from++, *entry).dump());
       }
       if (std::fflush(stdout) != 0) Fail(Fault::kIo, "cannot write: {}", std::strerror(errno));
     } while (request.from <= end);

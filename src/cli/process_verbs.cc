@@ -51,9 +51,10 @@ const RegisterVerb<NodeVerb> kNode(
      .summary = "Run one node; SIGTERM hands its logs over and stops it",
      .example = "harbor node -c /etc/harbor/cluster.toml dr-3"});
 
-const RegisterVerb<EtcdVerb> kEtcd({.name = "etcd",
-                                    .summary = "Run one member of a cluster's etcd",
-                                    .example = "harbor etcd -c /etc/harbor/cluster.toml dr-etcd-0"});
+const RegisterVerb<EtcdVerb> kEtcd(
+    {.name = "etcd",
+     .summary = "Run one member of a cluster's etcd",
+     .example = "harbor etcd -c /etc/harbor/cluster.toml dr-etcd-0"});
 
 }  // namespace
 }  // namespace harbor

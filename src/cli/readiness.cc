@@ -43,7 +43,8 @@ Task<View> AwaitView(Admin& admin, Wait& wait) {
   for (;;) {
     Result<View> view = co_await Try(ReadView(admin.meta()));
     if (view.ok()) co_return std::move(*view);
-    co_await wait.Pause(fmt::format("the etcd of {} ({})", admin.config().name(), view.error().what()));
+    co_await wait.Pause(
+        fmt::format("the etcd of {} ({})", admin.config().name(), view.error().what()));
   }
 }
 
@@ -79,7 +80,8 @@ Task<Missing> Survey(Admin& admin) {
     }
   }
   if (open.size() < settings.logs) {
-    missing.for_serving = fmt::format("{} logs of {}{}", settings.logs - open.size(), cluster, problem);
+    missing.for_serving =
+        fmt::format("{} logs of {}{}", settings.logs - open.size(), cluster, problem);
   }
   co_return missing;
 }

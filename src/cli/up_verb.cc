@@ -84,8 +84,8 @@ class Up : public Verb {
 
   void RequireSame(const CLI::Option& option, size_t asked, size_t found) const {
     if (!option || asked == found) return;
-    Fail(Fault::kInvalid, "{} exists with {} {}; leave the option out, or use a new folder", folder_,
-         option.get_name(), found);
+    Fail(Fault::kInvalid, "{} exists with {} {}; leave the option out, or use a new folder",
+         folder_, option.get_name(), found);
   }
 
   void ApplySettings(PairConfigs& configs) const {

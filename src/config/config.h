@@ -41,7 +41,7 @@ struct Config {
 
   // `initial` has the cluster's name, code, logs, role and peers. `self` is empty.
   CoreOptions core;
-  RespOptions clients;  // With the users.
+  RespOptions clients;               // With the users.
   uint64_t memory_bytes = 1 * kGiB;  // For each node.
   uint64_t flush_bytes = 64 * kMiB;
   uint64_t compaction_threads = 2;

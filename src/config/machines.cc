@@ -84,7 +84,8 @@ std::vector<std::string> ChooseEtcdHosts(std::span<const Machine> machines) {
   std::vector<std::string> hosts;
   std::set<std::string> domains;
   for (const Machine& machine : machines) {
-    const bool new_domain = domains.insert(machine.domain.empty() ? machine.host : machine.domain).second;
+    const bool new_domain =
+        domains.insert(machine.domain.empty() ? machine.host : machine.domain).second;
     if (new_domain) hosts.push_back(machine.host);
     if (hosts.size() == kEtcdMembers) return hosts;
   }

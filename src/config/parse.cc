@@ -54,7 +54,8 @@ class Parser {
     for (const Tunable& tunable : TunablesOf(config_)) {
       tunable_keys[std::string(tunable.table)].emplace_back(tunable.key);
     }
-    std::vector<std::string> keys = {"version", "cluster", "tls", "peers", "users", "etcd", "nodes"};
+    std::vector<std::string> keys = {"version", "cluster", "tls",  "peers",
+                                     "users",   "etcd",    "nodes"};
     for (const auto& [table, unused] : tunable_keys) {
       keys.push_back(table);
     }
@@ -190,10 +191,10 @@ class Parser {
       if (++per_domain[node.domain] <= code.m) ++usable;
     }
     if (usable < code.width()) {
-      cluster.Refuse("code", fmt::format("{} needs {} nodes with at most {} in one failure domain, "
-                                         "and the {} domain(s) give only {}",
-                                         CodeText(code), code.width(), code.m, per_domain.size(),
-                                         usable));
+      cluster.Refuse("code",
+                     fmt::format("{} needs {} nodes with at most {} in one failure domain, "
+                                 "and the {} domain(s) give only {}",
+                                 CodeText(code), code.width(), code.m, per_domain.size(), usable));
     }
   }
 

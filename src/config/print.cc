@@ -33,10 +33,10 @@ std::string QuotedPath(const Config& config, const fs::path& path) {
 
 std::string ClusterText(const Config& config) {
   const Settings& initial = config.core.initial;
-  const std::string listen = config.listen_host.empty()
-                                 ? R"(# listen = "0.0.0.0")"
-                                 : "listen = " + Quoted(config.listen_host);
-  return fmt::format(R"(# One Harbor cluster. Its nodes, etcd members and operators all read this file.
+  const std::string listen = config.listen_host.empty() ? R"(# listen = "0.0.0.0")"
+                                                        : "listen = " + Quoted(config.listen_host);
+  return fmt::format(
+      R"toml(# One Harbor cluster. Its nodes, etcd members and operators all read this file.
 # Relative paths start at this file's folder. A node reads the file when it starts.
 version = 1
 
@@ -58,11 +58,10 @@ data_dir = {}
 dir = {}
 # TLS on the client and HTTP ports. Beyond loopback, a node requires this and [[users]].
 clients = {}
-)",
-                     initial.name, CodeText(initial.code), initial.logs,
-                     initial.role == Role::kPrimary ? "primary" : "standby",
-                     QuotedPath(config, config.data_dir), listen,
-                     QuotedPath(config, config.tls_dir), config.client_tls);
+)toml",
+      initial.name, CodeText(initial.code), initial.logs,
+      initial.role == Role::kPrimary ? "primary" : "standby", QuotedPath(config, config.data_dir),
+      listen, QuotedPath(config, config.tls_dir), config.client_tls);
 }
 
 std::string TunablesText(Config config) {
@@ -74,7 +73,8 @@ std::string TunablesText(Config config) {
     const Tunable& row = rows[i];
     if (i == 0 || row.table != rows[i - 1].table) text += fmt::format("\n[{}]\n", row.table);
     const bool is_default = row.get() == default_rows[i].get();
-    text += fmt::format("# {}\n{}{} = {}\n", row.comment, is_default ? "# " : "", row.key, row.get());
+    text +=
+        fmt::format("# {}\n{}{} = {}\n", row.comment, is_default ? "# " : "", row.key, row.get());
   }
   return text;
 }
@@ -98,8 +98,8 @@ addresses = {}
 
 template <class Process>
 std::string ProcessText(const Config& config, std::string_view table, const Process& process) {
-  std::string text = fmt::format("\n[[{}]]\nname = \"{}\"\nhost = \"{}\"\n", table, process.name,
-                                 process.host);
+  std::string text =
+      fmt::format("\n[[{}]]\nname = \"{}\"\nhost = \"{}\"\n", table, process.name, process.host);
   if (process.data_dir != config.data_dir / process.name) {
     text += fmt::format("data_dir = {}\n", QuotedPath(config, process.data_dir));
   }

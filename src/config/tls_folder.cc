@@ -72,7 +72,8 @@ void IssueAllCertificates(const Config& config, int days) {
 void TrustPeer(const Config& config, const std::string& peer, const fs::path& authority) {
   const Bytes pem = ReadWholeFile(authority);
   if (!HoldsCertificate(pem)) {
-    Fail(Fault::kInvalid, "{} is not a PEM certificate; give the peer's ca.crt", authority.string());
+    Fail(Fault::kInvalid, "{} is not a PEM certificate; give the peer's ca.crt",
+         authority.string());
   }
   if (pem == ReadWholeFile(PairAt(config, "ca").certificate)) {
     Fail(Fault::kInvalid, "{} is this cluster's own authority", authority.string());
@@ -103,7 +104,8 @@ void ExportForHost(const Config& config, const std::string& host, const fs::path
   }
 
   const auto copy = [&](const fs::path& file, mode_t mode) {
-    const fs::path target = fs::absolute(folder) / file.lexically_relative(config.path.parent_path());
+    const fs::path target =
+        fs::absolute(folder) / file.lexically_relative(config.path.parent_path());
     fs::create_directories(target.parent_path());
     WriteWholeFile(target, ReadWholeFile(file), mode);
   };

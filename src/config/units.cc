@@ -20,11 +20,16 @@ struct Unit {
 
 // Largest first, which is the order that printing prefers.
 constexpr Unit kSizeUnits[] = {
-    {"TiB", 1024 * kGiB}, {"TB", 1'000'000'000'000},
-    {"GiB", kGiB},        {"GB", 1'000'000'000},
-    {"MiB", kMiB},        {"MB", 1'000'000},
-    {"KiB", kKiB},        {"kB", 1'000},
-    {"B", 1},             {"", 1},
+    {"TiB", 1024 * kGiB},
+    {"TB", 1'000'000'000'000},
+    {"GiB", kGiB},
+    {"GB", 1'000'000'000},
+    {"MiB", kMiB},
+    {"MB", 1'000'000},
+    {"KiB", kKiB},
+    {"kB", 1'000},
+    {"B", 1},
+    {"", 1},
 };
 constexpr Unit kBitUnits[] = {{"Gbit", 125'000'000}, {"Mbit", 125'000}, {"kbit", 125}};
 constexpr Unit kTimeUnits[] = {

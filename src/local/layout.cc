@@ -51,15 +51,18 @@ PairConfigs LayOutPair(const std::filesystem::path& folder, const PairShape& sha
   const size_t ports = primary_ports + BlockSize(shape.dr_nodes);
   const size_t upper_offset = RoundUp(ports, 1000);
   if (const size_t last = shape.base_port + upper_offset + ports - 1; last > UINT16_MAX) {
-    Fail(Fault::kInvalid, "these clusters would need ports up to {}; choose a lower base port", last);
+    Fail(Fault::kInvalid, "these clusters would need ports up to {}; choose a lower base port",
+         last);
   }
 
   const uint32_t logs = shape.logs == 0 ? shape.primary_nodes : shape.logs;
   PairConfigs pair{
-      LayOutCluster(folder, {.name = "primary", .code = {1, 2}, .logs = logs, .role = Role::kPrimary},
+      LayOutCluster(folder,
+                    {.name = "primary", .code = {1, 2}, .logs = logs, .role = Role::kPrimary},
                     {shape.primary_nodes, shape.base_port, upper_offset}, shape.domains),
       LayOutCluster(folder, {.name = "dr", .code = {10, 4}, .logs = logs, .role = Role::kStandby},
-                    {shape.dr_nodes, shape.base_port + primary_ports, upper_offset}, shape.domains)};
+                    {shape.dr_nodes, shape.base_port + primary_ports, upper_offset},
+                    shape.domains)};
   pair.primary.core.initial.peers = {pair.dr.AsPeer()};
   return pair;
 }

@@ -16,8 +16,9 @@ constexpr double kBytesPerMbit = 125'000;
 void LinkState::SetMbit(double mbit) { bytes_per_second = std::ceil(mbit * kBytesPerMbit); }
 
 std::string LinkState::Describe() const {
-  const std::string cap =
-      bytes_per_second == 0 ? "no cap" : fmt::format("{:g} Mbit/s", bytes_per_second / kBytesPerMbit);
+  const std::string cap = bytes_per_second == 0
+                              ? "no cap"
+                              : fmt::format("{:g} Mbit/s", bytes_per_second / kBytesPerMbit);
   return fmt::format("{} ms round trip, {}{}", round_trip_us / 1000, cap, cut != 0 ? ", cut" : "");
 }
 

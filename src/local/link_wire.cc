@@ -102,8 +102,9 @@ void LinkWire::GiveTurns() {
   const Clock::time_point now = Clock::now();
   const uint64_t rate = state_.bytes_per_second;
   const bool cut = state_.cut != 0;
-  const size_t slice =
-      rate == 0 ? buffer_.size() : std::clamp(rate / kSlicesPerSecond, kSmallestSlice, buffer_.size());
+  const size_t slice = rate == 0
+                           ? buffer_.size()
+                           : std::clamp(rate / kSlicesPerSecond, kSmallestSlice, buffer_.size());
   free_at_ = std::max(free_at_, rate == 0 || cut ? now : now - kMostCredit);
 
   while (!cut && !line_.empty() && free_at_ <= now + kLookAhead) {

@@ -62,10 +62,10 @@ std::map<std::string, ProcessId> ListedIds(const fs::path& folder) {
 }
 
 Json ListEntry(const LocalPair::Process& process) {
-  Json entry = {{"name", process.name}, {"cluster", nullptr},
-                {"kind", kKindNames[Raw(process.kind)]}, {"pid", nullptr},
-                {"data_dir", nullptr}, {"client", nullptr},
-                {"http", nullptr}, {"birth", process.id.birth}};
+  Json entry = {
+      {"name", process.name}, {"cluster", nullptr},       {"kind", kKindNames[Raw(process.kind)]},
+      {"pid", nullptr},       {"data_dir", nullptr},      {"client", nullptr},
+      {"http", nullptr},      {"birth", process.id.birth}};
   if (process.id.pid != 0) entry["pid"] = process.id.pid;
   if (process.cluster != nullptr) entry["cluster"] = process.cluster->name();
   if (process.kind == LocalPair::Kind::kNode) {
