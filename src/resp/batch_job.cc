@@ -1,0 +1,90 @@
+#include "resp/batch_job.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+namespace {
+
+// Replies up to this size need nothing from the node's budget.
+constexpr size_t kFreeBytes = 16 * kKiB;
+
+}  // namespace
+
+void BatchJob::Run(Transaction& transaction) {
+  if (*halt_) return;
+  const auto requests = std::span(plan_.batch->requests()).subspan(plan_.first);
+  answers_.ends.reserve(requests.size());
+  for (const Batch::Request& request : requests) {
+    Answer(request, transaction);
+    if (starved_ || answers_.text.size() >= kFullBytes) {
+      *halt_ = true;
+      return;
+    }
+  }
+}
+
+bool BatchJob::complete() const {
+  return plan_.first + answers_.ends.size() == plan_.batch->requests().size();
+}
+
+void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
+  const bool writes = request.writes();
+  reply_start_ = answers_.text.size();
+  Reply reply(answers_.text, request.protocol, this);
+  const auto undo = [&] {
+    if (writes) transaction.AbandonEntry();
+    answers_.text.resize(reply_start_);
+  };
+  try {
+    if (writes && !plan_.refusal.empty()) {
+      reply.Error(plan_.refusal);
+    } else {
+      request.multi ? RunMulti(*request.multi, transaction, reply)
+                    : RunCommand(*plan_.batch, request, transaction, reply);
+      if (writes) transaction.EndEntry();
+      answers_.writes += writes;
+    }
+  } catch (const Error& error) {
+    undo();
+    reply.Error(ErrorText(error));
+  } catch (const Starved&) {
+    undo();
+    starved_ = true;
+    return;
+  }
+  answers_.errors += reply.errors();
+  answers_.ends.push_back(answers_.text.size());
+}
+
+void BatchJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
+  const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
+  if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
+  reply.Array(multi.commands.requests().size());
+  for (const Batch::Request& request : multi.commands.requests()) {
+    RunCommand(multi.commands, request, transaction, reply);
+  }
+}
+
+void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
+                          Transaction& transaction, Reply& reply) {
+  const Args args = batch.ArgsOf(request, args_);
+  if (request.command == nullptr) return reply.Encoded(args[0]);
+  try {
+    request.command->on_keys({transaction, args, reply, context_->cursors});
+  } catch (const Rejection& rejection) {
+    reply.Error(rejection.what());
+  }
+}
+
+void BatchJob::Allow(size_t buffer_bytes) {
+  if (buffer_bytes - reply_start_ > context_->max_reply_bytes) {
+    Fail(Fault::kInvalid, "reply would exceed the limit of {} MiB; ask for less at a time",
+         context_->max_reply_bytes / kMiB);
+  }
+  if (plan_.prepaid || buffer_bytes <= kFreeBytes + borrowed_bytes_) return;
+  const size_t more = buffer_bytes - borrowed_bytes_;
+  if (!context_->budget.TryTake(more)) throw Starved();
+  borrowed_bytes_ += more;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "resp/batch.h"
+#include "resp/budget.h"
+#include "resp/cursors.h"
+#include "state/job.h"
+
+namespace harbor::resp {
+
+// The part of a node that jobs use, from any thread. It may outlive the server.
+struct JobContext {
+  const size_t max_reply_bytes;
+  Budget budget;
+  Cursors cursors;
+};
+
+// The replies to consecutive requests.
+struct Answers {
+  Bytes text;
+  std::vector<uint32_t> ends;
+  uint32_t errors = 0;
+  uint32_t writes = 0;
+};
+
+// One attempt at a batch. It stops early rather than hold too many reply bytes, and then so do the
+// jobs behind it, so that the rest can be tried again in order.
+class BatchJob final : public Job, private Reply::Bound {
+ public:
+  // After this many reply bytes a job starts no further request.
+  static constexpr size_t kFullBytes = kMiB;
+
+  struct Plan {
+    std::shared_ptr<const Batch> batch;
+    size_t first = 0;      // The requests before it are answered.
+    std::string refusal;   // If set, the error that answers each write.
+    bool prepaid = false;  // The caller has set aside room for the largest reply.
+  };
+
+  BatchJob(Plan plan, std::shared_ptr<JobContext> context, std::shared_ptr<std::atomic<bool>> halt)
+      : plan_(std::move(plan)), context_(std::move(context)), halt_(std::move(halt)) {}
+  ~BatchJob() override { context_->budget.Give(borrowed_bytes_); }
+
+  void Run(Transaction& transaction) override;
+  bool blind() const override { return plan_.batch->blind(); }
+
+  // These may be used once its future has succeeded.
+  Answers& answers() { return answers_; }
+  bool complete() const;
+  // Whether it stopped because the node had no room for a reply.
+  bool starved() const { return starved_; }
+
+ private:
+  struct Starved {};
+
+  void Answer(const Batch::Request& request, Transaction& transaction);
+  void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
+  void RunCommand(const Batch& batch, const Batch::Request& request, Transaction& transaction,
+                  Reply& reply);
+  void Allow(size_t buffer_bytes) override;
+
+  const Plan plan_;
+  const std::shared_ptr<JobContext> context_;
+  const std::shared_ptr<std::atomic<bool>> halt_;
+  Answers answers_;
+  std::vector<BytesView> args_;
+  size_t reply_start_ = 0;
+  size_t borrowed_bytes_ = 0;
+  bool starved_ = false;
+};
+
+}  // namespace harbor::resp

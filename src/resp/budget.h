@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "base/types.h"
+
+namespace harbor::resp {
+
+// The bytes that a node holds for its clients.
+//
+// A connection may always hold a little, so small requests never wait for greedy ones. Past that it
+// waits while the node is at its limit. Connections that each hold half of a large request could
+// then wait for ever, so one at a time may overdraw.
+class Budget {
+ public:
+  class Account;
+
+  explicit Budget(size_t limit) : limit_(limit) {}
+
+  size_t used() const { return used_; }
+  // For jobs, on any thread.
+  bool TryTake(size_t bytes);
+  void Give(size_t bytes) { used_ -= bytes; }
+
+ private:
+  const size_t limit_;
+  std::atomic<size_t> used_ = 0;
+  Account* overdrawn_ = nullptr;
+  std::list<Account*> waiting_;
+};
+
+// One connection's share.
+class Budget::Account {
+ public:
+  static constexpr size_t kAllowanceBytes = 64 * kKiB;
+
+  // `wake` is called when a refused MayGrow is worth asking again. It must only schedule work.
+  Account(Budget& budget, std::function<void()> wake) : budget_(budget), wake_(std::move(wake)) {}
+  Account(const Account&) = delete;
+  ~Account();
+
+  // States all that the connection holds now.
+  void Hold(size_t bytes);
+  bool MayGrow(size_t by_bytes);
+
+ private:
+  Budget& budget_;
+  std::function<void()> wake_;
+  size_t held_ = 0;
+  std::optional<std::list<Account*>::iterator> place_in_line_;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <vector>
+
+#include "resp/arguments.h"
+#include "resp/reply.h"
+#include "resp/users.h"
+#include "state/transaction.h"
+
+namespace harbor::resp {
+
+struct Client;
+class Cursors;
+
+// A command on one log's keys. It may run on any thread.
+struct Call {
+  Transaction& data;
+  Args args;
+  Reply& reply;
+  Cursors& cursors;
+
+  // Throws a Rejection if the key exists with another type.
+  Transaction::Key Get(BytesView key, Transaction::Type type) const;
+};
+
+// A row of the command table. A handler that throws a Rejection has changed nothing and written no
+// reply.
+struct Command {
+  // Which arguments are keys. A negative `last` counts from the end.
+  struct Keys {
+    int first = 0;
+    int last = 0;
+    int step = 0;
+  };
+
+  std::string_view name;  // In lower case. A subcommand is "group|name".
+  std::string_view usage;
+  int arity = 0;  // The number of words, or if negative the least.
+  Access access = Access::kReadOnly;
+  Keys keys;
+
+  // Runs in a job of the keys' log.
+  void (*on_keys)(const Call&) = nullptr;
+  // Runs on the loop, as soon as it is parsed.
+  void (*at_once)(Client&, Args, Reply&) = nullptr;
+  // Runs on the loop after the connection's earlier requests, and holds up the later ones. Within
+  // MULTI, `at_once` stands in for it.
+  Task<> (*alone)(Client&, Args, Reply&) = nullptr;
+
+  // Whether these arguments need no reads.
+  bool (*blind)(Args) = nullptr;
+  // Not queued by MULTI.
+  bool steers_multi = false;
+
+  // Filled in by the table.
+  std::string_view group;
+  std::vector<Command> subcommands;
+
+  bool writes() const { return access == Access::kReadWrite; }
+  bool Takes(int words) const { return arity > 0 ? words == arity : words >= -arity; }
+
+  template <class Visit>
+  void ForEachKey(Args args, Visit visit) const {
+    if (keys.first == 0) return;
+    const int last = keys.last < 0 ? args.size() + keys.last : keys.last;
+    for (int i = keys.first; i <= last; i += keys.step) {
+      visit(args[i]);
+    }
+  }
+};
+
+constexpr Command::Keys kOneKey = {1, 1, 1};
+constexpr Command::Keys kAllKeys = {1, -1, 1};
+
+inline Command AtOnce(std::string_view name, std::string_view usage, int arity, Access access,
+                      decltype(Command::at_once) handler) {
+  return {.name = name, .usage = usage, .arity = arity, .access = access, .at_once = handler};
+}
+
+inline Command Alone(std::string_view name, std::string_view usage, int arity, Access access,
+                     decltype(Command::alone) handler, Command::Keys keys = {}) {
+  return {name, usage, arity, access, keys, nullptr, nullptr, handler};
+}
+
+// A command that is only its subcommands.
+inline Command Group(std::string_view name) { return {name, "subcommand [argument ...]", -2}; }
+
+using Commands = std::vector<Command>;
+
+// Every top-level command.
+const Commands& CommandTable();
+// By the name in the table, in any case. Null if there is none.
+const Command* FindCommand(BytesView name);
+// The command or subcommand of a request. Throws a Rejection if there is none, or the number of
+// arguments is wrong.
+const Command& ResolveCommand(Args args);
+
+// The table's rows. Each stands beside its handlers, and a group before its subcommands.
+Commands StringCommands();
+Commands HashCommands();
+Commands KeyCommands();
+Commands ScanCommands();
+Commands MultiCommands();
+Commands LogCommands();
+Commands ConnectionCommands();
+Commands ClusterCommands();
+Commands InfoCommands();
+
+}  // namespace harbor::resp

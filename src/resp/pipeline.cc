@@ -1,0 +1,87 @@
+#include "resp/pipeline.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+
+Batch& Pipeline::Extend(uint16_t slot) {
+  const LogId log = node_.LogOf(slot);
+  auto found = lanes_.find(log);
+  if (found == lanes_.end()) {
+    if (const Member* owner = node_.RouteOf(log).elsewhere) {
+      throw Rejection(node_.Moved(slot, *owner));
+    }
+    found = lanes_.try_emplace(log, node_, log, account_, wake_).first;
+  }
+  Expect(&found->second, 1);
+  return found->second.OpenBatch();
+}
+
+void Pipeline::AddReply(BytesView reply) {
+  if (reply.empty()) return;
+  ready_.append(reply);
+  Expect(nullptr, reply.size());
+}
+
+void Pipeline::Expect(Lane* lane, size_t count) {
+  if (order_.empty() || order_.back().lane != lane) order_.push_back({lane, 0});
+  order_.back().count += count;
+}
+
+void Pipeline::Advance(Bytes& out, size_t out_limit) {
+  for (auto& [log, lane] : lanes_) {
+    lane.Land();
+  }
+  // Launching can answer requests with errors, and emitting those can let more be launched.
+  Emit(out);
+  for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
+    before = out.size();
+    for (auto& [log, lane] : lanes_) {
+      lane.Launch();
+    }
+    Emit(out);
+  }
+}
+
+void Pipeline::Emit(Bytes& out) {
+  while (!order_.empty()) {
+    Stretch& next = order_.front();
+    if (next.lane == nullptr) {
+      out.append(ready_, ready_taken_, next.count);
+      ready_taken_ += next.count;
+    } else {
+      next.count -= next.lane->TakeReplies(next.count, out);
+      if (next.count > 0) break;
+    }
+    order_.pop_front();
+  }
+  if (2 * ready_taken_ > ready_.size()) {
+    Bytes(ready_, std::exchange(ready_taken_, 0)).swap(ready_);
+  }
+}
+
+bool Pipeline::broken() const {
+  return std::ranges::any_of(lanes_, [](const auto& entry) { return entry.second.broken(); });
+}
+
+bool Pipeline::stuck() const {
+  return !order_.empty() && order_.front().lane != nullptr && order_.front().lane->broken();
+}
+
+std::map<LogId, Position> Pipeline::Written() const {
+  std::map<LogId, Position> written;
+  for (const auto& [log, lane] : lanes_) {
+    if (lane.written() > 0) written[log] = lane.written();
+  }
+  return written;
+}
+
+size_t Pipeline::bytes() const {
+  size_t bytes = ready_.size() + order_.size() * sizeof(Stretch);
+  for (const auto& [log, lane] : lanes_) {
+    bytes += lane.request_bytes() + lane.reply_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "resp/lane.h"
+
+namespace harbor::resp {
+
+// One connection's unanswered requests, over all logs. Puts their replies in order.
+class Pipeline {
+ public:
+  // `wake` asks for Advance to be called soon.
+  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake)
+      : node_(node), account_(account), wake_(std::move(wake)) {}
+
+  // The batch to which the caller must add one request for `slot`. Throws a Rejection if the
+  // slot's log is elsewhere.
+  Batch& Extend(uint16_t slot);
+  // A request that is already answered.
+  void AddReply(BytesView reply);
+
+  // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
+  void Advance(Bytes& out, size_t out_limit);
+
+  bool empty() const { return order_.empty(); }
+  // A write's outcome is unknown, so nothing more should be added.
+  bool broken() const;
+  // That write's reply is the next one due.
+  bool stuck() const;
+  // For each log that the connection has written to, the position after its last write.
+  std::map<LogId, Position> Written() const;
+  size_t bytes() const;
+
+ private:
+  // Consecutive replies from one lane, or with no lane, bytes of `ready_`.
+  struct Stretch {
+    Lane* lane;
+    size_t count;
+  };
+
+  void Expect(Lane* lane, size_t count);
+  void Emit(Bytes& out);
+
+  Node& node_;
+  Budget::Account& account_;
+  const std::function<void()> wake_;
+  std::map<LogId, Lane> lanes_;
+  std::deque<Stretch> order_;
+  Bytes ready_;
+  size_t ready_taken_ = 0;
+};
+
+}  // namespace harbor::resp

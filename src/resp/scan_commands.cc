@@ -1,0 +1,192 @@
+#include <algorithm>
+#include <charconv>
+
+#include "base/slots.h"
+#include "resp/client.h"
+#include "resp/values.h"
+
+namespace harbor::resp {
+namespace {
+
+using Type = Transaction::Type;
+
+// One page looks at no more than this, whatever COUNT says.
+constexpr size_t kMaxPageItems = 10000;
+constexpr size_t kMaxPageBytes = kMiB;
+// Redis returns a hash of this size in one page, and programs come to rely on it.
+constexpr size_t kSmallHashFields = 128;
+
+struct ScanOptions {
+  size_t count = 10;
+  Bytes pattern = "*";
+  std::optional<std::string> type;
+};
+
+uint64_t CursorArg(BytesView text) {
+  uint64_t cursor = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), cursor);
+  if (error != std::errc() || end != text.end()) Reject("ERR invalid cursor");
+  return cursor;
+}
+
+ScanOptions ParseOptions(Args words, bool takes_type) {
+  ScanOptions options;
+  for (; !words.empty(); words = words.subspan(2)) {
+    if (words.size() < 2) RejectSyntax();
+    if (Is(words[0], "count")) {
+      const int64_t count = IntegerArg(words[1]);
+      if (count < 1) RejectSyntax();
+      options.count = std::min<size_t>(count, kMaxPageItems);
+    } else if (Is(words[0], "match")) {
+      options.pattern = PatternArg(words[1]);
+    } else if (takes_type && Is(words[0], "type")) {
+      options.type = Lower(Quotable(words[1]));
+    } else {
+      RejectSyntax();
+    }
+  }
+  return options;
+}
+
+void ReplyPage(Reply& reply, uint64_t cursor, const std::vector<Bytes>& items) {
+  reply.Array(2);
+  reply.Bulk(fmt::to_string(cursor));
+  reply.Array(items.size());
+  for (const Bytes& item : items) {
+    reply.Bulk(item);
+  }
+}
+
+// Says when a page has looked at enough.
+class PageMeter {
+ public:
+  explicit PageMeter(size_t count) : items_left_(count) {}
+
+  // Counts an item in, unless the page is full.
+  bool Admit(size_t bytes) {
+    if (items_left_ == 0 || bytes_ >= kMaxPageBytes) return false;
+    --items_left_;
+    bytes_ += bytes;
+    return true;
+  }
+
+ private:
+  size_t items_left_;
+  size_t bytes_ = 0;
+};
+
+void HScan(const Call& call) {
+  const BytesView key = call.args[1];
+  const uint64_t cursor = CursorArg(call.args[2]);
+  const uint64_t size = call.Get(key, Type::kHash).field_count;
+  if (size == 0) return ReplyPage(call.reply, 0, {});
+  const ScanOptions options = ParseOptions(call.args.subspan(3), /*takes_type=*/false);
+  const Bytes subject = fmt::format("hash {}", key);
+  const Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : call.cursors.Load(cursor);
+  if (place.subject != subject) Reject("ERR invalid cursor: it is not for this key");
+
+  PageMeter meter(size <= kSmallHashFields ? kSmallHashFields : options.count);
+  std::vector<Bytes> items;
+  uint64_t next = 0;
+  call.data.ScanFields(key, place.from, [&](BytesView field, BytesView value) {
+    if (!meter.Admit(field.size() + value.size())) {
+      next = call.cursors.Save({subject, 0, Bytes(field)}, cursor);
+      return false;
+    }
+    if (GlobMatches(options.pattern, field)) items.insert(items.end(), {Bytes(field), Bytes(value)});
+    return true;
+  });
+  ReplyPage(call.reply, next, items);
+}
+
+// A page of one log's keys. Both types go forward together: one after the other would miss a key
+// that changes type in between.
+class KeyPage final : public Job {
+ public:
+  KeyPage(ScanOptions options, Bytes from) : options_(std::move(options)), from_(std::move(from)) {}
+
+  void Run(Transaction& transaction) override {
+    for (const Type type : {Type::kString, Type::kHash}) {
+      if (options_.type && options_.type != TypeName(type)) continue;
+      PageMeter meter(options_.count);
+      transaction.ScanKeys(type, from_, [&](BytesView key, Type /*type*/) {
+        if (next && key >= *next) return false;
+        if (!meter.Admit(key.size())) {
+          next = key;
+          return false;
+        }
+        if (GlobMatches(options_.pattern, key)) keys.emplace_back(key);
+        return true;
+      });
+    }
+    if (next) std::erase_if(keys, [&](const Bytes& key) { return key >= *next; });
+  }
+
+  std::vector<Bytes> keys;
+  std::optional<Bytes> next;
+
+ private:
+  const ScanOptions options_;
+  const Bytes from_;
+};
+
+Task<> ReadPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
+  co_await log->Read(std::move(page)).Get();
+}
+
+std::vector<uint32_t> ShownLogs(const Node& node) {
+  const Member* self = node.view().Find(node.router.self());
+  std::vector<uint32_t> logs;
+  for (uint32_t log = 0; log < node.view().settings.logs; ++log) {
+    if (node.ShownOwner(LogId{log}) == self) logs.push_back(log);
+  }
+  return logs;
+}
+
+[[noreturn]] void RejectMovedLogs() {
+  Reject("ERR invalid cursor: this node's slots have changed; start again from 0 on every node");
+}
+
+Task<> Scan(Client& client, Args args, Reply& reply) {
+  Node& node = client.node;
+  Cursors& cursors = node.jobs->cursors;
+  const uint64_t cursor = CursorArg(args[1]);
+  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  const std::vector<uint32_t> logs = ShownLogs(node);
+  const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
+  Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
+  if (place.subject != subject) RejectMovedLogs();
+
+  std::vector<Bytes> keys;
+  // Goes on to further logs until the page is full, so that a small node is scanned in one call.
+  while (place.part < logs.size() && keys.size() < options.count) {
+    const LogId log{logs[place.part]};
+    std::shared_ptr<KeyPage> page;
+    try {
+      co_await node.WithLog(FirstSlot(Raw(log), node.view().settings.logs), [&](auto served) {
+        page = std::make_shared<KeyPage>(options, place.from);
+        return ReadPage(served, page);
+      });
+    } catch (const Rejection&) {
+      // A client that followed MOVED would take another node's keys for this one's.
+      if (node.RouteOf(log).elsewhere) RejectMovedLogs();
+      throw;
+    }
+    std::ranges::move(page->keys, std::back_inserter(keys));
+    place.from = page->next.value_or("");
+    if (page->next) break;
+    ++place.part;
+  }
+  ReplyPage(reply, place.part == logs.size() ? 0 : cursors.Save(place, cursor), keys);
+}
+
+}  // namespace
+
+Commands ScanCommands() {
+  return {
+      {"hscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey, HScan},
+      Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly, Scan),
+  };
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,205 @@
+#include <algorithm>
+#include <limits>
+
+#include "resp/values.h"
+
+namespace harbor::resp {
+namespace {
+
+using Key = Transaction::Key;
+using enum Transaction::Type;
+
+void ReplyValue(Reply& reply, const Key& key) {
+  key.type == kString ? reply.Bulk(key.value) : reply.Nil();
+}
+
+WallMs PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
+  const int64_t amount = IntegerArg(text);
+  if (amount <= 0) RejectExpiry(call);
+  return ExpiryTime(call, amount, unit);
+}
+
+struct SetOptions {
+  bool only_new = false;
+  bool only_existing = false;
+  bool get = false;
+  bool keep_expiry = false;
+  WallMs expires_ms = 0;
+};
+
+SetOptions ParseSetOptions(const Call& call) {
+  static constexpr std::pair<std::string_view, TimeUnit> kUnits[] = {
+      {"ex", kInSeconds}, {"px", kInMilliseconds}, {"exat", kAtSecond}, {"pxat", kAtMillisecond}};
+  SetOptions options;
+  const std::pair<std::string_view, TimeUnit>* unit = nullptr;
+  BytesView amount;
+  for (size_t i = 3; i < call.args.size(); ++i) {
+    const BytesView word = call.args[i];
+    if (Is(word, "nx")) {
+      options.only_new = true;
+    } else if (Is(word, "xx")) {
+      options.only_existing = true;
+    } else if (Is(word, "get")) {
+      options.get = true;
+    } else if (Is(word, "keepttl")) {
+      options.keep_expiry = true;
+    } else {
+      const auto* named = std::ranges::find_if(kUnits, [&](auto& u) { return Is(word, u.first); });
+      if (named == std::end(kUnits) || (unit && unit != named) || ++i == call.args.size()) {
+        RejectSyntax();
+      }
+      unit = named;
+      amount = call.args[i];
+    }
+  }
+  if ((options.only_new && options.only_existing) || (options.keep_expiry && unit)) RejectSyntax();
+  if (unit) options.expires_ms = PositiveExpiry(call, amount, unit->second);
+  return options;
+}
+
+void Set(const Call& call) {
+  const BytesView key = call.args[1];
+  const SetOptions options = ParseSetOptions(call);
+  Key old;
+  if (options.get) {
+    old = call.Get(key, kString);
+  } else if (options.only_new || options.only_existing || options.keep_expiry) {
+    old = call.data.Get(key);
+  }
+  const bool applies = old.type == kNone ? !options.only_existing : !options.only_new;
+  if (applies && options.expires_ms != 0 && options.expires_ms <= call.data.now_ms()) {
+    call.data.Delete(key);
+  } else if (applies) {
+    call.data.SetString(key, call.args[2],
+                        options.keep_expiry ? old.expires_ms : options.expires_ms);
+  }
+  applies && !options.get ? call.reply.Ok() : ReplyValue(call.reply, options.get ? old : Key());
+}
+
+bool SetIsBlind(Args args) {
+  return args.size() == 3 || (args.size() == 5 && (Is(args[3], "ex") || Is(args[3], "px")));
+}
+
+bool Always(Args /*args*/) { return true; }
+
+void SetExpiring(const Call& call, TimeUnit unit) {
+  call.data.SetString(call.args[1], call.args[3], PositiveExpiry(call, call.args[2], unit));
+  call.reply.Ok();
+}
+
+void SetEx(const Call& call) { SetExpiring(call, kInSeconds); }
+void PSetEx(const Call& call) { SetExpiring(call, kInMilliseconds); }
+
+void Get(const Call& call) { ReplyValue(call.reply, call.Get(call.args[1], kString)); }
+
+void GetDel(const Call& call) {
+  Get(call);
+  call.data.Delete(call.args[1]);
+}
+
+void GetSet(const Call& call) {
+  Get(call);
+  call.data.SetString(call.args[1], call.args[2], 0);
+}
+
+void MGet(const Call& call) {
+  call.reply.Array(call.args.size() - 1);
+  for (const BytesView key : call.args.subspan(1)) {
+    ReplyValue(call.reply, call.data.Get(key));
+  }
+}
+
+// Returns false, having set nothing, if `only_new` and any key exists.
+bool SetPairs(const Call& call, bool only_new) {
+  if (call.args.size() % 2 == 0) RejectArity(Lower(call.args[0]));
+  for (size_t i = 1; only_new && i < call.args.size(); i += 2) {
+    if (call.data.Get(call.args[i]).type != kNone) return false;
+  }
+  for (size_t i = 1; i < call.args.size(); i += 2) {
+    call.data.SetString(call.args[i], call.args[i + 1], 0);
+  }
+  return true;
+}
+
+void MSet(const Call& call) {
+  SetPairs(call, /*only_new=*/false);
+  call.reply.Ok();
+}
+
+void SetNew(const Call& call) { call.reply.Integer(SetPairs(call, /*only_new=*/true)); }
+
+void Append(const Call& call) {
+  Key key = call.Get(call.args[1], kString);
+  if (key.value.size() + call.args[2].size() > kMaxValueBytes) {
+    Reject("ERR string would exceed the limit of 16 MiB for a value");
+  }
+  key.value.append(call.args[2]);
+  call.data.SetString(call.args[1], key.value, key.expires_ms);
+  call.reply.Integer(key.value.size());
+}
+
+void StrLen(const Call& call) { call.reply.Integer(call.Get(call.args[1], kString).value.size()); }
+
+void GetRange(const Call& call) {
+  int64_t first = IntegerArg(call.args[2]);
+  int64_t last = IntegerArg(call.args[3]);
+  const Bytes value = call.Get(call.args[1], kString).value;
+  if (last < first && first < 0) return call.reply.Bulk("");
+  const int64_t size = value.size();
+  if (first < 0) first = std::max<int64_t>(size + first, 0);
+  if (last < 0) last = std::max<int64_t>(size + last, 0);
+  last = std::min(last, size - 1);
+  call.reply.Bulk(first > last ? "" : BytesView(value).substr(first, last - first + 1));
+}
+
+void Add(const Call& call, int64_t increment) {
+  const Key key = call.Get(call.args[1], kString);
+  const int64_t sum = AddOrReject(key.type == kNone ? 0 : IntegerArg(key.value), increment);
+  call.data.SetString(call.args[1], fmt::to_string(sum), key.expires_ms);
+  call.reply.Integer(sum);
+}
+
+void Incr(const Call& call) { Add(call, 1); }
+void Decr(const Call& call) { Add(call, -1); }
+void IncrBy(const Call& call) { Add(call, IntegerArg(call.args[2])); }
+
+void DecrBy(const Call& call) {
+  const int64_t amount = IntegerArg(call.args[2]);
+  if (amount == std::numeric_limits<int64_t>::min()) Reject("ERR decrement would overflow");
+  Add(call, -amount);
+}
+
+Command Blind(Command command, bool (*when)(Args)) {
+  command.blind = when;
+  return command;
+}
+
+}  // namespace
+
+Commands StringCommands() {
+  using enum Access;
+  constexpr Command::Keys kPairs = {1, -1, 2};
+  constexpr std::string_view kSetUsage =
+      "key value [NX|XX] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]";
+  return {
+      {"get", "key", 2, kReadOnly, kOneKey, Get},
+      {"mget", "key [key ...]", -2, kReadOnly, kAllKeys, MGet},
+      {"strlen", "key", 2, kReadOnly, kOneKey, StrLen},
+      {"getrange", "key start end", 4, kReadOnly, kOneKey, GetRange},
+      Blind({"set", kSetUsage, -3, kReadWrite, kOneKey, Set}, SetIsBlind),
+      Blind({"setex", "key seconds value", 4, kReadWrite, kOneKey, SetEx}, Always),
+      Blind({"psetex", "key milliseconds value", 4, kReadWrite, kOneKey, PSetEx}, Always),
+      Blind({"mset", "key value [key value ...]", -3, kReadWrite, kPairs, MSet}, Always),
+      {"setnx", "key value", 3, kReadWrite, kOneKey, SetNew},
+      {"msetnx", "key value [key value ...]", -3, kReadWrite, kPairs, SetNew},
+      {"getdel", "key", 2, kReadWrite, kOneKey, GetDel},
+      {"getset", "key value", 3, kReadWrite, kOneKey, GetSet},
+      {"append", "key value", 3, kReadWrite, kOneKey, Append},
+      {"incr", "key", 2, kReadWrite, kOneKey, Incr},
+      {"decr", "key", 2, kReadWrite, kOneKey, Decr},
+      {"incrby", "key amount", 3, kReadWrite, kOneKey, IncrBy},
+      {"decrby", "key amount", 3, kReadWrite, kOneKey, DecrBy},
+  };
+}
+
+}  // namespace harbor::resp
