@@ -1,1 +1,1 @@
-harbor_layer(resp USES runtime OpenSSL::SSL Boost::boost)
+harbor_layer(resp USES cluster state system OpenSSL::SSL Boost::boost TEST_USES sim)

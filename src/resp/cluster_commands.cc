@@ -121,11 +121,11 @@ void RenderInfo(const Node& node, Reply& reply) {
       failed_slots += shard.member->up ? 0 : range.last - range.first + 1;
     }
   }
-  reply.Verbatim(fmt::format(
-      "cluster_state:ok\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
-      "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
-      "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
-      kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners));
+  reply.Verbatim(
+      fmt::format("cluster_state:ok\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
+                  "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
+                  "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
+                  kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners));
 }
 
 // After a handoff every client asks at once, so each reply is built once per change.

@@ -9,12 +9,15 @@ namespace {
 constexpr size_t kMaxNameBytes = 32;
 
 Commands BuildTable() {
-  const std::pair<std::string_view, Commands> groups[] = {
-      {"string", StringCommands()},         {"hash", HashCommands()},
-      {"generic", KeyCommands()},           {"generic", ScanCommands()},
-      {"transactions", MultiCommands()},    {"generic", LogCommands()},
-      {"connection", ConnectionCommands()}, {"cluster", ClusterCommands()},
-      {"server", InfoCommands()}};
+  const std::pair<std::string_view, Commands> groups[] = {{"string", StringCommands()},
+                                                          {"hash", HashCommands()},
+                                                          {"generic", KeyCommands()},
+                                                          {"generic", ScanCommands()},
+                                                          {"transactions", MultiCommands()},
+                                                          {"generic", LogCommands()},
+                                                          {"connection", ConnectionCommands()},
+                                                          {"cluster", ClusterCommands()},
+                                                          {"server", InfoCommands()}};
   Commands table;
   for (const auto& [group, commands] : groups) {
     for (Command command : commands) {

@@ -14,8 +14,8 @@ namespace harbor::resp {
 class Cursors {
  public:
   struct Place {
-    Bytes subject;     // What is being scanned.
-    size_t part = 0;   // For SCAN, which of the node's logs.
+    Bytes subject;    // What is being scanned.
+    size_t part = 0;  // For SCAN, which of the node's logs.
     Bytes from;
   };
 

@@ -25,7 +25,7 @@ class Hash {
 };
 
 BytesView NewField(BytesView field) {
-  if (field.size() > kMaxKeyBytes) Reject("ERR field exceeds the limit of 64 KiB");
+  if (field.size() > kMaxFieldBytes) Reject("ERR field exceeds the limit of 64 KiB");
   return field;
 }
 
@@ -88,7 +88,7 @@ void HIncrBy(const Call& call) {
 
 void ReplyAll(const Call& call, bool fields, bool values) {
   const uint64_t size = Hash(call).size();
-  fields && values ? call.reply.Map(size) : call.reply.Array(size);
+  fields&& values ? call.reply.Map(size) : call.reply.Array(size);
   if (size == 0) return;
   uint64_t seen = 0;
   call.data.ScanFields(call.args[1], "", [&](BytesView field, BytesView value) {

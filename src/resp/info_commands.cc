@@ -27,9 +27,9 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Node& n
       {"Server", fmt::format("redis_version:{}\r\nharbor_version:{}\r\nredis_mode:cluster\r\n"
                              "uptime_in_seconds:{}\r\n",
                              kRedisVersion, HARBOR_VERSION, (Now() - node.started) / 1s)},
-      {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nclient_buffer_bytes:{}\r\n",
-                              node.clients.size(), node.options.max_clients,
-                              node.jobs->budget.used())},
+      {"Clients",
+       fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nclient_buffer_bytes:{}\r\n",
+                   node.clients.size(), node.options.max_clients, node.jobs->budget.used())},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
                             "total_net_input_bytes:{}\r\ntotal_net_output_bytes:{}\r\n"

@@ -76,7 +76,8 @@ void Lane::Recover() {
 bool Lane::SettleFailure(Flight& flight, bool may_retry) {
   Work& work = flight.work;
   const Error& error = flight.outcome->error();
-  const bool lost_log = error.fault() == Fault::kNotOwner || error.fault() == Fault::kUnknownOutcome;
+  const bool lost_log =
+      error.fault() == Fault::kNotOwner || error.fault() == Fault::kUnknownOutcome;
   if (!may_retry || (flight.reading && !lost_log)) {
     AnswerAll(work, [&](uint16_t) { return ErrorText(error); });
     return true;

@@ -51,9 +51,10 @@ void CheckStillKnowable(const Node& node, const Written& written, int64_t wanted
   for (const auto& [log, position] : written) {
     if (node.RouteOf(log).elsewhere == nullptr) continue;
     if (CountPeersHolding(node, {{log, position}}) >= std::min(wanted, peers)) continue;
-    Reject("UNBLOCKED log {} moved to another node before peers held this connection's writes; "
-           "use HARBOR.WAIT, or reconnect",
-           Raw(log));
+    Reject(
+        "UNBLOCKED log {} moved to another node before peers held this connection's writes; "
+        "use HARBOR.WAIT, or reconnect",
+        Raw(log));
   }
 }
 
@@ -149,11 +150,12 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
                                [&](Log log) { return ReplyCovered(log, peer, deadline, reply); });
 }
 
-Task<> ReplyWatermark(Log log, std::string peer, Position wanted, Instant deadline, Reply& reply) {
+Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline, Reply& reply) {
   const Position last = co_await log->ConfirmLast();
   co_await AwaitWatermark(*log, peer, wanted, deadline);
   const std::optional<Position> watermark = log->Watermark(peer);
-  reply.Array(2);
+  reply.Array(3);
+  reply.Integer(Raw(id));
   reply.Integer(last);
   watermark ? reply.Integer(*watermark) : reply.Nil();
 }
@@ -164,8 +166,9 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
   const std::string peer = PeerArg(client.node, args[2]);
   const Position wanted = waits ? CountArg(args[3]) + 1 : 0;
   const Instant deadline = waits ? DeadlineArg(args[4]) : kNever;
-  co_await client.node.WithLog(
-      SlotOf(args[1]), [&](Log log) { return ReplyWatermark(log, peer, wanted, deadline, reply); });
+  const uint16_t slot = SlotOf(args[1]);
+ const LogId id = client.node.LogOf(slot);
+ co_await client.node.WithLog(slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
 void ReplyEffect(const Effect& effect, Reply& reply) {

@@ -93,7 +93,8 @@ void HScan(const Call& call) {
       next = call.cursors.Save({subject, 0, Bytes(field)}, cursor);
       return false;
     }
-    if (GlobMatches(options.pattern, field)) items.insert(items.end(), {Bytes(field), Bytes(value)});
+    if (GlobMatches(options.pattern, field))
+      items.insert(items.end(), {Bytes(field), Bytes(value)});
     return true;
   });
   ReplyPage(call.reply, next, items);
@@ -185,7 +186,8 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
 Commands ScanCommands() {
   return {
       {"hscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey, HScan},
-      Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly, Scan),
+      Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly,
+            Scan),
   };
 }
 

@@ -19,8 +19,9 @@ tcp::acceptor OpenPort(asio::io_context& io, const Address& address, bool secure
   const HostPort parsed = ParseHostPort(address);
   try {
     const tcp::endpoint endpoint =
-        *tcp::resolver(io).resolve(parsed.host, std::to_string(parsed.port),
-                                   tcp::resolver::numeric_service).begin();
+        *tcp::resolver(io)
+             .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
+             .begin();
     if (!secured && !endpoint.address().is_loopback()) {
       Fail(Fault::kRefused, "client address {} is beyond loopback, so it needs both TLS and users",
            address);
