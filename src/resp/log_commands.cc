@@ -150,7 +150,8 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
                                [&](Log log) { return ReplyCovered(log, peer, deadline, reply); });
 }
 
-Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline, Reply& reply) {
+Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
+                      Reply& reply) {
   const Position last = co_await log->ConfirmLast();
   co_await AwaitWatermark(*log, peer, wanted, deadline);
   const std::optional<Position> watermark = log->Watermark(peer);
@@ -167,8 +168,9 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
   const Position wanted = waits ? CountArg(args[3]) + 1 : 0;
   const Instant deadline = waits ? DeadlineArg(args[4]) : kNever;
   const uint16_t slot = SlotOf(args[1]);
- const LogId id = client.node.LogOf(slot);
- co_await client.node.WithLog(slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
+  const LogId id = client.node.LogOf(slot);
+  co_await client.node.WithLog(
+      slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
 void ReplyEffect(const Effect& effect, Reply& reply) {

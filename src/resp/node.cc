@@ -67,13 +67,10 @@ Task<> Node::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedL
 }
 
 Position Node::KnownWatermark(LogId log, const std::string& peer) const {
-  std::shared_ptr<ServedLog> served = router.Find(log);
-  if (const auto noted = served_.find(log); !served && noted != served_.end()) {
-    served = noted->second;
-  }
+  const std::shared_ptr<ServedLog> served = router.Find(log);
   if (const auto watermark = served ? served->Watermark(peer) : std::nullopt) return *watermark;
-  const auto parting = parting_watermarks_.find({log, peer});
-  return parting == parting_watermarks_.end() ? 0 : parting->second;
+  const auto noted = noted_watermarks_.find({log, peer});
+  return noted == noted_watermarks_.end() ? 0 : noted->second;
 }
 
 void Node::CountWrites(uint32_t writes, Duration latency) {
@@ -83,23 +80,31 @@ void Node::CountWrites(uint32_t writes, Duration latency) {
   counters.write_latency_sum += writes * latency;
 }
 
-// Notes the watermarks of each log that leaves, or one old write would fail every later WAIT on its
-// connection.
 Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
-    for (const auto& [log, served] : std::exchange(served_, {})) {
-      for (const Peer& peer : served->settings().peers) {
-        if (const auto watermark = served->Watermark(peer.name)) {
-          parting_watermarks_[{log, peer.name}] = *watermark;
-        }
-      }
-    }
     for (uint32_t log = 0; log < view().settings.logs; ++log) {
-      if (auto served = router.Find(LogId{log})) served_[LogId{log}] = std::move(served);
+      std::shared_ptr<ServedLog> served = router.Find(LogId{log});
+      if (served && followed_.insert(served.get()).second) {
+        scope_.Spawn(NoteWatermarks(LogId{log}, std::move(served)));
+      }
     }
     co_await router.changed().Wait();
   }
+}
+
+// Without these notes, one old write to a log that has since left would fail every later WAIT on
+// its connection.
+Task<> Node::NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served) {
+  while (!served->closed()) {
+    for (const Peer& peer : served->settings().peers) {
+      if (const auto watermark = served->Watermark(peer.name)) {
+        noted_watermarks_[{log, peer.name}] = *watermark;
+      }
+    }
+    co_await served->watermark_moved().Wait();
+  }
+  followed_.erase(served.get());
 }
 
 }  // namespace harbor::resp

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "partition/served_log.h"
 #include "resp/authenticator.h"
 #include "resp/batch_job.h"
@@ -55,9 +57,10 @@ class Node {
 
  private:
   Task<> FollowChanges();
+  Task<> NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served);
 
-  std::map<LogId, std::shared_ptr<ServedLog>> served_;
-  std::map<std::pair<LogId, std::string>, Position> parting_watermarks_;
+  std::set<const ServedLog*> followed_;
+  std::map<std::pair<LogId, std::string>, Position> noted_watermarks_;
   Scope scope_;
 };
 
