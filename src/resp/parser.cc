@@ -18,7 +18,7 @@ constexpr int64_t kMaxLegalArgs = std::numeric_limits<int32_t>::max();
 constexpr int64_t kMaxLegalBulkBytes = 512 * kMiB;
 
 constexpr int64_t kMaxLoginArgs = 10;
-constexpr int64_t kMaxLoginBulkBytes = 16 * kKiB;
+constexpr int64_t kMaxLoginBulkBytes = 4 * kKiB;
 constexpr size_t kKeptCapacityBytes = 128 * kKiB;
 
 constexpr std::string_view kSpaces = " \t\r\n\v\f";
