@@ -21,7 +21,8 @@ EtcdFeed::EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since)
 }
 
 Task<std::optional<MetaStore::Changes>> EtcdFeed::ChangesAfter(Revision since) {
-  const Instant deadline = Now() + kWaitLimit;
+  last_asked_ = Now();
+  const Instant deadline = last_asked_ + kWaitLimit;
   while (!ended_ && last_change_ <= since) {
     if (co_await changed_.Wait(deadline)) continue;
     if (problem_) throw Error(*problem_);
@@ -35,8 +36,10 @@ Task<std::optional<MetaStore::Changes>> EtcdFeed::ChangesAfter(Revision since) {
   co_return changes;
 }
 
+bool EtcdFeed::Abandoned() const { return Now() - last_asked_ > 2 * kWaitLimit; }
+
 Task<> EtcdFeed::Follow() {
-  for (size_t failures = 1;; ++failures) {
+  for (size_t failures = 1; !Abandoned(); ++failures) {
     const size_t member = gateway_.member();
     const Result<> result = co_await Try(Stream(member));
     if (result.ok()) break;
@@ -52,7 +55,7 @@ Task<> EtcdFeed::Stream(size_t member) {
   const std::unique_ptr<HttpConnection> connection = gateway_.Connect(member);
   co_await connection->AwaitSecured(Now() + kConnectLimit);
   connection->Post("/v3/watch", etcd_json::WatchRequest(prefix_, through_));
-  while (true) {
+  while (!Abandoned()) {
     auto message = etcd_json::ParseWatchMessage(co_await connection->AwaitLine(kLongestSilence));
     if (message.kind == Kind::kCompacted) co_return;
     if (message.kind == Kind::kCreated) {

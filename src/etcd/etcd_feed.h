@@ -16,15 +16,17 @@ class EtcdFeed {
   EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since);
 
   // Whether it has, or will have, all changes after `since`.
-  bool Covers(Revision since) const { return since >= start_; }
+  bool Covers(Revision since) const { return since >= start_ && !Abandoned(); }
 
   // Waits some seconds for changes after `since`. Yields nothing if the feed has ended because it
   // may have missed some. Throws if no member serves the watch.
   Task<std::optional<MetaStore::Changes>> ChangesAfter(Revision since);
 
  private:
+  // Whether nobody has asked for long. The feed then ends, to spare etcd.
+  bool Abandoned() const;
   Task<> Follow();
-  // Returns when changes may have been missed.
+  // Returns when changes may have been missed, or the feed is abandoned.
   Task<> Stream(size_t member);
 
   EtcdGateway& gateway_;
@@ -34,6 +36,7 @@ class EtcdFeed {
   Revision last_change_ = 0;
   std::map<std::string, MetaStore::Record> records_;
   Instant last_heard_ = Now();
+  Instant last_asked_ = Now();
   std::optional<Error> problem_;  // Why there is no stream now.
   bool ended_ = false;
   Signal changed_;

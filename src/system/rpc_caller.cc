@@ -30,7 +30,7 @@ class RpcCaller::Connection final : public RpcConnection {
 
   ~Connection() override {
     if (ping_timer_) loop_.Cancel(*ping_timer_);
-    FailAll(Error(Fault::kUnreachable, "the network has stopped"));
+    FailAll(Error(Fault::kUnreachable, "this side closed the connection"));
   }
 
   void Start(WireMessage request, Duration timeout, Future<Bytes> reply) {
@@ -48,9 +48,11 @@ class RpcCaller::Connection final : public RpcConnection {
     Send(std::move(request));
   }
 
-  bool IsIdle(Instant now) const {
+  bool busy() const { return !calls_.empty(); }
+
+  bool IsIdle() const {
     const Duration limit = lane_ == kBulkLane ? kBulkIdleLimit : kUrgentIdleLimit;
-    return calls_.empty() && now - std::max(last_used_, channel_->last_heard()) > limit;
+    return !busy() && loop_.Now() - std::max(last_used_, channel_->last_heard()) > limit;
   }
 
  private:
@@ -84,7 +86,12 @@ class RpcCaller::Connection final : public RpcConnection {
   void OnClosed(const Error& why) override {
     FailAll(why);
     auto& lane = caller_.lanes_[lane_];
-    lane.erase(lane.find(address_));
+    const auto entry = lane.find(address_);
+    if (entry != lane.end() && entry->second.get() == this) {
+      lane.erase(entry);
+    } else {
+      caller_.retired_.remove_if([this](const auto& old) { return old.get() == this; });
+    }
   }
 
   void OnTimeout(uint64_t id) {
@@ -162,21 +169,21 @@ void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
 }
 
 void RpcCaller::Tidy(bool credentials_changed) {
-  const Instant now = loop_.Now();
   for (auto& lane : lanes_) {
     for (auto next = lane.begin(); next != lane.end();) {
-      Connection& connection = *(next++)->second;
-      if (connection.IsIdle(now)) {
-        connection.Drop(Error(Fault::kTimeout, "the connection was idle"));
-      } else if (credentials_changed && connection.TrustHasChanged()) {
-        connection.Drop(Error(Fault::kUnreachable, "its authority is no longer trusted"));
-      }
+      const auto entry = next++;
+      if (credentials_changed) entry->second->ReviewTrust();
+      if (!entry->second->distrusted() && !entry->second->IsIdle()) continue;
+      retired_.push_back(std::move(entry->second));
+      lane.erase(entry);
     }
   }
+  std::erase_if(retired_, [](const auto& old) { return !old->busy() || old->MustEnd(); });
 }
 
 size_t RpcCaller::connections() const {
-  return lanes_[kCommitLane].size() + lanes_[kReadLane].size() + lanes_[kBulkLane].size();
+  return lanes_[kCommitLane].size() + lanes_[kReadLane].size() + lanes_[kBulkLane].size() +
+         retired_.size();
 }
 
 }  // namespace harbor

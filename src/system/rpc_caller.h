@@ -29,6 +29,8 @@ class RpcCaller {
   AsioLoop& loop_;
   TlsCredentials& credentials_;
   std::array<std::map<Address, std::unique_ptr<Connection>>, kLanes> lanes_;
+  // These take no new calls, and close when theirs are done.
+  std::list<std::unique_ptr<Connection>> retired_;
 };
 
 // The error of a call that had no answer in time.

@@ -5,6 +5,8 @@ namespace {
 
 // On a slow link a ping can wait long behind a large message, so its receiver speaks up unasked.
 constexpr Duration kShowProgressEvery = 250ms;
+// When a cluster's old authority is withdrawn, callers get this long to move to new connections.
+constexpr Duration kTimeToMove = 30s;
 
 }  // namespace
 
@@ -13,6 +15,11 @@ RpcConnection::RpcConnection(AsioLoop& loop, TlsCredentials& credentials)
       channel_(std::make_shared<TlsChannel>(loop, credentials, static_cast<User&>(*this))),
       last_progress_shown_(loop.Now()) {
   channel_->WantToWrite();  // The preface.
+}
+
+void RpcConnection::ReviewTrust() {
+  if (distrusted() || trust_ == Trust::kNone || channel_->trust() == trust_) return;
+  ends_at_ = loop_.Now() + (trust_ == Trust::kOwnCluster ? kTimeToMove : 0s);
 }
 
 void RpcConnection::Send(WireMessage message) {

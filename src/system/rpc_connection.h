@@ -17,8 +17,11 @@ class RpcConnection : private TlsChannel::User {
   RpcConnection(const RpcConnection&) = delete;
   virtual ~RpcConnection() { channel_->Close(); }
 
-  // Whether the other side has lost the trust that it had when it connected.
-  bool TrustHasChanged() const { return channel_->secured() && channel_->trust() != trust_; }
+  // Notes whether the other side has lost the trust that it had when it connected.
+  void ReviewTrust();
+  // Whether it has, and the time for finishing calls is over.
+  bool MustEnd() const { return loop_.Now() >= ends_at_; }
+  bool distrusted() const { return ends_at_ != kNever; }
   // Ends the connection as if it had broken, which may destroy this object.
   void Drop(const Error& why) { OnClosed(why); }
 
@@ -43,6 +46,7 @@ class RpcConnection : private TlsChannel::User {
   bool Fill(Bytes& out, size_t limit) override { return writer_.Fill(out, limit); }
 
   FrameReader reader_;
+  Instant ends_at_ = kNever;
   Instant last_progress_shown_;
 };
 

@@ -112,10 +112,10 @@ void RpcListener::Tidy(bool credentials_changed) {
   while (!strangers_.empty() && loop_.Now() - strangers_.front()->accepted() > kHandshakeLimit) {
     strangers_.front()->Drop(Error(Fault::kTimeout, "it did not finish its handshake"));
   }
-  if (!credentials_changed) return;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     Connection& connection = **next++;
-    if (connection.TrustHasChanged()) {
+    if (credentials_changed) connection.ReviewTrust();
+    if (connection.MustEnd()) {
       connection.Drop(Error(Fault::kRefused, "its authority is no longer trusted"));
     }
   }

@@ -1,0 +1,82 @@
+#pragma once
+
+// For tests of the real system: a scratch folder, certificates, and waiting.
+
+#include <gtest/gtest.h>
+
+#include "runtime/signal.h"
+#include "system/certificates.h"
+#include "system/tls_credentials.h"
+
+namespace harbor {
+
+class ScratchFolder {
+ public:
+  ScratchFolder() {
+    std::string name = testing::TempDir() + "harbor-XXXXXX";
+    HARBOR_CHECK(mkdtemp(name.data()) != nullptr);
+    path_ = name;
+  }
+  ScratchFolder(const ScratchFolder&) = delete;
+  ~ScratchFolder() { std::filesystem::remove_all(path_); }
+
+  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// A cluster's authority and peers folder.
+class TestAuthority {
+ public:
+  explicit TestAuthority(const std::string& name = "cluster") { CreateAuthority(name, files()); }
+
+  KeyPairFiles files() const { return {folder_ / "ca.crt", folder_ / "ca.key"}; }
+  std::filesystem::path peer_file() const { return folder_ / "peers/peer.crt"; }
+
+  TlsFiles Issue(const std::string& name, CertificateUse use = CertificateUse::kNode,
+                 std::vector<std::string> hosts = {"127.0.0.1", "localhost"}) const {
+    const KeyPairFiles out{folder_ / (name + ".crt"), folder_ / (name + ".key")};
+    IssueCertificate(files(), {use, name, std::move(hosts)}, out);
+    return {out.certificate, out.key, files().certificate, folder_ / "peers"};
+  }
+
+  void TrustAsPeer(const TestAuthority& other) const {
+    std::filesystem::create_directories(peer_file().parent_path());
+    std::filesystem::copy_file(other.files().certificate, peer_file());
+  }
+
+ private:
+  ScratchFolder folder_;
+};
+
+// Throws if the condition does not come true in a long time.
+inline Task<> Until(std::function<bool()> condition, Duration every = 2ms) {
+  const Instant deadline = Now() + 60s;
+  while (!condition()) {
+    if (Now() > deadline) Fail(Fault::kTimeout, "the condition never came true");
+    co_await Sleep(every);
+  }
+}
+
+template <class T>
+testing::AssertionResult FailedWith(const Result<T>& result, Fault fault,
+                                    std::string_view text = "") {
+  if (result.ok()) return testing::AssertionFailure() << "it succeeded";
+  const std::string message = result.error().what();
+  if (result.Is(fault) && message.find(text) != std::string::npos)
+    return testing::AssertionSuccess();
+  return testing::AssertionFailure() << "fault " << +Raw(result.error().fault()) << ": " << message;
+}
+
+// Turns a function's Error into a Result.
+inline Result<> Attempt(const std::function<void()>& function) {
+  try {
+    function();
+    return Done{};
+  } catch (const Error& error) {
+    return error;
+  }
+}
+
+}  // namespace harbor
