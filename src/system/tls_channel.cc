@@ -1,6 +1,7 @@
 #include "system/tls_channel.h"
 
 #include <netinet/tcp.h>
+#include <openssl/err.h>
 #include <openssl/x509v3.h>
 
 #include <boost/asio/connect.hpp>
@@ -170,8 +171,9 @@ void TlsChannel::Read() {
 }
 
 void TlsChannel::Handshake() {
-  if (SSL_do_handshake(ssl_.get()) != 1) {
-    if (!SSL_want_read(ssl_.get())) FailTls();
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) FailTls();
     return SendCiphertext();
   }
   secured_ = true;
@@ -181,10 +183,11 @@ void TlsChannel::Handshake() {
 
 void TlsChannel::Decrypt() {
   while (user_ != nullptr && !received_.empty()) {
+    ERR_clear_error();
     const int count = SSL_read(ssl_.get(), scratch.record.get(), SSL3_RT_MAX_PLAIN_LENGTH);
     if (count > 0) {
       user_->OnBytes(BytesView(scratch.record.get(), count));
-    } else if (!SSL_want_read(ssl_.get())) {
+    } else if (SSL_get_error(ssl_.get(), count) != SSL_ERROR_WANT_READ) {
       FailTls();
     }
   }

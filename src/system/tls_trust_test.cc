@@ -140,11 +140,27 @@ TEST_F(TlsTrustTest, GarbageEndsOnlyItsOwnConnection) {
   const tcp::socket silent = Dial();
   tcp::socket plain = Dial();
   loop_.Run(Blocking([&] { return Exchange(plain, "GET / HTTP/1.1\r\n\r\n"); }));
+  EXPECT_EQ(node_.network.connections(), 1);  // So it was not left to time out with the silent one.
   const auto trusted = sibling_.credentials.MutualContext();
   for (const Bytes& text : {Bytes("hello"), "HRBR\1" + Bytes(100, '\xff'), Bytes("HRBR\2")}) {
     EXPECT_TRUE(ExchangeOverTls(*trusted, text).starts_with("HRBR\1"));
   }
   EXPECT_EQ(*Call(sibling_, node_, Echo{"fine"}), "fine");
+}
+
+TEST_F(TlsTrustTest, ADamagedRecordEndsTheConnection) {
+  Stream stream(Dial(), *sibling_.credentials.MutualContext());
+  loop_.Run(Blocking([&] {
+    stream.handshake(Stream::client);
+    return Exchange(stream.next_layer(), Bytes("\x17\3\3\0\x20", 5) + Bytes(100, 'x'));
+  }));
+  EXPECT_EQ(node_.network.connections(), 0);
+}
+
+TEST_F(TlsTrustTest, AConnectionThatStaysSilentIsClosed) {
+  const tcp::socket silent = Dial();
+  loop_.Run(Until([&] { return node_.network.connections() == 1; }));
+  loop_.Run(Until([&] { return node_.network.connections() == 0; }));
 }
 
 TEST_F(TlsTrustTest, AServerOfAnotherVersionIsRefusedByNumber) {
