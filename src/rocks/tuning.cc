@@ -3,23 +3,15 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
-#include <spdlog/spdlog.h>
-
-#include <cstdarg>
 
 namespace harbor {
 namespace {
 
-// Passes on errors only. Without a logger, RocksDB would write a LOG file.
-class ErrorLogger final : public rocksdb::Logger {
+// Without a logger, RocksDB would write a LOG file. Its errors reach us as statuses anyway.
+class SilentLogger final : public rocksdb::Logger {
  public:
+  SilentLogger() : Logger(rocksdb::HEADER_LEVEL) {}
   void Logv(const char*, va_list) override {}
-  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
-    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
-    char text[512];
-    std::vsnprintf(text, sizeof text, format, arguments);
-    spdlog::debug("rocksdb: {}", text);
-  }
 };
 
 rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
@@ -40,8 +32,7 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
 
 rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
   rocksdb::Options options;
-  options.info_log = std::make_shared<ErrorLogger>();
-  options.info_log->SetInfoLogLevel(rocksdb::ERROR_LEVEL);
+  options.info_log = std::make_shared<SilentLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.max_bgerror_resume_count = 0;  // After an error the engine is opened afresh.

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/signal.h"
+#include "state/engine.h"
+#include "stream/table_extent.h"
+
+namespace harbor {
+
+// A FileStore in memory, for tests and measurements. Every call takes a turn of the loop.
+class FakeFileStore final : public FileStore {
+ public:
+  using Parts = std::vector<std::shared_ptr<const Bytes>>;
+  using Files = std::map<std::string, Parts>;
+
+  enum class Mishap { kFailBefore, kFailAfter, kWait };
+
+  Files files;
+  bool is_writable = true;
+  bool reads_fail = false;
+  bool reads_wait = false;
+  // Strikes the change with this number, counted from 1. kWait also holds up all later ones.
+  uint64_t mishap_at = 0;
+  Mishap mishap = Mishap::kFailBefore;
+  Signal released;  // Notify it after ending a wait.
+  std::function<void()> after_change = [] {};
+
+  uint64_t changes = 0;
+  uint64_t reads = 0;
+  size_t waiting = 0;
+  size_t open_writers = 0;
+  std::map<Priority, uint64_t> bytes_read;
+  std::map<Priority, uint64_t> bytes_written;
+
+  uint64_t StoredBytes() const {
+    uint64_t total = 0;
+    for (const auto& [name, parts] : files) {
+      total += *SizeOf(name);
+    }
+    return total;
+  }
+
+  bool writable() const override { return is_writable; }
+
+  std::vector<std::string> List() const override {
+    std::vector<std::string> names;
+    for (const auto& [name, parts] : files) {
+      names.push_back(name);
+    }
+    return names;
+  }
+
+  std::optional<uint64_t> SizeOf(const std::string& name) const override {
+    if (!files.contains(name)) return std::nullopt;
+    uint64_t size = 0;
+    for (const auto& part : files.at(name)) {
+      size += part->size();
+    }
+    return size;
+  }
+
+  Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override {
+    ++reads;
+    co_await WaitWhile([this] { return reads_wait; });
+    if (reads_fail) Fail(Fault::kUnavailable, "too few nodes");
+    if (!files.contains(name)) Fail(Fault::kNotFound, "no file {}", name);
+    Bytes bytes;
+    for (const auto& part : files.at(name)) {
+      if (offset < part->size()) bytes.append(*part, offset, size - bytes.size());
+      offset -= std::min(offset, part->size());
+    }
+    bytes_read[priority] += bytes.size();
+    co_return bytes;
+  }
+
+  Task<> WriteSmall(std::string name, Bytes bytes, bool append) override {
+    co_await Change([&] {
+      if (!append) files[name].clear();
+      files[name].push_back(std::make_shared<Bytes>(std::move(bytes)));
+    });
+  }
+
+  std::unique_ptr<TableWriter> NewTable() override { return std::make_unique<Writer>(*this); }
+
+  Task<> Rename(std::string from, std::string to) override {
+    co_await Change([&] {
+      files[to] = files.at(from);
+      files.erase(from);
+    });
+  }
+
+  Task<> Remove(std::string name) override {
+    co_await Change([&] { HARBOR_CHECK(files.erase(name) == 1); });
+  }
+
+ private:
+  class Writer final : public TableWriter {
+   public:
+    explicit Writer(FakeFileStore& store) : store_(store) { ++store_.open_writers; }
+    ~Writer() override { --store_.open_writers; }
+
+    Task<> Add(Bytes part, Priority priority) override {
+      HARBOR_CHECK(!part.empty() && part.size() <= kMaxTableExtentBytes);
+      store_.bytes_written[priority] += part.size();
+      co_await store_.Change([&] { parts_.push_back(std::make_shared<Bytes>(part)); });
+    }
+    Task<> Finish(std::string name) override {
+      co_await store_.Change([&] { HARBOR_CHECK(store_.files.emplace(name, parts_).second); });
+    }
+
+   private:
+    FakeFileStore& store_;
+    Parts parts_;
+  };
+
+  Task<> WaitWhile(std::function<bool()> held) {
+    ++waiting;
+    const std::shared_ptr<void> counted(nullptr, [this](void*) { --waiting; });
+    co_await Sleep(0s);
+    while (held()) {
+      co_await released.Wait();
+    }
+  }
+
+  Task<> Change(std::function<void()> change) {
+    HARBOR_CHECK(is_writable);
+    const uint64_t number = ++changes;
+    co_await WaitWhile([&] { return mishap == Mishap::kWait && number >= mishap_at; });
+    if (number != mishap_at || mishap != Mishap::kFailBefore) {
+      change();
+      after_change();
+    }
+    if (number == mishap_at && mishap != Mishap::kWait) Fail(Fault::kFenced, "fenced");
+  }
+};
+
+}  // namespace harbor

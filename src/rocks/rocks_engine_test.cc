@@ -1,0 +1,171 @@
+#include "rocks/rocks_engine.h"
+
+#include "rocks/engine_fixture.h"
+
+namespace harbor {
+namespace {
+
+class RocksTest : public EngineFixture {
+ protected:
+  std::unique_ptr<Engine> Open() { return loop_.Run(factory_.Open(store_)); }
+
+  std::shared_ptr<const harbor::Run> Set(BytesView key, size_t bytes, WallMs expires_ms = 0) {
+    Bytes value(bytes, '\0');
+    std::ranges::generate(value, std::ref(random_));
+    return Append(
+        {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
+  }
+
+  void FlushAndCompact(Engine& engine) {
+    const uint64_t compacted = store_.bytes_written[Priority::kCompaction];
+    while (store_.bytes_written[Priority::kCompaction] == compacted) {
+      loop_.Run(engine.Apply({Set("a", 1), Set("z", 1)}));
+      loop_.Run(engine.Flush());
+    }
+    RunUntil([&] { return store_.open_writers == 0 && store_.waiting == 0; });
+  }
+
+  Task<> Fill(Engine& engine, int values, size_t bytes) {
+    for (int i = 0; i < values; ++i) {
+      co_await engine.Apply({Set(std::to_string(i), bytes)});
+    }
+  }
+
+  RocksEngineFactory factory_{{.memory_bytes = 8 * kMiB}};
+};
+
+TEST_F(RocksTest, OpensWithoutChangingAFile) {
+  loop_.Run(Work(*Open(), 3));
+  EXPECT_EQ(store_.files.size(), 3 + 1);
+  const uint64_t changes = store_.changes;
+  ExpectExact(Open()->TakeSnapshot());
+  EXPECT_EQ(store_.changes, changes);
+}
+
+TEST_F(RocksTest, RefusesAMissingTableOrADamagedManifest) {
+  loop_.Run(Work(*Open(), 3));
+  const FakeFileStore::Files whole = store_.files;
+  const uint64_t changes = store_.changes;
+  store_.files.erase(store_.files.begin());
+  EXPECT_THROW(Open(), Error);
+
+  store_.files = whole;
+  auto& edit = store_.files.at("MANIFEST").back();
+  edit = std::make_shared<Bytes>(edit->substr(0, edit->size() - 1) + char(edit->back() ^ 1));
+  EXPECT_THROW(Open(), Error);
+  EXPECT_EQ(store_.changes, changes);
+}
+
+TEST_F(RocksTest, AFailedReadIsAnErrorAndHarmsNothing) {
+  const auto engine = Open();
+  loop_.Run(Fill(*engine, 100, 10 * kKiB));
+  loop_.Run(engine->Flush());
+  const auto snapshot = engine->TakeSnapshot();
+  store_.reads_fail = true;
+  EXPECT_TRUE(loop_.Run(Try(Blocking([&] { snapshot->Get("s50"); }))).Is(Fault::kUnavailable));
+  EXPECT_TRUE(loop_.Run(Try(Blocking([&] { LastingRows(*snapshot); }))).Is(Fault::kUnavailable));
+  store_.reads_fail = false;
+  loop_.Run(Work(*engine, 1));
+  ExpectExact(engine->TakeSnapshot());
+}
+
+TEST_F(RocksTest, AFlushOutlastsFailingReads) {
+  const auto engine = Open();
+  store_.reads_fail = true;
+  Scope scope;
+  scope.Spawn(Work(*engine, 1));
+  RunUntil([&] { return store_.reads >= 3; });
+  store_.reads_fail = false;
+  RunUntil([&] { return engine->flushed().position == log_.size(); });
+}
+
+TEST_F(RocksTest, ClosingEndsAReadInFlight) {
+  auto engine = Open();
+  loop_.Run(Fill(*engine, 100, 10 * kKiB));
+  loop_.Run(engine->Flush());
+  store_.reads_wait = true;
+  const auto snapshot = engine->TakeSnapshot();
+  auto read = Blocking([snapshot] { snapshot->Get("s50"); });
+  RunUntil([&] { return store_.waiting > 0; });
+  engine.reset();
+  EXPECT_EQ(store_.waiting, 0);
+  EXPECT_TRUE(loop_.Run(Try(std::move(read))).Is(Fault::kUnavailable));
+  EXPECT_THROW(OffLoop([&] { snapshot->Get("s50"); }), Error);
+}
+
+TEST_F(RocksTest, OpeningCanBeCancelledAtAnyRead) {
+  loop_.Run(Work(*Open(), 3));
+  for (uint64_t reads = 1; reads <= 6; ++reads) {
+    Gather<std::unique_ptr<Engine>> opening;
+    store_.reads = 0;
+    opening.Add(0, factory_.Open(store_));
+    RunUntil([&] { return store_.reads >= reads; });
+  }
+  EXPECT_EQ(store_.waiting, 0);
+  ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, ApplyWaitsForRoomAndThenHoldsMoreThanItsMemory) {
+  const auto engine = Open();
+  store_.mishap = FakeFileStore::Mishap::kWait;
+  Scope scope;
+  scope.Spawn(Fill(*engine, 800, 50 * kKiB));
+  RunUntil([&] { return store_.waiting > 0; });
+  EXPECT_LT(engine->applied().position * 50 * kKiB, 5 * kMiB);
+  store_.mishap = FakeFileStore::Mishap::kFailAfter;
+  store_.released.Notify();
+  RunUntil([&] { return engine->applied().position == 800; });
+  ExpectExact(engine->TakeSnapshot());
+}
+
+TEST_F(RocksTest, HoldsTheLargestKeysAndValues) {
+  auto engine = Open();
+  const Bytes key(kMaxKeyBytes, 'k');
+  loop_.Run(engine->Apply({Set(key, kMaxValueBytes), Set("b", kMaxValueBytes)}));
+  FlushAndCompact(*engine);
+  engine.reset();
+  ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, CompactionDropsExpiredStringsThatNoSnapshotCanSee) {
+  const auto engine = Open();
+  const auto is_stored = [&](BytesView row_key) {
+    return OffLoop([&, rows = engine->TakeSnapshot()] { return rows->Get(row_key).has_value(); });
+  };
+  loop_.Run(engine->Apply({Set("soon", 10, 4), Set("later", 10, 1'000'000)}));
+  loop_.Run(engine->Flush());
+  auto early = engine->TakeSnapshot();
+  FlushAndCompact(*engine);
+  ExpectExact(early);
+  early.reset();
+  for (int i = 0; i < 20 && is_stored("ssoon"); ++i) {
+    FlushAndCompact(*engine);
+  }
+  EXPECT_FALSE(is_stored("ssoon"));
+  EXPECT_TRUE(is_stored("slater"));
+}
+
+TEST_F(RocksTest, SnapshotsStayExactWhileWritesGoOn) {
+  const auto engine = Open();
+  for (int i = 0; i < 20000; ++i) {
+    i % 2 ? AppendRandom() : Set(std::to_string(random_() % 5000), 200);
+  }
+  Gather<Done> readers;
+  for (size_t next = 0; next < log_.size(); next += 500) {
+    loop_.Run(engine->Apply({log_.begin() + next, log_.begin() + next + 500}));
+    readers.Add(0, Blocking([this, snapshot = engine->TakeSnapshot()] {
+                  const Rows rows =
+                      LastingRows(*Overlay(EmptySnapshot(), log_, snapshot->applied().position));
+                  EXPECT_TRUE(LastingRows(*snapshot) == rows);
+                  for (size_t i = 0; i < rows.size(); i += 7) {
+                    EXPECT_EQ(snapshot->Get(rows[i].first), rows[i].second);
+                  }
+                }));
+  }
+  while (auto finished = loop_.Run(readers.Next())) {
+    EXPECT_TRUE(finished->result.ok());
+  }
+}
+
+}  // namespace
+}  // namespace harbor
