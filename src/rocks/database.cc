@@ -112,8 +112,7 @@ std::shared_ptr<const Snapshot> Database::Open(StoredFiles stored) {
   const ScopedRole role(ThreadRole::kOpener);
   const std::lock_guard lock(open_mutex_);
   bridge_->Check();
-  const bool is_new = !stored.manifest;
-  options_.create_if_missing = is_new;
+  options_.create_if_missing = !stored.manifest;
   options_.disable_auto_compactions = !stored.writable;
   // The manifest is part of the directory, which each takeover writes afresh.
   options_.max_manifest_file_size =
@@ -127,10 +126,13 @@ std::shared_ptr<const Snapshot> Database::Open(StoredFiles stored) {
   const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
   db_.reset(db);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
-  return Pin(is_new ? Applied() : ReadApplied());
+  return Pin(ReadApplied());
 }
 
 Applied Database::ReadApplied() {
+  uint64_t table_bytes = 0;
+  HARBOR_CHECK(db_->GetIntProperty("rocksdb.live-sst-files-size", &table_bytes));
+  if (table_bytes == 0) return {};
   Bytes record;
   const rocksdb::Status status = db_->Get({}, kAppliedKey, &record);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt,

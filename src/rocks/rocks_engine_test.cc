@@ -16,6 +16,15 @@ class RocksTest : public EngineFixture {
         {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
   }
 
+  // With no deletes in them, these give RocksDB no reason to compact.
+  void MakeTables(int count) {
+    const auto engine = Open();
+    for (int i = 0; i < count; ++i) {
+      loop_.Run(engine->Apply({Set(std::to_string(i), 10)}));
+      loop_.Run(engine->Flush());
+    }
+  }
+
   void FlushAndCompact(Engine& engine) {
     const uint64_t compacted = store_.bytes_written[Priority::kCompaction];
     while (store_.bytes_written[Priority::kCompaction] == compacted) {
@@ -35,7 +44,7 @@ class RocksTest : public EngineFixture {
 };
 
 TEST_F(RocksTest, OpensWithoutChangingAFile) {
-  loop_.Run(Work(*Open(), 3));
+  MakeTables(3);
   EXPECT_EQ(store_.files.size(), 3 + 1);
   const uint64_t changes = store_.changes;
   ExpectExact(Open()->TakeSnapshot());
@@ -43,7 +52,7 @@ TEST_F(RocksTest, OpensWithoutChangingAFile) {
 }
 
 TEST_F(RocksTest, RefusesAMissingTableOrADamagedManifest) {
-  loop_.Run(Work(*Open(), 3));
+  MakeTables(3);
   const FakeFileStore::Files whole = store_.files;
   const uint64_t changes = store_.changes;
   store_.files.erase(store_.files.begin());
@@ -94,7 +103,7 @@ TEST_F(RocksTest, ClosingEndsAReadInFlight) {
 }
 
 TEST_F(RocksTest, OpeningCanBeCancelledAtAnyRead) {
-  loop_.Run(Work(*Open(), 3));
+  MakeTables(3);
   for (uint64_t reads = 1; reads <= 6; ++reads) {
     Gather<std::unique_ptr<Engine>> opening;
     store_.reads = 0;
