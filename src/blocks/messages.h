@@ -6,6 +6,9 @@
 
 namespace harbor {
 
+// A longer bulk append would keep commits waiting on the device. One coded table copy fits.
+constexpr size_t kMaxBulkAppendBytes = 2 * kMiB + 64 * kKiB;
+
 // Adds bytes at the end of a copy, creating it at offset 0, and answers once they are synced.
 // kFenced: the copy's epoch is below the log's fence or the node's generation.
 // kRefused: another incarnation, a gap, or a copy that was deleted. A repeat changes nothing.
@@ -104,7 +107,7 @@ struct CopyList {
   MSGPACK_DEFINE(incarnation, copies);
 };
 
-// What is on the disk now.
+// What is on the disk now, in order of id.
 struct ListCopies {
   static constexpr std::string_view kMethod = "blocks.list";
   using Reply = CopyList;

@@ -31,7 +31,10 @@ struct ScrubReport {
   uint64_t bytes_checked = 0;
   uint64_t copies_damaged = 0;
   uint64_t extents_unreadable = 0;
-  MSGPACK_DEFINE(bytes_checked, copies_damaged, extents_unreadable);
+  uint64_t copies_unrepaired = 0;  // Of those damaged.
+  uint64_t copies_unchecked = 0;   // Their holders did not answer.
+  MSGPACK_DEFINE(bytes_checked, copies_damaged, extents_unreadable, copies_unrepaired,
+                 copies_unchecked);
 };
 
 // Looks after one log's extents for as long as it exists: rebuilds, drains, scrubs, and deletes

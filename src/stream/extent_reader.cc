@@ -10,11 +10,6 @@ namespace {
 constexpr size_t kMinWindow = 4 * kKiB;
 constexpr size_t kMaxWindow = 8 * kMiB;
 
-Task<Bytes> ReadRange(Cluster& cluster, Holder holder, ByteRange range, Priority priority) {
-  std::vector<ByteRange> ranges = {range};
-  co_return std::move((co_await ReadFromHolder(cluster, holder, std::move(ranges), priority))[0]);
-}
-
 // Stripe `number` of the runs. After a mismatch, tries again without each block in turn.
 Result<Stripe> DecodeFromRuns(const Extent& extent, const std::vector<BlockRun>& runs,
                               size_t number, uint64_t offset) {
@@ -62,9 +57,9 @@ Task<BlockRun> ReadBlockRun(CopySource source, const Extent& extent, size_t inde
     bytes += co_await source(offset + bytes.size(), first - bytes.size());
   }
 
-  size_t at = 0;
-  while (auto block = ParseBlock(BytesView(bytes).substr(at), {extent.id, offset + at}, index)) {
-    at += block->stored.size();
+  while (auto block =
+             ParseBlock(BytesView(bytes).substr(run.size), {extent.id, offset + run.size}, index)) {
+    run.size += block->stored.size();
     run.blocks.push_back(*block);
   }
   if (run.blocks.empty()) Fail(Fault::kCorrupt, "block {} at offset {} is damaged", index, offset);
@@ -90,10 +85,7 @@ Task<std::vector<Stripe>> ReadStripes(Cluster& cluster, Extent extent, uint64_t 
   while (true) {
     for (; asked < std::min(wanted, order.size()); ++asked) {
       const size_t index = order[asked];
-      const auto source = [&cluster, holder = extent.holders[index], priority](uint64_t from,
-                                                                               size_t size) {
-        return ReadRange(cluster, holder, {from, size}, priority);
-      };
+      const CopySource source = SourceAt(cluster, extent.holders[index], priority);
       reads.Add(index, ReadBlockRun(source, extent, index, offset, window));
       hedge_at = asked + 1 < order.size() ? Now() + delay : kNever;
     }

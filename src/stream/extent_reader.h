@@ -15,6 +15,7 @@ using CopySource = std::function<Task<Bytes>(uint64_t offset, size_t size)>;
 struct BlockRun {
   std::unique_ptr<Bytes> bytes;  // What `blocks` point into. May go on after them.
   std::vector<Block> blocks;
+  size_t size = 0;  // Of all the blocks.
 };
 
 // At least one block of copy `index` from `offset`, and about `window` bytes at most. Throws

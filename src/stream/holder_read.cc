@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace harbor {
+namespace {
+
+Task<Bytes> ReadRange(Cluster& cluster, Holder holder, ByteRange range, Priority priority) {
+  std::vector<ByteRange> ranges = {range};
+  co_return std::move((co_await ReadFromHolder(cluster, holder, std::move(ranges), priority))[0]);
+}
+
+}  // namespace
 
 std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent) {
   std::vector<std::tuple<bool, bool, size_t>> ranked;
@@ -47,6 +55,12 @@ Task<std::vector<Bytes>> ReadFromHolder(Cluster& cluster, Holder holder,
     Fail(Fault::kCorrupt, "{}: a copy is too short", cluster.NameOf(holder.node));
   }
   co_return std::move(*pieces);
+}
+
+CopySource SourceAt(Cluster& cluster, const Holder& holder, Priority priority) {
+  return [&cluster, holder, priority](uint64_t offset, size_t size) {
+    return ReadRange(cluster, holder, {offset, size}, priority);
+  };
 }
 
 void FailUnreadable(const Extent& extent, std::string_view last_problem) {

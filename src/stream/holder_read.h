@@ -18,6 +18,8 @@ Duration HedgeDelay(Priority priority, size_t bytes);
 Task<std::vector<Bytes>> ReadFromHolder(Cluster& cluster, Holder holder,
                                         std::vector<ByteRange> ranges, Priority priority);
 
+CopySource SourceAt(Cluster& cluster, const Holder& holder, Priority priority);
+
 [[noreturn]] void FailUnreadable(const Extent& extent, std::string_view last_problem);
 
 }  // namespace harbor

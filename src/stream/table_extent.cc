@@ -12,8 +12,6 @@
 namespace harbor {
 namespace {
 
-// A longer write would keep commits waiting on the holder's device. One coded copy fits.
-constexpr size_t kMaxAppendBytes = 2 * kMiB + 64 * kKiB;
 constexpr Duration kSlowHolder = 2s;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;
@@ -29,14 +27,14 @@ Encoded Encode(const TableLayout& layout, BytesView payload) {
   for (const Bytes& copy : copies) {
     encoded.checksums.push_back(layout.CopyChecksum(copy));
   }
-  if (layout.copy_bytes() <= kMaxAppendBytes) {
+  if (layout.copy_bytes() <= kMaxBulkAppendBytes) {
     encoded.appends.push_back(std::move(copies));
     return encoded;
   }
-  for (size_t at = 0; at < layout.copy_bytes(); at += kMaxAppendBytes) {
+  for (size_t at = 0; at < layout.copy_bytes(); at += kMaxBulkAppendBytes) {
     std::vector<Bytes>& pieces = encoded.appends.emplace_back();
     for (const Bytes& copy : copies) {
-      pieces.push_back(copy.substr(at, kMaxAppendBytes));
+      pieces.push_back(copy.substr(at, kMaxBulkAppendBytes));
     }
   }
   return encoded;

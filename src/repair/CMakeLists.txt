@@ -1,0 +1,1 @@
+harbor_layer(repair USES stream TEST_USES sim)

@@ -1,0 +1,51 @@
+#pragma once
+
+// What a log's owner asks of other nodes, so that the bytes never pass through the owner.
+
+#include "stream/extent.h"
+
+namespace harbor {
+
+struct NewCopy {
+  uint32_t index = 0;
+  Holder holder;
+  MSGPACK_DEFINE(index, holder);
+};
+
+struct RebuildReply {
+  std::string problem;          // Empty if every new copy is whole and synced.
+  std::vector<Holder> damaged;  // Found on the way.
+  int64_t lag_ms = 0;           // Of the node that did the work.
+  MSGPACK_DEFINE(problem, damaged, lag_ms);
+};
+
+// Makes new copies of a sealed extent from one set of reads, and stores them on their holders.
+struct RebuildCopies {
+  static constexpr std::string_view kMethod = "repair.rebuild";
+  using Reply = RebuildReply;
+
+  Extent extent;
+  uint64_t lost = 0;            // A bit for each block that is not worth asking for.
+  std::vector<NewCopy> copies;  // In order of index.
+
+  BlockSet Wanted() const {
+    BlockSet wanted;
+    for (const NewCopy& copy : copies) {
+      wanted.set(copy.index);
+    }
+    return wanted;
+  }
+  MSGPACK_DEFINE(extent, lost, copies);
+};
+
+// Whether this node's copy is whole and intact through the extent's length.
+struct CheckCopy {
+  static constexpr std::string_view kMethod = "repair.check";
+  using Reply = bool;
+
+  Extent extent;
+  uint32_t index = 0;
+  MSGPACK_DEFINE(extent, index);
+};
+
+}  // namespace harbor

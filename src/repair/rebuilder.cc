@@ -1,0 +1,134 @@
+#include "repair/rebuilder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/placement.h"
+
+namespace harbor {
+namespace {
+
+constexpr CallOptions kRebuildOptions{Priority::kFlush, 2min};
+constexpr Duration kTargetCheckInterval = 500ms;
+constexpr Duration kComplaintInterval = 1min;
+
+uint64_t BytesToRead(const RebuildCopies& request) {
+  const Extent& extent = request.extent;
+
+  const Coder coder(extent.code, extent.layout == Layout::kPiggybackedCells);
+  const auto recipe = coder.Plan(~BlockSet(request.lost), coder.PartsOf(request.Wanted()));
+  return recipe ? extent.length * recipe->inputs().size() / coder.parts()
+                : extent.length * extent.code.k;
+}
+
+}  // namespace
+
+Rebuilder::Rebuilder(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector,
+                     Pacer& pacer)
+    : cluster_(cluster), catalog_(catalog), ledger_(ledger), collector_(collector), pacer_(pacer) {
+  scope_.Spawn(Dispatch());
+}
+
+Task<> Rebuilder::Dispatch() {
+  while (true) {
+    const std::optional<size_t> worst = ledger_.Worst();
+    if (!worst) {
+      co_await ledger_.changed().Wait();
+      continue;
+    }
+    if (!catalog_.writable()) {
+      co_await Sleep(1s);
+      continue;
+    }
+    Counted slot = co_await pacer_.Admit(*worst);
+    std::optional<Ledger::Job> job = ledger_.StartJob();
+    if (!job) continue;
+    const size_t lost = job->lost.count();
+    Plan plan = Place(std::move(*job));
+    if (plan.drafts.empty()) {
+      ledger_.EndJob(plan.request.extent.id, false);
+      co_await Sleep(1ms);
+      continue;
+    }
+    pacer_.Charge(lost, BytesToRead(plan.request));
+    scope_.Spawn(Run(std::move(plan), std::move(slot)));
+  }
+}
+
+// A block's present node is a candidate like any other, so repair needs no spare node.
+Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
+  Plan plan{{std::move(job.extent), job.lost.to_ullong()}};
+  const Extent& extent = plan.request.extent;
+  std::set<NodeId> taken;
+  for (const Holder& holder : extent.holders) {
+    taken.insert(holder.node);
+  }
+  for (uint32_t index = 0; index < extent.holders.size(); ++index) {
+    if (!job.due[index]) continue;
+    // The old holders of the other new copies count too, since any of the commits may not happen.
+    std::vector<NodeId> others(taken.begin(), taken.end());
+    std::erase(others, extent.holders[index].node);
+    try {
+      const Member& target = *cluster_.view().Find(PlaceReplacement(cluster_, others, Random()));
+      if (target.full) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
+      plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
+      plan.request.copies.push_back(
+          {index, {target.id(), *plan.drafts.back(), target.incarnation}});
+      taken.insert(target.id());
+    } catch (const Error& error) {
+      Complain(error);
+    }
+  }
+  return plan;
+}
+
+Task<> Rebuilder::Run(Plan plan, Counted /*slot*/) {
+  const CopyId extent = plan.request.extent.id;
+  Result<> result = co_await Try(Rebuild(plan.request));
+  if (result.ok()) {
+    Gather<> commits;
+    for (size_t i = 0; i < plan.drafts.size(); ++i) {
+      const NewCopy& copy = plan.request.copies[i];
+      collector_.NoteRebuilt(copy.holder.copy, extent);
+      commits.Add(i, catalog_.Replace(extent, copy.index, copy.holder, plan.drafts[i]));
+    }
+    while (auto committed = co_await commits.Next()) {
+      if (!committed->result.ok()) result = committed->result;
+    }
+  } else {
+    for (const NewCopy& copy : plan.request.copies) {
+      collector_.Discard(copy.holder.node, copy.holder.copy);
+    }
+  }
+  if (!result.ok() && catalog_.sealed().contains(extent)) Complain(result.error());
+  ledger_.EndJob(extent, result.ok());
+}
+
+// Returns once every new copy is whole and synced.
+Task<> Rebuilder::Rebuild(const RebuildCopies& request) {
+  const Holder& worker = request.copies[0].holder;
+  Gather<RebuildReply> call;
+  call.Add(0, cluster_.Call(worker.node, request, kRebuildOptions));
+  while (true) {
+    if (auto answer = co_await call.Next(Now() + kTargetCheckInterval)) {
+      const RebuildReply& reply = *answer->result;
+      pacer_.NoteLag(std::chrono::milliseconds(reply.lag_ms));
+      for (const Holder& holder : reply.damaged) {
+        ledger_.NoteDamage(request.extent.id, holder, Ledger::Harm::kCorrupt);
+      }
+      if (!reply.problem.empty()) throw Error(Fault::kUnavailable, reply.problem);
+      co_return;
+    }
+    const Member* member = cluster_.view().Find(worker.node);
+    if (member == nullptr || !member->Alive() || member->incarnation != worker.incarnation) {
+      Fail(Fault::kUnreachable, "{} went down", cluster_.NameOf(worker.node));
+    }
+  }
+}
+
+void Rebuilder::Complain(const Error& error) {
+  if (Now() < quiet_until_) return;
+  quiet_until_ = Now() + kComplaintInterval;
+  spdlog::warn("log {} cannot rebuild a copy yet: {}", Raw(catalog_.ids().log()), error.what());
+}
+
+}  // namespace harbor

@@ -1,0 +1,81 @@
+#include "repair/repairer.h"
+
+#include "repair/rebuilder.h"
+#include "repair/scrubber.h"
+#include "repair/surveyor.h"
+#include "repair/worker.h"
+
+namespace harbor {
+namespace {
+
+class OneLog final : public LogRepair {
+ public:
+  OneLog(Cluster& cluster, Catalog& catalog, Pacer& pacer, const RepairOptions& options)
+      : ledger_(cluster, catalog, options.delay),
+        collector_(cluster, catalog),
+        surveyor_(cluster, catalog, ledger_, collector_),
+        rebuilder_(cluster, catalog, ledger_, collector_, pacer),
+        scrubber_(cluster, catalog, ledger_, options.scrub_period) {}
+
+  StripeHealth health() const override { return ledger_.health(); }
+
+  void ReportDamage(const CopyId& extent, const Holder& holder) override {
+    ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt);
+  }
+
+  void Release(std::vector<Holder> holders) override {
+    for (const Holder& holder : holders) {
+      collector_.Discard(holder.node, holder.copy);
+    }
+  }
+
+  Task<> CollectGarbage() override {
+    co_await surveyor_.SurveyAll();
+    co_await collector_.Flush();
+    co_await ledger_.Review();
+  }
+
+  Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }
+
+ private:
+  Ledger ledger_;
+  Collector collector_;
+  Surveyor surveyor_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_;
+};
+
+class NodeRepairer final : public Repairer {
+ public:
+  NodeRepairer(Cluster& cluster, RpcServer& server, BlockStore& store,
+               const std::function<Duration()>& lag, const RepairOptions& options)
+      : cluster_(cluster),
+        store_(store),
+        options_(options),
+        pacer_(cluster, lag, options),
+        worker_(cluster, server, store, lag) {}
+
+  std::unique_ptr<LogRepair> Adopt(Catalog& catalog) override {
+    return std::make_unique<OneLog>(cluster_, catalog, pacer_, options_);
+  }
+
+  RepairCounters counters() const override {
+    return {store_.usage().bytes_read_for_repair, worker_.bytes_rebuilt()};
+  }
+
+ private:
+  Cluster& cluster_;
+  BlockStore& store_;
+  RepairOptions options_;
+  Pacer pacer_;
+  RepairWorker worker_;
+};
+
+}  // namespace
+
+std::unique_ptr<Repairer> Repairer::Create(Cluster& cluster, RpcServer& server, BlockStore& store,
+                                           std::function<Duration()> lag, RepairOptions options) {
+  return std::make_unique<NodeRepairer>(cluster, server, store, lag, options);
+}
+
+}  // namespace harbor

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "blocks/messages.h"
+#include "repair/collector.h"
+#include "repair/ledger.h"
+
+namespace harbor {
+
+// Compares what nodes list with what the catalog expects of them. What they lack is damage, and
+// what they have besides is garbage.
+class Surveyor {
+ public:
+  Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector);
+
+  Task<> SurveyAll();
+
+ private:
+  struct Expected {
+    CopyId extent;
+    Holder holder;
+    uint64_t length;
+  };
+
+  Task<> SurveyNewcomers();
+  Task<> Sweep();
+  Task<> Survey(std::vector<NodeId> nodes);
+  Task<> SurveyBatch(std::span<const NodeId> nodes);
+  void Compare(NodeId node, std::span<const Expected> expected, const CopyList& list);
+  Duration Pause(Duration least) const;
+
+  Cluster& cluster_;
+  Catalog& catalog_;
+  Ledger& ledger_;
+  Collector& collector_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,164 @@
+#include "repair/worker.h"
+
+#include "repair/counted.h"
+#include "stream/holder_read.h"
+#include "stream/table_extent.h"
+
+namespace harbor {
+namespace {
+
+// Each holds up to a whole extent in memory.
+constexpr size_t kMaxRunning = 3;
+constexpr size_t kMaxWaiting = 64;
+constexpr size_t kWindowBytes = 1 * kMiB;  // Of one copy.
+constexpr CallOptions kStoreOptions{Priority::kRepair, 60s};
+
+// The writer's encoding is repeatable, so these are the very blocks that it stored.
+std::vector<Bytes> EncodeAgain(const RebuildCopies& request, std::span<const Stripe> stripes) {
+  std::vector<Bytes> pieces(request.copies.size());
+  for (const Stripe& stripe : stripes) {
+    const std::vector<Bytes> blocks =
+        EncodeStripe(request.extent.code, {request.extent.id, stripe.offset}, stripe.payload);
+    for (size_t i = 0; i < pieces.size(); ++i) {
+      pieces[i] += blocks.at(request.copies[i].index);
+    }
+  }
+  return pieces;
+}
+
+}  // namespace
+
+RepairWorker::RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store,
+                           std::function<Duration()> lag)
+    : cluster_(cluster), store_(store), lag_(std::move(lag)) {
+  server.Handle<RebuildCopies>([this](auto request) { return Rebuild(std::move(request)); });
+  server.Handle<CheckCopy>([this](auto request) { return Check(std::move(request)); });
+}
+
+Task<RebuildReply> RepairWorker::Rebuild(RebuildCopies request) {
+  if (rebuilds_waiting_ == kMaxWaiting) Fail(Fault::kUnavailable, "too many rebuilds are waiting");
+  if (rebuilds_running_ == kMaxRunning) {
+    const Counted waiting(rebuilds_waiting_, rebuild_ended_);
+    while (rebuilds_running_ == kMaxRunning) {
+      co_await rebuild_ended_.Wait();
+    }
+  }
+  const Counted running(rebuilds_running_, rebuild_ended_);
+
+  RebuildReply reply;
+  const DamageReport report = [&reply](const CopyId& /*extent*/, const Holder& holder) {
+    if (std::ranges::count(reply.damaged, holder) == 0) reply.damaged.push_back(holder);
+  };
+  const bool table = request.extent.layout != Layout::kBlocks;
+  const Result<> built =
+      co_await Try(table ? RebuildTable(request, report) : RebuildBlocks(request, report));
+  if (built.ok()) {
+    bytes_rebuilt_ += request.copies.size() * request.extent.length;
+  } else {
+    reply.problem = fmt::format("{}: {}", cluster_.NameOf(cluster_.self()), built.error().what());
+  }
+  reply.lag_ms = lag_() / 1ms;
+  co_return reply;
+}
+
+Task<> RepairWorker::RebuildTable(const RebuildCopies& request, DamageReport report) {
+  auto copies =
+      co_await RebuildTableCopies(cluster_, request.extent, request.Wanted(), request.lost, report);
+  co_await StoreAll(request, 0, std::move(copies));
+}
+
+Task<> RepairWorker::RebuildBlocks(const RebuildCopies& request, DamageReport report) {
+  if (request.extent.length == 0) {
+    co_await StoreAll(request, 0, std::vector<Bytes>(request.copies.size()));
+  }
+  for (uint64_t offset = 0; offset < request.extent.length;) {
+    std::vector<Bytes> pieces = co_await NextBlocks(request, offset, report);
+    const size_t size = pieces[0].size();
+    co_await StoreAll(request, offset, std::move(pieces));
+    offset += size;
+  }
+}
+
+Task<std::vector<Bytes>> RepairWorker::NextBlocks(const RebuildCopies& request, uint64_t offset,
+                                                  DamageReport report) {
+  const Extent& extent = request.extent;
+  const size_t index = request.copies[0].index;
+  if (request.copies.size() == 1 && !BlockSet(request.lost)[index]) {
+    const CopySource source = SourceAt(cluster_, extent.holders[index], Priority::kRepair);
+    auto run = co_await Try(ReadBlockRun(source, extent, index, offset, kWindowBytes));
+    if (run.ok()) co_return std::vector<Bytes>(1, run->bytes->substr(0, run->size));
+  }
+  auto stripes = co_await ReadStripes(cluster_, extent, offset, extent.code.k * kWindowBytes,
+                                      Priority::kRepair, report);
+  auto encode = [request, stripes = std::move(stripes)] { return EncodeAgain(request, stripes); };
+  co_return co_await Blocking(std::move(encode));
+}
+
+Task<> RepairWorker::StoreAll(const RebuildCopies& request, uint64_t offset,
+                              std::vector<Bytes> pieces) {
+  Gather<> stores;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    stores.Add(i, Store(request.copies[i].holder, offset, std::move(pieces[i])));
+  }
+  while (auto stored = co_await stores.Next()) {
+    *stored->result;
+  }
+}
+
+Task<> RepairWorker::Store(Holder holder, uint64_t offset, Bytes bytes) {
+  const size_t size = bytes.size();
+  size_t at = 0;
+  do {
+    AppendBlocks append{holder.copy, holder.incarnation, offset + at, Priority::kRepair};
+    append.bytes = size <= kMaxBulkAppendBytes ? std::exchange(bytes, {})
+                                               : bytes.substr(at, kMaxBulkAppendBytes);
+    at += append.bytes.size();
+    if (holder.node == cluster_.self()) {
+      co_await store_.Append(std::move(append));
+    } else {
+      co_await cluster_.Call(holder.node, append, kStoreOptions);
+    }
+  } while (at < size);
+}
+
+Task<bool> RepairWorker::Check(CheckCopy request) {
+  const Extent& extent = request.extent;
+  Result<> checked =
+      co_await Try(extent.layout == Layout::kBlocks ? CheckBlocks(extent, request.index)
+                                                    : CheckTable(extent, request.index));
+  if (checked.Is(Fault::kCorrupt) || checked.Is(Fault::kNotFound) || checked.Is(Fault::kIo)) {
+    co_return false;
+  }
+  *checked;
+  co_return true;
+}
+
+Task<> RepairWorker::CheckTable(const Extent& extent, size_t index) {
+  const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
+  const size_t window = kWindowBytes / layout.cell_bytes() * layout.cell_bytes();
+  uint32_t checksum = 0;
+  for (uint64_t offset = 0; offset < extent.length; offset += window) {
+    const Bytes cells = co_await ReadLocal(extent.holders.at(index).copy, offset,
+                                           std::min<uint64_t>(window, extent.length - offset));
+    if (!layout.Intact(index, offset, cells)) Fail(Fault::kCorrupt, "a cell is damaged");
+    checksum = layout.CopyChecksum(cells, checksum);
+  }
+  if (checksum != extent.checksums.at(index)) Fail(Fault::kCorrupt, "it is not the writer's copy");
+}
+
+Task<> RepairWorker::CheckBlocks(const Extent& extent, size_t index) {
+  const CopySource source = [this, copy = extent.holders.at(index).copy](uint64_t at, size_t size) {
+    return ReadLocal(copy, at, size);
+  };
+  for (uint64_t offset = 0; offset < extent.length;) {
+    offset += (co_await ReadBlockRun(source, extent, index, offset, kWindowBytes)).size;
+  }
+}
+
+Task<Bytes> RepairWorker::ReadLocal(CopyId copy, uint64_t offset, size_t size) {
+  Bytes bytes = co_await store_.Read({copy, offset, size, Priority::kScrub});
+  if (bytes.size() != size) Fail(Fault::kCorrupt, "a copy is too short");
+  co_return bytes;
+}
+
+}  // namespace harbor

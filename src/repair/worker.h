@@ -1,0 +1,40 @@
+#pragma once
+
+#include "blocks/block_store.h"
+#include "repair/messages.h"
+#include "stream/extent_reader.h"
+
+namespace harbor {
+
+// Serves repair/messages.h.
+class RepairWorker {
+ public:
+  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store,
+               std::function<Duration()> lag);
+
+  uint64_t bytes_rebuilt() const { return bytes_rebuilt_; }
+
+ private:
+  Task<RebuildReply> Rebuild(RebuildCopies request);
+  Task<> RebuildTable(const RebuildCopies& request, DamageReport report);
+  Task<> RebuildBlocks(const RebuildCopies& request, DamageReport report);
+  Task<std::vector<Bytes>> NextBlocks(const RebuildCopies& request, uint64_t offset,
+                                      DamageReport report);
+  Task<> StoreAll(const RebuildCopies& request, uint64_t offset, std::vector<Bytes> pieces);
+  Task<> Store(Holder holder, uint64_t offset, Bytes bytes);
+
+  Task<bool> Check(CheckCopy request);
+  Task<> CheckTable(const Extent& extent, size_t index);
+  Task<> CheckBlocks(const Extent& extent, size_t index);
+  Task<Bytes> ReadLocal(CopyId copy, uint64_t offset, size_t size);
+
+  Cluster& cluster_;
+  BlockStore& store_;
+  std::function<Duration()> lag_;
+  uint64_t bytes_rebuilt_ = 0;
+  size_t rebuilds_running_ = 0;
+  size_t rebuilds_waiting_ = 0;
+  Signal rebuild_ended_;
+};
+
+}  // namespace harbor
