@@ -4,19 +4,12 @@
 // answers kNotOwner.
 
 #include "cluster/view.h"
+#include "mirror/peer_status.h"
+#include "partition/directory_state.h"
 #include "repair/repairer.h"
 #include "state/entry.h"
 
 namespace harbor {
-
-struct PeerStatus {
-  std::optional<Position> watermark;
-  std::optional<int64_t> lag_ms;  // The age of the oldest committed entry above the watermark.
-  bool seeding = false;
-  uint64_t bytes_sent = 0;
-  std::string problem;  // Why shipping is not moving, or empty.
-  MSGPACK_DEFINE(watermark, lag_ms, seeding, bytes_sent, problem);
-};
 
 struct LogStatus {
   LogId id{};
@@ -31,16 +24,16 @@ struct LogStatus {
   Position last = 0;
   Position applied = 0;
   WallMs last_time_ms = 0;
-  Position earliest_rewind = 0;
   bool seeding = false;  // This copy is not yet whole.
   std::string source;    // The cluster that last shipped to it.
   std::optional<int64_t> staleness_ms;
   uint64_t log_bytes = 0;  // Retained, before coding.
   std::map<std::string, PeerStatus> peers;
   StripeHealth health;
+  uint64_t bytes_received = 0;  // From sources, by this owner.
   MSGPACK_DEFINE(id, epoch, open, writable, problem, role, settings_version, era, first, last,
-                 applied, last_time_ms, earliest_rewind, seeding, source, staleness_ms, log_bytes,
-                 peers, health);
+                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
+                 bytes_received);
 };
 
 struct NodeStatus {
@@ -89,6 +82,75 @@ struct ReadLogEntries {
   LogId log{};
   Position from = 0;
   MSGPACK_DEFINE(log, from);
+};
+
+struct LogDescription {
+  Settings settings;  // As bound in its directory.
+  History history;
+  Origin origin;
+  Position first = 0;
+  Applied end;
+  bool whole = false;
+  bool writable = false;
+  Position earliest_rewind = 0;
+  MSGPACK_DEFINE(settings, history, origin, first, end, whole, writable, earliest_rewind);
+};
+
+// Linearizable. Waits until the log has bound this version of the settings, or a later one.
+struct DescribeLog {
+  static constexpr std::string_view kMethod = "log.describe";
+  using Reply = LogDescription;
+
+  LogId log{};
+  uint64_t settings_version = 0;
+  MSGPACK_DEFINE(log, settings_version);
+};
+
+// The last position whose entry is older than this time. kNotFound if that is trimmed.
+struct FindPositionBefore {
+  static constexpr std::string_view kMethod = "log.position_before";
+  using Reply = Position;
+
+  LogId log{};
+  WallMs time_ms = 0;
+  MSGPACK_DEFINE(log, time_ms);
+};
+
+// Drops the entries after `last`; 0 empties the log. Only while the log has bound exactly this
+// version of the settings, with the role kDeposed. Answers kNotOwner until it is done.
+struct RewindLog {
+  static constexpr std::string_view kMethod = "log.rewind";
+  using Reply = Empty;
+
+  LogId log{};
+  uint64_t settings_version = 0;
+  Position last = 0;
+  MSGPACK_DEFINE(log, settings_version, last);
+};
+
+struct NodeIdentity {
+  Member member;
+  ClusterId cluster{};  // 0 if it has never joined one.
+  uint32_t generation = 0;
+  MSGPACK_DEFINE(member, cluster, generation);
+};
+
+// This and RaiseGeneration are answered even by a node that cannot join.
+struct GetIdentity {
+  static constexpr std::string_view kMethod = "node.identity";
+  using Reply = NodeIdentity;
+  MSGPACK_DEFINE();
+};
+
+// Makes the node refuse earlier generations for good, close its logs, and join again once etcd has
+// reached this one.
+struct RaiseGeneration {
+  static constexpr std::string_view kMethod = "node.raise_generation";
+  using Reply = Empty;
+
+  ClusterId cluster{};
+  uint32_t generation = 0;
+  MSGPACK_DEFINE(cluster, generation);
 };
 
 }  // namespace harbor

@@ -6,6 +6,8 @@ namespace harbor {
 namespace {
 
 constexpr int kCompressionLevel = 1;
+// Leaves room in a message for the rest of a commit.
+constexpr size_t kMaxChunkBytes = kMaxEntryBytes + 8 * kMiB;
 
 Chunk ChunkOf(const Run& run, bool compressed, Bytes bytes) {
   return {run.first, run.last, run.first_time_ms, run.last_time_ms, compressed, std::move(bytes)};
@@ -50,21 +52,14 @@ RunPtr RunOf(Chunk chunk) {
       Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, std::move(entries)});
 }
 
-void CheckRun(const Run& run) {
-  BytesView rest = run.entries;
-  uint64_t count = 0;
-  WallMs time_ms = run.first_time_ms;
-  while (auto entry = TakeEntry(rest)) {
-    const bool in_order = count++ == 0 ? entry->time_ms == time_ms : entry->time_ms >= time_ms;
-    if (!in_order) Fail(Fault::kCorrupt, "entry times go back");
-    time_ms = entry->time_ms;
-    while (TakeEffect(entry->effects)) {
-    }
+RunPtr CheckedRunOf(const Chunk& chunk) {
+  Run run = ParseRun(chunk.first, chunk.compressed ? Decompress(chunk.bytes) : chunk.bytes);
+  if (run.last != chunk.last || run.first_time_ms != chunk.first_time_ms ||
+      run.last_time_ms != chunk.last_time_ms) {
+    Fail(Fault::kCorrupt, "a chunk does not hold the entries that it names");
   }
-  if (run.first == 0 || run.last < run.first || count - 1 != run.last - run.first ||
-      time_ms != run.last_time_ms) {
-    Fail(Fault::kCorrupt, "{} entries claim to be {} to {}", count, run.first, run.last);
-  }
+  if (run.entries.size() > kMaxChunkBytes) Fail(Fault::kCorrupt, "a chunk is too large");
+  return std::make_shared<const Run>(std::move(run));
 }
 
 RunPtr Slice(const RunPtr& run, Position first, Position last) {

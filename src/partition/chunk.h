@@ -28,9 +28,9 @@ Bytes Decompress(BytesView bytes);  // Throws kCorrupt.
 Chunk PlainChunk(const Run& run);
 Chunk CompressedChunk(const Run& run);
 RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
+// For chunks from outside: throws kCorrupt unless it holds just the well-formed entries it names.
+RunPtr CheckedRunOf(const Chunk& chunk);
 
-// Throws kCorrupt unless the run holds exactly the well-formed entries that it claims.
-void CheckRun(const Run& run);
 // The entries of `run` from `first` to `last`, which must overlap it.
 RunPtr Slice(const RunPtr& run, Position first, Position last);
 

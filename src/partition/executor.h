@@ -22,6 +22,7 @@ class Executor {
   void Depose() { deposed_era_ = directory_.state().settings.era; }
   // Refuses all jobs that have not started, from now on.
   void Stop();
+  bool stopped() const { return stopped_; }
 
  private:
   struct Waiting {

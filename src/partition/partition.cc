@@ -8,6 +8,8 @@ class Partition::Served final : public ServedLog {
 
   void Detach() {
     last_settings_ = partition_->state().settings;
+    last_position_ = partition_->log.last();
+    last_watermarks_ = partition_->watermarks;
     partition_ = nullptr;
     watermark_moved_.Notify();
   }
@@ -21,6 +23,8 @@ class Partition::Served final : public ServedLog {
     return Start(partition_->scope, partition_->executor.Read(std::move(job)));
   }
 
+  Position committed() const override { return closed() ? last_position_ : partition_->log.last(); }
+
   Task<Position> ConfirmLast() override {
     if (closed()) return Gone<Position>().Get();
     return Start(partition_->scope, partition_->ConfirmLast()).Get();
@@ -32,9 +36,9 @@ class Partition::Served final : public ServedLog {
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {
-    if (closed()) return std::nullopt;
-    const auto found = partition_->watermarks.find(peer);
-    if (found == partition_->watermarks.end()) return std::nullopt;
+    const Watermarks& watermarks = closed() ? last_watermarks_ : partition_->watermarks;
+    const auto found = watermarks.find(peer);
+    if (found == watermarks.end()) return std::nullopt;
     return found->second;
   }
 
@@ -58,6 +62,8 @@ class Partition::Served final : public ServedLog {
 
   Partition* partition_;
   Settings last_settings_;
+  Position last_position_ = 0;
+  Watermarks last_watermarks_;
   Signal watermark_moved_;
 };
 
@@ -135,10 +141,11 @@ Task<> Partition::CloseOnceWritable() {
   Fail(Fault::kNotOwner, "enough nodes are back to write again");
 }
 
-Task<> Partition::Rewind(Position last) {
+Task<> Partition::Rewind(Position last, uint64_t settings_version) {
   const auto in_turn = co_await turn.Lock();
-  if (state().settings.role != Role::kDeposed) {
-    Fail(Fault::kRefused, "log {} is still taking entries", Raw(id()));
+  // The version keeps a delayed request from dropping entries that came later.
+  if (state().settings.role != Role::kDeposed || state().settings.version != settings_version) {
+    Fail(Fault::kRefused, "the cluster's settings changed while log {} was to go back", Raw(id()));
   }
   if (last >= log.last() && (last > 0 || !state().seed.copying)) {
     co_await proof.Prove();

@@ -28,7 +28,7 @@ class Partition {
   Task<> Checkpoint();
   // Drops the entries after `last` and closes; the next takeover finishes the work. Position 0
   // empties the log. Only a deposed cluster may do this. Throws kRefused.
-  Task<> Rewind(Position last);
+  Task<> Rewind(Position last, uint64_t settings_version);
   // Finishes the commit in flight and starts no other.
   Task<> Quiesce();
 

@@ -21,6 +21,8 @@ class ServedLog {
   // call.
   virtual Future<Position> Read(std::shared_ptr<Job> job) = 0;
 
+  // The last position that this owner has committed, with no proof that it still is the owner.
+  virtual Position committed() const = 0;
   // The last committed position, linearizably.
   virtual Task<Position> ConfirmLast() = 0;
 

@@ -38,23 +38,26 @@ void Signal::Notify() {
 
 void Mutex::Unlock::operator()(Mutex* mutex) const {
   mutex->locked_ = false;
-  mutex->released_.Notify();
+  mutex->WakeFirst();
+}
+
+void Mutex::WakeFirst() {
+  if (!locked_ && !line_.empty()) line_.front().Notify();
 }
 
 Task<Mutex::Guard> Mutex::Lock() {
-  // Counts this waiter even if it is cancelled, and then passes its turn on.
+  // Leaves the line even if it is cancelled, and then passes its turn on.
   struct InLine {
     Mutex& mutex;
+    std::list<Signal>::iterator place;
     ~InLine() {
-      --mutex.waiting_;
-      if (!mutex.locked_) mutex.released_.Notify();
+      mutex.line_.erase(place);
+      mutex.WakeFirst();
     }
   };
-  const bool others_first = waiting_++ > 0;
-  const InLine in_line{*this};
-  if (others_first) co_await released_.Wait();
-  while (locked_) {
-    co_await released_.Wait();
+  const InLine in_line{*this, line_.emplace(line_.end())};
+  while (locked_ || in_line.place != line_.begin()) {
+    co_await in_line.place->Wait();
   }
   locked_ = true;
   co_return Guard(this);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <coroutine>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -62,9 +63,10 @@ class Mutex {
   bool locked() const { return locked_; }
 
  private:
+  void WakeFirst();
+
   bool locked_ = false;
-  size_t waiting_ = 0;
-  Signal released_;
+  std::list<Signal> line_;
 };
 
 }  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(mirror USES partition TEST_USES sim)

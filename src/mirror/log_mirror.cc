@@ -1,0 +1,47 @@
+#include "mirror/log_mirror.h"
+
+namespace harbor {
+
+LogMirror::LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options)
+    : partition_(partition), links_(links), options_(options), sink_(partition) {
+  scope_.Spawn(FollowPeers());
+}
+
+Task<> LogMirror::FollowPeers() {
+  while (true) {
+    const Settings& settings = partition_.state().settings;
+    for (auto shipper = shippers_.begin(); shipper != shippers_.end();) {
+      const Peer* peer = settings.FindPeer(shipper->first);
+      if (peer == nullptr) partition_.SetWatermark(shipper->first, std::nullopt);
+      const bool unchanged = peer != nullptr && *peer == shipper->second->peer();
+      shipper = unchanged ? std::next(shipper) : shippers_.erase(shipper);
+    }
+    for (const Peer& peer : settings.peers) {
+      if (shippers_.contains(peer.name)) continue;
+      PeerLink& link = links_.try_emplace(peer.name, partition_.tenure.cluster).first->second;
+      shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, link, options_);
+    }
+    const uint64_t version = settings.version;
+    while (partition_.state().settings.version == version) {
+      co_await partition_.directory->changed().Wait();
+    }
+  }
+}
+
+std::map<std::string, PeerStatus> LogMirror::status() const {
+  std::map<std::string, PeerStatus> peers;
+  for (const auto& [name, shipper] : shippers_) {
+    peers[name] = shipper->status();
+  }
+  return peers;
+}
+
+Duration LogMirror::active_lag() const {
+  Duration worst = sink_.lag();
+  for (const auto& [name, shipper] : shippers_) {
+    worst = std::max(worst, shipper->active_lag());
+  }
+  return worst;
+}
+
+}  // namespace harbor

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "mirror/shipper.h"
+#include "mirror/sink.h"
+
+namespace harbor {
+
+// This server's links, by peer name.
+using PeerLinks = std::map<std::string, PeerLink>;
+
+// One log's part in mirroring: its sink, and a shipper for each peer that its directory names.
+class LogMirror {
+ public:
+  LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options);
+
+  Sink& sink() { return sink_; }
+  std::map<std::string, PeerStatus> status() const;
+  // The worst lag that this log's traffic shows, in either direction.
+  Duration active_lag() const;
+
+ private:
+  Task<> FollowPeers();
+
+  Partition& partition_;
+  PeerLinks& links_;
+  const MirrorOptions& options_;
+  Sink sink_;
+  std::map<std::string, std::unique_ptr<Shipper>> shippers_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,99 @@
+#pragma once
+
+// What one cluster says to another. The sink alone decides what it takes.
+
+#include "partition/chunk.h"
+#include "partition/directory_state.h"
+
+namespace harbor {
+
+struct Location {
+  std::string name;  // Of the cluster.
+  ClusterId id{};
+  uint32_t logs = 0;
+  Address owner;  // Empty if the log has no live owner.
+  Epoch epoch{};
+  std::vector<Address> others;  // More nodes to ask next time.
+  MSGPACK_DEFINE(name, id, logs, owner, epoch, others);
+};
+
+// Any node answers.
+struct Locate {
+  static constexpr std::string_view kMethod = "mirror.locate";
+  using Reply = Location;
+
+  LogId log{};
+  MSGPACK_DEFINE(log);
+};
+
+struct Route {
+  LogId log{};
+  ClusterId from{};
+  ClusterId to{};
+  MSGPACK_DEFINE(log, from, to);
+};
+
+struct SinkState {
+  bool takes_entries = false;  // Whether it is a standby.
+  Position last = 0;
+  Term last_term;
+  bool has_source_last = false;  // Whether it holds the source's last entry, on the same history.
+  uint64_t era = 0;
+  Filter filter;
+  Seed seed;  // With the row that it wants next.
+  MSGPACK_DEFINE(takes_entries, last, last_term, has_source_last, era, filter, seed);
+};
+
+// Asks, linearizably, where the sink stands.
+struct Probe {
+  static constexpr std::string_view kMethod = "mirror.probe";
+  using Reply = SinkState;
+
+  Route route;
+  Position last = 0;
+  TermId last_term{};
+  std::string source_name;
+  std::vector<Address> source_addresses;
+  MSGPACK_DEFINE(route, last, last_term, source_name, source_addresses);
+};
+
+struct BatchReceipt {
+  Position last = 0;  // Committed. At least the batch's last entry.
+  TermId last_term{};
+  int64_t pace_us = 0;  // How far apart the sink would like batches to be.
+  MSGPACK_DEFINE(last, last_term, pace_us);
+};
+
+// Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.
+struct Batch {
+  static constexpr std::string_view kMethod = "mirror.batch";
+  using Reply = BatchReceipt;
+
+  Route route;
+  TermId term_before{};  // Of the entry before the first.
+  Term term;             // Its tags include the sender.
+  Filter filter;         // What the entries were reduced to.
+  int64_t lag_ms = 0;    // As the source sees it, to steer the sink's repair.
+  Chunk chunk;
+  MSGPACK_DEFINE(route, term_before, term, filter, lag_ms, chunk);
+};
+
+// A piece of the source's rows, for a sink that is empty or already in this seed.
+struct SeedRows {
+  static constexpr std::string_view kMethod = "mirror.seed";
+  using Reply = Empty;
+
+  Route route;
+  uint64_t era = 0;
+  Applied start;  // The log is replayed from after this entry.
+  Term term;      // Of that entry.
+  Filter filter;
+  uint8_t row_format = 0;
+  Bytes from_row;
+  Bytes next_row;  // Empty after the last piece.
+  Bytes rows;      // Packed Rows, compressed.
+  Applied newest;  // No row sent so far is from after this entry.
+  MSGPACK_DEFINE(route, era, start, term, filter, row_format, from_row, next_row, rows, newest);
+};
+
+}  // namespace harbor

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/cluster.h"
+#include "mirror/messages.h"
+
+namespace harbor {
+
+// A few live nodes' link addresses, this one's first.
+std::vector<Address> SomeLinkAddresses(const Cluster& cluster);
+
+// This server's way to one peer, shared by all of its logs: where the peer's nodes are, and one
+// rate budget.
+class PeerLink {
+ public:
+  explicit PeerLink(Cluster& cluster) : cluster_(cluster) {}
+
+  // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
+  Task<Location> Find(Peer peer, LogId log);
+  // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
+  Task<> Spend(uint64_t bytes_per_second, size_t bytes);
+
+ private:
+  void Check(const Peer& peer, const Location& location) const;
+
+  Cluster& cluster_;
+  std::vector<Address> learned_;
+  Address last_to_answer_;
+  uint64_t bytes_per_second_ = 0;
+  Instant budget_free_at_{};
+};
+
+}  // namespace harbor

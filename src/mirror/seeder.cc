@@ -1,0 +1,56 @@
+#include "mirror/seeder.h"
+
+#include "state/rows.h"
+
+namespace harbor {
+namespace {
+
+SeedRows Fill(SeedRows piece, const Snapshot& snapshot, size_t byte_limit) {
+  Rows rows;
+  size_t scanned = 0;
+  snapshot.Scan(piece.from_row, {}, [&](BytesView key, BytesView value) {
+    if (scanned >= byte_limit) {
+      piece.next_row = key;
+      return false;
+    }
+    scanned += key.size() + value.size();
+    if (piece.filter.Keeps(ParseRow(key, value).key)) rows.emplace_back(key, value);
+    return true;
+  });
+  piece.rows = Compress(Pack(rows));
+  return piece;
+}
+
+}  // namespace
+
+Task<Seeder> Seeder::For(Partition& partition, Route route, SinkState sink, Filter filter) {
+  SeedRows first{.route = route,
+                 .era = partition.era(),
+                 .filter = std::move(filter),
+                 .row_format = kRowFormatVersion};
+  if (sink.seed.copying) {
+    if (sink.seed.source != route.from || sink.seed.source_era != first.era) {
+      Fail(Fault::kRefused, "the peer is part-way through a seed from another source");
+    }
+    first.start.position = sink.last;
+    first.from_row = sink.seed.next_row;
+  } else {
+    first.start = (co_await partition.applier.SnapshotFrom(partition.log.last()))->applied();
+  }
+  first.term = *partition.state().history.At(first.start.position);
+  first.term.tags.push_back(route.from);
+  co_return Seeder(partition, std::move(first));
+}
+
+Task<SeedRows> Seeder::NextPiece(size_t byte_limit) {
+  auto snapshot = co_await partition_->applier.SnapshotFrom(partition_->log.last());
+  next_.newest = partition_->log.end();
+  SeedRows piece = co_await Blocking([next = next_, snapshot = std::move(snapshot), byte_limit] {
+    return Fill(next, *snapshot, byte_limit);
+  });
+  next_.from_row = piece.next_row;
+  finished_ = piece.next_row.empty();
+  co_return piece;
+}
+
+}  // namespace harbor

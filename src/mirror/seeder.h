@@ -1,0 +1,26 @@
+#pragma once
+
+#include "mirror/messages.h"
+#include "partition/partition.h"
+
+namespace harbor {
+
+// Reads a log's rows piece by piece for a sink that starts after the first entry. Each piece is
+// from a fresh snapshot, so nothing is pinned, and either side can resume after a handoff.
+class Seeder {
+ public:
+  // Starts a seed for an empty sink, or goes on with the one that it is in. Throws kRefused.
+  static Task<Seeder> For(Partition& partition, Route route, SinkState sink, Filter filter);
+
+  bool finished() const { return finished_; }
+  Task<SeedRows> NextPiece(size_t byte_limit);
+
+ private:
+  Seeder(Partition& partition, SeedRows next) : partition_(&partition), next_(std::move(next)) {}
+
+  Partition* partition_;
+  SeedRows next_;
+  bool finished_ = false;
+};
+
+}  // namespace harbor

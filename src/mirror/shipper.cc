@@ -1,0 +1,271 @@
+#include "mirror/shipper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "mirror/filtering.h"
+#include "mirror/seeder.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kInlineBytes = 64 * kKiB;
+constexpr size_t kMaxBatchesInFlight = 256;
+constexpr Duration kLeastPatience = 2s;
+constexpr Duration kMostPatience = 64s;
+constexpr Duration kStallCheckInterval = 250ms;
+// Between probes of a sink that needs nothing from here.
+constexpr Duration kProbeInterval = 100ms;
+// The conversation gives up on a receipt first.
+constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
+
+}  // namespace
+
+Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOptions& options)
+    : partition_(partition),
+      cluster_(partition.tenure.cluster),
+      peer_(std::move(peer)),
+      link_(link),
+      options_(options),
+      started_at_(Now()),
+      patience_(kLeastPatience),
+      scope_(partition.tenure.CloseOnError()) {
+  scope_.Spawn(Run());
+}
+
+Task<> Shipper::Run() {
+  Duration pause{};
+  while (true) {
+    const Instant began = Now();
+    const Result<> ended = co_await Try(Converse());
+    streaming_ = false;
+    in_flight_.clear();
+    in_flight_bytes_ = 0;
+    if (ended.ok()) {
+      co_await Sleep(kProbeInterval);
+      continue;
+    }
+    if (progress_at_ > began) pause = {};
+    if (pause >= 200ms && problem_ != ended.error().what()) {
+      problem_ = ended.error().what();
+      spdlog::info("log {} to {}: {}", Raw(partition_.id()), peer_.name, problem_);
+    }
+    sink_.reset();
+    co_await Sleep(pause);
+    // A sink that is changing hands is back soon; one that refuses needs an operator.
+    pause = std::min<Duration>(pause * 3 / 2 + 10ms, ended.Is(Fault::kRefused) ? 500ms : 200ms);
+  }
+}
+
+Task<> Shipper::Converse() {
+  if (!partition_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
+  if (!sink_) sink_ = co_await link_.Find(peer_, partition_.id());
+  if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
+  route_ = {partition_.id(), cluster_.settings().id, sink_->id};
+  const Position held = partition_.log.last();
+  const SinkState sink = co_await Ask(held);
+  co_await NoticeLaterEra(sink);
+
+  const Position shared = SharedPosition(sink, held);
+  const bool trimmed_away = shared + 1 < partition_.log.first();
+  seeding_ = sink.seed.copying || (sink.last == 0 && trimmed_away) || shared < sink.seed.ready_at;
+  ready_at_ = sink.seed.ready_at;
+  // The answer is linearizable, so if it is lower than before, the peer really has less.
+  partition_.SetWatermark(peer_.name, seeding_ ? std::nullopt : std::optional(shared));
+  problem_ = peer_.paused ? "shipping is paused" : "";
+  if (peer_.paused) co_return;
+  if (!sink.takes_entries) {
+    if (shared < held) problem_ = "the peer is not a standby";
+    co_return;
+  }
+  if (trimmed_away && sink.last > 0) {
+    Fail(Fault::kRefused, "the peer lacks entries that are trimmed here, and needs a new seed");
+  }
+  filter_ = ChooseFilter(sink);
+  if (sink.seed.copying || trimmed_away) co_return co_await Seed(sink);
+
+  next_ = shared + 1;
+  streaming_ = true;
+  co_await FirstOf(Send(held), CollectReceipts(), WatchForStall());
+}
+
+Task<SinkState> Shipper::Ask(Position last) {
+  const Probe probe{route_, last, partition_.state().history.IdAt(last), cluster_.settings().name,
+                    SomeLinkAddresses(cluster_)};
+  // On the batches' own connection, so that a dead one is found out and replaced.
+  return cluster_.network().Call(sink_->owner, probe, {Priority::kCommit, patience_});
+}
+
+Task<> Shipper::NoticeLaterEra(const SinkState& sink) {
+  const Settings& own = partition_.state().settings;
+  const Term* term = partition_.state().history.At(partition_.log.last());
+  // An unrelated cluster's eras mean nothing here.
+  const bool related = term != nullptr && term->founder == sink.last_term.founder;
+  if (own.role != Role::kPrimary || !related || sink.era <= own.era) co_return;
+  partition_.executor.Depose();
+  spdlog::warn("peer {} has seen a later promotion; this cluster stops taking writes", peer_.name);
+  co_await UpdateSettings(cluster_.meta(), [era = own.era](Settings& settings) {
+    if (settings.role == Role::kPrimary && settings.era == era) settings.role = Role::kDeposed;
+  });
+}
+
+Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) const {
+  const History& history = partition_.state().history;
+  if (sink.last <= partition_.log.last() && history.Has(sink.last, sink.last_term.id)) {
+    return sink.last;
+  }
+  if (sink.has_source_last) return asked_last;
+  Fail(Fault::kRefused, "the peer's log is a fork of this one, or holds other data");
+}
+
+Filter Shipper::ChooseFilter(const SinkState& sink) {
+  const Filter& held = partition_.state().origin.filter;
+  const Filter& offered = peer_.filter.Covers(held) ? held : peer_.filter;
+  const Filter& wanted = sink.last == 0 ? offered : sink.filter;
+  if (!held.Covers(wanted) || !peer_.filter.Covers(wanted)) {
+    Fail(Fault::kRefused, "the peer's copy has keys that this cluster would not send");
+  }
+  if (!wanted.Covers(offered)) problem_ = "the peer keeps its narrower filter until seeded anew";
+  return wanted;
+}
+
+Task<> Shipper::Seed(SinkState sink) {
+  Seeder seeder = co_await Seeder::For(partition_, route_, std::move(sink), filter_);
+  while (!seeder.finished()) {
+    const SeedRows piece = co_await seeder.NextPiece(options_.window_bytes / 2);
+    co_await link_.Spend(peer_.bytes_per_second, piece.rows.size());
+    bytes_sent_ += piece.rows.size();
+    co_await cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, 30s});
+    progress_at_ = Now();
+  }
+}
+
+Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
+  std::vector<RunPtr> runs =
+      co_await partition_.log.Read(next_, options_.batch_bytes, Priority::kRead);
+  std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
+  runs.back() = Slice(runs.back(), 0, term_end);
+  for (const RunPtr& run : runs) {
+    raw_bytes += run->entries.size();
+  }
+  auto make = [runs = std::move(runs), filter = filter_] {
+    return CompressedChunk(JoinFiltered(runs, filter));
+  };
+  if (raw_bytes <= kInlineBytes) co_return make();
+  co_return co_await Blocking(std::move(make));
+}
+
+Task<> Shipper::Send(Position held_when_asked) {
+  Log& log = partition_.log;
+  const History& history = partition_.state().history;
+  Instant last_sent{};
+  while (true) {
+    while (in_flight_bytes_ >= options_.window_bytes || in_flight_.size() >= kMaxBatchesInFlight) {
+      co_await window_changed_.Wait();
+    }
+    // Asking again now and then finds a sink that has lost entries while this log is quiet.
+    if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_.empty()) co_return;
+    const Instant due = last_sent + std::max(options_.batch_interval, pace_);
+    if (Now() < due && log.BytesAfter(next_ - 1) < options_.batch_bytes) co_await SleepUntil(due);
+    if (next_ > log.last()) continue;
+
+    Batch batch{route_, history.IdAt(next_ - 1), *history.At(next_), filter_};
+    // Entries go back to where they came from only once that cluster has said it lacks them.
+    if (next_ > held_when_asked && std::ranges::count(batch.term.tags, route_.to) > 0) co_return;
+    if (std::ranges::count(batch.term.tags, route_.from) == 0) {
+      batch.term.tags.push_back(route_.from);
+    }
+    size_t raw_bytes = 0;
+    last_sent = Now();
+    batch.chunk = co_await NextChunk(history.EndOfTerm(next_, log.last()), raw_bytes);
+    co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
+    batch.lag_ms = LagMs().value_or(0);
+    in_flight_.push_back({batch.chunk.last, batch.chunk.first_time_ms, raw_bytes, Now(),
+                          cluster_.network().Call(sink_->owner, batch, kBatchCall)});
+    in_flight_bytes_ += raw_bytes;
+    bytes_sent_ += batch.chunk.bytes.size();
+    next_ = std::max(next_, batch.chunk.last + 1);
+    window_changed_.Notify();
+  }
+}
+
+Task<> Shipper::CollectReceipts() {
+  while (true) {
+    while (in_flight_.empty()) {
+      co_await window_changed_.Wait();
+    }
+    const BatchReceipt receipt = co_await in_flight_.front().receipt;
+    const bool same_history = receipt.last <= partition_.log.last() &&
+                              partition_.state().history.Has(receipt.last, receipt.last_term);
+    // The sink may be further on, with entries that came by another way.
+    Advance(same_history ? receipt.last : in_flight_.front().last);
+    if (Now() - in_flight_.front().sent_at < kLeastPatience / 2) patience_ = kLeastPatience;
+    in_flight_bytes_ -= in_flight_.front().bytes;
+    in_flight_.pop_front();
+    pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
+    progress_at_ = Now();
+    window_changed_.Notify();
+  }
+}
+
+void Shipper::Advance(Position position) {
+  next_ = std::max(next_, position + 1);
+  seeding_ = seeding_ && position < ready_at_;
+  const auto known = partition_.watermarks.find(peer_.name);
+  if (!seeding_ && (known == partition_.watermarks.end() || known->second < position)) {
+    partition_.SetWatermark(peer_.name, position);
+  }
+}
+
+Task<> Shipper::WatchForStall() {
+  const auto stalled_for = [this] {
+    if (in_flight_.empty()) return Duration{};
+    return Now() - std::max(progress_at_, in_flight_.front().sent_at);
+  };
+  while (true) {
+    co_await Sleep(kStallCheckInterval);
+    if (stalled_for() < 2 * kStallCheckInterval) continue;
+    auto found = co_await Try(link_.Find(peer_, partition_.id()));
+    if (found.ok() && found->epoch > sink_->epoch) {
+      Fail(Fault::kNotOwner, "the log has a new owner at the peer");
+    }
+    if (stalled_for() < patience_) continue;
+    // If the peer still answers, the link may just be slow for a batch of this size.
+    if (found.ok()) patience_ = std::min(2 * patience_, kMostPatience);
+    Fail(Fault::kTimeout, "the peer does not acknowledge batches");
+  }
+}
+
+std::optional<int64_t> Shipper::LagMs() const {
+  const Log& log = partition_.log;
+  const auto known = partition_.watermarks.find(peer_.name);
+  // A peer that stays silent may lack all that is kept for it.
+  if (known == partition_.watermarks.end() && Now() - started_at_ < kLeastPatience) return {};
+  const Position covered = known != partition_.watermarks.end() ? known->second : 0;
+  const Position oldest = std::max(covered + 1, log.first());
+  if (oldest > log.last()) return 0;
+  // The entry may leave memory while it waits, so its time is kept.
+  if (oldest_uncovered_.position != oldest) oldest_uncovered_ = {oldest, log.TimeOf(oldest)};
+  if (!in_flight_.empty() && !seeding_) {
+    oldest_uncovered_.time_ms =
+        std::max(oldest_uncovered_.time_ms, in_flight_.front().first_time_ms);
+  }
+  return std::max<int64_t>(WallNow() - oldest_uncovered_.time_ms, 1);
+}
+
+Duration Shipper::active_lag() const {
+  // Lag that a rate limit or a dead link causes is none that repair could relieve.
+  const bool flowing = streaming_ && peer_.bytes_per_second == 0 && Now() - progress_at_ < 2s;
+  return std::chrono::milliseconds(flowing ? LagMs().value_or(0) : 0);
+}
+
+PeerStatus Shipper::status() const {
+  PeerStatus status{
+      .lag_ms = LagMs(), .seeding = seeding_, .bytes_sent = bytes_sent_, .problem = problem_};
+  const auto known = partition_.watermarks.find(peer_.name);
+  if (known != partition_.watermarks.end()) status.watermark = known->second;
+  return status;
+}
+
+}  // namespace harbor

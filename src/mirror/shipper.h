@@ -1,0 +1,72 @@
+#pragma once
+
+#include "mirror/options.h"
+#include "mirror/peer_link.h"
+#include "mirror/peer_status.h"
+#include "partition/partition.h"
+
+namespace harbor {
+
+// Ships one log to one peer. It keeps no queue: after any trouble it asks the sink where to go on,
+// and reads the log from there.
+class Shipper {
+ public:
+  Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOptions& options);
+
+  const Peer& peer() const { return peer_; }
+  PeerStatus status() const;
+  // The lag, while entries are flowing; otherwise 0.
+  Duration active_lag() const;
+
+ private:
+  struct InFlight {
+    Position last;
+    WallMs first_time_ms;
+    size_t bytes;
+    Instant sent_at;
+    Task<BatchReceipt> receipt;
+  };
+
+  Task<> Run();
+  Task<> Converse();
+  Task<SinkState> Ask(Position last);
+  Task<> NoticeLaterEra(const SinkState& sink);
+  Position SharedPosition(const SinkState& sink, Position asked_last) const;
+  Filter ChooseFilter(const SinkState& sink);
+  Task<> Seed(SinkState sink);
+  Task<> Send(Position held_when_asked);
+  Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
+  Task<> CollectReceipts();
+  Task<> WatchForStall();
+  void Advance(Position position);
+  std::optional<int64_t> LagMs() const;
+
+  Partition& partition_;
+  Cluster& cluster_;
+  const Peer peer_;
+  PeerLink& link_;
+  const MirrorOptions& options_;
+  const Instant started_at_;
+
+  // Of the present conversation with the sink.
+  std::optional<Location> sink_;
+  Route route_;
+  Filter filter_;
+  Position ready_at_ = 0;  // A seeded sink claims nothing before this.
+  Position next_ = 0;
+  std::deque<InFlight> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  Duration pace_{};
+  Instant progress_at_{};
+  bool streaming_ = false;
+  Signal window_changed_;
+
+  Duration patience_;  // For a receipt. Grows while the link is too slow to deliver one.
+  mutable Applied oldest_uncovered_;
+  bool seeding_ = false;
+  uint64_t bytes_sent_ = 0;
+  std::string problem_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,159 @@
+#include "mirror/sink.h"
+
+#include "cluster/placement.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kMaxWaitingBytes = 64 * kMiB;
+// The watermark waits only for the log, as long as applying stays within this much.
+constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
+constexpr size_t kInlineBytes = 64 * kKiB;
+// Commits are asked to take at most a third of the time, since each costs k+m messages.
+constexpr int kPaceFactor = 3;
+constexpr Duration kSlowestPace = 40ms;
+
+}  // namespace
+
+Sink::Sink(Partition& partition) : partition_(partition), scope_(partition.tenure.CloseOnError()) {
+  scope_.Spawn(Run());
+}
+
+Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std::move(probe))); }
+
+Task<SinkState> Sink::Describe(Probe probe) {
+  // Below full width the log's tail is not stored widely enough to be claimed.
+  if (!partition_.tenure.writable) throw Error(Fault::kUnavailable, partition_.tenure.problem);
+  sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
+  const Position last = co_await partition_.ConfirmLast();
+  const DirectoryState& state = partition_.state();
+  const Term* term = state.history.At(last);
+  Seed seed = state.seed;
+  seed.next_row = WantedRow();
+  co_return SinkState{
+      .takes_entries = state.settings.role == Role::kStandby,
+      .last = last,
+      .last_term = term != nullptr ? *term : Term{},
+      .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
+      .era = partition_.era(),
+      .filter = state.origin.filter,
+      .seed = std::move(seed)};
+}
+
+Future<BatchReceipt> Sink::Take(Batch batch) {
+  if (waiting_bytes_ > kMaxWaitingBytes) {
+    return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
+  }
+  heard_at_ = Now();
+  source_lag_ = std::chrono::milliseconds(std::clamp<int64_t>(batch.lag_ms, 0, 1 << 30));
+  bytes_received_ += batch.chunk.bytes.size();
+  waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
+  waiting_.push_back({std::move(batch), {}});
+  work_.Notify();
+  return waiting_.back().receipt.future();
+}
+
+void Sink::CheckTakesEntries() const {
+  const Tenure& tenure = partition_.tenure;
+  if (tenure.closed) Fail(Fault::kNotOwner, "the log is moving");
+  if (partition_.state().settings.role != Role::kStandby) {
+    Fail(Fault::kRefused, "the peer is not a standby");
+  }
+  if (!tenure.writable) throw Error(Fault::kUnavailable, tenure.problem);
+  if (!HasRoom(tenure.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+}
+
+void Sink::CheckFollows(const Batch& batch, Position end) const {
+  const DirectoryState& state = partition_.state();
+  const Chunk& chunk = batch.chunk;
+  if (batch.term.first == 0 || batch.term.first > chunk.first || chunk.first > chunk.last) {
+    Fail(Fault::kInvalid, "a batch lies outside its own term");
+  }
+  if (state.seed.copying) Fail(Fault::kRefused, "the peer is being seeded");
+  if (end > 0 && batch.filter != state.origin.filter) {
+    Fail(Fault::kRefused, "the peer's copy has another filter");
+  }
+  const Position before = chunk.first - 1;
+  if (before > end) Fail(Fault::kRefused, "a batch would leave a gap after position {}", end);
+  const Position shared = std::min(end, chunk.last);
+  if (!state.history.Has(shared, shared == before ? batch.term_before : batch.term.id)) {
+    Fail(Fault::kRefused, "the peer's log is a fork of this one");
+  }
+}
+
+bool Sink::StartsTerm(const Batch& batch, Position end) const {
+  return batch.chunk.last > end && partition_.state().history.IdAt(end + 1) != batch.term.id;
+}
+
+Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
+  const auto known = sources_.find(source);
+  Origin origin = known != sources_.end() ? known->second : partition_.state().origin;
+  origin.filter = filter;
+  return origin;
+}
+
+Task<> Sink::Admit(Batch batch, Group& group) {
+  const Position end = group.end.position;
+  CheckTakesEntries();
+  CheckFollows(batch, end);
+  if (batch.chunk.last <= end) co_return;
+
+  RunPtr run;
+  if (batch.chunk.bytes.size() <= kInlineBytes) {
+    run = CheckedRunOf(batch.chunk);
+  } else {
+    run = co_await Blocking([chunk = batch.chunk] { return CheckedRunOf(chunk); });
+  }
+  if (run->first <= end) {
+    run = Slice(run, end + 1, run->last);
+    batch.chunk = CompressedChunk(*run);
+  }
+  if (run->first_time_ms < group.end.time_ms) Fail(Fault::kInvalid, "entry times go back");
+  if (StartsTerm(batch, end) || end == 0) {
+    const bool resumes = end > 0 && partition_.state().history.IdAt(end) == batch.term.id;
+    Term term = resumes ? *partition_.state().history.At(end) : batch.term;
+    if (!resumes && term.first != end + 1) Fail(Fault::kInvalid, "a batch skips its term's start");
+    // A term with no entries yet is harmless: the next takeover or the next term drops it.
+    co_await partition_.directory
+        ->Commit({.term = std::move(term), .origin = OriginOf(batch.route.from, batch.filter)})
+        .Get();
+  }
+  group.end = {run->last, run->last_time_ms};
+  group.bytes += run->entries.size();
+  group.chunks.push_back(std::move(batch.chunk));
+  group.runs.push_back(std::move(run));
+}
+
+Task<> Sink::Run() {
+  while (true) {
+    while (waiting_.empty()) {
+      co_await work_.Wait();
+    }
+    co_await partition_.applier.CatchUpTo(kMaxUnappliedBytes);
+    const auto turn = co_await partition_.turn.Lock();
+    Group group{.end = partition_.log.end()};
+    while (!waiting_.empty() && group.bytes < partition_.tenure.options.commit_bytes) {
+      Waiting next = std::move(waiting_.front());
+      waiting_.pop_front();
+      waiting_bytes_ -= next.batch.chunk.bytes.size() + sizeof(Waiting);
+      const Result<> admitted = co_await Try(Admit(std::move(next.batch), group));
+      if (admitted.ok()) {
+        group.receipts.push_back(std::move(next.receipt));
+      } else {
+        next.receipt.Set(admitted.error());
+      }
+    }
+    if (!group.chunks.empty()) {
+      const Instant start = Now();
+      co_await partition_.log.Append(std::move(group.chunks), std::move(group.runs));
+      commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
+    }
+    const Position last = partition_.log.last();
+    const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
+    for (auto& receipt : group.receipts) {
+      receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count()});
+    }
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "mirror/messages.h"
+#include "partition/partition.h"
+
+namespace harbor {
+
+// Takes other clusters' entries into one log. Its position is the end of that log, so position and
+// data cannot disagree.
+class Sink {
+ public:
+  explicit Sink(Partition& partition);
+
+  Future<SinkState> Answer(Probe probe);
+  Future<BatchReceipt> Take(Batch batch);
+  Future<Empty> Take(SeedRows rows);
+
+  // The lag that a source reported a moment ago, or 0.
+  Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
+  uint64_t bytes_received() const { return bytes_received_; }
+
+ private:
+  struct Waiting {
+    Batch batch;
+    Promise<BatchReceipt> receipt;
+  };
+  // What the next commit will hold.
+  struct Group {
+    Applied end;
+    size_t bytes = 0;
+    std::vector<Chunk> chunks;
+    std::vector<RunPtr> runs;
+    std::vector<Promise<BatchReceipt>> receipts;
+  };
+
+  Task<SinkState> Describe(Probe probe);
+  Task<> Run();
+  Task<> Admit(Batch batch, Group& group);
+  bool StartsTerm(const Batch& batch, Position end) const;
+  void CheckTakesEntries() const;
+  void CheckFollows(const Batch& batch, Position end) const;
+  Origin OriginOf(ClusterId source, const Filter& filter) const;
+  Task<Empty> Load(SeedRows piece);
+  Task<> BeginSeed(const SeedRows& piece);
+  const Bytes& WantedRow();
+
+  Partition& partition_;
+  std::deque<Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+  std::map<ClusterId, Origin> sources_;
+  Duration commit_time_{};  // Smoothed.
+  Duration source_lag_{};
+  Instant heard_at_{};
+  uint64_t bytes_received_ = 0;
+  // The seed's progress in the engine's memory, which is lost if the engine fails.
+  struct {
+    std::optional<uint64_t> engine_failures;
+    Bytes next_row;
+    size_t unflushed_bytes = 0;
+  } loaded_;
+  Signal work_;
+  Scope scope_;
+};
+
+}  // namespace harbor

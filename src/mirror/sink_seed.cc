@@ -1,0 +1,85 @@
+// The sink's side of seeding.
+
+#include "mirror/sink.h"
+#include "state/rows.h"
+
+namespace harbor {
+namespace {
+
+// How much of a seed a crash may cost.
+constexpr size_t kFlushBytes = 32 * kMiB;
+
+Rows CheckedRows(BytesView compressed) {
+  auto rows = Unpack<Rows>(Decompress(compressed));
+  for (const auto& [key, value] : rows) {
+    ParseRow(key, value);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Future<Empty> Sink::Take(SeedRows rows) { return Start(scope_, Load(std::move(rows))); }
+
+const Bytes& Sink::WantedRow() {
+  if (loaded_.engine_failures != partition_.applier.failures()) {
+    loaded_ = {partition_.applier.failures(), partition_.state().seed.next_row};
+  }
+  return loaded_.next_row;
+}
+
+Task<> Sink::BeginSeed(const SeedRows& piece) {
+  if (piece.term.first == 0 || piece.term.first > piece.start.position) {
+    Fail(Fault::kInvalid, "a seed starts outside its own term");
+  }
+  Edit edit{.term = piece.term,
+            .origin = OriginOf(piece.route.from, piece.filter),
+            .start_after = piece.start,
+            .seed = Seed{.copying = true, .source = piece.route.from, .source_era = piece.era}};
+  co_await partition_.directory->Commit(std::move(edit)).Get();
+  partition_.writer->StartAfter(piece.start);
+}
+
+Task<Empty> Sink::Load(SeedRows piece) {
+  bytes_received_ += piece.rows.size();
+  if (piece.row_format != kRowFormatVersion) {
+    Fail(Fault::kRefused, "a seed has row format {}; this build reads {}", piece.row_format,
+         kRowFormatVersion);
+  }
+  const auto turn = co_await partition_.turn.Lock();
+  CheckTakesEntries();
+  if (partition_.log.last() == 0) co_await BeginSeed(piece);
+  Seed seed = partition_.state().seed;
+  const bool same_seed = seed.copying && seed.source == piece.route.from &&
+                         seed.source_era == piece.era &&
+                         partition_.log.last() == piece.start.position &&
+                         partition_.state().origin.filter == piece.filter;
+  if (!same_seed) Fail(Fault::kRefused, "the peer holds other data");
+
+  Rows rows = co_await Blocking([bytes = std::move(piece.rows)] { return CheckedRows(bytes); });
+  size_t bytes = 0;
+  for (const auto& [key, value] : rows) {
+    bytes += key.size() + value.size();
+  }
+  if (piece.from_row != WantedRow()) Fail(Fault::kRefused, "a seed's rows are out of order");
+  const bool finished = piece.next_row.empty();
+  const bool flush = finished || loaded_.unflushed_bytes + bytes >= kFlushBytes;
+  const uint64_t engine_failures = partition_.applier.failures();
+  co_await partition_.applier.Load(std::move(rows));
+  if (flush) co_await partition_.applier.Flush();
+  if (engine_failures != partition_.applier.failures()) {
+    Fail(Fault::kUnavailable, "the peer lost part of its seed, and will ask for it again");
+  }
+  if (flush) {
+    seed.copying = !finished;
+    seed.next_row = piece.next_row;
+    seed.ready_at = piece.newest.position;
+    Edit edit{.seed = std::move(seed)};
+    if (finished) edit.checkpoint = Checkpoint{piece.start.position, piece.newest, WallNow()};
+    co_await partition_.directory->Commit(std::move(edit)).Get();
+  }
+  loaded_ = {engine_failures, piece.next_row, flush ? 0 : loaded_.unflushed_bytes + bytes};
+  co_return {};
+}
+
+}  // namespace harbor

@@ -1,0 +1,127 @@
+#include "node/core.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/detector.h"
+#include "cluster/placement.h"
+#include "cluster/view_follower.h"
+#include "node/completeness.h"
+#include "node/log_requests.h"
+#include "node/membership.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kLeaveTimeout = 10s;
+// For other owners to see that this node is leaving, and move their open extents off it.
+constexpr Duration kLeaveNotice = 500ms;
+
+template <class T>
+Task<T> Ready(T value) {
+  co_return value;
+}
+
+class RunningCore final : public Core {
+ public:
+  RunningCore(Surroundings surroundings, CoreOptions options)
+      : surroundings_(std::move(surroundings)),
+        options_(std::move(options)),
+        cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
+        follower_(cluster_),
+        detector_(cluster_, options_.detector) {
+    options_.self.incarnation = Incarnation{Random() | 1};
+  }
+
+  ~RunningCore() override {
+    surroundings_.network.Serve(nullptr);
+    scope_.Cancel();
+  }
+
+  Task<> Open() {
+    store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
+                                       options_.blocks);
+    membership_.emplace(cluster_, surroundings_.disk, *store_, options_.self, options_.initial);
+    co_await membership_->Load();
+    server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
+    server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
+    // Once it has registered, others may ping it before it has heard back.
+    server_.Handle<Ping>([this](Ping) { return Ready(cluster_.settings().generation); });
+    surroundings_.network.Serve(&server_);
+    co_await membership_->Join();
+
+    const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
+    repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
+    host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
+    server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
+    server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
+    ServeLogRequests(server_, cluster_, *host_);
+    scope_.Spawn(Run());
+  }
+
+  LogRouter& logs() override { return *host_; }
+  Cluster& cluster() override { return cluster_; }
+  RpcServer& server() override { return server_; }
+
+  NodeStatus Status() override {
+    const BlockStore::Usage usage = store_->usage();
+    return {options_.self.name, usage.disk_bytes, usage.free_bytes, repairer_->counters(),
+            host_->Status()};
+  }
+
+  Task<> Leave() override {
+    const auto left = co_await Try(FirstOf(HandOverEverything(), Pause(kLeaveTimeout)));
+    if (!left.ok()) spdlog::warn("stopping without a handover: {}", left.error().what());
+  }
+
+ private:
+  // One round for each generation of etcd's contents.
+  Task<> Run() {
+    const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
+    while (true) {
+      const auto ended =
+          co_await Try(FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(),
+                               host_->Run(), PublishCompleteness(cluster_, interval)));
+      spdlog::warn("joining again: {}",
+                   ended.ok() ? "etcd is being rebuilt" : ended.error().what());
+      for (auto joined = co_await Try(membership_->Join()); !joined.ok();
+           joined = co_await Try(membership_->Join())) {
+        spdlog::error("cannot join: {}", joined.error().what());
+        co_await Sleep(5s);
+      }
+    }
+  }
+
+  Task<> HandOverEverything() {
+    co_await membership_->AnnounceStop();
+    co_await Sleep(kLeaveNotice);
+    while (host_->log_count() > 0) {
+      // Throws if so many are leaving that nobody could take the logs.
+      PlaceNearSelf(cluster_);
+      co_await host_->changed().WaitFor(100ms);
+    }
+  }
+
+  Surroundings surroundings_;
+  CoreOptions options_;
+  RpcServer server_;
+  Cluster cluster_;
+  ViewFollower follower_;
+  Detector detector_;
+  std::unique_ptr<BlockStore> store_;
+  std::optional<Membership> membership_;
+  std::unique_ptr<Repairer> repairer_;
+  std::optional<LogHost> host_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<Core>> Core::Start(Surroundings surroundings, CoreOptions options) {
+  auto core = std::make_unique<RunningCore>(std::move(surroundings), std::move(options));
+  co_await core->Open();
+  co_return core;
+}
+
+}  // namespace harbor

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "base/pack.h"
+#include "runtime/disk.h"
+#include "runtime/task.h"
+
+namespace harbor {
+
+// Whose disk this is. The one thing that a node stores besides blocks.
+struct Identity {
+  ClusterId cluster{};
+  std::string node;
+  uint32_t generation = 0;  // It refuses epochs of earlier ones.
+  MSGPACK_DEFINE(cluster, node, generation);
+};
+
+// Empty for a new disk.
+Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk);
+Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity);
+
+}  // namespace harbor

@@ -1,0 +1,208 @@
+#include "node/log_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// Logs are spread only once no node has come or gone for this long.
+constexpr Duration kSettleTime = 1s;
+// So that the first nodes of a site to start do not try to adopt everything.
+constexpr size_t kMaxOpening = 16;
+constexpr Duration kHandOverWait = 3s;
+
+// Changes when a node comes, goes or restarts.
+uint64_t FingerprintOfMembers(const View& view) {
+  uint64_t sum = 0;
+  for (const auto& [id, member] : view.members) {
+    if (member.TakesWork()) sum += Raw(member.incarnation);
+  }
+  return sum;
+}
+
+LogStatus StatusOf(LogHost::OpenLog& open) {
+  const Partition& partition = open.partition;
+  const DirectoryState& state = partition.state();
+  const Applied end = partition.log.end();
+  LogStatus status{.open = true,
+                   .writable = partition.tenure.writable,
+                   .problem = partition.applier.problem(),
+                   .role = state.settings.role,
+                   .settings_version = state.settings.version,
+                   .era = partition.era(),
+                   .first = partition.log.first(),
+                   .last = end.position,
+                   .applied = partition.applier.applied(),
+                   .last_time_ms = end.time_ms,
+                   .seeding = !partition.whole(),
+                   .source = state.origin.name,
+                   .log_bytes = partition.log.stored_bytes(),
+                   .peers = open.mirror.status(),
+                   .health = partition.repair->health(),
+                   .bytes_received = open.mirror.sink().bytes_received()};
+  if (state.settings.role == Role::kStandby && end.position > 0) {
+    status.staleness_ms = std::max<int64_t>(WallNow() - end.time_ms, 0);
+  }
+  return status;
+}
+
+}  // namespace
+
+LogHost::OpenLog::OpenLog(Tenure& tenure, TakenOver taken, LogHost& host)
+    : partition(tenure, std::move(taken), host.engines_, host.repairer_),
+      mirror(partition, host.links_, host.options_.mirror) {}
+
+Task<> LogHost::Run() {
+  Scope logs;
+  logs.Spawn(ForwardViewChanges());
+  uint64_t members = 0;
+  Instant settled_at{};
+  while (true) {
+    if (std::exchange(members, FingerprintOfMembers(view())) != FingerprintOfMembers(view())) {
+      settled_at = Now() + kSettleTime;
+    }
+    const bool settled = Now() >= settled_at;
+    Reconcile(logs, settled);
+    co_await changed_.Wait(settled ? kNever : settled_at);
+    // Changes come in bursts, and planning looks at every node and log.
+    co_await Sleep(Duration(20 * view().members.size()));
+  }
+}
+
+Task<> LogHost::ForwardViewChanges() {
+  while (true) {
+    co_await cluster_.changed().Wait();
+    changed_.Notify();
+  }
+}
+
+void LogHost::Reconcile(Scope& logs, bool balance) {
+  if (!view().Find(self())->Alive()) return;
+  size_t opening = std::ranges::count_if(held_, [](const auto& held) {
+    const std::optional<Tenure>& tenure = held.second.tenure;
+    return !held.second.open && (!tenure || tenure->problem.empty());
+  });
+  const auto adopt = [&](LogId log) {
+    if (!held_.contains(log) && opening++ < kMaxOpening) logs.Spawn(Hold(log));
+  };
+  for (uint32_t log = 0; log < view().settings.logs; ++log) {
+    if (view().OwnerOf(LogId{log}).node == self()) adopt(LogId{log});
+  }
+  const bool can_create = balance && view().members.size() >= view().settings.code.width();
+  for (const Move& move : PlanMoves(view(), balance)) {
+    if (move.from == NodeId{} && move.to == self()) {
+      if (can_create || view().OwnerOf(move.log).node != NodeId{}) adopt(move.log);
+    } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
+      if (std::exchange(held->second.heir, move.to) == NodeId{}) changed_.Notify();
+    }
+  }
+}
+
+Task<> LogHost::Hold(LogId log) {
+  struct Release {
+    LogHost& host;
+    LogId log;
+    ~Release() {
+      host.held_.erase(log);
+      host.changed_.Notify();
+    }
+  };
+  Held& held = held_[log];
+  const Release release{*this, log};
+  const Result<> ended = co_await Try(ClaimAndServe(log, held));
+  held.open.reset();
+  changed_.Notify();
+  if (ended.ok() || ended.Is(Fault::kNotOwner)) co_return;
+  if (held.tenure) {
+    spdlog::info("log {} closed: {}", Raw(log), ended.error().what());
+    held.tenure->problem = ended.error().what();
+  }
+  const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.tenure);
+  co_await Sleep(lost_race ? 20ms : 300ms);
+}
+
+Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
+  Claim claim = co_await Claim::Win(cluster_, log);
+  Tenure& tenure = held.tenure.emplace(cluster_, options_.partition, std::move(claim));
+  co_await FirstOf(Serve(held), UntilClosed(tenure), HandOver(held));
+  held.open.reset();
+  co_await tenure.claim.HandTo(held.heir);
+  spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
+}
+
+Task<> LogHost::Serve(Held& held) {
+  Tenure& tenure = *held.tenure;
+  const Instant start = Now();
+  held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure), *this);
+  spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(tenure.claim.log()),
+               held.open->partition.log.last(), Raw(tenure.claim.epoch()), (Now() - start) / 1ms,
+               tenure.writable ? "" : ", for reads only");
+  changed_.Notify();
+  if (!tenure.closed) co_await tenure.closing.Wait();
+  throw Error(*tenure.closed);
+}
+
+Task<> LogHost::UntilClosed(Tenure& tenure) {
+  while (view().OwnerOf(tenure.claim.log()).epoch <= tenure.claim.epoch()) {
+    co_await cluster_.changed().Wait();
+  }
+  Fail(Fault::kFenced, "another node has claimed it");
+}
+
+// Returns once the log may be closed with no write left in doubt, or has had its time to get there.
+Task<> LogHost::HandOver(Held& held) {
+  while (held.heir == NodeId{}) {
+    co_await changed_.Wait();
+  }
+  if (!held.open) co_return;
+  Partition& partition = held.open->partition;
+  // With little left to replay, the heir serves sooner.
+  if (partition.tenure.writable && partition.log.BytesAfter(partition.applier.flushed()) > kMiB) {
+    const auto flushed = co_await Try(FirstOf(partition.applier.Flush(), Pause(kHandOverWait)));
+  }
+  co_await FirstOf(partition.Quiesce(), Pause(kHandOverWait));
+}
+
+std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
+  const auto held = held_.find(log);
+  if (held == held_.end() || !held->second.open) return nullptr;
+  const Partition& partition = held->second.open->partition;
+  return partition.tenure.closed || partition.executor.stopped() ? nullptr : partition.served();
+}
+
+LogHost::OpenLog& LogHost::Get(LogId log) {
+  if (Find(log) == nullptr) Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
+  return *held_.at(log).open;
+}
+
+Task<> LogHost::WaitIfOpening(LogId log) {
+  const Instant give_up = Now() + 1s;
+  while (Find(log) == nullptr && view().OwnerOf(log).node == self() && Now() < give_up) {
+    co_await changed_.Wait(give_up);
+  }
+}
+
+std::vector<LogStatus> LogHost::Status() const {
+  std::vector<LogStatus> logs;
+  for (const auto& [id, held] : held_) {
+    if (!held.tenure) continue;
+    LogStatus status = held.open ? StatusOf(*held.open) : LogStatus{};
+    status.id = id;
+    status.epoch = held.tenure->claim.epoch();
+    if (!held.tenure->problem.empty()) status.problem = held.tenure->problem;
+    logs.push_back(std::move(status));
+  }
+  return logs;
+}
+
+Duration LogHost::active_lag() const {
+  Duration worst{};
+  for (const auto& [id, held] : held_) {
+    if (held.open) worst = std::max(worst, held.open->mirror.active_lag());
+  }
+  return worst;
+}
+
+}  // namespace harbor

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "mirror/log_mirror.h"
+#include "node/core_options.h"
+#include "node/messages.h"
+
+namespace harbor {
+
+// Claims, opens, serves and hands over this node's logs, as the view says it should.
+class LogHost final : public LogRouter {
+ public:
+  struct OpenLog {
+    OpenLog(Tenure& tenure, TakenOver taken, LogHost& host);
+    Partition partition;
+    LogMirror mirror;
+  };
+
+  LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)
+      : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {}
+
+  // Never ends. Cancelling it closes every log.
+  Task<> Run();
+
+  std::shared_ptr<ServedLog> Find(LogId log) override;
+  const View& view() const override { return cluster_.view(); }
+  NodeId self() const override { return cluster_.self(); }
+  Signal& changed() override { return changed_; }
+
+  // Throws kNotOwner. The result is good until the caller next waits.
+  OpenLog& Get(LogId log);
+  // Returns once the log is open here, or soon if it is not about to be.
+  Task<> WaitIfOpening(LogId log);
+
+  size_t log_count() const { return held_.size(); }
+  std::vector<LogStatus> Status() const;
+  Duration active_lag() const;
+
+ private:
+  // A log from before its claim until it is closed.
+  struct Held {
+    std::optional<Tenure> tenure;
+    std::unique_ptr<OpenLog> open;
+    NodeId heir{};  // Set once it is being handed over.
+  };
+
+  Task<> ForwardViewChanges();
+  void Reconcile(Scope& logs, bool balance);
+  Task<> Hold(LogId log);
+  Task<> ClaimAndServe(LogId log, Held& held);
+  Task<> Serve(Held& held);
+  Task<> UntilClosed(Tenure& tenure);
+  Task<> HandOver(Held& held);
+
+  Cluster& cluster_;
+  EngineFactory& engines_;
+  Repairer& repairer_;
+  const CoreOptions& options_;
+  PeerLinks links_;
+  std::map<LogId, Held> held_;
+  Signal changed_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,112 @@
+#include "node/log_requests.h"
+
+namespace harbor {
+namespace {
+
+Task<Location> OnLocate(Cluster& cluster, Locate request) {
+  const View& view = cluster.view();
+  // A node that is marked down may be cut off, with a stale view.
+  if (!view.Find(cluster.self())->Alive()) Fail(Fault::kUnavailable, "the peer's node is cut off");
+  const Owner owner = view.OwnerOf(request.log);
+  const Member* member = view.Find(owner.node);
+  co_return Location{.name = view.settings.name,
+                     .id = view.settings.id,
+                     .logs = view.settings.logs,
+                     .owner = member != nullptr && member->Alive() ? member->link_address : "",
+                     .epoch = owner.epoch,
+                     .others = SomeLinkAddresses(cluster)};
+}
+
+Sink& SinkFor(LogHost& host, const Route& route) {
+  const ClusterId own = host.view().settings.id;
+  if (route.to != own || route.from == own) Fail(Fault::kRefused, "this is not the peer meant");
+  return host.Get(route.log).mirror.sink();
+}
+
+Task<SinkState> OnProbe(LogHost& host, Probe request) {
+  co_await host.WaitIfOpening(request.route.log);
+  Sink& sink = SinkFor(host, request.route);
+  co_return co_await sink.Answer(std::move(request)).Get();
+}
+
+template <class Request>
+Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
+  Sink& sink = SinkFor(host, request.route);
+  return sink.Take(std::move(request)).Get();
+}
+
+Task<Empty> FlushAndTrim(Partition& partition, CheckpointLog /*request*/) {
+  co_await partition.Checkpoint();
+  co_return {};
+}
+
+Task<ScrubReport> Scrub(Partition& partition, ScrubLog /*request*/) {
+  return partition.repair->Scrub();
+}
+
+Task<LogEntries> ReadEntries(Partition& partition, ReadLogEntries request) {
+  co_await partition.ConfirmLast();
+  LogEntries reply{.first = request.from == 0 ? partition.log.first() : request.from};
+  for (const RunPtr& run : co_await partition.log.Read(reply.first, kMiB, Priority::kRead)) {
+    reply.entries += run->entries;
+  }
+  co_return reply;
+}
+
+Task<LogDescription> Describe(Partition& partition, DescribeLog request) {
+  while (partition.state().settings.version < request.settings_version) {
+    if (!partition.tenure.writable) throw Error(Fault::kUnavailable, partition.tenure.problem);
+    co_await partition.directory->changed().Wait();
+  }
+  co_await partition.ConfirmLast();
+  const DirectoryState& state = partition.state();
+  const bool whole = partition.whole();
+  co_return LogDescription{.settings = state.settings,
+                           .history = state.history,
+                           .origin = state.origin,
+                           .first = partition.log.first(),
+                           .end = partition.log.end(),
+                           .whole = whole,
+                           .writable = partition.tenure.writable,
+                           .earliest_rewind = whole ? state.checkpoints.front().high.position : 0};
+}
+
+Task<Position> FindPosition(Partition& partition, FindPositionBefore request) {
+  co_await partition.ConfirmLast();
+  co_return co_await partition.log.LastBefore(request.time_ms);
+}
+
+Task<Empty> Rewind(Partition& partition, RewindLog request) {
+  co_await partition.Rewind(request.last, request.settings_version);
+  co_return {};
+}
+
+template <class Request, class Reply = typename Request::Reply>
+Task<Reply> InLog(LogHost& host, Task<Reply> (*work)(Partition&, Request), Request request) {
+  co_await host.WaitIfOpening(request.log);
+  Partition& partition = host.Get(request.log).partition;
+  co_return co_await Start(partition.scope, work(partition, std::move(request))).Get();
+}
+
+template <class Request, class Reply = typename Request::Reply>
+void HandleInLog(RpcServer& server, LogHost& host, Task<Reply> (*work)(Partition&, Request)) {
+  server.Handle<Request>(
+      [&host, work](Request request) { return InLog(host, work, std::move(request)); });
+}
+
+}  // namespace
+
+void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
+  server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  server.Handle<Probe>([&host](Probe request) { return OnProbe(host, std::move(request)); });
+  server.Handle<Batch>([&host](Batch request) { return ToSink(host, std::move(request)); });
+  server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });
+  HandleInLog(server, host, FlushAndTrim);
+  HandleInLog(server, host, Scrub);
+  HandleInLog(server, host, ReadEntries);
+  HandleInLog(server, host, Describe);
+  HandleInLog(server, host, FindPosition);
+  HandleInLog(server, host, Rewind);
+}
+
+}  // namespace harbor

@@ -1,0 +1,148 @@
+#include "node/membership.h"
+
+#include <spdlog/spdlog.h>
+
+namespace harbor {
+
+Task<> Membership::Load() {
+  identity_ = co_await LoadIdentity(disk_);
+  if (!identity_) co_return;
+  if (identity_->node != self_.name) {
+    Fail(Fault::kRefused, "the data folder belongs to node {}, not {}", identity_->node,
+         self_.name);
+  }
+  store_.RequireGeneration(identity_->generation);
+}
+
+Task<> Membership::Join() {
+  std::string last_problem;
+  while (true) {
+    auto joined = co_await Try(TryToJoin());
+    if (joined.ok() || joined.Is(Fault::kRefused)) {
+      *joined;
+      co_return;
+    }
+    if (std::exchange(last_problem, joined.error().what()) != joined.error().what()) {
+      spdlog::warn("waiting to join: {}", last_problem);
+    }
+    co_await Sleep(200ms);
+  }
+}
+
+Task<> Membership::TryToJoin() {
+  View view = co_await ReadView(cluster_.meta());
+  if (view.settings.version == 0) {
+    co_await Create();
+    view = co_await ReadView(cluster_.meta());
+  }
+  co_await CheckSettings(view.settings);
+  const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
+  co_await Register(view, disk_is_new);
+  co_await Adopt(view.settings.id, view.settings.generation);
+  view = co_await ReadView(cluster_.meta());
+  if (view.Find(self_.id()) == nullptr) Fail(Fault::kUnavailable, "etcd lost this node's record");
+  cluster_.Reset(std::move(view));
+}
+
+Task<> Membership::Create() {
+  // Starting afresh would make orphans of all that this node holds.
+  if (co_await HoldsBlocks()) {
+    Fail(Fault::kUnavailable, "etcd is empty, but this node has data; run `harbor recover`");
+  }
+  Settings settings = initial_;
+  settings.version = 1;
+  settings.id = ClusterId{Random() | 1};
+  settings.era = settings.role == Role::kPrimary ? 1 : 0;
+  co_await cluster_.meta().Commit(
+      {.expect = {{SettingsKey(), 0}}, .put = {{SettingsKey(), PackMeta(settings)}}});
+}
+
+Task<> Membership::CheckSettings(const Settings& settings) {
+  if (settings.name != initial_.name) {
+    Fail(Fault::kRefused, "etcd holds cluster {}, not {}", settings.name, initial_.name);
+  }
+  if (settings.code != initial_.code || settings.logs != initial_.logs) {
+    Fail(Fault::kRefused,
+         "the cluster was created with {} logs and code ({},{}), which cannot change",
+         settings.logs, settings.code.k, settings.code.m);
+  }
+  if (!identity_) co_return;
+  const bool foreign = identity_->cluster != settings.id && co_await HoldsBlocks();
+  if (foreign || identity_->generation > settings.generation) {
+    Fail(Fault::kUnavailable, "etcd does not match this node's data; run `harbor recover`");
+  }
+}
+
+Task<bool> Membership::HoldsBlocks() {
+  for (uint32_t log = 0; log < initial_.logs; ++log) {
+    const CopyList list = co_await cluster_.network().Call(self_.address, ListCopies{LogId{log}});
+    if (!list.copies.empty()) co_return true;
+  }
+  co_return false;
+}
+
+Task<> Membership::Register(const View& view, bool disk_is_new) {
+  Member record = self_;
+  record.up = true;
+  record.since_ms = WallNow();
+  record.full = store_.usage().full;
+  if (const Member* known = view.Find(self_.id())) {
+    if (known->name != self_.name) {
+      Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
+    }
+    if (known->duty == Duty::kEvicted && !disk_is_new) {
+      Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
+    }
+    if (known->duty == Duty::kDraining) record.duty = Duty::kDraining;
+  }
+  const std::string key = MemberKey(self_.name);
+  const auto outcome = co_await cluster_.meta().Commit(
+      {.expect = {{key, view.RevisionOf(key)}}, .put = {{key, PackMeta(record)}}});
+  if (!outcome.applied) Fail(Fault::kUnavailable, "this node's record changed meanwhile");
+}
+
+Task<> Membership::Adopt(ClusterId cluster, uint32_t generation) {
+  const auto turn = co_await saving_.Lock();
+  if (identity_ && identity_->cluster == cluster && identity_->generation >= generation) co_return;
+  const Identity identity{cluster, self_.name, generation};
+  co_await SaveIdentity(disk_, identity);
+  identity_ = identity;
+  store_.RequireGeneration(generation);
+}
+
+Task<> Membership::KeepRecord() {
+  while (identity_->generation <= cluster_.settings().generation) {
+    co_await Sleep(200ms);
+    const bool full = store_.usage().full;
+    const std::string key = MemberKey(self_.name);
+    Member record = *cluster_.view().Find(self_.id());
+    if (std::exchange(record.full, full) == full || record.incarnation != self_.incarnation)
+      continue;
+    const auto published =
+        co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},
+                                      .put = {{key, PackMeta(record)}},
+                                      .get = {key}}));
+  }
+}
+
+Task<> Membership::AnnounceStop() {
+  const auto stop = [incarnation = self_.incarnation](Member& member) {
+    if (member.incarnation == incarnation) member.stopping = true;
+  };
+  co_await UpdateMember(cluster_.meta(), self_.name, stop);
+}
+
+NodeIdentity Membership::Describe() const {
+  const Identity identity = identity_.value_or(Identity{});
+  return {self_, identity.cluster, identity.generation};
+}
+
+Task<Empty> Membership::Raise(RaiseGeneration request) {
+  if (identity_ && identity_->cluster != request.cluster && co_await HoldsBlocks()) {
+    Fail(Fault::kRefused, "node {} holds another cluster's data", self_.name);
+  }
+  co_await Adopt(request.cluster, request.generation);
+  co_return {};
+}
+
+}  // namespace harbor

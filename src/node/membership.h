@@ -1,0 +1,49 @@
+#pragma once
+
+#include "node/core_options.h"
+#include "node/identity.h"
+#include "node/messages.h"
+
+namespace harbor {
+
+// This node's standing in its cluster: joining it, and keeping its own record true.
+class Membership {
+ public:
+  Membership(Cluster& cluster, std::shared_ptr<Disk> disk, BlockStore& store, Member self,
+             Settings initial)
+      : cluster_(cluster),
+        disk_(std::move(disk)),
+        store_(store),
+        self_(std::move(self)),
+        initial_(std::move(initial)) {}
+
+  // Reads the identity file. Throws if the disk is another node's.
+  Task<> Load();
+  // Creates the cluster if there is none, registers, and fills the view. Waits while etcd is down
+  // or holds something else than this node's cluster. Throws kRefused if the node must not join.
+  Task<> Join();
+  // Publishes whether the disk is full. Ends when this node has been told of a later generation.
+  Task<> KeepRecord();
+  Task<> AnnounceStop();
+
+  NodeIdentity Describe() const;
+  Task<Empty> Raise(RaiseGeneration request);
+
+ private:
+  Task<> TryToJoin();
+  Task<> Create();
+  Task<> CheckSettings(const Settings& settings);
+  Task<bool> HoldsBlocks();
+  Task<> Register(const View& view, bool disk_is_new);
+  Task<> Adopt(ClusterId cluster, uint32_t generation);
+
+  Cluster& cluster_;
+  std::shared_ptr<Disk> disk_;
+  BlockStore& store_;
+  Member self_;
+  Settings initial_;
+  std::optional<Identity> identity_;
+  Mutex saving_;
+};
+
+}  // namespace harbor
