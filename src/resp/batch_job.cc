@@ -78,8 +78,8 @@ void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
 
 void BatchJob::Allow(size_t buffer_bytes) {
   if (buffer_bytes - reply_start_ > context_->max_reply_bytes) {
-    Fail(Fault::kInvalid, "reply would exceed the limit of {} MiB; ask for less at a time",
-         context_->max_reply_bytes / kMiB);
+    Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
+         context_->max_reply_bytes);
   }
   if (plan_.prepaid || buffer_bytes <= kFreeBytes + borrowed_bytes_) return;
   const size_t more = buffer_bytes - borrowed_bytes_;

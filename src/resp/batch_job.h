@@ -17,7 +17,7 @@ struct JobContext {
 // The replies to consecutive requests.
 struct Answers {
   Bytes text;
-  std::vector<uint32_t> ends;
+  std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
 };

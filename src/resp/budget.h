@@ -45,6 +45,8 @@ class Budget::Account {
   // States all that the connection holds now.
   void Hold(size_t bytes);
   bool MayGrow(size_t by_bytes);
+  // Whether others are waiting for room while this one holds more than its allowance.
+  bool in_the_way() const { return held_ > kAllowanceBytes && !budget_.waiting_.empty(); }
 
  private:
   Budget& budget_;

@@ -153,9 +153,11 @@ void Connection::CheckTimeouts(Instant now) {
 bool Connection::TimedOut(Instant now) const {
   const RespOptions& options = node_.options;
   if (!ever_logged_in_) return now - accepted_ > options.login_timeout;
-  if (!output_.empty()) return now - last_written_ > options.stall_timeout;
+  // A client gets less patience while others wait for the memory that it holds.
+  const Duration stall_limit = options.stall_timeout / (session_->in_the_way() ? 10 : 1);
+  if (!output_.empty()) return now - last_written_ > stall_limit;
   if (!reading_ || !session_->idle()) return false;
-  const Duration limit = session_->expects_more() ? options.stall_timeout : options.idle_timeout;
+  const Duration limit = session_->expects_more() ? stall_limit : options.idle_timeout;
   return limit != 0s && now - last_progress_ > limit;
 }
 

@@ -36,6 +36,7 @@ class Session {
   bool blocked() const { return lone_ && lone_->started; }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
+  bool in_the_way() const { return account_.in_the_way(); }
 
  private:
   // A command that runs by itself.

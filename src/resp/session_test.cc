@@ -102,7 +102,7 @@ TEST_F(SessionTest, AReplyOverTheLimitIsAnErrorAndUndoesItsTransaction) {
   options.max_reply_bytes = 2 * kMiB;
   Caller& caller = Connect();
   caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'v')}));
-  EXPECT_THAT(caller.Ask("MGET b b b;PING"), MatchesRegex("\\+OK -ERR .*2 MiB.* \\+PONG"));
+  EXPECT_THAT(caller.Ask("MGET b b b;PING"), MatchesRegex("\\+OK -ERR .*2097152.* \\+PONG"));
   EXPECT_THAT(caller.Ask("MULTI;GET b;GET b;GETDEL b;EXEC;EXISTS b"), EndsWith("at a time :1"));
 }
 
@@ -122,6 +122,8 @@ TEST_F(SessionTest, ClientsThatDoNotReadAreBoundedAndHurtNoOne) {
   EXPECT_EQ(polite.Ask("INCR {b}n;GET {b}n"), "+OK :1 $1 1");
   for (Caller* caller : greedy) {
     caller->SetReading(true);
+  }
+  for (Caller* caller : greedy) {
     EXPECT_EQ(std::exchange(caller->received, {}).size(),
               (caller == greedy[0] ? 100 : 10) * (kMiB + 12));
   }
