@@ -1,4 +1,4 @@
-harbor_layer(cli USES status local)
+harbor_layer(cli USES status local load)
 
 # Verbs register themselves, so nothing refers to their object files.
 add_executable(harbor main.cc)

@@ -30,9 +30,15 @@ Client::Exchange Client::Send(const std::string& address, BytesView commands, si
   // Notice connections that closed while idle, so that they cause no unknown outcome.
   io_->restart();
   io_->poll();
-  io_->restart();
+  Connect(address);
+  last_address_ = address;
+  return Continue(commands, count, patience);
+}
 
-  Connection& connection = Connect(address);
+Client::Exchange Client::Continue(BytesView commands, size_t count, Duration patience) {
+  const std::string& address = last_address_;
+  Connection& connection = connections_.at(address);
+  io_->restart();
   calling_ = address;
   exchange_ = {.sent = connection.ready()};
   connection.output() += commands;

@@ -20,6 +20,9 @@ class Client {
 
   // Sends encoded commands, and waits for `count` replies or `patience` of silence.
   Exchange Send(const std::string& address, BytesView commands, size_t count, Duration patience);
+  // The same, on the connection of the last call, which did not fail and may have begun a WATCH.
+  Exchange Continue(BytesView commands, size_t count, Duration patience);
+  void Disconnect(const std::string& address) { connections_.erase(address); }
   // Throws if there is no reply.
   Reply Call(const std::string& address, const Command& command, Duration patience);
 
@@ -29,6 +32,7 @@ class Client {
   const Credentials credentials_;
   const std::unique_ptr<boost::asio::io_context> io_;
   std::map<std::string, Connection> connections_;
+  std::string last_address_;
   std::string calling_;
   Exchange exchange_;
 };

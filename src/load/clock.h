@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "base/types.h"
 
 namespace harbor::load {
@@ -15,5 +17,15 @@ inline Duration SinceUnixEpoch() {
 
 inline Duration FromSeconds(double seconds) { return Duration(int64_t(seconds * 1e6)); }
 inline double ToSeconds(Duration duration) { return duration.count() / 1e6; }
+
+// In UTC, to the microsecond.
+inline std::string TimeOfDay(Instant time) {
+  if (time == Instant::min()) return "the start";
+  if (time == Instant::max()) return "the end";
+  static const Duration kOffset = SinceUnixEpoch() - Now().time_since_epoch();
+  const std::chrono::hh_mm_ss day((time.time_since_epoch() + kOffset) % 24h);
+  return fmt::format("{:02}:{:02}:{:02}.{:06}", day.hours().count(), day.minutes().count(),
+                     day.seconds().count(), day.subseconds().count());
+}
 
 }  // namespace harbor::load

@@ -1,0 +1,222 @@
+#include "load/chaos/nemesis.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "load/clock.h"
+
+namespace harbor::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxFlips = 20;
+
+// The node may be writing and deleting these files, so any step may find one gone.
+size_t FlipBits(const fs::path& folder, Dice& dice) {
+  std::vector<fs::path> files;
+  std::error_code error;
+  for (fs::recursive_directory_iterator item(folder, error), end; !error && item != end;
+       item.increment(error)) {
+    std::error_code gone;
+    if (item->is_regular_file(gone)) files.push_back(item->path());
+  }
+  std::ranges::sort(files);
+
+  size_t flipped = 0;
+  for (size_t tries = 1 + dice.Below(kMaxFlips); tries > 0 && !files.empty(); --tries) {
+    std::fstream file(dice.Pick(files), std::ios::in | std::ios::out | std::ios::binary);
+    const std::streamoff size = file.seekg(0, std::ios::end).tellg();
+    if (size <= 0) continue;
+    const std::streamoff offset = dice.Below(size);
+    const int byte = file.seekg(offset).get();
+    if (file.seekp(offset).put(char(byte ^ (1 << dice.Below(8)))).flush()) ++flipped;
+  }
+  return flipped;
+}
+
+}  // namespace
+
+const std::map<std::string, Mishap>& MishapsByName() {
+  using enum Mishap;
+  static const std::map<std::string, Mishap> kNames = {
+      {"kill", kKill},         {"stop", kStop},
+      {"pause", kPause},       {"wipe", kWipe},
+      {"rollback", kRollback}, {"rot", kRot},
+      {"etcd", kEtcd},         {"checkpoint", kCheckpoint},
+      {"link", kLink},         {"switchover", kSwitchover},
+      {"promote", kPromote}};
+  return kNames;
+}
+
+std::string NameOf(Mishap mishap) {
+  return std::ranges::find(MishapsByName(), mishap, &std::pair<const std::string, Mishap>::second)
+      ->first;
+}
+
+void Retry(Duration patience, const std::function<void()>& attempt) {
+  const Instant deadline = Now() + patience;
+  while (true) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      if (Now() > deadline) Fail(error.fault(), "after {} s, {}", patience / 1s, error.what());
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+Nemesis::Nemesis(Testbed& testbed, std::string cluster, size_t tolerance, Dice dice,
+                 Duration patience)
+    : testbed_(testbed),
+      cluster_(std::move(cluster)),
+      tolerance_(tolerance),
+      dice_(dice),
+      patience_(patience),
+      nodes_(testbed.Names(cluster_, "node")) {}
+
+Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
+  if (damaged_.size() == tolerance_) AwaitRepair();
+  const Mishap mishap = dice_.Pick(choices);
+  if (mishap == Mishap::kKill) Restart(PickVictims(), SIGKILL);
+  if (mishap == Mishap::kStop) Restart(PickVictims(), SIGTERM);
+  if (mishap == Mishap::kPause) Pause(PickVictims());
+  if (mishap == Mishap::kWipe) Wipe();
+  if (mishap == Mishap::kRollback) Rollback();
+  if (mishap == Mishap::kRot) Rot();
+  if (mishap == Mishap::kEtcd) BreakEtcd();
+  if (mishap == Mishap::kCheckpoint) Checkpoint();
+  Hold(0s, 1s);
+  return mishap;
+}
+
+void Nemesis::AwaitRepair() {
+  Note("await repair of", {damaged_.begin(), damaged_.end()});
+  Retry(patience_, [&] {
+    testbed_.OnCluster(cluster_, {"scrub"});
+    const nlohmann::json stripes = testbed_.Status(cluster_)["stripes"];
+    if (stripes["degraded"] != 0 || stripes["unreadable"] != 0) {
+      Fail(Fault::kUnavailable, "{} is not repaired: {}", cluster_, stripes.dump());
+    }
+  });
+  damaged_.clear();
+  Note("repaired", {});
+}
+
+Nemesis::Names Nemesis::Choose(Names names, size_t count) {
+  count = std::min(count, names.size());
+  for (size_t i = 0; i < count; ++i) {
+    std::swap(names[i], names[i + dice_.Below(names.size() - i)]);
+  }
+  names.resize(count);
+  return names;
+}
+
+std::vector<std::string> Nemesis::PickVictims() {
+  const size_t room = tolerance_ - damaged_.size();
+  return Choose(nodes_, dice_.OneIn(2) ? 1 : 1 + dice_.Below(room));
+}
+
+void Nemesis::Note(std::string_view what, const Names& names) {
+  testbed_.Note(fmt::format("{}: {} {}", cluster_, what, fmt::join(names, " ")));
+}
+
+void Nemesis::Hold(Duration least, Duration most) {
+  std::this_thread::sleep_for(dice_.Between(least, most));
+}
+
+void Nemesis::Restart(const Names& victims, int signal, const std::function<void()>& while_down) {
+  Note(signal == SIGKILL ? "kill" : "stop", victims);
+  // Sometimes one at a time, so that a later victim dies while it takes over from an earlier.
+  if (dice_.OneIn(2)) {
+    for (const std::string& victim : victims) {
+      testbed_.End({victim}, signal);
+      Hold(0s, 300ms);
+    }
+  }
+  testbed_.End(victims, signal);
+  while_down();
+  Hold(0s, dice_.OneIn(4) ? 0s : 1500ms);
+  Note("start", victims);
+  testbed_.Start(victims);
+}
+
+void Nemesis::Pause(const Names& victims) {
+  Note("pause", victims);
+  testbed_.Signal(victims, SIGSTOP);
+  Hold(200ms, 4s);
+  Note("resume", victims);
+  testbed_.Signal(victims, SIGCONT);
+}
+
+void Nemesis::Wipe() {
+  const Names victims = PickVictims();
+  damaged_.insert(victims.begin(), victims.end());
+  Restart(victims, SIGKILL, [&] {
+    Note("wipe", victims);
+    for (const std::string& victim : victims) {
+      fs::remove_all(testbed_.DataOf(victim));
+    }
+  });
+}
+
+// Each rollback restores the disk that the one before it copied.
+void Nemesis::Rollback() {
+  const fs::path backup = testbed_.folder() / (cluster_ + "-chaos-backup");
+  if (!backed_up_.empty()) {
+    damaged_.insert(backed_up_);
+    Restart({backed_up_}, SIGKILL, [&] {
+      Note("roll back", {backed_up_});
+      fs::remove_all(testbed_.DataOf(backed_up_));
+      fs::rename(backup, testbed_.DataOf(backed_up_));
+    });
+    backed_up_.clear();
+    if (damaged_.size() == tolerance_) return;
+  }
+  backed_up_ = dice_.Pick(nodes_);
+  Restart({backed_up_}, SIGKILL, [&] {
+    Note("copy the disk of", {backed_up_});
+    fs::remove_all(backup);
+    fs::copy(testbed_.DataOf(backed_up_), backup, fs::copy_options::recursive);
+  });
+}
+
+void Nemesis::Rot() {
+  const Names victims = PickVictims();
+  damaged_.insert(victims.begin(), victims.end());
+  // The number of files differs from run to run, and must not shift later choices.
+  Dice places(dice_.Below(UINT64_MAX), 0);
+  const auto flip = [&] {
+    for (const std::string& victim : victims) {
+      const size_t flipped = FlipBits(testbed_.DataOf(victim) / "blocks", places);
+      Note(fmt::format("flip {} bits of", flipped), {victim});
+    }
+  };
+  dice_.OneIn(2) ? flip() : Restart(victims, SIGKILL, flip);
+}
+
+void Nemesis::BreakEtcd() {
+  const Names all = testbed_.Names(cluster_, "etcd");
+  const Names members = Choose(all, 1 + dice_.Below(all.size()));
+  if (dice_.OneIn(3)) return Pause(members);
+  if (dice_.OneIn(2)) return Restart(members, SIGKILL);
+  // A node dies while nobody can be made its heir.
+  const Names victims = PickVictims();
+  Note("kill", members);
+  testbed_.End(members, SIGKILL);
+  Restart(victims, SIGKILL, [&] {
+    Hold(0s, 2s);
+    Note("start", members);
+    testbed_.Start(members);
+  });
+}
+
+void Nemesis::Checkpoint() {
+  Note("checkpoint", {});
+  Retry(patience_, [&] { testbed_.OnCluster(cluster_, {"checkpoint"}); });
+}
+
+}  // namespace harbor::load

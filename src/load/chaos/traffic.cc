@@ -1,0 +1,60 @@
+#include "load/chaos/traffic.h"
+
+namespace harbor::load {
+namespace {
+
+constexpr Duration kThinkTime = 4ms;
+constexpr uint32_t kParallelLogs = 16;
+
+}  // namespace
+
+Traffic::Traffic(Recorder& recorder, uint64_t seed, uint32_t users, const BenchOptions& bench) {
+  for (uint32_t i = 0; i < users; ++i) {
+    users_.emplace_back([&recorder, seed, i](std::stop_token stop) {
+      User user(recorder, Dice(seed, i), true);
+      while (!stop.stop_requested()) {
+        user.Act();
+        std::this_thread::sleep_for(kThinkTime);
+      }
+    });
+  }
+  inspector_ = std::jthread([&recorder, seed, users](std::stop_token stop) {
+    User user(recorder, Dice(seed, users), true);
+    for (uint32_t turn = 0; !stop.stop_requested(); ++turn) {
+      user.Inspect(turn % recorder.source().logs());
+      std::this_thread::sleep_for(kThinkTime);
+    }
+  });
+  if (bench.rate == 0) return;
+  bench_ = std::async(std::launch::async, [this, &recorder, bench] {
+    return RunBench(recorder.source().router(), bench, bench_control_);
+  });
+}
+
+std::optional<Record> Traffic::Stop() {
+  bench_control_.stop = true;
+  for (std::jthread& user : users_) {
+    user.request_stop();
+  }
+  StopInspecting();
+  users_.clear();
+  if (!bench_.valid()) return std::nullopt;
+  return bench_.get();
+}
+
+void ForEachLog(Recorder& recorder, const std::function<void(User&, uint32_t log)>& visit) {
+  std::vector<std::future<void>> running;
+  for (uint32_t first = 0; first < kParallelLogs; ++first) {
+    running.push_back(std::async(std::launch::async, [&, first] {
+      User user(recorder, Dice(0, first), false);
+      for (uint32_t log = first; log < recorder.source().logs(); log += kParallelLogs) {
+        visit(user, log);
+      }
+    }));
+  }
+  for (std::future<void>& visits : running) {
+    visits.get();
+  }
+}
+
+}  // namespace harbor::load

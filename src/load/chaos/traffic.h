@@ -1,0 +1,32 @@
+#pragma once
+
+#include <future>
+
+#include "load/bench.h"
+#include "load/chaos/user.h"
+
+namespace harbor::load {
+
+// The load of one round: recorded users, an inspector of positions, and a bench.
+class Traffic {
+ public:
+  // A bench with a rate of 0 does not run.
+  Traffic(Recorder& recorder, uint64_t seed, uint32_t users, const BenchOptions& bench);
+  ~Traffic() { bench_control_.stop = true; }
+
+  // Positions obey other rules once the roles change.
+  void StopInspecting() { inspector_ = {}; }
+  // Returns the bench's record.
+  std::optional<Record> Stop();
+
+ private:
+  std::vector<std::jthread> users_;
+  std::jthread inspector_;
+  Control bench_control_;
+  std::future<Record> bench_;
+};
+
+// Runs `visit` for every log, several at once. Rethrows the first Error.
+void ForEachLog(Recorder& recorder, const std::function<void(User&, uint32_t log)>& visit);
+
+}  // namespace harbor::load
