@@ -53,9 +53,9 @@ groups:
         expr: max by (cluster) (harbor_log_staleness_seconds) > 30
         labels: {severity: critical}
         annotations:
-          summary: "A log of {{ $labels.cluster }} has had nothing from its source for {{ $value | humanizeDuration }}."
+          summary: "A log of {{ $labels.cluster }} has no entry newer than {{ $value | humanizeDuration }}."
 
-      # A standby that restarts during an outage has no staleness to report.
+      # A log that has never had an entry has no staleness.
       - alert: HarborSourceUnknown
         expr: |
           count by (cluster) (harbor_log_open == 1 unless harbor_log_staleness_seconds)
@@ -63,7 +63,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} logs of {{ $labels.cluster }} have not heard from a source."
+          summary: "{{ $value }} logs of {{ $labels.cluster }} have never heard from a source."
 
       - alert: HarborLogsUnserved
         expr: cluster:harbor_logs_unserved:count > 0

@@ -53,12 +53,12 @@ tests:
         alertname: HarborSourceSilent
         exp_alerts:
           - exp_labels: {severity: critical, cluster: dr}
-            exp_annotations: {summary: "A log of dr has had nothing from its source for 45s."}
+            exp_annotations: {summary: "A log of dr has no entry newer than 45s."}
       - eval_time: 3m
         alertname: HarborSourceUnknown
         exp_alerts:
           - exp_labels: {severity: critical, cluster: dr}
-            exp_annotations: {summary: "1 logs of dr have not heard from a source."}
+            exp_annotations: {summary: "1 logs of dr have never heard from a source."}
 
   - name: two claimants of one log do not make up for a log with none
     interval: 1m

@@ -155,31 +155,35 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
                       "It cannot be promoted until that is done."});
   } else if (peer.lag.logs_behind > 0 || (!peer.lag.current && !stuck.empty())) {
     AdviseOnLaggingPeer(report, name, stuck, advice);
+  } else if (!stuck.empty()) {
+    advice.push_back({Severity::kNote, "peer",
+                      fmt::format("Shipping {} to {}: {}.", stuck.Names(), name, stuck.Reason()),
+                      "That peer is current for now."});
   }
 }
 
-void AdviseOnSource(const SourceReport& source, AdviceList& advice) {
+void AdviseOnSource(const Report& report, AdviceList& advice) {
+  const SourceReport& source = *report.source;
+  const bool any_open = std::ranges::any_of(report.logs, &LogReport::open);
   const std::string name = source.name.value_or("The source");
   if (source.lag.logs_seeding > 0) {
     advice.push_back({Severity::kNote, "seeding",
                       fmt::format("This standby is being seeded, with {} to go.",
                                   CountText(source.lag.logs_seeding, "log", "logs")),
                       "It cannot be promoted until that is done."});
-  } else if (source.lag.logs_behind > 0 && source.worst_staleness_ms <= kCurrentWithinMs &&
-             source.worst_staleness_ms) {
-    advice.push_back(
-        {SeverityOf(source.lag), "lag",
-         fmt::format("{} is shipping, but this copy is {} behind.", name,
-                     SpanText(*source.lag.worst_known_ms)),
-         "If that does not shrink, check the link's capacity and both sites' clocks."});
+  } else if (source.lag.logs_behind > 0 && source.bytes_per_second > 0) {
+    advice.push_back({SeverityOf(source.lag), "lag",
+                      fmt::format("{} is shipping, but this copy is {} behind.", name,
+                                  SpanText(*source.lag.worst_known_ms)),
+                      "If that does not shrink, run `harbor status` there, and compare both sites' "
+                      "clocks."});
   } else if (source.lag.logs_behind > 0) {
     advice.push_back({SeverityOf(source.lag), "source",
-                      fmt::format("Nothing new has come for {}, for up to {}.",
-                                  CountText(source.lag.logs_behind, "log", "logs"),
+                      fmt::format("{} is silent, and this copy is {} behind.", name,
                                   SpanText(*source.lag.worst_known_ms)),
                       "Check the link and the primary. If the primary is lost, `harbor promote "
                       "--dry-run` shows what this copy holds."});
-  } else if (!source.name) {
+  } else if (!source.name && any_open) {
     advice.push_back({Severity::kWarning, "source", "No cluster is known to ship to this standby.",
                       "Check the link and the primary, or run `harbor peer add` there."});
   }
@@ -262,7 +266,7 @@ std::vector<Advice> Advise(const Report& report) {
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }
-  if (report.source) AdviseOnSource(*report.source, advice);
+  if (report.source) AdviseOnSource(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
   return {advice.begin(), advice.end()};
 }

@@ -38,6 +38,7 @@ void Meter::Count(const LogStatus& log) {
     before = found->second;
   }
   if (log.last > before.last) totals_.entries += log.last - before.last;
+  totals_.bytes_received += Increase(before.bytes_received, log.bytes_received);
   for (const auto& [name, peer] : log.peers) {
     totals_.bytes_sent[name] += Increase(before.peers[name].bytes_sent, peer.bytes_sent);
   }

@@ -74,7 +74,8 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
 
 std::string WhyUnclaimed(const Survey& survey, LogId log) {
   const Member* owner = survey.view.Find(survey.view.OwnerOf(log).node);
-  if (owner == nullptr || survey.readings.contains(owner->id())) return "no claim has been made yet";
+  if (owner == nullptr || survey.readings.contains(owner->id()))
+    return "no claim has been made yet";
   return "the last owner does not answer";
 }
 
@@ -104,10 +105,6 @@ LogReport ReportLog(const Survey& survey, LogId id, Claim claim) {
   report.log_bytes = log.log_bytes;
   report.source = UnlessEmpty(log.source);
   report.staleness_ms = log.staleness_ms;
-  // A standby that is catching up hears from its source all the time, and is still behind.
-  if (log.staleness_ms && report.last_time_ms) {
-    report.behind_ms = std::max(*log.staleness_ms, claim.node->time_ms - log.last_time_ms);
-  }
   for (const auto& [name, peer] : log.peers) {
     report.peers[name] = {peer.watermark, peer.lag_ms, peer.seeding, UnlessEmpty(peer.problem)};
   }
@@ -171,15 +168,15 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
   return result;
 }
 
-SourceReport ReportSource(const Survey&, const Report& report) {
+SourceReport ReportSource(const Survey& survey, const Report& report) {
   SourceReport source;
-  source.lag = SumUpLag(
-      report.logs, [](const LogReport& log) { return LogLag{log.behind_ms, log.seeding == true}; });
-  source.worst_staleness_ms =
-      SumUpLag(report.logs, [](const LogReport& log) { return LogLag{log.staleness_ms}; }).worst_ms;
+  source.lag = SumUpLag(report.logs, [](const LogReport& log) {
+    return LogLag{log.staleness_ms, log.seeding == true};
+  });
   for (const LogReport& log : report.logs) {
     if (log.source) source.name = log.source;
   }
+  source.bytes_per_second = SumRate(survey, &Rates::bytes_received);
   return source;
 }
 

@@ -55,8 +55,6 @@ struct LogReport {
   std::optional<uint64_t> log_bytes;
   std::optional<std::string> source;
   std::optional<int64_t> staleness_ms;
-  // On a standby: the staleness, or the age of the last entry if that is more.
-  std::optional<int64_t> behind_ms;
   std::map<std::string, LogPeerReport> peers;
 };
 
@@ -83,7 +81,6 @@ struct PeerReport {
 struct SourceReport {
   std::optional<std::string> name;
   Lag lag;
-  std::optional<int64_t> worst_staleness_ms;
   std::optional<double> bytes_per_second;
 };
 

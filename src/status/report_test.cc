@@ -110,11 +110,11 @@ TEST_F(ReportTest, SeedingIsNotCurrentOnEitherSide) {
 TEST_F(ReportTest, StandbyTellsASilentSourceFromCatchingUp) {
   MakeStandby();
   EXPECT_EQ(Status()["current"], true);
-  Log(4).last_time_ms = kNow - 600'000;
-  EXPECT_EQ(Status()["current"], false);
-  EXPECT_HAS(AdviceOn("lag"), "10 min behind");
   Log(4).staleness_ms = 600'000;
+  EXPECT_EQ(Status()["current"], false);
   EXPECT_HAS(AdviceOn("source"), "promote --dry-run");
+  Reading(4).rates->bytes_received = 1e6;
+  EXPECT_HAS(AdviceOn("lag"), "is shipping, but this copy is 10 min behind");
 }
 
 TEST_F(ReportTest, UnsurveyedStripesAreNotHealthyButKnownLossesCount) {

@@ -99,6 +99,7 @@ void ShowMirror(const Report& report, Screen& screen) {
   for (const auto& [name, peer] : report.peers) {
     screen.Row("Peer", fmt::format("{}: {}", name, LagText(peer.lag)),
                peer.lag.current ? kGood : kBad);
+    if (report.source) continue;  // What a standby has yet to pass on is still at its source.
     screen.Row("Would lose", LossText(peer));
     std::string link = LinkText(peer.bytes_per_second);
     if (peer.limit_bytes_per_second) link += " of " + LinkText(*peer.limit_bytes_per_second);

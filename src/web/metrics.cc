@@ -78,13 +78,15 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   node.Counter("harbor_repair_rebuilt_bytes_total", status.repair.bytes_rebuilt, "Bytes rebuilt.");
   node.Counter("harbor_entries_total", figures.totals.entries,
                "Entries committed to this node's logs.");
+  node.Counter("harbor_link_received_bytes_total", figures.totals.bytes_received,
+               "Batch bytes taken from other clusters.");
   for (const auto& [name, bytes] : figures.totals.bytes_sent) {
     node.With("peer", name)
         .Counter("harbor_link_sent_bytes_total", bytes, "Batch bytes sent to the peer.");
   }
 }
 
-void AddLog(const Series& series, const LogStatus& log, WallMs now_ms) {
+void AddLog(const Series& series, const LogStatus& log) {
   series.Gauge("harbor_log_open", log.open, "1 if the log is served here, 0 while it is opening.");
   if (!log.open) return;
   series.Gauge("harbor_log_first_position", log.first, "The first entry that is kept.");
@@ -92,14 +94,8 @@ void AddLog(const Series& series, const LogStatus& log, WallMs now_ms) {
   series.Gauge("harbor_log_applied_position", log.applied, "The last entry applied to the state.");
   series.Gauge("harbor_log_retained_bytes", log.log_bytes, "Bytes of log kept, before coding.");
   series.Gauge("harbor_log_seeding", log.seeding, "Whether this copy is still being seeded.");
-  if (log.last_time_ms != 0) {
-    series.Gauge("harbor_log_last_entry_age_seconds", Seconds(now_ms - log.last_time_ms),
-                 "The age of the last entry. Idle logs write heartbeats.");
-  }
-  if (log.role == Role::kStandby) {
-    series.Gauge("harbor_log_staleness_seconds", Seconds(log.staleness_ms),
-                 "On a standby. Grows while the source is silent.");
-  }
+  series.Gauge("harbor_log_staleness_seconds", Seconds(log.staleness_ms),
+               "On a standby, the age of the last entry. Idle logs write heartbeats.");
   for (const auto& [name, peer] : log.peers) {
     const Series shipped = series.With("peer", name);
     shipped.Gauge("harbor_peer_lag_seconds", Seconds(peer.lag_ms),
@@ -191,7 +187,7 @@ std::string MetricsText(const NodeFigures& figures) {
   AddCluster(node, figures.view);
   AddNode(node, figures);
   for (const LogStatus& log : status.logs) {
-    AddLog(node.With("log", std::to_string(Raw(log.id))), log, figures.reading.time_ms);
+    AddLog(node.With("log", std::to_string(Raw(log.id))), log);
   }
   AddStripes(node, status, figures.view.settings.code);
   AddClients(node, figures.clients);

@@ -1,16 +1,34 @@
 #include "web/server.h"
 
+#include <openssl/evp.h>
+
+#include <boost/algorithm/string/predicate.hpp>
 #include <filesystem>
 
+#include "resp/authenticator.h"
 #include "status/reporter.h"
 #include "web/dashboard.h"
-#include "web/doorman.h"
 #include "web/http_port.h"
 #include "web/metrics.h"
 #include "web/shared_report.h"
 
 namespace harbor {
 namespace {
+
+// "user:password" from an Authorization header, or empty if it holds none.
+Bytes DecodeBasic(std::string_view header) {
+  constexpr std::string_view kScheme = "Basic ";
+  if (!boost::algorithm::istarts_with(header, kScheme)) return {};
+  const std::string_view text = header.substr(kScheme.size());
+  Bytes decoded(text.size(), '\0');
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(decoded.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
+  // OpenSSL decodes the padding too, as zeros.
+  const int padding = text.ends_with("==") ? 2 : text.ends_with('=');
+  decoded.resize(std::max(0, size - padding));
+  return decoded;
+}
 
 HttpReply ServeFile(std::string_view path) {
   static const std::map<std::string, std::string_view> kTypes = {
@@ -32,7 +50,7 @@ class Server final : public WebServer {
  public:
   Server(boost::asio::io_context& io, const Address& address, const WebOptions& options,
          TlsSource tls)
-      : doorman_(options.users),
+      : authenticator_(options.users),
         port_(io, address, options, std::move(tls), std::bind_front(&Server::Answer, this)) {}
 
   void Attach(Core& core, const RespCounters& clients) override { node_.emplace(core, clients); }
@@ -51,12 +69,22 @@ class Server final : public WebServer {
   Task<HttpReply> Answer(HttpRequest request) {
     if (request.path == "/healthz") co_return TextReply(200, "alive");
     if (request.path == "/readyz") co_return Readiness();
-    if (!co_await doorman_.Admits(request.authorization)) {
+    if (!co_await Admits(request.authorization)) {
       co_return TextReply(401, "give the name and password of one of the cluster's users");
     }
     if (request.path == "/metrics") co_return co_await Metrics();
     if (request.path != "/api/status") co_return ServeFile(request.path);
     co_return HttpReply{.content_type = "application/json", .body = co_await node().report.Get()};
+  }
+
+  Task<bool> Admits(std::string authorization) {
+    if (!authenticator_.required()) co_return true;
+    const Bytes credentials = DecodeBasic(authorization);
+    const size_t colon = credentials.find(':');
+    if (colon == Bytes::npos) co_return false;
+    const BytesView both = credentials;
+    const User* user = co_await authenticator_.Check(both.substr(0, colon), both.substr(colon + 1));
+    co_return user != nullptr && user->access != Access::kNone;
   }
 
   // Anyone may ask, so the answer names nothing.
@@ -90,7 +118,7 @@ class Server final : public WebServer {
     return *node_;
   }
 
-  Doorman doorman_;
+  resp::Authenticator authenticator_;
   Mutex scraping_;  // Many scrapes at once take one thread, not one each.
   std::optional<Node> node_;
   HttpPort port_;

@@ -18,7 +18,7 @@ export function copiesOf(report) {
       key: "of this copy",
       own: true,
       summary: report.source,
-      lagOf: (log) => log.behind_ms,
+      lagOf: (log) => log.staleness_ms,
       problemOf: (log) => log.problem,
     });
   }

@@ -38,10 +38,10 @@ function showReport() {
   showStripes(report);
   showRepair(report);
   showLink(copy);
-  showLogs(report, copy);
   drawLagChart(history);
   drawHeatMap(history, report.logs);
   drawLinkChart(history);
+  showLogs(report, copy); // Last, since it fills the room that the others leave.
   refreshTip();
 }
 

@@ -1,7 +1,7 @@
 import { bar, byId, html, withTip } from "./dom.js";
 import { count, counted, linkRate, size, span } from "./words.js";
 
-const MOST_LOG_ROWS = 5;
+const LOG_ROW_HEIGHT = 26;
 // With more domains than this, nodes are drawn as bare dots.
 const MOST_DOMAIN_BOXES = 72;
 
@@ -101,7 +101,8 @@ export function showLink(copy) {
 export function showLogs(report, copy) {
   const lagOf = copy?.lagOf ?? (() => null);
   const rank = (log) => lagOf(log) ?? Number.MAX_SAFE_INTEGER;
-  const rows = report.logs.toSorted((a, b) => rank(b) - rank(a)).slice(0, MOST_LOG_ROWS).map((log) => {
+  const room = Math.floor(byId("log-room").clientHeight / LOG_ROW_HEIGHT) - 1;
+  const rows = report.logs.toSorted((a, b) => rank(b) - rank(a)).slice(0, room).map((log) => {
     const cells = [String(log.id), log.owner ?? "none", count(log.last), span(lagOf(log))];
     const problem = copy?.problemOf(log);
     const row = html("tr", problem ? "critical" : "", ...cells.map((text) => html("td", "", text)));
