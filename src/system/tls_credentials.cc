@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/asio/ssl/context.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "system/openssl.h"
@@ -104,6 +105,8 @@ struct TlsCredentials::Loaded {
       RequireOpenSsl(SSL_CTX_add1_chain_cert(context, chain[index].get()), "use the certificate");
     }
     SSL_CTX_set_min_proto_version(context, lowest_version);
+    // The default list can lead to a curve that triples the cost of a handshake.
+    SSL_CTX_set1_groups_list(context, "X25519:P-256");
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
     // A resumed session would skip the check of the certificate.
     SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
@@ -154,9 +157,12 @@ uint64_t TlsCredentials::Refresh() {
     stamp_ = std::move(stamp);
     loaded_ = std::make_unique<Loaded>(files_);
     ++version_;
+    problem_.clear();
     spdlog::info("loaded the changed certificate files");
   } catch (const Error& error) {
-    spdlog::warn("keeping the certificates loaded before: {}", error.what());
+    if (std::exchange(problem_, error.what()) != error.what()) {
+      spdlog::warn("keeping the certificates loaded before: {}", problem_);
+    }
     // The system's errors, such as a lack of descriptors, can pass with no change to the files.
     if (error.fault() == Fault::kIo) stamp_.clear();
   }

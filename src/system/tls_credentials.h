@@ -51,6 +51,7 @@ class TlsCredentials {
 
   const TlsFiles files_;
   std::string stamp_;
+  std::string problem_;  // The last one logged.
   uint64_t version_ = 0;
   std::unique_ptr<Loaded> loaded_;
 };
