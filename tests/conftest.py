@@ -1,6 +1,6 @@
 import pytest
 
-from harness import HARBOR, Pair, PortRange
+from harness import HARBOR, Pair, PortRange, Site
 
 
 def _pair_starter(tmp_path_factory):
@@ -45,3 +45,18 @@ def ports():
     reserved = PortRange()
     yield reserved
     reserved.release()
+
+
+@pytest.fixture
+def init_site(tmp_path):
+    """A function that takes a name and more arguments for `harbor init`, and returns a Site."""
+    sites = []
+
+    def init(name, *args):
+        sites.append(Site(tmp_path, name))
+        sites[-1].init(*args)
+        return sites[-1]
+
+    yield init
+    for site in sites:
+        site.close()

@@ -11,7 +11,7 @@ class CertsIssue : public Verb {
     AddConfigOption(app, path_);
     app.add_option("names", names_, "Nodes or etcd members; by default all, and the operator");
     app.add_option("--days", days_, "How long they are valid")
-        ->check(CLI::Range(1, 3650))
+        ->check(InRange(1, 3650))
         ->capture_default_str();
   }
 

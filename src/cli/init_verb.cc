@@ -19,7 +19,7 @@ class Init : public Verb {
     app.add_option("--role", role_, "primary or standby")->required();
     app.add_option("--code", code_, "By default 3x for a primary, and rs(10,4) for a standby");
     app.add_option("--logs", logs_, "By default the peer's number, or else one for each node")
-        ->check(CLI::Range(1U, kSlots));
+        ->check(InRange(1U, kSlots));
     placement_.Declare(app);
     app.add_option("--etcd-hosts", etcd_hosts_, "By default three machines in different domains")
         ->delimiter(',');

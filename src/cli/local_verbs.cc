@@ -67,9 +67,8 @@ class Link : public Verb {
     actions.add_flag("--cut", cut_, "Let nothing through, and tell nobody");
     actions.add_flag("--heal", heal_, "End a cut")->excludes("--cut");
     actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
-        ->check(CLI::Range(0.0, 1e6).description(""));
-    actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")
-        ->check(CLI::Range(0, 10'000).description(""));
+        ->check(InRange(0.0, 1e6));
+    actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")->check(InRange(0, 10'000));
     actions.add_flag("--stats", stats_, "Print the bytes carried each way, as JSON");
     actions.add_flag("--serve", serve_, "Be the link; 'harbor up' runs this");
     app.add_flag("--json")->description("Accepted for --stats, which is always JSON");

@@ -8,11 +8,11 @@ void NodePlacement::Declare(CLI::App& app) {
   app.add_option("--hosts", hosts_, "The machines, each HOST or HOST/DOMAIN; by default this one")
       ->delimiter(',');
   app.add_option("--nodes", nodes_, "How many nodes to deal out to the machines")
-      ->check(CLI::Range(1, 10'000));
+      ->check(InRange(1, 10'000));
   app.add_flag("--domain-per-node", domain_per_node_,
                "For tests: count each node as a failure domain, even if it shares a machine");
   app.add_option("--base-port", base_port_, "Each machine's ports start here")
-      ->check(CLI::Range(1, 65535))
+      ->check(InRange(1, 65535))
       ->capture_default_str();
 }
 

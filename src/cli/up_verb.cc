@@ -15,23 +15,23 @@ class Up : public Verb {
   void Declare(CLI::App& app) override {
     app.add_option("--dir", folder_, "The folder for files, data and logs")->required();
     primary_ = app.add_option("--primary", shape_.primary_nodes, "Nodes in the 3x cluster")
-                   ->check(CLI::Range(3, 2000))
+                   ->check(InRange(3, 2000))
                    ->capture_default_str();
     dr_ = app.add_option("--dr", shape_.dr_nodes, "Nodes in the rs(10,4) cluster")
-              ->check(CLI::Range(14, 2000))
+              ->check(InRange(14, 2000))
               ->capture_default_str();
     logs_ = app.add_option("--logs", shape_.logs, "Logs; by default one for each primary node")
-                ->check(CLI::Range(1U, kSlots));
+                ->check(InRange(1U, kSlots));
     app.add_option("--domains", shape_.domains,
                    "Failure domains in each cluster; by default each node is one");
     round_trip_ = app.add_option("--link-rtt-ms", round_trip_ms_, "The link's round trip")
-                      ->check(CLI::Range(0, 10'000).description(""))
+                      ->check(InRange(0, 10'000))
                       ->capture_default_str();
     cap_ = app.add_option("--link-mbit", mbit_, "The link's cap in each direction; 0 is none")
-               ->check(CLI::Range(0.0, 1e6).description(""))
+               ->check(InRange(0.0, 1e6))
                ->capture_default_str();
     app.add_option("--base-port", shape_.base_port, "The first client port")
-        ->check(CLI::Range(1, 65535))
+        ->check(InRange(1, 65535))
         ->capture_default_str();
     app.add_option("--set", settings_,
                    "A setting for both files, or for one as in dr:repair.delay=5s; repeatable")

@@ -53,4 +53,10 @@ void AddConfigOption(CLI::App& app, std::string& path);
 // The `--json` flag of verbs that report.
 void AddJsonFlag(CLI::App& app, bool& json);
 
+// A check for a number, which leaves --help uncluttered.
+template <class T>
+CLI::Validator InRange(T least, T most) {
+  return CLI::Range(least, most).description("");
+}
+
 }  // namespace harbor

@@ -17,11 +17,17 @@ std::vector<Address> Config::EtcdAddresses() const {
 }
 
 Peer Config::AsPeer() const {
-  // More than a code may lose, so that one answers whenever the cluster can.
-  const size_t count = std::min<size_t>(nodes.size(), 2 * core.initial.code.m + 4);
+  // The first node of each failure domain, then the second, and so on.
+  std::map<std::string, size_t> seen;
+  std::multimap<size_t, Address> by_turn;
+  for (const NodeConfig& node : nodes) {
+    by_turn.emplace(seen[node.domain]++, node.link_address);
+  }
+  // More than the code may lose, so that one answers whenever the cluster can.
+  const size_t count = 2 * core.initial.code.m + 4;
   Peer peer{.name = name()};
-  for (size_t i = 0; i < count; ++i) {
-    peer.addresses.push_back(nodes[i * nodes.size() / count].link_address);
+  for (const auto& [turn, address] : by_turn) {
+    if (peer.addresses.size() < count) peer.addresses.push_back(address);
   }
   return peer;
 }

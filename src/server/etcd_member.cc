@@ -85,6 +85,8 @@ std::vector<std::string> EtcdFlags(const Config& config, const EtcdMember& self,
       "--initial-cluster-token=harbor-" + config.name(),
       fmt::format("--initial-cluster-state={}", rejoining ? "existing" : "new"),
       "--pre-vote",
+      // A member with several addresses may call from one that its certificate does not name.
+      "--experimental-peer-skip-client-san-verification",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10m",
       "--snapshot-count=10000",

@@ -4,10 +4,11 @@ from harness.client import ClusterClient, Connection, ReplyError, slot_of
 from harness.command import HARBOR, ROOT, harbor, harbor_json
 from harness.pair import Pair
 from harness.ports import PortRange
+from harness.site import Site
 from harness.waiting import wait_until
 from harness.writer import Writer
 
 __all__ = [
-    "HARBOR", "ROOT", "ClusterClient", "Connection", "Pair", "PortRange", "ReplyError", "Writer",
-    "harbor", "harbor_json", "slot_of", "wait_until",
+    "HARBOR", "ROOT", "ClusterClient", "Connection", "Pair", "PortRange", "ReplyError", "Site",
+    "Writer", "harbor", "harbor_json", "slot_of", "wait_until",
 ]

@@ -11,7 +11,7 @@ from harness.command import HARBOR, harbor
 from harness.ports import PortRange
 from harness.waiting import wait_until
 
-_CRASH = re.compile(r".*(Sanitizer|runtime error:|broken invariant|terminate called).*", re.IGNORECASE)
+_CRASH = re.compile(r".*(Sanitizer|runtime error:|broken invariant|terminate called).*", re.I)
 
 
 class Pair:

@@ -1,0 +1,38 @@
+import collections
+import os
+import re
+from pathlib import Path
+
+DATA_BYTES = int(float(os.environ.get("HARBOR_OVERHEAD_BYTES", "2e9")))
+VALUE_BYTES = 50_000
+BATCH = 200
+
+
+def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(start_pair):
+    pair = start_pair(link_mbit=0, settings={"log.retention": "0"})
+    client = pair.client("primary")
+    mark = os.urandom(8).hex().encode()
+    count = DATA_BYTES // VALUE_BYTES
+    samples = {}
+    for first in range(0, count, BATCH):
+        values = {f"key:{i}": mark + b"%08d" % i + os.urandom(VALUE_BYTES - 24)
+                  for i in range(first, min(first + BATCH, count))}
+        client.pipeline([("SET", *item) for item in values.items()])
+        samples.update([values.popitem()])
+    pair.wait_mirrored()
+    pair.run("dr", "checkpoint")
+
+    assert 1.4 * DATA_BYTES <= pair.disk_bytes("dr") <= 1.5 * DATA_BYTES
+    pair.assert_holds("dr", samples)
+
+    # Data blocks hold plain bytes, so a second copy of a value would show its mark again.
+    copies = collections.Counter()
+    for node in pair.processes("dr", "node"):
+        pair.pause(node["name"])
+        files = [file for file in Path(node["data_dir"], "blocks").rglob("*") if file.is_file()]
+        assert sum(file.stat().st_size for file in files) < 0.2 * DATA_BYTES
+        for file in files:
+            if "journal" not in file.name:
+                copies.update(re.findall(mark + rb"(\d{8})", file.read_bytes()))
+    assert len(copies) > 0.99 * count
+    assert max(copies.values()) == 1
