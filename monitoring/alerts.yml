@@ -1,7 +1,8 @@
 # Prometheus alert rules for Harbor. Scrape /metrics on every node of every cluster, every 15 s or
 # more often. docs/monitoring.md says what to do about each alert.
 groups:
-  - name: harbor-figures
+  # One group, since only then do the alerts see this round's recorded figures.
+  - name: harbor
     rules:
       # A former owner may report a log for a moment after it was replaced, hence max and not sum.
       - record: cluster_peer:harbor_peer_lag_seconds:max
@@ -25,8 +26,6 @@ groups:
       - record: node:harbor_disk_seconds_until_full:estimate
         expr: harbor_disk_free_bytes / (-deriv(harbor_disk_free_bytes[15m]) > 0)
 
-  - name: harbor-mirror
-    rules:
       - alert: HarborLagHigh
         expr: cluster_peer:harbor_peer_lag_seconds:max > 3
         for: 1m
@@ -79,8 +78,6 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} is no longer the primary, and has not rejoined as a standby."
 
-  - name: harbor-storage
-    rules:
       - alert: HarborNodesDown
         expr: max by (cluster) (harbor_cluster_nodes_down) > 0
         for: 5m

@@ -175,7 +175,7 @@ TEST_F(WebServerTest, RefusesATakenPortAndAnOpenPortBeyondLoopback) {
   Listen();
   // The port is taken, so this test could not listen beyond loopback even if the guard failed.
   const Address wide = fmt::format("0.0.0.0:{}", server_->port());
-  EXPECT_HAS(refusal(wide, {.users = {{"ann"}}}, {}), "needs TLS and users");
+  EXPECT_HAS(refusal(wide, {.users = {{"ann", HashPassword("x")}}}, {}), "needs TLS and users");
   EXPECT_HAS(refusal(wide, {}, [] { return nullptr; }), "needs TLS and users");
   EXPECT_HAS(refusal(fmt::format("127.0.0.1:{}", server_->port()), {}, {}), "already in use");
 }
