@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "resp/client.h"
 
@@ -26,7 +27,11 @@ void Reset(Client& client, Args /*args*/, Reply& reply) {
 }
 
 void Select(Client& /*client*/, Args args, Reply& reply) {
-  if (IntegerArg(args[1]) != 0) Reject("ERR SELECT is not allowed in cluster mode");
+  const int64_t database = IntegerArg(args[1]);
+  if (!std::in_range<int32_t>(database)) {
+    Reject("ERR value is out of range, value must between -2147483648 and 2147483647");
+  }
+  if (database != 0) Reject("ERR SELECT is not allowed in cluster mode");
   reply.Ok();
 }
 

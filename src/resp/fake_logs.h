@@ -121,6 +121,7 @@ class FakeLog final : public ServedLog {
   }
 
   const Settings& settings() const override { return settings_; }
+  Position committed() const override { return last(); }
   bool closed() const override { return closed_; }
   Signal& watermark_moved() override { return moved_; }
 

@@ -152,7 +152,7 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
-  const Position last = co_await log->ConfirmLast();
+  const Position last = log->committed();
   co_await AwaitWatermark(*log, peer, wanted, deadline);
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);

@@ -80,7 +80,14 @@ void ReplyWithoutKeys(const Batch& commands, Reply& reply) {
   }
 }
 
-void Exec(Client& client, Args /*args*/, Reply& reply) {
+void Exec(Client& client, Args args, Reply& reply) {
+  // Checked here and not by the table, since even a malformed EXEC ends the transaction.
+  if (args.size() > 1) {
+    client.multi.reset();
+    client.watching = {};
+    Reject(
+        "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
+  }
   if (!client.multi) Reject("ERR EXEC without MULTI");
   OpenMulti open = *std::exchange(client.multi, std::nullopt);
   Watching watching = std::exchange(client.watching, {});
@@ -140,7 +147,7 @@ void QueueInMulti(Client& client, const Command& command, Args args) {
 Commands MultiCommands() {
   return {
       {.name = "multi", .arity = 1, .at_once = Begin, .steers_multi = true},
-      {.name = "exec", .arity = 1, .at_once = Exec, .steers_multi = true},
+      {.name = "exec", .arity = -1, .at_once = Exec, .steers_multi = true},
       {.name = "discard", .arity = 1, .at_once = Discard, .steers_multi = true},
       {.name = "watch",
        .usage = "key [key ...]",
