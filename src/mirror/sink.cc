@@ -24,6 +24,9 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 Task<SinkState> Sink::Describe(Probe probe) {
   // Below full width the log's tail is not stored widely enough to be claimed.
   if (!partition_.tenure.writable) throw Error(Fault::kUnavailable, partition_.tenure.problem);
+  if (!partition_.tenure.problem.empty() && partition_.turn.locked()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
+  }
   sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
   const Position last = co_await partition_.ConfirmLast();
   const DirectoryState& state = partition_.state();

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "simulate/deployment.h"
+
+namespace harbor::simulate {
+
+// Strikes at random. Any number of nodes may crash, hang, lose power or be cut off, but between one
+// full repair and the next only m disks of a site lose synced data.
+class Faults {
+ public:
+  // Picks a random subset of the kinds of fault, since a few at a time reach deeper than all at
+  // once. With `beyond_design`, any number of disks may be wiped.
+  Faults(Deployment& deployment, bool beyond_design);
+  ~Faults();
+
+  void Start();
+  // Ends every passing fault, evicts the machines that are gone, and starts the rest.
+  void Heal();
+  // Whether the node may lose synced data now. If so, it counts as having done that.
+  bool MayLoseData(Site& site, const Node& node);
+
+ private:
+  using Strike = void (Faults::*)(Site&, Node&);
+
+  // Waits for the nth message with a given method, and then strikes one of its ends.
+  struct Ambush {
+    std::string method;
+    size_t countdown = 0;
+  };
+
+  static Task<> After(Duration delay, std::function<void()> action);
+  Task<> Run();
+  sim::Fabric::Fate Intercept(const sim::Fabric::Message& message);
+  void Spring(const sim::Host& host, sim::Fabric::Fate& fate);
+  Duration DrawOutage();
+  void UndoLater(std::function<void()> undo);
+  void BootLater(Site& site, Node& node);
+
+  void Crash(Site& site, Node& node);
+  void LosePower(Site& site, Node& node);
+  void DieInDiskWork(Site& site, Node& node);
+  void BlackOutSite(Site& site, Node& node);
+  void StopCleanly(Site& site, Node& node);
+  void Pause(Site& site, Node& node);
+  void JumpClock(Site& site, Node& node);
+  void SetAmbush(Site& site, Node& node);
+
+  void Isolate(Site& site, Node& node);
+  void SplitSite(Site& site, Node& node);
+  void CutLink(Site& site, Node& node);
+  void DegradeNetwork(Site& site, Node& node);
+  void Straggle(Site& site, Node& node);
+  void StopEtcd(Site& site, Node& node);
+  void DegradeEtcd(Site& site, Node& node);
+
+  void SlowDisk(Site& site, Node& node);
+  void FillDisks(Site& site, Node& node);
+  void FailDisk(Site& site, Node& node);
+  void Rot(Site& site, Node& node);
+  void Wipe(Site& site, Node& node);
+  void RollBack(Site& site, Node& node);
+  void Disaster(Site& site, Node& node);
+  void ReplaceMachine(Site& site, Node& node);
+
+  void Drain(Site& site, Node& node);
+  void Checkpoint(Site& site, Node& node);
+  void PausePeer(Site& site, Node& node);
+
+  Deployment& deployment_;
+  sim::Rng& rng_;
+  bool beyond_design_;
+  std::vector<std::pair<std::string_view, Strike>> kinds_;
+  Duration mean_gap_;
+  std::set<std::string> lossy_;
+  std::set<std::string, std::less<>> methods_seen_;
+  std::optional<Ambush> ambush_;
+  std::set<std::string> muted_;  // About to die, in the middle of sending.
+  std::set<std::string> stragglers_;
+  uint64_t undo_count_ = 0;
+  std::map<uint64_t, std::function<void()>> undos_;
+  Scope scope_;
+};
+
+}  // namespace harbor::simulate

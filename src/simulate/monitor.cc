@@ -1,0 +1,127 @@
+#include "simulate/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "partition/formats.h"
+#include "simulate/deployment.h"
+
+namespace harbor::simulate {
+
+std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
+                                      std::span<const BytesView> copies) {
+  std::vector<Block> blocks;
+  for (size_t index = 0; index < code.width(); ++index) {
+    for (const BytesView copy : copies) {
+      const std::optional<Block> block = ParseBlock(copy, id, index);
+      if (!block) continue;
+      blocks.push_back(*block);
+      break;
+    }
+  }
+  if (blocks.size() < code.width()) return std::nullopt;
+  return Stripe{id.offset, id.offset + blocks[0].stored.size(), DecodeStripe(code, id, blocks)};
+}
+
+void Monitor::SawMessage(const sim::Fabric::Message& message) {
+  if (message.reply != nullptr && !message.reply->ok()) {
+    spdlog::trace("{} from {} fails: {}", message.method, message.to.name,
+                  message.reply->error().what());
+  }
+  if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
+    return;
+  }
+  auto append = Unpack<AppendBlocks>(message.request);
+  const CopyId& copy = append.copy;
+  spdlog::trace("synced {} bytes at {} of {}/{}-{}.{}", append.bytes.size(), append.offset,
+                Raw(copy.log), Raw(copy.epoch), copy.serial, Raw(copy.kind));
+  if (copy.kind == StreamKind::kTable) return;
+
+  Site& site = deployment_.site(message.from.site);
+  auto& partial = Stored(site, copy.log).partial;
+  auto& blocks = partial[{copy, append.offset}];
+  blocks[message.from.name] = std::move(append.bytes);
+  if (blocks.size() < site.plan().code.width()) return;
+  std::vector<BytesView> copies;
+  for (const auto& [node, block] : blocks) {
+    copies.push_back(block);
+  }
+  const auto stripe = DecodeFullWidth(site.plan().code, {copy, append.offset}, copies);
+  partial.erase({copy, append.offset});
+  if (stripe) SawStripe(site, copy.log, *stripe, copy.kind);
+}
+
+void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind kind) {
+  Position& through = Stored(site, log).through;
+  if (kind == StreamKind::kLog) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
+      if (chunk.first <= through + 1) through = std::max(through, chunk.last);
+    }
+  } else if (stripe.offset == 0) {
+    SawDirectory(site, log, UnpackStripe<DirectorySnapshot>(stripe).state);
+  } else {
+    for (const Edit& edit : UnpackStripe<std::vector<Edit>>(stripe)) {
+      if (edit.start_after) through = std::max(through, edit.start_after->position);
+    }
+  }
+}
+
+// A copy that began from a seed has the entries before it in tables.
+void Monitor::SawDirectory(Site& site, LogId log, const DirectoryState& state) {
+  Position& through = Stored(site, log).through;
+  if (state.seed.source != ClusterId{}) through = std::max(through, state.trimmed.position);
+}
+
+void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
+                               std::string_view claim) {
+  const Position through = FullWidthThrough(site, log);
+  deployment_.verdict().Require(position <= through,
+                                "{} log {}: {} covers {}, but only {} is on k+m synced disks",
+                                site.name(), Raw(log), claim, position, through);
+}
+
+Task<> Monitor::WatchNode(Site& site, Node& node) {
+  std::map<LogId, std::shared_ptr<ServedLog>> watched;
+  Scope watchers;
+  while (true) {
+    for (const LogId log : deployment_.logs()) {
+      const std::shared_ptr<ServedLog> served = node.Find(log);
+      if (!served || std::exchange(watched[log], served) == served) continue;
+      watchers.Spawn(WatchWatermarks(site, log, served));
+    }
+    CheckTrims(site, node);
+    co_await node.core->logs().changed().WaitFor(250ms);
+  }
+}
+
+Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served) {
+  auto& highest = watermarks_[{site.name(), log}];
+  // A former owner may still be running, so only what came before this one binds it.
+  std::map<std::string, Position> least = highest;
+  while (!served->closed()) {
+    for (const Peer& peer : served->settings().peers) {
+      const std::optional<Position> watermark = served->Watermark(peer.name);
+      if (!watermark) continue;
+      deployment_.verdict().Require(*watermark >= least[peer.name],
+                                    "{} log {}: the watermark of {} fell from {} to {}",
+                                    site.name(), Raw(log), peer.name, least[peer.name], *watermark);
+      least[peer.name] = *watermark;
+      highest[peer.name] = std::max(highest[peer.name], *watermark);
+      Site& sink = deployment_.site(peer.name);
+      RequireFullWidth(sink, log, *watermark, "a watermark");
+      sink.ledger(log).Promise(*watermark);
+    }
+    co_await served->watermark_moved().Wait();
+  }
+}
+
+void Monitor::CheckTrims(Site& site, Node& node) {
+  for (const LogStatus& status : node.core->Status().logs) {
+    if (!status.open || status.first <= 1) continue;
+    for (const std::string& peer : site.plan().ships_to) {
+      RequireFullWidth(deployment_.site(peer), status.id, status.first - 1, "a trim at its source");
+    }
+  }
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "partition/directory_state.h"
+#include "simulate/site.h"
+#include "stream/extent_reader.h"
+
+namespace harbor::simulate {
+
+// Holds acknowledgements, watermarks and trims to what the disks have confirmed. It learns that
+// from the messages between nodes, and not from the writers.
+class Monitor {
+ public:
+  explicit Monitor(Deployment& deployment) : deployment_(deployment) {}
+
+  void SawMessage(const sim::Fabric::Message& message);
+  // Runs on a node for as long as it lives.
+  Task<> WatchNode(Site& site, Node& node);
+
+  // Every entry through this position has been in a stripe that k+m nodes synced.
+  Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
+  void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
+
+ private:
+  struct StoredLog {
+    Position through = 0;
+    // The blocks of stripes that some holders have yet to confirm, by node.
+    std::map<std::pair<CopyId, uint64_t>, std::map<std::string, Bytes>> partial;
+  };
+
+  StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
+  void SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind kind);
+  void SawDirectory(Site& site, LogId log, const DirectoryState& state);
+  Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
+  void CheckTrims(Site& site, Node& node);
+
+  Deployment& deployment_;
+  std::map<std::pair<std::string, LogId>, StoredLog> stored_;
+  // The highest watermark so far, by site, log and peer.
+  std::map<std::pair<std::string, LogId>, std::map<std::string, Position>> watermarks_;
+};
+
+// The stripe at the start of these copies, given in any order. Empty unless all k+m blocks are
+// there.
+std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
+                                      std::span<const BytesView> copies);
+
+}  // namespace harbor::simulate

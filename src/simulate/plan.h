@@ -1,0 +1,34 @@
+#pragma once
+
+#include "node/core_options.h"
+#include "sim/rng.h"
+#include "state/memory_engine.h"
+
+namespace harbor::simulate {
+
+struct SitePlan {
+  std::string name;
+  Code code;
+  size_t nodes = 0;
+  std::vector<std::string> ships_to;
+  Filter filter;  // What the site keeps.
+};
+
+// The clusters of one run. The first site is the primary.
+struct Plan {
+  std::vector<SitePlan> sites;
+  uint32_t logs = 1;
+  CoreOptions options;
+  MemoryEngineOptions engine;
+};
+
+enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };
+
+// Sites named "primary", "dr", "far" and "last", as many as the topology has. The primary keeps
+// three copies; the others use `code`. Each has two nodes more than a stripe needs.
+Plan MakePlan(Topology topology = Topology::kPair, Code code = {2, 2});
+
+// A random topology and codes, with limits shrunk at random so that rare paths run often.
+Plan DrawPlan(sim::Rng& rng);
+
+}  // namespace harbor::simulate

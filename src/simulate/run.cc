@@ -1,0 +1,89 @@
+#include "simulate/run.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+#include "simulate/faults.h"
+#include "simulate/settle.h"
+
+namespace harbor::simulate {
+namespace {
+
+class TimeAndNode final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
+              spdlog::memory_buf_t& out) override {
+    const std::chrono::duration<double> time = Now() - sim::Scheduler::kStart;
+    fmt::format_to(std::back_inserter(out), "{:10.6f} {:10}", time.count(),
+                   sim::SimLoop::Current().name());
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<TimeAndNode>();
+  }
+};
+
+void LogPlan(const Plan& plan) {
+  for (const SitePlan& site : plan.sites) {
+    spdlog::info("{}: {} nodes, rs({},{}), {} logs, ships to [{}], keeps [{}]", site.name,
+                 site.nodes, site.code.k, site.code.m, plan.logs, fmt::join(site.ships_to, " "),
+                 fmt::join(site.filter.prefixes, " "));
+  }
+}
+
+void RunUnderFaults(Deployment& deployment, Faults& faults) {
+  sim::Rng& rng = deployment.rng();
+  deployment.clients().Start(rng.OneOf<Duration>({20ms, 60ms, 60ms, 300ms}));
+  deployment.RunFor(rng.Between(0s, 1500ms));
+  faults.Start();
+  deployment.RunFor(rng.Between(1s, 8s));
+  faults.Heal();
+  deployment.RunFor(rng.Between(0s, 1s));
+}
+
+void RunWithinDesign(Deployment& deployment) {
+  sim::Rng& rng = deployment.rng();
+  Site& primary = deployment.sites().front();
+  do {
+    Faults faults(deployment, false);
+    RunUnderFaults(deployment, faults);
+    Settle(deployment, primary);
+  } while (rng.Chance(0.15));
+  if (!rng.Chance(0.3)) return;
+  for (Site& site : deployment.sites()) {
+    AwaitTrimmed(deployment, site);
+  }
+}
+
+// Every answer must still be right, but there need not be any.
+void RunBeyondDesign(Deployment& deployment) {
+  Faults faults(deployment, true);
+  RunUnderFaults(deployment, faults);
+  deployment.RunFor(3s);
+}
+
+}  // namespace
+
+RunSummary RunSeed(uint64_t seed) {
+  sim::Rng rng(~seed);
+  Deployment deployment(seed, DrawPlan(rng));
+  LogPlan(deployment.plan());
+  if (rng.Chance(0.05)) {
+    spdlog::info("more than m disks may be wiped");
+    RunBeyondDesign(deployment);
+  } else {
+    RunWithinDesign(deployment);
+  }
+  sim::World& world = deployment.world();
+  return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),
+          world.elapsed()};
+}
+
+void ShowLog(const std::string& level) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<TimeAndNode>('*').set_pattern("%* %v");
+  spdlog::set_formatter(std::move(formatter));
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,91 @@
+#include "simulate/settle.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulate/storage_audit.h"
+
+namespace harbor::simulate {
+namespace {
+
+template <class MakeTask>
+auto AwaitSuccess(Deployment& deployment, const std::string& what, MakeTask make_task) {
+  std::optional<decltype(deployment.Attempt(make_task()))> result;
+  try {
+    deployment.Await(what, [&] {
+      result.emplace(deployment.Attempt(make_task()));
+      if (!result->ok()) spdlog::debug("{}: {}", what, result->error().what());
+      return result->ok();
+    });
+  } catch (const Violation& violation) {
+    if (deployment.verdict().broken() || !result || result->ok()) throw;
+    throw Violation(fmt::format("{}  last error: {}", violation.what(), result->error().what()));
+  }
+  return std::move(**result);
+}
+
+void AwaitWatermarks(Deployment& deployment, Site& site, LogId log, Position position) {
+  for (const Peer& peer : site.view().settings.peers) {
+    deployment.Await(fmt::format("a watermark of {} for {}", site.name(), peer.name), [&] {
+      const Node* owner = site.Owner(log);
+      return owner != nullptr && owner->Find(log)->Watermark(peer.name) >= position;
+    });
+  }
+}
+
+}  // namespace
+
+Position AwaitAnswer(Deployment& deployment, Site& site, LogId log, Clients::Request request) {
+  return AwaitSuccess(deployment, "an answer from " + site.name(),
+                      [&] { return deployment.clients().Send(site, log, request); });
+}
+
+void AwaitMirrored(Deployment& deployment, Site& primary) {
+  for (const LogId log : deployment.logs()) {
+    const Position last = AwaitAnswer(deployment, primary, log, Clients::Request::kReadThenWrite);
+    for (Site& site : deployment.sites()) {
+      AwaitWatermarks(deployment, site, log, last);
+    }
+    for (Site& site : deployment.sites()) {
+      AwaitAnswer(deployment, site, log, Clients::Request::kReadAll);
+    }
+  }
+}
+
+void AwaitRepaired(Deployment& deployment, Site& site) {
+  for (const LogId log : deployment.logs()) {
+    const ScrubReport report = AwaitSuccess(deployment, "a scrub of " + site.name(),
+                                            [&] { return site.CallOwner(log, ScrubLog{log}); });
+    deployment.verdict().Require(report.extents_unreadable == 0, "{} has unreadable extents",
+                                 site.name());
+    AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
+                 [&] { return AuditStorage(site, log); });
+  }
+}
+
+void AwaitTrimmed(Deployment& deployment, Site& site) {
+  for (const LogId log : deployment.logs()) {
+    const Position last = site.ledger(log).floor();
+    AwaitWatermarks(deployment, site, log, last);
+    deployment.Await("a trim of " + site.name(), [&] {
+      if (!deployment.Attempt(site.CallOwner(log, CheckpointLog{log})).ok()) return false;
+      const std::optional<LogStatus> status = site.Status(log);
+      return status && status->first > last;
+    });
+  }
+}
+
+void Settle(Deployment& deployment, Site& primary) {
+  deployment.clients().Stop();
+  AwaitMirrored(deployment, primary);
+  deployment.Await("an answer to every request",
+                   [&] { return deployment.clients().waiting() == 0; });
+  for (Site& site : deployment.sites()) {
+    AwaitRepaired(deployment, site);
+    for (const LogId log : deployment.logs()) {
+      site.ledger(log).Audit();
+    }
+  }
+  deployment.verdict().ThrowIfBroken();
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,257 @@
+#include <gtest/gtest.h>
+
+#include "simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum Clients::Request;
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+constexpr LogId kLog = Scenario::kLog;
+
+// Extents of a few entries, batches of one, and no entries kept in memory.
+Plan TinyLimits(Topology topology = Topology::kPair) {
+  Plan plan = MakePlan(topology);
+  plan.options.partition.extent_bytes = 500;
+  plan.options.partition.tail_bytes = 1;
+  plan.options.mirror.batch_bytes = 1;
+  plan.options.mirror.window_bytes = 4 * kKiB;
+  return plan;
+}
+
+// Returns the last position that the standby has.
+Position BuildBacklog(Scenario& scenario, size_t writes) {
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(100ms);
+  scenario.Write(writes);
+  return scenario.Status(scenario.dr()).last;
+}
+
+TEST(Trimming, KeepsEverythingWhileThePeerIsUnknownAndEtcdIsDown) {
+  Scenario scenario(TinyLimits());
+  const Position shipped = BuildBacklog(scenario, 50);
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.Write();
+  EXPECT_EQ(scenario.Watermark(), std::nullopt);
+  scenario.primary().etcd().down = true;
+  scenario.Checkpoint(scenario.primary());
+  EXPECT_LE(scenario.Status(scenario.primary()).first, shipped + 1);
+  scenario.primary().etcd().down = false;
+  scenario.Finish();
+  AwaitTrimmed(scenario, scenario.primary());
+}
+
+TEST(Trimming, GoesOnWhenEveryEntryIsFilteredOut) {
+  Plan plan = TinyLimits();
+  plan.sites[1].ships_to.clear();
+  plan.sites[1].filter = {{"no such key"}};
+  Scenario scenario(plan);
+  const Position last = scenario.Write(30);
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.AwaitWatermark(last);
+  AwaitTrimmed(scenario, scenario.primary());
+  scenario.Finish();
+}
+
+TEST(Trimming, WaitsForTheSlowestPeerWhichSlowsNoOther) {
+  Scenario scenario(TinyLimits(Topology::kFanOut));
+  scenario.AwaitWatermark(scenario.Write(), "far");
+  scenario.world().fabric().Cut("primary", "far");
+  const Position last = scenario.Write(50);
+  scenario.Await("the quick peer", [&] { return scenario.Watermark() >= last; }, 2s);
+  scenario.Checkpoint(scenario.primary());
+  EXPECT_LE(scenario.Status(scenario.primary()).first, *scenario.Watermark("far") + 1);
+  scenario.Finish();
+  AwaitTrimmed(scenario, scenario.primary());
+}
+
+TEST(Shipping, NeverSendsAnUncommittedEntry) {
+  Plan plan = MakePlan();
+  plan.options.partition.heartbeat_interval = 24h;
+  Scenario scenario(plan);
+  const Position before = scenario.Write();
+  scenario.AwaitWatermark(before);
+  Node& owner = scenario.Owner(scenario.primary());
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = AppendsEntries(message) && message.from.site == "primary" &&
+                        message.to.name != owner.name()};
+  };
+  scenario.Begin(scenario.primary(), owner, kBlindWrite);
+  scenario.RunFor(3s);
+  EXPECT_EQ(scenario.Status(scenario.dr()).last, before);
+  owner.machine.LosePower();
+  owner.machine.drive().Wipe();
+  scenario.Finish();
+}
+
+TEST(Shipping, ReadsAroundADamagedBlockInTheBacklog) {
+  Scenario scenario(TinyLimits());
+  BuildBacklog(scenario, 50);
+  const std::vector<Node*> holders = scenario.Holders(scenario.primary());
+  for (const size_t i : {0, 1}) {
+    sim::Drive& drive = holders[i]->machine.drive();
+    for (const auto& [path, size] : drive.Files()) {
+      if (path.ends_with(".log")) drive.FlipBit(path, size / 2);
+    }
+  }
+  scenario.Finish();
+}
+
+TEST(Shipping, DrainsWhenTheOwnerDiesAtEachExtentBoundary) {
+  Scenario scenario(TinyLimits());
+  Site& primary = scenario.primary();
+  BuildBacklog(scenario, 1);
+  for (size_t writes = 0; writes < 12; ++writes) {
+    scenario.Write(writes);
+    primary.Boot(scenario.Owner(primary));
+    scenario.Owner(primary);
+  }
+  scenario.Finish();
+}
+
+TEST(Shipping, DrainsWhenHeirsDieAndPeerSettingsChange) {
+  Scenario scenario(TinyLimits());
+  Site& primary = scenario.primary();
+  const Position shipped = BuildBacklog(scenario, 300);
+  scenario.world().fabric().Heal();
+  for (Position step = 1; step <= 4; ++step) {
+    ASSERT_TRUE(scenario.RunUntil(
+        [&] { return scenario.dr().ledger(kLog).floor() >= shipped + 40 * step; }, 60s));
+    primary.ChangeSettings(
+        [=](Settings& settings) { settings.peers[0].bytes_per_second = step * kMiB; });
+    scenario.RunFor(20ms);
+    primary.Boot(scenario.Owner(primary));
+  }
+  scenario.Finish();
+}
+
+TEST(Shipping, LostRepeatedAndReorderedBatchesHaveNoEffect) {
+  Scenario scenario(TinyLimits());
+  sim::LinkConditions& link = scenario.world().fabric().between_sites;
+  const sim::LinkConditions good = link;
+  link.loss = 0.02;
+  link.duplication = 0.5;
+  link.reordering = 0.1;
+  link.reordering_delay = 1s;
+  scenario.clients().Start(50ms);
+  scenario.RunFor(30s);
+  EXPECT_GT(scenario.Watermark(), 20);
+  link = good;
+  scenario.Finish();
+}
+
+TEST(Shipping, ReplayingEveryOldBatchChangesNothing) {
+  Plan plan = TinyLimits();
+  plan.options.partition.heartbeat_interval = 24h;
+  Scenario scenario(plan);
+  std::vector<std::pair<std::string, Bytes>> sent;
+  scenario.intercept = [&](const Message& message) {
+    if (CrossesLink(message) && message.from.site == "primary")
+      sent.emplace_back(message.method, message.request);
+    return Fate{};
+  };
+  const Position last = scenario.Write(40);
+  scenario.AwaitWatermark(last);
+  scenario.intercept = nullptr;
+  ASSERT_GT(sent.size(), 10);
+  scenario.rng().Shuffle(sent);
+  const Address sink = scenario.Owner(scenario.dr()).machine.address();
+  for (const auto& [method, body] : sent) {
+    (void)scenario.Attempt(scenario.primary().admin().network().Send(sink, method, body, {}).Get());
+  }
+  EXPECT_EQ(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+TEST(Shipping, KeepsItsWholeWindowAfterManyErrors) {
+  Scenario scenario(TinyLimits());
+  for (size_t round = 0; round < 100; ++round) {
+    scenario.Write(3);
+    scenario.RunFor(25ms);
+    scenario.dr().Boot(scenario.Owner(scenario.dr()));
+  }
+  scenario.Finish();
+  const Position last = scenario.Write(15);
+  scenario.Await("a prompt watermark", [&] { return scenario.Watermark() >= last; }, 300ms);
+}
+
+TEST(Shipping, LagGrowsWhenThePeerWasNeverReached) {
+  Scenario scenario;
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.Write();
+  scenario.RunFor(20s);
+  const PeerStatus peer = scenario.Status(scenario.primary()).peers["dr"];
+  EXPECT_EQ(peer.watermark, std::nullopt);
+  EXPECT_GE(peer.lag_ms.value_or(20'000), 20'000);
+  EXPECT_FALSE(peer.problem.empty());
+  scenario.Finish();
+}
+
+TEST(Shipping, SilentSinkIsReportedAndWritesDoNotWaitForIt) {
+  Scenario scenario(TinyLimits());
+  scenario.AwaitWatermark(scenario.Write());
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.Pause();
+  }
+  const Instant start = Now();
+  scenario.Write(200);
+  EXPECT_LT(Now() - start, 200 * 10ms);
+  scenario.RunFor(15s);
+  const PeerStatus peer = scenario.Status(scenario.primary()).peers["dr"];
+  EXPECT_GE(peer.lag_ms, 15'000);
+  EXPECT_FALSE(peer.problem.empty());
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.Resume();
+  }
+  scenario.Finish();
+}
+
+TEST(Shipping, StandbyGrowsStaleWhileItsSourceIsSilent) {
+  Scenario scenario;
+  BuildBacklog(scenario, 1);
+  scenario.RunFor(20s);
+  EXPECT_GE(scenario.Status(scenario.dr()).staleness_ms, 19'000);
+}
+
+TEST(Shipping, CatchesUpAtOnceAfterALongIdlePause) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.primary().ChangeSettings([](Settings& settings) { settings.peers[0].paused = true; });
+  scenario.RunFor(10min);
+  const Position last = scenario.Write();
+  EXPECT_LT(scenario.Watermark(), last - 500);
+  scenario.primary().ChangeSettings([](Settings& settings) { settings.peers[0].paused = false; });
+  scenario.Await("a prompt watermark", [&] { return scenario.Watermark() >= last; }, 2s);
+}
+
+class Peers : public testing::TestWithParam<Topology> {};
+INSTANTIATE_TEST_SUITE_P(Topologies, Peers,
+                         testing::Values(Topology::kPair, Topology::kChain, Topology::kRing,
+                                         Topology::kDiamond));
+
+TEST_P(Peers, EveryEntryTakesEffectOnceNothingCirclesAndAllIsTrimmed) {
+  Scenario scenario(MakePlan(GetParam()));
+  scenario.clients().Start(20ms);
+  scenario.RunFor(3s);
+  scenario.Finish();
+  for (Site& site : scenario.sites()) {
+    AwaitTrimmed(scenario, site);
+  }
+  uint64_t bytes_out = 0;
+  uint64_t bytes_back = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (!CrossesLink(message)) return Fate{};
+    if (message.from.site == "primary") bytes_out += message.request.size();
+    if (message.to.site == "primary") bytes_back += message.request.size();
+    return Fate{};
+  };
+  scenario.Write(500);
+  AwaitMirrored(scenario, scenario.primary());
+  EXPECT_LT(bytes_back, bytes_out / 3);
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,150 @@
+#include "simulate/site.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulate/deployment.h"
+#include "simulate/watched_engines.h"
+
+namespace harbor::simulate {
+namespace {
+
+std::string NodeName(const std::string& site, size_t number) {
+  return fmt::format("{}-{}", site, number);
+}
+
+template <class T>
+void ChangeRecord(sim::Etcd& etcd, const std::string& key, const std::function<void(T&)>& change) {
+  const MetaStore::Record record = etcd.Get(key);
+  if (record.revision == 0) return;
+  auto value = UnpackMeta<T>(record.value);
+  change(value);
+  etcd.Apply({.put = {{key, PackMeta(value)}}});
+}
+
+}  // namespace
+
+std::shared_ptr<ServedLog> Node::Find(LogId log) const {
+  if (core == nullptr || !machine.running()) return nullptr;
+  const auto entered = machine.Enter();
+  return core->logs().Find(log);
+}
+
+Site::Site(Deployment& deployment, SitePlan plan)
+    : deployment_(deployment),
+      plan_(std::move(plan)),
+      admin_(deployment.world().AddMachine(name() + "-admin", name())) {
+  for (const LogId log : deployment.logs()) {
+    const auto timeline = deployment.sites().empty()
+                              ? std::make_shared<Timeline>()
+                              : deployment.sites().front().ledger(log).timeline();
+    ledgers_.emplace_back(deployment.verdict(), fmt::format("{} log {}", name(), Raw(log)),
+                          plan_.filter, timeline);
+  }
+}
+
+Node& Site::node(NodeId id) { return *std::ranges::find(nodes_, id, &Node::id); }
+
+sim::Etcd& Site::etcd() { return deployment_.world().etcd(name()); }
+
+View Site::view() {
+  View view;
+  for (const auto& [key, record] : etcd().records()) {
+    view.Merge(record);
+  }
+  return view;
+}
+
+Node* Site::Owner(LogId log) {
+  const MetaStore::Record record = etcd().Get(OwnerKey(log));
+  if (record.revision == 0) return nullptr;
+  const auto owner =
+      std::ranges::find(nodes_, UnpackMeta<harbor::Owner>(record.value).node, &Node::id);
+  return owner != nodes_.end() && owner->Find(log) ? &*owner : nullptr;
+}
+
+std::optional<LogStatus> Site::Status(LogId log) {
+  const Node* owner = Owner(log);
+  if (owner == nullptr) return std::nullopt;
+  const auto entered = owner->machine.Enter();
+  for (LogStatus& status : owner->core->Status().logs) {
+    if (status.id == log && status.open) return std::move(status);
+  }
+  return std::nullopt;
+}
+
+Node& Site::AddNode() {
+  sim::Machine& machine = deployment_.world().AddMachine(NodeName(name(), nodes_.size()), name());
+  Boot(nodes_.emplace_back(machine));
+  return nodes_.back();
+}
+
+void Site::Boot(Node& node) {
+  node.machine.Start();
+  node.machine.Spawn(RunNode(node));
+}
+
+void Site::BootStopped() {
+  for (Node& node : nodes_) {
+    if (!node.gone && !node.machine.running()) Boot(node);
+  }
+}
+
+void Site::Destroy(Node& node) {
+  node.gone = true;
+  node.machine.LosePower();
+  node.machine.drive().Wipe();
+}
+
+void Site::SetDuty(const Node& node, Duty duty) {
+  ChangeRecord<Member>(etcd(), MemberKey(node.name()), [=](Member& member) { member.duty = duty; });
+}
+
+void Site::ChangeSettings(const std::function<void(Settings&)>& change) {
+  ChangeRecord<Settings>(etcd(), SettingsKey(), [&](Settings& settings) {
+    change(settings);
+    ++settings.version;
+  });
+}
+
+Peer Site::PeerFor(const std::string& site) const {
+  const SitePlan& plan = *std::ranges::find(deployment_.plan().sites, site, &SitePlan::name);
+  Peer peer{.name = site, .filter = plan.filter};
+  for (size_t number = 0; number < plan.nodes; ++number) {
+    peer.addresses.push_back(NodeName(site, number) + ":2");
+  }
+  return peer;
+}
+
+CoreOptions Site::OptionsFor(const Node& node) const {
+  const Plan& plan = deployment_.plan();
+  CoreOptions options = plan.options;
+  options.self = {.name = node.name(),
+                  .domain = node.name(),
+                  .address = node.machine.address(),
+                  .link_address = node.name() + ":2"};
+  options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};
+  options.initial.role = name() == plan.sites.front().name ? Role::kPrimary : Role::kStandby;
+  for (const std::string& site : plan_.ships_to) {
+    options.initial.peers.push_back(PeerFor(site));
+  }
+  return options;
+}
+
+Task<> Site::RunNode(Node& node) {
+  sim::Machine& machine = node.machine;
+  EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
+  auto core = co_await Try(
+      Core::Start({machine.network(), machine.disk(), machine.meta(), engines}, OptionsFor(node)));
+  if (!core.ok()) {
+    spdlog::warn("exits: {}", core.error().what());
+    deployment_.world().After(0s, [&machine, loop = &machine.loop()] {
+      if (&machine.loop() == loop) machine.Crash();
+    });
+    co_return;
+  }
+  node.core = &machine.Own(std::move(*core));
+  const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });
+  co_await deployment_.monitor().WatchNode(*this, node);
+}
+
+}  // namespace harbor::simulate

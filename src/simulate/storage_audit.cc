@@ -1,0 +1,96 @@
+#include "simulate/storage_audit.h"
+
+#include "simulate/monitor.h"
+
+namespace harbor::simulate {
+namespace {
+
+constexpr size_t kWholeCopy = 4 * kMiB;
+
+std::string NameOf(const CopyId& id) {
+  return fmt::format("{}/{}-{}.{}", Raw(id.log), Raw(id.epoch), id.serial, Raw(id.kind));
+}
+
+Task<std::vector<Bytes>> ReadCopies(Site& site, const Extent& extent) {
+  std::vector<Bytes> copies;
+  std::set<NodeId> nodes;
+  for (const Holder& holder : extent.holders) {
+    const Node& node = site.node(holder.node);
+    const auto member = UnpackMeta<Member>(site.etcd().Get(MemberKey(node.name())).value);
+    if (member.duty != Duty::kServing || !nodes.insert(holder.node).second) {
+      Fail(Fault::kUnavailable, "{} should not hold {}", node.name(), NameOf(holder.copy));
+    }
+    copies.push_back(co_await site.admin().network().Call(node.machine.address(),
+                                                          ReadBlocks{holder.copy, 0, kWholeCopy}));
+  }
+  co_return copies;
+}
+
+Task<> CheckTable(Site& site, const Extent& extent) {
+  const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
+  const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
+  for (size_t i = 0; i < copies.size(); ++i) {
+    if (copies[i].size() != extent.length || !layout.Intact(i, 0, copies[i]) ||
+        layout.CopyChecksum(copies[i]) != extent.checksums.at(i)) {
+      Fail(Fault::kCorrupt, "copy {} of {} is damaged", i, NameOf(extent.id));
+    }
+  }
+}
+
+// The stripes that all holders have, which must reach the extent's recorded length.
+Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent) {
+  const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
+  std::vector<Stripe> stripes;
+  uint64_t offset = 0;
+  while (true) {
+    std::vector<BytesView> rests;
+    for (const BytesView copy : copies) {
+      rests.push_back(copy.substr(offset));
+    }
+    std::optional<Stripe> stripe = DecodeFullWidth(extent.code, {extent.id, offset}, rests);
+    if (!stripe) break;
+    offset = stripe->next_offset;
+    stripes.push_back(std::move(*stripe));
+  }
+  if (offset < extent.length) {
+    Fail(Fault::kCorrupt, "{} lacks a block at {} of {}", NameOf(extent.id), offset, extent.length);
+  }
+  co_return stripes;
+}
+
+}  // namespace
+
+Task<DirectorySnapshot> ReadDirectory(Site& site, LogId log) {
+  const auto pointer = UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log)).value);
+  co_return ReplayDirectory(co_await ReadFullWidth(site, pointer.directory));
+}
+
+Task<> AuditStorage(Site& site, LogId log) {
+  const auto [directory, state] = co_await ReadDirectory(site, log);
+  std::vector<Extent> extents = {directory, *state.open};
+  if (state.spare) extents.push_back(*state.spare);
+  for (const auto& [id, extent] : state.extents) {
+    extents.push_back(extent);
+  }
+  std::set<std::pair<NodeId, CopyId>> needed;
+  for (const Extent& extent : extents) {
+    if (extent.id.kind == StreamKind::kTable) {
+      co_await CheckTable(site, extent);
+    } else {
+      co_await ReadFullWidth(site, extent);
+    }
+    for (const Holder& holder : extent.holders) {
+      needed.emplace(holder.node, holder.copy);
+    }
+  }
+  for (const Node& node : site.nodes()) {
+    if (node.gone) continue;
+    const auto list = co_await site.admin().network().Call(node.machine.address(), ListCopies{log});
+    for (const StoredCopy& copy : list.copies) {
+      if (needed.contains({node.id(), copy.id})) continue;
+      Fail(Fault::kRefused, "{} holds the orphan {}", node.name(), NameOf(copy.id));
+    }
+  }
+}
+
+}  // namespace harbor::simulate

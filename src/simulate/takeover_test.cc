@@ -1,0 +1,256 @@
+#include <gtest/gtest.h>
+
+#include "simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum Clients::Request;
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+constexpr Code kWide{10, 4};
+constexpr LogId kLog = Scenario::kLog;
+
+// Starts a write, lets only `blocks` blocks of its stripe in `site` out, and kills that site's
+// owner once they are synced. Returns the nodes that have them.
+std::vector<Node*> TearStripe(Scenario& scenario, Site& site, size_t blocks) {
+  Node& owner = scenario.Owner(site);
+  std::vector<Node*> reached;
+  size_t sent = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.to.name == owner.name() && message.reply != nullptr) return Fate{.lost = sent > 0};
+    if (message.from.name != owner.name() || !AppendsEntries(message)) return Fate{};
+    if (sent++ >= blocks) return Fate{.lost = true};
+    reached.push_back(&site.node(NodeIdOf(message.to.name)));
+    return Fate{};
+  };
+  scenario.Begin(scenario.primary(), scenario.Owner(scenario.primary()), kBlindWrite);
+  EXPECT_TRUE(scenario.RunUntil([&] { return sent > 0; }, 1s));
+  scenario.RunFor(30ms);
+  owner.machine.Crash();
+  scenario.intercept = nullptr;
+  return reached;
+}
+
+void WipeAndBoot(Site& site, Node& node) {
+  node.machine.LosePower();
+  node.machine.drive().Wipe();
+  site.Boot(node);
+}
+
+class TornStripe : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Blocks, TornStripe, testing::Range<size_t>(0, 15));
+
+TEST_P(TornStripe, IsDroppedOrElseSurvivesFourMoreLosses) {
+  Scenario scenario(QuietSite(kWide, 16));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  const std::vector<Node*> reached = TearStripe(scenario, site, GetParam());
+  site.BootStopped();
+
+  scenario.ReadAll(site);
+  const size_t kept = site.ledger(kLog).Writes() - 3;
+  if (GetParam() < kWide.k) EXPECT_EQ(kept, 0);
+  if (GetParam() == kWide.width()) EXPECT_EQ(kept, 1);
+  scenario.Owner(site).machine.Crash();
+  for (size_t i = 0; i < std::min<size_t>(reached.size(), kWide.m); ++i) {
+    WipeAndBoot(site, *reached[i]);
+  }
+  scenario.Finish();
+}
+
+TEST_P(TornStripe, OnTheStandbyIsShippedAgain) {
+  Plan plan = MakePlan(Topology::kPair, kWide);
+  plan.options.partition.heartbeat_interval = 24h;
+  Scenario scenario(plan);
+  const Position before = scenario.Write(3);
+  scenario.AwaitWatermark(before);
+  TearStripe(scenario, scenario.dr(), GetParam());
+  EXPECT_EQ(scenario.Watermark(), before);
+  scenario.AwaitWatermark(before + 1);
+  scenario.Finish();
+}
+
+TEST(Takeover, SurvivesTheHeirDyingAtEveryMessage) {
+  for (size_t fatal = 0;; ++fatal) {
+    SCOPED_TRACE(fatal);
+    Scenario scenario(QuietSite({2, 2}, 6));
+    Site& site = scenario.primary();
+    scenario.Write(3);
+    TearStripe(scenario, site, 2 + fatal % 2);
+    size_t sent = 0;
+    std::string heir;
+    scenario.intercept = [&](const Message& message) {
+      if (message.reply != nullptr || !message.method.starts_with("blocks.")) return Fate{};
+      if (heir.empty()) heir = message.from.name;
+      return Fate{.lost = message.from.name == heir && sent++ >= fatal};
+    };
+    scenario.RunUntil([&] { return sent > fatal || (sent > 0 && site.Owner(kLog)); }, 10s);
+    const bool finished_first = sent <= fatal;
+    scenario.RunFor(5ms);
+    site.node(NodeIdOf(heir)).machine.LosePower();
+    scenario.Finish();
+    if (!finished_first) continue;
+    EXPECT_GT(fatal, 30);
+    break;
+  }
+}
+
+TEST(Takeover, BothSitesLosePowerUnderLoad) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario scenario(MakePlan(), seed);
+    scenario.AwaitWatermark(scenario.Write());
+    scenario.clients().Start(1ms);
+    scenario.RunFor(scenario.rng().Between(100ms, 200ms));
+    for (Site& site : scenario.sites()) {
+      for (Node& node : site.nodes()) {
+        node.machine.LosePower();
+      }
+    }
+    EXPECT_GT(scenario.dr().ledger(kLog).floor(), 20);
+    scenario.Finish();
+  }
+}
+
+TEST(Takeover, DoesNotWaitForFourFrozenHolders) {
+  Scenario scenario(QuietSite(kWide, 18));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  std::vector<Node*> frozen = scenario.Holders(site);
+  frozen.resize(kWide.m);
+  ASSERT_EQ(frozen[0], &scenario.Owner(site));
+  for (Node* node : frozen) {
+    node->machine.Pause();
+  }
+  scenario.Await(
+      "a new owner", [&] { return site.Owner(kLog) && site.Owner(kLog) != frozen[0]; }, 10s);
+  scenario.Write();
+  scenario.ReadAll(site);
+}
+
+TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
+  Scenario scenario(QuietSite(kWide, 20));
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  for (size_t i = 0; i <= kWide.m; ++i) {
+    holders[i]->machine.LosePower();
+  }
+  scenario.RunFor(20s);
+  EXPECT_EQ(site.Owner(kLog), nullptr);
+  EXPECT_NE(scenario.Describe().find("waiting for " + holders[0]->name()), std::string::npos);
+  site.Boot(*holders[2]);
+  EXPECT_GE(scenario.ReadAll(site), last);
+}
+
+TEST(Takeover, FencesAnAppendThatArrivesLate) {
+  Scenario scenario(QuietSite({2, 2}, 6));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  Node& old = scenario.Owner(site);
+  size_t fenced = 0;
+  // The old owner hears nothing of the takeover, and its blocks arrive after it.
+  site.etcd().cut_off = {old.name()};
+  scenario.intercept = [&](const Message& message) {
+    if (message.reply != nullptr) {
+      fenced += message.reply->Is(Fault::kFenced);
+      return Fate{};
+    }
+    if (message.from.name == old.name()) return Fate{.delay = AppendsEntries(message) ? 4s : 0s};
+    return Fate{.lost = message.to.name == old.name()};
+  };
+  const Future<Position> late = scenario.Begin(site, old, kBlindWrite);
+  EXPECT_TRUE(scenario.Attempt(late.Get()).Is(Fault::kUnknownOutcome));
+  EXPECT_GT(fenced, 0);
+  site.etcd().cut_off.clear();
+  scenario.Finish();
+}
+
+TEST(Takeover, WokenOwnerAnswersNothing) {
+  for (const auto request : {kRead, kReadInTurn, kConfirmLast, kReadLog, kBlindWrite}) {
+    Scenario scenario(QuietSite({1, 2}, 5));
+    Site& site = scenario.primary();
+    scenario.Write(3);
+    Node& old = scenario.Owner(site);
+    old.machine.Pause();
+    scenario.Await("a new owner", [&] { return site.Owner(kLog) && site.Owner(kLog) != &old; });
+    scenario.Write();
+    site.etcd().down = true;
+    const Future<Position> answer = scenario.Begin(site, old, request);
+    old.machine.Resume();
+    EXPECT_FALSE(scenario.Attempt(answer.Get()).ok());
+    site.etcd().down = false;
+    scenario.Finish();
+  }
+}
+
+enum class Damage : uint8_t { kWiped, kRolledBack, kRotten };
+
+class DamagedHolders : public testing::TestWithParam<Damage> {};
+INSTANTIATE_TEST_SUITE_P(Kinds, DamagedHolders,
+                         testing::Values(Damage::kWiped, Damage::kRolledBack, Damage::kRotten));
+
+TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
+  Scenario scenario(QuietSite({1, 2}, 6));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  const std::array images = {holders[1]->machine.drive().SyncedImage(),
+                             holders[2]->machine.drive().SyncedImage()};
+  const Position last = scenario.Write(3);
+  holders[0]->machine.LosePower();
+  for (const size_t i : {1, 2}) {
+    sim::Drive& drive = holders[i]->machine.drive();
+    if (GetParam() == Damage::kRotten) {
+      for (const auto& [path, size] : drive.Files()) {
+        if (path.ends_with(".log")) drive.FlipBit(path, size - 1);
+      }
+      continue;
+    }
+    holders[i]->machine.LosePower();
+    drive.Restore(GetParam() == Damage::kWiped ? sim::Drive::Image{} : images[i - 1]);
+    site.Boot(*holders[i]);
+  }
+  scenario.RunFor(20s);
+  EXPECT_EQ(site.Owner(kLog), nullptr);
+  site.BootStopped();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
+TEST(Takeover, AllHoldersWipedIsAnErrorAndNotAnEmptyLog) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  for (Node* holder : scenario.Holders(site)) {
+    WipeAndBoot(site, *holder);
+  }
+  scenario.RunFor(30s);
+  EXPECT_EQ(site.Owner(kLog), nullptr);
+  EXPECT_NE(scenario.Describe().find("lost"), std::string::npos);
+}
+
+TEST(Takeover, LogsSpreadOutAgainWhenANodeReturns) {
+  Plan plan = QuietSite({1, 2}, 4);
+  plan.logs = 4;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  const auto owners = [&] {
+    std::set<Node*> nodes;
+    for (const LogId log : scenario.logs()) {
+      nodes.insert(site.Owner(log));
+    }
+    return nodes.contains(nullptr) ? 0 : nodes.size();
+  };
+  scenario.clients().Start(50ms);
+  scenario.Await("four owners", [&] { return owners() == 4; });
+  site.nodes()[1].machine.Crash();
+  scenario.Await("three owners", [&] { return owners() == 3; });
+  site.BootStopped();
+  scenario.Await("four owners again", [&] { return owners() == 4; });
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,59 @@
+#include "simulate/watched_engines.h"
+
+#include "partition/directory_files.h"
+
+namespace harbor::simulate {
+namespace {
+
+class WatchedEngine final : public Engine {
+ public:
+  WatchedEngine(std::unique_ptr<Engine> engine, Ledger& ledger, Verdict& verdict)
+      : engine_(std::move(engine)), ledger_(ledger), verdict_(verdict) {}
+
+  Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
+    Position before = applied().position;
+    for (const auto& run : runs) {
+      verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
+                       run->first, before);
+      ledger_.SawRun(*run);
+      before = run->last;
+    }
+    co_await engine_->Apply(std::move(runs));
+  }
+
+  Task<> Load(Rows rows, Applied at) override { return engine_->Load(std::move(rows), at); }
+  Applied applied() const override { return engine_->applied(); }
+  Applied flushed() const override { return engine_->flushed(); }
+  Task<> Flush() override { return engine_->Flush(); }
+  std::shared_ptr<const Snapshot> TakeSnapshot() override { return engine_->TakeSnapshot(); }
+
+ private:
+  std::unique_ptr<Engine> engine_;
+  Ledger& ledger_;
+  Verdict& verdict_;
+};
+
+class Factory final : public EngineFactory {
+ public:
+  Factory(Site& site, Deployment& deployment)
+      : site_(site), verdict_(deployment.verdict()), engines_(deployment.plan().engine) {}
+
+  Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
+    Ledger& ledger = site_.ledger(dynamic_cast<DirectoryFiles&>(files).log());
+    auto engine = co_await engines_.Open(files);
+    co_return std::make_unique<WatchedEngine>(std::move(engine), ledger, verdict_);
+  }
+
+ private:
+  Site& site_;
+  Verdict& verdict_;
+  MemoryEngineFactory engines_;
+};
+
+}  // namespace
+
+std::unique_ptr<EngineFactory> WatchedEngines(Site& site, Deployment& deployment) {
+  return std::make_unique<Factory>(site, deployment);
+}
+
+}  // namespace harbor::simulate
