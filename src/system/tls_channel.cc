@@ -5,7 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <boost/asio/connect.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/asio/ssl/context.hpp>
 
 namespace harbor {
 namespace {
@@ -18,6 +18,14 @@ using boost::system::error_code;
 constexpr size_t kBurstBytes = 256 * kKiB;
 // TCP's own retries back off, and would notice a healed network late.
 constexpr Duration kRedialAfter = 1s;
+
+// Shared by a thread's channels, and meaningful only within one step of one channel.
+struct Scratch {
+  std::unique_ptr<char[]> received{new char[kBurstBytes]};
+  std::unique_ptr<char[]> record{new char[SSL3_RT_MAX_PLAIN_LENGTH]};
+  Bytes to_send;
+};
+thread_local Scratch scratch;
 
 void SetOptions(int socket) {
   const auto set = [socket](int level, int name, int value) {
@@ -84,6 +92,7 @@ void TlsChannel::Dial(Endpoints endpoints) {
     }
     if (error) return Break(Error(Fault::kUnreachable, error.message()));
     StartTls(/*as_server=*/false);
+    Guarded(&TlsChannel::Handshake);
   };
   asio::async_connect(socket_, endpoints, std::move(connected));
 }
@@ -95,43 +104,93 @@ void TlsChannel::Accept(Socket socket) {
 
 void TlsChannel::StartTls(bool as_server) {
   SetOptions(socket_.native_handle());
-  stream_.emplace(socket_, *credentials_.MutualContext());
-  ssl_ = stream_->native_handle();
-  if (!expected_host_.empty()) HARBOR_CHECK(SSL_set1_host(ssl_, expected_host_.c_str()));
-  stream_->async_handshake(
-      as_server ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
-      [this, self = shared_from_this()](const error_code& error) {
-        if (error) return Break(Error(Fault::kUnreachable, error.message()));
-        Guarded(&TlsChannel::Secured);
-      });
+  ssl_.reset(SSL_new(credentials_.MutualContext()->native_handle()));
+  BIO* bio = BIO_new(BioMethod());
+  HARBOR_CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  // This takes IP addresses too.
+  if (!expected_host_.empty()) HARBOR_CHECK(SSL_set1_host(ssl_.get(), expected_host_.c_str()));
+  if (as_server) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    SSL_set_connect_state(ssl_.get());
+  }
+  AwaitReadable();
 }
 
-void TlsChannel::Secured() {
-  secured_ = true;
-  user_->OnSecured();
-  Write();
-  Read();
+// OpenSSL reads from `received_` and writes to `unsent_`, so that many records share a system call.
+const BIO_METHOD* TlsChannel::BioMethod() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "channel");
+    BIO_meth_set_read(method, [](BIO* bio, char* out, int room) {
+      BytesView& received = static_cast<TlsChannel*>(BIO_get_data(bio))->received_;
+      BIO_clear_retry_flags(bio);
+      if (received.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t count = received.copy(out, room);
+      received.remove_prefix(count);
+      return static_cast<int>(count);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<TlsChannel*>(BIO_get_data(bio))->unsent_.append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  return kMethod;
 }
 
 TlsChannel::Trust TlsChannel::trust() const {
-  const auto* chain = SSL_get0_verified_chain(ssl_);
+  const auto* chain = SSL_get0_verified_chain(ssl_.get());
   if (sk_X509_num(chain) <= 0) return Trust::kNone;
   return credentials_.TrustIn(sk_X509_value(chain, sk_X509_num(chain) - 1));
 }
 
-void TlsChannel::Read() {
-  stream_->async_read_some(asio::buffer(buffer_), [this, self = shared_from_this()](
-                                                      const error_code& error, size_t count) {
-    if (error) return Break(Error(Fault::kUnreachable, error.message()));
-    received_ = BytesView(buffer_.data(), count);
-    Guarded(&TlsChannel::Deliver);
+void TlsChannel::AwaitReadable() {
+  socket_.async_wait(Socket::wait_read, [this, self = shared_from_this()](const error_code&) {
+    Guarded(&TlsChannel::Read);
+    if (user_ != nullptr) AwaitReadable();
   });
 }
 
-void TlsChannel::Deliver() {
+void TlsChannel::Read() {
+  const ssize_t count =
+      recv(socket_.native_handle(), scratch.received.get(), kBurstBytes, MSG_DONTWAIT);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count < 0) Fail(Fault::kUnreachable, "{}", std::generic_category().message(errno));
+  if (count == 0) Fail(Fault::kUnreachable, "the other side closed the connection");
   last_heard_ = loop_.Now();
-  user_->OnBytes(received_);
-  Read();
+  received_ = BytesView(scratch.received.get(), count);
+  if (!secured_) Handshake();
+  if (secured_) Decrypt();
+}
+
+void TlsChannel::Handshake() {
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) FailTls();
+    return SendCiphertext();
+  }
+  secured_ = true;
+  user_->OnSecured();
+  if (user_ != nullptr) Write();
+}
+
+void TlsChannel::Decrypt() {
+  while (user_ != nullptr && !received_.empty()) {
+    ERR_clear_error();
+    const int count = SSL_read(ssl_.get(), scratch.record.get(), SSL3_RT_MAX_PLAIN_LENGTH);
+    if (count > 0) {
+      user_->OnBytes(BytesView(scratch.record.get(), count));
+    } else if (SSL_get_error(ssl_.get(), count) != SSL_ERROR_WANT_READ) {
+      FailTls();
+    }
+  }
 }
 
 void TlsChannel::WantToWrite() {
@@ -144,15 +203,48 @@ void TlsChannel::WantToWrite() {
 }
 
 void TlsChannel::Write() {
-  if (socket_full_ || !wants_to_write_) return;
-  unsent_.clear();
-  wants_to_write_ = user_->Fill(unsent_, kBurstBytes);
+  if (socket_full_) return;
+  if (wants_to_write_ && secured_ && unsent_.size() < kBurstBytes / 2) {
+    Bytes& plain = scratch.to_send;
+    plain.clear();
+    wants_to_write_ = user_->Fill(plain, kBurstBytes);
+    constexpr size_t kRoomForRecordHeaders = 512;
+    unsent_.reserve(unsent_.size() + plain.size() + kRoomForRecordHeaders);
+    if (!plain.empty() && SSL_write(ssl_.get(), plain.data(), plain.size()) <= 0) FailTls();
+  }
+  SendCiphertext();
+  if (wants_to_write_) WantToWrite();
+}
+
+void TlsChannel::SendCiphertext() {
+  if (unsent_.empty() || socket_full_) return;
+  const ssize_t count =
+      send(socket_.native_handle(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  // Reading reports a broken connection, and first finds the alert that says why it broke.
+  const bool broken = count < 0 && errno != EAGAIN && errno != EINTR;
+  if (broken) shutdown(socket_.native_handle(), SHUT_RDWR);
+  if (broken || count == std::ssize(unsent_)) return Bytes().swap(unsent_);
+
+  unsent_.erase(0, std::max<ssize_t>(count, 0));
   socket_full_ = true;
-  asio::async_write(*stream_, asio::buffer(unsent_),
-                    [this, self = shared_from_this()](const error_code& error, size_t) {
-                      socket_full_ = false;
-                      if (!error) Guarded(&TlsChannel::Write);
-                    });
+  socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](const error_code&) {
+    socket_full_ = false;
+    Guarded(&TlsChannel::Write);
+  });
+}
+
+void TlsChannel::FailTls() {
+  const bool hung_up = SSL_get_error(ssl_.get(), 0) == SSL_ERROR_ZERO_RETURN;
+  std::string reason = TakeOpenSslError();
+  if (hung_up) Fail(Fault::kUnreachable, "the other side closed the connection");
+  tls_failed_ = true;
+  const long verdict = SSL_get_verify_result(ssl_.get());
+  if (verdict != X509_V_OK) {
+    reason =
+        fmt::format("its certificate is not trusted: {}", X509_verify_cert_error_string(verdict));
+  }
+  SendCiphertext();  // The alert, which tells the other side why.
+  Fail(Fault::kUnreachable, "TLS failed: {}", reason);
 }
 
 void TlsChannel::Guarded(void (TlsChannel::*step)()) {

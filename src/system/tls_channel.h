@@ -3,7 +3,6 @@
 #include "system/asio_loop.h"
 // After asio_loop.h, which mends Asio's includes.
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
 
 #include "system/host_port.h"
 #include "system/openssl.h"
@@ -59,21 +58,23 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   void Resolve(const HostPort& to);
   void Dial(Endpoints endpoints);
   void StartTls(bool as_server);
+  void AwaitReadable();
   void Read();
+  void Handshake();
+  void Decrypt();
   void Write();
-  void Secured();
-  void Deliver();
+  void SendCiphertext();
   // Runs a step, and turns its Error into OnClosed.
   void Guarded(void (TlsChannel::*step)());
   void Break(const Error& why);
+  [[noreturn]] void FailTls();
+  static const BIO_METHOD* BioMethod();
 
   AsioLoop& loop_;
   TlsCredentials& credentials_;
   User* user_;  // Null once closed.
   Socket socket_;
-  std::optional<boost::asio::ssl::stream<Socket&>> stream_;
-  std::array<char, 16 * kKiB> buffer_;
-  SSL* ssl_ = nullptr;
+  SslPtr ssl_;
   std::string expected_host_;
   Loop::TimerId redial_{};
   Instant last_heard_;
