@@ -166,9 +166,11 @@ TEST_F(OneMember, BothSidesCheckCertificates) {
     return loop_.Run(Try(store.Commit({})));
   };
   const std::string endpoint = etcd_.endpoints()[0];
+  const std::string by_name = "localhost" + endpoint.substr(endpoint.find(':'));
   EXPECT_TRUE(attempt(credentials_, "https://" + endpoint).ok());
-  EXPECT_TRUE(FailedWith(attempt(credentials_, "localhost" + endpoint.substr(endpoint.find(':'))),
-                         Fault::kUnreachable, "hostname mismatch"));
+  EXPECT_TRUE(FailedWith(attempt(credentials_, by_name), Fault::kUnreachable, "hostname mismatch"));
+  authority_.Issue("etcd", CertificateUse::kEtcd, {"127.0.0.1", "localhost"});
+  EXPECT_TRUE(attempt(credentials_, by_name).ok());  // etcd took the new one without a restart.
 
   const TestAuthority peer;
   peer.TrustAsPeer(authority_);

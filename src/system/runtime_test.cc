@@ -123,6 +123,18 @@ TEST_F(Runtime, AMutexServesInOrderOfArrival) {
   EXPECT_FALSE(mutex_.locked());
 }
 
+TEST_F(Runtime, AMutexKeepsItsOrderWhenALatecomerArrivesAsItIsHandedOn) {
+  scope_.Spawn(HoldLockUntilNotified("a"));
+  scope_.Spawn(HoldLockUntilNotified("b"));
+  scope_.Spawn(NoteUnderLock("c"));
+  signal_.Notify();
+  loop_.Post([&] { scope_.Spawn(NoteUnderLock("d")); });
+  Settle();
+  signal_.Notify();
+  Settle();
+  EXPECT_EQ(notes_, "abcd");
+}
+
 TEST_F(Runtime, CancellingAHolderOrAWaiterPassesTheMutexOn) {
   Scope holder;
   Scope waiter;

@@ -15,7 +15,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 // The most that one connection reads or writes before the others have their turn.
-constexpr size_t kBurstBytes = 256 * kKiB;
+constexpr size_t kBurstBytes = 64 * kKiB;
 // TCP's own retries back off, and would notice a healed network late.
 constexpr Duration kRedialAfter = 1s;
 
@@ -33,7 +33,7 @@ void SetOptions(int socket) {
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   // Leaves the backlog with the user, who can still reorder it.
-  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kBurstBytes);
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * kBurstBytes);
   // Frees the connections of machines that have vanished.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
