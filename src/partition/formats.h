@@ -33,11 +33,18 @@ struct LogStripe {
 };
 
 struct Pointer {
+  struct End {
+    uint64_t length = 0;
+    // The last stripe may be on only k holders, so a small one is kept here too.
+    uint64_t last_offset = 0;
+    std::optional<Bytes> last_payload;
+    MSGPACK_DEFINE(length, last_offset, last_payload);
+  };
   // Where a takeover below full width found the extents to end. Later takeovers obey it.
   struct Ends {
-    uint64_t directory = 0;
-    uint64_t open = 0;
-    uint64_t spare = 0;
+    End directory;
+    End open;
+    End spare;
     MSGPACK_DEFINE(directory, open, spare);
   };
 

@@ -7,6 +7,8 @@ namespace {
 
 using Stripes = std::vector<Stripe>;
 
+constexpr size_t kMaxPayloadInEtcd = 256 * kKiB;
+
 // What the previous owner left, with every log extent sealed where it was found to end.
 struct Inheritance {
   std::optional<Pointer> pointer;  // With the ends that were found.
@@ -14,11 +16,26 @@ struct Inheritance {
   Stripes last_stripes;  // Of the last segment, if its final stripe is uncertain.
 };
 
-Task<Stripes> Recover(Tenure& tenure, Extent extent, std::optional<uint64_t> recorded_end) {
-  const auto end = recorded_end ? ExtentEnd::kRecorded : ExtentEnd::kUnknown;
-  extent.length = recorded_end.value_or(extent.length);
-  return RecoverExtent(tenure.cluster, tenure.claim.epoch(), std::move(extent), end,
-                       [&tenure](std::string problem) { tenure.problem = std::move(problem); });
+Task<Stripes> Recover(Tenure& tenure, Extent extent, const Pointer::End* recorded) {
+  const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
+  if (recorded != nullptr) extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
+  Stripes stripes = co_await RecoverExtent(
+      tenure.cluster, tenure.claim.epoch(), std::move(extent),
+      recorded != nullptr ? ExtentEnd::kRecorded : ExtentEnd::kUnknown,
+      [&tenure](std::string problem) { tenure.problem = std::move(problem); });
+  if (last_in_etcd) {
+    stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
+  }
+  co_return stripes;
+}
+
+Pointer::End EndOf(const Stripes& stripes) {
+  const Stripe& last = stripes.back();
+  Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
+  if (stripes.size() > 1 && last.payload.size() <= kMaxPayloadInEtcd) {
+    end.last_payload = last.payload;
+  }
+  return end;
 }
 
 void AddSegment(DirectoryState& state, const Extent& extent, const Segment& segment) {
@@ -52,12 +69,11 @@ Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::End
   const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
 
   Gather<Stripes> open_stripes;
-  open_stripes.Add(0, Recover(tenure, open, recorded ? recorded->open : std::optional<uint64_t>()));
+  open_stripes.Add(0, Recover(tenure, open, recorded ? &recorded->open : nullptr));
   Stripes stripes;
   if (spare) {
-    stripes =
-        co_await Recover(tenure, *spare, recorded ? recorded->spare : std::optional<uint64_t>());
-    ends.spare = stripes.back().next_offset;
+    stripes = co_await Recover(tenure, *spare, recorded ? &recorded->spare : nullptr);
+    ends.spare = EndOf(stripes);
   }
   if (stripes.size() > 1) {
     // The writer had moved on, and said where the open extent ends.
@@ -70,7 +86,7 @@ Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::End
     SealAfter(state, *spare, stripes);
   } else {
     stripes = std::move(*(co_await open_stripes.Next())->result);
-    ends.open = stripes.back().next_offset;
+    ends.open = EndOf(stripes);
     SealAfter(state, open, stripes);
   }
   if (stripes.size() > 1) found.last_stripes = std::move(stripes);
@@ -80,9 +96,9 @@ Task<Inheritance> Inherit(Tenure& tenure) {
   Inheritance found;
   if (tenure.claim.pointer().empty()) co_return found;
   const auto pointer = UnpackMeta<Pointer>(tenure.claim.pointer());
-  const auto recorded_end = pointer.ends ? pointer.ends->directory : std::optional<uint64_t>();
+  const Pointer::End* recorded_end = pointer.ends ? &pointer.ends->directory : nullptr;
   const Stripes stripes = co_await Recover(tenure, pointer.directory, recorded_end);
-  found.pointer = {pointer.directory, Pointer::Ends{.directory = stripes.back().next_offset}};
+  found.pointer = {pointer.directory, Pointer::Ends{.directory = EndOf(stripes)}};
   found.state = ReplayDirectory(stripes).state;
   co_await RecoverLog(tenure, found, pointer.ends);
   co_return found;

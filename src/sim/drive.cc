@@ -245,6 +245,7 @@ uint64_t Drive::UsedBytes() const {
 void Drive::FlipBit(const std::string& path, uint64_t offset) {
   Inode& inode = *names_.at(path);
   const char bit = static_cast<char>(1 << rng_.Below(8));
+  ++bits_flipped_;
   inode.current.at(offset) ^= bit;
   if (offset < inode.synced.size()) inode.synced[offset] ^= bit;
 }

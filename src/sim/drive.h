@@ -45,6 +45,7 @@ class Drive {
   // Paths and sizes, synced or not.
   std::map<std::string, uint64_t> Files() const;
   uint64_t UsedBytes() const;
+  size_t bits_flipped() const { return bits_flipped_; }
   void FlipBit(const std::string& path, uint64_t offset);
   // Flips a bit in a random file whose path starts with `prefix`. Returns the path, or "" if none.
   std::string Rot(std::string_view prefix = "");
@@ -79,6 +80,7 @@ class Drive {
   Names names_;
   Names synced_names_;
   std::vector<Names> unsynced_names_;
+  size_t bits_flipped_ = 0;
   size_t changes_to_trip_ = 0;
   std::function<void()> trip_;
 };

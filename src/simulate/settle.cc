@@ -23,6 +23,15 @@ auto AwaitSuccess(Deployment& deployment, const std::string& what, MakeTask make
   return std::move(**result);
 }
 
+Task<> ScrubAndAudit(Site& site, LogId log) {
+  const ScrubReport report = co_await site.CallOwner(log, ScrubLog{log});
+  if (report.copies_unchecked + report.copies_unrepaired + report.extents_unreadable > 0) {
+    Fail(Fault::kCorrupt, "{} copies are unchecked, {} unrepaired and {} extents unreadable",
+         report.copies_unchecked, report.copies_unrepaired, report.extents_unreadable);
+  }
+  co_await AuditStorage(site, log);
+}
+
 void AwaitWatermarks(Deployment& deployment, Site& site, LogId log, Position position) {
   for (const Peer& peer : site.view().settings.peers) {
     deployment.Await(fmt::format("a watermark of {} for {}", site.name(), peer.name), [&] {
@@ -52,13 +61,12 @@ void AwaitMirrored(Deployment& deployment, Site& primary) {
 }
 
 void AwaitRepaired(Deployment& deployment, Site& site) {
+  // Nothing but rot may need a scrub to be found.
+  const bool has_rot = std::ranges::any_of(
+      site.nodes(), [](const Node& node) { return node.machine.drive().bits_flipped() > 0; });
   for (const LogId log : deployment.logs()) {
-    const ScrubReport report = AwaitSuccess(deployment, "a scrub of " + site.name(),
-                                            [&] { return site.CallOwner(log, ScrubLog{log}); });
-    deployment.verdict().Require(report.extents_unreadable == 0, "{} has unreadable extents",
-                                 site.name());
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
-                 [&] { return AuditStorage(site, log); });
+                 [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });
   }
 }
 

@@ -13,7 +13,7 @@ Position AwaitAnswer(Deployment& deployment, Site& site, LogId log, Clients::Req
 // back all of its keys.
 void AwaitMirrored(Deployment& deployment, Site& primary);
 
-// After a scrub, every block of every extent is on a serving node, and no node holds anything else.
+// Every block of every extent is on a serving node, and no node holds anything else.
 void AwaitRepaired(Deployment& deployment, Site& site);
 
 // After a checkpoint, each log is trimmed through all that it held before.

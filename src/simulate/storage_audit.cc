@@ -58,6 +58,25 @@ Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent) {
   co_return stripes;
 }
 
+Task<> CheckExtent(Site& site, const Extent& extent) {
+  if (extent.id.kind == StreamKind::kTable) co_return co_await CheckTable(site, extent);
+  co_await ReadFullWidth(site, extent);
+}
+
+using Copies = std::set<std::pair<NodeId, CopyId>>;
+
+Task<Copies> ListAll(Site& site, LogId log) {
+  Copies copies;
+  for (const Node& node : site.nodes()) {
+    if (node.gone) continue;
+    const auto list = co_await site.admin().network().Call(node.machine.address(), ListCopies{log});
+    for (const StoredCopy& copy : list.copies) {
+      copies.emplace(node.id(), copy.id);
+    }
+  }
+  co_return copies;
+}
+
 }  // namespace
 
 Task<DirectorySnapshot> ReadDirectory(Site& site, LogId log) {
@@ -66,30 +85,32 @@ Task<DirectorySnapshot> ReadDirectory(Site& site, LogId log) {
 }
 
 Task<> AuditStorage(Site& site, LogId log) {
+  // Extents come and go meanwhile, so an orphan is a copy that is there both before and after.
+  const Copies before = co_await ListAll(site, log);
   const auto [directory, state] = co_await ReadDirectory(site, log);
+  Copies orphans = co_await ListAll(site, log);
+  std::erase_if(orphans, [&](const auto& copy) { return !before.contains(copy); });
+
   std::vector<Extent> extents = {directory, *state.open};
   if (state.spare) extents.push_back(*state.spare);
   for (const auto& [id, extent] : state.extents) {
     extents.push_back(extent);
   }
-  std::set<std::pair<NodeId, CopyId>> needed;
   for (const Extent& extent : extents) {
-    if (extent.id.kind == StreamKind::kTable) {
-      co_await CheckTable(site, extent);
-    } else {
-      co_await ReadFullWidth(site, extent);
-    }
     for (const Holder& holder : extent.holders) {
-      needed.emplace(holder.node, holder.copy);
+      orphans.erase({holder.node, holder.copy});
     }
   }
-  for (const Node& node : site.nodes()) {
-    if (node.gone) continue;
-    const auto list = co_await site.admin().network().Call(node.machine.address(), ListCopies{log});
-    for (const StoredCopy& copy : list.copies) {
-      if (needed.contains({node.id(), copy.id})) continue;
-      Fail(Fault::kRefused, "{} holds the orphan {}", node.name(), NameOf(copy.id));
-    }
+  if (!orphans.empty()) {
+    const auto& [node, copy] = *orphans.begin();
+    Fail(Fault::kRefused, "{} holds the orphan {}", site.node(node).name(), NameOf(copy));
+  }
+  Gather<> checks;
+  for (const Extent& extent : extents) {
+    checks.Add(0, CheckExtent(site, extent));
+  }
+  while (auto check = co_await checks.Next()) {
+    *check->result;
   }
 }
 

@@ -144,6 +144,24 @@ TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
   EXPECT_GE(scenario.ReadAll(site), last);
 }
 
+TEST(Takeover, TornStripeShownBelowFullWidthSurvivesItsOnlyHolder) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  const Position before = scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  ASSERT_EQ(TearStripe(scenario, site, 1), std::vector{holders[0]});
+  holders[2]->machine.LosePower();
+  // The holder that has the stripe answers first.
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.delay = message.from.name == holders[1]->name() ? 100ms : 0ms};
+  };
+  site.Boot(*holders[0]);
+  EXPECT_EQ(scenario.ReadAll(site), before + 1);
+  holders[0]->machine.LosePower();
+  holders[0]->machine.drive().Wipe();
+  scenario.Finish();
+}
+
 TEST(Takeover, FencesAnAppendThatArrivesLate) {
   Scenario scenario(QuietSite({2, 2}, 6));
   Site& site = scenario.primary();
