@@ -1,6 +1,7 @@
 #include "load/lane.h"
 
 #include <cmath>
+#include <numbers>
 
 namespace harbor::load {
 namespace {
@@ -57,6 +58,7 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
            const MakeScript& make_script)
     : place_(place),
       options_(options),
+      phase_(std::fmod(record.id * std::numbers::phi, 1)),
       record_(std::move(record)),
       script_(make_script(record_)),
       coverage_(place.measured),
@@ -67,11 +69,11 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
 void Lane::OfferThrough(Duration time) {
   started_ = true;
   if (options_.rate == 0) return;
-  record_.offered = ToSeconds(time - time % options_.burst) * options_.rate;
+  record_.offered = ToSeconds(time - time % options_.burst) * options_.rate + phase_;
 }
 
 Duration Lane::IntendedTime(uint64_t sequence) const {
-  const double bursts = (sequence + 1) / options_.rate / ToSeconds(options_.burst);
+  const double bursts = (sequence + 1 - phase_) / options_.rate / ToSeconds(options_.burst);
   return int64_t(std::ceil(bursts - 1e-6)) * options_.burst;
 }
 

@@ -88,6 +88,7 @@ class Lane {
 
   Workplace& place_;
   const Options options_;
+  const double phase_;  // From 0 to 1, so that the requests of slow lanes do not coincide.
   LaneRecord record_;
   const std::unique_ptr<Script> script_;
   Coverage coverage_;

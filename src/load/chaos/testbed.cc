@@ -211,7 +211,6 @@ void Testbed::End(const std::vector<std::string>& names, int signal) {
 void Testbed::Start(const std::vector<std::string>& names) {
   std::vector<std::string> start = {"start"};
   start.insert(start.end(), names.begin(), names.end());
-  const std::lock_guard lock(starting_);
   OnFolder(start);
   ReadProcesses();
 }

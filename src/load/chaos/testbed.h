@@ -66,7 +66,6 @@ class Testbed {
 
   const std::filesystem::path folder_;
   bool was_running_ = false;
-  std::mutex starting_;
   mutable std::mutex mutex_;
   std::map<std::string, Process> processes_;
   std::ofstream notes_;

@@ -1,0 +1,230 @@
+"""A primary and its replica, for Harbor and each peer, on the same cores and the same link."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import time
+import tomllib
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass
+class Setup:
+    harbor: Path
+    peers: Path
+    folder: Path
+    base_port: int
+    round_trip_ms: int
+    server_cores: list[int]
+    client_cores: list[int]
+    settings: list[str]
+    primary_nodes: int = 4
+    logs: int = 1
+
+
+def pinned(cores: list[int], *command: object) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
+
+
+def run(command: list[str]) -> str:
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode != 0:
+        raise RuntimeError(f"{' '.join(command)} failed:\n{done.stdout}{done.stderr}")
+    return done.stdout
+
+
+def await_info(port: int, line: str) -> None:
+    """Waits until the server's INFO has this line."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        with suppress(OSError), socket.create_connection(("127.0.0.1", port), 5) as server:
+            server.sendall(b"INFO replication\r\n")
+            if line.encode() in server.recv(65536):
+                return
+        time.sleep(0.1)
+    raise RuntimeError(f"the server on port {port} never reported {line}")
+
+
+def disk_bytes(folder: Path) -> int:
+    """What the files take, though a server may be deleting some meanwhile."""
+    done = subprocess.run(["du", "-sB1", folder], capture_output=True, text=True)
+    return int(done.stdout.split()[0])
+
+
+class System:
+    """A context manager. Starts on empty disks, and leaves nothing behind."""
+
+    connections = 1  # For each log.
+
+    def __init__(self, setup: Setup) -> None:
+        self.setup = setup
+        self.folder = setup.folder / "pair"
+        self.primary: list[str] = []  # What `harbor bench` needs to load it.
+        self.replica: list[str] = []  # And to read it back.
+        self.pids: list[int] = []
+        self.replica_folders: list[Path] = []
+
+    def __enter__(self) -> "System":
+        try:
+            self.start()
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.stop()
+
+    def start(self) -> None:
+        setup = self.setup
+        run(pinned(setup.server_cores, setup.harbor, "up", "--dir", self.folder,
+                   "--base-port", setup.base_port, "--link-rtt-ms", setup.round_trip_ms,
+                   "--primary", setup.primary_nodes, "--logs", setup.logs,
+                   *(f"--set={setting}" for setting in setup.settings)))
+
+    def stop(self) -> None:
+        if (self.folder / "processes.json").exists():
+            self.harbor("down", "--dir", self.folder)
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def harbor(self, *arguments: object) -> str:
+        return run(pinned(self.setup.client_cores, self.setup.harbor, *arguments))
+
+    def link(self, *arguments: object) -> str:
+        return self.harbor("link", "--dir", self.folder, *arguments)
+
+    def link_bytes(self) -> int:
+        return int(json.loads(self.link("--stats"))["bytes_to_dr"])
+
+    def replica_bytes(self) -> int:
+        return sum(disk_bytes(folder) for folder in self.replica_folders)
+
+    def cpu_seconds(self) -> float:
+        """User and system time of all servers, with the children that they have reaped."""
+        ticks = 0
+        for pid in self.pids:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            ticks += sum(map(int, fields[11:15]))
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+
+class Harbor(System):
+    def start(self) -> None:
+        super().start()
+        self.primary = ["-c", str(self.folder / "primary.toml")]
+        self.replica = ["-c", str(self.folder / "dr.toml")]
+        for process in json.loads((self.folder / "processes.json").read_text()):
+            if process["kind"] == "link":
+                os.sched_setaffinity(process["pid"], self.setup.client_cores)
+                continue
+            self.pids.append(process["pid"])
+            if process["kind"] == "node" and process["cluster"] == "dr":
+                self.replica_folders.append(Path(process["data_dir"]))
+
+
+class Peer(System):
+    """Borrows the link of a stopped `harbor up`: its primary listens on the first node's port."""
+
+    program = ""
+    lag_probe = ""
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self.servers: list[subprocess.Popen[bytes]] = []
+
+    def settings(self, source_port: int | None) -> list[str]:
+        """The lines of a configuration file. A replica has a source."""
+        raise NotImplementedError
+
+    def start(self) -> None:
+        super().start()
+        self.harbor("down", "--dir", self.folder)
+        self.harbor("start", "--dir", self.folder, "link")
+        node = tomllib.loads((self.folder / "primary.toml").read_text())["nodes"][0]
+        port, replica_port = node["port"], node["client_port"]
+        link_port = int(node["link_address"].rpartition(":")[2])
+
+        self.launch("source", port, None)
+        await_info(port, "role:master")
+        self.replica_folders = [self.launch("replica", replica_port, link_port)]
+        await_info(replica_port, "master_link_status:up")
+        self.primary = ["--server", f"127.0.0.1:{port}", "--lag", self.lag_probe,
+                        "--connections", str(self.connections)]
+        self.replica = ["--server", f"127.0.0.1:{replica_port}"]
+
+    def launch(self, name: str, port: int, source_port: int | None) -> Path:
+        data = self.folder / name
+        data.mkdir()
+        config = self.folder / f"{name}.conf"
+        lines = ["bind 127.0.0.1", f"port {port}", f'dir "{data}"', *self.settings(source_port)]
+        config.write_text("\n".join(lines) + "\n")
+        with (self.folder / f"{name}.log").open("w") as log:
+            command = pinned(self.setup.server_cores, *self.command(config))
+            self.servers.append(subprocess.Popen(command, stdout=log, stderr=log))
+        self.pids.append(self.servers[-1].pid)
+        return data
+
+    def command(self, config: Path) -> list[object]:
+        return [self.setup.peers / "bin" / self.program, config]
+
+    def stop(self) -> None:
+        for server in self.servers:
+            server.kill()
+            server.wait()
+        super().stop()
+
+
+class Valkey(Peer):
+    program = "valkey-server"
+    lag_probe = "waitaof"
+    # It reads 16 KiB of a connection between two syncs, so one connection would hold it back.
+    connections = 32
+
+    def settings(self, source_port: int | None) -> list[str]:
+        lines = ["appendonly yes", "appendfsync always", 'save ""', "repl-backlog-size 1gb",
+                 "client-output-buffer-limit replica 0 0 0", "repl-diskless-sync-delay 0",
+                 "repl-timeout 3600"]
+        return lines + ([f"replicaof 127.0.0.1 {source_port}"] if source_port else [])
+
+
+class Kvrocks(Peer):
+    program = "kvrocks"
+    lag_probe = "wait"
+    # A worker waits for each write's sync, so syncs are shared only between connections.
+    connections = 250
+    workers = 128
+    primary_syncs = True
+
+    def settings(self, source_port: int | None) -> list[str]:
+        sync = "yes" if source_port or self.primary_syncs else "no"
+        lines = [f"workers {self.workers}", f"rocksdb.write_options.sync {sync}",
+                 "replication-group-sync yes", "log-dir stdout"]
+        return lines + ([f"slaveof 127.0.0.1 {source_port}"] if source_port else [])
+
+    def command(self, config: Path) -> list[object]:
+        return [self.setup.peers / "bin" / self.program, "-c", config]
+
+
+class KvrocksNoSync(Kvrocks):
+    connections = 32
+    workers = 4
+    primary_syncs = False
+
+
+SYSTEMS: dict[str, type[System]] = {
+    "harbor": Harbor, "valkey": Valkey, "kvrocks": Kvrocks, "kvrocks-nosync": KvrocksNoSync}
+
+
+def install_peers(prefix: Path) -> None:
+    if all((prefix / "bin" / peer.program).exists() for peer in (Valkey, Kvrocks)):
+        return
+    action = "install" if (prefix / "conda-meta").exists() else "create"
+    subprocess.run(["micromamba", action, "-y", "-p", prefix, "-c", "conda-forge",
+                    "valkey-server=9.1", "kvrocks=2.14"], check=True)

@@ -1,0 +1,141 @@
+"""The measurements. Each starts a system on empty disks, and reads every write back."""
+
+import json
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+
+from systems import Harbor, Json, Setup, System
+
+LAG_BOUND_MS = 1000
+UNPACED_PIPELINES = (1000, 8000)
+
+
+@dataclass
+class Trials:
+    kind: type[System]
+    setup: Setup
+    seconds: int
+    wide_nodes: int
+    wide_logs: int
+    catch_up_mbit: float
+
+    def load(self, system: System, *flags: object) -> Json:
+        """One run of the bench, with what it cost."""
+        record = system.folder / "run.rec"
+        cpu, link = system.cpu_seconds(), system.link_bytes()
+        result: Json = json.loads(system.harbor(
+            "bench", *system.primary, "--seconds", self.seconds, "--drain-seconds", 120,
+            "--timeout-seconds", 600, "--record", record, "--json", "--series", *flags))
+        writes = result["acknowledged"]
+        result["cpu_us"] = (system.cpu_seconds() - cpu) * 1e6 / writes
+        result["link_bytes"] = (system.link_bytes() - link) / writes
+        result["disk_bytes"] = system.replica_bytes() / writes
+        system.harbor("bench", *system.replica, "--check", record)
+        print(f"  {' '.join(map(str, flags))}: {result['acknowledged_per_second']} a second, "
+              f"{result['cpu_us']:.1f} us each, worst lag {result['worst_lag_ms']}",
+              file=sys.stderr)
+        return result
+
+    def fresh_load(self, setup: Setup, *flags: object) -> Json:
+        with self.kind(setup) as system:
+            return self.load(system, *flags)
+
+    def top_run(self, setup: Setup) -> Json | None:
+        """The fastest run in which all was acknowledged and covered, with lag under the bound."""
+        def bounded(run: Json) -> bool:
+            return bool(run["covered"] == run["offered"]
+                        and run["worst_lag_ms"]["max"] <= LAG_BOUND_MS)
+
+        def speed(run: Json) -> int:
+            return int(run["acknowledged_per_second"])
+
+        runs = []
+        for pipeline in UNPACED_PIPELINES:
+            with self.kind(setup) as system:
+                runs.append(self.load(system, "--rate", 0, "--pipeline",
+                                      pipeline // system.connections))
+        # Unpaced, a primary may outrun its replica.
+        fastest = max(map(speed, runs))
+        for share in (0.85, 0.7, 0.55, 0.4, 0.25):
+            if any(bounded(run) and speed(run) >= 0.95 * share * fastest for run in runs):
+                break
+            runs.append(self.fresh_load(setup, "--rate", round(share * fastest)))
+        good = [run for run in runs if bounded(run)]
+        return max(good, key=speed) if good else None
+
+    def top(self) -> Json:
+        run = self.top_run(self.setup)
+        return {"top-rate": run["acknowledged_per_second"], "cpu": run["cpu_us"]} if run else {}
+
+    def wide(self) -> Json:
+        if self.kind is not Harbor:
+            return {}
+        cores = sorted({*self.setup.server_cores, *self.setup.client_cores})
+        run = self.top_run(replace(self.setup, primary_nodes=self.wide_nodes, logs=self.wide_logs,
+                                   server_cores=cores, client_cores=cores))
+        if not run:
+            return {}
+        return {"wide-rate": run["acknowledged_per_second"], "wide-cpu": run["cpu_us"]}
+
+    def steady(self) -> Json:
+        with self.kind(self.setup) as system:
+            run = self.load(system, "--rate", 50_000, "--probe-ms", 5)
+            figures = {"link-bytes": run["link_bytes"], "disk-bytes": run["disk_bytes"]}
+            if self.kind is Harbor:
+                system.harbor("checkpoint", *system.replica)
+                figures["kept-bytes"] = system.replica_bytes() / run["acknowledged"]
+        # Lag counts only if the offered load was acknowledged.
+        if run["kept_up"]:
+            figures |= {"lag": run["lag_ms"]["p99"], "worst-lag": run["worst_lag_ms"]["p99"],
+                        "steady-cpu": run["cpu_us"]}
+        return figures
+
+    def light(self) -> Json:
+        run = self.fresh_load(self.setup, "--rate", 5000, "--burst-ms", 0.2)
+        return {"write-p99": run["write_ms"]["p99"]}
+
+    def catch_up(self) -> Json:
+        """Writes behind a cut link, heals it, and times the backlog until it is covered."""
+        with self.kind(self.setup) as system, ThreadPoolExecutor() as pool:
+            system.link("--cut", "--mbit", self.catch_up_mbit)
+            start = time.time() + 1
+            loading = pool.submit(self.load, system, "--rate", 20_000, "--start-at", f"{start:.3f}")
+            time.sleep(start + self.seconds + 1 - time.time())
+            system.link("--heal")
+            healed = time.time()
+            run = loading.result()
+        if not run["kept_up"] or run["covered"] != run["offered"]:
+            return {}
+        series = run["series"]
+        covered = start + len(series["worst_lag_ms"]) * series["tick_ms"] / 1000
+        return {"catch-up": run["covered"] / (covered - healed)}
+
+    def sweep(self, rates: list[int]) -> list[Json]:
+        runs = [self.fresh_load(self.setup, "--rate", rate) | {"rate": rate} for rate in rates]
+        return [{name: run[name] for name in ("rate", "kept_up", "worst_lag_ms", "cpu_us")}
+                for run in runs]
+
+
+@dataclass
+class Row:
+    label: str
+    trial: Callable[[Trials], Json]
+
+
+ROWS = {
+    "cpu": Row("CPU µs per mirrored write, at one log's top rate", Trials.top),
+    "top-rate": Row("Top rate of one log, lag under 1 s", Trials.top),
+    "wide-rate": Row("Top rate of all cores", Trials.wide),
+    "wide-cpu": Row("CPU µs per mirrored write, at that rate", Trials.wide),
+    "lag": Row("Lag per write at 50,000 a second, p99 ms", Trials.steady),
+    "worst-lag": Row("Worst log's lag in that run, p99 ms", Trials.steady),
+    "steady-cpu": Row("CPU µs per mirrored write, in that run", Trials.steady),
+    "write-p99": Row("Write latency at 5,000 a second, p99 ms", Trials.light),
+    "link-bytes": Row("Link bytes per 170-byte write", Trials.steady),
+    "catch-up": Row("Catch-up over a capped link, writes a second", Trials.catch_up),
+    "disk-bytes": Row("DR disk bytes per write", Trials.steady),
+    "kept-bytes": Row("The same, after a checkpoint", Trials.steady),
+}

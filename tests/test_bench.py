@@ -1,0 +1,156 @@
+"""The bench against Harbor, and against a Redis whose data the tests can spoil."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import HARBOR, Connection, harbor, harbor_json, wait_until
+
+WORKLOADS = ["payments", "counters", "setnx", "hashes", "transactions", "blobs"]
+SHORT = ["--rate", 2000, "--seconds", 0.3, "--drain-seconds", 60]
+
+
+@pytest.fixture
+def start_redis(ports, tmp_path):
+    servers = []
+
+    def start(*settings):
+        port = ports.base + len(servers)
+        servers.append(subprocess.Popen(
+            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
+             "--dir", tmp_path, *settings], stdout=subprocess.PIPE, text=True))
+        assert any("Ready to accept" in line for line in servers[-1].stdout)
+        return f"127.0.0.1:{port}"
+
+    yield start
+    for server in servers:
+        server.kill()
+        server.communicate()
+
+
+def start_bench(*args):
+    return subprocess.Popen([str(word) for word in (HARBOR, "bench", "--json", *args)],
+                            stdout=subprocess.PIPE, text=True)
+
+
+def finish(bench):
+    output = bench.communicate(timeout=120)[0]
+    assert bench.returncode == 0, output
+    return json.loads(output)
+
+
+def await_writes(pair, count):
+    """Waits until log 0 has grown by `count`, and returns its owner."""
+    def log():
+        status = pair.status("primary")["logs"][0]
+        return status if status["last"] is not None else None
+
+    goal = wait_until(log)["last"] + count
+    wait_until(lambda: wait_until(log)["last"] >= goal, "the bench's writes")
+    return wait_until(log)["owner"]
+
+
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_every_write_is_covered_and_reads_back_from_dr(shared_pair, tmp_path, workload):
+    record = tmp_path / "run.rec"
+    run = harbor_json("bench", "-c", shared_pair.config("primary"), *SHORT,
+                      "--workload", workload, "--record", record)
+    assert run["offered"] == run["acknowledged"] == run["covered"] == 600
+    assert run["lag_ms"]["max"] > 0
+
+    dr = shared_pair.config("dr")
+    assert harbor_json("bench", "-c", dr, "--check", record)["writes_checked"] == 600
+    reads = harbor_json("bench", "-c", dr, "--read", record, *SHORT)
+    assert (reads["acknowledged"], reads["wrong"]) == (600, 0)
+
+
+def test_records_of_two_clients_merge(shared_pair, tmp_path):
+    records = [tmp_path / "0.rec", tmp_path / "1.rec"]
+    start = time.time() + 3
+    clients = [start_bench("-c", shared_pair.config("primary"), *SHORT, "--lag", "harbor-wait",
+                           "--clients", 2, "--client", index, "--start-at", start,
+                           "--record", record) for index, record in enumerate(records)]
+    assert [finish(client)["covered"] for client in clients] == [300, 300]
+    assert harbor_json("bench", "--report", *records)["covered"] == 600
+    check = harbor_json("bench", "-c", shared_pair.config("dr"), "--check", *records)
+    assert check["writes_checked"] == 600
+    assert "twice" in harbor("bench", "--report", records[0], records[0], expect=2).stderr
+
+
+def test_lag_grows_behind_a_cut_link(start_pair):
+    pair = start_pair(dr=14)
+    pair.link("--cut")
+    run = harbor_json("bench", "-c", pair.config("primary"), "--rate", 2000, "--seconds", 2,
+                      "--drain-seconds", 1, "--series")
+    ticks = run["series"]["worst_lag_ms"]
+    assert run["covered"] == 0
+    assert ticks == sorted(ticks) and ticks[-1] - ticks[-11] == pytest.approx(100, abs=0.1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_load_follows_a_log_to_its_next_owner(start_pair, tmp_path, fault):
+    pair = start_pair(dr=14, logs=1)
+    record = tmp_path / "run.rec"
+    bench = start_bench("-c", pair.config("primary"), "--rate", 1000, "--seconds", 600,
+                        "--timeout-seconds", 600, "--drain-seconds", 60, "--record", record)
+    try:
+        owner = await_writes(pair, 200)
+        getattr(pair, fault)(owner)
+        assert await_writes(pair, 500) != owner
+    finally:
+        bench.send_signal(signal.SIGINT)
+    run = finish(bench)
+    assert run["covered"] == run["acknowledged"] == run["offered"] - run["unknown"] - run["refused"]
+    assert harbor_json("bench", "-c", pair.config("dr"), "--check", record)["ok"]
+
+
+def test_check_finds_lost_and_changed_values(start_redis, tmp_path):
+    server, record = start_redis(), tmp_path / "run.rec"
+    harbor("bench", "--server", server, *SHORT, "--record", record)
+    assert harbor_json("bench", "--server", server, "--check", record)["ok"]
+
+    redis = Connection(server)
+    lost, changed, *_ = redis.call("KEYS", "txn:*")
+    redis.call("DEL", lost)
+    redis.call("SETRANGE", changed, 100, "#")
+    check = harbor_json("bench", "--server", server, "--check", record, expect=1)
+    assert (check["missing"], check["wrong"]) == (1, 1)
+
+
+def test_wrong_answers_fail_the_run(start_redis):
+    again = ["bench", "--server", start_redis(), *SHORT, "--workload", "setnx", "--seed", 1]
+    harbor(*again)
+    assert harbor_json(*again, expect=1)["wrong"] == 600
+
+
+def test_password_and_tls(start_redis, ports, tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+                    "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate],
+                   check=True, capture_output=True)
+    port = str(ports.base + 100)
+    start_redis("--requirepass", "secret", "--tls-port", port, "--tls-auth-clients", "no",
+                "--tls-cert-file", certificate, "--tls-key-file", key)
+    bench = ["bench", "--server", f"127.0.0.1:{port}", "--tls-ca", certificate, *SHORT]
+
+    assert "password" in harbor(*bench, expect=1).stderr
+    wrong = harbor(*bench, expect=1, env=os.environ | {"HARBOR_PASSWORD": "guess"})
+    assert "WRONGPASS" in wrong.stderr
+    (tmp_path / "password").write_text("secret\n")
+    assert harbor_json(*bench, "--password-file", tmp_path / "password")["acknowledged"] == 600
+
+
+def test_bad_input_names_its_cause(shared_pair, start_redis, tmp_path):
+    primary, record = shared_pair.config("primary"), tmp_path / "run.rec"
+    assert "READONLY" in shared_pair.run("dr", "bench", "--lag", "none", expect=1).stderr
+    assert "nowhere" in harbor("bench", "-c", primary, "--peer", "nowhere", expect=1).stderr
+    assert "--server" in harbor("bench", expect=2).stderr
+    assert "not a bench record" in harbor("bench", "--report", primary, expect=2).stderr
+
+    harbor("bench", "--server", start_redis(), *SHORT, "--record", record)
+    record.write_bytes(record.read_bytes()[:-20])
+    assert "damaged" in harbor("bench", "--report", record, expect=2).stderr
