@@ -1,3 +1,4 @@
+import json
 import shutil
 import subprocess
 
@@ -41,7 +42,8 @@ class Site:
     def wait_serving(self):
         def serving():
             assert all(child.poll() is None for child in self.running.values()), self.dir
-            logs = harbor_json("status", "-c", self.config, expect=None)["logs"]
+            report = self.run("status", "--json", expect=None).stdout
+            logs = json.loads(report)["logs"] if report else None
             return logs and all(log["last"] is not None for log in logs)
 
         wait_until(serving, f"{self.config} to serve")

@@ -1,0 +1,168 @@
+#!/usr/bin/python3
+"""The main job, start to finish: mirror payments, lose a site and four disks, check every write."""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+LOST_DR_NODES = 4
+REQUIRED_RATE = 20_000
+
+Report = dict[str, Any]
+
+
+class DemoFailed(Exception):
+    pass
+
+
+def free_base_port() -> int:
+    """A base for `harbor up` that leaves its default ports to the user."""
+    for base in range(5000, 6000, 200):
+        try:
+            for port in [*range(base, base + 200), *range(base + 1000, base + 1200)]:
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+        except OSError:
+            continue
+    raise DemoFailed("no 200 free ports between 5000 and 7000; give --base-port")
+
+
+def step(title: str) -> None:
+    print(f"\n{title}", flush=True)
+
+
+def note(text: str) -> None:
+    print(f"   {text}", flush=True)
+
+
+class Demo:
+    def __init__(self, program: Path, folder: Path, rate: int, seconds: float) -> None:
+        self.program = program
+        self.folder = folder
+        self.rate = rate
+        self.seconds = seconds
+        self.primary = folder / "primary.toml"
+        self.dr = folder / "dr.toml"
+        self.records = [folder / "steady.record", folder / "disaster.record"]
+
+    def command(self, *args: object) -> list[str]:
+        return [str(word) for word in (self.program, *args)]
+
+    def harbor(self, *args: object) -> str:
+        done = subprocess.run(self.command(*args), stdout=subprocess.PIPE, text=True)
+        if done.returncode != 0:
+            raise DemoFailed(f"harbor {args[0]} exited with {done.returncode}\n{done.stdout}")
+        return done.stdout
+
+    def report(self, *args: object) -> Report:
+        parsed: Report = json.loads(self.harbor(*args, "--json"))
+        return parsed
+
+    def load(self, config: Path, seconds: float) -> list[object]:
+        return ["bench", "-c", config, "--rate", self.rate, "--seconds", seconds]
+
+    def start(self, base_port: int) -> None:
+        step("1. Starting 4 primary nodes (3x) and 18 DR nodes (rs(10,4)), 40 ms apart")
+        self.harbor("up", "--dir", self.folder, "--base-port", base_port)
+
+    def mirror(self) -> int:
+        step(f"2. Offering {self.rate:,} payments a second for {self.seconds:g} s")
+        empty = self.report("status", "-c", self.dr)["storage"]["disk_bytes"]
+        run = self.report(*self.load(self.primary, self.seconds), "--record", self.records[0])
+        note(f"acknowledged     {run['acknowledged']:,} of {run['offered']:,}, "
+             f"{run['acknowledged_per_second']:,} a second")
+        for label, key in (("write latency", "write_ms"), ("worst log's lag", "worst_lag_ms")):
+            note(f"{label:<16} p50 {run[key]['p50']:.0f} ms, p99 {run[key]['p99']:.0f} ms, "
+                 f"max {run[key]['max']:.0f} ms")
+
+        self.harbor("checkpoint", "-c", self.dr)
+        storage = self.report("status", "-c", self.dr)["storage"]
+        data, stripes = storage["data_bytes"], storage["disk_bytes"] - empty
+        note(f"DR overhead      {stripes / data:.2f}x: {data / 1e6:.1f} MB of compressed data in "
+             f"{stripes / 1e6:.1f} MB of stripes, beside {empty / 1e6:.0f} MB of fixed journals")
+        return int(run["acknowledged_per_second"])
+
+    def disaster(self) -> None:
+        step(f"3. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
+        processes = json.loads((self.folder / "processes.json").read_text())
+        owners = {log["owner"] for log in self.report("status", "-c", self.dr)["logs"]}
+        dr_nodes = [p for p in processes if (p["cluster"], p["kind"]) == ("dr", "node")]
+        # The nodes that own the logs are the worst ones to lose.
+        lost = sorted(dr_nodes, key=lambda node: node["name"] not in owners)[:LOST_DR_NODES]
+
+        load = self.command(*self.load(self.primary, 3600), "--record", self.records[1],
+                            "--drain-seconds", 1, "--json")
+        with subprocess.Popen(load, stdout=subprocess.PIPE, text=True) as bench:
+            try:
+                time.sleep(self.seconds / 2)
+                for process in [p for p in processes if p["cluster"] == "primary"] + lost:
+                    os.kill(process["pid"], signal.SIGKILL)
+            finally:
+                bench.send_signal(signal.SIGINT)
+            output = bench.communicate()[0]
+        if bench.returncode != 0:
+            raise DemoFailed(f"harbor bench exited with {bench.returncode}\n{output}")
+        for node in lost:
+            shutil.rmtree(node["data_dir"])
+
+        run = json.loads(output)
+        note(f"deleted          {', '.join(node['name'] for node in lost)}")
+        note(f"acknowledged     {run['acknowledged']:,} more; no watermark had covered the last "
+             f"{run['acknowledged'] - run['covered']:,}")
+
+    def check(self) -> int:
+        step("4. Reading back from DR every write at or below a watermark")
+        writes = 0
+        for record in self.records:
+            writes += self.report("bench", "-c", self.dr, "--check", record)["writes_checked"]
+        note(f"checked          {writes:,} writes: none missing, none wrong")
+        return writes
+
+    def run(self, base_port: int) -> None:
+        self.start(base_port)
+        rate = self.mirror()
+        self.disaster()
+        writes = self.check()
+        print(f"\nPASS: DR holds all {writes:,} writes that it claimed.")
+        if rate < min(REQUIRED_RATE, self.rate * 0.95):
+            print(f"This machine took only {rate:,} writes a second, so the lag above is overload.")
+
+    def stop(self) -> None:
+        if (self.folder / "processes.json").exists():
+            self.harbor("down", "--dir", self.folder)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("harbor", type=Path, help="the harbor program")
+    parser.add_argument("--rate", type=int, default=25_000, help="payments a second")
+    parser.add_argument("--seconds", type=float, default=15, help="of steady load")
+    parser.add_argument("--base-port", type=int, help="by default a free one")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+    with tempfile.TemporaryDirectory(prefix="harbor-demo-") as folder:
+        demo = Demo(options.harbor.resolve(), Path(folder), options.rate, options.seconds)
+        try:
+            demo.run(options.base_port or free_base_port())
+            return 0
+        except DemoFailed as failure:
+            print(f"\nFAIL: {failure}")
+            return 1
+        except KeyboardInterrupt:
+            return 130
+        finally:
+            demo.stop()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
