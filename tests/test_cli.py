@@ -6,7 +6,7 @@ import stat
 
 import pytest
 
-from harness import harbor, harbor_json
+from harness import ROOT, harbor, harbor_json
 
 
 def verbs(*group):
@@ -113,3 +113,12 @@ def test_only_a_certificate_of_another_cluster_can_be_trusted(init_site):
     assert "own authority" in east.run(*trust, east.tls_dir / "ca.crt", expect=2).stderr
     east.run(*trust, west.tls_dir / "ca.crt")
     assert (east.tls_dir / "peers/west.crt").read_text() == (west.tls_dir / "ca.crt").read_text()
+
+
+def test_the_docs_give_every_setting_with_its_default(init_site):
+    text = init_site("east", "--role", "primary").config.read_text()
+    docs = (ROOT / "docs/config.md").read_text()
+    tables = re.findall(r"^\[(\w+)\]\n(.*?)\n\n", text[text.index("[storage]"):], re.M | re.S)
+    rows = [f"| `{table}.{key}` | `{default}` |" for table, body in tables
+            for key, default in re.findall(r'^# (\w+) = "?([^"\n]*)', body, re.M)]
+    assert rows and [row for row in rows if row not in docs] == []

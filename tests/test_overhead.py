@@ -25,7 +25,8 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
     assert 1.4 * DATA_BYTES <= pair.disk_bytes("dr") <= 1.5 * DATA_BYTES
     pair.assert_holds("dr", samples)
 
-    # Data blocks hold plain bytes, so a second copy of a value would show its mark again.
+    # Data blocks hold plain bytes, so a second copy of a value would show its mark again. The two
+    # small journals are left out, since they keep stale bytes until they are overwritten.
     copies = collections.Counter()
     for node in pair.processes("dr", "node"):
         pair.pause(node["name"])

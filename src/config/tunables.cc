@@ -59,10 +59,12 @@ class Rows {
 void AddStorage(Rows& rows, Config& config) {
   BlockStoreOptions& blocks = config.core.blocks;
   rows.Table("storage");
-  rows.Size("memory", config.memory_bytes, 64 * kMiB, 1024 * kGiB, "Memory for each node.");
+  rows.Size("memory", config.memory_bytes, 64 * kMiB, 1024 * kGiB,
+            "For each node. Half goes to RocksDB's write buffers and cache.");
   rows.Size("flush_size", config.flush_bytes, 64 * kKiB, 4 * kGiB,
             "The most that a log gathers before it writes a table. A takeover replays as much.");
-  rows.Count("compaction_threads", config.compaction_threads, 64, "For each node.");
+  rows.Count("compaction_threads", config.compaction_threads, 64,
+             "How many compactions a node runs at once.");
   rows.Size("disk_limit", blocks.disk_limit, 0, kPetabyte,
             "The most that a node stores; 0 is its whole disk.");
   rows.Size("disk_reserve", blocks.disk_reserve, 1 * kMiB, kPetabyte,
@@ -95,7 +97,8 @@ void AddMirror(Rows& rows, MirrorOptions& mirror) {
   rows.Table("mirror");
   rows.Time("batch_interval", mirror.batch_interval, 0s, 10s,
             "A log ships at most one partly filled batch in this time.");
-  rows.Size("batch_size", mirror.batch_bytes, 1 * kKiB, 8 * kMiB, "Before compression.");
+  rows.Size("batch_size", mirror.batch_bytes, 1 * kKiB, 8 * kMiB,
+            "The size of a full batch, before compression.");
   rows.Size("window_size", mirror.window_bytes, 1 * kKiB, 4 * kGiB,
             "In flight for each log and peer, before compression.");
 }
@@ -120,7 +123,8 @@ void AddDetector(Rows& rows, DetectorOptions& detector) {
 
 void AddClients(Rows& rows, RespOptions& clients) {
   rows.Table("clients");
-  rows.Count("max_connections", clients.max_clients, 1'000'000, "For each node.");
+  rows.Count("max_connections", clients.max_clients, 1'000'000,
+             "The most clients that a node takes.");
   rows.Size("buffer_size", clients.node_buffer_bytes, 1 * kMiB, 1024 * kGiB,
             "Requests and replies that a node holds for all its clients.");
   rows.Size("max_reply_size", clients.max_reply_bytes, 1 * kKiB, 4 * kGiB,
