@@ -9,13 +9,13 @@ constexpr size_t kMaxOpenCopies = 256;
 
 // A sync is twice as fast when it need not record new space, and cannot run out of it.
 void Blank(Disk& disk, File& journal, size_t journal_bytes) {
+  disk.SyncFolder(kBlocksFolder);  // First, so that a file of full size has a durable name.
   // In small writes, or the system may cache the file in large pages and sync those whole.
   const Bytes zeros(4 * kKiB, '\0');
   for (size_t at = 0; at < journal_bytes; at += zeros.size()) {
     journal.Write(at, BytesView(zeros).substr(0, journal_bytes - at));
   }
   journal.Sync();
-  disk.SyncFolder(kBlocksFolder);
 }
 
 std::vector<JournalRecord> ReadSide(Disk& disk, size_t side) {

@@ -1,0 +1,134 @@
+#include "blocks/messages.h"
+#include "cli/admin.h"
+#include "cli/verb.h"
+#include "cluster/placement.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+
+Task<Member> FindMember(Admin& admin, std::string name) {
+  co_await admin.Refresh();
+  const Member* member = admin.view().Find(NodeIdOf(name));
+  if (member == nullptr) {
+    Fail(Fault::kNotFound, "cluster {} has no node named {}", admin.view().settings.name, name);
+  }
+  co_return *member;
+}
+
+class NodeVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("name", name_, "The node")->required();
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    admin.Run(Act(admin));
+    return kExitSuccess;
+  }
+
+ protected:
+  virtual Task<> Act(Admin& admin) = 0;
+
+  std::string name_;
+
+ private:
+  std::string path_;
+};
+
+class Drain : public NodeVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_flag("--cancel", cancel_, "Let the node take logs and blocks again");
+  }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    const Member member = co_await FindMember(admin, name_);
+    if (!cancel_) CheckOthersSuffice(admin, member);
+    co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
+      if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
+      if (!cancel_) CheckUp(current);
+      current.duty = cancel_ ? Duty::kServing : Duty::kDraining;
+    });
+    if (cancel_) {
+      fmt::print("{} takes logs and blocks again.\n", name_);
+      co_return;
+    }
+    co_await AwaitEmpty(admin);
+    fmt::print("{} is empty. Stop it, and evict it if it is not coming back.\n", name_);
+  }
+
+  static void CheckUp(const Member& member) {
+    if (member.up) return;
+    Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", member.name);
+  }
+
+  void CheckOthersSuffice(Admin& admin, const Member& member) const {
+    View without = admin.view();
+    without.members.erase(member.id());
+    try {
+      PlaceInGroup(Cluster(admin.network(), admin.meta(), {}, std::move(without)), 0);
+    } catch (const Error& error) {
+      Fail(Fault::kRefused, "without {}, {}", name_, error.what());
+    }
+  }
+
+  Task<> AwaitEmpty(Admin& admin) {
+    Progress progress("drain");
+    while (true) {
+      const Member member = co_await FindMember(admin, name_);
+      if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
+      CheckUp(member);
+      const auto list = [&](size_t log) {
+        return admin.network().Call(member.address, ListCopies{static_cast<LogId>(log)}, {.timeout = 30s});
+      };
+      auto lists = co_await Admin::ForEach<CopyList>("", admin.view().settings.logs, list, 8);
+      size_t logs = 0;
+      size_t copies = 0;
+      bool answered = true;
+      for (uint32_t log = 0; log < lists.size(); ++log) {
+        if (admin.view().OwnerOf(LogId{log}).node == member.id()) ++logs;
+        if (lists[log].ok()) copies += lists[log]->copies.size();
+        answered &= lists[log].ok();
+      }
+      if (answered && logs == 0 && copies == 0) co_return;
+      progress.Show(fmt::format("{} logs and {} copies left", logs, copies));
+      // Listing costs the node a look at each file.
+      co_await Sleep(kPollInterval + static_cast<int64_t>(copies) * 100us);
+    }
+  }
+
+  bool cancel_ = false;
+};
+
+class Evict : public NodeVerb {
+  Task<> Act(Admin& admin) override {
+    const Member found = co_await FindMember(admin, name_);
+    // A node that has only just died is still listed as up.
+    for (int i = 0; found.Alive() && i < 10 && (co_await FindMember(admin, name_)).up; ++i) {
+      co_await Sleep(kPollInterval);
+    }
+    co_await UpdateMember(admin.meta(), name_, [](Member& member) {
+      if (member.Alive()) {
+        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
+      }
+      member.duty = Duty::kEvicted;
+    });
+    fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name_);
+  }
+};
+
+const RegisterVerb<Drain> kDrain({.name = "nodes drain",
+                                  .summary = "Move a live node's logs and blocks to others, and wait",
+                                  .example = "harbor nodes drain -c demo/dr.toml dr-3"});
+const RegisterVerb<Evict> kEvict({.name = "nodes evict",
+                                  .summary = "Declare a stopped node's disk gone for good, and rebuild it now",
+                                  .example = "harbor nodes evict -c demo/dr.toml dr-3"});
+
+}  // namespace
+}  // namespace harbor
