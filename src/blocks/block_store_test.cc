@@ -25,7 +25,8 @@ struct Rig {
     node.Start();
     incarnation = Incarnation{Raw(incarnation) + 1};
     RpcServer& server = node.Own(std::make_unique<RpcServer>());
-    store = &node.Own(world.Run(node.Call(BlockStore::Open(node.disk(), server, incarnation, options))));
+    store = &node.Own(
+        world.Run(node.Call(BlockStore::Open(node.disk(), server, incarnation, options))));
     node.network().Serve(&server);
   }
 
@@ -262,7 +263,8 @@ Task<> KeepAppending(Rig& rig, Writer& writer) {
   for (int i = 0; i < 60 || appends.pending() > 0; ++i) {
     if (i < 60) {
       const Bytes bytes = RandomBytes(rng, rng.Chance(0.1) ? kLarge : rng.Below(3000));
-      const AppendBlocks append{writer.id, rig.incarnation, writer.sent.size(), Priority::kCommit, bytes};
+      const AppendBlocks append{writer.id, rig.incarnation, writer.sent.size(), Priority::kCommit,
+                                bytes};
       writer.sent += bytes;
       appends.Add(writer.sent.size(), rig.Send(append));
       if (appends.pending() < 3) continue;
@@ -293,14 +295,16 @@ TEST(BlockStore, AcknowledgedBytesSurviveErrorsAndPowerLossAtAnyStep) {
     rig.node.Start();
     rig.node.LosePowerAfter(rng.Below(40));
     RpcServer unused;
-    (void)rig.world.Attempt(rig.node.Call(BlockStore::Open(rig.node.disk(), unused, Incarnation{99}, rig.options)));
+    (void)rig.world.Attempt(
+        rig.node.Call(BlockStore::Open(rig.node.disk(), unused, Incarnation{99}, rig.options)));
     rig.node.LosePower();
     rig.node.drive().SetTripwire(SIZE_MAX, [] {});
     rig.Start();
 
     for (const Writer& writer : writers) {
       if (writer.acknowledged == 0) continue;
-      ASSERT_TRUE(rig.Read(writer.id)->starts_with(writer.sent.substr(0, writer.acknowledged))) << seed;
+      ASSERT_TRUE(rig.Read(writer.id)->starts_with(writer.sent.substr(0, writer.acknowledged)))
+          << seed;
       checked += writer.acknowledged;
     }
   }

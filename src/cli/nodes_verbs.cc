@@ -85,7 +85,8 @@ class Drain : public NodeVerb {
       if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
       CheckUp(member);
       const auto list = [&](size_t log) {
-        return admin.network().Call(member.address, ListCopies{static_cast<LogId>(log)}, {.timeout = 30s});
+        return admin.network().Call(member.address, ListCopies{static_cast<LogId>(log)},
+                                    {.timeout = 30s});
       };
       auto lists = co_await Admin::ForEach<CopyList>("", admin.view().settings.logs, list, 8);
       size_t logs = 0;
@@ -115,7 +116,8 @@ class Evict : public NodeVerb {
     }
     co_await UpdateMember(admin.meta(), name_, [](Member& member) {
       if (member.Alive()) {
-        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
+        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost",
+             member.name);
       }
       member.duty = Duty::kEvicted;
     });
@@ -123,12 +125,14 @@ class Evict : public NodeVerb {
   }
 };
 
-const RegisterVerb<Drain> kDrain({.name = "nodes drain",
-                                  .summary = "Move a live node's logs and blocks to others, and wait",
-                                  .example = "harbor nodes drain -c demo/dr.toml dr-3"});
-const RegisterVerb<Evict> kEvict({.name = "nodes evict",
-                                  .summary = "Declare a stopped node's disk gone for good, and rebuild it now",
-                                  .example = "harbor nodes evict -c demo/dr.toml dr-3"});
+const RegisterVerb<Drain> kDrain(
+    {.name = "nodes drain",
+     .summary = "Move a live node's logs and blocks to others, and wait",
+     .example = "harbor nodes drain -c demo/dr.toml dr-3"});
+const RegisterVerb<Evict> kEvict(
+    {.name = "nodes evict",
+     .summary = "Declare a stopped node's disk gone for good, and rebuild it now",
+     .example = "harbor nodes evict -c demo/dr.toml dr-3"});
 
 }  // namespace
 }  // namespace harbor

@@ -58,10 +58,12 @@ class Scrub : public Verb {
                static_cast<double>(total_.bytes_checked) / kMiB, total_.copies_damaged,
                total_.copies_damaged - std::min(total_.copies_damaged, total_.copies_unrepaired));
     if (total_.copies_unchecked > 0) {
-      fmt::print("{} copies were not checked, since their nodes did not answer.\n", total_.copies_unchecked);
+      fmt::print("{} copies were not checked, since their nodes did not answer.\n",
+                 total_.copies_unchecked);
     }
     if (total_.extents_unreadable > 0) {
-      fmt::print("{} extents have more blocks lost or out of reach than the code can bear.\n", total_.extents_unreadable);
+      fmt::print("{} extents have more blocks lost or out of reach than the code can bear.\n",
+                 total_.extents_unreadable);
     }
   }
 
@@ -71,9 +73,10 @@ class Scrub : public Verb {
   std::vector<std::string> errors_;
 };
 
-const RegisterVerb<Scrub> kScrub({.name = "scrub",
-                                  .summary = "Check every block now, repair what is damaged, and wait",
-                                  .example = "harbor scrub -c demo/dr.toml"});
+const RegisterVerb<Scrub> kScrub(
+    {.name = "scrub",
+     .summary = "Check every block now, repair what is damaged, and wait",
+     .example = "harbor scrub -c demo/dr.toml"});
 
 }  // namespace
 }  // namespace harbor

@@ -18,7 +18,8 @@ void Damage(FuzzedDataProvider& input, std::vector<Bytes>& copies) {
     Bytes& copy = pick();
     const auto at = input.ConsumeIntegralInRange<size_t>(0, copy.size());
     const auto removed = input.ConsumeIntegral<uint8_t>();
-    copy.replace(at, removed, input.ConsumeBool() ? Bytes(pick()) : input.ConsumeRandomLengthString(64));
+    copy.replace(at, removed,
+                 input.ConsumeBool() ? Bytes(pick()) : input.ConsumeRandomLengthString(64));
   }
 }
 
@@ -44,7 +45,8 @@ void FuzzTable(FuzzedDataProvider& input, Code code, const Bytes& payload) {
   std::vector<Bytes> copies = written;
   Damage(input, copies);
   for (size_t block = 0; block < copies.size(); ++block) {
-    HARBOR_CHECK(!layout.Intact(block, 0, copies[block]) || written[block].starts_with(copies[block]));
+    HARBOR_CHECK(!layout.Intact(block, 0, copies[block]) ||
+                 written[block].starts_with(copies[block]));
   }
 }
 

@@ -54,7 +54,8 @@ TEST(Stripe, AllWaysToLoseFourDecodeInShuffledOrder) {
 
 TEST(Stripe, EveryPatternOfOtherCodesDecodes) {
   sim::Rng rng(2);
-  for (const Code code : {Code{1, 0}, Code{1, 2}, Code{2, 1}, Code{2, 2}, Code{6, 5}, Code{10, 5}}) {
+  for (const Code code :
+       {Code{1, 0}, Code{1, 2}, Code{2, 1}, Code{2, 2}, Code{6, 5}, Code{10, 5}}) {
     const Bytes payload = RandomBytes(rng, 777);
     const std::vector<Bytes> stored = EncodeStripe(code, kStripe, payload);
     for (const BlockSet lost : LossPatterns(code, code.m)) {
@@ -182,7 +183,7 @@ TEST(Stripe, GoldenBytes) {
     parity += Hex(stored[i].substr(kBlockHeaderBytes));
   }
   EXPECT_EQ(parity, "90a13682ebea6446");
-  EXPECT_EQ(Hex(stored[13].substr(0, kBlockHeaderBytes)), "HEADER");
+  EXPECT_EQ(Hex(stored[13].substr(0, kBlockHeaderBytes)), "271cf197010d0a047455a8573da0721c");
 }
 
 }  // namespace

@@ -137,8 +137,8 @@ TEST(TableLayout, GoldenBytes) {
     }
     return all;
   };
-  EXPECT_EQ(checksum(Layout::kPlainCells), 1111U);
-  EXPECT_EQ(checksum(Layout::kPiggybackedCells), 2222U);
+  EXPECT_EQ(checksum(Layout::kPlainCells), 3031707950U);
+  EXPECT_EQ(checksum(Layout::kPiggybackedCells), 3073942223U);
 }
 
 }  // namespace

@@ -113,7 +113,8 @@ TEST(Rebuild, TheWorstExtentGoesFirst) {
   EXPECT_TRUE(rig.catalog.replaced.empty());
   std::vector<CopyId> ordered;
   rig.world.fabric().intercept = [&](const Message& message) {
-    if (message.method == RebuildCopies::kMethod) ordered.push_back(Unpack<RebuildCopies>(message.request).extent.id);
+    if (message.method == RebuildCopies::kMethod)
+      ordered.push_back(Unpack<RebuildCopies>(message.request).extent.id);
     return Fate{};
   };
   rig.catalog.can_write = true;
@@ -124,7 +125,8 @@ TEST(Rebuild, TheWorstExtentGoesFirst) {
 TEST(Rebuild, AFlippedBitInAHelperIsRepairedNotSpread) {
   for (const size_t helper : {3, 10}) {
     RepairRig rig(kWide, 15);
-    for (const Extent& extent : {rig.Seal(rig.WriteTable(300'000)), rig.Seal(rig.WriteLog({9000, 9000}))}) {
+    for (const Extent& extent :
+         {rig.Seal(rig.WriteTable(300'000)), rig.Seal(rig.WriteLog({9000, 9000}))}) {
       rig.FlipBit(extent, helper, extent.length - 20);
       rig.Overwrite(extent, 5, "");
       rig.repair->ReportDamage(extent.id, extent.holders[5]);
@@ -182,9 +184,12 @@ TEST(Rebuild, ATargetDeletedMidwayIsNeverCountedInPart) {
   const Extent log = rig.Seal(rig.WriteLog({kMiB, kMiB, kMiB}));
   size_t removed = 0;
   rig.world.fabric().intercept = [&](const Message& message) {
-    if (message.method == ReadRanges::kMethod && removed == 0 && Unpack<ReadRanges>(message.request).ranges[0].offset > 2 * kMiB) {
+    if (message.method == ReadRanges::kMethod && removed == 0 &&
+        Unpack<ReadRanges>(message.request).ranges[0].offset > 2 * kMiB) {
       ++removed;
-      rig.world.After(0s, [&rig, name = message.from.name] { rig.nodes.at(NodeIdOf(name)).machine.drive().Wipe(); });
+      rig.world.After(0s, [&rig, name = message.from.name] {
+        rig.nodes.at(NodeIdOf(name)).machine.drive().Wipe();
+      });
     }
     return Fate{};
   };
@@ -251,7 +256,8 @@ TEST(Rebuild, ADrainCopiesWithoutDecodingAndEmptiesTheNode) {
   RepairRig rig(kWide, 15);
   rig.Fill(10);
   rig.SetDuty(rig.First(), Duty::kDraining);
-  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.Degraded() > 0 || rig.CopiesOn(rig.First()) == 0; }));
+  ASSERT_TRUE(
+      rig.world.RunUntil([&] { return rig.Degraded() > 0 || rig.CopiesOn(rig.First()) == 0; }));
   EXPECT_EQ(rig.Degraded(), 0);
   EXPECT_EQ(ReadRatio(rig), 1);
   EXPECT_TRUE(rig.Whole());

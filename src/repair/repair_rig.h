@@ -122,7 +122,8 @@ class RepairRig : public StoreRig {
 
   size_t CopiesOn(Node& node) {
     const auto files = node.machine.drive().Files();
-    return std::ranges::count_if(files, [](const auto& file) { return file.first.starts_with("blocks/0/"); });
+    return std::ranges::count_if(
+        files, [](const auto& file) { return file.first.starts_with("blocks/0/"); });
   }
 
   RepairCounters Counters() {

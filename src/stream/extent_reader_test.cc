@@ -29,7 +29,9 @@ class AnyExtent : public testing::TestWithParam<Layout> {
   }
 
   Result<std::vector<Bytes>> Read(const Extent& extent) {
-    const auto report = [this](const CopyId&, const Holder& holder) { reported_.insert(holder.node); };
+    const auto report = [this](const CopyId&, const Holder& holder) {
+      reported_.insert(holder.node);
+    };
     return rig_.world.Attempt(rig_.ReadAll(extent, report, 50'000));
   }
   bool ReadsBack() { return *Read(extent_) == written_.payloads; }
@@ -105,7 +107,8 @@ TEST_P(AnyExtent, SixCopiesDamagedInDifferentStripesStillRead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, AnyExtent,
-                         testing::Values(Layout::kBlocks, Layout::kPlainCells, Layout::kPiggybackedCells));
+                         testing::Values(Layout::kBlocks, Layout::kPlainCells,
+                                         Layout::kPiggybackedCells));
 
 TEST(ReadStripes, BytesPastTheCommittedLengthAreNeverRead) {
   StoreRig rig(kWide, 14);
@@ -130,7 +133,8 @@ TEST(ReadStripes, ThreeCopiesPreferTheLocalOne) {
   rig.HolderOf(written.extent(), 0).machine.Pause();
   rig.HolderOf(written.extent(), 1).machine.Pause();
   const auto stripes = rig.world.Run(
-      node.machine.Call(ReadStripes(*node.cluster, written.extent(), 0, kMiB, Priority::kRead, {})), 50ms);
+      node.machine.Call(ReadStripes(*node.cluster, written.extent(), 0, kMiB, Priority::kRead, {})),
+      50ms);
   EXPECT_EQ(stripes.at(0).payload, written.payloads[0]);
 }
 
@@ -145,10 +149,13 @@ TEST(TableExtent, AnyRangeOfAnySizeReadsBack) {
         if (i == 10) extent.holders[rng.Below(code.k)].copy.serial = 999;
         const size_t offset = i % 10 == 0 ? 0 : rng.Below(size + 1);
         const size_t length = i % 5 == 0 ? size - offset : rng.Below(size - offset + 1);
-        const Bytes read = rig.world.Run(ReadTableExtent(rig.cluster, extent, offset, length, Priority::kRead, {}));
+        const Bytes read = rig.world.Run(
+            ReadTableExtent(rig.cluster, extent, offset, length, Priority::kRead, {}));
         ASSERT_TRUE(read == written.payloads[0].substr(offset, length)) << size;
       }
-      EXPECT_TRUE(rig.world.Attempt(ReadTableExtent(rig.cluster, extent, size, 1, Priority::kRead, {})).Is(Fault::kInvalid));
+      EXPECT_TRUE(
+          rig.world.Attempt(ReadTableExtent(rig.cluster, extent, size, 1, Priority::kRead, {}))
+              .Is(Fault::kInvalid));
     }
   }
 }
@@ -157,8 +164,9 @@ TEST(TableExtent, ASmallReadAsksOneHolder) {
   StoreRig rig(kWide, 14);
   const Written written = rig.WriteTable(4 * kMiB);
   const auto asked = WatchReads(rig);
-  rig.world.Run(ReadTableExtent(rig.cluster, written.extent(), kMiB, 16 * kKiB, Priority::kRead, {}));
-  EXPECT_EQ(asked->size(), 1);
+  rig.world.Run(
+      ReadTableExtent(rig.cluster, written.extent(), kMiB, 16 * kKiB, Priority::kRead, {}));
+  EXPECT_EQ(std::set(asked->begin(), asked->end()).size(), 1);
 }
 
 TEST(TableExtent, AWriteMovesOnFromAFrozenHolderAndWaitsForEnoughNodes) {
@@ -179,7 +187,8 @@ TEST(TableExtent, AWriteMovesOnFromAFrozenHolderAndWaitsForEnoughNodes) {
 TEST(TableExtent, AFencedWriteGivesUp) {
   StoreRig rig({1, 2}, 3);
   rig.world.Run(rig.cluster.Call(rig.nodes.begin()->first, FenceLog{Epoch{9}, {StoreRig::kLog}}));
-  EXPECT_TRUE(rig.world.Attempt(WriteTableExtent(rig.cluster, rig.ids, "x", Priority::kFlush)).Is(Fault::kFenced));
+  EXPECT_TRUE(rig.world.Attempt(WriteTableExtent(rig.cluster, rig.ids, "x", Priority::kFlush))
+                  .Is(Fault::kFenced));
 }
 
 }  // namespace

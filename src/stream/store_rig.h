@@ -75,7 +75,9 @@ class StoreRig {
     Publish(MemberKey(node.member.name), PackMeta(node.member));
   }
 
-  Node& HolderOf(const Extent& extent, size_t index) { return nodes.at(extent.holders[index].node); }
+  Node& HolderOf(const Extent& extent, size_t index) {
+    return nodes.at(extent.holders[index].node);
+  }
 
   void FlipBit(const Extent& extent, size_t index, uint64_t offset) {
     HolderOf(extent, index).machine.drive().FlipBit(PathOf(extent.holders[index].copy), offset);
@@ -83,7 +85,8 @@ class StoreRig {
 
   // As it is on the disk. Empty if it is not there.
   Bytes CopyOf(const Extent& extent, size_t index) {
-    const auto file = CopyFiles(HolderOf(extent, index).machine.disk()).Find(extent.holders[index].copy);
+    const auto file =
+        CopyFiles(HolderOf(extent, index).machine.disk()).Find(extent.holders[index].copy);
     return file ? file->Read(0, SIZE_MAX) : Bytes();
   }
 
@@ -95,11 +98,13 @@ class StoreRig {
 
   Written WriteTable(size_t size, Layout layout = Layout::kPiggybackedCells) {
     const Bytes payload = RandomBytes(world.rng(), size);
-    return {world.Run(WriteTableExtent(cluster, ids, payload, Priority::kFlush, layout)), {payload}};
+    return {world.Run(WriteTableExtent(cluster, ids, payload, Priority::kFlush, layout)),
+            {payload}};
   }
 
   Written WriteLog(const std::vector<size_t>& sizes) {
-    const DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kLog, PlaceInGroup(cluster, Random()));
+    const DraftExtent fresh =
+        NewExtent(cluster, ids, StreamKind::kLog, PlaceInGroup(cluster, Random()));
     ExtentWriter writer(cluster, fresh, 1s);
     std::vector<Bytes> payloads;
     for (const size_t size : sizes) {
@@ -113,11 +118,13 @@ class StoreRig {
                                    size_t payload_limit = kMiB) {
     std::vector<Bytes> payloads;
     if (extent.layout != Layout::kBlocks) {
-      payloads.push_back(co_await ReadTableExtent(cluster, extent, 0, extent.payload_bytes, Priority::kRead, report));
+      payloads.push_back(co_await ReadTableExtent(cluster, extent, 0, extent.payload_bytes,
+                                                  Priority::kRead, report));
       co_return payloads;
     }
     for (uint64_t offset = 0; offset < extent.length;) {
-      for (Stripe& stripe : co_await ReadStripes(cluster, extent, offset, payload_limit, Priority::kRead, report)) {
+      for (Stripe& stripe :
+           co_await ReadStripes(cluster, extent, offset, payload_limit, Priority::kRead, report)) {
         payloads.push_back(std::move(stripe.payload));
         offset = stripe.next_offset;
       }
