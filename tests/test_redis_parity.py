@@ -1,0 +1,236 @@
+"""Sends the same seeded random commands to Harbor and to redis-server, and compares the replies."""
+
+import random
+import socket
+import subprocess
+
+import pytest
+
+from harness import PortRange, wait_until
+
+# Expiry times that no test outlives, or that have passed, so that no reply depends on the moment.
+FAR = {"EX": [10**6, 10**7], "PX": [10**9, 10**10],
+       "EXAT": [1, 4 * 10**9, 5 * 10**9], "PXAT": [1, 4 * 10**12 + 1, 5 * 10**12 + 499]}
+BAD_TIMES = [0, -5, "soon", "1.5", 2**63 - 1, 2**63]
+NUMBERS = [0, 1, -1, 2, 7, -3, 100, -100, 2**63 - 1, -2**63, 2**63, "01", "+1", " 1", "-0", "", "x"]
+VALUES = NUMBERS + ["hello world", b"\x00\xff\r\n", "v" * 60]
+FIELDS = ["f", "g", "field", "", b"\x00", "f*"]
+PATTERNS = ["*", "f*", "?", "[e-g]", "[^f]*", "f\\*", "*d", "[", "nothing"]
+UNORDERED = {"HKEYS", "HVALS"}
+
+
+class Server:
+    """A connection whose replies keep their type markers, so that those are compared too."""
+
+    def __init__(self, address):
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), 60)
+        self._file = self.socket.makefile("rb")
+
+    def run(self, commands):
+        parts = []
+        for command in commands:
+            words = [word if isinstance(word, bytes) else str(word).encode() for word in command]
+            parts += [b"*%d\r\n" % len(words), *(b"$%d\r\n%s\r\n" % (len(w), w) for w in words)]
+        self.socket.sendall(b"".join(parts))
+        return [self.read() for _ in commands]
+
+    def read(self):
+        line = self._file.readline()
+        assert line.endswith(b"\r\n"), "the connection closed"
+        kind, rest = chr(line[0]), line[1:-2]
+        if kind in "+-:_" or rest == b"-1":
+            return kind, rest
+        if kind in "$=":
+            return kind, self._file.read(int(rest) + 2)[:-2]
+        return kind, [self.read() for _ in range(int(rest) * (2 if kind == "%" else 1))]
+
+
+def sorted_pairs(reply):
+    kind, items = reply
+    return kind, sorted(zip(items[::2], items[1::2]))
+
+
+def comparable(command, reply):
+    """Removes what Redis leaves open: the order of fields, and the time that has passed."""
+    name = str(command[0]).upper()
+    kind, body = reply
+    if name in ("TTL", "PTTL") and kind == ":" and int(body) > 0:
+        return kind, f"{float(body):.1e}"
+    if name in ("EXPIRETIME", "PEXPIRETIME") and kind == ":" and body[:1] in b"123":
+        return kind, len(body)
+    if not isinstance(body, list):
+        return reply
+    if name == "HSCAN":
+        return body[0], sorted_pairs(body[1])
+    if name == "HGETALL":
+        return sorted_pairs(reply)
+    return (kind, sorted(body)) if name in UNORDERED else reply
+
+
+class Comparison:
+    """Two connections to each server, so that one can disturb what the other watches."""
+
+    def __init__(self, harbor_address, redis_address, protocol):
+        self._pairs = [(Server(harbor_address), Server(redis_address)) for _ in range(2)]
+        self._queued = []
+        for pair in self._pairs:
+            for server in pair:
+                assert server.run([("HELLO", protocol)])[0][0] == "*%"[protocol - 2]
+
+    def check(self, commands, connection=0):
+        ours, theirs = (server.run(commands) for server in self._pairs[connection])
+        for index, (command, mine, real) in enumerate(zip(commands, ours, theirs)):
+            context = f"the last of {commands[:index + 1][-12:]}"
+            assert self._view(command, mine) == self._view(command, real), context
+            if real == ("+", b"QUEUED"):
+                self._queued.append(command)
+            elif command[0] in ("EXEC", "DISCARD"):
+                self._queued = []
+
+    def _view(self, command, reply):
+        if command[0] == "EXEC" and isinstance(reply[1], list):
+            return [comparable(*both) for both in zip(self._queued, reply[1], strict=True)]
+        return comparable(command, reply)
+
+
+class Generator:
+    def __init__(self, seed, tag):
+        self.random = random.Random(seed)
+        self.pick = self.random.choice
+        self.keys = [f"{{{tag}}}{name}" for name in "abcde"]
+
+    def some(self, make, most=3):
+        return [word for _ in range(self.random.randint(1, most)) for word in make()]
+
+    def time(self, unit):
+        return self.pick(BAD_TIMES if self.random.random() < 0.15 else FAR[unit])
+
+    def set_option(self):
+        word = self.pick(["NX", "XX", "GET", "get", "KEEPTTL", *FAR])
+        return [word, self.time(word)] if word in FAR else [word]
+
+    def expire(self, key):
+        name, unit = self.pick([("EXPIRE", "EX"), ("PEXPIRE", "PX"), ("EXPIREAT", "EXAT"),
+                                ("PEXPIREAT", "PXAT")])
+        # Whether one relative time is later than another depends on when each was given.
+        flags = ["NX", "XX", "zz"] + (["GT", "LT"] if unit.endswith("AT") else [])
+        when = self.time(unit)
+        return [name, key, 0 if when == 2**63 - 1 and unit == "PXAT" else when,
+                *self.random.sample(flags, self.pick([0, 0, 1, 1, 2]))]
+
+    def well_formed(self):
+        pick = self.pick
+        key, value, field, number = pick(self.keys), pick(VALUES), pick(FIELDS), pick(NUMBERS)
+        keys = self.some(lambda: [pick(self.keys)])
+        return pick([
+            ["SET", key, value],
+            ["SET", key, value, *self.some(self.set_option)],
+            ["SETEX", key, self.time("EX"), value],
+            ["PSETEX", key, self.time("PX"), value],
+            [pick(["SETNX", "GETSET", "APPEND"]), key, value],
+            [pick(["GET", "get", "GETDEL", "STRLEN", "INCR", "DECR"]), key],
+            [pick(["INCRBY", "DECRBY"]), key, number],
+            ["GETRANGE", key, number, pick(NUMBERS)],
+            [pick(["MSET", "MSETNX"]), *self.some(lambda: [pick(self.keys), pick(VALUES)])],
+            [pick(["MGET", "EXISTS"]), *keys],
+            [pick(["DEL", "UNLINK"]), *keys],
+            [pick(["DEL", "UNLINK"]), *keys],
+            [pick(["HSET", "HMSET"]), key, *self.some(lambda: [pick(FIELDS), pick(VALUES)])],
+            ["HSET", key, field, value],
+            ["HSETNX", key, field, value],
+            ["HINCRBY", key, field, number],
+            [pick(["HGET", "HEXISTS"]), key, field],
+            [pick(["HMGET", "HDEL"]), key, *self.some(lambda: [pick(FIELDS)])],
+            [pick(["HGETALL", "HLEN", "HKEYS", "HVALS"]), key],
+            ["HSCAN", key, pick([0, 0, 0, "x"]),
+             *pick([[], ["MATCH", pick(PATTERNS)], ["COUNT", number], ["TYPE", "hash"]])],
+            self.expire(key),
+            [pick(["TYPE", "PERSIST", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"]), key],
+            pick([["PING"], ["PING", value], ["ECHO", value], ["SELECT", number], ["UNWATCH"],
+                  ["CLUSTER", "KEYSLOT", value], ["MGET", key, "elsewhere"]]),
+        ])
+
+    def command(self):
+        command = self.well_formed()
+        roll = self.random.random()
+        if roll < 0.015 and len(command) > 1:
+            return command[:-1]
+        if roll < 0.03:
+            return [*command, self.pick(self.keys)]
+        return ["NOPE", *self.keys[:2]] if roll < 0.035 else command
+
+    def pipeline(self, most):
+        return self.some(lambda: [self.command()], most)
+
+    def transaction(self):
+        rare = self.pick([[]] * 12 + [[["MULTI"]], [["WATCH", self.keys[0]]]])
+        return [["MULTI"], *self.pipeline(5), *rare, [self.pick(["EXEC"] * 9 + ["DISCARD"])]]
+
+
+@pytest.fixture(scope="module")
+def harbor_address(start_module_pair):
+    pair = start_module_pair(dr=14, logs=1, link_rtt_ms=2)
+    return pair.process(pair.status("primary")["logs"][0]["owner"])["client"]
+
+
+@pytest.fixture(scope="module")
+def redis_address(tmp_path_factory):
+    ports = PortRange()
+    process = subprocess.Popen(
+        ["redis-server", "--bind", "127.0.0.1", "--port", str(ports.base), "--save", "",
+         "--cluster-enabled", "yes", "--cluster-port", str(ports.base + 1)],
+        cwd=tmp_path_factory.mktemp("redis"), stdout=subprocess.DEVNULL)
+
+    def answer(*command):
+        return subprocess.run(["redis-cli", "-p", str(ports.base), *command],
+                              capture_output=True, text=True).stdout
+
+    try:
+        wait_until(lambda: "OK" in answer("CLUSTER", "ADDSLOTSRANGE", "0", "16383"), "redis-server")
+        wait_until(lambda: "cluster_state:ok" in answer("CLUSTER", "INFO"), "its slots")
+        yield f"127.0.0.1:{ports.base}"
+    finally:
+        process.kill()
+        process.wait()
+        ports.release()
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_random_commands_get_the_same_replies(harbor_address, redis_address, seed, protocol):
+    both = Comparison(harbor_address, redis_address, protocol)
+    make = Generator(seed * 10 + protocol, tag=f"{seed}-{protocol}")
+    for _ in range(100):
+        both.check([make.command()])
+        both.check(make.pipeline(100) + make.transaction() + make.pipeline(10))
+        both.check([["WATCH", *make.random.sample(make.keys, 2)]])
+        both.check([make.pick([["SET", make.pick(make.keys), "x"], ["DEL", make.pick(make.keys)],
+                               ["HSET", make.pick(make.keys), "f", "x"], ["PING"]])], connection=1)
+        both.check(make.transaction())
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_connection_commands_get_the_same_replies(harbor_address, redis_address, protocol):
+    Comparison(harbor_address, redis_address, protocol).check([line.split(",") for line in (
+        "EXEC", "DISCARD", "MULTI", "EXEC", "MULTI", "EXEC,now", "EXEC", "HELLO,4", "HELLO,x",
+        "HELLO,2,NOPE", "AUTH,secret", "AUTH,default,any", "AUTH,ann,secret", "AUTH,a,b,c",
+        "CLIENT", "CLIENT,nope", "CLIENT,GETNAME", "CLIENT,SETNAME,a b", "CLIENT,SETNAME,ann",
+        "CLIENT,GETNAME", "CLUSTER,KEYSLOT", "READONLY", "READWRITE", "ASKING", "CONFIG,GET,nope",
+        "CONFIG,GET,cluster-enabled", "COMMAND,INFO,nope", "COMMAND,GETKEYS,mset,a,1,b,2",
+        "COMMAND,GETKEYS,nope,a", "COMMAND,GETKEYS,ping,a", "COMMAND,GETKEYS,get,a,b", "SCAN,x",
+        "SCAN,0,COUNT,0", "SCAN,0,MATCH", "WAIT,0,x", "WAIT,0,-1", "WAIT,x,0", "MULTI", "WAIT,1,0",
+        "EXEC", "MULTI", "SET,a,1", "SET,b,1", "EXEC", "MULTI", "RESET", "GET,missing", "QUIT")])
+
+
+@pytest.mark.parametrize("request_bytes", [
+    b"ECHO \"a\\x41\\n\\q\"\r\n", b"\r\n  ECHO   'it\\'s'\n", b"ECHO \"open\r\n",
+    b"ECHO \"a\"b\r\n",
+    b"*0\r\n*-1\r\nPING\r\n", b"*x\r\n", b"*1\r\n+PING\r\n", b"*1\r\n$-1\r\n", b"*1\r\n$x\r\n",
+])
+def test_inline_and_malformed_requests_get_the_same_replies(
+        harbor_address, redis_address, request_bytes):
+    servers = [Server(harbor_address), Server(redis_address)]
+    for server in servers:
+        server.socket.sendall(request_bytes)
+    assert servers[0].read() == servers[1].read()
