@@ -7,6 +7,8 @@ import pytest
 
 from harness import HARBOR, ROOT, ReplyError, Writer
 
+GLIBC_AND_KERNEL = ("libc.", "libm.", "libpthread.", "ld-", "[")
+
 
 def package(kind, out):
     script = ROOT / "packaging" / f"make-{kind}"
@@ -32,7 +34,7 @@ def test_the_bundle_needs_only_the_c_library(tmp_path, start_pair):
         with open(f"/proc/{pair.process(name)['pid']}/maps") as maps:
             code = {line.split(maxsplit=5)[5].strip() for line in maps if " r-xp " in line}
         outside = {path.rpartition("/")[2] for path in code if not path.startswith(str(bundle))}
-        assert not [file for file in outside if not file.startswith(("libc.", "libm.", "ld-", "["))]
+        assert not [file for file in outside if not file.startswith(GLIBC_AND_KERNEL)]
     run_the_main_job(pair)
 
 
