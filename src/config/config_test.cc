@@ -92,7 +92,7 @@ TEST(Config, NamesTheLineAndTheCause) {
       {"port = 3", "port = 1", ":16: the address a:1 is used twice"},
       {"port = 3", "port = 65536", ":16: port: 65536 is not a port"},
       {"[[etcd]]", "[etcd]", ":8: write each of 'etcd' as [[etcd]]"},
-      {"[cluster]", "version = 2\nnew = 1\n[cluster]", ":1: this build reads only version 1"},
+      {"[cluster]", "version = 2\nnew = 1\n[cluster]", ":1: this build reads only 'version = 1'"},
       {"[log]", "[[peers]]\nname = \"east\"\n[log]", ":7: a cluster cannot be its own peer"},
       {"[log]", "[storage]\ndisk_limit = \"1MiB\"\n[log]", ":7: disk_limit must be above"},
   };

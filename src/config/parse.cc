@@ -47,7 +47,8 @@ class Parser {
     // A later format may have other keys, so its version is the error to report.
     if (const toml::node* version = document.get("version");
         version != nullptr && version->value<uint64_t>() != kFileVersion) {
-      RefuseAt(version->source(), fmt::format("this build reads only version {}", kFileVersion));
+      RefuseAt(version->source(),
+               fmt::format("this build reads only 'version = {}'", kFileVersion));
     }
 
     std::map<std::string, std::vector<std::string>> tunable_keys;

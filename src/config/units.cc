@@ -131,14 +131,14 @@ Code ParseCode(std::string_view text) {
 }
 
 Role ParseRole(std::string_view text) {
-  if (text == "primary") return Role::kPrimary;
-  if (text == "standby") return Role::kStandby;
+  if (Lowered(text) == "primary") return Role::kPrimary;
+  if (Lowered(text) == "standby") return Role::kStandby;
   Fail(Fault::kInvalid, "'{}' is not a role: use primary or standby", text);
 }
 
 Access ParseAccess(std::string_view text) {
   for (const Access access : {Access::kReadOnly, Access::kReadWrite, Access::kAdmin}) {
-    if (text == AccessText(access)) return access;
+    if (Lowered(text) == AccessText(access)) return access;
   }
   Fail(Fault::kInvalid, "'{}' is not a level of access: use read-only, read-write or admin", text);
 }
