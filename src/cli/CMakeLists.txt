@@ -1,4 +1,4 @@
-harbor_layer(cli USES status local load)
+harbor_layer(cli USES operate status local load)
 
 # Verbs register themselves, so nothing refers to their object files.
 add_executable(harbor main.cc)

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "cli/progress.h"
-#include "cluster/view.h"
 #include "config/config.h"
+#include "operate/site.h"
 #include "system/asio_loop.h"
 #include "system/tls_credentials.h"
 
@@ -26,9 +26,9 @@ class Admin {
   MetaStore& meta() { return *meta_; }
 
   // Empty before the first Refresh. CallOwner, CallLogs and CallNodes refresh it as they need.
-  const View& view() const { return view_; }
-  // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet.
-  Task<> Refresh();
+  const View& view() const { return site_.view(); }
+  Task<> Refresh() { return site_.Refresh(); }
+  Site& site() { return site_; }
 
   // Runs the loop until `task` ends.
   template <class T>
@@ -36,14 +36,11 @@ class Admin {
     return MainLoop().Run(std::move(task));
   }
 
-  // Calls the owner of `request.log`. While the log has no owner that answers, tries again for
-  // `patience`, so the request must be safe to repeat. `options.timeout` bounds each try.
+  // As Site::CallOwner.
   template <class Request>
   Task<typename Request::Reply> CallOwner(Request request, CallOptions options = {},
                                           Duration patience = kPatience) {
-    const Bytes reply =
-        co_await SendToOwner(request.log, Request::kMethod, Pack(request), options, patience);
-    co_return Unpack<typename Request::Reply>(reply);
+    return site_.CallOwner(std::move(request), options, patience);
   }
 
   // CallOwner for every log, with `request.log` filled in. Yields the outcomes by log number.
@@ -56,7 +53,7 @@ class Admin {
       request.log = static_cast<LogId>(log);
       return CallOwner(request, options, patience);
     };
-    co_return co_await ForEach<typename Request::Reply>(label, view_.settings.logs, call);
+    co_return co_await ForEach<typename Request::Reply>(label, view().settings.logs, call);
   }
 
   // Calls every member that is not evicted, once. Yields the outcomes by node name.
@@ -66,7 +63,7 @@ class Admin {
                                                                          CallOptions options = {}) {
     co_await Refresh();
     std::vector<Member> members;
-    for (const auto& [id, member] : view_.members) {
+    for (const auto& [id, member] : view().members) {
       if (member.duty != Duty::kEvicted) members.push_back(member);
     }
     const auto call = [&](size_t i) {
@@ -87,35 +84,19 @@ class Admin {
                                                        std::function<Task<T>(size_t)> start,
                                                        size_t parallel = kParallel) {
     Progress progress(std::move(label));
-    std::vector<Result<ValueOf<T>>> outcomes(count, Error(Fault::kUnavailable, "not started"));
-    Gather<T> running;
-    size_t started = 0;
-    for (size_t done = 0; done < count; ++done) {
-      progress.Show(done, count);
-      for (; started < count && running.pending() < parallel; ++started) {
-        running.Add(started, start(started));
-      }
-      auto finished = co_await running.Next();
-      outcomes[finished->tag] = std::move(finished->result);
-    }
-    co_return outcomes;
+    const auto show = [&](size_t done) { progress.Show(done, count); };
+    co_return co_await harbor::ForEach<T>(count, parallel, std::move(start), show);
   }
 
-  static constexpr Duration kPatience = 30s;
-  static constexpr size_t kParallel = 128;
+  static constexpr Duration kPatience = Site::kPatience;
+  static constexpr size_t kParallel = Site::kParallel;
 
  private:
-  Task<Bytes> SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,
-                          Duration patience);
-  Task<> RefreshUnlessReadSince(Instant since);
-
   Config config_;
   TlsCredentials credentials_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<MetaStore> meta_;
-  View view_;
-  Instant view_read_at_ = Instant::min();
-  Mutex refreshing_;
+  Site site_;
 };
 
 }  // namespace harbor

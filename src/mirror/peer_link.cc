@@ -10,10 +10,10 @@ constexpr Duration kLocateTimeout = 1500ms;
 
 }  // namespace
 
-std::vector<Address> SomeLinkAddresses(const Cluster& cluster) {
-  const auto& members = cluster.view().members;
+std::vector<Address> SomeLinkAddresses(const View& view, NodeId first) {
+  const auto& members = view.members;
   std::vector<Address> addresses;
-  auto next = members.find(cluster.self());
+  auto next = members.lower_bound(first);
   for (size_t seen = 0; seen < members.size() && addresses.size() < kAddressesShared; ++seen) {
     if (next == members.end()) next = members.begin();
     if (next->second.Alive()) addresses.push_back(next->second.link_address);
@@ -42,15 +42,14 @@ Task<Location> PeerLink::Find(Peer peer, LogId log) {
     if (!answer->result.ok() && answers.pending() > 0) continue;
     last_to_answer_.clear();
     Location location = std::move(*answer->result);
-    Check(peer, location);
+    CheckPeerIdentity(cluster_.settings(), peer, location);
     last_to_answer_ = asked[answer->tag];
     learned_ = location.others;
     co_return location;
   }
 }
 
-void PeerLink::Check(const Peer& peer, const Location& location) const {
-  const Settings& own = cluster_.settings();
+void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location) {
   if (location.id == own.id) Fail(Fault::kRefused, "peer {} is this cluster itself", peer.name);
   if (location.name != peer.name) {
     Fail(Fault::kRefused, "the addresses of peer {} lead to cluster {}", peer.name, location.name);

@@ -5,8 +5,11 @@
 
 namespace harbor {
 
-// A few live nodes' link addresses, this one's first.
-std::vector<Address> SomeLinkAddresses(const Cluster& cluster);
+// A few live nodes' link addresses, from `first` on in id order.
+std::vector<Address> SomeLinkAddresses(const View& view, NodeId first);
+
+// Throws kRefused unless what answered is `peer`: another cluster, of that name and this shape.
+void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location);
 
 // This server's way to one peer, shared by all of its logs: where the peer's nodes are, and one
 // rate budget.
@@ -20,8 +23,6 @@ class PeerLink {
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
 
  private:
-  void Check(const Peer& peer, const Location& location) const;
-
   Cluster& cluster_;
   std::vector<Address> learned_;
   Address last_to_answer_;

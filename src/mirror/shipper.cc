@@ -92,7 +92,7 @@ Task<> Shipper::Converse() {
 
 Task<SinkState> Shipper::Ask(Position last) {
   const Probe probe{route_, last, partition_.state().history.IdAt(last), cluster_.settings().name,
-                    SomeLinkAddresses(cluster_)};
+                    SomeLinkAddresses(cluster_.view(), cluster_.self())};
   // On the batches' own connection, so that a dead one is found out and replaced.
   return cluster_.network().Call(sink_->owner, probe, {Priority::kCommit, patience_});
 }

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxWaitingBytes = 64 * kMiB;
 // The watermark waits only for the log, as long as applying stays within this much.
 constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
+constexpr size_t kMaxSources = 64;
 constexpr size_t kInlineBytes = 64 * kKiB;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
@@ -27,7 +28,9 @@ Task<SinkState> Sink::Describe(Probe probe) {
   if (!partition_.tenure.problem.empty() && partition_.turn.locked()) {
     Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
   }
-  sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
+  if (!probe.source_name.empty() && sources_.size() < kMaxSources) {
+    sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
+  }
   const Position last = co_await partition_.ConfirmLast();
   const DirectoryState& state = partition_.state();
   const Term* term = state.history.At(last);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/log_mirror.h"
+#include "node/comparison.h"
 #include "node/core_options.h"
 #include "node/messages.h"
 
@@ -13,6 +14,7 @@ class LogHost final : public LogRouter {
     OpenLog(Tenure& tenure, TakenOver taken, LogHost& host);
     Partition partition;
     LogMirror mirror;
+    Comparisons comparisons{partition};
   };
 
   LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)

@@ -14,7 +14,7 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
                      .logs = view.settings.logs,
                      .owner = member != nullptr && member->Alive() ? member->link_address : "",
                      .epoch = owner.epoch,
-                     .others = SomeLinkAddresses(cluster)};
+                     .others = SomeLinkAddresses(view, cluster.self())};
 }
 
 Sink& SinkFor(LogHost& host, const Route& route) {
@@ -94,6 +94,14 @@ void HandleInLog(RpcServer& server, LogHost& host, Task<Reply> (*work)(Partition
       [&host, work](Request request) { return InLog(host, work, std::move(request)); });
 }
 
+template <class Request>
+void HandleComparison(RpcServer& server, LogHost& host) {
+  server.Handle<Request>([&host](Request request) {
+    Comparisons& comparisons = host.Get(request.log).comparisons;
+    return Start(comparisons.scope(), comparisons.Answer(std::move(request))).Get();
+  });
+}
+
 }  // namespace
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
@@ -107,6 +115,9 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);
   HandleInLog(server, host, Rewind);
+  HandleComparison<PinState>(server, host);
+  HandleComparison<HashRanges>(server, host);
+  HandleComparison<HashRows>(server, host);
 }
 
 }  // namespace harbor

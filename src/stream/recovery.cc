@@ -20,11 +20,9 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
   const FenceReply fenced =
       co_await cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options);
   Answer answer{.restarted = fenced.incarnation != holder.incarnation, .length = fenced.length};
-  while (answer.copy.size() < answer.length.value_or(0)) {
-    const ReadBlocks request{holder.copy, answer.copy.size(), kReadBytes, Priority::kRead};
-    auto piece = co_await Try(cluster.Call(holder.node, request));
-    if (piece.Is(Fault::kNotFound) || piece->empty()) break;
-    answer.copy += *piece;
+  if (answer.length) {
+    const Address address = cluster.view().Find(holder.node)->address;
+    answer.copy = co_await ReadWholeCopy(cluster.network(), address, holder.copy);
   }
   co_return answer;
 }
@@ -118,6 +116,16 @@ class Judge {
 };
 
 }  // namespace
+
+Task<Bytes> ReadWholeCopy(Network& network, Address node, CopyId copy) {
+  Bytes bytes;
+  while (true) {
+    auto piece = co_await Try(network.Call(node, ReadBlocks{copy, bytes.size(), kReadBytes}));
+    if (piece.Is(Fault::kNotFound)) co_return bytes;
+    bytes += *piece;
+    if (piece->size() < kReadBytes) co_return bytes;
+  }
+}
 
 Task<std::vector<Stripe>> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
                                         WaitReport waiting) {

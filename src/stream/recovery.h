@@ -18,6 +18,9 @@ enum class ExtentEnd : uint8_t {
 Task<std::vector<Stripe>> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
                                         WaitReport waiting);
 
+// All that a node has of a copy, which may be nothing.
+Task<Bytes> ReadWholeCopy(Network& network, Address node, CopyId copy);
+
 // Makes `extent` end after these stripes, which start at its beginning.
 void EndExtentAfter(Extent& extent, std::span<const Stripe> stripes);
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/admin.h"
+#include "cli/verb.h"
+
+namespace harbor {
+
+// The second cluster of a verb that changes or reads two. It takes that cluster's own file and
+// operator certificate, since a peer's certificate may only ship.
+class OtherCluster {
+ public:
+  // Adds the required `option NAME`, and --peer-config.
+  void Declare(CLI::App& app, const std::string& option, const std::string& description);
+  // By default its file is NAME.toml beside that of `own`.
+  std::unique_ptr<Admin> Open(const Config& own) const;
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string name_;
+  std::string path_;
+};
+
+}  // namespace harbor

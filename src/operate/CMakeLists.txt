@@ -1,0 +1,1 @@
+harbor_layer(operate USES node state)

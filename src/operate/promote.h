@@ -1,0 +1,33 @@
+#pragma once
+
+#include "operate/going_back.h"
+
+namespace harbor {
+
+struct PromoteOptions {
+  bool dry_run = false;
+  Export* consistent = nullptr;  // If set, first go back to one moment across all logs.
+};
+
+struct Promotion {
+  struct Log {
+    Applied end;        // What it held of the old primary's log.
+    Position kept = 0;  // Less than that only in a consistent promotion.
+  };
+
+  bool was_primary = false;
+  uint64_t era = 0;
+  WallMs complete_ms = 0;  // Every log holds all entries before this time.
+  std::vector<Log> logs;
+  uint64_t exported = 0;
+  std::string former_source;  // Now a peer, so that the log is kept for its return. May be empty.
+};
+
+// Makes a standby the primary, without the old one, and returns once every log has the role.
+// Safe to run again after a crash at any step.
+Task<Promotion> Promote(Site& site, PromoteOptions options);
+
+// Throws kRefused unless every log is a whole copy that can take writes.
+void CheckPromotable(std::span<const LogDescription> logs);
+
+}  // namespace harbor

@@ -1,0 +1,130 @@
+#include "operate/recover.h"
+
+#include <algorithm>
+
+#include "operate/find_directory.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kLogsAtOnce = 16;
+
+// Drops the nodes whose call failed. Throws if some stripe could have more than m blocks on them.
+template <class Reply>
+void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>& answers, Code code,
+                   std::vector<Member>& missing) {
+  std::vector<Member> answering;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    (answers[i].ok() ? answering : missing).push_back(nodes[i]);
+  }
+  nodes = std::move(answering);
+  std::map<std::string, size_t> in_domain;
+  std::vector<std::string> names;
+  size_t blocks = 0;
+  for (const Member& node : missing) {
+    names.push_back(node.name);
+    if (++in_domain[node.domain] <= code.m) ++blocks;
+  }
+  if (blocks > code.m || nodes.empty()) {
+    Fail(Fault::kUnavailable, "all but {} nodes must be running, even if empty; no answer from {}",
+         code.m, fmt::join(names, ", "));
+  }
+}
+
+template <class Request>
+Task<std::vector<Result<typename Request::Reply>>> CallAll(Site& site,
+                                                           const std::vector<Member>& nodes,
+                                                           Request request) {
+  co_return co_await ForEach<typename Request::Reply>(nodes.size(), Site::kParallel, [&](size_t i) {
+    return site.network().Call(nodes[i].address, request);
+  });
+}
+
+// Nodes that came back empty may have founded a new cluster in the empty etcd.
+Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& nodes,
+                                std::vector<Result<NodeIdentity>>& identities) {
+  auto copies = co_await CallAll(site, nodes, ListCopies{LogId{0}});
+  std::map<ClusterId, uint64_t> bytes;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (!identities[i].ok() || !copies[i].ok() || identities[i]->cluster == ClusterId{}) continue;
+    for (const StoredCopy& copy : copies[i]->copies) {
+      bytes[identities[i]->cluster] += copy.length;
+    }
+  }
+  if (bytes.empty()) Fail(Fault::kNotFound, "no node that answers holds any blocks of log 0");
+  co_return std::ranges::max_element(bytes, {}, [](const auto& one) { return one.second; })->first;
+}
+
+MetaStore::Transaction Contents(Settings settings, const std::vector<Member>& nodes,
+                                const std::vector<std::optional<DirectorySnapshot>>& directories) {
+  MetaStore::Transaction transaction;
+  const Owner nobody{.epoch = Epoch{uint64_t{settings.generation} << kGenerationShift}};
+  for (uint32_t log = 0; log < settings.logs; ++log) {
+    const Bytes pointer = directories[log] ? PackMeta(Pointer{directories[log]->self}) : Bytes();
+    transaction.put.emplace_back(PointerKey(LogId{log}), pointer);
+    transaction.put.emplace_back(OwnerKey(LogId{log}), PackMeta(nobody));
+  }
+  // Live nodes mark themselves up. The others must be members too, so that repair replaces them.
+  for (Member node : nodes) {
+    node.up = false;
+    node.since_ms = WallNow();
+    transaction.put.emplace_back(MemberKey(node.name), PackMeta(node));
+  }
+  transaction.put.emplace_back(SettingsKey(), PackMeta(settings));
+  return transaction;
+}
+
+}  // namespace
+
+Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
+  const View before = co_await ReadView(site.meta());
+  std::vector<Member> live = nodes;
+  std::vector<Member> missing;
+  auto identities = co_await CallAll(site, live, GetIdentity{});
+  KeepAnswering(live, identities, initial.code, missing);
+  const ClusterId cluster = co_await ClusterWithData(site, nodes, identities);
+  uint32_t generation = 0;
+  for (auto& identity : identities) {
+    if (identity.ok()) generation = std::max(generation, identity->generation);
+  }
+  if (!force && before.settings.id == cluster && before.settings.generation >= generation) {
+    co_return Recovery{.needed = false, .generation = before.settings.generation};
+  }
+
+  // After this no earlier owner can commit or delete anything, so the blocks stand still.
+  generation = std::max(generation, before.settings.generation) + 1;
+  KeepAnswering(live, co_await CallAll(site, live, RaiseGeneration{cluster, generation}),
+                initial.code, missing);
+  const Epoch epoch{uint64_t{generation} << kGenerationShift};
+  const auto find = [&](size_t log) {
+    return FindDirectory(site.network(), live, initial.code, static_cast<LogId>(log), epoch);
+  };
+  Recovery recovery{.generation = generation};
+  Settings settings;
+  std::vector<std::optional<DirectorySnapshot>> directories;
+  using Found = std::optional<DirectorySnapshot>;
+  for (auto& found : co_await ForEach<Found>(initial.logs, kLogsAtOnce, find)) {
+    if (*found && (*found)->state.settings.version > settings.version) {
+      settings = (*found)->state.settings;
+    }
+    recovery.logs_found += found->has_value() ? 1 : 0;
+    directories.push_back(std::move(*found));
+  }
+  if (settings.id != cluster || settings.logs != initial.logs) {
+    Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", initial.logs);
+  }
+  ++settings.version;
+  settings.generation = generation;
+
+  MetaStore::Transaction transaction = Contents(settings, nodes, directories);
+  transaction.expect = {{SettingsKey(), before.RevisionOf(SettingsKey())}};
+  if (!(co_await site.meta().Commit(std::move(transaction))).applied) {
+    Fail(Fault::kUnavailable, "etcd's contents changed meanwhile; run this again");
+  }
+  for (const Member& node : missing) {
+    recovery.nodes_missing.push_back(node.name);
+  }
+  co_return recovery;
+}
+
+}  // namespace harbor

@@ -1,0 +1,78 @@
+#include "operate/rejoin.h"
+
+#include <algorithm>
+
+#include "operate/peers.h"
+
+namespace harbor {
+namespace {
+
+// Going back drops data, so a mix-up of the two clusters must stop here.
+Task<> CheckMayYield(Site& site, Site& primary) {
+  if (site.settings().id == primary.settings().id) {
+    Fail(Fault::kRefused, "these are the same cluster");
+  }
+  if (primary.settings().role != Role::kPrimary) {
+    Fail(Fault::kRefused, "{} is not a primary", primary.name());
+  }
+  if (site.settings().logs != primary.settings().logs) {
+    Fail(Fault::kRefused, "the clusters have different numbers of logs");
+  }
+  const std::vector<LogDescription> ours = co_await site.DescribeLogs();
+  const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
+  const auto empty = [](const LogDescription& log) { return log.end.position == 0; };
+  if (!std::ranges::all_of(ours, empty) && !Related(ours, theirs)) {
+    Fail(Fault::kRefused, "{} holds other data than {}, which is never overwritten", site.name(),
+         primary.name());
+  }
+  if (LatestEra(ours) > primary.settings().era) {
+    Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
+         site.name(), primary.name());
+  }
+}
+
+Cut CutAtFork(size_t log, const LogDescription& ours, const LogDescription& theirs, Position fork) {
+  const bool goes_back = fork < ours.end.position;
+  if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
+    Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", log);
+  }
+  if (fork > 0 && fork + 1 < theirs.first) {
+    Fail(Fault::kRefused, "the primary has trimmed log {} past the fork; add --reseed", log);
+  }
+  return {fork, fork};
+}
+
+}  // namespace
+
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
+  co_await site.Refresh();
+  co_await primary.Refresh();
+  co_await CheckMayYield(site, primary);
+  co_await EnsurePeer(primary, site);
+  co_await site.Update([](Settings& settings) { settings.role = Role::kDeposed; });
+
+  // Ours first: they have stopped, so all that they got from the primary is in its answer.
+  const std::vector<LogDescription> ours = co_await site.DescribeLogs();
+  const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
+  Rejoined rejoined;
+  std::vector<Cut> cuts;
+  for (size_t log = 0; log < ours.size(); ++log) {
+    const Position last = ours[log].end.position;
+    const Position fork =
+        CommonPrefix(ours[log].history, last, theirs[log].history, theirs[log].end.position);
+    rejoined.logs.push_back({last, fork});
+    cuts.push_back(reseed ? Cut{std::max(fork, ours[log].first - 1), 0}
+                          : CutAtFork(log, ours[log], theirs[log], fork));
+  }
+  rejoined.exported = co_await GoBack(site, std::move(cuts), out);
+
+  co_await site.Update([](Settings& settings) {
+    if (settings.role == Role::kPrimary) Fail(Fault::kRefused, "the role changed meanwhile");
+    settings.role = Role::kStandby;
+    settings.cut_ms = 0;
+  });
+  co_await site.DescribeLogs();
+  co_return rejoined;
+}
+
+}  // namespace harbor
