@@ -19,6 +19,7 @@ class Browser(webdriver.Chrome):
                  "window-size=1440,1100"]
         for flag in flags + (["no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(f"--{flag}")
+        options.accept_insecure_certs = True  # Each test cluster is its own authority.
         options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
         super().__init__(service=Service(shutil.which("chromedriver")), options=options)
 
@@ -90,3 +91,20 @@ def test_names_stay_text(browser):
         for place in ["#cluster", "#nodes", "#logs", "#advice"]:
             browser.wait_for(place, markup)
         assert browser.texts("#planted") == []
+
+
+def test_needs_a_password_over_tls_once_the_cluster_has_users(browser, start_pair):
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2, settings={"dr:tls.clients": "true"})
+    (pair.dir / "password").write_text("open-sesame\n")
+    pair.run("dr", "user", "add", "viewer", "--access", "read-only",
+             "--password-file", pair.dir / "password")
+    pair.stop("dr-0")
+    pair.start("dr-0")
+    address = pair.process("dr-0")["http"]
+
+    browser.get(f"https://{address}/healthz")
+    browser.wait_for("body", "alive")
+    anonymous = "return fetch('/api/status', {credentials: 'omit'}).then((reply) => reply.status)"
+    assert browser.execute_script(anonymous) == 401
+    browser.get(f"https://viewer:open-sesame@{address}/")
+    browser.wait_for("#verdict", "DR is current")

@@ -262,11 +262,11 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnLogs(report, advice);
-  AdviseOnDisks(report, advice);
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }
   if (report.source) AdviseOnSource(report, advice);
+  AdviseOnDisks(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
   return {advice.begin(), advice.end()};
 }

@@ -57,19 +57,25 @@ void Meter::NoteRebuild(const NodeStatus& status, WallMs wall_now) {
   rebuilding_ = waiting > 0;
 }
 
+const Meter::Sample& Meter::StartOf(Duration window) const {
+  const Instant start = samples_.back().time - window;
+  return *std::min(std::ranges::lower_bound(samples_, start, {}, &Sample::time),
+                   samples_.end() - 2);
+}
+
 std::optional<Rates> Meter::rates() const {
   if (samples_.size() < 2) return std::nullopt;
   const Sample& last = samples_.back();
-  const auto in_window =
-      std::ranges::lower_bound(samples_, last.time - kRateWindow, {}, &Sample::time);
-  const Sample& first = *std::min(in_window, samples_.end() - 2);
+  const Sample& first = StartOf(kRateWindow);
   const double seconds = Seconds(last.time - first.time);
   if (seconds <= 0) return std::nullopt;
 
   Rates rates;
   rates.entries = (last.totals.entries - first.totals.entries) / seconds;
   rates.bytes_received = (last.totals.bytes_received - first.totals.bytes_received) / seconds;
-  rates.bytes_rebuilt = Increase(first.bytes_rebuilt, last.bytes_rebuilt) / seconds;
+  const Sample& earlier = StartOf(kRepairWindow);
+  rates.bytes_rebuilt =
+      Increase(earlier.bytes_rebuilt, last.bytes_rebuilt) / Seconds(last.time - earlier.time);
   auto sent_before = first.totals.bytes_sent;
   for (const auto& [peer, bytes] : last.totals.bytes_sent) {
     rates.bytes_sent[peer] = (bytes - sent_before[peer]) / seconds;

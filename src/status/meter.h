@@ -36,6 +36,8 @@ struct Rates {
 class Meter {
  public:
   static constexpr Duration kRateWindow = 5s;
+  // Repair is paced in bursts, which can be 10 s apart.
+  static constexpr Duration kRepairWindow = 30s;
   // Long enough to span the rise and fall of trims and compactions.
   static constexpr Duration kDiskWindow = 5min;
   static constexpr Duration kLeastDiskWindow = 30s;
@@ -57,6 +59,8 @@ class Meter {
     uint64_t free_bytes = 0;
   };
 
+  // The oldest sample within `window` of the last, and never the last itself.
+  const Sample& StartOf(Duration window) const;
   void Count(const LogStatus& log);
   void NoteRebuild(const NodeStatus& status, WallMs wall_now);
 

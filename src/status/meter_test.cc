@@ -25,12 +25,18 @@ TEST_F(MeterTest, RatesFollowTheLastSeconds) {
   for (int second = 0; second < 20; ++second) {
     status_.logs[0].last += second < 10 ? 1000 : 10;
     status_.logs[0].peers["dr"].bytes_sent += 70;
-    status_.repair.bytes_rebuilt += 3;
     Tick();
   }
   EXPECT_EQ(meter_.rates()->entries, 10);
   EXPECT_EQ(meter_.rates()->bytes_sent.at("dr"), 70);
-  EXPECT_EQ(meter_.rates()->bytes_rebuilt, 3);
+}
+
+TEST_F(MeterTest, RepairRateIsSteadyBetweenBursts) {
+  for (int second = 0; second < 60; ++second) {
+    if (second % 10 == 0) status_.repair.bytes_rebuilt += 30;
+    Tick();
+    if (second >= 30) EXPECT_EQ(meter_.rates()->bytes_rebuilt, 3);
+  }
 }
 
 TEST_F(MeterTest, TotalsNeitherJumpNorFallAtAHandoff) {

@@ -161,7 +161,7 @@ std::string RepairText(const Report& report) {
   if (repair.bytes_left == 0u)
     return report.stripes.degraded > 0u ? "not started" : "nothing to do";
   const std::string left = SizeText(*repair.bytes_left);
-  if (!repair.seconds_left) return left + " to rebuild, not running now";
+  if (!repair.seconds_left) return left + " to rebuild, waiting to start";
   return fmt::format("{:.0f}% done, {} to rebuild at {}/s, {} left", *repair.progress * 100, left,
                      SizeText(*repair.bytes_per_second), SpanText(*repair.seconds_left * 1000));
 }

@@ -5,8 +5,8 @@ namespace {
 
 constexpr Duration kEtcdPatience = 1500ms;
 constexpr Duration kNodePatience = 1500ms;
-// The first round makes a TLS connection to every node, on one thread.
-constexpr Duration kPatiencePerMember = 3ms;
+// The first round makes a TLS connection to every node, on one thread, at about 3 ms each.
+constexpr Duration kPatiencePerMember = 6ms;
 // How much longer than the others a node that is marked down is waited for.
 constexpr Duration kDownNodeGrace = 100ms;
 // Views are large, so this many at most are asked for at a time.

@@ -51,6 +51,7 @@ class Server final : public WebServer {
   Server(boost::asio::io_context& io, const Address& address, const WebOptions& options,
          TlsSource tls)
       : authenticator_(options.users),
+        certificate_expiry_(options.certificate_expiry),
         port_(io, address, options, std::move(tls), std::bind_front(&Server::Answer, this)) {}
 
   void Attach(Core& core, const RespCounters& clients) override { node_.emplace(core, clients); }
@@ -104,11 +105,14 @@ class Server final : public WebServer {
     Node& shown = node();
     const Mutex::Guard turn = co_await scraping_.Lock();
     const ProcessUsage process = co_await Blocking(&ReadProcessUsage);
+    std::optional<WallMs> expiry_ms;
+    if (certificate_expiry_) expiry_ms = certificate_expiry_();
     std::string text = MetricsText({.view = shown.core.cluster().view(),
                                     .reading = shown.reporter.Read(),
                                     .totals = shown.reporter.totals(),
                                     .clients = shown.clients,
-                                    .process = process});
+                                    .process = process,
+                                    .certificate_expiry_ms = expiry_ms});
     co_return HttpReply{.content_type = "text/plain; version=0.0.4; charset=utf-8",
                         .body = std::make_shared<std::string>(std::move(text))};
   }
@@ -119,6 +123,7 @@ class Server final : public WebServer {
   }
 
   resp::Authenticator authenticator_;
+  std::function<WallMs()> certificate_expiry_;
   Mutex scraping_;  // Many scrapes at once take one thread, not one each.
   std::optional<Node> node_;
   HttpPort port_;

@@ -17,7 +17,8 @@ class context;
 namespace harbor {
 
 struct WebOptions {
-  std::vector<User> users;  // Any of them may look. With none, everyone may.
+  std::vector<User> users;                     // Any of them may look. With none, everyone may.
+  std::function<WallMs()> certificate_expiry;  // Of the node's own, for /metrics.
   size_t max_connections = 256;
   Duration request_timeout = 10s;  // To send a request, and again to take its answer.
 };

@@ -133,6 +133,7 @@ export function drawHeatMap(history, logs) {
   const colors = {};
   const color = (name) => (colors[name] ??= style.getPropertyValue(name));
   const axis = history.axis(LEFT, width);
+  const pixel = (x) => Math.round(x * devicePixelRatio) / devicePixelRatio;
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
   pen.font = `11px ${style.fontFamily}`;
@@ -148,9 +149,9 @@ export function drawHeatMap(history, logs) {
     pen.fillStyle = color("--well");
     pen.fillRect(LEFT, y, width - LEFT, rowHeight - gap);
     for (const { since, time, lags } of history.samples) {
-      const x = Math.round(axis.x(since));
+      const x = pixel(axis.x(since));
       pen.fillStyle = color(heatOf(lags[worstLog(lags, row * perRow, perRow)] ?? null));
-      pen.fillRect(x, y, Math.round(axis.x(time)) - x, rowHeight - gap);
+      pen.fillRect(x, y, pixel(axis.x(time)) - x, rowHeight - gap);
     }
   }
   withTip(canvas, (x, y) => {

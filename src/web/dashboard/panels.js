@@ -78,7 +78,7 @@ function repairWords({ repair, stripes }) {
   if (repair.bytes_left === 0 && stripes.degraded > 0) return ["not started", "A short outage starts no rebuild."];
   if (repair.bytes_left === 0) return ["nothing to do", `${size(repair.bytes_rebuilt)} rebuilt since the nodes started.`];
   const left = `${size(repair.bytes_left)} to rebuild`;
-  if (repair.seconds_left === null) return ["not running now", `${left}.`];
+  if (repair.seconds_left === null) return ["waiting to start", `${left}. A short outage starts no rebuild.`];
   return [
     `${span(1000 * repair.seconds_left)} left`,
     `${Math.floor(100 * repair.progress)}% done; ${left} at ${size(repair.bytes_per_second)}/s.`,

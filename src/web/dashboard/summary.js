@@ -52,7 +52,7 @@ function lossFigure(report, copy) {
   if (!copy) return figure("Would lose now", "everything", "no other cluster has a copy", "critical");
   const through = report.complete_through_ms;
   if (copy.own) {
-    const detail = through === null ? "not every log can say" : `${day(through)} UTC; later writes may be lost`;
+    const detail = through === null ? "not every log can say" : `UTC, on ${day(through)}`;
     return figure("Complete through", exactClock(through), detail);
   }
   const { entries_behind: entries, worst_lag_ms: lag } = copy.summary;
