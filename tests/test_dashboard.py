@@ -94,7 +94,9 @@ def test_names_stay_text(browser):
 
 
 def test_needs_a_password_over_tls_once_the_cluster_has_users(browser, start_pair):
-    pair = start_pair(primary=3, dr=14, link_rtt_ms=2, settings={"dr:tls.clients": "true"})
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2)
+    config = pair.config("dr")
+    config.write_text(config.read_text().replace("clients = false", "clients = true"))
     (pair.dir / "password").write_text("open-sesame\n")
     pair.run("dr", "user", "add", "viewer", "--access", "read-only",
              "--password-file", pair.dir / "password")
