@@ -80,7 +80,7 @@ void TlsChannel::Resolve(const HostPort& to) {
 void TlsChannel::Dial(Endpoints endpoints) {
   redial_ = loop_.At(loop_.Now() + kRedialAfter, [this] {
     error_code ignored;
-    socket_.close(ignored);
+    std::ignore = socket_.close(ignored);
   });
   auto connected = [this, self = shared_from_this(), endpoints](const error_code& error,
                                                                 const tcp::endpoint&) mutable {
@@ -266,7 +266,7 @@ void TlsChannel::Close() {
   user_ = nullptr;
   loop_.Cancel(redial_);
   error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 }  // namespace harbor

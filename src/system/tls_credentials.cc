@@ -79,7 +79,7 @@ struct TlsCredentials::Loaded {
   void CheckOwnCertificate(const TlsFiles& files) const {
     SSL_CTX* context = mutual->native_handle();
     STACK_OF(X509)* intermediates = nullptr;
-    SSL_CTX_get0_chain_certs(context, &intermediates);
+    SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
     const std::unique_ptr<X509_STORE_CTX, CallFree<X509_STORE_CTX_free>> check(
         X509_STORE_CTX_new());
     X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), chain.front().get(),

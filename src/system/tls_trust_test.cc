@@ -43,7 +43,7 @@ class TlsTrustTest : public testing::Test {
     Stream stream(Dial(), context);
     return loop_.Run(Blocking([&] {
       error_code error;
-      stream.handshake(Stream::client, error);
+      std::ignore = stream.handshake(Stream::client, error);
       return error ? error.message() : Exchange(stream, text);
     }));
   }
