@@ -70,9 +70,9 @@ void LinkShaper::Join(const Route& route, const LinkFlow::Socket& caller,
                       const LinkFlow::Socket& node) {
   error_code ignored;
   for (const LinkFlow::Socket& socket : {caller, node}) {
-    std::ignore = socket->non_blocking(true, ignored);
-    std::ignore = socket->set_option(tcp::no_delay(true), ignored);
-    std::ignore = socket->set_option(tcp::socket::receive_buffer_size(kQueueBytes), ignored);
+    socket->non_blocking(true, ignored);
+    socket->set_option(tcp::no_delay(true), ignored);
+    socket->set_option(tcp::socket::receive_buffer_size(kQueueBytes), ignored);
   }
   const bool node_in_dr = route.toward_node == LinkState::kToDr;
   std::make_shared<LinkFlow>(node_in_dr ? to_dr_ : to_primary_, caller, node)->AwaitSender();

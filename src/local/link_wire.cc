@@ -58,7 +58,7 @@ void LinkFlow::Flush() {
   while (!arrived_.empty() && !error) {
     const Bytes& front = arrived_.front();
     if (front.empty()) {
-      std::ignore = to_->shutdown(tcp::socket::shutdown_send, error);
+      to_->shutdown(tcp::socket::shutdown_send, error);
       arrived_.clear();
       return;
     }

@@ -1,0 +1,18 @@
+# Build time
+
+**Problem.** A three-line file that includes `node/core.h`, packs a record and logs a line took 6.9 s to
+compile (clang 19, `-O2`, shared machine, one run each).
+
+| Option | Time |
+| --- | --- |
+| Nothing | 6.9 s |
+| Precompiled header: standard library, fmt, spdlog, msgpack | 6.0 s |
+| Declaring fmt's `vformat_to` as an `extern template` | 5.1 s |
+
+The guess was that parsing headers was the cost. The object file showed otherwise: spdlog makes each
+file that logs instantiate and optimise all of fmt's formatting. `cmake/shared_fmt.h` stops that. The
+precompiled header was left out, since ccache only caches such builds with relaxed checks.
+
+**A mistake.** libfmt exports that function, so at first the project had no copy. But libfmt is built by
+GCC, which mangles the name differently, and nothing that logged would link. `src/base/shared_fmt.cc`
+now has the one copy.
