@@ -16,11 +16,11 @@ class RocksTest : public EngineFixture {
         {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
   }
 
-  // With no deletes in them, these give RocksDB no reason to compact.
+  // RocksDB would compact these if they had deletes, or if the later ones outweighed the first.
   void MakeTables(int count) {
     const auto engine = Open();
     for (int i = 0; i < count; ++i) {
-      loop_.Run(engine->Apply({Set(std::to_string(i), 10)}));
+      loop_.Run(engine->Apply({Set(std::to_string(i), i == 0 ? 50 * kKiB : 10)}));
       loop_.Run(engine->Flush());
     }
   }

@@ -1,8 +1,11 @@
 #include "rocks/tuning.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+
+#include "base/error.h"
 
 namespace harbor {
 namespace {
@@ -26,6 +29,16 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   table.partition_filters = true;
   table.metadata_block_size = 16 * kKiB;
   return table;
+}
+
+// For experiments.
+rocksdb::Options Overridden(rocksdb::Options options, const char* variable) {
+  const char* text = std::getenv(variable);
+  if (text)
+    HARBOR_CHECK(rocksdb::GetOptionsFromString(rocksdb::ConfigOptions(), rocksdb::Options(options),
+                                               text, &options)
+                     .ok());
+  return options;
 }
 
 }  // namespace
@@ -52,9 +65,11 @@ rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
   options.level0_file_num_compaction_trigger = 8;
   options.max_bytes_for_level_base = 256 * kMiB;
   options.target_file_size_base = 59 * kMiB;
-  return options;
+  return Overridden(options, "HARBOR_ROCKS");
 }
 
-rocksdb::Options FlushOptions(rocksdb::Options options) { return options; }
+rocksdb::Options FlushOptions(rocksdb::Options options) {
+  return Overridden(options, "HARBOR_FLUSH");
+}
 
 }  // namespace harbor
