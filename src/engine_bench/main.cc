@@ -61,10 +61,12 @@ class EngineBench {
       generating += Generate(done);
       co_await WriteBatch();
     }
+    const double seconds = std::chrono::duration<double>(Now() - start).count();
+    co_await engine_->Settle();
     store_.after_change = [] {};
     const double writes = options_.writes;
     fmt::print("{:.0f} writes/s; CPU per write {:.2f} us, of which on the loop {:.2f} us\n",
-               writes / std::chrono::duration<double>(Now() - start).count(),
+               writes / seconds,
                (Seconds(CLOCK_PROCESS_CPUTIME_ID) - cpu_before - generating) * 1e6 / writes,
                (Seconds(CLOCK_THREAD_CPUTIME_ID) - loop_before - generating) * 1e6 / writes);
     fmt::print("bytes per write: kept {:.1f} (at most {:.1f}), flushed {:.1f}, compacted {:.1f}\n",
@@ -130,13 +132,13 @@ class EngineBench {
     const RowKind kind = hashes ? RowKind::kHash : RowKind::kString;
     const uint64_t probes = std::min(kProbes, options_.writes);
     const auto microseconds_each = [&](const std::function<void(const Bytes&)>& read) {
-      const double before = Seconds(CLOCK_MONOTONIC);
+      const double before = Seconds(CLOCK_PROCESS_CPUTIME_ID);
       Bytes key;
       for (uint64_t i = 0; i < probes; ++i) {
         KeyOf(Mix(i) % options_.writes, key);
         read(RowKey(kind, key));
       }
-      return (Seconds(CLOCK_MONOTONIC) - before) * 1e6 / probes;
+      return (Seconds(CLOCK_PROCESS_CPUTIME_ID) - before) * 1e6 / probes;
     };
     const auto get = [&](const Bytes& key) { HARBOR_CHECK(snapshot.Get(key)); };
     const double first = microseconds_each(get);
@@ -145,12 +147,12 @@ class EngineBench {
     const double seek = microseconds_each([&](const Bytes& key) {
       snapshot.Scan(key, "", [](BytesView, BytesView) { return false; });
     });
-    const double before = Seconds(CLOCK_MONOTONIC);
+    const double before = Seconds(CLOCK_PROCESS_CPUTIME_ID);
     uint64_t rows = 0;
     snapshot.Scan("", "", [&](BytesView, BytesView) { return ++rows < 100 * probes; });
     fmt::print(
-        "us per read: first {:.1f}, again {:.1f}, missing {:.1f}, seek {:.1f}, next {:.2f}\n",
-        first, again, missing, seek, (Seconds(CLOCK_MONOTONIC) - before) * 1e6 / rows);
+        "CPU us per read: first {:.1f}, again {:.1f}, missing {:.1f}, seek {:.1f}, next {:.2f}\n",
+        first, again, missing, seek, (Seconds(CLOCK_PROCESS_CPUTIME_ID) - before) * 1e6 / rows);
   }
 
   // Stops the engine when its next flush is all but done, the worst moment.
@@ -208,6 +210,7 @@ int main(int argc, char** argv) {
   app.add_option("--memory", options.rocks.memory_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--buffer", options.rocks.buffer_bytes)->transform(CLI::AsSizeValue(false));
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   harbor::AsioLoop loop;
   harbor::EngineBench bench(options);
   loop.Run(bench.Run());

@@ -2,6 +2,7 @@
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
+#include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
 #include "rocks/thread_role.h"
@@ -16,6 +17,7 @@ using rocksdb::Slice;
 constexpr BytesView kAppliedKey = "@";
 constexpr BytesView kFirstRowKey = "A";
 
+constexpr Duration kPollInterval = 20ms;
 constexpr size_t kMinManifestRollBytes = 256 * kKiB;
 constexpr size_t kManifestRollBytesPerTable = 512;
 
@@ -33,6 +35,15 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 };
 
 }  // namespace
+
+// What the database knows of one snapshot. Few get a snapshot in RocksDB: while one exists,
+// compaction cannot clear sequence numbers, and later rewrites the whole last level to do so.
+struct Database::Reader {
+  const Applied flushed;
+  const uint64_t stores;
+  std::atomic<const rocksdb::Snapshot*> pin = nullptr;  // Set before it is overtaken.
+  std::atomic<bool> dropped = false;
+};
 
 class Database::ExpiryFilters final : public rocksdb::CompactionFilterFactory {
  public:
@@ -66,19 +77,20 @@ class Database::Listener final : public rocksdb::EventListener {
 
 class Database::TableSnapshot final : public Snapshot {
  public:
-  TableSnapshot(std::shared_ptr<Database> database, const rocksdb::Snapshot* pin, Applied applied)
-      : database_(std::move(database)), applied_(applied) {
-    options_.snapshot = pin;
-  }
-  ~TableSnapshot() override { database_->Unpin(options_.snapshot); }
+  TableSnapshot(std::shared_ptr<Database> database, std::shared_ptr<Reader> reader)
+      : database_(std::move(database)), reader_(std::move(reader)) {}
+  ~TableSnapshot() override { reader_->dropped = true; }
 
-  Applied applied() const override { return applied_; }
+  Applied applied() const override { return reader_->flushed; }
 
   std::optional<Bytes> Get(BytesView row_key) const override {
     if (row_key < kFirstRowKey) return std::nullopt;
     const auto open = database_->Use();
     Bytes value;
-    const rocksdb::Status status = database_->db_->Get(options_, row_key, &value);
+    rocksdb::Status status;
+    ReadAtPin({}, [&](const rocksdb::ReadOptions& options) {
+      status = database_->db_->Get(options, row_key, &value);
+    });
     if (status.IsNotFound()) return std::nullopt;
     CheckRead(status);
     return value;
@@ -89,9 +101,15 @@ class Database::TableSnapshot final : public Snapshot {
     if (!to.empty() && to <= from) return;
     const auto open = database_->Use();
     const Slice end(to);
-    rocksdb::ReadOptions options = options_;
+    rocksdb::ReadOptions options;
     if (!to.empty()) options.iterate_upper_bound = &end;
-    const std::unique_ptr<rocksdb::Iterator> row(database_->db_->NewIterator(options));
+    const std::optional<BytesView> hash = FieldsPrefix(from);
+    options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
+    options.total_order_seek = !options.prefix_same_as_start;
+    std::unique_ptr<rocksdb::Iterator> row;
+    ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
+      row.reset(database_->db_->NewIterator(pinned));
+    });
     for (row->Seek(from); row->Valid(); row->Next()) {
       if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
     }
@@ -99,16 +117,24 @@ class Database::TableSnapshot final : public Snapshot {
   }
 
  private:
+  // Reads again if the pin appeared meanwhile, since the read may then have seen too much.
+  template <class Read>
+  void ReadAtPin(rocksdb::ReadOptions options, Read read) const {
+    do {
+      options.snapshot = reader_->pin;
+      read(options);
+    } while (options.snapshot != reader_->pin);
+  }
+
   static void CheckRead(const rocksdb::Status& status) {
     if (!status.ok()) Fail(Fault::kUnavailable, "cannot read a table: {}", status.ToString());
   }
 
   const std::shared_ptr<Database> database_;
-  const Applied applied_;
-  rocksdb::ReadOptions options_;
+  const std::shared_ptr<Reader> reader_;
 };
 
-std::shared_ptr<const Snapshot> Database::Open(StoredFiles stored) {
+Applied Database::Open(StoredFiles stored) {
   const ScopedRole role(ThreadRole::kOpener);
   const std::lock_guard lock(open_mutex_);
   bridge_->Check();
@@ -126,13 +152,17 @@ std::shared_ptr<const Snapshot> Database::Open(StoredFiles stored) {
   const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
   db_.reset(db);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
-  return Pin(ReadApplied());
+  return ReadApplied();
+}
+
+uint64_t Database::Property(const std::string& name) {
+  std::string value;
+  HARBOR_CHECK(db_->GetProperty("rocksdb." + name, &value));
+  return std::stoull(value);
 }
 
 Applied Database::ReadApplied() {
-  uint64_t table_bytes = 0;
-  HARBOR_CHECK(db_->GetIntProperty("rocksdb.live-sst-files-size", &table_bytes));
-  if (table_bytes == 0) return {};
+  if (Property("live-sst-files-size") == 0) return {};
   Bytes record;
   const rocksdb::Status status = db_->Get({}, kAppliedKey, &record);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt,
@@ -140,31 +170,43 @@ Applied Database::ReadApplied() {
   return UnpackVersioned<Applied>(kRowFormatVersion, "the log's state", record);
 }
 
-std::shared_ptr<const Snapshot> Database::Store(const WriteBuffer::View& changes, Applied applied) {
+void Database::Store(const WriteBuffer::View& changes, Applied applied) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
-  ReleaseUnpinned();
   AwaitCompaction();
   WriteTable(changes, applied);
+  ++stores_;
+  PinOvertakenReaders();
+  IngestTable();
+}
+
+void Database::IngestTable() {
+  // Unless a snapshot exists, a database's first table gets sequence number 0. With a snapshot at 0
+  // taken after that, compaction drops every row of that table.
+  std::optional<rocksdb::ManagedSnapshot> force_numbering;
+  if (db_->GetLatestSequenceNumber() == 0) force_numbering.emplace(db_.get());
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.failed_move_fall_back_to_copy = false;
   options.write_global_seqno = false;
   Check(db_->IngestExternalFile({kIncomingTable}, options), Fault::kUnavailable, "add a table");
-  return Pin(applied);
 }
 
 void Database::AwaitCompaction() {
-  while (true) {
-    std::string level0_tables;
-    uint64_t debt_bytes = 0;
-    HARBOR_CHECK(db_->GetProperty("rocksdb.num-files-at-level0", &level0_tables));
-    HARBOR_CHECK(db_->GetIntProperty("rocksdb.estimate-pending-compaction-bytes", &debt_bytes));
-    if (std::stoul(level0_tables) < kMaxLevel0Tables && debt_bytes < kMaxCompactionDebtBytes) {
-      return;
-    }
-    bridge_->Pause(20ms);
+  while (Property("num-files-at-level0") >= kMaxLevel0Tables ||
+         Property("estimate-pending-compaction-bytes") >= kMaxCompactionDebtBytes) {
+    bridge_->Pause(kPollInterval);
   }
+}
+
+void Database::Settle() {
+  const auto open = Use();
+  // A compaction stops being due when it starts, and can make another due as it ends.
+  while (Property("compaction-pending") > 0 || Property("num-running-compactions") > 0 ||
+         Property("compaction-pending") > 0) {
+    bridge_->Pause(kPollInterval);
+  }
+  bridge_->AwaitRemovals();
 }
 
 void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
@@ -190,13 +232,12 @@ void Database::Close() {
   const std::lock_guard lock(open_mutex_);
   if (!db_) return;
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
-  {
-    const std::lock_guard pins_lock(pins_mutex_);
-    for (const auto& [snapshot, time_ms] : std::exchange(pinned_, {})) {
-      unpinned_.push_back(snapshot);
-    }
+  std::unique_lock readers_lock(readers_mutex_);
+  const auto readers = std::exchange(readers_, {});
+  readers_lock.unlock();
+  for (const auto& reader : readers) {
+    db_->ReleaseSnapshot(reader->pin);
   }
-  ReleaseUnpinned();
   db_.reset();
 }
 
@@ -212,32 +253,35 @@ void Database::Check(const rocksdb::Status& status, Fault fault, std::string_vie
   Fail(fault, "cannot {}: {}", doing, status.ToString());
 }
 
-std::shared_ptr<const Snapshot> Database::Pin(Applied applied) {
-  const rocksdb::Snapshot* const snapshot = db_->GetSnapshot();
-  const std::lock_guard lock(pins_mutex_);
-  pinned_[snapshot] = applied.time_ms;
-  return std::make_shared<TableSnapshot>(shared_from_this(), snapshot, applied);
+std::shared_ptr<const Snapshot> Database::TakeSnapshot(Applied flushed, uint64_t stores) {
+  const std::lock_guard lock(readers_mutex_);
+  return std::make_shared<TableSnapshot>(shared_from_this(),
+                                         readers_.emplace_back(new Reader{flushed, stores}));
 }
 
-void Database::Unpin(const rocksdb::Snapshot* snapshot) {
-  const std::lock_guard lock(pins_mutex_);
-  if (pinned_.erase(snapshot) > 0) unpinned_.push_back(snapshot);
-}
-
-void Database::ReleaseUnpinned() {
-  std::unique_lock lock(pins_mutex_);
-  const auto snapshots = std::exchange(unpinned_, {});
+// Also releases the pins of snapshots that are gone. They cannot do that themselves, as they may
+// go on the loop, and RocksDB holds its lock across some reads.
+void Database::PinOvertakenReaders() {
+  std::unique_lock lock(readers_mutex_);
+  const auto readers = readers_;
   lock.unlock();
-  for (const rocksdb::Snapshot* snapshot : snapshots) {
-    db_->ReleaseSnapshot(snapshot);
+  for (const auto& reader : readers) {
+    if (reader->dropped) {
+      db_->ReleaseSnapshot(reader->pin);
+      const std::lock_guard erasing(readers_mutex_);
+      std::erase(readers_, reader);
+    } else if (reader->stores < stores_ && reader->pin == nullptr) {
+      reader->pin = db_->GetSnapshot();
+    }
   }
 }
 
 WallMs Database::ExpiryHorizon() {
-  const std::lock_guard lock(pins_mutex_);
+  const std::lock_guard lock(readers_mutex_);
   std::optional<WallMs> earliest;
-  for (const auto& [snapshot, time_ms] : pinned_) {
-    earliest = std::min(earliest.value_or(time_ms), time_ms);
+  for (const auto& reader : readers_) {
+    const WallMs time_ms = reader->flushed.time_ms;
+    if (!reader->dropped) earliest = std::min(earliest.value_or(time_ms), time_ms);
   }
   return earliest.value_or(0);
 }

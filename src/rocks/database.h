@@ -10,23 +10,31 @@
 namespace harbor {
 
 // One log's RocksDB. It is given whole tables and never single writes, so it has no memtable to
-// lose and no WAL. Thread-safe. Every call may block, so none is for the loop; the snapshots that
-// it yields may be dropped anywhere.
+// lose and no WAL. Thread-safe. Calls may block, so only TakeSnapshot is for the loop.
 class Database : public std::enable_shared_from_this<Database> {
  public:
   Database(rocksdb::Options options, std::shared_ptr<FileBridge> bridge)
       : options_(std::move(options)), bridge_(std::move(bridge)) {}
 
-  // Each yields what the files now hold.
-  std::shared_ptr<const Snapshot> Open(StoredFiles stored);
+  // Yields how far the files reach.
+  Applied Open(StoredFiles stored);
   // Stores the changes and the position after them, atomically. One call at a time. Waits while
   // compaction is far behind.
-  std::shared_ptr<const Snapshot> Store(const WriteBuffer::View& changes, Applied applied);
+  void Store(const WriteBuffer::View& changes, Applied applied);
+
+  // As Engine::Settle.
+  void Settle();
+
+  // The stored rows. It may show the first `stores` calls of Store since Open, even those still to
+  // come, but never a later one. So it is exact beneath the changes that those calls are given.
+  // `flushed` is how far the files are known to reach.
+  std::shared_ptr<const Snapshot> TakeSnapshot(Applied flushed, uint64_t stores);
 
   // Call it after closing the bridge. Snapshots then throw kUnavailable.
   void Close();
 
  private:
+  struct Reader;
   class TableSnapshot;
   class Listener;
   class ExpiryFilters;
@@ -34,14 +42,13 @@ class Database : public std::enable_shared_from_this<Database> {
   // Keeps the database open. Throws if it is not.
   std::shared_lock<std::shared_mutex> Use();
   void Check(const rocksdb::Status& status, Fault fault, std::string_view doing) const;
+  uint64_t Property(const std::string& name);
   Applied ReadApplied();
   void AwaitCompaction();
   void WriteTable(const WriteBuffer::View& changes, Applied applied);
+  void IngestTable();
 
-  std::shared_ptr<const Snapshot> Pin(Applied applied);
-  void Unpin(const rocksdb::Snapshot* snapshot);
-  // Releasing takes RocksDB's lock, which it holds across some reads, so Unpin leaves it to this.
-  void ReleaseUnpinned();
+  void PinOvertakenReaders();
   // The earliest time that any snapshot stands at, which is never after the last flush.
   WallMs ExpiryHorizon();
 
@@ -52,9 +59,10 @@ class Database : public std::enable_shared_from_this<Database> {
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
 
-  std::mutex pins_mutex_;
-  std::map<const rocksdb::Snapshot*, WallMs> pinned_;
-  std::vector<const rocksdb::Snapshot*> unpinned_;
+  uint64_t stores_ = 0;
+
+  std::mutex readers_mutex_;  // Never held across a call to RocksDB.
+  std::vector<std::shared_ptr<Reader>> readers_;
 };
 
 }  // namespace harbor

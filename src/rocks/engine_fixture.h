@@ -66,6 +66,11 @@ class EngineFixture : public testing::Test {
     OffLoop([&] {
       EXPECT_EQ(LastingRows(*snapshot), LastingRows(*model));
       EXPECT_EQ(LastingRows(*snapshot, "f\2kkf", "hk"), LastingRows(*model, "f\2kkf", "hk"));
+      for (const char* key : {"", "k", "kkk", "\xff", "\xff\xff"}) {
+        const Bytes from = RowKey(RowKind::kField, key, Bytes(log_.size() % 3, 'f'));
+        const Bytes to = PrefixEnd(RowKey(RowKind::kField, key));
+        EXPECT_EQ(LastingRows(*snapshot, from, to), LastingRows(*model, from, to));
+      }
       RowChange change;
       for (size_t i = log_.size() - std::min<size_t>(log_.size(), 50); i < log_.size(); ++i) {
         ForEachEffect(log_[i]->entries, [&](const Effect& effect) {

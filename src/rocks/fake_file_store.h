@@ -19,7 +19,7 @@ class FakeFileStore final : public FileStore {
   Files files;
   bool is_writable = true;
   bool reads_fail = false;
-  bool reads_wait = false;
+  std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
   // Strikes the change with this number, counted from 1. kWait also holds up all later ones.
   uint64_t mishap_at = 0;
   Mishap mishap = Mishap::kFailBefore;
@@ -61,8 +61,8 @@ class FakeFileStore final : public FileStore {
   }
 
   Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override {
-    ++reads;
-    co_await WaitWhile([this] { return reads_wait; });
+    const uint64_t number = ++reads;
+    co_await WaitWhile([&] { return reads_wait_from && number >= *reads_wait_from; });
     if (reads_fail) Fail(Fault::kUnavailable, "too few nodes");
     if (!files.contains(name)) Fail(Fault::kNotFound, "no file {}", name);
     Bytes bytes;

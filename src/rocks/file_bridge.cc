@@ -5,6 +5,11 @@ namespace {
 
 Task<> ReadInto(Bytes& out, Task<Bytes> read) { out = co_await read; }
 
+Task<> ChangeNothing() { co_return; }
+
+// Copies of an exception share their text, by a count that ThreadSanitizer cannot see.
+Error Unshared(const Error& error) { return {error.fault(), error.what()}; }
+
 }  // namespace
 
 struct FileBridge::Call {
@@ -24,9 +29,9 @@ void FileBridge::Close() {
 void FileBridge::Break(const Error& error) {
   const std::lock_guard lock(mutex_);
   if (failure_) return;
-  failure_ = error;
+  failure_ = Unshared(error);
   for (const auto& call : std::exchange(calls_, {})) {
-    call->result = error;
+    call->result = Unshared(error);
     call->finished.notify_one();
   }
   broken_.notify_all();
@@ -34,12 +39,13 @@ void FileBridge::Break(const Error& error) {
 
 void FileBridge::Check() const {
   const std::lock_guard lock(mutex_);
-  if (failure_) throw Error(*failure_);
+  if (failure_) throw Unshared(*failure_);
 }
 
 void FileBridge::Pause(Duration time) {
   std::unique_lock lock(mutex_);
-  if (broken_.wait_for(lock, time, [this] { return failure_.has_value(); })) throw Error(*failure_);
+  if (broken_.wait_for(lock, time, [this] { return failure_.has_value(); }))
+    throw Unshared(*failure_);
 }
 
 std::shared_ptr<FileBridge::Call> FileBridge::Begin(Kind kind, std::function<Task<>(Call&)> start) {
@@ -49,7 +55,7 @@ std::shared_ptr<FileBridge::Call> FileBridge::Begin(Kind kind, std::function<Tas
   // Holding the lock keeps Close from returning, and so keeps the loop alive.
   const std::lock_guard lock(mutex_);
   if (failure_) {
-    call->result = *failure_;
+    call->result = Unshared(*failure_);
     return call;
   }
   calls_.push_back(call);
@@ -61,7 +67,7 @@ std::shared_ptr<FileBridge::Call> FileBridge::Begin(Kind kind, std::function<Tas
 void FileBridge::Await(Call& call) {
   std::unique_lock lock(mutex_);
   call.finished.wait(lock, [&] { return call.result.has_value(); });
-  **call.result;
+  if (!call.result->ok()) throw Unshared(call.result->error());
 }
 
 Task<> FileBridge::Perform(std::shared_ptr<Call> call) {
@@ -76,7 +82,7 @@ Task<> FileBridge::Perform(std::shared_ptr<Call> call) {
     Finish(*call, Done{});
   } catch (const Error& error) {
     if (call->kind != Kind::kRead) Break(error);
-    Finish(*call, error);
+    Finish(*call, Unshared(error));
   }
 }
 
@@ -110,6 +116,10 @@ void FileBridge::Rename(const std::string& from, const std::string& to) {
 
 void FileBridge::Remove(const std::string& name) {
   Begin(Kind::kChange, [=, this](Call&) { return files_.Remove(name); });
+}
+
+void FileBridge::AwaitRemovals() {
+  Await(*Begin(Kind::kChange, [](Call&) { return ChangeNothing(); }));
 }
 
 FileBridge::TableId FileBridge::NewTable() {

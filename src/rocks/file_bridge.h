@@ -28,6 +28,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   TableId NewTable();
   void AddToTable(TableId table, Bytes part, Priority priority);
   void FinishTable(TableId table, const std::string& name);
+  void AwaitRemovals();
 
   // These never wait or throw, and do nothing after a failure.
   void DropTable(TableId table);

@@ -32,6 +32,7 @@ struct Db {
 class Pinned final : public Snapshot {
  public:
   Pinned(std::shared_ptr<Db> db, Applied applied) : db_(std::move(db)), applied_(applied) {
+    options_.total_order_seek = true;
     options_.snapshot = db_->db->GetSnapshot();
   }
   ~Pinned() override { db_->db->ReleaseSnapshot(options_.snapshot); }

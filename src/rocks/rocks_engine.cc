@@ -48,10 +48,10 @@ class RocksEngine final : public Engine {
   Task<> Open(FileStore& files) {
     StoredFiles stored = co_await ListStoredFiles(files);
     writable_ = stored.writable;
-    tables_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
+    applied_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
       return database->Open(std::move(stored));
     });
-    applied_ = tables_->applied();
+    RenewTables(applied_);
     StartBuffer(0);
     scope_.Spawn(StoreFrozen());
   }
@@ -71,7 +71,7 @@ class RocksEngine final : public Engine {
       }
       co_await Write(bytes, end, [buffer = active_, group = std::move(group)] {
         for (const auto& run : group) {
-          ForEachEffect(run->entries, [&](const Effect& effect) { buffer->Apply(effect); });
+          buffer->Apply(run->entries);
         }
       });
     }
@@ -104,6 +104,10 @@ class RocksEngine final : public Engine {
       co_await changed_.Wait();
       bridge_->Check();
     }
+  }
+
+  Task<> Settle() override {
+    if (writable_) co_await Blocking([database = database_] { database->Settle(); });
   }
 
   std::shared_ptr<const Snapshot> TakeSnapshot() override {
@@ -166,7 +170,13 @@ class RocksEngine final : public Engine {
     frozen_bytes_ += active_->bytes();
     // The index of the next buffer is made large enough at once, but never a large part of it.
     StartBuffer(std::min(active_->rows(), BufferLimit() / 128));
+    RenewTables(flushed());
     changed_.Notify();
+  }
+
+  void RenewTables(Applied flushed) {
+    tables_ = database_->TakeSnapshot(flushed, buffers_stored_ + frozen_.size());
+    snapshot_.reset();
   }
 
   void StartBuffer(size_t expected_rows) {
@@ -180,13 +190,14 @@ class RocksEngine final : public Engine {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
-      tables_ = co_await Blocking([database = database_, frozen = frozen_.front()] {
-        return database->Store(*frozen.view, frozen.applied);
+      co_await Blocking([database = database_, frozen = frozen_.front()] {
+        database->Store(*frozen.view, frozen.applied);
       });
+      const Applied flushed = frozen_.front().applied;
       frozen_bytes_ -= frozen_.front().bytes;
       frozen_.pop_front();
       ++buffers_stored_;
-      snapshot_.reset();
+      RenewTables(flushed);
       changed_.Notify();
     }
   }

@@ -16,13 +16,13 @@ class RocksTest : public EngineFixture {
         {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
   }
 
-  // RocksDB would compact these if they had deletes, or if the later ones outweighed the first.
   void MakeTables(int count) {
     const auto engine = Open();
     for (int i = 0; i < count; ++i) {
-      loop_.Run(engine->Apply({Set(std::to_string(i), i == 0 ? 50 * kKiB : 10)}));
+      loop_.Run(engine->Apply({Set(std::to_string(i), 10)}));
       loop_.Run(engine->Flush());
     }
+    loop_.Run(engine->Settle());
   }
 
   void FlushAndCompact(Engine& engine) {
@@ -31,7 +31,7 @@ class RocksTest : public EngineFixture {
       loop_.Run(engine.Apply({Set("a", 1), Set("z", 1)}));
       loop_.Run(engine.Flush());
     }
-    RunUntil([&] { return store_.open_writers == 0 && store_.waiting == 0; });
+    loop_.Run(engine.Settle());
   }
 
   Task<> Fill(Engine& engine, int values, size_t bytes) {
@@ -92,7 +92,7 @@ TEST_F(RocksTest, ClosingEndsAReadInFlight) {
   auto engine = Open();
   loop_.Run(Fill(*engine, 100, 10 * kKiB));
   loop_.Run(engine->Flush());
-  store_.reads_wait = true;
+  store_.reads_wait_from = 0;
   const auto snapshot = engine->TakeSnapshot();
   auto read = Blocking([snapshot] { snapshot->Get("s50"); });
   RunUntil([&] { return store_.waiting > 0; });
@@ -104,13 +104,18 @@ TEST_F(RocksTest, ClosingEndsAReadInFlight) {
 
 TEST_F(RocksTest, OpeningCanBeCancelledAtAnyRead) {
   MakeTables(3);
-  for (uint64_t reads = 1; reads <= 6; ++reads) {
+  Open();  // Fills the cache, so that each later opening reads as much as the next.
+  store_.reads = 0;
+  Open();
+  for (uint64_t reads = store_.reads; reads > 0; --reads) {
     Gather<std::unique_ptr<Engine>> opening;
     store_.reads = 0;
     opening.Add(0, factory_.Open(store_));
+    store_.reads_wait_from = reads;
     RunUntil([&] { return store_.reads >= reads; });
   }
   EXPECT_EQ(store_.waiting, 0);
+  store_.reads_wait_from.reset();
   ExpectExact(Open()->TakeSnapshot());
 }
 
@@ -134,6 +139,27 @@ TEST_F(RocksTest, HoldsTheLargestKeysAndValues) {
   FlushAndCompact(*engine);
   engine.reset();
   ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, CompactionKeepsTheFirstTableBeneathAnOldSnapshot) {
+  const auto engine = Open();
+  loop_.Run(engine->Apply({Set("first", 10)}));
+  loop_.Run(engine->Flush());
+  const auto early = engine->TakeSnapshot();
+  FlushAndCompact(*engine);
+  FlushAndCompact(*engine);
+  ExpectExact(early);
+  ExpectExact(engine->TakeSnapshot());
+}
+
+TEST_F(RocksTest, SettlingLeavesOnlyLiveTables) {
+  const auto engine = Open();
+  for (int i = 0; i < 9; ++i) {
+    loop_.Run(engine->Apply({Set("same", 100 * kKiB)}));
+    loop_.Run(engine->Flush());
+  }
+  loop_.Run(engine->Settle());
+  EXPECT_LT(store_.StoredBytes(), 200 * kKiB);
 }
 
 TEST_F(RocksTest, CompactionDropsExpiredStringsThatNoSnapshotCanSee) {

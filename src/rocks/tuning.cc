@@ -3,9 +3,11 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
 #include "base/error.h"
+#include "state/rows.h"
 
 namespace harbor {
 namespace {
@@ -15,6 +17,18 @@ class SilentLogger final : public rocksdb::Logger {
  public:
   SilentLogger() : Logger(rocksdb::HEADER_LEVEL) {}
   void Logv(const char*, va_list) override {}
+};
+
+// Puts each hash in the filters of the tables that have its fields, so a scan skips the others.
+class HashOfField final : public rocksdb::SliceTransform {
+ public:
+  const char* Name() const override { return "HashOfField"; }
+  bool InDomain(const rocksdb::Slice& key) const override {
+    return FieldsPrefix(key.ToStringView()).has_value();
+  }
+  rocksdb::Slice Transform(const rocksdb::Slice& key) const override {
+    return FieldsPrefix(key.ToStringView()).value();
+  }
 };
 
 rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
@@ -28,6 +42,8 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.metadata_block_size = 16 * kKiB;
+  // Every lookup tries each table of level 0. They are few and small.
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
   return table;
 }
 
@@ -58,6 +74,7 @@ rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
   options.skip_stats_update_on_db_open = true;
   options.compaction_readahead_size = 2 * kMiB;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(TableOptions(cache_bytes)));
+  options.prefix_extractor = std::make_shared<HashOfField>();
 
   options.compression = rocksdb::kZSTD;
   options.compression_opts.level = 1;
@@ -69,6 +86,11 @@ rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
 }
 
 rocksdb::Options FlushOptions(rocksdb::Options options) {
+  // A small table is searched faster with its index and filter each in one piece.
+  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
+  table.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return Overridden(options, "HARBOR_FLUSH");
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "rocks/prefix_sort.h"
+
 namespace harbor {
 namespace {
 
@@ -54,10 +56,12 @@ struct WriteBuffer::Table {
     uint64_t hash;
   };
 
+  Slot& SlotAt(uint64_t index) { return slots[index & (slots.size() - 1)]; }
+
   // The slot with this key and the key itself, or else the empty slot where it belongs and null.
   std::pair<Slot*, Key*> Probe(BytesView bytes, uint64_t hash) {
     for (uint64_t index = hash;; ++index) {
-      Slot& slot = slots[index & (slots.size() - 1)];
+      Slot& slot = SlotAt(index);
       Key* const key = slot.key.load(std::memory_order_acquire);
       if (key == nullptr || (slot.hash == hash && key->bytes() == bytes)) return {&slot, key};
     }
@@ -74,16 +78,35 @@ WriteBuffer::WriteBuffer(size_t expected_rows)
 
 WriteBuffer::~WriteBuffer() = default;
 
-void WriteBuffer::Apply(const Effect& effect) {
-  change_.Assign(effect);
-  if (change_.op == RowChange::Op::kDeletePrefix) change_.key[0] = kPrefixMark;
-  Add(change_.key, change_.op != RowChange::Op::kPut, change_.value_head, change_.value_tail);
+// Goes a few effects at a time, so that their slots are fetched from memory side by side.
+void WriteBuffer::Apply(BytesView entries) {
+  std::array<uint64_t, std::tuple_size_v<decltype(staged_)>> hashes;
+  size_t staged = 0;
+  const auto add_staged = [&] {
+    for (size_t i = 0; i < staged; ++i) {
+      const RowChange& change = staged_[i];
+      Add(change.key, hashes[i], change.op != RowChange::Op::kPut, change.value_head,
+          change.value_tail);
+    }
+    staged = 0;
+  };
+  ForEachEffect(entries, [&](const Effect& effect) {
+    RowChange& change = staged_[staged];
+    change.Assign(effect);
+    if (change.op == RowChange::Op::kDeletePrefix) change.key[0] = kPrefixMark;
+    hashes[staged] = HashOf(change.key);
+    __builtin_prefetch(&tables_.back()->SlotAt(hashes[staged]));
+    if (++staged == staged_.size()) add_staged();
+  });
+  add_staged();
 }
 
-void WriteBuffer::Put(BytesView row_key, BytesView value) { Add(row_key, false, {}, value); }
+void WriteBuffer::Put(BytesView row_key, BytesView value) {
+  Add(row_key, HashOf(row_key), false, {}, value);
+}
 
-void WriteBuffer::Add(BytesView bytes, bool deleted, BytesView value_head, BytesView value_tail) {
-  const uint64_t hash = HashOf(bytes);
+void WriteBuffer::Add(BytesView bytes, uint64_t hash, bool deleted, BytesView value_head,
+                      BytesView value_tail) {
   Table& table = *tables_.back();
   auto [slot, key] = table.Probe(bytes, hash);
   if (key == nullptr) {
@@ -154,7 +177,7 @@ std::vector<std::shared_ptr<const WriteBuffer::Sorted>> WriteBuffer::SortedSegme
   }
   if (keys.empty()) return range.segments;
   range.newest_sorted = newest;
-  std::ranges::sort(keys, Key::Less);
+  PrefixSort(keys);
   while (!range.segments.empty() && range.segments.back()->size() <= 2 * keys.size()) {
     Sorted merged(keys.size() + range.segments.back()->size());
     std::ranges::merge(keys, *range.segments.back(), merged.begin(), Key::Less);
@@ -206,8 +229,9 @@ class WriteBuffer::ViewAt final : public View {
  private:
   // The number of the change that last deleted this row's prefix, or 0.
   uint32_t PrefixDeletion(BytesView row_key) const {
-    if (!has_deleted_prefixes_ || !row_key.starts_with(Raw(RowKind::kField))) return 0;
-    Bytes marked(FieldsPrefix(row_key));
+    const auto prefix = has_deleted_prefixes_ ? FieldsPrefix(row_key) : std::nullopt;
+    if (!prefix) return 0;
+    Bytes marked(*prefix);
     marked[0] = kPrefixMark;
     const Key* const key = buffer_->Lookup(marked);
     const Version* const version = key != nullptr ? key->At(change_) : nullptr;
@@ -245,12 +269,22 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
       key_ = least->front();
       version_ = view_.Visible(*key_);
       *least = least->subspan(1);
+      if (least->size() > kPrefetchKeys) Prefetch((*least)[kPrefetchKeys]);
       if (least->empty()) rests_.erase(least);
     }
   }
 
  private:
   using Rest = std::span<const Key* const>;
+
+  static constexpr size_t kPrefetchKeys = 4;
+
+  // Keys in order lie scattered in memory. A key's first version follows it.
+  static void Prefetch(const Key* key) {
+    for (uintptr_t offset = 0; offset < 256; offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(key) + offset));
+    }
+  }
 
   const ViewAt& view_;
   const std::vector<std::shared_ptr<const Sorted>> segments_;

@@ -17,7 +17,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   explicit WriteBuffer(size_t expected_rows);
   ~WriteBuffer();
 
-  void Apply(const Effect& effect);
+  // Takes encoded entries.
+  void Apply(BytesView entries);
   // `row_key` must be well formed.
   void Put(BytesView row_key, BytesView value);
 
@@ -50,7 +51,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
     std::vector<std::shared_ptr<const Sorted>> segments;  // Each under half of the one before.
   };
 
-  void Add(BytesView key, bool deleted, BytesView value_head, BytesView value_tail);
+  void Add(BytesView key, uint64_t hash, bool deleted, BytesView value_head, BytesView value_tail);
   Key* NewKey(BytesView bytes);
   void* Allocate(size_t size);
   void Grow(size_t slots);
@@ -63,7 +64,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   std::vector<std::unique_ptr<char[]>> chunks_;
   std::span<char> free_;
-  RowChange change_;
+  std::array<RowChange, 16> staged_;
   uint32_t changes_ = 0;
   size_t rows_ = 0;
   size_t bytes_ = 0;

@@ -81,6 +81,9 @@ class Engine {
   virtual Applied flushed() const = 0;
   // Puts all that is applied into files. May run beside Apply.
   virtual Task<> Flush() = 0;
+  // Waits until no compaction is due or running, and the files that they replaced are removed.
+  // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
+  virtual Task<> Settle() { co_return; }
 
   // Never blocks. At least at applied().
   virtual std::shared_ptr<const Snapshot> TakeSnapshot() = 0;

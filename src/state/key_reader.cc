@@ -19,11 +19,15 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
 
 Transaction::Key KeyReader::StoredHash(BytesView key) {
   if (!MayHaveHashes()) return {};
+  if (last_hash_ && last_hash_key_ == key) return *last_hash_;
   const Bytes row_key = RowKey(RowKind::kHash, key);
-  const std::optional<Bytes> stored = rows().Get(row_key);
-  if (!stored) return {};
-  const Row row = ParseRow(row_key, *stored);
-  return {.type = Type::kHash, .expires_ms = row.expires_ms, .field_count = row.field_count};
+  Key hash;
+  if (const std::optional<Bytes> stored = rows().Get(row_key)) {
+    const Row row = ParseRow(row_key, *stored);
+    hash = {.type = Type::kHash, .expires_ms = row.expires_ms, .field_count = row.field_count};
+  }
+  last_hash_key_ = key;
+  return last_hash_.emplace(hash);
 }
 
 Transaction::Key KeyReader::Get(BytesView key) {

@@ -23,6 +23,8 @@ class KeyReader : public Transaction {
   // The key's row of one type, expired or not. Its type is kNone if there is no such row.
   Key StoredString(BytesView key);
   Key StoredHash(BytesView key);
+  // Call it before any hash's row changes.
+  void ForgetLastHash() { last_hash_.reset(); }
   // Whether the key exists now.
   bool IsLive(const Key& stored) { return stored.type != Type::kNone && !Hides(stored.expires_ms); }
   // Whether this expiry time has come. If so, it counts as seen.
@@ -30,6 +32,11 @@ class KeyReader : public Transaction {
 
   WallMs now_ms_ = 0;
   WallMs latest_expiry_seen_ = 0;
+
+ private:
+  // A command looks a key up, and then the change that it makes does so again.
+  std::optional<Key> last_hash_;
+  Bytes last_hash_key_;
 };
 
 }  // namespace harbor

@@ -60,13 +60,6 @@ void PendingLog::RetractHeader(BytesView key) {
   index_.effects_bytes = std::min(index_.effects_bytes, effects_.size());
 }
 
-void PendingLog::CheckEntry() {
-  if (spoiled_.empty()) return;
-  const Error error(Fault::kInvalid, spoiled_);
-  AbandonEntry();
-  throw error;
-}
-
 void PendingLog::EndEntry(WallMs time_ms) {
   HARBOR_CHECK(spoiled_.empty() && time_ms >= end_.time_ms);
   end_ = {end_.position + 1, time_ms};

@@ -21,8 +21,8 @@ class PendingLog final : public Snapshot {
   void RetractHeader(BytesView key);
   // The open entry's effects.
   BytesView effects() const { return effects_; }
-  // Throws kInvalid, having dropped the open entry, if it is spoiled.
-  void CheckEntry();
+  // Why the open entry cannot be ended, or empty.
+  const std::string& spoiled() const { return spoiled_; }
   void EndEntry(WallMs time_ms);
   void AbandonEntry();
   size_t batch_bytes() const { return batch_.entries.size(); }
@@ -56,7 +56,7 @@ class PendingLog final : public Snapshot {
   size_t last_batch_bytes_ = 0;
   Bytes effects_;
   size_t last_effect_offset_ = 0;
-  std::string spoiled_;  // Why the open entry cannot be ended.
+  std::string spoiled_;
   mutable Index index_;
 };
 

@@ -34,10 +34,12 @@ Bytes PrefixEnd(BytesView prefix) {
   return end;
 }
 
-BytesView FieldsPrefix(BytesView row_key) {
-  BytesView field = row_key.substr(1);
-  TakeSized(field, kMaxKeyBytes, "a key's length");
-  return row_key.substr(0, row_key.size() - field.size());
+std::optional<BytesView> FieldsPrefix(BytesView row_key) {
+  if (!row_key.starts_with(Raw(RowKind::kField))) return std::nullopt;
+  BytesView rest = row_key.substr(1);
+  const std::optional<uint64_t> size = TryTakeVarint(rest);
+  if (!size || *size > rest.size()) return std::nullopt;
+  return row_key.substr(0, row_key.size() - rest.size() + *size);
 }
 
 Row ParseRow(BytesView row_key, BytesView row_value) {

@@ -26,8 +26,8 @@ constexpr bool HasExpired(WallMs expires_ms, WallMs now_ms) {
 Bytes RowKey(RowKind kind, BytesView key, BytesView field = {});
 // The first row key above all that start with `prefix`, which starts with a RowKind.
 Bytes PrefixEnd(BytesView prefix);
-// The start of a field's row key that all fields of its hash share.
-BytesView FieldsPrefix(BytesView row_key);
+// The start of a field's row key that all fields of its hash share. Nothing for other keys.
+std::optional<BytesView> FieldsPrefix(BytesView row_key);
 
 // Points into the row it was read from.
 struct Row {

@@ -2,6 +2,8 @@
 
 // Unsigned numbers in 1 to 10 bytes: 7 bits a byte, lowest first, top bit set on all but the last.
 
+#include <optional>
+
 #include "base/error.h"
 #include "base/types.h"
 
@@ -16,20 +18,26 @@ inline void AppendVarint(Bytes& out, uint64_t value) {
   out.push_back(static_cast<char>(value));
 }
 
-// Takes a number off the front. Throws kCorrupt, naming `what`, unless it is in its shortest form
-// and at most `limit`.
-inline uint64_t TakeVarint(BytesView& in, uint64_t limit, std::string_view what) {
+// Takes a number off the front, if one is there in its shortest form.
+inline std::optional<uint64_t> TryTakeVarint(BytesView& in) {
   uint64_t value = 0;
   for (size_t i = 0; i < in.size() && i < kMaxVarintBytes; ++i) {
     const auto byte = static_cast<uint8_t>(in[i]);
     value |= uint64_t{byte & 0x7fu} << (7 * i);
     if (byte >= 0x80) continue;
     if ((i > 0 && byte == 0) || (i == kMaxVarintBytes - 1 && byte > 1)) break;
-    if (value > limit) Fail(Fault::kCorrupt, "{} is {}, above the limit of {}", what, value, limit);
     in.remove_prefix(i + 1);
     return value;
   }
-  Fail(Fault::kCorrupt, "{} is cut short or malformed", what);
+  return std::nullopt;
+}
+
+// Throws kCorrupt, naming `what`, unless there is a number of at most `limit`.
+inline uint64_t TakeVarint(BytesView& in, uint64_t limit, std::string_view what) {
+  const std::optional<uint64_t> value = TryTakeVarint(in);
+  if (!value) Fail(Fault::kCorrupt, "{} is cut short or malformed", what);
+  if (*value > limit) Fail(Fault::kCorrupt, "{} is {}, above the limit of {}", what, *value, limit);
+  return *value;
 }
 
 inline void AppendSized(Bytes& out, BytesView bytes) {

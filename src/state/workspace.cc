@@ -47,7 +47,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (!may_have_hashes_) return;
     for (const Bytes& key : NextExpiredHashes()) {
       // Listing the fields would cost a read for each hash, and could fail part way.
-      log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+      DeleteHeader(key);
       log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
     }
     // Watches are not told: these keys were gone already.
@@ -55,7 +55,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
-    log_.AbandonEntry();
+    AbandonEntry();
     if (heartbeat && log_.batch_bytes() == 0) log_.EndEntry(now_ms_);
     return log_.Finish();
   }
@@ -112,19 +112,25 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (--hash.field_count > 0) {
       PutHeader(key, hash);
     } else {
-      log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+      DeleteHeader(key);
     }
     return true;
   }
 
   void EndEntry() override {
-    log_.CheckEntry();
+    if (const std::string why = log_.spoiled(); !why.empty()) {
+      AbandonEntry();
+      throw Error(Fault::kInvalid, why);
+    }
     if (log_.effects().empty()) return;
     watches_.NoteEffects(log_.effects());
     log_.EndEntry(now_ms_);
   }
 
-  void AbandonEntry() override { log_.AbandonEntry(); }
+  void AbandonEntry() override {
+    ForgetLastHash();
+    log_.AbandonEntry();
+  }
 
   std::shared_ptr<KeyWatch> Watch(BytesView key) override {
     return watches_.Watch(key, Get(key).expires_ms);
@@ -146,10 +152,16 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   void PutHeader(BytesView key, const Key& hash) {
     may_have_hashes_ = true;
+    ForgetLastHash();
     log_.Add({.kind = EffectKind::kPutHash,
               .key = key,
               .field_count = hash.field_count,
               .expires_ms = Storable(hash.expires_ms)});
+  }
+
+  void DeleteHeader(BytesView key) {
+    ForgetLastHash();
+    log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
   }
 
   // Deletes a stored hash, expired or not, with all its fields. Reads before it changes anything.
@@ -162,7 +174,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     } else {
       log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
     }
-    log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+    DeleteHeader(key);
   }
 
   // Nothing, if naming them all would take much room.
