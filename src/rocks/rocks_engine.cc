@@ -3,7 +3,6 @@
 #include <future>
 
 #include "rocks/database.h"
-#include "rocks/memtable_engine.h"
 #include "rocks/tuning.h"
 #include "runtime/future.h"
 
@@ -246,10 +245,6 @@ RocksEngineFactory::RocksEngineFactory(RocksOptions options) {
 RocksEngineFactory::~RocksEngineFactory() { node_->closing.clear(); }
 
 Task<std::unique_ptr<Engine>> RocksEngineFactory::Open(FileStore& files) {
-  if (const char* kind = std::getenv("HARBOR_MEMTABLE")) {
-    co_return co_await OpenMemtableEngine(node_->database_options, files,
-                                          BytesView(kind) == "sorted");
-  }
   auto engine = std::make_unique<RocksEngine>(node_, files);
   co_await engine->Open(files);
   co_return engine;

@@ -1,12 +1,10 @@
 #include "rocks/tuning.h"
 
 #include <rocksdb/cache.h>
-#include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
-#include "base/error.h"
 #include "state/rows.h"
 
 namespace harbor {
@@ -47,16 +45,6 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   return table;
 }
 
-// For experiments.
-rocksdb::Options Overridden(rocksdb::Options options, const char* variable) {
-  const char* text = std::getenv(variable);
-  if (text)
-    HARBOR_CHECK(rocksdb::GetOptionsFromString(rocksdb::ConfigOptions(), rocksdb::Options(options),
-                                               text, &options)
-                     .ok());
-  return options;
-}
-
 }  // namespace
 
 rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
@@ -82,7 +70,7 @@ rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
   options.level0_file_num_compaction_trigger = 8;
   options.max_bytes_for_level_base = 256 * kMiB;
   options.target_file_size_base = 59 * kMiB;
-  return Overridden(options, "HARBOR_ROCKS");
+  return options;
 }
 
 rocksdb::Options FlushOptions(rocksdb::Options options) {
@@ -91,7 +79,7 @@ rocksdb::Options FlushOptions(rocksdb::Options options) {
   table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
   table.partition_filters = false;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  return Overridden(options, "HARBOR_FLUSH");
+  return options;
 }
 
 }  // namespace harbor
