@@ -62,7 +62,7 @@ def assert_closed(connection):
 def module_port(start_module_pair):
     pair = start_module_pair(dr=14, logs=1, link_rtt_ms=2, settings={
         "clients.max_connections": MAX_CONNECTIONS, "clients.buffer_size": "32MiB",
-        "clients.login_timeout": "4s", "clients.stall_timeout": "5s",
+        "clients.login_timeout": "4s", "clients.stall_timeout": "8s",
         "clients.idle_timeout": "8s"})
     pair.down()
     for name, access in USERS.items():
@@ -157,6 +157,19 @@ def test_clients_that_do_not_read_are_bounded_and_dropped(port):
     # They asked for 20 GB. The bound is the buffer, and one connection's output and largest reply.
     assert 4 * MIB < max(held) < (32 + 64 + 64 + 8) * MIB
     assert info(polite, "client_buffer_bytes") < MIB
+
+
+def test_a_trickle_cannot_keep_the_buffer_from_others(port):
+    other, hog = port.connect(), port.connect()
+    hog.send(("MULTI",), *[("SET", "hog", b"v" * 12 * MIB)] * 3)
+    assert [hog.read() for _ in range(4)] == ["OK", "QUEUED", "QUEUED", "QUEUED"]
+    hog.socket.sendall(b"*2\r\n$4\r\nECHO\r\n$1000000\r\n")
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(other.call, "SET", "other", b"v" * 4 * MIB)
+        with pytest.raises(OSError):
+            wait_until(lambda: hog.socket.sendall(b"x"), "the hog to be dropped")
+        assert writing.result() == "OK"
+    assert other.call("EXISTS", "hog") == 0
 
 
 def test_silent_clients_are_dropped_but_a_waiting_one_is_not(port):

@@ -93,6 +93,16 @@ TEST_F(CommandsTest, WaitRemembersWhatWasCoveredBeforeALogMoved) {
   EXPECT_THAT(uncovered.Ask("WAIT 1 0"), StartsWith("-UNBLOCKED"));
 }
 
+TEST_F(CommandsTest, WaitDoesNotTrustAWatermarkFromBeforeARewind) {
+  caller.Ask("SET b 1;SET b 2");
+  log().SetWatermark("dr", 2);
+  caller.Ask("PING");
+  router.Close(0);
+  router.store(0) = {};
+  router.Open(0);
+  EXPECT_EQ(caller.Ask("SET b 3;WAIT 1 0"), "+OK");
+}
+
 TEST_F(CommandsTest, HarborWaitCoversOtherConnectionsWrites) {
   Connect().Ask("SET b 1;SET b 2");
   EXPECT_EQ(caller.Ask("HARBOR.POSITION b;HARBOR.WAIT b dr 0"), "*2 :0 :2");

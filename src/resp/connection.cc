@@ -9,6 +9,7 @@ using boost::system::error_code;
 // The read buffer follows the traffic, so that thousands of quiet clients cost little.
 constexpr size_t kLeastReadBytes = 2 * kKiB;
 constexpr size_t kMostReadBytes = 64 * kKiB;
+constexpr size_t kLeastPaceBytes = 256 * kKiB;
 constexpr Duration kLinger = 500ms;
 // How long a waiting command is kept for a client that has stopped sending, and may be gone.
 constexpr Duration kAbandonedWait = 1s;
@@ -103,6 +104,7 @@ void Connection::OnRead(const error_code& error, size_t size) {
   }
   if (error) return Close();
   node_.counters.bytes_in += size;
+  paced_bytes_ += size;
   session_->Feed(BytesView(input_.data(), size));
   const size_t wanted = std::clamp(2 * size, kLeastReadBytes, kMostReadBytes);
   if (wanted > input_.size() || 8 * wanted < input_.size()) Bytes(wanted, '\0').swap(input_);
@@ -120,6 +122,7 @@ void Connection::Write() {
 void Connection::OnWritten(const error_code& error, size_t size) {
   if (error || closed_) return Close();
   node_.counters.bytes_out += size;
+  paced_bytes_ += size;
   last_written_ = last_progress_ = Now();
   output_sent_ += size;
   if (output_sent_ < output_.size()) return Write();
@@ -144,7 +147,7 @@ void Connection::CheckTimeouts(Instant now) {
     if (now - *lingering_since_ > kLinger) Close();
   } else if (input_ended_ && session_->blocked() && now - *input_ended_ > kAbandonedWait) {
     Close();
-  } else if (TimedOut(now)) {
+  } else if (TimedOut(now) || Dawdles(now)) {
     ++node_.counters.connections_timed_out;
     Close();
   }
@@ -153,12 +156,24 @@ void Connection::CheckTimeouts(Instant now) {
 bool Connection::TimedOut(Instant now) const {
   const RespOptions& options = node_.options;
   if (!ever_logged_in_) return now - accepted_ > options.login_timeout;
-  // A client gets less patience while others wait for the memory that it holds.
-  const Duration stall_limit = options.stall_timeout / (session_->in_the_way() ? 10 : 1);
-  if (!output_.empty()) return now - last_written_ > stall_limit;
-  if (!reading_ || !session_->idle()) return false;
-  const Duration limit = session_->expects_more() ? stall_limit : options.idle_timeout;
-  return limit != 0s && now - last_progress_ > limit;
+  if (!output_.empty()) return now - last_written_ > options.stall_timeout;
+  const Duration quiet = now - last_progress_;
+  if (AwaitsRequest() && session_->expects_more()) return quiet > options.stall_timeout;
+  // With no read under way, the end of a waiting client would never be noticed.
+  const bool unwatched = session_->blocked() && !reading_;
+  return (AwaitsRequest() || unwatched) && options.idle_timeout != 0s &&
+         quiet > options.idle_timeout;
+}
+
+// While others wait for the memory that a client holds, a trickle does not count as progress.
+bool Connection::Dawdles(Instant now) {
+  const bool in_the_way =
+      session_ && session_->in_the_way() && (!output_.empty() || AwaitsRequest());
+  if (!in_the_way || paced_bytes_ >= kLeastPaceBytes) {
+    paced_since_ = now;
+    paced_bytes_ = 0;
+  }
+  return now - paced_since_ > node_.options.stall_timeout / 5;
 }
 
 }  // namespace harbor::resp

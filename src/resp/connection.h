@@ -37,7 +37,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Write();
   void OnWritten(const boost::system::error_code& error, size_t size);
   void Linger();
+  bool AwaitsRequest() const { return reading_ && session_->idle(); }
   bool TimedOut(Instant now) const;
+  bool Dawdles(Instant now);
 
   Node& node_;
   Socket socket_;
@@ -57,6 +59,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Instant accepted_ = Now();
   Instant last_progress_ = accepted_;
   Instant last_written_ = accepted_;
+  Instant paced_since_ = accepted_;
+  size_t paced_bytes_ = 0;
   std::optional<Instant> input_ended_;
   std::optional<Instant> lingering_since_;
 };

@@ -85,7 +85,7 @@ Task<> Node::FollowChanges() {
     view_replies.clear();
     for (uint32_t log = 0; log < view().settings.logs; ++log) {
       std::shared_ptr<ServedLog> served = router.Find(LogId{log});
-      if (served && followed_.insert(served.get()).second) {
+      if (served && !served->closed() && followed_.insert(served.get()).second) {
         scope_.Spawn(NoteWatermarks(LogId{log}, std::move(served)));
       }
     }
@@ -96,6 +96,10 @@ Task<> Node::FollowChanges() {
 // Without these notes, one old write to a log that has since left would fail every later WAIT on
 // its connection.
 Task<> Node::NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served) {
+  // A log that was rewound uses its positions again, and old notes say nothing about those.
+  for (auto& [subject, watermark] : noted_watermarks_) {
+    if (subject.first == log) watermark = std::min(watermark, served->committed());
+  }
   while (!served->closed()) {
     for (const Peer& peer : served->settings().peers) {
       if (const auto watermark = served->Watermark(peer.name)) {
