@@ -162,6 +162,12 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
   }
 }
 
+bool CannotStore(const AdviceList& advice) {
+  return std::ranges::any_of(advice, [](const Advice& one) {
+    return one.topic == "too-few-nodes" || one.topic == "disk-full" || one.topic == "log";
+  });
+}
+
 void AdviseOnSource(const Report& report, AdviceList& advice) {
   const SourceReport& source = *report.source;
   const bool any_open = std::ranges::any_of(report.logs, &LogReport::open);
@@ -171,6 +177,11 @@ void AdviseOnSource(const Report& report, AdviceList& advice) {
                       fmt::format("This standby is being seeded, with {} to go.",
                                   CountText(source.lag.logs_seeding, "log", "logs")),
                       "It cannot be promoted until that is done."});
+  } else if (source.lag.logs_behind > 0 && CannotStore(advice)) {
+    // The source may be well, so this must not read as a reason to promote.
+    advice.push_back({SeverityOf(source.lag), "lag",
+                      fmt::format("This copy is {} behind.", SpanText(*source.lag.worst_known_ms)),
+                      "It cannot catch up until this cluster can store entries again."});
   } else if (source.lag.logs_behind > 0 && source.bytes_per_second > 0) {
     advice.push_back({SeverityOf(source.lag), "lag",
                       fmt::format("{} is shipping, but this copy is {} behind.", name,
@@ -204,12 +215,15 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
                       "Start or add nodes. Nothing new is stored until then."});
   }
   if (away.empty()) return;
-  advice.push_back(
-      {Severity::kWarning, "nodes",
-       fmt::format("{} not up: {}.", CountText(away.size(), "node is", "nodes are"),
-                   ListText(away)),
-       "Start what is down. If a disk is gone for good, `harbor nodes evict` rebuilds it now "
-       "instead of after the repair delay."});
+  const std::string_view action =
+      report.stripes.unreadable > 0u
+          ? "Start what is down."
+          : "Start what is down. If a disk is gone for good, `harbor nodes evict` rebuilds it now "
+            "instead of after the repair delay.";
+  advice.push_back({Severity::kWarning, "nodes",
+                    fmt::format("{} not up: {}.", CountText(away.size(), "node is", "nodes are"),
+                                ListText(away)),
+                    std::string(action)});
 }
 
 void AdviseOnStripes(const Report& report, AdviceList& advice) {
@@ -265,8 +279,8 @@ std::vector<Advice> Advise(const Report& report) {
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }
-  if (report.source) AdviseOnSource(report, advice);
   AdviseOnDisks(report, advice);
+  if (report.source) AdviseOnSource(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
   return {advice.begin(), advice.end()};
 }

@@ -117,6 +117,19 @@ TEST_F(ReportTest, StandbyTellsASilentSourceFromCatchingUp) {
   EXPECT_HAS(AdviceOn("lag"), "is shipping, but this copy is 10 min behind");
 }
 
+TEST_F(ReportTest, CrippledStandbyIsToldNeitherToPromoteNorToEvict) {
+  MakeStandby();
+  for (size_t node = 1; node <= 5; ++node) {
+    Silence(node);
+  }
+  Log(0).staleness_ms = 600'000;
+  Log(0).health.stripes_by_lost = {0, 0, 0, 0, 0, 9};
+  for (const Advice& advice : BuildReport(survey_).advice) {
+    EXPECT_EQ(advice.action.find("`harbor"), std::string::npos) << advice.action;
+  }
+  EXPECT_HAS(AdviceOn("too-few-nodes"), "takes 14 nodes, and 13 are up");
+}
+
 TEST_F(ReportTest, UnsurveyedStripesAreNotHealthyButKnownLossesCount) {
   MakeStandby();
   Log(0).health.surveyed = false;
