@@ -9,8 +9,9 @@ grow with the cluster, so there is no collector to keep history in.
 | The command samples twice | Every call takes the length of its window, and a window short enough to wait for is too short for repair (below). Not built. |
 | Each node samples itself once a second | 300 small samples a node. One round of questions gives every rate. Chosen. |
 
-One call took 55 ms on 4 nodes and 90 ms on 18, on a shared 32-core machine. The difference is about
-3 ms of CPU for each node, which is why the time limit grows with the members.
+On 96 nodes `harbor status` took 0.26 to 0.42 s, with 0.08 s of CPU, on a 32-core machine shared
+with other work (load average 140). A node's own survey of them took 0.21 s the first time and 12 to
+16 ms once connected. New connections are the cost, so the time limit grows with the members.
 
 **Wrong guesses.**
 

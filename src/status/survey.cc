@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kEtcdPatience = 1500ms;
 constexpr Duration kNodePatience = 1500ms;
-// The first round makes a TLS connection to every node, on one thread, at about 3 ms each.
+// The first round makes a TLS connection to every node, on one thread.
 constexpr Duration kPatiencePerMember = 6ms;
 // How much longer than the others a node that is marked down is waited for.
 constexpr Duration kDownNodeGrace = 100ms;
