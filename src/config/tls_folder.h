@@ -14,7 +14,7 @@ namespace harbor {
 TlsFiles AdminTlsFiles(const Config& config);
 TlsFiles MemberTlsFiles(const Config& config, const std::string& name);
 
-constexpr int kCertificateDays = 5 * 365;
+constexpr int kCertificateDays = 2 * 365;
 
 // Throws kRefused if the folder has an authority.
 void CreateClusterAuthority(const Config& config);

@@ -65,8 +65,7 @@ class NodeProcess {
   Task<> Run() {
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
     // First, so that health checks are answered while the node waits for etcd.
-    web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port),
-                             {.users = config_.clients.users}, ClientTls());
+    web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     AwaitSignal();
     core_ = co_await Core::Start({network_, disk_, etcd_, engines_}, OptionsFor(config_, node_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
@@ -82,6 +81,11 @@ class NodeProcess {
   }
 
  private:
+  WebOptions WebOptionsFor() {
+    return {.users = config_.clients.users,
+            .certificate_expiry = [this] { return credentials_.Expiry(); }};
+  }
+
   RespServer::TlsSource ClientTls() {
     if (!config_.client_tls) return {};
     return [this] { return credentials_.ServerContext(); };
