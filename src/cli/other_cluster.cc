@@ -11,18 +11,22 @@ void OtherCluster::Declare(CLI::App& app, const std::string& option,
       ->type_name("FILE");
 }
 
-std::unique_ptr<Admin> OtherCluster::Open(const Config& own) const {
-  const std::filesystem::path beside = own.path.parent_path() / (ParseName(name_) + ".toml");
-  if (path_.empty() && !std::filesystem::exists(beside)) {
+Config LoadOtherConfig(const Config& own, const std::string& name, const std::string& path) {
+  const std::filesystem::path beside = own.path.parent_path() / (ParseName(name) + ".toml");
+  if (path.empty() && !std::filesystem::exists(beside)) {
     Fail(Fault::kInvalid, "there is no {}; name the file of {} with --peer-config", beside.string(),
-         name_);
+         name);
   }
-  auto other = std::make_unique<Admin>(path_.empty() ? beside.string() : path_);
-  if (other->config().name() != name_) {
-    Fail(Fault::kInvalid, "{} describes cluster {}, not {}", other->config().path.string(),
-         other->config().name(), name_);
+  Config other = LoadConfig(path.empty() ? beside.string() : path);
+  if (other.name() != name) {
+    Fail(Fault::kInvalid, "{} describes cluster {}, not {}", other.path.string(), other.name(),
+         name);
   }
   return other;
+}
+
+std::unique_ptr<Admin> OtherCluster::Open(const Config& own) const {
+  return std::make_unique<Admin>(LoadOtherConfig(own, name_, path_).path);
 }
 
 }  // namespace harbor

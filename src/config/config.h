@@ -33,6 +33,9 @@ struct NodeConfig {
   Address address() const { return JoinAddress(host, port); }
   Address client_address() const { return JoinAddress(host, client_port); }
   Address http_address() const { return JoinAddress(host, http_port); }
+  Member AsMember() const {
+    return {name, domain, address(), link_address, client_address(), http_address()};
+  }
 };
 
 // One cluster's TOML file, checked, with defaults filled in and absolute paths.

@@ -46,8 +46,9 @@ Task<> Membership::TryToJoin() {
 
 Task<> Membership::Create() {
   // Starting afresh would make orphans of all that this node holds.
-  if (co_await HoldsBlocks()) {
-    Fail(Fault::kUnavailable, "etcd is empty, but this node has data; run `harbor recover`");
+  if (identity_ || co_await HoldsBlocks()) {
+    Fail(Fault::kUnavailable,
+         "etcd is empty, but this node has been in a cluster; run `harbor recover`");
   }
   Settings settings = initial_;
   settings.version = 1;

@@ -31,12 +31,7 @@ std::string SafeListenIp(const Config& config, const NodeConfig& node) {
 
 CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
   CoreOptions options = config.core;
-  options.self = {.name = node.name,
-                  .domain = node.domain,
-                  .address = node.address(),
-                  .link_address = node.link_address,
-                  .client_address = node.client_address(),
-                  .http_address = node.http_address()};
+  options.self = node.AsMember();
   return options;
 }
 
