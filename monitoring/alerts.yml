@@ -138,3 +138,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
+
+      - alert: HarborCertificateExpiring
+        expr: min by (cluster) (harbor_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A node certificate of {{ $labels.cluster }} expires in {{ $value | humanizeDuration }}."

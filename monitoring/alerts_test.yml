@@ -180,3 +180,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, cluster: p, node: filling}
             exp_annotations: {summary: "The disk of filling is full."}
+
+  - name: the first certificate to expire warns 30 days ahead
+    interval: 1m
+    input_series:
+      - {series: 'harbor_certificate_expiry_timestamp_seconds{cluster="p",node="a"}', values: 2592060x3}
+      - {series: 'harbor_certificate_expiry_timestamp_seconds{cluster="p",node="b"}', values: 9999999x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborCertificateExpiring}
+      - eval_time: 2m
+        alertname: HarborCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p}
+            exp_annotations: {summary: "A node certificate of p expires in 29d 23h 59m 0s."}
