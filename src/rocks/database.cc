@@ -201,12 +201,20 @@ void Database::AwaitCompaction() {
 
 void Database::Settle() {
   const auto open = Use();
+  // Level 0 holds most overwrites and deletes, and merging it costs the same at any data size.
+  SetLevel0Trigger(1);
   // A compaction stops being due when it starts, and can make another due as it ends.
   while (Property("compaction-pending") > 0 || Property("num-running-compactions") > 0 ||
          Property("compaction-pending") > 0) {
     bridge_->Pause(kPollInterval);
   }
+  SetLevel0Trigger(options_.level0_file_num_compaction_trigger);
   bridge_->AwaitRemovals();
+}
+
+void Database::SetLevel0Trigger(int tables) {
+  Check(db_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(tables)}}),
+        Fault::kUnavailable, "start a compaction");
 }
 
 void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {

@@ -45,6 +45,7 @@ class Database : public std::enable_shared_from_this<Database> {
   uint64_t Property(const std::string& name);
   Applied ReadApplied();
   void AwaitCompaction();
+  void SetLevel0Trigger(int tables);
   void WriteTable(const WriteBuffer::View& changes, Applied applied);
   void IngestTable();
 

@@ -57,7 +57,7 @@ class RocksEngine final : public Engine {
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
     for (auto next = runs.begin(); next != runs.end();) {
-      co_await AwaitRoom();
+      co_await AwaitTurn();
       std::vector<std::shared_ptr<const Run>> group;
       Applied end = applied_;
       size_t bytes = 0;
@@ -77,7 +77,7 @@ class RocksEngine final : public Engine {
   }
 
   Task<> Load(Rows rows, Applied at) override {
-    co_await AwaitRoom();
+    co_await AwaitTurn();
     size_t bytes = 0;
     for (const auto& [key, value] : rows) {
       bytes += key.size() + value.size();
@@ -131,9 +131,13 @@ class RocksEngine final : public Engine {
   size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
 
   // An engine that cannot write has no frozen buffer, and holds all that it replays.
-  Task<> AwaitRoom() {
+  bool IsFull() const {
+    return !frozen_.empty() && frozen_bytes_ + active_->bytes() >= MemoryShare();
+  }
+
+  Task<> AwaitTurn() {
     bridge_->Check();
-    while (!frozen_.empty() && frozen_bytes_ + active_->bytes() >= MemoryShare()) {
+    while (writing_ || IsFull()) {
       co_await changed_.Wait();
       bridge_->Check();
     }
@@ -142,13 +146,13 @@ class RocksEngine final : public Engine {
   // `fill` adds about `bytes` to the active buffer, and owns all it touches.
   template <class Fill>
   Task<> Write(size_t bytes, Applied end, Fill fill) {
-    // It stays set after an error, so that half of a write is never stored.
-    HARBOR_CHECK(!std::exchange(writing_, true));
+    writing_ = true;  // It stays set after an error, so that half of a write is never stored.
     try {
       if (bytes <= kMaxInlineBytes) {
         fill();
       } else {
         co_await Blocking(std::move(fill));
+        changed_.Notify();
       }
     } catch (const Error& error) {
       Break(error);
@@ -235,10 +239,12 @@ RocksEngineFactory::RocksEngineFactory(RocksOptions options) {
     Fail(Fault::kInvalid, "the engine needs at least {} MiB of memory", kMinMemoryBytes / kMiB);
   }
   if (options.compaction_threads < 1) Fail(Fault::kInvalid, "the engine needs a compaction thread");
+  const size_t half = options.memory_bytes / 2;
+  const size_t buffer_bytes = std::min(options.buffer_bytes, half / 2);
   node_ = std::make_shared<RocksNode>(RocksNode{
-      .database_options = TunedOptions(options.memory_bytes / 2, options.compaction_threads),
-      .buffer_bytes = options.buffer_bytes,
-      .all_buffers_bytes = options.memory_bytes / 2,
+      .database_options = TunedOptions(half, buffer_bytes, options.compaction_threads),
+      .buffer_bytes = buffer_bytes,
+      .all_buffers_bytes = half,
   });
 }
 

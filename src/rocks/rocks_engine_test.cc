@@ -22,15 +22,12 @@ class RocksTest : public EngineFixture {
       loop_.Run(engine->Apply({Set(std::to_string(i), 10)}));
       loop_.Run(engine->Flush());
     }
-    loop_.Run(engine->Settle());
   }
 
   void FlushAndCompact(Engine& engine) {
-    const uint64_t compacted = store_.bytes_written[Priority::kCompaction];
-    while (store_.bytes_written[Priority::kCompaction] == compacted) {
-      loop_.Run(engine.Apply({Set("a", 1), Set("z", 1)}));
-      loop_.Run(engine.Flush());
-    }
+    loop_.Run(engine.Flush());
+    loop_.Run(engine.Apply({Set("a", 1), Set("z", 1)}));
+    loop_.Run(engine.Flush());
     loop_.Run(engine.Settle());
   }
 
@@ -154,7 +151,7 @@ TEST_F(RocksTest, CompactionKeepsTheFirstTableBeneathAnOldSnapshot) {
 
 TEST_F(RocksTest, SettlingLeavesOnlyLiveTables) {
   const auto engine = Open();
-  for (int i = 0; i < 9; ++i) {
+  for (int i = 0; i < 3; ++i) {
     loop_.Run(engine->Apply({Set("same", 100 * kKiB)}));
     loop_.Run(engine->Flush());
   }
@@ -173,11 +170,41 @@ TEST_F(RocksTest, CompactionDropsExpiredStringsThatNoSnapshotCanSee) {
   FlushAndCompact(*engine);
   ExpectExact(early);
   early.reset();
-  for (int i = 0; i < 20 && is_stored("ssoon"); ++i) {
-    FlushAndCompact(*engine);
-  }
+  FlushAndCompact(*engine);
   EXPECT_FALSE(is_stored("ssoon"));
   EXPECT_TRUE(is_stored("slater"));
+}
+
+// Prefix filters, partitioned filters and range deletes meet only in a tree of some size.
+TEST_F(RocksTest, FindsEachHashAmongManyTablesAndLevels) {
+  constexpr uint32_t kHashes = 3000;
+  RocksEngineFactory factory({.buffer_bytes = 256 * kKiB});
+  const auto engine = loop_.Run(factory.Open(store_));
+  for (int entry = 0; entry < 2000; ++entry) {
+    std::deque<Bytes> strings;
+    std::vector<Effect> effects(100);
+    for (Effect& effect : effects) {
+      const uint32_t choice = random_() % 200;
+      effect = {.kind = choice == 0   ? EffectKind::kDeleteFields
+                        : choice < 20 ? EffectKind::kDeleteField
+                                      : EffectKind::kPutField,
+                .key = strings.emplace_back(std::to_string(random_() % kHashes)),
+                .field = strings.emplace_back(std::to_string(random_() % 100)),
+                .value = strings.emplace_back(fmt::format("{}{}", random_(), random_()))};
+    }
+    loop_.Run(engine->Apply({Append(effects)}));
+  }
+  const auto model = Overlay(EmptySnapshot(), log_, log_.size());
+  OffLoop([&, snapshot = engine->TakeSnapshot()] {
+    for (uint32_t hash = 0; hash < kHashes; ++hash) {
+      const Bytes prefix = RowKey(RowKind::kField, std::to_string(hash));
+      const Bytes from = prefix + (hash % 2 ? "" : "5");
+      ASSERT_EQ(LastingRows(*snapshot, from, PrefixEnd(prefix)),
+                LastingRows(*model, from, PrefixEnd(prefix)));
+    }
+  });
+  ExpectExact(engine->TakeSnapshot());
+  EXPECT_GT(store_.files.size(), 8);
 }
 
 TEST_F(RocksTest, SnapshotsStayExactWhileWritesGoOn) {

@@ -47,7 +47,7 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
 
 }  // namespace
 
-rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
+rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compaction_threads) {
   rocksdb::Options options;
   options.info_log = std::make_shared<SilentLogger>();
   options.stats_dump_period_sec = 0;
@@ -68,8 +68,9 @@ rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads) {
   options.compression_opts.level = 1;
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 8;
-  options.max_bytes_for_level_base = 256 * kMiB;
-  options.target_file_size_base = 59 * kMiB;
+  options.max_bytes_for_level_base = 4 * buffer_bytes;
+  // By default a table and its index just fit in three extents.
+  options.target_file_size_base = buffer_bytes * 7 / 8;
   return options;
 }
 

@@ -10,8 +10,9 @@ namespace harbor {
 constexpr uint64_t kMaxLevel0Tables = 24;
 constexpr uint64_t kMaxCompactionDebtBytes = 16 * kGiB;
 
-// The settings that a node's databases share, with one new block cache.
-rocksdb::Options TunedOptions(size_t cache_bytes, int compaction_threads);
+// The settings that a node's databases share, with one new block cache. Tables and levels are
+// sized in proportion to the write buffer.
+rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compaction_threads);
 
 // The settings for the tables that flushes write.
 rocksdb::Options FlushOptions(rocksdb::Options options);

@@ -69,7 +69,7 @@ class Engine {
   virtual ~Engine() = default;
 
   // Applies committed runs that follow on from applied(). One call at a time; waits when memory is
-  // full.
+  // full. Cancelling it, or Load, leaves the engine unusable.
   virtual Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) = 0;
   // Stores a seed's rows, and says that the state stands at `at`. Takes turns with Apply.
   virtual Task<> Load(Rows rows, Applied at) = 0;
@@ -81,7 +81,7 @@ class Engine {
   virtual Applied flushed() const = 0;
   // Puts all that is applied into files. May run beside Apply.
   virtual Task<> Flush() = 0;
-  // Waits until no compaction is due or running, and the files that they replaced are removed.
+  // Merges recent tables, and waits until no compaction is due and replaced files are removed.
   // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
   virtual Task<> Settle() { co_return; }
 
