@@ -1,0 +1,54 @@
+"""Runs the commands of docs/runbook.md, with the events that its comments name."""
+
+import json
+import re
+import shlex
+
+from harness import ROOT
+
+STEPS = re.compile(r"<!-- test: (?P<event>[a-z ]+) -->|```sh\n(?P<commands>.*?)```", re.S)
+
+
+def test_the_runbook_works_as_written(pair, tmp_path):
+    (tmp_path / "site").symlink_to(pair.dir)
+    expected = {}
+
+    def write(cluster, name):
+        values = {f"{name}:{i}": b"%d" % i for i in range(200)}
+        pair.client(cluster).pipeline([("SET", *item) for item in values.items()])
+        return values
+
+    def happen(event):
+        if event == "disaster":
+            pair.link("--cut")
+            expected.update(dict.fromkeys(write("primary", "stranded")))
+            pair.kill(*pair.names("primary"), *pair.names("primary", "etcd"), *pair.names("dr")[:4])
+        elif event == "return":
+            pair.link("--heal")
+            pair.start(*pair.names("primary", "etcd"), *pair.names("primary"))
+        elif event == "lose etcd":
+            pair.kill(*pair.names("dr", "etcd"))
+            pair.wipe(*pair.names("dr", "etcd"))
+            pair.start(*pair.names("dr", "etcd"))
+        else:
+            cluster = event.removeprefix("write ")
+            expected.update(write(cluster, f"on-{cluster}"))
+
+    expected.update(write("primary", "first"))
+    pair.wait_mirrored()
+    verbs = []
+    for step in STEPS.finditer((ROOT / "docs/runbook.md").read_text()):
+        if step["event"]:
+            happen(step["event"])
+            continue
+        for line in step["commands"].splitlines():
+            verbs.append(shlex.split(line)[1])
+            pair.harbor(*shlex.split(line)[1:], cwd=tmp_path)
+
+    assert {"promote", "rejoin", "switchover", "verify", "recover"} <= set(verbs)
+    pair.wait_mirrored()
+    pair.assert_holds("primary", expected)
+    pair.assert_holds("dr", expected)
+    lost = [json.loads(line) for line in (tmp_path / "lost.jsonl").read_text().splitlines()]
+    stranded = sorted(key for key, value in expected.items() if value is None)
+    assert sorted(entry["effects"][0]["key"] for entry in lost) == stranded
