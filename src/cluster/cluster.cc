@@ -17,7 +17,15 @@ void Cluster::Reset(View view) {
 }
 
 Task<MetaStore::Outcome> Cluster::Commit(MetaStore::Transaction transaction) {
+  const std::string lineage = LineageKey(settings());
+  const MetaStore::Revision revision = view_.RevisionOf(lineage);
+  transaction.expect.emplace_back(lineage, revision);
+  transaction.get.push_back(lineage);
   MetaStore::Outcome outcome = co_await meta_.Commit(std::move(transaction));
+  if (outcome.got.back().revision != revision || lineage != LineageKey(settings())) {
+    Fail(Fault::kUnavailable, "etcd's contents were lost or replaced");
+  }
+  outcome.got.pop_back();
   for (const auto& record : outcome.got) {
     Learn(record);
   }

@@ -21,7 +21,8 @@ class Cluster {
   void Learn(const MetaStore::Record& record);
   // Starts afresh, as after etcd's contents were rebuilt.
   void Reset(View view);
-  // Commits a transaction, and learns the watched records that it read.
+  // Commits a transaction, and learns the watched records that it read. Does nothing, and throws
+  // kUnavailable, if etcd no longer has the contents that the view was read from.
   Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
   // Notes that a node just failed or was slow, so that it is avoided for a few seconds.

@@ -47,6 +47,9 @@ NodeId NodeIdOf(std::string_view name) { return NodeId{std::max(Crc32c(name), 1U
 NodeId Member::id() const { return NodeIdOf(name); }
 
 std::string SettingsKey() { return "harbor/view/settings"; }
+std::string LineageKey(const Settings& settings) {
+  return fmt::format("harbor/view/lineage/{:016x}/{}", Raw(settings.id), settings.generation);
+}
 std::string CompleteKey() { return "harbor/view/complete"; }
 std::string MemberKey(std::string_view name) { return fmt::format("{}{}", kMemberPrefix, name); }
 std::string OwnerKey(LogId log) { return fmt::format("{}{}", kOwnerPrefix, Raw(log)); }

@@ -91,6 +91,9 @@ NodeId NodeIdOf(std::string_view name);
 // Every node watches the keys under this prefix.
 inline constexpr std::string_view kViewPrefix = "harbor/view/";
 std::string SettingsKey();
+// Written once, with the first settings of a generation. Revisions start again in an etcd that was
+// replaced, so only this key tells that a revision is of the same contents.
+std::string LineageKey(const Settings& settings);
 std::string MemberKey(std::string_view name);
 std::string OwnerKey(LogId log);
 std::string CompleteKey();

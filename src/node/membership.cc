@@ -45,7 +45,7 @@ Task<> Membership::TryToJoin() {
 }
 
 Task<> Membership::Create() {
-  // Starting afresh would make orphans of all that this node holds.
+  // Starting afresh would hide the cluster's data, even if this node holds none of it.
   if (identity_ || co_await HoldsBlocks()) {
     Fail(Fault::kUnavailable,
          "etcd is empty, but this node has been in a cluster; run `harbor recover`");
@@ -55,7 +55,8 @@ Task<> Membership::Create() {
   settings.id = ClusterId{Random() | 1};
   settings.era = settings.role == Role::kPrimary ? 1 : 0;
   co_await cluster_.meta().Commit(
-      {.expect = {{SettingsKey(), 0}}, .put = {{SettingsKey(), PackMeta(settings)}}});
+      {.expect = {{SettingsKey(), 0}},
+       .put = {{SettingsKey(), PackMeta(settings)}, {LineageKey(settings), ""}}});
 }
 
 Task<> Membership::CheckSettings(const Settings& settings) {
@@ -68,7 +69,9 @@ Task<> Membership::CheckSettings(const Settings& settings) {
          settings.logs, settings.code.k, settings.code.m);
   }
   if (!identity_) co_return;
-  const bool foreign = identity_->cluster != settings.id && co_await HoldsBlocks();
+  // Empty nodes may have founded a cluster in a lost etcd, and may leave it once that is rebuilt.
+  const bool foreign =
+      identity_->cluster != settings.id && (settings.generation == 0 || co_await HoldsBlocks());
   if (foreign || identity_->generation > settings.generation) {
     Fail(Fault::kUnavailable, "etcd does not match this node's data; run `harbor recover`");
   }

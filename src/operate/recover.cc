@@ -71,6 +71,7 @@ MetaStore::Transaction Contents(Settings settings, const std::vector<Member>& no
     transaction.put.emplace_back(MemberKey(node.name), PackMeta(node));
   }
   transaction.put.emplace_back(SettingsKey(), PackMeta(settings));
+  transaction.put.emplace_back(LineageKey(settings), "");
   return transaction;
 }
 
@@ -117,6 +118,8 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   settings.generation = generation;
 
   MetaStore::Transaction transaction = Contents(settings, nodes, directories);
+  // Shuts out the nodes that still believe in what is being replaced.
+  transaction.put.emplace_back(LineageKey(before.settings), "");
   transaction.expect = {{SettingsKey(), before.RevisionOf(SettingsKey())}};
   if (!(co_await site.meta().Commit(std::move(transaction))).applied) {
     Fail(Fault::kUnavailable, "etcd's contents changed meanwhile; run this again");

@@ -9,7 +9,7 @@ class DirectoryFiles final : public FileStore {
  public:
   DirectoryFiles(Tenure& tenure, Directory& directory) : tenure_(tenure), directory_(directory) {}
 
-  LogId log() const { return tenure_.claim.log(); }
+  const Claim& claim() const { return tenure_.claim; }
   bool writable() const override { return tenure_.writable; }
   std::vector<std::string> List() const override;
   std::optional<uint64_t> SizeOf(const std::string& name) const override;

@@ -185,15 +185,19 @@ Task<> Executor::RunBatch() {
 }
 
 Task<Position> Executor::Read(std::shared_ptr<Job> job) {
-  if (!IsWhole(directory_.state(), log_.last())) {
-    Fail(Fault::kUnavailable, "the log is being seeded");
-  }
+  const auto check_whole = [this](Position position) {
+    if (!IsWhole(directory_.state(), position))
+      Fail(Fault::kUnavailable, "the log is being seeded");
+  };
+  check_whole(log_.last());
   // Every entry after `last` will be at least as new as `clock_ms`. A standby has only its entries.
   const Position last = log_.last();
   const WallMs clock_ms = WhyNotWritable() ? 0 : Tick();
   co_await proof_.Prove();
   auto snapshot = co_await applier_.SnapshotFrom(last);
   const Applied at = snapshot->applied();
+  // A seed may have begun meanwhile.
+  check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
   const WallMs expiry_ms = co_await Blocking([job, snapshot = std::move(snapshot), now_ms] {
     const auto reading = Reading::Create(snapshot, now_ms);

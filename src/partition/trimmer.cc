@@ -101,6 +101,8 @@ Task<> Trimmer::TakeCheckpoint() {
 
 Task<> Trimmer::Trim(bool retain) {
   const DirectoryState& state = directory_.state();
+  // It takes no entries, and an operator may be about to take it back to what it holds now.
+  if (state.settings.role == Role::kDeposed) co_return;
   const WallMs keep_from_ms = WallNow() - Milliseconds(tenure_.options.retention);
   const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
     if (checkpoint.high.position > LowestWatermark()) return false;

@@ -43,9 +43,10 @@ class Etcd::Client final : public MetaStore {
       caller->At(Now() + Latency(), [answer, value = std::move(value)] { answer.Set(value); });
     };
     if (Reachable() && !loop_.stopped()) {
-      etcd_.loop_.At(Now() + delay + Latency(), [this, serve = std::move(serve), reply] {
-        if (!etcd_.down) serve(reply);
-      });
+      etcd_.loop_.At(Now() + delay + Latency(),
+                     [this, serve = std::move(serve), reply, wipes = etcd_.wipes_] {
+                       if (!etcd_.down && etcd_.wipes_ == wipes) serve(reply);
+                     });
     } else if (etcd_.rng_.Chance(0.5)) {
       co_await Sleep(Latency());
       Fail(Fault::kUnreachable, "etcd refused the connection");
@@ -67,6 +68,7 @@ std::unique_ptr<MetaStore> Etcd::Connect(const Host& host, const SimLoop& loop) 
 }
 
 void Etcd::Wipe() {
+  ++wipes_;
   revision_ = 1;
   records_.clear();
   watchers_.clear();

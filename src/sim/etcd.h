@@ -46,6 +46,7 @@ class Etcd {
 
   Rng& rng_;
   SimLoop& loop_;
+  size_t wipes_ = 0;
   MetaStore::Revision revision_ = 1;
   std::map<std::string, MetaStore::Record> records_;
   std::list<Watcher> watchers_;

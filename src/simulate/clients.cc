@@ -175,11 +175,13 @@ Task<Position> Clients::ReadLog(Ledger& ledger, ServedLog& log) {
   sim::Rng& rng = deployment_.rng();
   const Position back = std::min(ledger.floor(), rng.OneOf<Position>({3, 30, 300}));
   const Position from = ledger.floor() + 1 - rng.Between(0, back);
+  const Ledger::Start start = ledger.Begin();
+  const auto runs = co_await log.ReadLog(from, rng.Between(1, 8 * kKiB), Priority::kRead);
   Position next = from;
-  for (const auto& run : co_await log.ReadLog(from, rng.Between(1, 8 * kKiB), Priority::kRead)) {
+  for (const auto& run : runs) {
     deployment_.verdict().Require(run->first == next, "{}: a log read gave {} instead of {}",
                                   ledger.name(), run->first, next);
-    ledger.SawRun(*run);
+    if (ledger.Begin().branch == start.branch) ledger.SawRun(*run);
     next = run->last + 1;
   }
   co_return next - 1;

@@ -9,10 +9,10 @@ Task<> Faults::After(Duration delay, std::function<void()> action) {
   action();
 }
 
-Faults::Faults(Deployment& deployment, bool beyond_design)
+Faults::Faults(Deployment& deployment, Limits limits)
     : deployment_(deployment),
       rng_(deployment.rng()),
-      beyond_design_(beyond_design),
+      limits_(limits),
       mean_gap_(rng_.OneOf<Duration>({200ms, 500ms, 1s})) {
   kinds_ = {{"crash", &Faults::Crash},
             {"power loss", &Faults::LosePower},
@@ -44,7 +44,7 @@ Faults::Faults(Deployment& deployment, bool beyond_design)
             {"paused peer", &Faults::PausePeer}};
   rng_.Shuffle(kinds_);
   kinds_.resize(rng_.OneOf<size_t>({3, 6, 12, kinds_.size()}));
-  if (beyond_design) {
+  if (limits == Limits::kAnyNumberOfWipes) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {
       return kind.second == &Faults::Rot || kind.second == &Faults::RollBack;
@@ -90,7 +90,8 @@ void Faults::Heal() {
 bool Faults::MayLoseData(Site& site, const Node& node) {
   const auto is_lossy = [this](const Node& other) { return lossy_.contains(other.name()); };
   const auto losses = std::ranges::count_if(site.nodes(), is_lossy);
-  if (!beyond_design_ && !is_lossy(node) && losses >= site.plan().code.m) return false;
+  if (limits_ != Limits::kAnyNumberOfWipes && !is_lossy(node) && losses >= site.plan().code.m)
+    return false;
   spdlog::info("{} loses data", node.name());
   lossy_.insert(node.name());
   return true;

@@ -8,16 +8,21 @@ namespace harbor::simulate {
 // full repair and the next only m disks of a site lose synced data.
 class Faults {
  public:
-  // Picks a random subset of the kinds of fault, since a few at a time reach deeper than all at
-  // once. With `beyond_design`, any number of disks may be wiped.
-  Faults(Deployment& deployment, bool beyond_design);
+  enum class Limits : uint8_t {
+    kDesign,
+    kAnyNumberOfWipes,
+    kNoNewMachines,  // Enough of them would found a new cluster in an etcd that is lost.
+  };
+
+  // Picks a random subset of the kinds of fault, since a few at a time reach deeper than all.
+  explicit Faults(Deployment& deployment, Limits limits = Limits::kDesign);
   ~Faults();
 
   void Start();
   // Ends every passing fault, evicts the machines that are gone, and starts the rest.
   void Heal();
-  // Whether the node may lose synced data now. If so, it counts as having done that.
-  bool MayLoseData(Site& site, const Node& node);
+  // The whole site loses power, and as many disks as it can bear.
+  void Disaster(Site& site, Node& node);
 
  private:
   using Strike = void (Faults::*)(Site&, Node&);
@@ -32,6 +37,8 @@ class Faults {
   Task<> Run();
   sim::Fabric::Fate Intercept(const sim::Fabric::Message& message);
   void Spring(const sim::Host& host, sim::Fabric::Fate& fate);
+  // Whether the node may lose synced data now. If so, it counts as having done that.
+  bool MayLoseData(Site& site, const Node& node);
   Duration DrawOutage();
   void UndoLater(std::function<void()> undo);
   void BootLater(Site& site, Node& node);
@@ -59,7 +66,6 @@ class Faults {
   void Rot(Site& site, Node& node);
   void Wipe(Site& site, Node& node);
   void RollBack(Site& site, Node& node);
-  void Disaster(Site& site, Node& node);
   void ReplaceMachine(Site& site, Node& node);
 
   void Drain(Site& site, Node& node);
@@ -68,7 +74,7 @@ class Faults {
 
   Deployment& deployment_;
   sim::Rng& rng_;
-  bool beyond_design_;
+  Limits limits_;
   std::vector<std::pair<std::string_view, Strike>> kinds_;
   Duration mean_gap_;
   std::set<std::string> lossy_;

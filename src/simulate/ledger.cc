@@ -11,13 +11,13 @@ Bytes KeptEffects(BytesView effects, const Filter& filter) {
   return kept;
 }
 
-bool IsReceipt(const Bytes& key) { return key.find('#') != Bytes::npos; }
-
 bool ExpiredBy(const std::optional<Cell>& cell, WallMs time_ms) {
   return cell && cell->expires_ms != 0 && cell->expires_ms <= time_ms;
 }
 
 }  // namespace
+
+bool IsReceipt(const Bytes& key) { return key.find('#') != Bytes::npos; }
 
 void Ledger::SawRun(const Run& run) {
   Position position = run.first;
@@ -50,11 +50,15 @@ void Ledger::SawEntry(Position position, const Entry& entry) {
 }
 
 void Ledger::Answered(Start start, Position position, Observation observation) {
+  if (start.branch != branch_) return;
+  if (going_back_) start = {};
+  shown_ = std::max(shown_, position);
   verdict_.Require(position >= start.floor, "{}: a stale answer at {}, after {} was promised",
                    name_, position, start.floor);
   Promise(position);
   Timeline* timeline = timeline_.get();
   timeline->WhenKnown(position, [=, this, observation = std::move(observation)] {
+    if (timeline != timeline_.get()) return;
     if (observation.receipt.empty()) {
       CheckRead(*timeline, start, position, observation);
     } else {
@@ -125,20 +129,24 @@ void Ledger::Audit() const {
   }
 }
 
-void Ledger::Fork() {
-  const Position shared = std::min(std::max(floor_, highest_seen_), timeline_->last());
+void Ledger::Fork(Epoch epoch, std::optional<Position> kept) {
+  const Position shared =
+      std::min(kept.value_or(std::max(floor_, highest_seen_)), timeline_->last());
   auto own = std::make_shared<Timeline>();
   for (Position position = 1; position <= shared; ++position) {
     own->Append(timeline_->At(position));
   }
-  timeline_ = std::move(own);
+  const Position floor = std::min(floor_, kept.value_or(floor_));
+  Follow(epoch, std::move(own));
+  floor_ = floor;
 }
 
-void Ledger::Follow(std::shared_ptr<Timeline> timeline, Position kept) {
+void Ledger::Follow(Epoch epoch, std::shared_ptr<Timeline> timeline) {
+  if (std::exchange(going_back_, false)) expired_.clear();
   timeline_ = std::move(timeline);
-  floor_ = std::min(floor_, kept);
-  highest_seen_ = std::min(highest_seen_, kept);
-  expired_.assign(expired_.size(), 0);
+  floor_ = shown_ = highest_seen_ = 0;
+  first_epoch_ = epoch;
+  ++branch_;
 }
 
 }  // namespace harbor::simulate

@@ -17,6 +17,8 @@ struct Observation {
   Cell written;
 };
 
+bool IsReceipt(const Bytes& key);
+
 // All that has been said about one log in one cluster. Clusters that mirror each other share a
 // Timeline, which is how each is held to being a prefix of the others.
 class Ledger {
@@ -25,6 +27,7 @@ class Ledger {
   struct Start {
     Position floor = 0;
     size_t expiries_seen = 0;
+    size_t branch = 0;
   };
 
   Ledger(Verdict& verdict, std::string name, Filter filter, std::shared_ptr<Timeline> timeline)
@@ -39,7 +42,9 @@ class Ledger {
   Position floor() const { return floor_; }
   // How many clients' writes the log is known to hold.
   size_t Writes() const;
-  Start Begin() const { return {floor_, expired_.size()}; }
+  // The highest position that any reply has covered.
+  Position shown() const { return shown_; }
+  Start Begin() const { return {floor_, expired_.size(), branch_}; }
 
   // Entries that an engine applied or a reader was given.
   void SawRun(const Run& run);
@@ -51,11 +56,15 @@ class Ledger {
   // Checks what can be checked only in hindsight.
   void Audit() const;
 
-  // From here on this copy has a timeline of its own, which starts with all it has shown or
-  // promised.
-  void Fork();
-  // This copy has dropped what `timeline` lacks, and follows it now.
-  void Follow(std::shared_ptr<Timeline> timeline, Position kept);
+  // An operator has consented, so positions may fall until the next Fork or Follow.
+  void AllowGoingBack() { going_back_ = true; }
+  // From `epoch` on this copy has a timeline of its own, which starts with all that it has shown
+  // or promised, or else with what it `kept`.
+  void Fork(Epoch epoch, std::optional<Position> kept);
+  // From `epoch` on this copy has dropped what `timeline` lacks, and follows it.
+  void Follow(Epoch epoch, std::shared_ptr<Timeline> timeline);
+  // Whether an owner is from before the last Fork or Follow.
+  bool Superseded(Epoch epoch) const { return epoch < first_epoch_; }
 
  private:
   void SawEntry(Position position, const Entry& entry);
@@ -71,7 +80,11 @@ class Ledger {
   Filter filter_;
   std::shared_ptr<Timeline> timeline_;
   Position floor_ = 0;
+  Position shown_ = 0;
   Position highest_seen_ = 0;
+  bool going_back_ = false;
+  size_t branch_ = 0;
+  Epoch first_epoch_{};
   std::vector<Bytes> refused_;
   std::vector<WallMs> expired_;  // Rising: times at which a reply showed keys to have expired.
 };

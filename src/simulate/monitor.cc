@@ -27,6 +27,10 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
     spdlog::trace("{} from {} fails: {}", message.method, message.to.name,
                   message.reply->error().what());
   }
+  if (message.method == RewindLog::kMethod && message.reply != nullptr && message.reply->ok()) {
+    const auto rewind = Unpack<RewindLog>(message.request);
+    Rewind(deployment_.site(message.from.site), rewind.log) = rewind.last;
+  }
   if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
     return;
   }
@@ -80,6 +84,14 @@ void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
                                 site.name(), Raw(log), claim, position, through);
 }
 
+void Monitor::ExcuseWatermarks(bool excused) {
+  excused_ = excused;
+  ++excuses_;
+  for (auto& [log, highest] : watermarks_) {
+    highest.clear();
+  }
+}
+
 Task<> Monitor::WatchNode(Site& site, Node& node) {
   std::map<LogId, std::shared_ptr<ServedLog>> watched;
   Scope watchers;
@@ -98,10 +110,12 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog
   auto& highest = watermarks_[{site.name(), log}];
   // A former owner may still be running, so only what came before this one binds it.
   std::map<std::string, Position> least = highest;
+  size_t excuses = excuses_;
   while (!served->closed()) {
+    if (std::exchange(excuses, excuses_) != excuses_) least.clear();
     for (const Peer& peer : served->settings().peers) {
       const std::optional<Position> watermark = served->Watermark(peer.name);
-      if (!watermark) continue;
+      if (!watermark || excused_) continue;
       deployment_.verdict().Require(*watermark >= least[peer.name],
                                     "{} log {}: the watermark of {} fell from {} to {}",
                                     site.name(), Raw(log), peer.name, least[peer.name], *watermark);
@@ -117,9 +131,14 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog
 
 void Monitor::CheckTrims(Site& site, Node& node) {
   for (const LogStatus& status : node.core->Status().logs) {
-    if (!status.open || status.first <= 1) continue;
-    for (const std::string& peer : site.plan().ships_to) {
-      RequireFullWidth(deployment_.site(peer), status.id, status.first - 1, "a trim at its source");
+    const std::shared_ptr<ServedLog> served = node.Find(status.id);
+    StoredLog& stored = Stored(site, status.id);
+    if (!served || status.first < stored.first) continue;
+    const bool trimmed = std::exchange(stored.first, status.first) < status.first;
+    for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
+      if (!trimmed) break;
+      RequireFullWidth(deployment_.site(peer.name), status.id, status.first - 1,
+                       "a trim at its source");
     }
   }
 }

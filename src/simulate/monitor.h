@@ -20,9 +20,17 @@ class Monitor {
   Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
   void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
 
+  // Watermarks may fall, and promise nothing, while an operator takes a cluster back.
+  void ExcuseWatermarks(bool excused);
+  // The position that the log was last told to go back to, if it was.
+  std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
+
  private:
   struct StoredLog {
     Position through = 0;
+    std::optional<Position> rewind;
+    Position first = 1;
+    std::vector<Peer> peers;  // That bound it when `first` was noted.
     // The blocks of stripes that some holders have yet to confirm, by node.
     std::map<std::pair<CopyId, uint64_t>, std::map<std::string, Bytes>> partial;
   };
@@ -34,6 +42,8 @@ class Monitor {
   void CheckTrims(Site& site, Node& node);
 
   Deployment& deployment_;
+  bool excused_ = false;
+  size_t excuses_ = 0;
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
   // The highest watermark so far, by site, log and peer.
   std::map<std::pair<std::string, LogId>, std::map<std::string, Position>> watermarks_;

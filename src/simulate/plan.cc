@@ -81,6 +81,7 @@ Plan DrawPlan(sim::Rng& rng) {
   if (several_peers && last.ships_to.empty() && rng.Chance(0.5)) last.filter = {{"a"}};
   if (plan.sites.size() == 2 && rng.Chance(0.5)) {
     last.ships_to.clear();
+    if (rng.Chance(0.25)) plan.sites.front().ships_to.clear();
     if (rng.Chance(0.3)) last.filter = {{"a"}};
   }
   plan.logs = rng.OneOf({1, 1, 1, 2, 3});

@@ -28,7 +28,8 @@ enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond 
 // three copies; the others use `code`. Each has two nodes more than a stripe needs.
 Plan MakePlan(Topology topology = Topology::kPair, Code code = {2, 2});
 
-// A random topology and codes, with limits shrunk at random so that rare paths run often.
+// A random topology and codes, with limits shrunk at random so that rare paths run often. In
+// some pairs nothing ships yet, so that the standby can be seeded.
 Plan DrawPlan(sim::Rng& rng);
 
 }  // namespace harbor::simulate

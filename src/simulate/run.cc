@@ -3,8 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
-#include "simulate/faults.h"
-#include "simulate/settle.h"
+#include "simulate/story.h"
 
 namespace harbor::simulate {
 namespace {
@@ -31,48 +30,17 @@ void LogPlan(const Plan& plan) {
   }
 }
 
-void RunUnderFaults(Deployment& deployment, Faults& faults) {
-  sim::Rng& rng = deployment.rng();
-  deployment.clients().Start(rng.OneOf<Duration>({20ms, 60ms, 60ms, 300ms}));
-  deployment.RunFor(rng.Between(0s, 1500ms));
-  faults.Start();
-  deployment.RunFor(rng.Between(1s, 8s));
-  faults.Heal();
-  deployment.RunFor(rng.Between(0s, 1s));
-}
-
-void RunWithinDesign(Deployment& deployment) {
-  sim::Rng& rng = deployment.rng();
-  Site& primary = deployment.sites().front();
-  do {
-    Faults faults(deployment, false);
-    RunUnderFaults(deployment, faults);
-    Settle(deployment, primary);
-  } while (rng.Chance(0.15));
-  if (!rng.Chance(0.3)) return;
-  for (Site& site : deployment.sites()) {
-    AwaitTrimmed(deployment, site);
-  }
-}
-
-// Every answer must still be right, but there need not be any.
-void RunBeyondDesign(Deployment& deployment) {
-  Faults faults(deployment, true);
-  RunUnderFaults(deployment, faults);
-  deployment.RunFor(3s);
-}
-
 }  // namespace
 
 RunSummary RunSeed(uint64_t seed) {
   sim::Rng rng(~seed);
   Deployment deployment(seed, DrawPlan(rng));
   LogPlan(deployment.plan());
+  Story story(deployment);
   if (rng.Chance(0.05)) {
-    spdlog::info("more than m disks may be wiped");
-    RunBeyondDesign(deployment);
+    story.LoseTooManyDisks();
   } else {
-    RunWithinDesign(deployment);
+    story.Tell();
   }
   sim::World& world = deployment.world();
   return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),

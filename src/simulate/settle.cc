@@ -7,21 +7,7 @@
 namespace harbor::simulate {
 namespace {
 
-template <class MakeTask>
-auto AwaitSuccess(Deployment& deployment, const std::string& what, MakeTask make_task) {
-  std::optional<decltype(deployment.Attempt(make_task()))> result;
-  try {
-    deployment.Await(what, [&] {
-      result.emplace(deployment.Attempt(make_task()));
-      if (!result->ok()) spdlog::debug("{}: {}", what, result->error().what());
-      return result->ok();
-    });
-  } catch (const Violation& violation) {
-    if (deployment.verdict().broken() || !result || result->ok()) throw;
-    throw Violation(fmt::format("{}  last error: {}", violation.what(), result->error().what()));
-  }
-  return std::move(**result);
-}
+Task<> Keep(Task<Position> task, Position& position) { position = co_await task; }
 
 Task<> ScrubAndAudit(Site& site, LogId log) {
   const ScrubReport report = co_await site.CallOwner(log, ScrubLog{log});
@@ -43,9 +29,26 @@ void AwaitWatermarks(Deployment& deployment, Site& site, LogId log, Position pos
 
 }  // namespace
 
+void AwaitSuccess(Deployment& deployment, std::string_view what,
+                  const std::function<Task<>()>& make_task) {
+  Result<> result = Done{};
+  try {
+    deployment.Await(what, [&] {
+      result = deployment.Attempt(make_task());
+      if (!result.ok()) spdlog::debug("{}: {}", what, result.error().what());
+      return result.ok();
+    });
+  } catch (const Violation& violation) {
+    if (deployment.verdict().broken() || result.ok()) throw;
+    throw Violation(fmt::format("{}  last error: {}", violation.what(), result.error().what()));
+  }
+}
+
 Position AwaitAnswer(Deployment& deployment, Site& site, LogId log, Clients::Request request) {
-  return AwaitSuccess(deployment, "an answer from " + site.name(),
-                      [&] { return deployment.clients().Send(site, log, request); });
+  Position position = 0;
+  AwaitSuccess(deployment, "an answer from " + site.name(),
+               [&] { return Keep(deployment.clients().Send(site, log, request), position); });
+  return position;
 }
 
 void AwaitMirrored(Deployment& deployment, Site& primary) {

@@ -6,6 +6,10 @@
 
 namespace harbor::simulate {
 
+// Tries a task until it succeeds.
+void AwaitSuccess(Deployment& deployment, std::string_view what,
+                  const std::function<Task<>()>& make_task);
+
 // Tries a request until the log's owner answers it.
 Position AwaitAnswer(Deployment& deployment, Site& site, LogId log, Clients::Request request);
 

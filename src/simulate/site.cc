@@ -95,6 +95,19 @@ void Site::Destroy(Node& node) {
   node.machine.drive().Wipe();
 }
 
+void Site::ReplaceGoneNodes() {
+  const View known = view();
+  size_t serving = 0;
+  for (const Node& node : nodes_) {
+    if (node.gone) SetDuty(node, Duty::kEvicted);
+    const Member* member = known.Find(node.id());
+    if (!node.gone && (member == nullptr || member->duty == Duty::kServing)) ++serving;
+  }
+  for (; serving < plan_.nodes; ++serving) {
+    AddNode();
+  }
+}
+
 void Site::SetDuty(const Node& node, Duty duty) {
   ChangeRecord<Member>(etcd(), MemberKey(node.name()), [=](Member& member) { member.duty = duty; });
 }
@@ -103,6 +116,14 @@ void Site::ChangeSettings(const std::function<void(Settings&)>& change) {
   ChangeRecord<Settings>(etcd(), SettingsKey(), [&](Settings& settings) {
     change(settings);
     ++settings.version;
+  });
+}
+
+void Site::PausePeers(bool paused) {
+  ChangeSettings([paused](Settings& settings) {
+    for (Peer& peer : settings.peers) {
+      peer.paused = paused;
+    }
   });
 }
 

@@ -48,8 +48,12 @@ class Site {
   void BootStopped();
   // The machine loses power and never returns.
   void Destroy(Node& node);
+  // Evicts those that are gone, and adds nodes until as many serve as at first.
+  void ReplaceGoneNodes();
   void SetDuty(const Node& node, Duty duty);
   void ChangeSettings(const std::function<void(Settings&)>& change);
+  void PausePeers(bool paused);
+  CoreOptions OptionsFor(const Node& node) const;
   // Another site as this one's peer.
   Peer PeerFor(const std::string& site) const;
 
@@ -62,7 +66,6 @@ class Site {
   }
 
  private:
-  CoreOptions OptionsFor(const Node& node) const;
   Task<> RunNode(Node& node);
 
   Deployment& deployment_;

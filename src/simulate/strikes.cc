@@ -215,10 +215,11 @@ void Faults::ReplaceMachine(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   site.Destroy(node);
   UndoLater([&site, &node] { site.SetDuty(node, Duty::kEvicted); });
-  UndoLater([&site] { site.AddNode(); });
+  if (limits_ != Limits::kNoNewMachines) UndoLater([&site] { site.AddNode(); });
 }
 
 void Faults::Drain(Site& site, Node& node) {
+  if (limits_ == Limits::kNoNewMachines) return;
   if (site.nodes().size() >= site.plan().nodes + kMostExtraNodes) return;
   site.AddNode();
   if (rng_.Chance(0.7)) site.SetDuty(node, Duty::kDraining);
@@ -229,13 +230,8 @@ void Faults::Checkpoint(Site& site, Node& /*node*/) {
 }
 
 void Faults::PausePeer(Site& site, Node& /*node*/) {
-  const auto set_paused = [&site](bool paused) {
-    site.ChangeSettings([paused](Settings& settings) {
-      if (!settings.peers.empty()) settings.peers.front().paused = paused;
-    });
-  };
-  set_paused(true);
-  UndoLater([set_paused] { set_paused(false); });
+  site.PausePeers(true);
+  UndoLater([&site] { site.PausePeers(false); });
 }
 
 }  // namespace harbor::simulate

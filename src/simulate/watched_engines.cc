@@ -7,15 +7,15 @@ namespace {
 
 class WatchedEngine final : public Engine {
  public:
-  WatchedEngine(std::unique_ptr<Engine> engine, Ledger& ledger, Verdict& verdict)
-      : engine_(std::move(engine)), ledger_(ledger), verdict_(verdict) {}
+  WatchedEngine(std::unique_ptr<Engine> engine, Epoch epoch, Ledger& ledger, Verdict& verdict)
+      : engine_(std::move(engine)), epoch_(epoch), ledger_(ledger), verdict_(verdict) {}
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
     Position before = applied().position;
     for (const auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
                        run->first, before);
-      ledger_.SawRun(*run);
+      if (!ledger_.Superseded(epoch_)) ledger_.SawRun(*run);
       before = run->last;
     }
     co_await engine_->Apply(std::move(runs));
@@ -29,6 +29,7 @@ class WatchedEngine final : public Engine {
 
  private:
   std::unique_ptr<Engine> engine_;
+  Epoch epoch_;
   Ledger& ledger_;
   Verdict& verdict_;
 };
@@ -39,9 +40,10 @@ class Factory final : public EngineFactory {
       : site_(site), verdict_(deployment.verdict()), engines_(deployment.plan().engine) {}
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
-    Ledger& ledger = site_.ledger(dynamic_cast<DirectoryFiles&>(files).log());
+    const Claim& claim = dynamic_cast<DirectoryFiles&>(files).claim();
     auto engine = co_await engines_.Open(files);
-    co_return std::make_unique<WatchedEngine>(std::move(engine), ledger, verdict_);
+    co_return std::make_unique<WatchedEngine>(std::move(engine), claim.epoch(),
+                                              site_.ledger(claim.log()), verdict_);
   }
 
  private:

@@ -1,0 +1,203 @@
+#include "simulate/story.h"
+
+#include <spdlog/spdlog.h>
+
+#include "partition/formats.h"
+#include "simulate/settle.h"
+
+namespace harbor::simulate {
+namespace {
+
+bool HasRecordedEnds(Deployment& deployment, Site& site) {
+  return std::ranges::any_of(deployment.logs(), [&](LogId log) {
+    return UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log)).value).ends.has_value();
+  });
+}
+
+}  // namespace
+
+Story::Story(Deployment& deployment)
+    : deployment_(deployment),
+      rng_(deployment.rng()),
+      operator_(deployment),
+      primary_(&deployment.sites().front()) {}
+
+void Story::Tell() {
+  if (deployment_.sites().size() == 2 && primary_->plan().ships_to.empty()) {
+    Seed(deployment_.sites().back());
+    if (!rng_.Chance(0.3)) return;
+  }
+  do {
+    const uint64_t draw = rng_.Below(100);
+    Site* peer = draw < 25 ? PickWholePeer() : nullptr;
+    if (peer != nullptr && draw < 15 && deployment_.sites().size() == 2) {
+      PromoteAndRejoin(*peer);
+    } else if (peer != nullptr) {
+      SwitchOver(*peer);
+    } else if (draw >= 92) {
+      LoseEtcd(rng_.Pick(deployment_.sites()));
+    } else {
+      RideOutFaults();
+    }
+  } while (rng_.Chance(0.2));
+  if (!rng_.Chance(0.3)) return;
+  for (Site& site : deployment_.sites()) {
+    AwaitTrimmed(deployment_, site);
+  }
+}
+
+void Story::LoseTooManyDisks() {
+  spdlog::info("EPISODE: more than m disks may be wiped");
+  Faults faults(deployment_, Faults::Limits::kAnyNumberOfWipes);
+  StartLoadAndFaults(faults);
+  deployment_.RunFor(rng_.Between(1s, 8s));
+  faults.Heal();
+  deployment_.RunFor(3s);
+}
+
+void Story::StartLoadAndFaults(Faults& faults) {
+  deployment_.clients().Start(rng_.OneOf<Duration>({20ms, 60ms, 60ms, 300ms}));
+  deployment_.RunFor(rng_.Between(0s, 2s));
+  faults.Start();
+}
+
+void Story::Struggle(std::string_view name, const Operator::Verb& verb) {
+  for (size_t runs = rng_.Between(1, 4); runs > 0; --runs) {
+    deployment_.RunFor(rng_.Between(0s, 1s));
+    spdlog::info("COMMAND {}", name);
+    operator_.Interrupt(verb);
+  }
+}
+
+// No verb is of any use before every log has reached the peers.
+Site* Story::PickWholePeer() {
+  AwaitMirrored(deployment_, *primary_);
+  const std::vector<Peer> peers = primary_->view().settings.peers;
+  if (peers.empty()) return nullptr;
+  const Peer& peer = rng_.Pick(peers);
+  return peer.filter.prefixes.empty() ? &deployment_.site(peer.name) : nullptr;
+}
+
+void Story::RideOutFaults() {
+  spdlog::info("EPISODE: faults");
+  Faults faults(deployment_);
+  StartLoadAndFaults(faults);
+  Site& other = deployment_.sites().back();
+  const bool verifies = &other != primary_ && rng_.Chance(0.2);
+  const auto verify = [&] { return operator_.Verify(*primary_, other); };
+  if (verifies) Struggle("verify", verify);
+  deployment_.RunFor(rng_.Between(1s, 7s));
+  faults.Heal();
+  deployment_.RunFor(rng_.Between(0s, 1s));
+  if (verifies) operator_.Complete("verify", verify);
+  Settle(deployment_, *primary_);
+}
+
+void Story::SwitchOver(Site& to) {
+  spdlog::info("EPISODE: switchover to {}", to.name());
+  Site& from = *std::exchange(primary_, &to);
+  const auto switchover = [&] { return operator_.Switchover(from, to); };
+  Faults faults(deployment_);
+  StartLoadAndFaults(faults);
+  Struggle("switchover", switchover);
+  faults.Heal();
+  operator_.Complete("switchover", switchover);
+  for (const LogId log : deployment_.logs()) {
+    to.ledger(log).Promise(from.ledger(log).floor());
+  }
+  Settle(deployment_, to);
+}
+
+void Story::PromoteAndRejoin(Site& standby) {
+  const bool consistent = rng_.Chance(0.4);
+  spdlog::info("EPISODE: promotion of {}{}", standby.name(), consistent ? ", consistent" : "");
+  Site& old = *std::exchange(primary_, &standby);
+  Faults faults(deployment_);
+  StartLoadAndFaults(faults);
+  deployment_.RunFor(rng_.Between(0s, 1s));
+  if (rng_.Chance(0.5)) {
+    spdlog::info("the link is cut");
+    deployment_.world().fabric().Cut(old.name(), standby.name());
+  }
+  Promote(standby, faults, consistent);
+
+  if (rng_.Chance(0.5)) {
+    deployment_.world().fabric().Heal();
+    deployment_.Await("the old primary's stepping down",
+                      [&] { return old.view().settings.role == Role::kDeposed; });
+  }
+  // Going back below a watermark may go back past all of the old primary's checkpoints.
+  Rejoin(old, faults, /*may_need_seed=*/consistent);
+  Settle(deployment_, standby);
+  operator_.AuditExports(standby);
+}
+
+void Story::Promote(Site& standby, Faults& faults, bool consistent) {
+  const auto promote = [&] { return operator_.Promote(standby, consistent); };
+  Struggle("promote", promote);
+  faults.Heal();
+  operator_.Complete("promote", [&] {
+    // It may be unable to go back, but must find that out before it has dropped anything.
+    if (consistent && rng_.Chance(0.2) && standby.view().settings.cut_ms == 0) consistent = false;
+    return promote();
+  });
+}
+
+void Story::Rejoin(Site& old, Faults& faults, bool may_need_seed) {
+  bool reseed = rng_.Chance(0.2);
+  const auto rejoin = [&] { return operator_.Rejoin(old, *primary_, reseed); };
+  faults.Start();
+  deployment_.RunFor(rng_.Between(0s, 2s));
+  deployment_.world().fabric().Heal();
+  Struggle("rejoin", rejoin);
+  faults.Heal();
+  operator_.Complete("rejoin", [&] {
+    if (may_need_seed && rng_.Chance(0.2)) reseed = true;
+    return rejoin();
+  });
+}
+
+void Story::LoseEtcd(Site& site) {
+  spdlog::info("EPISODE: {} loses etcd", site.name());
+  AwaitMirrored(deployment_, *primary_);
+  const auto recover = [&, nodes = ListedNodes(site)] { return operator_.Recover(site, nodes); };
+  Faults faults(deployment_, Faults::Limits::kNoNewMachines);
+  StartLoadAndFaults(faults);
+  deployment_.RunFor(rng_.Between(0s, 3s));
+  // An entry that was never committed may be shown below full width, and only etcd remembers that.
+  if (!HasRecordedEnds(deployment_, site)) {
+    spdlog::info("etcd is wiped");
+    site.etcd().Wipe();
+    if (rng_.Chance(0.5)) faults.Disaster(site, site.nodes().front());
+    Struggle("recover", recover);
+  }
+  faults.Heal();
+  operator_.Complete("recover", recover);
+
+  // What was said to the empty etcd has to be said again.
+  site.PausePeers(false);
+  for (Site& each : deployment_.sites()) {
+    each.ReplaceGoneNodes();
+  }
+  Settle(deployment_, *primary_);
+}
+
+void Story::Seed(Site& empty) {
+  spdlog::info("EPISODE: seeding");
+  deployment_.clients().Start(20ms);
+  deployment_.RunFor(rng_.Between(1s, 3s));
+  if (rng_.Chance(0.9)) AwaitTrimmed(deployment_, *primary_);
+  const auto add_peer = [&] {
+    return operator_.AddPeer(*primary_, primary_->PeerFor(empty.name()));
+  };
+  Faults faults(deployment_);
+  StartLoadAndFaults(faults);
+  Struggle("peer add", add_peer);
+  deployment_.RunFor(rng_.Between(0s, 3s));
+  faults.Heal();
+  operator_.Complete("peer add", add_peer);
+  Settle(deployment_, *primary_);
+  operator_.Complete("verify", [&] { return operator_.Verify(*primary_, empty); });
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "simulate/faults.h"
+#include "simulate/operator.h"
+
+namespace harbor::simulate {
+
+// What happens in one seed: episodes of load and faults, some with an operator's verbs, which are
+// killed at random and run again. Each ends with healing, after which everything must settle.
+class Story {
+ public:
+  explicit Story(Deployment& deployment);
+
+  void Tell();
+  // Every answer must still be right, but there need not be any.
+  void LoseTooManyDisks();
+
+ private:
+  void StartLoadAndFaults(Faults& faults);
+  // Runs a verb a few times, while the faults go on.
+  void Struggle(std::string_view name, const Operator::Verb& verb);
+  // A peer of the primary that holds every key, or null.
+  Site* PickWholePeer();
+
+  void RideOutFaults();
+  void SwitchOver(Site& to);
+  void PromoteAndRejoin(Site& standby);
+  void Promote(Site& standby, Faults& faults, bool consistent);
+  void Rejoin(Site& old, Faults& faults, bool may_need_seed);
+  void LoseEtcd(Site& site);
+  void Seed(Site& empty);
+
+  Deployment& deployment_;
+  sim::Rng& rng_;
+  Operator operator_;
+  Site* primary_;
+};
+
+}  // namespace harbor::simulate
