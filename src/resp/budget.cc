@@ -5,7 +5,7 @@
 namespace harbor::resp {
 
 bool Budget::TryTake(size_t bytes) {
-  if ((used_ += bytes) <= limit_) return true;
+  if (used_.fetch_add(bytes) + bytes <= limit_) return true;
   used_ -= bytes;
   return false;
 }
