@@ -74,6 +74,7 @@ class Parser {
 
     if (config_.etcd.empty()) root.Refuse("etcd", "the file lists no [[etcd]] member");
     CheckWidth(cluster);
+    config_.core.listed_nodes = config_.nodes.size();
     CheckLimits(root.Table("detector", tunable_keys["detector"]),
                 root.Table("storage", tunable_keys["storage"]));
     return std::move(config_);

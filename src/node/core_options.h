@@ -12,6 +12,7 @@ struct CoreOptions {
   Member self;  // Its name, domain and addresses.
   // Name, code, logs, role and peers. Used only by the node that creates the cluster.
   Settings initial;
+  size_t listed_nodes = 0;  // In the config file.
 
   BlockStoreOptions blocks;
   DetectorOptions detector;

@@ -90,7 +90,9 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   for (uint32_t log = 0; log < view().settings.logs; ++log) {
     if (view().OwnerOf(LogId{log}).node == self()) adopt(LogId{log});
   }
-  const bool can_create = balance && view().members.size() >= view().settings.code.width();
+  // A few empty nodes in an etcd that was lost must not pass for a new cluster.
+  const size_t founders = std::max(view().settings.code.width(), options_.listed_nodes / 2 + 1);
+  const bool can_create = balance && view().members.size() >= founders;
   for (const Move& move : PlanMoves(view(), balance)) {
     if (move.from == NodeId{} && move.to == self()) {
       if (can_create || view().OwnerOf(move.log).node != NodeId{}) adopt(move.log);

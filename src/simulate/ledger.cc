@@ -17,7 +17,7 @@ bool ExpiredBy(const std::optional<Cell>& cell, WallMs time_ms) {
 
 }  // namespace
 
-bool IsReceipt(const Bytes& key) { return key.find('#') != Bytes::npos; }
+bool IsReceipt(BytesView key) { return key.find('#') != Bytes::npos; }
 
 void Ledger::SawRun(const Run& run) {
   Position position = run.first;

@@ -17,7 +17,7 @@ struct Observation {
   Cell written;
 };
 
-bool IsReceipt(const Bytes& key);
+bool IsReceipt(BytesView key);
 
 // All that has been said about one log in one cluster. Clusters that mirror each other share a
 // Timeline, which is how each is held to being a prefix of the others.

@@ -28,7 +28,7 @@ class Operator::Exporter final : public Export {
   void Add(LogId log, Position /*position*/, const Entry& entry) override {
     BytesView effects = entry.effects;
     while (const std::optional<Effect> effect = TakeEffect(effects)) {
-      unsynced_.emplace(log, effect->key);
+      if (IsReceipt(effect->key)) unsynced_.emplace(log, effect->key);
     }
   }
   void Sync() override { owner_.exported_.merge(unsynced_); }

@@ -30,7 +30,7 @@ class Operator {
   // Requires that every write which a cluster has shown and then given up is either in the log of
   // `primary` or in an export.
   void AuditExports(Site& primary);
-  size_t exported() const { return exported_.size(); }
+  size_t exported_writes() const { return exported_.size(); }
 
  private:
   class Exporter;
@@ -58,7 +58,7 @@ class Operator {
   Deployment& deployment_;
   std::map<std::string, Change> changes_;
   std::vector<Abandoned> abandoned_;
-  std::set<std::pair<LogId, Bytes>> exported_;  // Keys that exported entries set.
+  std::set<std::pair<LogId, Bytes>> exported_;  // The receipts of exported writes.
 };
 
 // A site's machines as its config file would list them.

@@ -35,6 +35,9 @@ class Site {
   // Where an operator's commands run.
   sim::Machine& admin() { return admin_; }
 
+  // Changes entries on their way into this site's engines, as a bug there would.
+  std::function<void(Run&)> tamper;
+
   // What etcd holds now.
   View view();
   // The node that etcd names as the log's owner, if it serves the log.

@@ -7,16 +7,24 @@ namespace {
 
 class WatchedEngine final : public Engine {
  public:
-  WatchedEngine(std::unique_ptr<Engine> engine, Epoch epoch, Ledger& ledger, Verdict& verdict)
-      : engine_(std::move(engine)), epoch_(epoch), ledger_(ledger), verdict_(verdict) {}
+  WatchedEngine(std::unique_ptr<Engine> engine, const Claim& claim, Site& site, Verdict& verdict)
+      : engine_(std::move(engine)),
+        epoch_(claim.epoch()),
+        site_(site),
+        ledger_(site.ledger(claim.log())),
+        verdict_(verdict) {}
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
     Position before = applied().position;
-    for (const auto& run : runs) {
+    for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
                        run->first, before);
       if (!ledger_.Superseded(epoch_)) ledger_.SawRun(*run);
       before = run->last;
+      if (!site_.tamper) continue;
+      Run changed = *run;
+      site_.tamper(changed);
+      run = std::make_shared<const Run>(std::move(changed));
     }
     co_await engine_->Apply(std::move(runs));
   }
@@ -24,12 +32,14 @@ class WatchedEngine final : public Engine {
   Task<> Load(Rows rows, Applied at) override { return engine_->Load(std::move(rows), at); }
   Applied applied() const override { return engine_->applied(); }
   Applied flushed() const override { return engine_->flushed(); }
+  Task<> Settle() override { return engine_->Settle(); }
   Task<> Flush() override { return engine_->Flush(); }
   std::shared_ptr<const Snapshot> TakeSnapshot() override { return engine_->TakeSnapshot(); }
 
  private:
   std::unique_ptr<Engine> engine_;
   Epoch epoch_;
+  Site& site_;
   Ledger& ledger_;
   Verdict& verdict_;
 };
@@ -42,8 +52,7 @@ class Factory final : public EngineFactory {
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
     const Claim& claim = dynamic_cast<DirectoryFiles&>(files).claim();
     auto engine = co_await engines_.Open(files);
-    co_return std::make_unique<WatchedEngine>(std::move(engine), claim.epoch(),
-                                              site_.ledger(claim.log()), verdict_);
+    co_return std::make_unique<WatchedEngine>(std::move(engine), claim, site_, verdict_);
   }
 
  private:
