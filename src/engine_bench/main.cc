@@ -32,6 +32,8 @@ struct BenchOptions {
   uint64_t writes = 30'000'000;
   uint64_t rate = 300'000;
   uint64_t batch = 500;
+  uint64_t delay_us = 0;
+  bool no_prefetch = false;
 };
 
 class EngineBench {
@@ -40,6 +42,7 @@ class EngineBench {
       : options_(options), dataset_(options.plan, {.end_slot = kSlots}), factory_(options.rocks) {}
 
   Task<> Run() {
+    store_.delay = Duration(options_.delay_us);
     engine_ = co_await factory_.Open(store_);
     workspace_ = co_await Blocking(
         [snapshot = engine_->TakeSnapshot()] { return Workspace::Create(*snapshot); });
@@ -94,19 +97,33 @@ class EngineBench {
   Task<> WriteBatch() {
     const auto execute = [this, snapshot = engine_->TakeSnapshot(), now_ms = WallNow()] {
       Transaction& transaction = workspace_->Begin(snapshot, now_ms);
+      transaction.Prefetch(Hints());
       for (const auto& [key, value] : requests_) {
         Execute(transaction, key, value);
         transaction.EndEntry();
       }
       return workspace_->Finish(true);
     };
-    const Workload workload = options_.plan.workload;
-    const bool blind = workload == Workload::kPayments || workload == Workload::kBlobs;
-    unflushed_.push_back(blind ? execute() : co_await Blocking(execute));
+    unflushed_.push_back(IsBlind() ? execute() : co_await Blocking(execute));
     co_await engine_->Apply({unflushed_.back()});
     while (!unflushed_.empty() && unflushed_.front()->last <= engine_->flushed().position) {
       unflushed_.pop_front();
     }
+  }
+
+  bool IsBlind() const {
+    return options_.plan.workload == Workload::kPayments ||
+           options_.plan.workload == Workload::kBlobs;
+  }
+
+  std::vector<ReadHint> Hints() const {
+    std::vector<ReadHint> hints;
+    if (IsBlind() || options_.no_prefetch) return hints;
+    for (const auto& [key, value] : requests_) {
+      hints.push_back({key});
+      if (options_.plan.workload == Workload::kHashes) hints.back().field = load::kHashField;
+    }
+    return hints;
   }
 
   void Execute(Transaction& transaction, BytesView key, BytesView value) const {
@@ -209,6 +226,8 @@ int main(int argc, char** argv) {
   app.add_option("--batch", options.batch, "Writes in a commit")->check(CLI::PositiveNumber);
   app.add_option("--memory", options.rocks.memory_bytes)->transform(CLI::AsSizeValue(false));
   app.add_option("--buffer", options.rocks.buffer_bytes)->transform(CLI::AsSizeValue(false));
+  app.add_option("--delay-us", options.delay_us, "Of each call to a file");
+  app.add_flag("--no-prefetch", options.no_prefetch);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   harbor::AsioLoop loop;

@@ -5,6 +5,7 @@
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
+#include "rocks/get_many.h"
 #include "rocks/thread_role.h"
 #include "rocks/tuning.h"
 
@@ -114,6 +115,10 @@ class Database::TableSnapshot final : public Snapshot {
       if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
     }
     CheckRead(row->status());
+  }
+
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    return GetManyFromTables(*this, std::move(row_keys));
   }
 
  private:

@@ -72,13 +72,20 @@ class EngineFixture : public testing::Test {
         EXPECT_EQ(LastingRows(*snapshot, from, to), LastingRows(*model, from, to));
       }
       RowChange change;
+      std::vector<Bytes> row_keys;
       for (size_t i = log_.size() - std::min<size_t>(log_.size(), 50); i < log_.size(); ++i) {
         ForEachEffect(log_[i]->entries, [&](const Effect& effect) {
           change.Assign(effect);
           const std::optional<Bytes> value = model->Get(change.key);
           if (value && IsDroppable(change.key, *value, model->applied().time_ms)) return;
-          EXPECT_EQ(snapshot->Get(change.key), value);
+          row_keys.push_back(change.key);
         });
+      }
+      for (const auto& [key, value] : snapshot->GetMany(row_keys)) {
+        EXPECT_EQ(value, model->Get(key));
+      }
+      for (const Bytes& key : row_keys) {
+        EXPECT_EQ(snapshot->Get(key), model->Get(key));
       }
     });
   }

@@ -17,6 +17,7 @@ class FakeFileStore final : public FileStore {
   enum class Mishap { kFailBefore, kFailAfter, kWait };
 
   Files files;
+  Duration delay{};
   bool is_writable = true;
   bool reads_fail = false;
   std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
@@ -117,7 +118,7 @@ class FakeFileStore final : public FileStore {
   Task<> WaitWhile(std::function<bool()> held) {
     ++waiting;
     const std::shared_ptr<void> counted(nullptr, [this](void*) { --waiting; });
-    co_await Sleep(0s);
+    co_await Sleep(delay);
     while (held()) {
       co_await released.Wait();
     }

@@ -1,6 +1,7 @@
 #include "rocks/rocks_engine.h"
 
 #include "rocks/engine_fixture.h"
+#include "state/workspace.h"
 
 namespace harbor {
 namespace {
@@ -73,6 +74,34 @@ TEST_F(RocksTest, AFailedReadIsAnErrorAndHarmsNothing) {
   store_.reads_fail = false;
   loop_.Run(Work(*engine, 1));
   ExpectExact(engine->TakeSnapshot());
+}
+
+TEST_F(RocksTest, PrefetchingReadsSideBySideAndChangesNoAnswer) {
+  const auto engine = Open();
+  loop_.Run(Fill(*engine, 100, 20 * kKiB));
+  loop_.Run(engine->Flush());
+  const auto snapshot = engine->TakeSnapshot();
+  const auto workspace = OffLoop([&] { return Workspace::Create(*snapshot); });
+  Transaction& transaction = workspace->Begin(snapshot, 1000);
+  const std::vector<ReadHint> hints = {{"10"}, {"20"}, {"30"}, {"40"}, {"50"}, {"missing"}};
+  store_.reads_fail = true;
+  OffLoop([&] { transaction.Prefetch(hints); });
+  EXPECT_THROW(OffLoop([&] { transaction.Get("10"); }), Error);
+
+  store_.reads_fail = false;
+  store_.reads_wait_from = 0;
+  auto prefetching = Blocking([&] { transaction.Prefetch(hints); });
+  RunUntil([&] { return store_.waiting >= 2; });
+  store_.reads_wait_from.reset();
+  store_.released.Notify();
+  loop_.Run(std::move(prefetching));
+  store_.reads_fail = true;
+  OffLoop([&] {
+    transaction.SetString("20", "changed", 0);
+    EXPECT_EQ(transaction.Get("10").value.size(), 20 * kKiB);
+    EXPECT_EQ(transaction.Get("20").value, "changed");
+    EXPECT_EQ(transaction.Get("missing").type, Transaction::Type::kNone);
+  });
 }
 
 TEST_F(RocksTest, AFlushOutlastsFailingReads) {

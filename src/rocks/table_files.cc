@@ -32,6 +32,7 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
                 IODebugContext*) const override {
     *result = Slice(scratch, 0);
     if (offset >= size_ || size == 0) return IOStatus::OK();
+    if (thread_role == ThreadRole::kCacheProber) return IOStatus::IOError("not cached");
     return StatusOf([&] {
       const Bytes bytes = ReadPatiently(offset, std::min(size, size_ - offset));
       std::memcpy(scratch, bytes.data(), bytes.size());

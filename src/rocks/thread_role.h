@@ -5,7 +5,8 @@
 namespace harbor {
 
 // What the thread that calls the file system is doing. RocksDB does not say.
-enum class ThreadRole { kReader, kOpener, kFlusher, kCompactor };
+// A cache prober's reads fail at once.
+enum class ThreadRole { kReader, kCacheProber, kOpener, kFlusher, kCompactor };
 
 inline thread_local ThreadRole thread_role = ThreadRole::kReader;
 

@@ -33,7 +33,8 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/3);
   table.block_size = 16 * kKiB;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // A lookup tries about ten tables, and each false positive is a read from another node.
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
   table.optimize_filters_for_memory = true;
   // Indexes and filters are cached in small pieces, so that memory does not grow with the data.
   table.cache_index_and_filter_blocks = true;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <unordered_map>
 
 #include "base/pack.h"
 #include "runtime/task.h"
@@ -16,6 +17,13 @@ struct Applied {
   MSGPACK_DEFINE(position, time_ms);
 };
 
+struct BytesHash : std::hash<BytesView> {
+  using is_transparent = void;
+};
+
+// By row key, each row's value or that it does not exist.
+using FetchedRows = std::unordered_map<Bytes, std::optional<Bytes>, BytesHash, std::equal_to<>>;
+
 // A log's state at one position, as rows (see state/rows.h). Usable from any thread, and after its
 // engine is gone. Reads may block, so never call them on the loop. They throw kUnavailable.
 class Snapshot {
@@ -27,6 +35,9 @@ class Snapshot {
   // Visits the rows in [from, to) in order, until `visit` returns false. An empty `to` has no end.
   virtual void Scan(BytesView from, BytesView to,
                     const std::function<bool(BytesView key, BytesView value)>& visit) const = 0;
+  // Reads rows side by side. It leaves out those that Get finds at once, those that cannot be read,
+  // and any beyond a few MiB. Never throws.
+  virtual FetchedRows GetMany(std::vector<Bytes> /*row_keys*/) const { return {}; }
 };
 
 using Rows = std::vector<std::pair<Bytes, Bytes>>;

@@ -15,6 +15,12 @@ class Job {
 
   // True if Run only calls SetString and EndEntry, so that it need not leave the loop.
   virtual bool blind() const { return false; }
+
+  // Adds the keys that Run is likely to use. Called just before it, on the same thread.
+  virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}
 };
+
+// Prefetches for the first few of these jobs, and returns for how many: at least one, if any.
+size_t PrefetchFor(std::span<const std::shared_ptr<Job>> jobs, Transaction& transaction);
 
 }  // namespace harbor

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "state/row_layer.h"
+#include "state/read_ahead.h"
 #include "state/rows.h"
 #include "state/transaction.h"
 
@@ -14,9 +14,12 @@ class KeyReader : public Transaction {
   std::optional<Bytes> GetField(BytesView key, BytesView field) final;
   void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;
   void ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
+  void Prefetch(std::span<const ReadHint> hints) final;
 
  protected:
   virtual const Snapshot& rows() = 0;
+  // The engine's snapshot, on which rows() rests.
+  virtual ReadAhead& base() = 0;
   // False only if there is no hash row at all.
   virtual bool MayHaveHashes() const { return true; }
 

@@ -23,8 +23,8 @@ std::string BrokenLimit(const Effect& effect) {
 
 void PendingLog::Begin(std::shared_ptr<const Snapshot> base) {
   HARBOR_CHECK(batch_.entries.empty() && effects_.empty());
-  base_ = std::move(base);
-  const Position applied = base_->applied().position;
+  base_.Reset(std::move(base));
+  const Position applied = base_.applied().position;
   for (; !runs_.empty() && runs_.front()->last <= applied; runs_.pop_front()) {
     const size_t bytes = runs_.front()->entries.size();
     runs_bytes_ -= bytes;
@@ -89,7 +89,7 @@ void PendingLog::ClearEntry() {
 
 std::shared_ptr<const Run> PendingLog::Finish() {
   HARBOR_CHECK(effects_.empty());
-  base_.reset();
+  base_.Reset(nullptr);
   if (batch_.entries.empty()) return nullptr;
   if (index_.batch_bytes > 0) {
     Indexed();  // It counts whole runs only.
@@ -121,11 +121,11 @@ const RowMap& PendingLog::Indexed() const {
 }
 
 std::optional<Bytes> PendingLog::Get(BytesView row_key) const {
-  return Indexed().GetOver(*base_, row_key);
+  return Indexed().GetOver(base_, row_key);
 }
 
 void PendingLog::Scan(BytesView from, BytesView to, const RowVisitor& visit) const {
-  Indexed().ScanOver(*base_, from, to, visit);
+  Indexed().ScanOver(base_, from, to, visit);
 }
 
 }  // namespace harbor

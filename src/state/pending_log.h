@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "state/read_ahead.h"
 #include "state/row_map.h"
 
 namespace harbor {
@@ -15,6 +16,7 @@ class PendingLog final : public Snapshot {
 
   // Opens a batch, and forgets those that `base` has. `base` never goes back.
   void Begin(std::shared_ptr<const Snapshot> base);
+  ReadAhead& base() { return base_; }
   // Adds to the open entry. An effect that breaks a size limit spoils the entry instead.
   void Add(const Effect& effect);
   // Drops the last effect if it puts this hash's header. The caller must put it again.
@@ -48,7 +50,7 @@ class PendingLog final : public Snapshot {
   const RowMap& Indexed() const;
   void ClearEntry();
 
-  std::shared_ptr<const Snapshot> base_;
+  ReadAhead base_;
   Applied end_;
   std::deque<std::shared_ptr<const Run>> runs_;
   size_t runs_bytes_ = 0;

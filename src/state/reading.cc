@@ -6,10 +6,10 @@ namespace {
 
 class SnapshotReading final : public Reading, private KeyReader {
  public:
-  SnapshotReading(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms)
-      : snapshot_(std::move(snapshot)) {
+  SnapshotReading(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) {
     // Rows that expired before the snapshot's time may be gone, so none of them may show.
-    now_ms_ = std::max(now_ms, snapshot_->applied().time_ms);
+    now_ms_ = std::max(now_ms, snapshot->applied().time_ms);
+    snapshot_.Reset(std::move(snapshot));
   }
 
   Transaction& transaction() override { return *this; }
@@ -18,7 +18,8 @@ class SnapshotReading final : public Reading, private KeyReader {
  private:
   [[noreturn]] static void Refuse() { Fail(Fault::kReadOnly, "this transaction only reads"); }
 
-  const Snapshot& rows() override { return *snapshot_; }
+  const Snapshot& rows() override { return snapshot_; }
+  ReadAhead& base() override { return snapshot_; }
 
   void SetString(BytesView, BytesView, WallMs) override { Refuse(); }
   bool Delete(BytesView) override { Refuse(); }
@@ -30,7 +31,7 @@ class SnapshotReading final : public Reading, private KeyReader {
   std::shared_ptr<KeyWatch> Watch(BytesView) override { Refuse(); }
   bool Changed(const KeyWatch&) override { Refuse(); }
 
-  std::shared_ptr<const Snapshot> snapshot_;
+  ReadAhead snapshot_;
 };
 
 }  // namespace

@@ -18,6 +18,12 @@ class LayeredSnapshot final : public Snapshot {
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
     layer_->ScanOver(*base_, from, to, visit);
   }
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    std::erase_if(row_keys, [this](const Bytes& key) {
+      return layer_->Find(key) || layer_->DeletedPrefixOf(key);
+    });
+    return base_->GetMany(std::move(row_keys));
+  }
 
  private:
   std::shared_ptr<const Snapshot> base_;

@@ -7,6 +7,13 @@ namespace harbor {
 // Notes whether a key has changed, for WATCH.
 struct KeyWatch;
 
+// A key that a command is going to use.
+struct ReadHint {
+  BytesView key;
+  std::optional<BytesView> field;
+  bool only_replaced = false;  // By SetString, without being read.
+};
+
 // What commands see: strings and hashes with expiry, over a snapshot, the committed entries that it
 // lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable.
 class Transaction {
@@ -34,6 +41,10 @@ class Transaction {
   virtual void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) = 0;
   // Keys of one type in byte order, from `from` on.
   virtual void ScanKeys(Type type, BytesView from, const KeyVisitor& visit) = 0;
+
+  // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
+  // changes no result and never throws. It replaces the last call's hints.
+  virtual void Prefetch(std::span<const ReadHint> hints) = 0;
 
   // Replaces a key of any type.
   virtual void SetString(BytesView key, BytesView value, WallMs expires_ms) = 0;

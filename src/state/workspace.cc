@@ -62,6 +62,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
  private:
   const Snapshot& rows() override { return log_; }
+  ReadAhead& base() override { return log_.base(); }
   bool MayHaveHashes() const override { return may_have_hashes_; }
 
   void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
