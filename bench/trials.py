@@ -82,7 +82,7 @@ class Trials:
 
     def steady(self) -> Json:
         with self.kind(self.setup) as system:
-            run = self.load(system, "--rate", 50_000, "--probe-ms", 5)
+            run = self.load(system, "--rate", 50_000, "--probe-ms", 2)
             figures = {"link-bytes": run["link_bytes"], "disk-bytes": run["disk_bytes"]}
             if self.kind is Harbor:
                 system.harbor("checkpoint", *system.replica)

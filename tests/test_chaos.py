@@ -1,0 +1,38 @@
+import json
+import subprocess
+
+from harness import HARBOR, harbor, wait_until
+
+LIGHT = ["--users", 8, "--rate", 500]
+
+
+def test_promises_hold_through_faults_and_changes_of_role(tmp_path, ports):
+    done = harbor("chaos", "--dir", tmp_path / "pair", "--base-port", ports.base, "--seed", 1,
+                  "--logs", 8, "--seconds", 18, "--round-seconds", 6, "--handoffs", 10, *LIGHT,
+                  "--json", timeout=900)
+    report = json.loads(done.stdout)
+    assert report["ok"] and report["handoffs"] >= 10
+    for kind in ("writes", "reads", "standby_reads", "waits", "entries", "bench_writes",
+                 "fault_switchover", "fault_promote"):
+        assert report[kind] > 0, kind
+
+
+def test_a_write_from_outside_the_history_is_caught(start_pair):
+    pair = start_pair(dr=14, logs=1)
+    command = [HARBOR, "chaos", "--dir", pair.dir, "--faults", "link", "--seconds", 600, *LIGHT]
+    chaos = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+    client = pair.client("primary")
+
+    def find_counter():
+        last = client.call("HARBOR.POSITION", "key")[1]
+        entries = client.call("HARBOR.LOG", 0, max(1, last - 100), 100)
+        return next((effect[1] for entry in entries for effect in entry[2]
+                     if effect[1].endswith(b"}counter")), None)
+
+    try:
+        client.call("INCRBY", wait_until(find_counter), 1000)
+    finally:
+        chaos.terminate()
+    output = chaos.communicate(timeout=300)[0]
+    assert chaos.returncode == 1 and "counter: version" in output, output
+    assert "counter" in (pair.dir / "chaos-evidence.txt").read_text()
