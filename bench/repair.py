@@ -1,0 +1,264 @@
+#!/usr/bin/python3
+"""Measures rebuilds on a local pair of clusters.
+
+  bench/repair.py cost --peers PREFIX   bytes read and CPU for each byte rebuilt, beside SeaweedFS
+  bench/repair.py lag                   lag while nodes are rebuilt, with steering off and on
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+from systems import Harbor, Json, Setup, System, pinned
+
+MB = 1_000_000
+BLOB_BYTES = 16384
+FILL_RATE = 40 * MB
+STEADY_SECONDS = 10
+
+
+def wait_for(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + 300
+    while not condition():
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"gave up waiting for {what}")
+        time.sleep(0.1)
+
+
+class Mirror(Harbor):
+    def status(self) -> Json:
+        command = pinned(self.setup.client_cores, self.setup.harbor, "status", "--json")
+        return dict(json.loads(subprocess.run(command + self.replica, capture_output=True).stdout))
+
+    def processes(self, cluster: str) -> list[Json]:
+        listed = json.loads((self.folder / "processes.json").read_text())
+        return [process for process in listed if process["cluster"] == cluster]
+
+    def fill(self, megabytes: int) -> None:
+        self.harbor("bench", *self.primary, "--workload", "blobs", "--hot-percent", 0,
+                    "--value-bytes", BLOB_BYTES, "--rate", FILL_RATE / BLOB_BYTES,
+                    "--seconds", megabytes * MB / FILL_RATE, "--drain-seconds", 120)
+        self.harbor("checkpoint", *self.primary)
+        self.harbor("checkpoint", *self.replica)
+
+    def replace_disks(self, count: int, turn: int) -> Json:
+        """Restarts nodes empty, and gives the repair's counts once all is whole again.
+
+        The nodes own no log, so that no takeover is measured with the rebuild.
+        """
+        owners = {log["owner"] for log in self.status()["logs"]}
+        idle = [p for p in self.processes("dr") if p["kind"] == "node" and p["name"] not in owners]
+        watched = [p["http"] for p in self.processes("dr") if p["name"] in owners]
+        victims = [idle[(turn * count + i) % len(idle)] for i in range(count)]
+        for victim in victims:
+            os.kill(victim["pid"], signal.SIGKILL)
+        for victim in victims:
+            wait_for(lambda: not is_running(victim["pid"]), "a node to die")
+            shutil.rmtree(Path(victim["data_dir"]) / "blocks")
+        self.pids = [p["pid"] for p in self.processes("dr") if p not in victims]
+        before = self.status()
+        cpu = self.cpu_seconds()
+
+        start = time.monotonic()
+        subprocess.run(pinned(self.setup.server_cores, self.setup.harbor, "start", "--dir",
+                              self.folder, *(victim["name"] for victim in victims)),
+                       check=True, capture_output=True)
+        time.sleep(0.2)  # For the owners to hear of the restart.
+        wait_for(lambda: all(map(is_whole, watched)), "the rebuild")
+        seconds = time.monotonic() - start
+        self.pids = [p["pid"] for p in self.processes("dr")]
+        cpu = self.cpu_seconds() - cpu
+        wait_for(lambda: self.status()["stripes"]["degraded"] == 0, "every stripe")
+        after = self.status()["repair"]
+        return {"seconds": seconds, "cpu_seconds": cpu,
+                "read": after["bytes_read"] - before["repair"]["bytes_read"],
+                "rebuilt": after["bytes_rebuilt"] - before["repair"]["bytes_rebuilt"]}
+
+
+def is_whole(owner: str) -> bool:
+    """Asks one node's metrics, which costs the cluster far less CPU than `harbor status`."""
+    with urllib.request.urlopen(f"http://{owner}/metrics", timeout=30) as reply:
+        lines = reply.read().decode().splitlines()
+    names = ("harbor_logs_unsurveyed{", "harbor_repair_pending_bytes{")
+    return all(float(line.split()[-1]) == 0 for line in lines if line.startswith(names))
+
+
+def is_running(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    return False
+
+
+class Seaweed(System):
+    """A master and 14 volume servers, with one coded volume."""
+
+    def start(self) -> None:
+        self.servers: dict[int, subprocess.Popen[bytes]] = {}
+        port = self.setup.base_port
+        self.master = f"127.0.0.1:{port}.{port + 100}"
+        self.launch("master", port, "-mdir", "-telemetry=false", "-peers=none")
+        for number in range(1, 15):
+            self.launch_volume_server(port + number)
+        wait_for(lambda: self.volume_servers() == 14, "SeaweedFS")
+
+    def volume_servers(self) -> int:
+        return self.get("/dir/status").count('"Url"')
+
+    def launch_volume_server(self, port: int) -> None:
+        self.launch("volume", port, "-dir", f"-master={self.master}", "-max=10")
+
+    def launch(self, role: str, port: int, folder_option: str, *options: str) -> None:
+        data = self.folder / str(port)
+        data.mkdir(parents=True, exist_ok=True)
+        command = pinned(self.setup.server_cores, self.setup.peers / "bin" / "weed", role,
+                         "-ip=127.0.0.1", "-ip.bind=127.0.0.1", f"-port={port}",
+                         f"-port.grpc={port + 100}", f"{folder_option}={data}", *options)
+        with (self.folder / f"{port}.log").open("w") as log:
+            self.servers[port] = subprocess.Popen(command, stdout=log, stderr=log)
+        self.pids = [server.pid for server in self.servers.values()]
+
+    def stop(self) -> None:
+        for server in self.servers.values():
+            server.kill()
+            server.wait()
+        super().stop()
+
+    def get(self, path: str) -> str:
+        url = f"http://127.0.0.1:{self.setup.base_port}{path}"
+        with suppress(OSError), urllib.request.urlopen(url, timeout=30) as reply:
+            return str(reply.read().decode())
+        return ""
+
+    def shell(self, command: str) -> None:
+        weed = pinned(self.setup.client_cores, self.setup.peers / "bin" / "weed", "shell",
+                      f"-master={self.master}")
+        subprocess.run(weed, input=f"lock\n{command}\nunlock\n", text=True, check=True,
+                       capture_output=True)
+
+    def fill(self, megabytes: int) -> None:
+        self.get("/vol/grow?count=1")
+        wait_for(lambda: self.get("/dir/assign"), "the master to warm up")
+        slots = json.loads(self.get(f"/dir/assign?count={megabytes}"))
+        self.volume = slots["fid"].split(",")[0]
+        for number in range(megabytes):
+            url = f"http://{slots['url']}/{slots['fid']}_{number}"
+            headers = {"Content-Type": "application/octet-stream"}
+            urllib.request.urlopen(
+                urllib.request.Request(url, os.urandom(MB), headers, method="PUT")).close()
+        self.shell(f"ec.encode -volumeId={self.volume}")
+
+    def rebuild(self, shard: int) -> Json:
+        """Loses one shard, and rebuilds it."""
+        pattern = f"*/{self.volume}.ec{shard:02}"
+        lost = next(self.folder.glob(pattern))
+        port = int(lost.parent.name)
+        self.servers[port].kill()
+        self.servers[port].wait()
+        wait_for(lambda: self.volume_servers() == 13, "the master to miss a server")
+        lost.unlink()
+        self.launch_volume_server(port)
+        wait_for(lambda: self.volume_servers() == 14, "a server to return")
+        cpu, start = self.cpu_seconds(), time.monotonic()
+        self.shell("ec.rebuild -apply")
+        return {"seconds": time.monotonic() - start, "cpu_seconds": self.cpu_seconds() - cpu,
+                "rebuilt": next(self.folder.glob(pattern)).stat().st_size}
+
+
+def print_cost(name: str, run: Json) -> None:
+    ratio = f"{run['read'] / run['rebuilt']:.2f}" if "read" in run else "-"
+    megabytes = run["rebuilt"] / MB
+    print(f"| {name} | {megabytes:.0f} | {ratio} | {megabytes / run['seconds']:.0f} "
+          f"| {megabytes / run['cpu_seconds']:.1f} |", flush=True)
+
+
+def measure_cost(setup: Setup, options: argparse.Namespace) -> None:
+    print("| System | MB rebuilt | Bytes read per byte | MB/s | MB per CPU-second |")
+    print("| --- | --- | --- | --- | --- |")
+    with Mirror(setup) as mirror:
+        assert isinstance(mirror, Mirror)
+        mirror.fill(options.megabytes)
+        for turn in range(options.runs):
+            print_cost("Harbor", mirror.replace_disks(1, turn))
+        print_cost("Harbor, 4 nodes", mirror.replace_disks(4, 1))
+    if options.peers is None:
+        return
+    with Seaweed(setup) as seaweed:
+        assert isinstance(seaweed, Seaweed)
+        seaweed.fill(options.megabytes)
+        for turn in range(options.runs):
+            print_cost("SeaweedFS", seaweed.rebuild(turn))
+
+
+def lag_during_rebuilds(mirror: Mirror, options: argparse.Namespace) -> str:
+    """Offers steady load, and then replaces one disk after another until the load ends."""
+    record = mirror.folder / "load.rec"
+    command = pinned(mirror.setup.client_cores, mirror.setup.harbor, "bench", *mirror.primary,
+                     "--rate", options.rate, "--seconds", STEADY_SECONDS + options.seconds,
+                     "--record", record)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load:
+        time.sleep(STEADY_SECONDS)
+        runs: list[Json] = []
+        end = time.monotonic() + options.seconds
+        while time.monotonic() < end:
+            runs.append(mirror.replace_disks(options.lost, len(runs)))
+    if load.returncode != 0:
+        raise RuntimeError("the load failed")
+    mirror.harbor("bench", *mirror.replica, "--check", record)
+
+    def worst_lag(*window: object) -> str:
+        report = json.loads(mirror.harbor("bench", "--report", record, "--json", *window))
+        return " / ".join(f"{report['worst_lag_ms'][name]:.0f}" for name in ("p50", "p99", "max"))
+
+    speed = sum(run["read"] for run in runs) / sum(run["seconds"] for run in runs) / MB
+    return (f"{worst_lag('--from', 2, '--to', STEADY_SECONDS)} "
+            f"| {worst_lag('--from', STEADY_SECONDS)} | {speed:.0f}")
+
+
+def measure_lag(setup: Setup, options: argparse.Namespace) -> None:
+    print("| Steering | Steady lag, p50 / p99 / max | During rebuilds | MB/s read for repair |")
+    print("| --- | --- | --- | --- |")
+    for _ in range(options.runs):
+        for name, settings in (("off", ["dr:repair.lag_target=1000h"]), ("on", [])):
+            with Mirror(replace(setup, settings=setup.settings + settings)) as mirror:
+                assert isinstance(mirror, Mirror)
+                mirror.fill(options.megabytes)
+                print(f"| {name} | {lag_during_rebuilds(mirror, options)} |", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("measure", choices=("cost", "lag"))
+    parser.add_argument("--harbor", type=Path, default=Path(__file__).parents[1] / "build/harbor")
+    parser.add_argument("--peers", type=Path, help="a conda prefix that has seaweedfs")
+    parser.add_argument("--dir", type=Path, help="where to keep the data meanwhile")
+    parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--cores", type=int, default=12, help="for all servers together")
+    parser.add_argument("--megabytes", type=int, default=1000, help="of incompressible data")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--rate", type=int, default=50_000, help="writes a second, for lag")
+    parser.add_argument("--seconds", type=int, default=20, help="of rebuilding, for lag")
+    parser.add_argument("--lost", type=int, default=1, help="nodes at a time, for lag")
+    parser.add_argument("--set", action="append", default=[], help="as for `harbor up`")
+    options = parser.parse_args()
+
+    cores = sorted(os.sched_getaffinity(0))
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+        setup = Setup(options.harbor, options.peers or Path(), Path(folder), options.base_port, 40,
+                      cores[-options.cores:], cores[:-options.cores] or cores,
+                      ["log.retention=0s", *options.set], primary_nodes=3, logs=4)
+        (measure_cost if options.measure == "cost" else measure_lag)(setup, options)
+
+
+if __name__ == "__main__":
+    main()
