@@ -1,14 +1,17 @@
 #include "cluster/placement.h"
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "base/checksum.h"
 
 namespace harbor {
 namespace {
 
-// Groups are runs of k+m nodes in this many fixed shuffles of the members.
-constexpr uint64_t kShuffles = 10;
+// A group is one of this many patterns, turned round a fixed ring of the members. More patterns
+// spread a rebuild's reads more evenly, and give a burst of failures more groups to hit.
+constexpr uint64_t kPatterns = 8;
 
 enum class Fitness : uint8_t { kGood, kAvoided, kFull, kSuspect };
 
@@ -32,27 +35,43 @@ Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> a
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
 }
 
+// Where there are plenty of domains, a stripe is left a margin after losing a whole one.
+size_t PreferredPerDomain(const View& view) {
+  const Code code = view.settings.code;
+  std::set<std::string_view> domains;
+  for (const auto& [id, member] : view.members) {
+    if (member.TakesWork()) domains.insert(member.domain);
+    if (domains.size() == code.width()) return (code.m + 1) / 2;
+  }
+  return code.m;
+}
+
 // Adds the fittest nodes to `chosen`, going round `ring` from `start`, until there are `count`.
 std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring, size_t start,
                            std::vector<NodeId> chosen, size_t count,
                            std::span<const NodeId> avoid) {
   const View& view = cluster.view();
   const size_t per_domain = std::max<size_t>(view.settings.code.m, 1);
+  const size_t preferred = PreferredPerDomain(view);
   std::map<std::string_view, size_t> in_domain;
   for (const NodeId node : chosen) {
     if (const Member* member = view.Find(node)) ++in_domain[member->domain];
   }
-  for (const auto fitness :
-       {Fitness::kGood, Fitness::kAvoided, Fitness::kFull, Fitness::kSuspect}) {
+  const auto add = [&](Fitness fitness, size_t domain_limit) {
     for (size_t step = 0; step < ring.size() && chosen.size() < count; ++step) {
       const NodeId node = ring[(start + step) % ring.size()];
       const Member& member = *view.Find(node);
       if (!member.TakesWork() || Contains(chosen, node)) continue;
-      if (in_domain[member.domain] >= per_domain) continue;
+      if (in_domain[member.domain] >= domain_limit) continue;
       if (FitnessOf(cluster, node, avoid) != fitness) continue;
       ++in_domain[member.domain];
       chosen.push_back(node);
     }
+  };
+  add(Fitness::kGood, preferred);
+  for (const auto fitness :
+       {Fitness::kGood, Fitness::kAvoided, Fitness::kFull, Fitness::kSuspect}) {
+    add(fitness, per_domain);
   }
   if (chosen.size() < count) {
     Fail(Fault::kUnavailable,
@@ -62,16 +81,59 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   return chosen;
 }
 
+using Pattern = std::vector<size_t>;
+
+// Places on a ring, chosen so that every distance occurs about equally often. Then every two nodes
+// share about equally many groups.
+std::vector<Pattern> MakePatterns(size_t ring_size, size_t width) {
+  std::vector<size_t> used(ring_size);
+  std::vector<Pattern> patterns(kPatterns);
+  uint64_t draws = 0;
+  for (Pattern& pattern : patterns) {
+    std::vector<size_t> free(ring_size);
+    std::iota(free.begin(), free.end(), 0);
+    while (pattern.size() < width && !free.empty()) {
+      const auto cost = [&, draw = ++draws](size_t place) {
+        size_t repeats = 0;
+        for (const size_t other : pattern) {
+          repeats += used[(place + ring_size - other) % ring_size];
+        }
+        return std::pair(repeats, Mix(draw << 32 | place));
+      };
+      const size_t best = std::ranges::min(free, {}, cost);
+      for (const size_t other : pattern) {
+        ++used[(best + ring_size - other) % ring_size];
+        ++used[(other + ring_size - best) % ring_size];
+      }
+      pattern.push_back(best);
+      std::erase(free, best);
+    }
+  }
+  return patterns;
+}
+
+const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
+  thread_local std::map<std::pair<size_t, size_t>, std::vector<Pattern>> made;
+  std::vector<Pattern>& patterns = made[{ring_size, width}];
+  if (patterns.empty()) patterns = MakePatterns(ring_size, width);
+  return patterns[number];
+}
+
 }  // namespace
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
   const size_t width = cluster.settings().code.width();
-  const std::vector<NodeId> ring = Shuffle(cluster.view(), Mix(seed) % kShuffles);
-  const size_t groups = std::max<size_t>((ring.size() + width - 1) / width, 1);
-  const size_t start = Mix(seed + 1) % groups * width;
-  std::vector<NodeId> nodes = Choose(cluster, ring, start, {}, width, {});
-  // Data blocks take all healthy reads, so every node of a group gets its turn with them.
-  std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(Mix(seed + 2) % width));
+  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
+  const uint64_t group = Mix(seed) % (kPatterns * std::max<size_t>(ring.size(), 1));
+  std::vector<NodeId> candidates;
+  for (const size_t place : PatternOf(group % kPatterns, ring.size(), width)) {
+    candidates.push_back(ring[(group / kPatterns + place) % ring.size()]);
+  }
+  // Each group has stand-ins of its own, for members that are unfit or crowd a domain.
+  std::ranges::copy(Shuffle(cluster.view(), group + 1), std::back_inserter(candidates));
+  std::vector<NodeId> nodes = Choose(cluster, candidates, 0, {}, width, {});
+  // Reads and rebuilds weigh on some indices more than others, so each node gets each in turn.
+  std::ranges::sort(nodes, {}, [seed](NodeId id) { return Mix(Mix(seed) ^ Raw(id)); });
   return nodes;
 }
 

@@ -288,7 +288,7 @@ std::optional<Ledger::Job> Ledger::StartJob() {
   if (!Worst()) return std::nullopt;
   const CopyId id = std::get<CopyId>(*ready_.begin());
   Wound& wound = wounds_.at(id);
-  Job job{catalog_.sealed().at(id), wound.lost, wound.due};
+  Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.failures > 0};
   wound.running = true;
   Reassess(id);
   return job;

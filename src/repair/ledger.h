@@ -17,6 +17,7 @@ class Ledger {
     Extent extent;
     BlockSet lost;
     BlockSet due;  // To be rebuilt or moved.
+    bool retry = false;
   };
 
   enum class Harm : uint8_t { kMissing, kCorrupt };
@@ -26,6 +27,7 @@ class Ledger {
   StripeHealth health() const;
   // Notified when there may be a new job or a node to survey, and when a job ends.
   Signal& changed() { return changed_; }
+  uint64_t bytes_to_rebuild() const { return health_.bytes_to_rebuild; }
   // Brings everything up to date with the catalog.
   Task<> Review();
   // The extent may have changed or gone.

@@ -27,9 +27,11 @@ TEST(Rebuild, ANodeThatReturnsEmptyIsRebuiltAtOnceEvenWithNoSpareNode) {
     rig.Fill(10);
     rig.Seal(rig.WriteLog({3 * kMiB, 10, 2 * kMiB}));
     ASSERT_TRUE(rig.Heals());
+    const size_t copies = rig.CopiesOn(rig.First());
     rig.Wipe(rig.First());
     EXPECT_FALSE(rig.repair->health().surveyed);
     EXPECT_TRUE(rig.Heals(5s));
+    EXPECT_EQ(rig.CopiesOn(rig.First()), copies);
     EXPECT_TRUE(rig.Whole());
   }
 }
@@ -51,6 +53,19 @@ TEST(Rebuild, AWholeNodeCostsFewerReadsWithPiggybacksAndAllSurvivorsShareThem) {
       EXPECT_LT(node.store->usage().bytes_read_for_repair, mean * 3 / 2);
     }
   }
+}
+
+TEST(Rebuild, ALargeLossIsSpreadOverManyTargets) {
+  RepairRig rig({1, 2}, 12);
+  rig.Fill(80, 1000, 0);
+  Settings many_logs = rig.cluster.settings();
+  many_logs.logs = 1'000'000'000;
+  rig.cluster.Learn({SettingsKey(), PackMeta(many_logs), 1'000'000});
+  const size_t copies = rig.CopiesOn(rig.First());
+  rig.Wipe(rig.First());
+  ASSERT_TRUE(rig.Heals());
+  EXPECT_LT(rig.CopiesOn(rig.First()), copies / 2);
+  EXPECT_TRUE(rig.Whole());
 }
 
 TEST(Rebuild, FourLostBlocksComeFromOneSetOfReads) {

@@ -10,6 +10,7 @@ namespace {
 constexpr CallOptions kRebuildOptions{Priority::kFlush, 2min};
 constexpr Duration kTargetCheckInterval = 500ms;
 constexpr Duration kComplaintInterval = 1min;
+constexpr uint64_t kMaxRefillBytes = 1 * kGiB;  // In the whole cluster, judged by this log.
 
 uint64_t BytesToRead(const RebuildCopies& request) {
   const Extent& extent = request.extent;
@@ -54,7 +55,14 @@ Task<> Rebuilder::Dispatch() {
   }
 }
 
-// A block's present node is a candidate like any other, so repair needs no spare node.
+// Rebuilding in place keeps groups whole and disks level, but one node does all the work.
+bool Rebuilder::MayRefill(NodeId node) const {
+  const Member* member = cluster_.view().Find(node);
+  return cluster_.Healthy(node) && member->TakesWork() && !member->full &&
+         ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
+}
+
+// A block's present node is always a candidate, so repair needs no spare node.
 Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
   Plan plan{{std::move(job.extent), job.lost.to_ullong()}};
   const Extent& extent = plan.request.extent;
@@ -65,10 +73,13 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
   for (uint32_t index = 0; index < extent.holders.size(); ++index) {
     if (!job.due[index]) continue;
     // The old holders of the other new copies count too, since any of the commits may not happen.
+    const NodeId present = extent.holders[index].node;
     std::vector<NodeId> others(taken.begin(), taken.end());
-    std::erase(others, extent.holders[index].node);
+    std::erase(others, present);
     try {
-      const Member& target = *cluster_.view().Find(PlaceReplacement(cluster_, others, Random()));
+      const bool refill = !job.retry && MayRefill(present);
+      const Member& target =
+          *cluster_.view().Find(refill ? present : PlaceReplacement(cluster_, others, Random()));
       if (target.full) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(

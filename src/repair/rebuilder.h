@@ -20,6 +20,7 @@ class Rebuilder {
 
   Task<> Dispatch();
   Plan Place(Ledger::Job job);
+  bool MayRefill(NodeId node) const;
   Task<> Run(Plan plan, Counted slot);
   Task<> Rebuild(const RebuildCopies& request);
   void Complain(const Error& error);

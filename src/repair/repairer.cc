@@ -20,7 +20,7 @@ class OneLog final : public LogRepair {
   StripeHealth health() const override { return ledger_.health(); }
 
   void ReportDamage(const CopyId& extent, const Holder& holder) override {
-    ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt);
+    if (ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) surveyor_.Doubt(holder.node);
   }
 
   void Release(std::vector<Holder> holders) override {

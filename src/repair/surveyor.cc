@@ -45,7 +45,9 @@ Task<> Surveyor::Sweep() {
     if (!members.empty()) last = (next == members.end() ? members.begin() : next)->first;
     std::vector<NodeId> nodes;
     for (const auto& [id, member] : members) {
-      if (member.Alive() && (id == last || member.duty == Duty::kDraining)) nodes.push_back(id);
+      const bool doubted = doubted_.erase(id) > 0 || !cluster_.Healthy(id);
+      if (!member.Alive()) continue;
+      if (id == last || doubted || member.duty == Duty::kDraining) nodes.push_back(id);
     }
     co_await Survey(std::move(nodes));
     co_await Sleep(kSweepSlowdown * Pause(kSweepPause / kSweepSlowdown));

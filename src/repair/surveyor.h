@@ -13,6 +13,8 @@ class Surveyor {
   Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector);
 
   Task<> SurveyAll();
+  // Puts the node in the next round of the sweep, since a lost copy is seldom lost alone.
+  void Doubt(NodeId node) { doubted_.insert(node); }
 
  private:
   struct Expected {
@@ -32,6 +34,7 @@ class Surveyor {
   Catalog& catalog_;
   Ledger& ledger_;
   Collector& collector_;
+  std::set<NodeId> doubted_;
   Scope scope_;
 };
 

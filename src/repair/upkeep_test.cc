@@ -112,6 +112,41 @@ TEST(Sweep, NoticesFilesRemovedUnderARunningNode) {
   EXPECT_TRUE(rig.Whole());
 }
 
+TEST(Sweep, OneMissingCopyBringsItsNodeForward) {
+  RepairRig rig(kWide, 14);
+  rig.Fill(5);
+  const Extent met = rig.catalog.extents.begin()->second;
+  for (const size_t index : {0, 1, 2}) {
+    rig.HolderOf(met, index).machine.drive().Wipe();
+    rig.repair->ReportDamage(met.id, met.holders[index]);
+  }
+  rig.world.RunFor(5s);
+  EXPECT_TRUE(rig.Whole());
+}
+
+// Prints what a log of Tidewater's size costs to watch, for docs/repair.md.
+TEST(Sweep, DISABLED_CostOfALargeLog) {
+  RepairRig rig(kWide, 200, {.delay = 1000h, .scrub_period = 0s});
+  // The extents are empty, so the nodes have all that is expected of them.
+  for (uint64_t i = 0; i < 140'000; ++i) {
+    const Extent extent =
+        NewExtent(rig.cluster, rig.ids, StreamKind::kTable, PlaceInGroup(rig.cluster, i)).extent;
+    rig.catalog.extents[extent.id] = extent;
+  }
+  const auto measure = [&rig](std::string_view what, Duration time) {
+    const std::clock_t start = std::clock();
+    rig.world.RunFor(time);
+    fmt::print("{}: {} ms of CPU\n", what, (std::clock() - start) / 1000);
+  };
+  rig.TakeOver();
+  measure("takeover and survey", 2s);
+  EXPECT_TRUE(rig.repair->health().surveyed);
+  measure("ten idle minutes", 10min);
+  rig.Kill(rig.First());
+  measure("a node's loss", 1s);
+  EXPECT_GT(rig.Degraded(), 9000);
+}
+
 TEST(Sweep, ItsMessagesDoNotGrowWithTheCluster) {
   for (const size_t count : {14, 100}) {
     RepairRig rig(kWide, count);
