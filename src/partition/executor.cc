@@ -16,6 +16,7 @@ struct Executor::Batch {
   size_t byte_limit = 0;
   bool heartbeat = false;
   bool sweep = false;
+  bool blind = false;  // No job reads, so it runs on the loop.
   std::vector<std::shared_ptr<Job>> jobs;
 
   std::vector<Result<Position>> outcomes;  // Of the jobs that fitted.
@@ -23,8 +24,12 @@ struct Executor::Batch {
 
   void Execute() {
     Transaction& transaction = workspace->Begin(std::move(snapshot), now_ms);
+    size_t prefetched = blind ? jobs.size() : 0;
     for (const auto& job : jobs) {
       if (workspace->batch_bytes() >= byte_limit) break;
+      if (outcomes.size() == prefetched) {
+        prefetched += PrefetchFor(std::span(jobs).subspan(prefetched), transaction);
+      }
       const Position before = workspace->last();
       try {
         job->Run(transaction);
@@ -130,9 +135,9 @@ Task<> Executor::Run() {
 }
 
 Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
-  const bool blind = !batch->sweep && workspace_->SetsAreBlind() &&
-                     std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
-  if (blind) {
+  batch->blind = !batch->sweep && workspace_->SetsAreBlind() &&
+                 std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
+  if (batch->blind) {
     batch->Execute();
   } else {
     co_await Blocking([batch] { batch->Execute(); });
@@ -201,6 +206,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
   const WallMs expiry_ms = co_await Blocking([job, snapshot = std::move(snapshot), now_ms] {
     const auto reading = Reading::Create(snapshot, now_ms);
+    PrefetchFor({&job, 1}, reading->transaction());
     job->Run(reading->transaction());
     return reading->latest_expiry_seen();
   });

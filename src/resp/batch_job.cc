@@ -8,7 +8,27 @@ namespace {
 // Replies up to this size need nothing from the node's budget.
 constexpr size_t kFreeBytes = 16 * kKiB;
 
+void AddHints(const Batch& batch, size_t first, std::vector<ReadHint>& hints) {
+  std::vector<BytesView> scratch;
+  for (const Batch::Request& request : std::span(batch.requests()).subspan(first)) {
+    if (request.multi) AddHints(request.multi->commands, 0, hints);
+    if (request.command == nullptr) continue;
+    const Command& command = *request.command;
+    const Args args = batch.ArgsOf(request, scratch);
+    ReadHint hint{.only_replaced = command.blind != nullptr && command.blind(args)};
+    if (command.usage.starts_with("key field")) hint.field = args[2];
+    command.ForEachKey(args, [&](BytesView key) {
+      hint.key = key;
+      hints.push_back(hint);
+    });
+  }
+}
+
 }  // namespace
+
+void BatchJob::Foresee(std::vector<ReadHint>& hints) const {
+  AddHints(*plan_.batch, plan_.first, hints);
+}
 
 void BatchJob::Run(Transaction& transaction) {
   if (*halt_) return;
