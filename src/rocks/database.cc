@@ -85,15 +85,8 @@ class Database::TableSnapshot final : public Snapshot {
   Applied applied() const override { return reader_->flushed; }
 
   std::optional<Bytes> Get(BytesView row_key) const override {
-    if (row_key < kFirstRowKey) return std::nullopt;
-    const auto open = database_->Use();
-    Bytes value;
-    rocksdb::Status status;
-    ReadAtPin({}, [&](const rocksdb::ReadOptions& options) {
-      status = database_->db_->Get(options, row_key, &value);
-    });
-    if (status.IsNotFound()) return std::nullopt;
-    CheckRead(status);
+    std::optional<Bytes> value;
+    CheckRead(TryGet(row_key, value));
     return value;
   }
 
@@ -118,10 +111,25 @@ class Database::TableSnapshot final : public Snapshot {
   }
 
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
-    return GetManyFromTables(*this, std::move(row_keys));
+    return GetManyFromTables(
+        [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
+        std::move(row_keys));
   }
 
  private:
+  rocksdb::Status TryGet(BytesView row_key, std::optional<Bytes>& value) const {
+    if (row_key < kFirstRowKey) return rocksdb::Status::OK();
+    const std::shared_lock open(database_->open_mutex_);
+    if (!database_->db_) return rocksdb::Status::ShutdownInProgress();
+    rocksdb::Status status;
+    ReadAtPin({}, [&](const rocksdb::ReadOptions& options) {
+      status = database_->db_->Get(options, row_key, &value.emplace());
+    });
+    if (!status.IsNotFound()) return status;
+    value.reset();
+    return rocksdb::Status::OK();
+  }
+
   // Reads again if the pin appeared meanwhile, since the read may then have seen too much.
   template <class Read>
   void ReadAtPin(rocksdb::ReadOptions options, Read read) const {

@@ -1,5 +1,6 @@
 #include "rocks/get_many.h"
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
@@ -10,7 +11,7 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
-constexpr size_t kReadsPerHelper = 2;
+constexpr size_t kMinReadsPerThread = 2;
 constexpr int kMaxHelpers = 16;
 
 // In the whole process, since each may hold a value of the largest size.
@@ -18,7 +19,7 @@ std::atomic<int> helpers_running = 0;
 
 class Fetch {
  public:
-  explicit Fetch(const Snapshot& tables) : tables_(tables) {}
+  explicit Fetch(const TryGetRow& get) : get_(get) {}
 
   // Returns the keys that it could not answer.
   std::vector<Bytes> FromCaches(std::vector<Bytes> row_keys) {
@@ -32,43 +33,42 @@ class Fetch {
     return cold;
   }
 
-  void FromFiles(std::vector<Bytes> row_keys) {
-    std::atomic<size_t> next = 0;
-    const auto work = [&] {
-      for (size_t i = next++; i < row_keys.size() && bytes_ <= kMaxFetchedBytes; i = next++) {
-        // After one failure more are likely, and each may take long.
-        if (!TryGet(row_keys[i])) next = row_keys.size();
-      }
-    };
+  // Each thread takes one stretch of the sorted keys, since neighbours often share a block.
+  void FromFiles(std::span<Bytes> row_keys) {
+    const size_t idle = std::max(0, kMaxHelpers - helpers_running);
+    const size_t stretch = std::max(kMinReadsPerThread, row_keys.size() / (idle + 1) + 1);
     std::vector<std::jthread> helpers;
-    while ((helpers.size() + 1) * kReadsPerHelper < row_keys.size() &&
-           helpers_running < kMaxHelpers) {
+    for (; row_keys.size() > stretch; row_keys = row_keys.subspan(stretch)) {
       ++helpers_running;
-      helpers.emplace_back([&] {
-        work();
+      helpers.emplace_back([this, keys = row_keys.first(stretch)] {
+        ReadInTurn(keys);
         --helpers_running;
       });
     }
-    work();
+    ReadInTurn(row_keys);
   }
 
   FetchedRows Take() { return std::move(fetched_); }
 
  private:
-  // Takes the key if it succeeds.
-  bool TryGet(Bytes& key) {
-    try {
-      std::optional<Bytes> value = tables_.Get(key);
-      bytes_ += value ? value->size() : 0;
-      const std::lock_guard lock(mutex_);
-      fetched_.emplace(std::move(key), std::move(value));
-      return true;
-    } catch (const Error&) {
-      return false;
+  void ReadInTurn(std::span<Bytes> row_keys) {
+    for (Bytes& key : row_keys) {
+      // After one failure more are likely, and each may take long.
+      if (bytes_ > kMaxFetchedBytes || !TryGet(key)) return;
     }
   }
 
-  const Snapshot& tables_;
+  // Takes the key if it succeeds.
+  bool TryGet(Bytes& key) {
+    std::optional<Bytes> value;
+    if (!get_(key, value)) return false;
+    bytes_ += value ? value->size() : 0;
+    const std::lock_guard lock(mutex_);
+    fetched_.emplace(std::move(key), std::move(value));
+    return true;
+  }
+
+  const TryGetRow& get_;
   std::atomic<size_t> bytes_ = 0;
   std::mutex mutex_;
   FetchedRows fetched_;
@@ -76,9 +76,12 @@ class Fetch {
 
 }  // namespace
 
-FetchedRows GetManyFromTables(const Snapshot& tables, std::vector<Bytes> row_keys) {
-  Fetch fetch(tables);
-  fetch.FromFiles(fetch.FromCaches(std::move(row_keys)));
+FetchedRows GetManyFromTables(const TryGetRow& get, std::vector<Bytes> row_keys) {
+  std::ranges::sort(row_keys);
+  row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
+  Fetch fetch(get);
+  std::vector<Bytes> cold = fetch.FromCaches(std::move(row_keys));
+  fetch.FromFiles(cold);
   return fetch.Take();
 }
 
