@@ -26,7 +26,7 @@ lint: $(BUILD)/build.ninja | lint-packages
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy .
 	ninja -C $(BUILD) build.ninja
-	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '/src/'
+	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/src/'
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)

@@ -1,7 +1,9 @@
-"""The release bundle, the Debian package, and the steps of docs/deploy.md."""
+"""The release bundle, the Debian package, the steps of docs/deploy.md, and the demo."""
 
+import os
 import ssl
 import subprocess
+import sys
 
 import pytest
 
@@ -79,3 +81,11 @@ def test_machines_run_from_their_exported_files(init_site, tmp_path):
     with pytest.raises(ReplyError, match="NOAUTH"):
         dr.client(tls=tls[dr]).call("GET", "payment")
     assert not any(password in log.read_text() for log in tmp_path.glob("*.log"))
+
+
+def test_the_demo_passes_and_cleans_up(tmp_path, ports):
+    demo = [sys.executable, ROOT / "tools/demo.py", HARBOR, "--rate=2000", "--seconds=3",
+            f"--base-port={ports.base}"]
+    output = subprocess.check_output(demo, text=True, env=os.environ | {"TMPDIR": str(tmp_path)})
+    assert "PASS" in output and "Promoting" in output
+    assert not list(tmp_path.iterdir())

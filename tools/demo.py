@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The main job, start to finish: mirror payments, lose a site and four disks, check every write."""
+"""The main job: mirror payments, lose a site and four disks, check every write, and promote."""
 
 import argparse
 import json
@@ -119,20 +119,35 @@ class Demo:
         note(f"acknowledged     {run['acknowledged']:,} more; no watermark had covered the last "
              f"{run['acknowledged'] - run['covered']:,}")
 
+    def writes_in_dr(self) -> int:
+        """Fails if one is missing or wrong."""
+        checks = [self.report("bench", "-c", self.dr, "--check", file) for file in self.records]
+        return sum(check["writes_checked"] for check in checks)
+
     def check(self) -> int:
         step("4. Reading back from DR every write at or below a watermark")
-        writes = 0
-        for record in self.records:
-            writes += self.report("bench", "-c", self.dr, "--check", record)["writes_checked"]
+        writes = self.writes_in_dr()
         note(f"checked          {writes:,} writes: none missing, none wrong")
         return writes
+
+    def promote(self) -> None:
+        step("5. Promoting DR, and writing to it")
+        began = time.monotonic()
+        self.harbor("promote", "-c", self.dr, "--yes")
+        note(f"promoted         in {time.monotonic() - began:.1f} s")
+        record = self.folder / "promoted.record"
+        self.harbor(*self.load(self.dr, self.seconds / 5), "--lag", "none", "--record", record)
+        new = self.report("bench", "-c", self.dr, "--check", record, "--acknowledged")
+        note(f"checked          {new['writes_checked']:,} new writes, and the "
+             f"{self.writes_in_dr():,} old ones again")
 
     def run(self, base_port: int) -> None:
         self.start(base_port)
         rate = self.mirror()
         self.disaster()
         writes = self.check()
-        print(f"\nPASS: DR holds all {writes:,} writes that it claimed.")
+        self.promote()
+        print(f"\nPASS: DR held all {writes:,} writes that it claimed, and took over.")
         if rate < min(REQUIRED_RATE, self.rate * 0.95):
             print(f"This machine took only {rate:,} writes a second, so the lag above is overload.")
 

@@ -59,16 +59,24 @@ class Init : public Verb {
     if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
     SaveConfig(path_, text);
 
-    fmt::print("Wrote {}: {} nodes, {} etcd members, {} logs, {}.\nCertificates are in {}.\n",
-               path_, config.nodes.size(), config.etcd.size(), config.core.initial.logs,
-               CodeText(config.core.initial.code), config.tls_dir.string());
-    if (config.client_tls)
-      fmt::print("The password of 'admin' is in {}.\n", password_file.string());
-    fmt::print("'harbor config list -c {}' shows what to run on each machine.\n", path_);
+    Report(config, password_file);
     return kExitSuccess;
   }
 
  private:
+  void Report(const Config& config, const fs::path& password_file) const {
+    fmt::print("Wrote {}: {} nodes, {} logs, {}.\nCertificates are in {}.\n", path_,
+               config.nodes.size(), config.core.initial.logs, CodeText(config.core.initial.code),
+               config.tls_dir.string());
+    if (config.client_tls) {
+      fmt::print("The password of 'admin' is in {}.\n", password_file.string());
+    }
+    if (config.etcd.size() < 3) {
+      fmt::print("With fewer than three etcd members, losing one stops handoffs.\n");
+    }
+    fmt::print("'harbor config list -c {}' shows what to run on each machine.\n", path_);
+  }
+
   Config Describe(const std::vector<Config>& peers) const {
     Config config{.path = fs::absolute(path_).lexically_normal(), .listen_host = listen_};
     Settings& initial = config.core.initial;
