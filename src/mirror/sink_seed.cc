@@ -32,6 +32,7 @@ Task<> Sink::BeginSeed(const SeedRows& piece) {
   if (piece.term.first == 0 || piece.term.first > piece.start.position) {
     Fail(Fault::kInvalid, "a seed starts outside its own term");
   }
+  const auto no_trimming = co_await partition_.trimmer.turn().Lock();
   Edit edit{.term = piece.term,
             .origin = OriginOf(piece.route.from, piece.filter),
             .start_after = piece.start,

@@ -39,8 +39,11 @@ Task<> Membership::TryToJoin() {
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
   co_await Register(view, disk_is_new);
   co_await Adopt(view.settings.id, view.settings.generation);
+  const std::string lineage = LineageKey(view.settings);
   view = co_await ReadView(cluster_.meta());
-  if (view.Find(self_.id()) == nullptr) Fail(Fault::kUnavailable, "etcd lost this node's record");
+  if (LineageKey(view.settings) != lineage || view.Find(self_.id()) == nullptr) {
+    Fail(Fault::kUnavailable, "etcd lost this node's record");
+  }
   cluster_.Reset(std::move(view));
 }
 

@@ -128,6 +128,7 @@ Task<> Trimmer::CheckpointNow() {
   co_await writer_.Seal();
   co_await applier_.Flush();
   const auto turn = co_await turn_.Lock();
+  if (!IsWhole(directory_.state(), log_.last())) Fail(Fault::kRefused, "a seed has just begun");
   const Position high = log_.last();
   co_await TakeCheckpoint();
   for (const Instant give_up = Now() + kPeerWait; LowestWatermark() < high && Now() < give_up;) {

@@ -35,8 +35,9 @@ class SimLoop final : public Loop {
 
   const std::string& name() const { return name_; }
   void set_wall_skew(Duration skew) { wall_skew_ = skew; }
-  // Says that the offloaded work now running has blocked for this long.
-  void Block(Duration time) { blocked_ += time; }
+  // Says that the offloaded work now running has blocked for this long. The total is capped,
+  // since it is charged at once, and a slow disk that recovers must not stay slow.
+  void Block(Duration time) { blocked_ = std::min<Duration>(blocked_ + time, 10s); }
 
   bool paused() const { return paused_; }
   void Pause() { paused_ = true; }

@@ -38,7 +38,8 @@ class Deployment {
   // One line for each log and node that is not well.
   std::string Describe();
 
-  static constexpr Duration kPatience = 120s;
+  // Longer than the longest that a node waits for one lost message.
+  static constexpr Duration kPatience = 6min;
 
  private:
   template <class T>

@@ -73,12 +73,12 @@ Task<> Faults::Run() {
 
 void Faults::Heal() {
   spdlog::info("HEAL");
-  scope_.Cancel();
   ambush_.reset();
   muted_.clear();
   while (!undos_.empty()) {
     undos_.extract(undos_.begin()).mapped()();
   }
+  scope_.Cancel();
   for (Site& site : deployment_.sites()) {
     for (Node& node : site.nodes()) {
       node.machine.drive().SetTripwire(0, nullptr);

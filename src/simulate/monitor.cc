@@ -62,18 +62,20 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind 
       if (chunk.first <= through + 1) through = std::max(through, chunk.last);
     }
   } else if (stripe.offset == 0) {
-    SawDirectory(site, log, UnpackStripe<DirectorySnapshot>(stripe).state);
+    const DirectoryState state = UnpackStripe<DirectorySnapshot>(stripe).state;
+    if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
   } else {
     for (const Edit& edit : UnpackStripe<std::vector<Edit>>(stripe)) {
-      if (edit.start_after) through = std::max(through, edit.start_after->position);
+      if (edit.start_after) SawSeed(site, log, edit.start_after->position);
     }
   }
 }
 
 // A copy that began from a seed has the entries before it in tables.
-void Monitor::SawDirectory(Site& site, LogId log, const DirectoryState& state) {
-  Position& through = Stored(site, log).through;
-  if (state.seed.source != ClusterId{}) through = std::max(through, state.trimmed.position);
+void Monitor::SawSeed(Site& site, LogId log, Position start) {
+  StoredLog& stored = Stored(site, log);
+  stored.through = std::max(stored.through, start);
+  stored.first = std::max(stored.first, start + 1);
 }
 
 void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,

@@ -37,7 +37,7 @@ class Monitor {
 
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
   void SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind kind);
-  void SawDirectory(Site& site, LogId log, const DirectoryState& state);
+  void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);
 

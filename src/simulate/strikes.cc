@@ -181,9 +181,14 @@ void Faults::FailDisk(Site& site, Node& node) {
 
 void Faults::Rot(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
+  bool in_journal = false;
   for (size_t flips = rng_.OneOf({1, 5, 40}); flips > 0; --flips) {
-    spdlog::debug("rot in {}", node.machine.drive().Rot("blocks/"));
+    const std::string path = node.machine.drive().Rot("blocks/");
+    spdlog::debug("rot in {}", path);
+    in_journal |= path.starts_with("blocks/journal");
   }
+  // That loses nothing until the power fails, which must happen while this node counts as lossy.
+  if (in_journal) UndoLater([this, &site, &node] { LosePower(site, node); });
 }
 
 void Faults::Wipe(Site& site, Node& node) {
