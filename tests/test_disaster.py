@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import ReplyError, Writer, wait_until
+from harness import Connection, ReplyError, Writer, wait_until
 
 QUICK = {"log.retention": "0"}
 
@@ -92,7 +92,7 @@ def test_consistent_promotion_goes_back_to_the_stuck_log(pair):
     assert len(addresses) == len(logs)
     pair.kill(*pair.names("primary", "etcd"))
     pair.kill(logs[0]["owner"])
-    running = [key for key in late if wrote_through(pair, addresses[logs[on_log[key]]["owner"]], key)]
+    running = [key for key in late if wrote_through(addresses[logs[on_log[key]]["owner"]], key)]
     assert running
     pair.link("--cut")
 
@@ -103,10 +103,8 @@ def test_consistent_promotion_goes_back_to_the_stuck_log(pair):
     write(pair, "dr", "after")
 
 
-def wrote_through(pair, address, key):
+def wrote_through(address, key):
     """Whether the key reached DR. A log whose directory was on the dead node may be paused."""
-    from harness import Connection
-
     with Connection(address, timeout=3) as connection:
         try:
             connection.call("SET", key, "1")

@@ -38,7 +38,8 @@ def test_a_new_peer_is_seeded_under_writes_with_its_filter(trimmed_pair, init_si
     wanted = {key: value if key.startswith("pay:") else None for key, value in pair.values.items()}
     assert read(site, list(wanted)) == wanted
     pair.run("primary", "verify", "--peer", "third", *other)
-    assert "only some" in pair.run("primary", "switchover", "--to", "third", *other, expect=1).stderr
+    refusal = pair.run("primary", "switchover", "--to", "third", *other, expect=1)
+    assert "only some" in refusal.stderr
 
     pair.run("primary", "peer", "set", "third", "--all-keys")
     site.run("rejoin", "--from", "primary", "--peer-config", pair.config("primary"),

@@ -29,6 +29,7 @@ Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOp
       link_(link),
       options_(options),
       started_at_(Now()),
+      window_(options.window_bytes),
       patience_(kLeastPatience),
       scope_(partition.tenure.CloseOnError()) {
   scope_.Spawn(Run());
@@ -87,6 +88,7 @@ Task<> Shipper::Converse() {
 
   next_ = shared + 1;
   streaming_ = true;
+  window_.Restart();
   co_await FirstOf(Send(held), CollectReceipts(), WatchForStall());
 }
 
@@ -141,9 +143,12 @@ Task<> Shipper::Seed(SinkState sink) {
   }
 }
 
+size_t Shipper::FullBatchBytes() const {
+  return std::min(options_.batch_bytes, window_.bytes() / 2 + 1);
+}
+
 Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
-  std::vector<RunPtr> runs =
-      co_await partition_.log.Read(next_, options_.batch_bytes, Priority::kRead);
+  std::vector<RunPtr> runs = co_await partition_.log.Read(next_, FullBatchBytes(), Priority::kRead);
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
   runs.back() = Slice(runs.back(), 0, term_end);
   for (const RunPtr& run : runs) {
@@ -161,13 +166,13 @@ Task<> Shipper::Send(Position held_when_asked) {
   const History& history = partition_.state().history;
   Instant last_sent{};
   while (true) {
-    while (in_flight_bytes_ >= options_.window_bytes || in_flight_.size() >= kMaxBatchesInFlight) {
+    while (in_flight_bytes_ >= window_.bytes() || in_flight_.size() >= kMaxBatchesInFlight) {
       co_await window_changed_.Wait();
     }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_.empty()) co_return;
     const Instant due = last_sent + std::max(options_.batch_interval, pace_);
-    if (Now() < due && log.BytesAfter(next_ - 1) < options_.batch_bytes) co_await SleepUntil(due);
+    if (Now() < due && log.BytesAfter(next_ - 1) < FullBatchBytes()) co_await SleepUntil(due);
     if (next_ > log.last()) continue;
 
     Batch batch{route_, history.IdAt(next_ - 1), *history.At(next_), filter_};
@@ -200,7 +205,9 @@ Task<> Shipper::CollectReceipts() {
                               partition_.state().history.Has(receipt.last, receipt.last_term);
     // The sink may be further on, with entries that came by another way.
     Advance(same_history ? receipt.last : in_flight_.front().last);
-    if (Now() - in_flight_.front().sent_at < kLeastPatience / 2) patience_ = kLeastPatience;
+    const Duration round_trip = Now() - in_flight_.front().sent_at;
+    if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
+    window_.OnReceipt(in_flight_.front().bytes, round_trip);
     in_flight_bytes_ -= in_flight_.front().bytes;
     in_flight_.pop_front();
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);

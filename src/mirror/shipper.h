@@ -3,6 +3,7 @@
 #include "mirror/options.h"
 #include "mirror/peer_link.h"
 #include "mirror/peer_status.h"
+#include "mirror/window.h"
 #include "partition/partition.h"
 
 namespace harbor {
@@ -35,6 +36,7 @@ class Shipper {
   Filter ChooseFilter(const SinkState& sink);
   Task<> Seed(SinkState sink);
   Task<> Send(Position held_when_asked);
+  size_t FullBatchBytes() const;
   Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
   Task<> CollectReceipts();
   Task<> WatchForStall();
@@ -61,6 +63,7 @@ class Shipper {
   bool streaming_ = false;
   Signal window_changed_;
 
+  Window window_;
   Duration patience_;  // For a receipt. Grows while the link is too slow to deliver one.
   mutable Applied oldest_uncovered_;
   bool seeding_ = false;

@@ -5,9 +5,16 @@
 namespace harbor {
 namespace {
 
+constexpr Duration kLongestSettle = 20s;
 constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
 constexpr Duration kGatherTime = 10ms;
+
+// Tables are written this many times faster than entries come, which leaves room for compaction.
+constexpr uint64_t kTablePaceFactor = 8;
+constexpr uint64_t kSlowestTablePace = 4 * kMiB;
+// A log slower than this has only heartbeats.
+constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
 
 Task<> Await(Future<> future) { co_await future.Get(); }
 
@@ -18,9 +25,10 @@ Applier::Applier(Tenure& tenure, Directory& directory, Log& log, EngineFactory& 
       directory_(directory),
       log_(log),
       engines_(engines),
-      files_(tenure, directory),
+      files_(tenure, directory, [this] { return TablePace(); }),
       scope_(tenure.CloseOnError()) {
   scope_.Spawn(Run());
+  scope_.Spawn(MeasureRate());
 }
 
 Task<> Applier::Run() {
@@ -45,6 +53,22 @@ Task<> Applier::OpenAndFollow() {
   problem_.clear();
   progressed_.Notify();
   co_await FirstOf(Follow(), Await(failure_));
+}
+
+Task<> Applier::MeasureRate() {
+  while (true) {
+    const uint64_t before = log_.bytes_appended();
+    co_await Sleep(1s);
+    bytes_per_second_ = log_.bytes_appended() - before;
+  }
+}
+
+// A table written in one burst would hold up the commits that share its disks and network.
+uint64_t Applier::TablePace() const {
+  const bool awaited = engine_calls_.size() > 0;
+  const bool behind = log_.BytesAfter(applied()) > tenure_.options.tail_bytes / 8;
+  if (awaited || behind || bytes_per_second_ < kIdleBytesPerSecond) return 0;
+  return std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
 }
 
 Position Applier::Next() const {
@@ -93,6 +117,11 @@ Task<> Applier::InEngine(Task<> call) {
 Task<> Applier::Flush() {
   co_await SnapshotFrom(directory_.state().seed.copying ? 0 : log_.last());
   co_await InEngine(engine_->Flush());
+}
+
+Task<> Applier::Settle() {
+  co_await SnapshotFrom(0);
+  co_await InEngine(FirstOf(engine_->Settle(), Pause(kLongestSettle)));
 }
 
 Task<> Applier::Load(Rows rows) {

@@ -26,11 +26,15 @@ class Applier {
   // These throw if the engine fails. Flush covers all that was committed at the call.
   Task<> Flush();
   Task<> Load(Rows rows);
+  // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
+  Task<> Settle();
 
  private:
   Task<> Run();
   Task<> OpenAndFollow();
   Task<> Follow();
+  Task<> MeasureRate();
+  uint64_t TablePace() const;
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
   Task<> InEngine(Task<> call);
@@ -43,6 +47,7 @@ class Applier {
   std::unique_ptr<Engine> engine_;
   Future<> failure_;  // Of the engine that is open.
   uint64_t failures_ = 0;
+  uint64_t bytes_per_second_ = 0;
   Position wanted_ = 0;  // Someone is waiting for this to be applied.
   std::string problem_;
   Signal progressed_;

@@ -1,17 +1,16 @@
 #include "partition/directory_files.h"
 
-#include "stream/table_extent.h"
-
 namespace harbor {
 namespace {
 
 class Table final : public FileStore::TableWriter {
  public:
-  Table(Tenure& tenure, Directory& directory) : tenure_(tenure), directory_(directory) {}
+  Table(Tenure& tenure, Directory& directory, WritePace pace)
+      : tenure_(tenure), directory_(directory), pace_(std::move(pace)) {}
 
   Task<> Add(Bytes part, Priority priority) override {
-    DraftExtent stored =
-        co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(part), priority);
+    DraftExtent stored = co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(part),
+                                                   priority, Layout::kPiggybackedCells, pace_);
     extents_.push_back(std::move(stored.extent));
     drafts_.push_back(std::move(stored.draft));
   }
@@ -24,6 +23,7 @@ class Table final : public FileStore::TableWriter {
  private:
   Tenure& tenure_;
   Directory& directory_;
+  WritePace pace_;
   std::vector<Extent> extents_;
   std::vector<Draft> drafts_;
 };
@@ -86,7 +86,7 @@ Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
 }
 
 std::unique_ptr<FileStore::TableWriter> DirectoryFiles::NewTable() {
-  return std::make_unique<Table>(tenure_, directory_);
+  return std::make_unique<Table>(tenure_, directory_, pace_);
 }
 
 Task<> DirectoryFiles::Rename(std::string from, std::string to) {

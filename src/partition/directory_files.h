@@ -1,13 +1,15 @@
 #pragma once
 
 #include "partition/directory.h"
+#include "stream/table_extent.h"
 
 namespace harbor {
 
 // An engine's files, kept in a log's directory and in table extents.
 class DirectoryFiles final : public FileStore {
  public:
-  DirectoryFiles(Tenure& tenure, Directory& directory) : tenure_(tenure), directory_(directory) {}
+  DirectoryFiles(Tenure& tenure, Directory& directory, WritePace pace)
+      : tenure_(tenure), directory_(directory), pace_(std::move(pace)) {}
 
   const Claim& claim() const { return tenure_.claim; }
   bool writable() const override { return tenure_.writable; }
@@ -24,6 +26,7 @@ class DirectoryFiles final : public FileStore {
 
   Tenure& tenure_;
   Directory& directory_;
+  WritePace pace_;
 };
 
 }  // namespace harbor

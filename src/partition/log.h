@@ -27,6 +27,7 @@ class Log {
   // The last position whose entry is older than `time_ms`. Throws kNotFound if that is trimmed.
   Task<Position> LastBefore(WallMs time_ms);
 
+  uint64_t bytes_appended() const { return bytes_appended_; }
   // The bytes that this owner has committed after `position`.
   uint64_t BytesAfter(Position position) const;
   // Lets go of the entries in memory through `position`.

@@ -127,6 +127,8 @@ Task<> Trimmer::CheckpointNow() {
   if (!IsWhole(directory_.state(), log_.last())) Fail(Fault::kRefused, "the log is being seeded");
   co_await writer_.Seal();
   co_await applier_.Flush();
+  // Otherwise the checkpoint would keep tables that a compaction is about to replace.
+  co_await applier_.Settle();
   const auto turn = co_await turn_.Lock();
   if (!IsWhole(directory_.state(), log_.last())) Fail(Fault::kRefused, "a seed has just begun");
   const Position high = log_.last();

@@ -128,6 +128,9 @@ class RocksEngine final : public Engine {
   };
 
   size_t MemoryShare() const { return node_->all_buffers_bytes / node_->engines; }
+  // Logs with equal loads would otherwise all flush at the same moment, every time.
+  static size_t RandomFill() { return 60 + Random() % 41; }
+
   size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
 
   // An engine that cannot write has no frozen buffer, and holds all that it replays.
@@ -168,7 +171,8 @@ class RocksEngine final : public Engine {
 
   void FreezeIfDue() {
     if (writing_ || !dirty_ || !writable_) return;
-    if (!freeze_wanted_ && active_->bytes() < BufferLimit()) return;
+    if (!freeze_wanted_ && active_->bytes() < BufferLimit() / 100 * fill_percent_) return;
+    fill_percent_ = RandomFill();
     frozen_.push_back({active_view_, applied_, active_->bytes()});
     frozen_bytes_ += active_->bytes();
     // The index of the next buffer is made large enough at once, but never a large part of it.
@@ -226,6 +230,7 @@ class RocksEngine final : public Engine {
   bool writing_ = false;
   bool dirty_ = false;  // Whether `active_` has taken a write, even one with no rows.
   bool freeze_wanted_ = false;
+  size_t fill_percent_ = RandomFill();
 
   std::shared_ptr<const Snapshot> snapshot_;  // Made when first asked for.
   Signal changed_;

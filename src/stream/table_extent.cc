@@ -13,50 +13,48 @@ namespace harbor {
 namespace {
 
 constexpr Duration kSlowHolder = 2s;
+constexpr Duration kPaceStep = 100ms;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;
 
 struct Encoded {
-  std::vector<std::vector<Bytes>> appends;  // Each has a piece for every holder.
+  std::vector<Bytes> copies;
   std::vector<uint32_t> checksums;
 };
 
 Encoded Encode(const TableLayout& layout, BytesView payload) {
-  Encoded encoded;
-  std::vector<Bytes> copies = layout.Encode(payload);
-  for (const Bytes& copy : copies) {
+  Encoded encoded{.copies = layout.Encode(payload)};
+  for (const Bytes& copy : encoded.copies) {
     encoded.checksums.push_back(layout.CopyChecksum(copy));
-  }
-  if (layout.copy_bytes() <= kMaxBulkAppendBytes) {
-    encoded.appends.push_back(std::move(copies));
-    return encoded;
-  }
-  for (size_t at = 0; at < layout.copy_bytes(); at += kMaxBulkAppendBytes) {
-    std::vector<Bytes>& pieces = encoded.appends.emplace_back();
-    for (const Bytes& copy : copies) {
-      pieces.push_back(copy.substr(at, kMaxBulkAppendBytes));
-    }
   }
   return encoded;
 }
 
 Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payload,
-             Priority priority) {
+             Priority priority, const WritePace& pace) {
   const TableLayout layout(extent.id, extent.code, extent.layout, payload->size());
   Encoded encoded = co_await Blocking([layout, payload] { return Encode(layout, *payload); });
-  for (std::vector<Bytes>& pieces : encoded.appends) {
+  do {
+    const bool paced = pace && pace() > 0;
+    const size_t step = paced ? pace() / (1s / kPaceStep) / extent.code.k : kMaxBulkAppendBytes;
+    const Instant next_step = Now() + kPaceStep;
+    std::vector<Bytes> pieces;
+    for (const Bytes& copy : encoded.copies) {
+      pieces.push_back(copy.substr(extent.length, std::min(step, kMaxBulkAppendBytes)));
+    }
     const size_t size = pieces[0].size();
     co_await AppendToHolders(cluster, extent, extent.length, std::move(pieces), priority,
                              kSlowHolder);
     extent.length += size;
-  }
+    if (paced && size == step) co_await SleepUntil(next_step);
+  } while (extent.length < layout.copy_bytes());
   extent.payload_bytes = payload->size();
   extent.stripes = layout.rows() * layout.coder().parts();
   extent.checksums = std::move(encoded.checksums);
 }
 
 Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<const Bytes> payload,
-                            Priority priority, Layout layout) {
+                            Priority priority, Layout layout, const WritePace& pace) {
   const std::vector<NodeId> nodes = PlaceInGroup(cluster, Random());
   const auto full = [&](NodeId node) { return cluster.view().Find(node)->full; };
   if (priority > Priority::kFlush && std::ranges::any_of(nodes, full)) {
@@ -64,7 +62,7 @@ Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<cons
   }
   DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kTable, nodes);
   fresh.extent.layout = Coder::CanPiggyback(fresh.extent.code) ? layout : Layout::kPlainCells;
-  Result<> stored = co_await Try(Store(cluster, fresh.extent, std::move(payload), priority));
+  Result<> stored = co_await Try(Store(cluster, fresh.extent, std::move(payload), priority, pace));
   if (stored.ok()) co_return fresh;
 
   // No directory has heard of these copies. The sweep finds any that this misses.
@@ -96,11 +94,11 @@ std::vector<Cells> RunsOf(const TableLayout& layout, size_t first, size_t end) {
 }  // namespace
 
 Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
-                                   Layout layout) {
+                                   Layout layout, WritePace pace) {
   HARBOR_CHECK(payload.size() <= kMaxTableExtentBytes);
   const auto shared = std::make_shared<const Bytes>(std::move(payload));
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
-    auto written = co_await Try(WriteOnce(cluster, ids, shared, priority, layout));
+    auto written = co_await Try(WriteOnce(cluster, ids, shared, priority, layout, pace));
     if (written.ok() || written.Is(Fault::kFenced)) co_return std::move(*written);
     if (pause == kFirstPause) {
       spdlog::info("log {} writes a table extent again: {}", Raw(ids.log()),
