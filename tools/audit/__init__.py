@@ -1,0 +1,1 @@
+"""Checks Harbor's promises from outside, through the client ports alone."""

@@ -1,0 +1,153 @@
+"""The record: one JSON object a line, each an exchange with one site."""
+
+import json
+import threading
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+VERSION = 1
+
+
+@dataclass
+class Event:
+    """Times are Unix seconds, from just before the request to just after the reply."""
+
+    site: str
+    start: float
+    end: float
+
+
+@dataclass
+class Run(Event):
+    """The first line. Its site is the primary at the start."""
+
+    version: int
+    name: str
+    standby: str
+    logs: dict[str, int]  # of each lane
+
+
+@dataclass
+class Write(Event):
+    """A transaction that makes `id` its lane's head, provided that `parent` still is."""
+
+    lane: str
+    id: str
+    parent: str
+    outcome: str  # done, refused or unknown
+    error: str = ""
+    count: int = 0
+    replaced: str = ""
+
+
+@dataclass
+class Read(Event):
+    """A lane at one moment. Values are given as digests, and what is absent as ''."""
+
+    lane: str
+    position: int  # of the lane's log, answered before the rest was sent
+    head: str
+    count: int
+    field: str
+    blob: str
+    items: dict[str, str]
+    final: bool = False
+
+
+@dataclass
+class Claim(Event):
+    """The site said, in reply to `command`, that its peer holds this write."""
+
+    command: str
+    id: str
+
+
+@dataclass
+class Watermark(Event):
+    log: int
+    last: int
+    watermark: int
+
+
+@dataclass
+class Retention(Event):
+    """A read of the entry just above a watermark that did not move meanwhile."""
+
+    log: int
+    position: int
+    found: bool
+
+
+@dataclass
+class Page(Event):
+    """A reply to HARBOR.LOG: each entry's position, digest and write, if it is one of ours."""
+
+    log: int
+    first: int
+    positions: list[int]
+    digests: list[str]
+    ids: list[str]
+
+
+@dataclass
+class Probe(Event):
+    """Pipelined increments of a new key, which show whether the site takes writes."""
+
+    counts: list[int]
+    error: str
+
+
+@dataclass
+class Lease(Event):
+    """A read of a key that both sites hold, and that expires at `deadline_ms`."""
+
+    key: str
+    deadline_ms: int
+    present: bool
+    reported_ms: int
+    writable: bool  # whether the site took writes, just before and just after
+    log_time_ms: int  # of the log's last entry, just before
+
+
+@dataclass
+class SlotMap(Event):
+    covered: int
+
+
+@dataclass
+class Failure(Event):
+    """An exchange that gave an error, or no reply."""
+
+    error: str
+
+
+KINDS = {kind.__name__: kind for kind in Event.__subclasses__()}
+_EPOCH = time.time() - time.monotonic()
+
+
+def now() -> float:
+    """Unix time that never steps."""
+    return _EPOCH + time.monotonic()
+
+
+class Recording:
+    def __init__(self, path: Path, mode: str) -> None:
+        self._file = path.open(mode, buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, event: Event) -> None:
+        line = json.dumps({"kind": type(event).__name__, **asdict(event)})
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+def load(path: Path) -> list[Event]:
+    events = []
+    with path.open() as lines:
+        for line in lines:
+            fields = json.loads(line)
+            events.append(KINDS[fields.pop("kind")](**fields))
+    if not events or not isinstance(events[0], Run) or events[0].version != VERSION:
+        raise ValueError(f"{path} is not a record of version {VERSION}")
+    return events

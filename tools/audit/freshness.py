@@ -1,0 +1,148 @@
+"""The promises of the form: once this has been said, later reads include that write."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from .events import Claim, Read, Watermark
+from .history import History
+
+# One observation: whether the promise held, and the evidence.
+Finding = tuple[bool, object]
+
+
+@dataclass(frozen=True)
+class Debt:
+    """From `since` on, every read of the write's lane on `site` must include the write."""
+
+    site: str
+    since: float
+    write_id: str
+
+
+def settle(history: History, debts: Iterable[Debt]) -> Iterator[Finding]:
+    """Checks each read against the newest write that it is owed."""
+    # Writes that a promotion dropped are a branch of their own, so they are followed apart.
+    groups: dict[tuple[str, str, bool], list[Debt]] = defaultdict(list)
+    for debt in debts:
+        if debt.write_id in history.writes and debt.write_id in history.depth:
+            lane = history.writes[debt.write_id].lane
+            groups[debt.site, lane, history.dropped(debt.write_id)].append(debt)
+    reads: dict[tuple[str, str], list[Read]] = defaultdict(list)
+    for read in history.reads:
+        reads[read.site, read.lane].append(read)
+    for (site, lane, dropped), waiting in groups.items():
+        waiting.sort(key=lambda debt: debt.since, reverse=True)
+        owed = ""
+        for read in reads[site, lane]:
+            while waiting and (read.final or waiting[-1].since < read.start):
+                owed = max(owed, waiting.pop().write_id, key=history.depth.__getitem__)
+            may_have_rejoined = site == history.primary and read.end > history.promoted_at
+            if owed and not (dropped and may_have_rejoined):
+                yield history.includes(read.head, owed), ("must include", owed, read)
+
+
+class LogIndex:
+    """Our writes by log position, as far as either site's log was read."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._lanes: dict[tuple[int, str, bool], list[tuple[int, str]]] = defaultdict(list)
+        for write_id, position in sorted(history.positions.items(), key=lambda pair: pair[1]):
+            if write := history.writes.get(write_id):
+                group = history.run.logs[write.lane], write.lane, history.dropped(write_id)
+                self._lanes[group].append((position, write_id))
+
+    def through(self, log: int, position: int, time: float) -> Iterator[str]:
+        """Each lane's newest write at or below a position that was named at this time."""
+        for (its_log, _, dropped), writes in self._lanes.items():
+            # After a promotion, the positions of dropped writes are used again.
+            if its_log == log and not (dropped and time > self._history.promoted_at):
+                if at := bisect.bisect_right(writes, position, key=lambda pair: pair[0]):
+                    yield writes[at - 1][1]
+
+
+def claimed(history: History, commands: tuple[str, ...]) -> Iterator[Debt]:
+    for claim in history.all(Claim):
+        if claim.command in commands:
+            yield Debt(history.peer_of(claim.site), claim.end, claim.id)
+
+
+def below_watermarks(history: History) -> Iterator[Debt]:
+    index = LogIndex(history)
+    for mark in history.all(Watermark):
+        for write_id in index.through(mark.log, mark.watermark, mark.end):
+            yield Debt(history.peer_of(mark.site), mark.end, write_id)
+
+
+def seen(history: History, site: str) -> Iterator[Debt]:
+    for read in history.reads:
+        if read.site == site and not read.final:
+            yield Debt(site, read.end, read.head)
+
+
+def linearizable(history: History) -> Iterator[Finding]:
+    """A read has every write that its site acknowledged or showed before, and none sent after."""
+    acknowledged = [Debt(write.site, write.end, write.id) for write in history.done]
+    yield from settle(history, [*acknowledged, *seen(history, history.primary)])
+    for read in history.reads:
+        if read.head and not read.final:
+            write = history.writes.get(read.head)
+            yield write is not None and write.start < read.end, ("not yet sent", read)
+
+
+def prefix(history: History) -> Iterator[Finding]:
+    """The standby never goes back, and shows no entry of a log without all those before it."""
+    index = LogIndex(history)
+    debts = list(seen(history, history.standby))
+    for read in history.reads:
+        if read.site != history.standby:
+            continue
+        log = history.run.logs[read.lane]
+        for write_id, value in read.items.items():
+            yield bool(value) == history.includes(read.head, write_id), (write_id, read)
+        for write_id in index.through(log, read.position, read.end):
+            if history.writes[write_id].lane == read.lane:
+                yield history.includes(read.head, write_id), ("must include", write_id, read)
+        shown = max(read.position, history.positions.get(read.head, 0))
+        if not read.final:
+            debts += [Debt(read.site, read.end, write_id)
+                      for write_id in index.through(log, shown, read.end)]
+    yield from settle(history, debts)
+
+
+def watermark(history: History) -> Iterator[Finding]:
+    """Once a watermark is reported, the peer holds and serves every entry through it."""
+    yield from settle(history, below_watermarks(history))
+    waiting = sorted(history.all(Watermark), key=lambda mark: mark.end, reverse=True)
+    floors: dict[tuple[str, int], int] = {}
+    for read in history.reads:
+        while waiting and waiting[-1].end < read.start:
+            mark = waiting.pop()
+            where = history.peer_of(mark.site), mark.log
+            floors[where] = max(floors.get(where, 0), mark.watermark)
+        if floor := floors.get((read.site, history.run.logs[read.lane])):
+            yield read.position >= floor, ("below the watermark", floor, read)
+
+
+def wait(history: History) -> Iterator[Finding]:
+    """After WAIT or WAITAOF counts the peer, the peer has the connection's writes."""
+    return settle(history, claimed(history, ("WAIT", "WAITAOF")))
+
+
+def harbor_wait(history: History) -> Iterator[Finding]:
+    """After HARBOR.WAIT answers 1, the peer has the write."""
+    return settle(history, claimed(history, ("HARBOR.WAIT",)))
+
+
+def promotion(history: History) -> Iterator[Finding]:
+    """A promoted standby keeps all that was claimed for it, or read from it."""
+    if not any(write.site == history.standby for write in history.done):
+        return
+    debts = [*claimed(history, ("WAIT", "WAITAOF", "HARBOR.WAIT")), *below_watermarks(history),
+             *seen(history, history.standby)]
+    for write_id in sorted({debt.write_id for debt in debts if debt.site == history.standby}):
+        write = history.writes.get(write_id)
+        if write and write.site == history.primary and history.outcome_of(write.lane):
+            yield not history.dropped(write_id), ("lost", write)
