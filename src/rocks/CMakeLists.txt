@@ -1,1 +1,1 @@
-harbor_layer(rocks USES state rocksdb Threads::Threads TEST_USES system)
+harbor_layer(rocks USES state system rocksdb)

@@ -5,7 +5,6 @@
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 
-#include "rocks/get_many.h"
 #include "rocks/thread_role.h"
 #include "rocks/tuning.h"
 
@@ -113,7 +112,7 @@ class Database::TableSnapshot final : public Snapshot {
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
     return GetManyFromTables(
         [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
-        std::move(row_keys));
+        *database_->helpers_, std::move(row_keys));
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <shared_mutex>
 
+#include "rocks/get_many.h"
 #include "rocks/store_file_system.h"
 #include "rocks/write_buffer.h"
 
@@ -13,8 +14,9 @@ namespace harbor {
 // lose and no WAL. Thread-safe. Calls may block, so only TakeSnapshot is for the loop.
 class Database : public std::enable_shared_from_this<Database> {
  public:
-  Database(rocksdb::Options options, std::shared_ptr<FileBridge> bridge)
-      : options_(std::move(options)), bridge_(std::move(bridge)) {}
+  Database(rocksdb::Options options, std::shared_ptr<ReadHelpers> helpers,
+           std::shared_ptr<FileBridge> bridge)
+      : options_(std::move(options)), helpers_(std::move(helpers)), bridge_(std::move(bridge)) {}
 
   // Yields how far the files reach.
   Applied Open(StoredFiles stored);
@@ -54,6 +56,7 @@ class Database : public std::enable_shared_from_this<Database> {
   WallMs ExpiryHorizon();
 
   rocksdb::Options options_;
+  const std::shared_ptr<ReadHelpers> helpers_;
   const std::shared_ptr<FileBridge> bridge_;
 
   std::shared_mutex open_mutex_;

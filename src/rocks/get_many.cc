@@ -1,9 +1,8 @@
 #include "rocks/get_many.h"
 
 #include <algorithm>
-#include <atomic>
+#include <latch>
 #include <mutex>
-#include <thread>
 
 #include "rocks/thread_role.h"
 
@@ -12,10 +11,7 @@ namespace {
 
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
 constexpr size_t kMinReadsPerThread = 2;
-constexpr int kMaxHelpers = 16;
-
-// In the whole process, since each may hold a value of the largest size.
-std::atomic<int> helpers_running = 0;
+constexpr int kMaxHelpers = 16;  // Each may hold a value of the largest size.
 
 class Fetch {
  public:
@@ -34,18 +30,22 @@ class Fetch {
   }
 
   // Each thread takes one stretch of the sorted keys, since neighbours often share a block.
-  void FromFiles(std::span<Bytes> row_keys) {
-    const size_t idle = std::max(0, kMaxHelpers - helpers_running);
+  void FromFiles(std::span<Bytes> row_keys, ReadHelpers& helpers) {
+    if (row_keys.empty()) return;
+    const size_t idle = std::max(0, kMaxHelpers - helpers.busy);
     const size_t stretch = std::max(kMinReadsPerThread, row_keys.size() / (idle + 1) + 1);
-    std::vector<std::jthread> helpers;
+    const auto done = std::make_shared<std::latch>((row_keys.size() - 1) / stretch);
     for (; row_keys.size() > stretch; row_keys = row_keys.subspan(stretch)) {
-      ++helpers_running;
-      helpers.emplace_back([this, keys = row_keys.first(stretch)] {
-        ReadInTurn(keys);
-        --helpers_running;
-      });
+      ++helpers.busy;
+      helpers.threads.Run(
+          [&, keys = row_keys.first(stretch)] {
+            ReadInTurn(keys);
+            --helpers.busy;
+          },
+          [done] { done->count_down(); });
     }
     ReadInTurn(row_keys);
+    done->wait();
   }
 
   FetchedRows Take() { return std::move(fetched_); }
@@ -76,12 +76,13 @@ class Fetch {
 
 }  // namespace
 
-FetchedRows GetManyFromTables(const TryGetRow& get, std::vector<Bytes> row_keys) {
+FetchedRows GetManyFromTables(const TryGetRow& get, ReadHelpers& helpers,
+                              std::vector<Bytes> row_keys) {
   std::ranges::sort(row_keys);
   row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
   Fetch fetch(get);
   std::vector<Bytes> cold = fetch.FromCaches(std::move(row_keys));
-  fetch.FromFiles(cold);
+  fetch.FromFiles(cold, helpers);
   return fetch.Take();
 }
 

@@ -12,6 +12,7 @@ struct RocksNode {
   rocksdb::Options database_options;
   size_t buffer_bytes = 0;
   size_t all_buffers_bytes = 0;
+  std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
   size_t engines = 0;
   std::vector<std::future<void>> closing;
 };
@@ -30,7 +31,8 @@ class RocksEngine final : public Engine {
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
         bridge_(std::make_shared<FileBridge>(files)),
-        database_(std::make_shared<Database>(node_->database_options, bridge_)) {
+        database_(
+            std::make_shared<Database>(node_->database_options, node_->read_helpers, bridge_)) {
     ++node_->engines;
   }
 
