@@ -13,7 +13,7 @@ Client::~Client() = default;
 
 Connection& Client::Connect(const std::string& address) {
   Connection::Handlers handlers;
-  handlers.on_ready = [this] { exchange_.sent = true; };
+  handlers.on_ready = [this, address] { exchange_.sent |= address == calling_; };
   handlers.on_replies = [this, address](std::vector<Reply>& replies) {
     if (address != calling_) Fail(Fault::kCorrupt, "a reply to no command");
     std::ranges::move(replies, std::back_inserter(exchange_.replies));
@@ -23,6 +23,14 @@ Connection& Client::Connect(const std::string& address) {
     connections_.erase(address);
   };
   return connections_.try_emplace(address, *io_, credentials_, address, handlers).first->second;
+}
+
+void Client::Prepare(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    Connect(address);
+  }
+  io_->restart();
+  io_->poll();
 }
 
 Client::Exchange Client::Send(const std::string& address, BytesView commands, size_t count,

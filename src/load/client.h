@@ -22,6 +22,8 @@ class Client {
   Exchange Send(const std::string& address, BytesView commands, size_t count, Duration patience);
   // The same, on the connection of the last call, which did not fail and may have begun a WATCH.
   Exchange Continue(BytesView commands, size_t count, Duration patience);
+  // Starts to connect to those that it has no connection to, and does not wait.
+  void Prepare(const std::vector<std::string>& addresses);
   void Disconnect(const std::string& address) { connections_.erase(address); }
   // Throws if there is no reply.
   Reply Call(const std::string& address, const Command& command, Duration patience);

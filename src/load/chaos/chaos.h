@@ -14,7 +14,7 @@ struct ChaosOptions {
   Duration round = 30s;
   Duration patience = 60s;  // For progress, once all is healed.
   std::set<Mishap> mishaps;
-  uint32_t users = 24;
+  uint32_t users = 32;
   double rate = 2000;                        // Of the bench that runs beside them; 0 for none.
   std::map<std::string, size_t> tolerances;  // For each of the two clusters, its code's m.
 };

@@ -147,7 +147,7 @@ void Nemesis::Restart(const Names& victims, int signal, const std::function<void
 void Nemesis::Pause(const Names& victims) {
   Note("pause", victims);
   testbed_.Signal(victims, SIGSTOP);
-  Hold(200ms, 4s);
+  Hold(dice_.OneIn(3) ? 200ms : 2s, 5s);
   Note("resume", victims);
   testbed_.Signal(victims, SIGCONT);
 }

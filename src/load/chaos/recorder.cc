@@ -8,6 +8,7 @@ namespace harbor::load {
 namespace {
 
 constexpr uint32_t kOperationsPerGroup = 400;
+constexpr size_t kRecentHandoffs = 8;
 
 void Count(const Group& group, Findings& findings) {
   for (const std::vector<Operation>& operations : group.operations) {
@@ -46,8 +47,20 @@ void Site::NoteOwner(uint32_t log, const std::string& server, Span span) {
   Owner& owner = owners_[log];
   // A late reply from a former owner is no handoff.
   if (owner.server == server || span.start < owner.since) return;
-  if (!owner.server.empty()) ++handoffs_;
+  if (!owner.server.empty()) {
+    ++handoffs_;
+    if (recent_.size() == kRecentHandoffs) recent_.pop_front();
+    recent_.push_back({log, owner.server});
+  }
   owner = {server, span.end};
+}
+
+std::optional<Site::Handoff> Site::TakeHandoff() {
+  const std::lock_guard lock(mutex_);
+  if (recent_.empty()) return std::nullopt;
+  const Handoff handoff = recent_.back();
+  recent_.pop_back();
+  return handoff;
 }
 
 Recorder::Recorder(std::string prefix, Site& source, Site& standby)

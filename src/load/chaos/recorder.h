@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <ostream>
 
 #include "load/chaos/history.h"
@@ -12,6 +13,11 @@ namespace harbor::load {
 // One cluster as clients see it. Thread-safe.
 class Site {
  public:
+  struct Handoff {
+    uint32_t log;
+    std::string former_owner;
+  };
+
   Site(std::string name, std::vector<std::string> servers);
 
   const std::string& name() const { return name_; }
@@ -23,6 +29,8 @@ class Site {
   // Notes that `server` answered for a log, which is a handoff if another did before.
   void NoteOwner(uint32_t log, const std::string& server, Span span);
   uint64_t handoffs() const { return handoffs_; }
+  // The latest that nobody has taken, if it is recent.
+  std::optional<Handoff> TakeHandoff();
 
  private:
   struct Owner {
@@ -35,6 +43,7 @@ class Site {
   Router router_;
   std::mutex mutex_;
   std::vector<Owner> owners_;
+  std::deque<Handoff> recent_;
   std::atomic<uint64_t> handoffs_ = 0;
 };
 

@@ -4,22 +4,24 @@ namespace harbor::load {
 namespace {
 
 constexpr Duration kThinkTime = 4ms;
+constexpr Duration kHauntGap = 30ms;
+constexpr uint32_t kHaunters = 6;
 constexpr uint32_t kParallelLogs = 16;
 
 }  // namespace
 
 Traffic::Traffic(Recorder& recorder, uint64_t seed, uint32_t users, const BenchOptions& bench) {
-  for (uint32_t i = 0; i < users; ++i) {
-    users_.emplace_back([&recorder, seed, i](std::stop_token stop) {
-      User user(recorder, Dice(seed, i), true);
+  for (uint32_t i = 0; i < users + kHaunters; ++i) {
+    users_.emplace_back([&recorder, seed, i, haunter = i >= users](std::stop_token stop) {
+      User user(recorder, Dice(seed, i + 1), !haunter);
       while (!stop.stop_requested()) {
-        user.Act();
-        std::this_thread::sleep_for(kThinkTime);
+        haunter ? user.Haunt() : user.Act();
+        std::this_thread::sleep_for(haunter ? kHauntGap : kThinkTime);
       }
     });
   }
-  inspector_ = std::jthread([&recorder, seed, users](std::stop_token stop) {
-    User user(recorder, Dice(seed, users), true);
+  inspector_ = std::jthread([&recorder, seed](std::stop_token stop) {
+    User user(recorder, Dice(seed, 0), true);
     for (uint32_t turn = 0; !stop.stop_requested(); ++turn) {
       user.Inspect(turn % recorder.source().logs());
       std::this_thread::sleep_for(kThinkTime);

@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kTokenBytes = 8;
 // Mostly short, so that users do not all end up waiting for one paused node.
-constexpr Duration kRecklessPatience[] = {150ms, 150ms, 150ms, 150ms, 500ms, 500ms, 500ms, 6s};
+constexpr Duration kRecklessPatience[] = {150ms, 150ms, 150ms, 150ms, 150ms, 150ms, 300ms, 2s};
+constexpr Duration kShunTime = 500ms;
 constexpr Duration kCalmPatience = 10s;
 // Half of all actions go to one log, which changes this often, so that they overlap.
 constexpr Duration kFocusPeriod = 50ms;
@@ -76,11 +77,20 @@ uint64_t DigestOf(const Reply& reply) {
 
 }  // namespace
 
+std::string User::PickServer(Site& site, uint32_t log) {
+  if (!haunted_.empty()) return std::exchange(haunted_, "");
+  if (reckless_ && dice_.OneIn(10)) return dice_.Pick(site.servers());
+  return site.router().Owner(site.SlotOf(log));
+}
+
 User::Answer User::Ask(Site& site, uint32_t log, const std::vector<Command>& commands,
                        const Answer* follows) {
   const uint32_t slot = site.SlotOf(log);
-  std::string server = follows ? follows->server : site.router().Owner(slot);
-  if (!follows && reckless_ && dice_.OneIn(10)) server = dice_.Pick(site.servers());
+  const std::string server = follows ? follows->server : PickServer(site, log);
+  if (reckless_ && Now() < shunned_until_[server] && !follows) {
+    problem_ = server + " was silent a moment ago";
+    return {{Now(), Now()}, Outcome::kRefused, {}, server};
+  }
   Bytes encoded;
   for (const Command& command : commands) {
     AppendCommand(encoded, command);
@@ -96,6 +106,7 @@ User::Answer User::Ask(Site& site, uint32_t log, const std::vector<Command>& com
     if (exchange.failure->fault() == Fault::kCorrupt) recorder_.AddViolation(problem_);
     answer.outcome = exchange.sent ? Outcome::kUnknown : Outcome::kRefused;
     site.router().Doubt();
+    if (exchange.failure->fault() == Fault::kTimeout) shunned_until_[server] = Now() + kShunTime;
   } else if (answer.last().IsError()) {
     const Reply& first = *std::ranges::find_if(answer.replies, &Reply::IsError);
     problem_ = fmt::format("{}: {}", server, first.Describe());
@@ -136,6 +147,26 @@ void User::Act() {
   }
 }
 
+void User::Haunt() {
+  const bool at_source = dice_.OneIn(2);
+  Site& site = at_source ? recorder_.source() : recorder_.standby();
+  client_.Prepare(site.servers());
+  const std::optional<Site::Handoff> handoff = site.TakeHandoff();
+  if (!handoff) return;
+  const uint32_t log = handoff->log;
+  const uint32_t group = recorder_.NewestGroup(log);
+  if (!Write(log, group, kList) || (!at_source && !WaitForStandby(log))) return;
+
+  haunted_ = handoff->former_owner;
+  if (!at_source) {
+    ReadSnapshot(site, log, group);
+  } else if (dice_.OneIn(2)) {
+    Read(log, group, kList);
+  } else {
+    Write(log, group, kList);
+  }
+}
+
 std::vector<Command> User::WriteCommands(uint32_t log, uint32_t group, Object object, Token token) {
   const Bytes key = recorder_.Key(log, group, kObjectNames[object]);
   if (object == kCounter) return {{"INCR", key}};
@@ -158,7 +189,10 @@ bool User::Write(uint32_t log, uint32_t group, Object object) {
       write.state.version = VersionMade(object, token, answer.last());
       recorder_.source().NoteOwner(log, answer.server, answer.span);
     }
-    recorder_.Add(log, group, object, write);
+    // One that was never sent tells nothing.
+    if (answer.outcome != Outcome::kRefused || !answer.replies.empty()) {
+      recorder_.Add(log, group, object, write);
+    }
     return answer.done();
   });
 }

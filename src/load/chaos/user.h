@@ -15,6 +15,10 @@ class User {
 
   // One action, on a log and a group picked at random.
   void Act();
+  // After a handoff, writes through the new owner and then calls the former one, which may be
+  // paused, over a connection that it accepted earlier. So that call is the first it sees on
+  // waking.
+  void Haunt();
 
   bool Write(uint32_t log, uint32_t group, Object object);
   bool Read(uint32_t log, uint32_t group, Object object);
@@ -37,6 +41,7 @@ class User {
     const Reply& last() const { return replies.back(); }
   };
 
+  std::string PickServer(Site& site, uint32_t log);
   // Sends the commands in one pipeline; on the same connection, if they follow an answer.
   Answer Ask(Site& site, uint32_t log, const std::vector<Command>& commands,
              const Answer* follows = nullptr);
@@ -52,6 +57,8 @@ class User {
   const bool reckless_;
   Client client_;
   std::string problem_;
+  std::string haunted_;  // Gets the next call, in place of the owner.
+  std::map<std::string, Instant> shunned_until_;
 };
 
 }  // namespace harbor::load
