@@ -2,7 +2,7 @@
 """Measures rebuilds on a local pair of clusters.
 
   bench/repair.py cost --peers PREFIX   bytes read and CPU for each byte rebuilt, beside SeaweedFS
-  bench/repair.py lag                   lag while nodes are rebuilt, with steering off and on
+  bench/repair.py lag                   lag while nodes are rebuilt, with steering off, on, and at its floor
 """
 
 import argparse
@@ -105,7 +105,7 @@ class Seaweed(System):
     def start(self) -> None:
         self.servers: dict[int, subprocess.Popen[bytes]] = {}
         port = self.setup.base_port
-        self.master = f"127.0.0.1:{port}.{port + 100}"
+        self.master = f"127.0.0.1:{port}"
         self.launch("master", port, "-mdir", "-telemetry=false", "-peers=none")
         for number in range(1, 15):
             self.launch_volume_server(port + number)
@@ -122,7 +122,7 @@ class Seaweed(System):
         data.mkdir(parents=True, exist_ok=True)
         command = pinned(self.setup.server_cores, self.setup.peers / "bin" / "weed", role,
                          "-ip=127.0.0.1", "-ip.bind=127.0.0.1", f"-port={port}",
-                         f"-port.grpc={port + 100}", f"{folder_option}={data}", *options)
+                         f"{folder_option}={data}", *options)
         with (self.folder / f"{port}.log").open("w") as log:
             self.servers[port] = subprocess.Popen(command, stdout=log, stderr=log)
         self.pids = [server.pid for server in self.servers.values()]
@@ -192,7 +192,7 @@ def measure_cost(setup: Setup, options: argparse.Namespace) -> None:
         print_cost("Harbor, 4 nodes", mirror.replace_disks(4, 1))
     if options.peers is None:
         return
-    with Seaweed(setup) as seaweed:
+    with Seaweed(replace(setup, base_port=options.seaweed_port)) as seaweed:
         assert isinstance(seaweed, Seaweed)
         seaweed.fill(options.megabytes)
         for turn in range(options.runs):
@@ -228,8 +228,9 @@ def measure_lag(setup: Setup, options: argparse.Namespace) -> None:
     print("| Steering | Steady lag, p50 / p99 / max | During rebuilds | MB/s read for repair |")
     print("| --- | --- | --- | --- |")
     for _ in range(options.runs):
-        for name, settings in (("off", ["dr:repair.lag_target=1000h"]), ("on", [])):
-            with Mirror(replace(setup, settings=setup.settings + settings)) as mirror:
+        for name, target in (("off", "1000h"), ("on", f"{options.target_ms}ms"), ("floor", "1ms")):
+            settings = [*setup.settings, f"dr:repair.lag_target={target}"]
+            with Mirror(replace(setup, settings=settings)) as mirror:
                 assert isinstance(mirror, Mirror)
                 mirror.fill(options.megabytes)
                 print(f"| {name} | {lag_during_rebuilds(mirror, options)} |", flush=True)
@@ -243,11 +244,14 @@ def main() -> None:
     parser.add_argument("--peers", type=Path, help="a conda prefix that has seaweedfs")
     parser.add_argument("--dir", type=Path, help="where to keep the data meanwhile")
     parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--seaweed-port", type=int, default=7600,
+                        help="SeaweedFS takes 15 ports from here, and 15 from 10,000 higher")
     parser.add_argument("--cores", type=int, default=12, help="for all servers together")
     parser.add_argument("--megabytes", type=int, default=1000, help="of incompressible data")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rate", type=int, default=50_000, help="writes a second, for lag")
     parser.add_argument("--seconds", type=int, default=20, help="of rebuilding, for lag")
+    parser.add_argument("--target-ms", type=int, default=150, help="to steer to, for lag")
     parser.add_argument("--lost", type=int, default=1, help="nodes at a time, for lag")
     parser.add_argument("--set", action="append", default=[], help="as for `harbor up`")
     options = parser.parse_args()

@@ -240,6 +240,16 @@ TEST(BlockStore, ADamagedJournalAndStrayFilesDoNotStopAStart) {
   EXPECT_EQ(*rig.Read(Id(1)), "abc");
 }
 
+TEST(BlockStore, ADamagedGroupInTheJournalLosesNoLaterOne) {
+  Rig rig;
+  *rig.Append(Id(1), 0, "first");
+  *rig.Append(Id(2), 0, "second");
+  rig.node.LosePower(Unsynced::kLost);
+  rig.node.drive().FlipBit(JournalPath(0), 5);
+  rig.Start();
+  EXPECT_EQ(*rig.Read(Id(2)), "second");
+}
+
 TEST(BlockStore, AJournalOfAnotherVersionIsRefused) {
   Rig rig;
   Bytes group = EncodeGroup(1, {});

@@ -34,20 +34,25 @@ Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records) {
 
 std::vector<JournalRecord> ParseJournal(BytesView file) {
   std::vector<JournalRecord> records;
-  std::optional<uint64_t> lap;
-  while (file.size() >= sizeof(GroupHeader)) {
-    GroupHeader header;
-    std::memcpy(&header, file.data(), sizeof header);
-    const size_t size = sizeof header + header.size;
-    if (size > file.size() || header.lap != lap.value_or(header.lap)) break;
-    const BytesView group = file.substr(0, size);
-    if (header.checksum != GroupChecksum(group)) break;
+  if (file.size() < sizeof(GroupHeader)) return records;
+  constexpr size_t kLapAt = offsetof(GroupHeader, lap);
+  const BytesView lap = file.substr(kLapAt, sizeof(GroupHeader::lap));
+  if (lap.find_first_not_of('\0') == BytesView::npos) return records;
 
-    auto more = UnpackVersioned<std::vector<JournalRecord>>(kJournalVersion, "the block journal",
-                                                            group.substr(sizeof header));
-    std::ranges::move(more, std::back_inserter(records));
-    lap = header.lap;
-    file.remove_prefix(size);
+  // Each group is found by its lap, so that a damaged one does not take the later ones with it.
+  for (size_t found = kLapAt; found != BytesView::npos;) {
+    const BytesView rest = file.substr(found - kLapAt);
+    GroupHeader header;
+    std::memcpy(&header, rest.data(), sizeof header);
+    const size_t size = sizeof header + header.size;
+    const bool intact =
+        size <= rest.size() && header.checksum == GroupChecksum(rest.substr(0, size));
+    if (intact) {
+      auto more = UnpackVersioned<std::vector<JournalRecord>>(
+          kJournalVersion, "the block journal", rest.substr(sizeof header, header.size));
+      std::ranges::move(more, std::back_inserter(records));
+    }
+    found = file.find(lap, found + (intact ? size : sizeof header));
   }
   return records;
 }

@@ -122,9 +122,9 @@ void Recipe::RunPadded(std::span<const char* const> in, std::span<char* const> o
 std::vector<Part> Coder::PartsOf(BlockSet blocks) const {
   std::vector<Part> parts;
   parts.reserve(blocks.count() * parts_);
-  for (uint8_t block = 0; block < code_.width(); ++block) {
-    for (uint8_t number = 0; blocks[block] && number < parts_; ++number) {
-      parts.push_back({block, number});
+  for (size_t block = 0; block < code_.width(); ++block) {
+    for (size_t number = 0; blocks[block] && number < parts_; ++number) {
+      parts.push_back({static_cast<uint8_t>(block), static_cast<uint8_t>(number)});
     }
   }
   return parts;

@@ -71,8 +71,8 @@ std::vector<Bytes> TableLayout::Encode(BytesView payload) const {
   copies.reserve(code_.width());
   for (size_t block = 0; block < code_.width(); ++block) {
     copies.push_back(block < code_.k ? LayOut(block, payload) : Bytes(copy_bytes(), '\0'));
-    for (uint8_t number = 0; number < coder_.parts(); ++number) {
-      parts.push_back(copies.back().data() + OffsetOf({0, number}, 0));
+    for (size_t number = 0; number < coder_.parts(); ++number) {
+      parts.push_back(copies.back().data() + number * rows_ * cell_bytes());
     }
   }
   if (code_.m > 0) {
