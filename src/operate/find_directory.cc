@@ -64,11 +64,12 @@ Task<std::optional<DirectorySnapshot>> FindDirectory(Network& network, std::vect
   }
   for (const auto& [extent, holders] : candidates) {
     const std::vector<Stripe> stripes = co_await Decode(network, holders, code, extent);
-    // With only its snapshot, nothing has relied on it, and the one before it still stands.
-    if (stripes.size() < 2) continue;
-    DirectorySnapshot directory = ReplayDirectory(stripes);
-    EndExtentAfter(directory.self, std::span(stripes).first(1));
-    co_return directory;
+    DirectoryReplay replay;
+    for (const Stripe& stripe : stripes) {
+      replay.Add(stripe);
+    }
+    // With no more than its snapshot, nothing has relied on it, and the one before it still stands.
+    if (replay.records() >= 2) co_return std::move(replay.directory());
   }
   if (any_copies) Fail(Fault::kCorrupt, "log {} has blocks, but no directory is left", Raw(log));
   co_return std::nullopt;

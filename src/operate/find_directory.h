@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/view.h"
-#include "partition/formats.h"
+#include "partition/directory_format.h"
 
 namespace harbor {
 

@@ -1,14 +1,26 @@
 #include "partition/directory.h"
 
+#include "cluster/placement.h"
+
 namespace harbor {
+namespace {
+
+// A longer stripe would keep the holders' other commits waiting.
+constexpr size_t kMaxStripeBytes = 1 * kMiB;
+// Byte for byte, edits take a few times longer to replay than a snapshot takes to read.
+constexpr uint64_t kSnapshotBytesPerEditByte = 4;
+
+}  // namespace
 
 Directory::Directory(Tenure& tenure, DirectoryState state, std::optional<Extent> inherited)
-    : tenure_(tenure), state_(std::move(state)), scope_(tenure.CloseOnError()) {
+    : tenure_(tenure),
+      state_(std::make_shared<DirectoryState>(std::move(state))),
+      scope_(tenure.CloseOnError()) {
   if (inherited) former_.push_back(std::move(*inherited));
 }
 
 Task<> Directory::Establish() {
-  co_await MoveToNewExtent(state_);
+  co_await MoveToNewExtent(Pack(std::vector<Edit>{}));
   scope_.Spawn(CommitEdits());
   scope_.Spawn(WatchHolders());
 }
@@ -37,11 +49,10 @@ Task<> Directory::CommitEdits() {
     for (Pending& pending : queue_) {
       edits.push_back(std::move(pending.edit));
     }
-    if (move_now_ || !co_await writer_->Append(PackStripe(edits))) {
-      co_await MoveOnceThereAreNodes(edits);
-    }
+    const Bytes record = Pack(edits);
+    if (move_now_ || !co_await AppendRecord(record)) co_await MoveOnceThereAreNodes(record);
     for (const Edit& edit : edits) {
-      std::vector<Holder> unused = state_.Apply(edit);
+      std::vector<Holder> unused = state_->Apply(edit);
       queue_.front().committed.Set(Done{});
       queue_.pop_front();
       if (!unused.empty()) tenure_.Release(std::move(unused));
@@ -50,13 +61,20 @@ Task<> Directory::CommitEdits() {
   }
 }
 
-Task<> Directory::MoveOnceThereAreNodes(const std::vector<Edit>& edits) {
-  DirectoryState next = state_;
-  for (const Edit& edit : edits) {
-    next.Apply(edit);
+size_t Directory::StripeBytes() const {
+  return std::min(tenure_.options.directory_bytes, kMaxStripeBytes);
+}
+
+Task<bool> Directory::AppendRecord(BytesView record) {
+  while (!record.empty()) {
+    if (!co_await writer_->Append(TakeDirectoryStripe(record, StripeBytes()))) co_return false;
   }
+  co_return true;
+}
+
+Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
   while (true) {
-    auto moved = co_await Try(MoveToNewExtent(next));
+    auto moved = co_await Try(MoveToNewExtent(edits));
     if (!moved.Is(Fault::kUnavailable)) {
       *moved;
       co_return;
@@ -65,17 +83,25 @@ Task<> Directory::MoveOnceThereAreNodes(const std::vector<Edit>& edits) {
   }
 }
 
-Task<> Directory::MoveToNewExtent(const DirectoryState& state) {
-  const auto snapshot = [&state](const Extent& self) {
-    return PackStripe(DirectorySnapshot{self, state});
-  };
-  do {
-    auto fresh = co_await tenure_.OpenExtent(StreamKind::kDirectory, {}, snapshot);
+Task<> Directory::MoveToNewExtent(BytesView edits) {
+  // Spares the packing while the caller waits for nodes.
+  PlaceNearSelf(tenure_.cluster);
+  // Only the caller changes the state, so it stands still.
+  const Bytes snapshot = co_await Blocking([state = state_] { return PackSnapshot(*state); });
+  while (true) {
+    BytesView rest;
+    const auto first_stripe = [&](const Extent& self) {
+      rest = snapshot;
+      return TakeDirectoryStripe(rest, StripeBytes(), self);
+    };
+    auto fresh = co_await tenure_.OpenExtent(StreamKind::kDirectory, {}, first_stripe);
     if (writer_) former_.push_back(writer_->extent());
     writer_ = std::move(fresh);
+    if (!co_await AppendRecord(rest)) continue;
     snapshot_bytes_ = writer_->extent().payload_bytes;
     co_await tenure_.claim.MovePointer(PackMeta(Pointer{writer_->extent()}));
-  } while (!co_await writer_->Append(PackStripe(std::vector<Edit>{})));
+    if (co_await AppendRecord(edits)) break;
+  }
   abandoned_ = move_now_ = false;
   for (Extent& extent : std::exchange(former_, {})) {
     tenure_.Release(std::move(extent.holders));
@@ -86,7 +112,8 @@ Task<> Directory::WatchHolders() {
   while (true) {
     co_await Sleep(250ms);
     const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
-    const bool too_long = edit_bytes > std::max(tenure_.options.directory_bytes, snapshot_bytes_);
+    const bool too_long = edit_bytes > std::max(tenure_.options.directory_bytes,
+                                                snapshot_bytes_ / kSnapshotBytesPerEditByte);
     if (move_now_ || !former_.empty() || !(too_long || abandoned_ || !writer_->Sound())) continue;
     // A move that cannot finish would stop edits that can still be committed here.
     if (!tenure_.FullWidth()) continue;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/formats.h"
+#include "partition/directory_format.h"
 #include "partition/tenure.h"
 #include "runtime/promise.h"
 
@@ -18,7 +18,7 @@ class Directory {
   Task<> Establish();
 
   // Only what is committed.
-  const DirectoryState& state() const { return state_; }
+  const DirectoryState& state() const { return *state_; }
   Signal& changed() { return changed_; }
 
   // Edits apply in the order given, and wait for as long as there are too few nodes. `drafts` are
@@ -39,13 +39,18 @@ class Directory {
 
   Task<> CommitEdits();
   Task<> WatchHolders();
-  Task<> MoveToNewExtent(const DirectoryState& state);
-  Task<> MoveOnceThereAreNodes(const std::vector<Edit>& edits);
+  // These commit `edits`, a packed list, in the new extent.
+  Task<> MoveToNewExtent(BytesView edits);
+  Task<> MoveOnceThereAreNodes(BytesView edits);
+  // Yields false if some stripe did not commit.
+  Task<bool> AppendRecord(BytesView record);
+  size_t StripeBytes() const;
 
   Tenure& tenure_;
-  DirectoryState state_;
+  const std::shared_ptr<DirectoryState> state_;  // Shared with the thread that packs it.
   std::unique_ptr<ExtentWriter> writer_;
-  // Extents that the pointer has named, until a later one is known to be in use.
+  // Its earlier extents, until a later one is known to be in use. Those with half a snapshot stay
+  // too, since `harbor recover` could not tell a half-deleted one from a damaged directory.
   std::vector<Extent> former_;
   uint64_t snapshot_bytes_ = 0;
   std::deque<Pending> queue_;

@@ -24,18 +24,30 @@ Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Dra
 }
 
 void DirectoryCatalog::ExpectTrimThrough(Position position) {
+  trim_expected_ = position;
+  fading_.reset();
+}
+
+bool DirectoryCatalog::Fading(const CopyId& extent) const {
+  if (!fading_) fading_ = FindFading();
+  return fading_->contains(extent);
+}
+
+std::set<CopyId> DirectoryCatalog::FindFading() const {
   const DirectoryState& state = directory_.state();
-  fading_.clear();
+  std::set<CopyId> fading;
   for (const Segment& segment : state.segments) {
-    if (segment.last > position) break;
-    fading_.insert(segment.extent);
+    if (segment.last > trim_expected_) break;
+    fading.insert(segment.extent);
   }
   for (size_t i = 0; i + 1 < state.checkpoints.size(); ++i) {
-    if (state.checkpoints[i + 1].low > position) break;
-    for (const auto& [name, file] : state.checkpoints[i].files) {
-      if (!state.files.contains(name)) fading_.insert(file.extents.begin(), file.extents.end());
+    if (state.checkpoints[i + 1].low > trim_expected_) break;
+    for (const auto& [name, file] : state.checkpoints[i].differences) {
+      if (!file || state.files.contains(name)) continue;
+      fading.insert(file->extents.begin(), file->extents.end());
     }
   }
+  return fading;
 }
 
 }  // namespace harbor

@@ -17,7 +17,7 @@ class DirectoryCatalog final : public Catalog {
   const std::map<CopyId, Extent>& sealed() const override { return directory_.state().extents; }
   std::vector<Extent> open() const override;
   void Abandon(const CopyId& extent) override;
-  bool Fading(const CopyId& extent) const override { return fading_.contains(extent); }
+  bool Fading(const CopyId& extent) const override;
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
   bool writable() const override { return tenure_.writable && !tenure_.closed; }
 
@@ -25,10 +25,13 @@ class DirectoryCatalog final : public Catalog {
   void ExpectTrimThrough(Position position);
 
  private:
+  std::set<CopyId> FindFading() const;
+
   Tenure& tenure_;
   Directory& directory_;
   LogWriter& writer_;
-  std::set<CopyId> fading_;
+  Position trim_expected_ = 0;
+  mutable std::optional<std::set<CopyId>> fading_;  // Found only when repair asks.
 };
 
 }  // namespace harbor

@@ -1,90 +1,128 @@
 #include "partition/directory_state.h"
 
-#include <set>
-
 namespace harbor {
 namespace {
 
-// What an edit has let go of.
-struct Loose {
-  std::vector<CopyId> extents;  // Perhaps still in a file or a checkpoint.
-  std::vector<Holder> copies;
+// The copies that an edit has let go of.
+using Loose = std::vector<Holder>;
 
-  void Add(const StoredFile& file) {
-    extents.insert(extents.end(), file.extents.begin(), file.extents.end());
+void Add(Loose& loose, const std::vector<Holder>& holders) {
+  loose.insert(loose.end(), holders.begin(), holders.end());
+}
+
+void Use(DirectoryState& state, const StoredFile& file) {
+  if (!file.extents.empty()) ++state.table_uses[file.extents.front()];
+}
+
+void LetGo(DirectoryState& state, const std::optional<StoredFile>& file, Loose& loose) {
+  if (!file || file->extents.empty() || --state.table_uses.at(file->extents.front()) > 0) return;
+  state.table_uses.erase(file->extents.front());
+  for (const CopyId& id : file->extents) {
+    Add(loose, state.extents.extract(id).mapped().holders);
   }
-  void Add(const Checkpoint& checkpoint) {
-    for (const auto& [name, file] : checkpoint.files) {
-      Add(file);
-    }
+}
+
+void LetGo(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
+  for (const auto& [name, file] : checkpoint.differences) {
+    LetGo(state, file, loose);
   }
-  void Add(const std::vector<Holder>& holders) {
-    copies.insert(copies.end(), holders.begin(), holders.end());
-  }
-};
+}
+
+std::optional<StoredFile> Exchange(StoredFiles& files, const std::string& name,
+                                   std::optional<StoredFile> file) {
+  auto before = files.extract(name);
+  if (file) files[name] = std::move(*file);
+  if (before.empty()) return std::nullopt;
+  return std::move(before.mapped());
+}
+
+// Tells the newest checkpoint what a file was before a change, unless it knows an earlier form.
+void Remember(DirectoryState& state, const std::string& name, std::optional<StoredFile> before,
+              Loose& loose) {
+  if (state.checkpoints.empty()) return LetGo(state, before, loose);
+  auto& differences = state.checkpoints.back().differences;
+  const auto [known, added] = differences.try_emplace(name);
+  if (added) std::swap(known->second, before);
+  LetGo(state, before, loose);
+  if (!known->second && !state.files.contains(name)) differences.erase(known);
+}
+
+void SetFile(DirectoryState& state, const std::string& name, std::optional<StoredFile> file,
+             Loose& loose) {
+  if (file) Use(state, *file);
+  Remember(state, name, Exchange(state.files, name, std::move(file)), loose);
+}
 
 void ApplyRoll(DirectoryState& state, const Edit::Roll& roll, Loose& loose) {
   if (roll.sealed) {
-    state.extents[roll.sealed->id] = *roll.sealed;
-    if (roll.segment.empty()) {
-      loose.extents.push_back(roll.sealed->id);
-    } else {
-      HARBOR_CHECK(roll.segment.first == state.SealedEnd().position + 1);
-      state.segments.push_back(roll.segment);
-    }
+    state.PushSegment(*roll.sealed, roll.segment);
+    if (roll.segment.empty()) Add(loose, roll.sealed->holders);
   }
-  if (state.spare && state.spare->id != roll.open.id) loose.Add(state.spare->holders);
+  if (state.spare && state.spare->id != roll.open.id) Add(loose, state.spare->holders);
   state.open = roll.open;
   state.spare = roll.spare;
 }
 
 void ApplyWrite(DirectoryState& state, const Edit::WriteFile& write, Loose& loose) {
-  StoredFile& file = state.files[write.name];
-  if (!write.append) loose.Add(std::exchange(file, {}));
-  file.small += write.small;
-  file.size += write.small.size();
+  const auto found = state.files.find(write.name);
+  if (write.append && found != state.files.end()) {
+    StoredFile& file = found->second;
+    HARBOR_CHECK(file.extents.empty() && write.extents.empty());
+    if (!state.checkpoints.empty())
+      state.checkpoints.back().differences.try_emplace(write.name, file);
+    file.small += write.small;
+    file.size += write.small.size();
+    return;
+  }
+  StoredFile file{.small = write.small, .size = write.small.size()};
+  file.extents.reserve(write.extents.size());
   for (const Extent& extent : write.extents) {
     state.extents[extent.id] = extent;
     file.extents.push_back(extent.id);
     file.size += extent.payload_bytes;
   }
+  SetFile(state, write.name, std::move(file), loose);
 }
 
 void ApplyMove(DirectoryState& state, const Edit::MoveFile& move, Loose& loose) {
-  auto found = state.files.extract(move.from);
-  if (found.empty()) return;
-  if (move.to) std::swap(state.files[*move.to], found.mapped());
-  loose.Add(found.mapped());
+  const auto found = state.files.find(move.from);
+  if (found == state.files.end() || move.to == move.from) return;
+  if (move.to) SetFile(state, *move.to, found->second, loose);
+  SetFile(state, move.from, std::nullopt, loose);
 }
 
 void ApplyReplace(DirectoryState& state, const Edit::ReplaceHolder& replace, Loose& loose) {
   Holder unused = replace.holder;
   const auto found = state.extents.find(replace.extent);
   if (found != state.extents.end()) std::swap(found->second.holders.at(replace.index), unused);
-  loose.copies.push_back(unused);
+  loose.push_back(unused);
 }
 
-void ApplyCheckpoint(DirectoryState& state, Checkpoint checkpoint, Loose& loose) {
+void ApplyCheckpoint(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
   if (state.checkpoints.size() == DirectoryState::kMaxCheckpoints) {
-    loose.Add(state.checkpoints.back());
+    Checkpoint dropped = std::move(state.checkpoints.back());
     state.checkpoints.pop_back();
+    for (auto& [name, file] : dropped.differences) {
+      Remember(state, name, std::move(file), loose);
+    }
   }
-  checkpoint.files = state.files;
-  state.checkpoints.push_back(std::move(checkpoint));
+  state.checkpoints.push_back(checkpoint);
 }
 
 void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
   if (trim.settings_version != state.settings.version || state.rewind_to) return;
   HARBOR_CHECK(trim.checkpoints < state.checkpoints.size());
   for (uint32_t i = 0; i < trim.checkpoints; ++i) {
-    loose.Add(state.checkpoints.front());
+    LetGo(state, state.checkpoints.front(), loose);
     state.checkpoints.pop_front();
   }
   HARBOR_CHECK(trim.through <= state.checkpoints.front().low);
   while (!state.segments.empty() && state.segments.front().last <= trim.through) {
     const Segment& segment = state.segments.front();
+    const Extent extent = std::move(state.extents.extract(segment.extent).mapped());
     state.trimmed = {segment.last, segment.last_time_ms};
-    loose.extents.push_back(segment.extent);
+    state.log_bytes -= extent.payload_bytes;
+    Add(loose, extent.holders);
     state.segments.pop_front();
   }
   state.history.ForgetBefore(state.trimmed.position);
@@ -105,36 +143,57 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
     HARBOR_CHECK(SealedEnd().position == 0);
     trimmed = *edit.start_after;
     for (const Checkpoint& checkpoint : std::exchange(checkpoints, {})) {
-      loose.Add(checkpoint);
+      LetGo(*this, checkpoint, loose);
     }
   }
   if (edit.seed) seed = *edit.seed;
   if (edit.checkpoint) ApplyCheckpoint(*this, *edit.checkpoint, loose);
   if (edit.trim) ApplyTrim(*this, *edit.trim, loose);
   if (edit.rewind_to) rewind_to = edit.rewind_to;
-  loose.Add(DropUnused(loose.extents));
-  return std::move(loose.copies);
+  return loose;
 }
 
-std::vector<Holder> DirectoryState::DropUnused(std::span<const CopyId> candidates) {
-  std::set<CopyId> unused(candidates.begin(), candidates.end());
-  if (unused.empty()) return {};
-  const auto keep = [&unused](const StoredFiles& held) {
-    for (const auto& [name, file] : held) {
-      for (const CopyId& id : file.extents) {
-        unused.erase(id);
-      }
+void DirectoryState::PushSegment(const Extent& extent, const Segment& segment) {
+  if (segment.empty()) return;
+  HARBOR_CHECK(segment.first == SealedEnd().position + 1);
+  extents[extent.id] = extent;
+  segments.push_back(segment);
+  log_bytes += extent.payload_bytes;
+}
+
+Extent DirectoryState::PopSegment() {
+  Extent extent = std::move(extents.extract(segments.back().extent).mapped());
+  segments.pop_back();
+  log_bytes -= extent.payload_bytes;
+  return extent;
+}
+
+void DirectoryState::RestoreCheckpoint(Position last) {
+  Loose left_to_the_sweep;
+  while (true) {
+    HARBOR_CHECK(!checkpoints.empty());
+    for (auto& [name, file] : std::exchange(checkpoints.back().differences, {})) {
+      LetGo(*this, Exchange(files, name, std::move(file)), left_to_the_sweep);
     }
-  };
-  keep(files);
+    if (checkpoints.back().high.position <= last) return;
+    checkpoints.pop_back();
+  }
+}
+
+void DirectoryState::Recount() {
+  log_bytes = 0;
+  for (const Segment& segment : segments) {
+    log_bytes += extents.at(segment.extent).payload_bytes;
+  }
+  table_uses.clear();
+  for (const auto& [name, file] : files) {
+    Use(*this, file);
+  }
   for (const Checkpoint& checkpoint : checkpoints) {
-    keep(checkpoint.files);
+    for (const auto& [name, file] : checkpoint.differences) {
+      if (file) Use(*this, *file);
+    }
   }
-  Loose loose;
-  for (const CopyId& id : unused) {
-    if (auto extent = extents.extract(id)) loose.Add(extent.mapped().holders);
-  }
-  return std::move(loose.copies);
 }
 
 Applied DirectoryState::SealedEnd() const {

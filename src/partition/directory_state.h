@@ -38,8 +38,10 @@ struct Checkpoint {
   Position low = 0;
   Applied high;
   WallMs taken_ms = 0;
-  StoredFiles files;
-  MSGPACK_DEFINE(low, high, taken_ms, files);
+  // The files that differ in the next checkpoint, or in the present, as they were in this one.
+  // Empty for one that did not exist.
+  std::map<std::string, std::optional<StoredFile>> differences;
+  MSGPACK_DEFINE(low, high, taken_ms, differences);
 };
 
 // A copy that began from another cluster's rows instead of from the first entry.
@@ -113,6 +115,7 @@ struct Edit {
                  origin, start_after, seed, rewind_to);
 };
 
+// An edit costs in proportion to what it changes, however many files and extents there are.
 struct DirectoryState {
   static constexpr size_t kMaxCheckpoints = 3;
 
@@ -129,14 +132,25 @@ struct DirectoryState {
   std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
   std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
 
+  // These follow from the rest, and are not stored.
+  uint64_t log_bytes = 0;  // Of the segments.
+  // For each table, by its first extent: how many files and checkpoints' differences name it.
+  std::map<CopyId, uint32_t> table_uses;
+
   // Yields the copies that nothing needs any more.
   std::vector<Holder> Apply(const Edit& edit);
-  // Forgets those of the `candidates` that no file or checkpoint has, and yields their copies.
-  std::vector<Holder> DropUnused(std::span<const CopyId> candidates);
+  // Does nothing for a segment with no entries.
+  void PushSegment(const Extent& extent, const Segment& segment);
+  Extent PopSegment();
+  // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
+  void RestoreCheckpoint(Position last);
+  // Sets the fields that are not stored.
+  void Recount();
   // The last entry of the sealed extents.
   Applied SealedEnd() const;
 
-  MSGPACK_DEFINE(settings, history, origin, seed, extents, trimmed, segments, open, spare, files,
+  // The extents are stored apart, in a denser form.
+  MSGPACK_DEFINE(settings, history, origin, seed, trimmed, segments, open, spare, files,
                  checkpoints, rewind_to);
 };
 

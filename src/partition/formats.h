@@ -1,20 +1,12 @@
 #pragma once
 
-// The payloads of directory and log stripes, and the pointer in etcd. See docs/formats.md.
+// The payloads of log stripes, and the pointer in etcd. See docs/formats.md.
 
 #include "partition/chunk.h"
 #include "partition/directory_state.h"
 #include "stream/extent_reader.h"
 
 namespace harbor {
-
-// Stripe 0 of a directory extent. Each later stripe is a list of edits. Stripe 1 is written once
-// the pointer has moved here, which lets the pointer be rebuilt from the blocks.
-struct DirectorySnapshot {
-  Extent self;
-  DirectoryState state;
-  MSGPACK_DEFINE(self, state);
-};
 
 // A stripe of a log extent. Stripe 0 is empty: it opens the extent on its holders.
 struct LogStripe {
@@ -64,9 +56,6 @@ template <class T>
 T UnpackStripe(const Stripe& stripe) {
   return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe", stripe.payload);
 }
-
-// The state that a directory extent's stripes add up to.
-DirectorySnapshot ReplayDirectory(std::span<const Stripe> stripes);
 
 // Makes `segment` cover the next chunk too.
 void Extend(Segment& segment, const Chunk& chunk);

@@ -127,10 +127,7 @@ Task<Position> Log::LastBefore(WallMs time_ms) {
 
 uint64_t Log::stored_bytes() const {
   const DirectoryState& state = directory_.state();
-  uint64_t bytes = 0;
-  for (const Segment& segment : state.segments) {
-    bytes += state.extents.at(segment.extent).payload_bytes;
-  }
+  uint64_t bytes = state.log_bytes;
   for (const LogExtent& unsealed : writer_.unsealed()) {
     if (!state.extents.contains(unsealed.extent.id)) bytes += unsealed.extent.payload_bytes;
   }

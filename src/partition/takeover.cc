@@ -38,13 +38,6 @@ Pointer::End EndOf(const Stripes& stripes) {
   return end;
 }
 
-void AddSegment(DirectoryState& state, const Extent& extent, const Segment& segment) {
-  if (segment.empty()) return;
-  HARBOR_CHECK(segment.first == state.SealedEnd().position + 1);
-  state.extents[extent.id] = extent;
-  state.segments.push_back(segment);
-}
-
 void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes) {
   Segment segment = SegmentAfter(extent.id, state.SealedEnd());
   for (const Stripe& stripe : stripes) {
@@ -53,13 +46,7 @@ void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> str
     }
   }
   EndExtentAfter(extent, stripes);
-  AddSegment(state, extent, segment);
-}
-
-Extent PopSegment(DirectoryState& state) {
-  Extent extent = std::move(state.extents.extract(state.segments.back().extent).mapped());
-  state.segments.pop_back();
-  return extent;
+  state.PushSegment(extent, segment);
 }
 
 Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::Ends> recorded) {
@@ -82,7 +69,7 @@ Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::End
     open.length = before->length;
     open.payload_bytes = before->payload_bytes;
     open.stripes = before->stripes;
-    AddSegment(state, open, before->segment);
+    state.PushSegment(open, before->segment);
     SealAfter(state, *spare, stripes);
   } else {
     stripes = std::move(*(co_await open_stripes.Next())->result);
@@ -97,9 +84,10 @@ Task<Inheritance> Inherit(Tenure& tenure) {
   if (tenure.claim.pointer().empty()) co_return found;
   const auto pointer = UnpackMeta<Pointer>(tenure.claim.pointer());
   const Pointer::End* recorded_end = pointer.ends ? &pointer.ends->directory : nullptr;
-  const Stripes stripes = co_await Recover(tenure, pointer.directory, recorded_end);
+  Stripes stripes = co_await Recover(tenure, pointer.directory, recorded_end);
   found.pointer = {pointer.directory, Pointer::Ends{.directory = EndOf(stripes)}};
-  found.state = ReplayDirectory(stripes).state;
+  found.state =
+      co_await Blocking([stripes = std::move(stripes)] { return ReplayDirectory(stripes).state; });
   co_await RecoverLog(tenure, found, pointer.ends);
   co_return found;
 }
@@ -107,7 +95,7 @@ Task<Inheritance> Inherit(Tenure& tenure) {
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
 std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
-  const Extent extent = PopSegment(state);
+  const Extent extent = state.PopSegment();
   std::vector<Chunk> tail;
   size_t kept = stripes.size();
   while (tail.empty() || tail.front().first > last) {
@@ -127,19 +115,9 @@ Task<std::vector<Chunk>> Rewind(Tenure& tenure, DirectoryState& state, Position 
     state = {.settings = state.settings};
     co_return {};
   }
-  while (state.checkpoints.size() > 1 && state.checkpoints.back().high.position > last) {
-    state.checkpoints.pop_back();
-  }
-  HARBOR_CHECK(state.checkpoints.back().high.position <= last);
-  state.files = state.checkpoints.back().files;
-  std::vector<CopyId> tables;
-  for (const auto& [id, extent] : state.extents) {
-    if (id.kind == StreamKind::kTable) tables.push_back(id);
-  }
-  state.DropUnused(tables);
-
+  state.RestoreCheckpoint(last);
   while (!state.segments.empty() && state.segments.back().first > last) {
-    PopSegment(state);
+    state.PopSegment();
   }
   if (state.segments.empty()) co_return {};
   const Extent extent = state.extents.at(state.segments.back().extent);

@@ -86,11 +86,10 @@ Task<> Trimmer::FlushNowAndThen() {
 bool Trimmer::FilesMovedOn() const {
   const DirectoryState& state = directory_.state();
   const Checkpoint& newest = state.checkpoints.back();
-  const auto same_name = [](const auto& one, const auto& other) {
-    return one.first == other.first;
+  const auto came_or_went = [&state](const auto& difference) {
+    return difference.second.has_value() != state.files.contains(difference.first);
   };
-  return applier_.flushed() > newest.low ||
-         !std::ranges::equal(state.files, newest.files, same_name);
+  return applier_.flushed() > newest.low || std::ranges::any_of(newest.differences, came_or_went);
 }
 
 Task<> Trimmer::TakeCheckpoint() {

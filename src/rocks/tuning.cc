@@ -72,6 +72,8 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   options.max_bytes_for_level_base = 4 * buffer_bytes;
   // By default a table and its index just fit in three extents.
   options.target_file_size_base = buffer_bytes * 7 / 8;
+  // Larger ones further down keep the manifest short and the opening quick, at terabytes.
+  options.target_file_size_multiplier = 2;
   return options;
 }
 

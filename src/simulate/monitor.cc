@@ -51,24 +51,23 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
   }
   const auto stripe = DecodeFullWidth(site.plan().code, {copy, append.offset}, copies);
   partial.erase({copy, append.offset});
-  if (stripe) SawStripe(site, copy.log, *stripe, copy.kind);
+  if (stripe) SawStripe(site, copy.log, *stripe, copy);
 }
 
-void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind kind) {
+void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
   Position& through = Stored(site, log).through;
-  if (kind == StreamKind::kLog) {
+  if (extent.kind == StreamKind::kLog) {
     for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
       spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
       if (chunk.first <= through + 1) through = std::max(through, chunk.last);
     }
-  } else if (stripe.offset == 0) {
-    const DirectoryState state = UnpackStripe<DirectorySnapshot>(stripe).state;
-    if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
-  } else {
-    for (const Edit& edit : UnpackStripe<std::vector<Edit>>(stripe)) {
-      if (edit.start_after) SawSeed(site, log, edit.start_after->position);
-    }
+    return;
   }
+  DirectoryReplay& replay = Stored(site, log).directories[extent];
+  if (stripe.offset != replay.offset()) return;  // A repeat.
+  replay.Add(stripe);
+  const DirectoryState& state = replay.directory().state;
+  if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
 }
 
 // A copy that began from a seed has the entries before it in tables.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/directory_state.h"
+#include "partition/directory_format.h"
 #include "simulate/site.h"
 #include "stream/extent_reader.h"
 
@@ -33,10 +33,11 @@ class Monitor {
     std::vector<Peer> peers;  // That bound it when `first` was noted.
     // The blocks of stripes that some holders have yet to confirm, by node.
     std::map<std::pair<CopyId, uint64_t>, std::map<std::string, Bytes>> partial;
+    std::map<CopyId, DirectoryReplay> directories;
   };
 
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
-  void SawStripe(Site& site, LogId log, const Stripe& stripe, StreamKind kind);
+  void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
   void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);

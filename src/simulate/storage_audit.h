@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/formats.h"
+#include "partition/directory_format.h"
 #include "simulate/site.h"
 
 namespace harbor::simulate {
