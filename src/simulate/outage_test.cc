@@ -84,8 +84,10 @@ TEST(Outage, FullPrimaryRefusesWritesButReadsShipsAndRecoversByItself) {
   scenario.world().fabric().Cut("primary", "dr");
   const Position last = scenario.Write(500);
   scenario.Checkpoint(primary);
-  // Just inside the reserve, so that trimming the backlog is enough to leave it.
-  LeaveFree(primary, scenario.plan().options.blocks.disk_reserve - 1);
+  // Far enough inside the reserve that trimming the backlog leaves it, and dropping the directory's
+  // old edits, as a move does, does not.
+  const uint64_t backlog = scenario.Status(primary).log_bytes;
+  LeaveFree(primary, scenario.plan().options.blocks.disk_reserve - backlog / 4);
   scenario.Await("a refusal",
                  [&] { return scenario.TryOnce(primary, kBlindWrite).Is(Fault::kNoSpace); });
   scenario.RunFor(10s);
