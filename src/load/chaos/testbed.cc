@@ -41,7 +41,8 @@ std::string TakeText(int file) {
 }
 
 bool IsCrashReport(std::string_view line) {
-  for (const char* sign : {"Sanitizer", "runtime error:", "heck failed", "terminate called"}) {
+  for (const char* sign :
+       {"Sanitizer", "runtime error:", "heck failed", "terminate called", "Assertion `"}) {
     if (line.find(sign) != std::string_view::npos) return true;
   }
   return false;

@@ -1,0 +1,35 @@
+# Checking histories from real processes
+
+**Problem.** `harbor chaos` must decide linearizability for runs in which thousands of writes have no reply.
+
+**Options.** A search over orders grows exponentially with the writes whose outcome is unknown, since each stays open
+for ever. Taking the order from `HARBOR.LOG` would trust the server under test, and would forbid trimming. So the
+workload reveals the order instead: an `INCR` or `APPEND` returns the version that it made, and registers get values
+that are all different. Each check is then a sort. A unit test compares the counter and register checks with an
+exhaustive search on 100,000 small random histories.
+
+**Does it see anything?** Four bugs from `tools/plant_bugs.py` were built into the server, each for one run of 60 s
+with seed 1, on a shared machine.
+
+| Planted bug | Result |
+| --- | --- |
+| Trim above the watermark | Caught in the first round. |
+| No duplicate check at the sink | Caught in the third round. |
+| No proof of ownership before a read | Missed, then caught in the first round after the change below. |
+| No fence | Missed both times. The simulator catches it. |
+
+The guess was that clients which sometimes pick a random node would meet a paused former owner often enough. They
+did not. Now some clients wait for a handoff, write through the new owner, and at once call the former one over a
+connection that it had already accepted.
+
+The first long run also showed that clients pile up behind paused nodes: 5,082 handoffs came with only 66,000
+recorded writes. A client now leaves a silent node alone for half a second.
+
+**What it found.** Nodes aborted inside RocksDB 7.8, twice in three runs. When it ingests a table it reads the first
+and the last block and checks neither result, and here those reads cross the network and fail when a log closes. With
+failures injected into bare RocksDB, losing the last block gave the same abort, and losing the first made it accept
+the table and then find none of its keys. The simulator cannot see this, since it replaces RocksDB.
+
+**ThreadSanitizer.** Debian's RocksDB is not instrumented, so its own `memcmp` calls are reported. Suppressing calls
+from that library also hides its mutexes, and gave false races in our file system. `ignore_noninstrumented_modules`
+keeps the mutexes.
