@@ -141,6 +141,11 @@ void Ledger::Fork(Epoch epoch, std::optional<Position> kept) {
   floor_ = floor;
 }
 
+void Ledger::Accompany(const Ledger& source) {
+  timeline_ = source.timeline_;
+  ++branch_;
+}
+
 void Ledger::Follow(Epoch epoch, std::shared_ptr<Timeline> timeline) {
   if (std::exchange(going_back_, false)) expired_.clear();
   timeline_ = std::move(timeline);

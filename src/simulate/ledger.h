@@ -63,6 +63,8 @@ class Ledger {
   void Fork(Epoch epoch, std::optional<Position> kept);
   // From `epoch` on this copy has dropped what `timeline` lacks, and follows it.
   void Follow(Epoch epoch, std::shared_ptr<Timeline> timeline);
+  // This copy is a prefix of one that has just forked, and goes with it.
+  void Accompany(const Ledger& source);
   // Whether an owner is from before the last Fork or Follow.
   bool Superseded(Epoch epoch) const { return epoch < first_epoch_; }
 

@@ -137,7 +137,7 @@ void Monitor::CheckTrims(Site& site, Node& node) {
     if (!served || status.first < stored.first) continue;
     const bool trimmed = std::exchange(stored.first, status.first) < status.first;
     for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
-      if (!trimmed) break;
+      if (!trimmed || excused_) break;
       RequireFullWidth(deployment_.site(peer.name), status.id, status.first - 1,
                        "a trim at its source");
     }

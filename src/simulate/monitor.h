@@ -20,7 +20,7 @@ class Monitor {
   Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
   void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
 
-  // Watermarks may fall, and promise nothing, while an operator takes a cluster back.
+  // Watermarks may fall, and promise nothing, while an operator drops a peer or takes one back.
   void ExcuseWatermarks(bool excused);
   // The position that the log was last told to go back to, if it was.
   std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }

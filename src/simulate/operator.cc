@@ -82,6 +82,13 @@ Task<> Operator::AddPeer(Site& site, Peer peer) {
   co_await harbor::AddPeer(console, std::move(peer));
 }
 
+Task<> Operator::RemovePeer(Site& site, std::string name) {
+  Console console(site);
+  Result<> removed = co_await Try(harbor::RemovePeer(console, std::move(name)));
+  // An earlier run may have done it.
+  if (!removed.Is(Fault::kNotFound)) *removed;
+}
+
 Task<> Operator::Verify(Site& site, Site& peer) {
   Console ours(site);
   Console theirs(peer);
@@ -147,6 +154,7 @@ void Operator::BranchOff(Site& site, const Change& change) {
     const auto kept = std::exchange(deployment_.monitor().Rewind(site, log), std::nullopt);
     if (change.promoting) {
       ledger.Fork(epoch, kept);
+      if (deployment_.sites().size() == 3) deployment_.site("far").ledger(log).Accompany(ledger);
     } else {
       ledger.Follow(epoch, change.primary->ledger(log).timeline());
     }

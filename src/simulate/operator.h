@@ -14,10 +14,12 @@ class Operator {
   explicit Operator(Deployment& deployment);
   ~Operator();
 
+  // Only for either site of a pair, or the middle of a chain or ring.
   Task<> Promote(Site& site, bool consistent);
   Task<> Switchover(Site& from, Site& to);
   Task<> Rejoin(Site& site, Site& primary, bool reseed);
   Task<> AddPeer(Site& site, Peer peer);
+  Task<> RemovePeer(Site& site, std::string name);
   // It is a violation if it finds a difference.
   Task<> Verify(Site& site, Site& peer);
   Task<> Recover(Site& site, std::vector<Member> nodes);

@@ -78,6 +78,8 @@ Plan DrawPlan(sim::Rng& rng) {
     last.code = {10, 4};
     last.nodes = rng.Between(14, 18);
   }
+  // Enough nodes that some learn the view from relays.
+  if (!several_peers && rng.Chance(0.005)) last.nodes = 30;
   if (several_peers && last.ships_to.empty() && rng.Chance(0.5)) last.filter = {{"a"}};
   if (plan.sites.size() == 2 && rng.Chance(0.5)) {
     last.ships_to.clear();
@@ -85,7 +87,13 @@ Plan DrawPlan(sim::Rng& rng) {
     if (rng.Chance(0.3)) last.filter = {{"a"}};
   }
   plan.logs = rng.OneOf({1, 1, 1, 2, 3});
+  if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);
+  if (rng.Chance(0.02)) {
+    plan.large_value_bytes = 600 * kKiB;
+    plan.engine.part_bytes = 2 * kMiB;
+    plan.options.blocks.disk_reserve = 64 * kMiB;
+  }
   return plan;
 }
 

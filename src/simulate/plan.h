@@ -18,6 +18,8 @@ struct SitePlan {
 struct Plan {
   std::vector<SitePlan> sites;
   uint32_t logs = 1;
+  uint64_t ship_bytes_per_second = 0;
+  size_t large_value_bytes = 12000;  // At most. One value in fifty is large.
   CoreOptions options;
   MemoryEngineOptions engine;
 };

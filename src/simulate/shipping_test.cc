@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "mirror/messages.h"
 #include "simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -163,6 +164,78 @@ TEST(Shipping, ReplayingEveryOldBatchChangesNothing) {
     (void)scenario.Attempt(scenario.primary().admin().network().Send(sink, method, body, {}).Get());
   }
   EXPECT_EQ(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+TEST(Shipping, SinkRefusesAGapAndAForkOfEqualLength) {
+  Plan plan = MakePlan();
+  plan.options.partition.heartbeat_interval = 24h;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write(3));
+  std::optional<Batch> next;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method != Batch::kMethod || message.from.site != "primary") return Fate{};
+    next = Unpack<Batch>(message.request);
+    return Fate{.lost = true};
+  };
+  const Position last = scenario.Write();
+  ASSERT_TRUE(scenario.RunUntil([&] { return next.has_value(); }, 1s));
+  scenario.intercept = nullptr;
+  const auto offer = [&](const Batch& batch) {
+    const Address sink = scenario.Owner(scenario.dr()).machine.address();
+    return scenario.Attempt(scenario.primary().admin().network().Call(sink, batch));
+  };
+
+  Batch gap = *next;
+  gap.chunk.first = gap.chunk.last = last + 1;
+  EXPECT_TRUE(offer(gap).Is(Fault::kRefused));
+  Batch fork = *next;
+  fork.term_before = fork.term.id = TermId{2};
+  EXPECT_TRUE(offer(fork).Is(Fault::kRefused));
+  EXPECT_EQ(scenario.Status(scenario.dr()).last, last - 1);
+  EXPECT_EQ(offer(*next)->last, last);
+}
+
+class LargestEntry final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    Bytes value(kMaxValueBytes - 64, '\0');
+    std::ranges::generate(value, [rng = sim::Rng(1)]() mutable { return rng.Next(); });
+    transaction.SetString("a0", value, 0);
+    transaction.SetString("b0", value, 0);
+    transaction.EndEntry();
+  }
+};
+
+TEST(Shipping, CarriesTheLargestEntryThroughAHandoff) {
+  Plan plan = MakePlan();
+  plan.engine.part_bytes = 16 * kMiB;
+  Scenario scenario(plan);
+  scenario.Write();
+  scenario.world().fabric().Cut("primary", "dr");
+  Node& owner = scenario.Owner(scenario.primary());
+  const auto submit = [&] {
+    const auto entered = owner.machine.Enter();
+    return owner.Find(kLog)->Submit(std::make_shared<LargestEntry>());
+  };
+  const Position last = *scenario.Attempt(owner.machine.Call(submit().Get()));
+  owner.machine.Crash();
+  scenario.world().fabric().Heal();
+  scenario.AwaitWatermark(last);
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+}
+
+TEST(Shipping, ResumesAfterMoreHandoffsThanTermsAreRemembered) {
+  Scenario scenario;
+  BuildBacklog(scenario, 1);
+  for (size_t handoffs = 0; handoffs < 600; ++handoffs) {
+    if (handoffs == 300) scenario.Finish();
+    scenario.primary().Boot(scenario.Owner(scenario.primary()));
+    scenario.Write();
+  }
+  scenario.Finish();
+  AwaitTrimmed(scenario, scenario.primary());
+  scenario.dr().Boot(scenario.Owner(scenario.dr()));
   scenario.Finish();
 }
 

@@ -129,7 +129,9 @@ void Site::PausePeers(bool paused) {
 
 Peer Site::PeerFor(const std::string& site) const {
   const SitePlan& plan = *std::ranges::find(deployment_.plan().sites, site, &SitePlan::name);
-  Peer peer{.name = site, .filter = plan.filter};
+  Peer peer{.name = site,
+            .filter = plan.filter,
+            .bytes_per_second = deployment_.plan().ship_bytes_per_second};
   for (size_t number = 0; number < plan.nodes; ++number) {
     peer.addresses.push_back(NodeName(site, number) + ":2");
   }

@@ -5,7 +5,7 @@
 namespace harbor::simulate {
 namespace {
 
-constexpr size_t kWholeCopy = 4 * kMiB;
+constexpr size_t kWholeCopy = kMaxMessageBytes;
 
 std::string NameOf(const CopyId& id) {
   return fmt::format("{}/{}-{}.{}", Raw(id.log), Raw(id.epoch), id.serial, Raw(id.kind));

@@ -30,7 +30,9 @@ void Story::Tell() {
   do {
     const uint64_t draw = rng_.Below(100);
     Site* peer = draw < 25 ? PickWholePeer() : nullptr;
-    if (peer != nullptr && draw < 15 && deployment_.sites().size() == 2) {
+    if (peer != nullptr && draw < 2 && deployment_.sites().size() == 2) {
+      DropAndReseed(*peer);
+    } else if (peer != nullptr && draw < 16 && CanPromote()) {
       PromoteAndRejoin(*peer);
     } else if (peer != nullptr) {
       SwitchOver(*peer);
@@ -78,6 +80,13 @@ Site* Story::PickWholePeer() {
   return peer.filter.prefixes.empty() ? &deployment_.site(peer.name) : nullptr;
 }
 
+bool Story::CanPromote() {
+  const std::deque<Site>& sites = deployment_.sites();
+  const bool heads_a_line =
+      primary_ == &sites.front() && primary_->view().settings.peers.size() == 1;
+  return sites.size() == 2 || (sites.size() == 3 && heads_a_line);
+}
+
 void Story::RideOutFaults() {
   spdlog::info("EPISODE: faults");
   Faults faults(deployment_);
@@ -109,7 +118,7 @@ void Story::SwitchOver(Site& to) {
 }
 
 void Story::PromoteAndRejoin(Site& standby) {
-  const bool consistent = rng_.Chance(0.4);
+  const bool consistent = deployment_.sites().size() == 2 && rng_.Chance(0.4);
   spdlog::info("EPISODE: promotion of {}{}", standby.name(), consistent ? ", consistent" : "");
   Site& old = *std::exchange(primary_, &standby);
   Faults faults(deployment_);
@@ -155,6 +164,21 @@ void Story::Rejoin(Site& old, Faults& faults, bool may_need_seed) {
     if (may_need_seed && rng_.Chance(0.2)) reseed = true;
     return rejoin();
   });
+}
+
+void Story::DropAndReseed(Site& standby) {
+  spdlog::info("EPISODE: {} is dropped, and comes back", standby.name());
+  const auto remove = [&] { return operator_.RemovePeer(*primary_, standby.name()); };
+  Faults faults(deployment_);
+  StartLoadAndFaults(faults);
+  deployment_.monitor().ExcuseWatermarks(true);
+  Struggle("peer remove", remove);
+  faults.Heal();
+  operator_.Complete("peer remove", remove);
+  AwaitTrimmed(deployment_, *primary_);
+  Rejoin(standby, faults, /*may_need_seed=*/true);
+  Settle(deployment_, *primary_);
+  operator_.AuditExports(*primary_);
 }
 
 void Story::LoseEtcd(Site& site) {

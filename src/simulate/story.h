@@ -21,12 +21,14 @@ class Story {
   void Struggle(std::string_view name, const Operator::Verb& verb);
   // A peer of the primary that holds every key, or null.
   Site* PickWholePeer();
+  bool CanPromote();
 
   void RideOutFaults();
   void SwitchOver(Site& to);
   void PromoteAndRejoin(Site& standby);
   void Promote(Site& standby, Faults& faults, bool consistent);
   void Rejoin(Site& old, Faults& faults, bool may_need_seed);
+  void DropAndReseed(Site& standby);
   void LoseEtcd(Site& site);
   void Seed(Site& empty);
 

@@ -183,7 +183,7 @@ void Faults::Rot(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   bool in_journal = false;
   for (size_t flips = rng_.OneOf({1, 5, 40}); flips > 0; --flips) {
-    const std::string path = node.machine.drive().Rot("blocks/");
+    const std::string path = node.machine.drive().Rot();
     spdlog::debug("rot in {}", path);
     in_journal |= path.starts_with("blocks/journal");
   }
