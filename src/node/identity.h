@@ -13,7 +13,8 @@ struct Identity {
   ClusterId cluster{};
   std::string node;
   uint32_t generation = 0;  // It refuses epochs of earlier ones.
-  MSGPACK_DEFINE(cluster, node, generation);
+  bool blank = false;       // It took this from a recovery, and has not joined since.
+  MSGPACK_DEFINE(cluster, node, generation, blank);
 };
 
 // Empty for a new disk.

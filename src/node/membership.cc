@@ -36,9 +36,13 @@ Task<> Membership::TryToJoin() {
     view = co_await ReadView(cluster_.meta());
   }
   co_await CheckSettings(view.settings);
+  if (!identity_ && view.Find(self_.id()) == nullptr && co_await HoldsBlocks()) {
+    Fail(Fault::kUnavailable,
+         "this node has data, but etcd does not know it; run `harbor recover`");
+  }
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
   co_await Register(view, disk_is_new);
-  co_await Adopt(view.settings.id, view.settings.generation);
+  co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false);
   const std::string lineage = LineageKey(view.settings);
   view = co_await ReadView(cluster_.meta());
   if (LineageKey(view.settings) != lineage || view.Find(self_.id()) == nullptr) {
@@ -108,10 +112,13 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
   if (!outcome.applied) Fail(Fault::kUnavailable, "this node's record changed meanwhile");
 }
 
-Task<> Membership::Adopt(ClusterId cluster, uint32_t generation) {
+Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
   const auto turn = co_await saving_.Lock();
-  if (identity_ && identity_->cluster == cluster && identity_->generation >= generation) co_return;
-  const Identity identity{cluster, self_.name, generation};
+  if (identity_ && identity_->cluster == cluster) {
+    if (identity_->generation >= generation && identity_->blank == blank) co_return;
+    generation = std::max(generation, identity_->generation);
+  }
+  const Identity identity{cluster, self_.name, generation, blank};
   co_await SaveIdentity(disk_, identity);
   identity_ = identity;
   store_.RequireGeneration(generation);
@@ -141,14 +148,15 @@ Task<> Membership::AnnounceStop() {
 
 NodeIdentity Membership::Describe() const {
   const Identity identity = identity_.value_or(Identity{});
-  return {self_, identity.cluster, identity.generation};
+  return {self_, identity.cluster, identity.generation, identity.blank};
 }
 
 Task<Empty> Membership::Raise(RaiseGeneration request) {
   if (identity_ && identity_->cluster != request.cluster && co_await HoldsBlocks()) {
     Fail(Fault::kRefused, "node {} holds another cluster's data", self_.name);
   }
-  co_await Adopt(request.cluster, request.generation);
+  const bool blank = !identity_ || identity_->cluster != request.cluster || identity_->blank;
+  co_await Adopt(request.cluster, request.generation, blank);
   co_return {};
 }
 

@@ -35,7 +35,7 @@ class Membership {
   Task<> CheckSettings(const Settings& settings);
   Task<bool> HoldsBlocks();
   Task<> Register(const View& view, bool disk_is_new);
-  Task<> Adopt(ClusterId cluster, uint32_t generation);
+  Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank);
 
   Cluster& cluster_;
   std::shared_ptr<Disk> disk_;

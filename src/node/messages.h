@@ -132,7 +132,8 @@ struct NodeIdentity {
   Member member;
   ClusterId cluster{};  // 0 if it has never joined one.
   uint32_t generation = 0;
-  MSGPACK_DEFINE(member, cluster, generation);
+  bool blank = false;  // It knows the cluster only from a recovery.
+  MSGPACK_DEFINE(member, cluster, generation, blank);
 };
 
 // This and RaiseGeneration are answered even by a node that cannot join.

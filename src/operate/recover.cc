@@ -9,15 +9,20 @@ namespace {
 
 constexpr size_t kLogsAtOnce = 16;
 
-// Drops the nodes whose call failed. Throws if some stripe could have more than m blocks on them.
+// Moves the nodes whose call failed to `missing`.
 template <class Reply>
-void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>& answers, Code code,
+void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>& answers,
                    std::vector<Member>& missing) {
   std::vector<Member> answering;
   for (size_t i = 0; i < nodes.size(); ++i) {
     (answers[i].ok() ? answering : missing).push_back(nodes[i]);
   }
   nodes = std::move(answering);
+}
+
+// Throws if a missing node might have the newest blocks that are left of some stripe.
+void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Member>& emptied,
+                     Code code) {
   std::map<std::string, size_t> in_domain;
   std::vector<std::string> names;
   size_t blocks = 0;
@@ -25,9 +30,17 @@ void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>&
     names.push_back(node.name);
     if (++in_domain[node.domain] <= code.m) ++blocks;
   }
-  if (blocks > code.m || nodes.empty()) {
+  if (blocks > code.m) {
     Fail(Fault::kUnavailable, "all but {} nodes must be running, even if empty; no answer from {}",
          code.m, fmt::join(names, ", "));
+  }
+  for (const Member& node : emptied) {
+    if (++in_domain[node.domain] <= code.m) ++blocks;
+  }
+  if (blocks > code.m && !missing.empty()) {
+    Fail(Fault::kUnavailable,
+         "{} nodes have come back empty, so the others must be running too; no answer from {}",
+         emptied.size(), fmt::join(names, ", "));
   }
 }
 
@@ -82,20 +95,25 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
   auto identities = co_await CallAll(site, live, GetIdentity{});
-  KeepAnswering(live, identities, initial.code, missing);
+  KeepAnswering(live, identities, missing);
+  CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = co_await ClusterWithData(site, nodes, identities);
   uint32_t generation = 0;
+  std::vector<Member> emptied;
   for (auto& identity : identities) {
-    if (identity.ok()) generation = std::max(generation, identity->generation);
+    if (!identity.ok()) continue;
+    generation = std::max(generation, identity->generation);
+    if (identity->cluster != cluster || identity->blank) emptied.push_back(identity->member);
   }
   if (!force && before.settings.id == cluster && before.settings.generation >= generation) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
+  CheckFewMissing(missing, emptied, initial.code);
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
   generation = std::max(generation, before.settings.generation) + 1;
-  KeepAnswering(live, co_await CallAll(site, live, RaiseGeneration{cluster, generation}),
-                initial.code, missing);
+  KeepAnswering(live, co_await CallAll(site, live, RaiseGeneration{cluster, generation}), missing);
+  CheckFewMissing(missing, emptied, initial.code);
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
   const auto find = [&](size_t log) {
     return FindDirectory(site.network(), live, initial.code, static_cast<LogId>(log), epoch);

@@ -44,11 +44,13 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"paused peer", &Faults::PausePeer}};
   rng_.Shuffle(kinds_);
   kinds_.resize(rng_.OneOf<size_t>({3, 6, 12, kinds_.size()}));
-  if (limits == Limits::kAnyNumberOfWipes) {
+  if (limits != Limits::kDesign) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {
       return kind.second == &Faults::Rot || kind.second == &Faults::RollBack;
     });
+  }
+  if (limits == Limits::kAnyNumberOfWipes) {
     kinds_.insert(kinds_.end(), kinds_.size() / 2 + 1, {"wipe", &Faults::Wipe});
   }
   deployment.intercept = [this](const sim::Fabric::Message& message) { return Intercept(message); };
@@ -88,6 +90,7 @@ void Faults::Heal() {
 }
 
 bool Faults::MayLoseData(Site& site, const Node& node) {
+  if (limits_ == Limits::kLostEtcd && !etcd_lost_) return false;
   const auto is_lossy = [this](const Node& other) { return lossy_.contains(other.name()); };
   const auto losses = std::ranges::count_if(site.nodes(), is_lossy);
   if (limits_ != Limits::kAnyNumberOfWipes && !is_lossy(node) && losses >= site.plan().code.m)

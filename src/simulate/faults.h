@@ -11,7 +11,9 @@ class Faults {
   enum class Limits : uint8_t {
     kDesign,
     kAnyNumberOfWipes,
-    kNoNewMachines,  // Enough of them would found a new cluster in an etcd that is lost.
+    // No new machines, since enough of them would found a new cluster. No loss that `recover`
+    // cannot see, since it must count those with the nodes that do not answer.
+    kLostEtcd,
   };
 
   // Picks a random subset of the kinds of fault, since a few at a time reach deeper than all.
@@ -21,6 +23,7 @@ class Faults {
   void Start();
   // Ends every passing fault, evicts the machines that are gone, and starts the rest.
   void Heal();
+  void WipeEtcd(Site& site);
   // The whole site loses power, and as many disks as it can bear.
   void Disaster(Site& site, Node& node);
 
@@ -75,6 +78,7 @@ class Faults {
   Deployment& deployment_;
   sim::Rng& rng_;
   Limits limits_;
+  bool etcd_lost_ = false;
   std::vector<std::pair<std::string_view, Strike>> kinds_;
   Duration mean_gap_;
   std::set<std::string> lossy_;

@@ -259,6 +259,30 @@ TEST(Recover, OldViewChangesNothingEvenIfItsRevisionsMatch) {
   scenario.Finish();
 }
 
+TEST(Recover, WaitsForASilentNodeWhenOthersHaveComeBackEmpty) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Operator user(scenario);
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  site.etcd().Wipe();
+  for (Node* holder : holders) {
+    holder->machine.LosePower();
+  }
+  for (Node* holder : {holders[0], holders[1]}) {
+    holder->machine.drive().Wipe();
+    site.Boot(*holder);
+  }
+  scenario.RunFor(1s);
+  const Result<> early = scenario.Attempt(user.Recover(site, ListedNodes(site)));
+  ASSERT_TRUE(early.Is(Fault::kUnavailable));
+  EXPECT_TRUE(std::string(early.error().what()).ends_with(holders[2]->name()));
+  site.BootStopped();
+  user.Complete("recover", [&] { return user.Recover(site, ListedNodes(site)); });
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
 TEST(Recover, AFewEmptyNodesDoNotServeAnEmptyLogMeanwhile) {
   Scenario scenario(QuietSite({1, 2}, 8));
   Operator user(scenario);

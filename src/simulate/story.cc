@@ -147,7 +147,7 @@ void Story::Promote(Site& standby, Faults& faults, bool consistent) {
   faults.Heal();
   operator_.Complete("promote", [&] {
     // It may be unable to go back, but must find that out before it has dropped anything.
-    if (consistent && rng_.Chance(0.2) && standby.view().settings.cut_ms == 0) consistent = false;
+    consistent = standby.view().settings.cut_ms != 0 || (consistent && rng_.Chance(0.8));
     return promote();
   });
 }
@@ -185,13 +185,12 @@ void Story::LoseEtcd(Site& site) {
   spdlog::info("EPISODE: {} loses etcd", site.name());
   AwaitMirrored(deployment_, *primary_);
   const auto recover = [&, nodes = ListedNodes(site)] { return operator_.Recover(site, nodes); };
-  Faults faults(deployment_, Faults::Limits::kNoNewMachines);
+  Faults faults(deployment_, Faults::Limits::kLostEtcd);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 3s));
   // An entry that was never committed may be shown below full width, and only etcd remembers that.
   if (!HasRecordedEnds(deployment_, site)) {
-    spdlog::info("etcd is wiped");
-    site.etcd().Wipe();
+    faults.WipeEtcd(site);
     if (rng_.Chance(0.5)) faults.Disaster(site, site.nodes().front());
     Struggle("recover", recover);
   }

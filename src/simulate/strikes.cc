@@ -147,6 +147,12 @@ void Faults::DegradeEtcd(Site& site, Node& /*node*/) {
   });
 }
 
+void Faults::WipeEtcd(Site& site) {
+  spdlog::info("etcd is wiped");
+  site.etcd().Wipe();
+  etcd_lost_ = true;
+}
+
 void Faults::SlowDisk(Site& /*site*/, Node& node) {
   sim::Drive& drive = node.machine.drive();
   drive.sync_time = rng_.OneOf<Duration>({20ms, 200ms, 2s});
@@ -220,11 +226,11 @@ void Faults::ReplaceMachine(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   site.Destroy(node);
   UndoLater([&site, &node] { site.SetDuty(node, Duty::kEvicted); });
-  if (limits_ != Limits::kNoNewMachines) UndoLater([&site] { site.AddNode(); });
+  if (limits_ != Limits::kLostEtcd) UndoLater([&site] { site.AddNode(); });
 }
 
 void Faults::Drain(Site& site, Node& node) {
-  if (limits_ == Limits::kNoNewMachines) return;
+  if (limits_ == Limits::kLostEtcd) return;
   if (site.nodes().size() >= site.plan().nodes + kMostExtraNodes) return;
   site.AddNode();
   if (rng_.Chance(0.7)) site.SetDuty(node, Duty::kDraining);
