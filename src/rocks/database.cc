@@ -190,6 +190,14 @@ void Database::Store(const WriteBuffer::View& changes, Applied applied) {
   ++stores_;
   PinOvertakenReaders();
   IngestTable();
+  RemoveObsoleteTables();
+}
+
+// If a lookup or an ingestion is the last to let go of a table, RocksDB keeps the file until the
+// next compaction. Enabling deletions makes it look now.
+void Database::RemoveObsoleteTables() {
+  Check(db_->DisableFileDeletions(), Fault::kUnavailable, "remove old tables");
+  Check(db_->EnableFileDeletions(/*force=*/false), Fault::kUnavailable, "remove old tables");
 }
 
 void Database::IngestTable() {
@@ -221,6 +229,7 @@ void Database::Settle() {
     bridge_->Pause(kPollInterval);
   }
   SetLevel0Trigger(options_.level0_file_num_compaction_trigger);
+  RemoveObsoleteTables();
   bridge_->AwaitRemovals();
 }
 

@@ -50,6 +50,7 @@ class Database : public std::enable_shared_from_this<Database> {
   void SetLevel0Trigger(int tables);
   void WriteTable(const WriteBuffer::View& changes, Applied applied);
   void IngestTable();
+  void RemoveObsoleteTables();
 
   void PinOvertakenReaders();
   // The earliest time that any snapshot stands at, which is never after the last flush.

@@ -80,6 +80,7 @@ TEST_P(EngineTest, EverySetOfFilesThatExistedOpens) {
     loop_.Run(Work(*engine, kRounds));
     RunUntil([&] { return store_.files.size() < kRounds; });
     EXPECT_EQ(engine->flushed().position, log_.size());
+    store_.after_change = [] {};
   }
   for (const auto& [files, flushed] : images) {
     ExpectOpensAtOrAfter(files, flushed, false);
