@@ -2,7 +2,7 @@
 """Measures rebuilds on a local pair of clusters.
 
   bench/repair.py cost --peers PREFIX   bytes read and CPU for each byte rebuilt, beside SeaweedFS
-  bench/repair.py lag                   lag while nodes are rebuilt, with steering off, on, and at its floor
+  bench/repair.py lag                   lag during rebuilds: steering off, on, and at its floor
 """
 
 import argparse
