@@ -174,9 +174,7 @@ def test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin(start_pa
         sites += [f"--{cluster}", *(node["client"] for node in nodes)]
 
     def so_far():
-        lines = path.read_text().split("\n")[:-1]
-        return History([ev.KINDS[fields.pop("kind")](**fields)
-                        for fields in map(json.loads, lines)])
+        return History([ev.parse(line) for line in path.read_text().split("\n")[:-1]])
 
     def observe(*promises):
         for promise in promises:

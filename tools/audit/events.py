@@ -142,12 +142,17 @@ class Recording:
             self._file.write(line + "\n")
 
 
+def parse(line: str) -> Event:
+    try:
+        fields = json.loads(line)
+        return KINDS[fields.pop("kind")](**fields)
+    except (AttributeError, KeyError, TypeError, ValueError) as error:
+        raise ValueError(f"not an event: {line[:80]!r}") from error
+
+
 def load(path: Path) -> list[Event]:
-    events = []
     with path.open() as lines:
-        for line in lines:
-            fields = json.loads(line)
-            events.append(KINDS[fields.pop("kind")](**fields))
+        events = [parse(line) for line in lines]
     if not events or not isinstance(events[0], Run) or events[0].version != VERSION:
         raise ValueError(f"{path} is not a record of version {VERSION}")
     return events

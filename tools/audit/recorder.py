@@ -48,9 +48,12 @@ class Recorder:
             future.result()
 
     def _find_log(self, lane: str) -> int:
-        client = Client(self._sites[0])
-        position = ("HARBOR.POSITION", key(lane, "head"))
-        return int(checked(client.ask(slot_of(lane), position))[0][0])
+        """Asks both sites, so that a wrong address, name or password fails the run at once."""
+        primary, standby = self._sites
+        slot, head = slot_of(lane), key(lane, "head")
+        checked(Client(primary).ask(slot, ("HARBOR.WATERMARK", head, standby.name)))
+        [(log, _)] = checked(Client(standby).ask(slot, ("HARBOR.POSITION", head)))
+        return int(log)
 
     def _new_id(self) -> str:
         return f"{self._name}.{next(self._serial)}"
