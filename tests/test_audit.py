@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, replace
 
 import pytest
@@ -13,6 +14,7 @@ sys.path.insert(0, str(ROOT))
 from tools.audit import events as ev  # noqa: E402
 from tools.audit.history import History  # noqa: E402
 from tools.audit.promises import PROMISES, expected, judge  # noqa: E402
+from tools.audit.resp import Client, Site, parse_address, slot_of  # noqa: E402
 
 AUDIT = [sys.executable, "-m", "tools.audit"]
 
@@ -164,21 +166,23 @@ def test_no_observations_fail_unless_declared_and_violations_always_do(tmp_path)
     assert audit("check", path, "--untested", *PROMISES).returncode == 1
 
 
+def addresses(pair, cluster):
+    return [process["client"] for process in json.loads((pair.dir / "processes.json").read_text())
+            if process["cluster"] == cluster and process["kind"] == "node"]
+
+
 def test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin(start_pair, tmp_path):
     pair = start_pair(primary=4, dr=15, link_rtt_ms=2, settings={"log.retention": "0"})
     path, export = tmp_path / "record.jsonl", tmp_path / "lost.jsonl"
-    sites = []
-    for cluster in ("primary", "dr"):
-        nodes = [process for process in json.loads((pair.dir / "processes.json").read_text())
-                 if process["cluster"] == cluster and process["kind"] == "node"]
-        sites += [f"--{cluster}", *(node["client"] for node in nodes)]
+    sites = ["--primary", *addresses(pair, "primary"), "--dr", *addresses(pair, "dr")]
 
-    def so_far():
-        return History([ev.parse(line) for line in path.read_text().split("\n")[:-1]])
+    def so_far(promoted=False):
+        return History([ev.parse(line) for line in path.read_text().split("\n")[:-1]], promoted)
 
     def observe(*promises):
         for promise in promises:
-            wait_until(lambda: judge(so_far(), promise).observations, promise)
+            # As in the final check, only what came before DR's last refusal is a stall.
+            wait_until(lambda: judge(so_far(promoted=True), promise).observations, promise)
 
     def await_writes(site):
         since = ev.now()
@@ -210,3 +214,27 @@ def test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin(start_pa
                       ["check", path, "--promoted", "--export", export]):
         result = audit(*arguments)
         assert result.returncode == 0, result.stdout
+
+
+def test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write(start_pair, tmp_path):
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2)
+    site = Site("primary", list(map(parse_address, addresses(pair, "primary"))), None, None, 60)
+    waits = [("WAIT", 1, 10_000), ("WAITAOF", 0, 1, 10_000), ("HARBOR.WAIT", "pay", "dr", 10_000)]
+    clients = [Client(site) for _ in waits]
+    pair.link("--cut")
+    for client in clients:
+        assert client.ask(slot_of("pay"), ("SET", "pay", 100)) == [b"OK"]
+
+    def confirmed(client, wait):
+        try:
+            return client.send(slot_of("pay"), wait) in ([1], [[1, 1]])
+        except ConnectionError:
+            return False
+
+    with ThreadPoolExecutor(len(waits)) as pool:
+        answers = pool.map(confirmed, clients, waits)
+        pair.run("dr", "promote", "--yes")
+        pair.link("--heal")
+        pair.run("primary", "rejoin", "--from", "dr", "--export", tmp_path / "lost.jsonl")
+        assert len((tmp_path / "lost.jsonl").read_text().splitlines()) == len(waits)
+        assert list(answers) == [False] * len(waits)
