@@ -40,6 +40,11 @@ RocksDB wrote last-level tables a second time. A test that counted files showed 
 made RocksDB 7.8.3 drop all of that table's rows in compaction. The expiry test caught it before it was published.
 `Database::IngestTable` now forces a number, and `CompactionKeepsTheFirstTableBeneathAnOldSnapshot` checks it.
 
+`harbor chaos` then found that ingestion does not check its reads of the new table. A log that closed between two of
+them aborted its node, and on bare RocksDB a failed first read lost the table silently. Ingestion now reads a copy in
+memory. RocksDB 7.8 can also lose a read error in a scan among range deletes, so the file system counts failed reads
+itself: an answer that overlaps one is an error, and a compaction that gives up on one ends the engine.
+
 ## Compaction and compression
 
 Options were set through `HARBOR_ROCKS` and `HARBOR_FLUSH` in commit 6c93bf4. With buffers, tables and levels at an eighth

@@ -99,14 +99,16 @@ class Database::TableSnapshot final : public Snapshot {
     const std::optional<BytesView> hash = FieldsPrefix(from);
     options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
     options.total_order_seek = !options.prefix_same_as_start;
+    uint64_t failures = failed_table_reads;
     std::unique_ptr<rocksdb::Iterator> row;
     ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
       row.reset(database_->db_->NewIterator(pinned));
     });
-    for (row->Seek(from); row->Valid(); row->Next()) {
+    for (row->Seek(from); row->Valid() && failed_table_reads == failures; row->Next()) {
       if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
+      failures = failed_table_reads;  // `visit` may have read too.
     }
-    CheckRead(row->status());
+    CheckRead(Distrusted(row->status(), failures));
   }
 
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
@@ -120,10 +122,12 @@ class Database::TableSnapshot final : public Snapshot {
     if (row_key < kFirstRowKey) return rocksdb::Status::OK();
     const std::shared_lock open(database_->open_mutex_);
     if (!database_->db_) return rocksdb::Status::ShutdownInProgress();
+    const uint64_t failures = failed_table_reads;
     rocksdb::Status status;
     ReadAtPin({}, [&](const rocksdb::ReadOptions& options) {
       status = database_->db_->Get(options, row_key, &value.emplace());
     });
+    status = Distrusted(status, failures);
     if (!status.IsNotFound()) return status;
     value.reset();
     return rocksdb::Status::OK();
@@ -136,6 +140,12 @@ class Database::TableSnapshot final : public Snapshot {
       options.snapshot = reader_->pin;
       read(options);
     } while (options.snapshot != reader_->pin);
+  }
+
+  // An answer counts only if no read has failed since the count stood at `failures`.
+  static rocksdb::Status Distrusted(const rocksdb::Status& status, uint64_t failures) {
+    if (failed_table_reads == failures || status.IsIOError()) return status;
+    return rocksdb::Status::IOError("a read failed");
   }
 
   static void CheckRead(const rocksdb::Status& status) {

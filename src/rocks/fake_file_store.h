@@ -20,6 +20,7 @@ class FakeFileStore final : public FileStore {
   Duration delay{};
   bool is_writable = true;
   bool reads_fail = false;
+  uint64_t failing_read = 0;                // A read's number, counted from 1.
   std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
   // Strikes the change with this number, counted from 1. kWait also holds up all later ones.
   uint64_t mishap_at = 0;
@@ -64,7 +65,7 @@ class FakeFileStore final : public FileStore {
   Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override {
     const uint64_t number = ++reads;
     co_await WaitWhile([&] { return reads_wait_from && number >= *reads_wait_from; });
-    if (reads_fail) Fail(Fault::kUnavailable, "too few nodes");
+    if (reads_fail || number == failing_read) Fail(Fault::kUnavailable, "too few nodes");
     if (!files.contains(name)) Fail(Fault::kNotFound, "no file {}", name);
     Bytes bytes;
     for (const auto& part : files.at(name)) {

@@ -114,6 +114,64 @@ TEST_F(RocksTest, AFlushOutlastsFailingReads) {
   RunUntil([&] { return engine->flushed().position == log_.size(); });
 }
 
+TEST_F(RocksTest, ClosingAtAnyReadOfAFlushLosesNothing) {
+  for (uint64_t read = 1; read <= 8; ++read) {
+    store_.files.clear();
+    log_.clear();
+    auto engine = Open();
+    for (int i = 0; i < 2; ++i) {
+      loop_.Run(Fill(*engine, 80, 10 * kKiB));
+      if (i == 0) loop_.Run(engine->Flush());
+    }
+    store_.reads_wait_from = store_.reads + read;
+    {
+      Scope scope;
+      scope.Spawn(engine->Flush());
+      RunUntil([&] { return store_.reads >= store_.reads_wait_from || scope.size() == 0; });
+    }
+    engine.reset();
+    store_.reads_wait_from.reset();
+    ExpectExact(Open()->TakeSnapshot());
+  }
+}
+
+TEST_F(RocksTest, AScanAmongRangeDeletesIsExactOrFailsWhicheverReadFails) {
+  const Bytes value(9 * kKiB, 'v');
+  for (int table = 0; table < 3; ++table) {
+    const auto engine = Open();
+    for (int hash = 10 + table; hash < 40; hash += table + 1) {
+      const Bytes key = std::to_string(hash);
+      if (hash % 3 == 0) loop_.Run(engine->Apply({Append({{EffectKind::kDeleteFields, key}})}));
+      for (const char* field : {"a", "b", "c"}) {
+        loop_.Run(engine->Apply({Append({{EffectKind::kPutField, key, field, value}})}));
+      }
+    }
+    loop_.Run(engine->Flush());
+  }
+  const Rows expected = LastingRows(*Overlay(EmptySnapshot(), log_, log_.size()));
+  store_.is_writable = false;
+  for (uint64_t read = 1;; ++read) {
+    RocksEngineFactory cold_cache;
+    const auto engine = loop_.Run(cold_cache.Open(store_));
+    store_.failing_read = store_.reads + read;
+    Rows seen;
+    const auto scanned = loop_.Run(Try(Blocking([&, rows = engine->TakeSnapshot()] {
+      rows->Scan("", "", [&](BytesView key, BytesView text) {
+        seen.emplace_back(key, text);
+        return true;
+      });
+    })));
+    ASSERT_LE(seen.size(), expected.size());
+    EXPECT_TRUE(std::equal(seen.begin(), seen.end(), expected.begin())) << read;
+    const bool struck = store_.reads >= std::exchange(store_.failing_read, 0);
+    EXPECT_EQ(scanned.ok(), !struck) << read;
+    if (struck) continue;
+    EXPECT_EQ(seen.size(), expected.size());
+    EXPECT_GT(read, 3);
+    break;
+  }
+}
+
 TEST_F(RocksTest, ClosingEndsAReadInFlight) {
   auto engine = Open();
   loop_.Run(Fill(*engine, 100, 10 * kKiB));

@@ -33,6 +33,26 @@ class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   std::function<IOStatus()> on_sync_;
 };
 
+// Writes a table, and a copy of it.
+class CopyingWriter final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  CopyingWriter(std::unique_ptr<FSWritableFile> table, std::unique_ptr<FSWritableFile> copy)
+      : FSWritableFileOwnerWrapper(std::move(table)), copy_(std::move(copy)) {}
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  IODebugContext* debug) override {
+    HARBOR_CHECK(copy_->Append(data, options, debug).ok());
+    return target()->Append(data, options, debug);
+  }
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo&, IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+
+ private:
+  std::unique_ptr<FSWritableFile> copy_;
+};
+
 // What is not overridden goes to a file system in memory, never to the local disk.
 class StoreFileSystem final : public rocksdb::FileSystemWrapper {
  public:
@@ -56,7 +76,9 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
-    if (!IsTable(path)) return target()->NewRandomAccessFile(path, options, file, debug);
+    if (!IsTable(path) || path == kIncomingTable) {
+      return target()->NewRandomAccessFile(path, options, file, debug);
+    }
     uint64_t size = 0;
     IOStatus status = GetFileSize(path, {}, &size, debug);
     if (status.ok()) *file = NewTableReader(bridge_, NameOf(path), size);
@@ -74,6 +96,13 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
         const std::lock_guard lock(tables_mutex_);
         tables_[name] = size;
       });
+      if (path == kIncomingTable) {
+        // Ingestion does not check its reads: a failed one aborts, or files the table under the
+        // wrong keys. So it reads a copy in memory.
+        std::unique_ptr<rocksdb::FSWritableFile> copy;
+        HARBOR_CHECK(target()->NewWritableFile(path, options, &copy, debug).ok());
+        *file = std::make_unique<CopyingWriter>(std::move(*file), std::move(copy));
+      }
       return Health();
     }
     IOStatus status = target()->NewWritableFile(path, options, file, debug);
@@ -136,6 +165,7 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus LinkFile(const std::string& from, const std::string& to, const IOOptions&,
                     IODebugContext*) override {
     HARBOR_CHECK(from == kIncomingTable);
+    HARBOR_CHECK(target()->DeleteFile(from, {}, nullptr).ok());
     return StatusOf([&] {
       bridge_->Rename(NameOf(from), NameOf(to));
       const std::lock_guard lock(tables_mutex_);

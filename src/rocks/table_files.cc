@@ -32,12 +32,14 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
                 IODebugContext*) const override {
     *result = Slice(scratch, 0);
     if (offset >= size_ || size == 0) return IOStatus::OK();
-    if (thread_role == ThreadRole::kCacheProber) return IOStatus::IOError("not cached");
-    return StatusOf([&] {
-      const Bytes bytes = ReadPatiently(offset, std::min(size, size_ - offset));
-      std::memcpy(scratch, bytes.data(), bytes.size());
-      *result = Slice(scratch, bytes.size());
-    });
+    IOStatus status =
+        thread_role == ThreadRole::kCacheProber ? IOStatus::IOError("not cached") : StatusOf([&] {
+          const Bytes bytes = ReadPatiently(offset, std::min(size, size_ - offset));
+          std::memcpy(scratch, bytes.data(), bytes.size());
+          *result = Slice(scratch, bytes.size());
+        });
+    if (!status.ok()) ++failed_table_reads;
+    return status;
   }
 
  private:
@@ -48,8 +50,10 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
         Bytes bytes = bridge_->Read(name_, offset, size, priority);
         if (bytes.size() == size) return bytes;
         Fail(Fault::kUnavailable, "reading {} bytes of {} gave {}", size, name_, bytes.size());
-      } catch (const Error&) {
-        if (priority == Priority::kRead || pause > kLastRetry) throw;
+      } catch (const Error& error) {
+        if (priority == Priority::kRead) throw;
+        // RocksDB might overlook the error and go on, so nothing that it makes may be stored.
+        if (pause > kLastRetry) bridge_->Break(error);
       }
       bridge_->Pause(pause);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <utility>
 
 namespace harbor {
@@ -9,6 +10,10 @@ namespace harbor {
 enum class ThreadRole { kReader, kCacheProber, kOpener, kFlusher, kCompactor };
 
 inline thread_local ThreadRole thread_role = ThreadRole::kReader;
+
+// How many reads of tables have failed on this thread. RocksDB 7.8 loses some of these errors: a
+// scan among range deletes can skip the table and report success.
+inline thread_local uint64_t failed_table_reads = 0;
 
 class ScopedRole {
  public:

@@ -88,9 +88,7 @@ rocksdb::Options FlushOptions(rocksdb::Options options) {
 
 }  // namespace harbor
 
-// RocksDB and zstd are built without ThreadSanitizer, which so misses their atomics, but sees their
-// calls to memcmp, memset and delete.
-extern "C" const char* __tsan_default_options() { return "intercept_memcmp=0"; }  // NOLINT
-extern "C" const char* __tsan_default_suppressions() {                            // NOLINT
-  return "race:libzstd.so\nrace:rocksdb::Arena::~Arena";
-}
+// RocksDB and zstd are built without ThreadSanitizer, which so misses their atomics, but would see
+// their calls to memcpy and delete.
+// NOLINTNEXTLINE
+extern "C" const char* __tsan_default_options() { return "ignore_noninstrumented_modules=1"; }

@@ -281,8 +281,8 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
 
   // Keys in order lie scattered in memory. A key's first version follows it.
   static void Prefetch(const Key* key) {
-    for (uintptr_t offset = 0; offset < 256; offset += 64) {
-      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(key) + offset));
+    for (size_t offset = 0; offset < 256; offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(key) + offset);
     }
   }
 
