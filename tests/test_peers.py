@@ -96,3 +96,27 @@ def test_a_paused_peer_holds_the_log_until_it_is_resumed_or_removed(trimmed_pair
     _, position = client.call("HARBOR.POSITION", "held")
     pair.run("primary", "peer", "remove", "dr")
     assert first_of(log) > position
+
+
+def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, init_site):
+    pair = trimmed_pair
+    rejoin = ("rejoin", "--export", pair.dir / "lost.jsonl", "--from")
+    pair.run("primary", "peer", "set", "dr", "--prefix", "pay:")
+    # Until the new seed, the copy stays current under its old filter.
+    pair.client("primary").call("SET", "tmp:late", "1")
+    pair.wait_mirrored()
+    pair.assert_holds("dr", {"tmp:late": b"1"})
+    pair.run("dr", *rejoin, "primary", "--reseed")
+    wait_until(lambda: all(log["last"] and not log["seeding"] for log in pair.status("dr")["logs"]))
+
+    assert '"pay:"' in pair.run("dr", "promote", "--yes").stdout
+    for more in ([], ["--reseed"]):
+        assert "only copy" in pair.run("primary", *rejoin, "dr", *more, expect=1).stderr
+    pair.assert_holds("primary", pair.values)
+
+    # As the primary it takes, and ships, keys of any name.
+    site = third(init_site)
+    pair.client("dr").call("SET", "other:1", "1")
+    pair.run("dr", "peer", "add", "third", "--peer-config", site.config)
+    assert read(site, ["other:1", "pay:1", "tmp:1"]) == {
+        "other:1": b"1", "pay:1": pair.values["pay:1"], "tmp:1": None}

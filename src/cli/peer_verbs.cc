@@ -149,7 +149,7 @@ class Set : public PeerVerb {
     fmt::print("Changed peer {}.\n", name_);
     if (filter_changed) {
       fmt::print(
-          "A copy keeps the filter that it was made with. To apply this one, run:\n"
+          "Its copy is still shipped with the filter that it was made with. To apply this one:\n"
           "  harbor rejoin -c {}.toml --from {} --export FILE --reseed\n",
           name_, admin.config().name());
     }

@@ -66,6 +66,7 @@ class PromoteVerb : public Verb {
                                   {"was_primary", promotion.was_primary},
                                   {"era", promotion.era},
                                   {"complete_through_ms", promotion.complete_ms},
+                                  {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
@@ -86,6 +87,10 @@ class PromoteVerb : public Verb {
                  consistent_ ? fmt::format("  {:>12}", log.kept) : "");
     }
     fmt::print("Every log is complete through {}.\n", TimeText(promotion.complete_ms));
+    if (!promotion.filter.prefixes.empty()) {
+      fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
+                 fmt::join(promotion.filter.prefixes, " or "));
+    }
     if (promotion.was_primary) {
       fmt::print("{} is already the primary.\n", name);
       return;

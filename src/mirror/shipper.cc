@@ -69,8 +69,8 @@ Task<> Shipper::Converse() {
   co_await NoticeLaterEra(sink);
 
   const Position shared = SharedPosition(sink, held);
-  const bool trimmed_away = shared + 1 < partition_.log.first();
-  seeding_ = sink.seed.copying || (sink.last == 0 && trimmed_away) || shared < sink.seed.ready_at;
+  const bool needs_seed = shared + 1 < FirstShippable(sink);
+  seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
   partition_.SetWatermark(peer_.name, seeding_ ? std::nullopt : std::optional(shared));
@@ -80,11 +80,11 @@ Task<> Shipper::Converse() {
     if (shared < held) problem_ = "the peer is not a standby";
     co_return;
   }
-  if (trimmed_away && sink.last > 0) {
-    Fail(Fault::kRefused, "the peer lacks entries that are trimmed here, and needs a new seed");
+  if (needs_seed && sink.last > 0) {
+    Fail(Fault::kRefused, "the peer cannot follow on from what it holds, and needs a new seed");
   }
   filter_ = ChooseFilter(sink);
-  if (sink.seed.copying || trimmed_away) co_return co_await Seed(sink);
+  if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   next_ = shared + 1;
   streaming_ = true;
@@ -121,14 +121,25 @@ Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) con
   Fail(Fault::kRefused, "the peer's log is a fork of this one, or holds other data");
 }
 
+// Entries from before a widening would leave a more complete copy different from this one.
+Position Shipper::FirstShippable(const SinkState& sink) const {
+  const std::optional<Widening>& widening = partition_.state().widening;
+  const Filter& wanted = sink.last == 0 ? peer_.filter : sink.filter;
+  if (!widening || widening->before.Covers(wanted)) return partition_.log.first();
+  if (partition_.log.last() < widening->at) Fail(Fault::kUnavailable, "the log is being promoted");
+  return std::max(partition_.log.first(), widening->at + 1);
+}
+
 Filter Shipper::ChooseFilter(const SinkState& sink) {
   const Filter& held = partition_.state().origin.filter;
   const Filter& offered = peer_.filter.Covers(held) ? held : peer_.filter;
   const Filter& wanted = sink.last == 0 ? offered : sink.filter;
-  if (!held.Covers(wanted) || !peer_.filter.Covers(wanted)) {
-    Fail(Fault::kRefused, "the peer's copy has keys that this cluster would not send");
+  if (!held.Covers(wanted)) {
+    Fail(Fault::kRefused, "the peer's copy has keys that this one lacks, and needs a new seed");
   }
-  if (!wanted.Covers(offered)) problem_ = "the peer keeps its narrower filter until seeded anew";
+  if (!wanted.Covers(offered) || !offered.Covers(wanted)) {
+    problem_ = "the peer's copy keeps its old filter, and needs a new seed to change it";
+  }
   return wanted;
 }
 

@@ -33,6 +33,7 @@ class Shipper {
   Task<SinkState> Ask(Position last);
   Task<> NoticeLaterEra(const SinkState& sink);
   Position SharedPosition(const SinkState& sink, Position asked_last) const;
+  Position FirstShippable(const SinkState& sink) const;
   Filter ChooseFilter(const SinkState& sink);
   Task<> Seed(SinkState sink);
   Task<> Send(Position held_when_asked);

@@ -68,7 +68,8 @@ Task<LogDescription> Describe(Partition& partition, DescribeLog request) {
                            .end = partition.log.end(),
                            .whole = whole,
                            .writable = partition.tenure.writable,
-                           .earliest_rewind = whole ? state.checkpoints.front().high.position : 0};
+                           .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
+                           .widening = state.widening};
 }
 
 Task<Position> FindPosition(Partition& partition, FindPositionBefore request) {

@@ -93,7 +93,8 @@ struct LogDescription {
   bool whole = false;
   bool writable = false;
   Position earliest_rewind = 0;
-  MSGPACK_DEFINE(settings, history, origin, first, end, whole, writable, earliest_rewind);
+  std::optional<Widening> widening;
+  MSGPACK_DEFINE(settings, history, origin, first, end, whole, writable, earliest_rewind, widening);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

@@ -23,7 +23,9 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
 }
 
 Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
-  Promotion plan{.era = LatestEra(logs) + 1, .complete_ms = logs.front().end.time_ms};
+  Promotion plan{.era = LatestEra(logs) + 1,
+                 .complete_ms = logs.front().end.time_ms,
+                 .filter = logs.front().origin.filter};
   for (const LogDescription& log : logs) {
     plan.logs.push_back({log.end, log.end.position});
     plan.complete_ms = std::min(plan.complete_ms, log.end.time_ms);

@@ -19,6 +19,7 @@ struct Promotion {
   uint64_t era = 0;
   WallMs complete_ms = 0;  // Every log holds all entries before this time.
   std::vector<Log> logs;
+  Filter filter;  // The keys that it was sent.
   uint64_t exported = 0;
   std::string former_source;  // Now a peer, so that the log is kept for its return. May be empty.
 };

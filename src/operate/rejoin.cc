@@ -8,7 +8,7 @@ namespace harbor {
 namespace {
 
 // Going back drops data, so a mix-up of the two clusters must stop here.
-Task<> CheckMayYield(Site& site, Site& primary) {
+Task<> CheckMayYield(Site& site, Site& primary, bool reseed) {
   if (site.settings().id == primary.settings().id) {
     Fail(Fault::kRefused, "these are the same cluster");
   }
@@ -22,8 +22,26 @@ Task<> CheckMayYield(Site& site, Site& primary) {
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
   const auto empty = [](const LogDescription& log) { return log.end.position == 0; };
   if (!std::ranges::all_of(ours, empty) && !Related(ours, theirs)) {
-    Fail(Fault::kRefused, "{} holds other data than {}, which is never overwritten", site.name(),
-         primary.name());
+    // An old primary that was rebuilt on empty disks has begun a history of its own. While its logs
+    // are whole, the export holds all that it has.
+    const auto untrimmed = [](const LogDescription& log) { return log.first == 1; };
+    const bool rebuilt =
+        std::ranges::all_of(ours, untrimmed) && LatestEra(ours) < primary.settings().era;
+    if (!rebuilt || !reseed) {
+      Fail(Fault::kRefused, "{} holds other data than {}{}", site.name(), primary.name(),
+           rebuilt ? "; --reseed exports all of it first" : ", which is never overwritten");
+    }
+  }
+  for (size_t log = 0; log < ours.size(); ++log) {
+    const std::optional<Widening>& widening = theirs[log].widening;
+    if (empty(ours[log]) || !widening || widening->before.Covers(ours[log].origin.filter)) continue;
+    const Position shared = CommonPrefix(ours[log].history, ours[log].end.position,
+                                         theirs[log].history, theirs[log].end.position);
+    if (shared >= widening->at) continue;
+    Fail(Fault::kRefused,
+         "{} was a filtered copy, so {} may hold the only copy of other keys; save them, empty its "
+         "nodes and etcd, and use `harbor peer add`",
+         primary.name(), site.name());
   }
   if (LatestEra(ours) > primary.settings().era) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
@@ -47,7 +65,7 @@ Cut CutAtFork(size_t log, const LogDescription& ours, const LogDescription& thei
 Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   co_await site.Refresh();
   co_await primary.Refresh();
-  co_await CheckMayYield(site, primary);
+  co_await CheckMayYield(site, primary, reseed);
   co_await EnsurePeer(primary, site);
   co_await site.Update([](Settings& settings) { settings.role = Role::kDeposed; });
 

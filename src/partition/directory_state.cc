@@ -133,7 +133,7 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   Loose loose;
   if (edit.settings) settings = *edit.settings;
-  if (edit.term) history.Add(*edit.term);
+  if (edit.term) AddTerm(*edit.term);
   if (edit.roll) ApplyRoll(*this, *edit.roll, loose);
   if (edit.write_file) ApplyWrite(*this, *edit.write_file, loose);
   if (edit.move_file) ApplyMove(*this, *edit.move_file, loose);
@@ -194,6 +194,20 @@ void DirectoryState::Recount() {
       if (file) Use(*this, *file);
     }
   }
+}
+
+void DirectoryState::AddTerm(const Term& term) {
+  DropTermsAfter(term.first - 1);
+  history.Add(term);
+  const bool written_here = term.tags.empty();
+  if (written_here && !origin.filter.prefixes.empty()) {
+    widening = {std::exchange(origin.filter, {}), term.first};
+  }
+}
+
+void DirectoryState::DropTermsAfter(Position last) {
+  history.DropAfter(last);
+  if (widening && widening->at > last) origin.filter = std::exchange(widening, {})->before;
 }
 
 Applied DirectoryState::SealedEnd() const {

@@ -62,6 +62,13 @@ struct Origin {
   MSGPACK_DEFINE(name, addresses, filter);
 };
 
+// A filtered copy that is promoted takes any key from then on, but lacks older ones.
+struct Widening {
+  Filter before;
+  Position at = 0;  // The first entry that is not filtered.
+  MSGPACK_DEFINE(before, at);
+};
+
 // Any of its parts may be set. They apply together.
 struct Edit {
   // Seals the open extent, if `sealed` is set, and names the log's open and spare extents.
@@ -131,6 +138,7 @@ struct DirectoryState {
   StoredFiles files;
   std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
   std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
+  std::optional<Widening> widening;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -139,6 +147,9 @@ struct DirectoryState {
 
   // Yields the copies that nothing needs any more.
   std::vector<Holder> Apply(const Edit& edit);
+  void AddTerm(const Term& term);
+  // Forgets the terms that have no entries in a log that ends at `last`.
+  void DropTermsAfter(Position last);
   // Does nothing for a segment with no entries.
   void PushSegment(const Extent& extent, const Segment& segment);
   Extent PopSegment();
@@ -151,7 +162,7 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   MSGPACK_DEFINE(settings, history, origin, seed, trimmed, segments, open, spare, files,
-                 checkpoints, rewind_to);
+                 checkpoints, rewind_to, widening);
 };
 
 }  // namespace harbor

@@ -147,7 +147,7 @@ Task<TakenOver> ServeReadsOnly(Tenure& tenure, Inheritance found) {
   }
   co_await tenure.claim.MovePointer(PackMeta(*found.pointer));
   const Segment end = SegmentAfter({}, found.state.SealedEnd());
-  found.state.history.DropAfter(end.last);
+  found.state.DropTermsAfter(end.last);
   auto directory =
       std::make_unique<Directory>(tenure, std::move(found.state), found.pointer->directory);
   auto writer = std::make_unique<LogWriter>(tenure, *directory, nullptr, end);
@@ -184,11 +184,11 @@ Task<TakenOver> TakeOver(Tenure& tenure) {
   segment.extent = open->extent().id;
   state.open = open->extent();
 
-  state.history.DropAfter(segment.last);
+  state.DropTermsAfter(segment.last);
   const Settings& latest = tenure.cluster.settings();
   if (latest.version > state.settings.version) state.settings = latest;
   if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
-    state.history.Add(NewTerm(state.settings, state.history, segment.last));
+    state.AddTerm(NewTerm(state.settings, state.history, segment.last));
   }
 
   std::optional<Extent> inherited;

@@ -133,10 +133,12 @@ void AdviseOnLaggingPeer(const Report& report, const std::string& name, const Lo
 void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& advice) {
   const PeerReport& peer = report.peers.at(name);
   LogGroup forked;
+  LogGroup unseeded;
   LogGroup stuck;
   for (const LogReport& log : report.logs) {
     const std::optional<std::string>& problem = log.peers.at(name).problem;
     if (!problem) continue;
+    if (problem->find("new seed") != std::string::npos) unseeded.Add(log, *problem);
     (problem->find("fork") == std::string::npos ? stuck : forked).Add(log, *problem);
   }
   if (!forked.empty()) {
@@ -144,6 +146,10 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
                       fmt::format("{} refuses {}: {}.", name, forked.Names(), forked.Reason()),
                       "Run `harbor rejoin` on the cluster that is to be the standby. It exports "
                       "the writes that it drops."});
+  } else if (!unseeded.empty()) {
+    advice.push_back({peer.lag.current ? Severity::kNote : Severity::kCritical, "seed",
+                      fmt::format("{}, {}: {}.", name, unseeded.Names(), unseeded.Reason()),
+                      "Run `harbor rejoin --reseed` on that cluster."});
   } else if (peer.paused) {
     advice.push_back({Severity::kWarning, "paused",
                       fmt::format("Shipping to {} is paused, so the log cannot be trimmed.", name),
