@@ -1,0 +1,27 @@
+# Pings between nodes, not etcd leases
+
+**Problem.** A killed node may cost 1 s of lag, and a silent one 3 s. With its default election timeout, etcd grants
+no lease shorter than 2 s, and a lease cannot tell a killed process from a slow one.
+
+| Option | Killed | Silent | Steady load on etcd |
+| --- | --- | --- | --- |
+| A lease for each node (not built) | 2 s or more | 2 s or more | A keep-alive from every node |
+| Each node pings its next three, and marks them down in etcd | 20 to 70 ms | 1.5 s | None |
+
+**Chosen:** pings. Times are from the logs of 60 nodes on 15 machines: from the first broken connection to "marked
+down". The takeover then took 47 to 130 ms. The worst log's lag, seen by clients, peaked at 366 ms for a killed primary
+server, 419 ms for a killed DR node, 1.9 s for a paused server and 2.3 s for a DR machine that was cut off.
+
+**What keeps it from flapping.** An accusation is conditional on the accuser's own record, so a node that is marked
+down has no say. Silence is counted in missed pings, so a node that wakes from a pause accuses nobody. A node disputes
+being down only when it reaches two of three random members, and waits longer each time.
+
+**No coordinator.** Every node computes the same plan from its view, and the chosen node claims. Lightest-first in id
+order has the property that the rest of a plan stays the same as its moves land, in any order.
+
+**Relays.** etcd's JSON gateway delivers 15,000 to 20,000 watch events a second (`etcd-gateway.md`), so 1,000 nodes
+watching their own start would take about 100 s. 24 nodes watch, and the rest long-poll them.
+
+**Wrong guess.** I thought that a node with a view from before `harbor recover` was harmless, because its revisions
+would not match the new etcd's. In the simulator they matched often, since both count from 1, and two nodes won the
+same epoch. Every transaction now also expects a key named for the generation.

@@ -1,0 +1,25 @@
+# Seeding copies live rows, not a checkpoint
+
+**Problem.** The starting design seeds from a checkpoint. A 2.75 TB log takes days over a shared link, both owners will
+change many times meanwhile, and the peer may have a filter.
+
+| Option | Against |
+| --- | --- |
+| Ship a checkpoint's table files | Cannot filter; ties the two sites to one RocksDB format; pins the files for days |
+| Scan a checkpoint | Needs a second, read-only engine; pins the files for days |
+| Scan fresh snapshots piece by piece, then replay the log from before the first | The copy is inexact until the log passes the last snapshot |
+
+**Chosen:** the last; only it was built. Entries are blind writes, so replaying them over newer rows converges. All
+the state of a seed is a row key and two positions in the sink's directory, so either side resumes after a handoff with
+no protocol of its own. The cost is a period in which the copy must serve nothing and claim nothing.
+
+**What failed.** The simulator found two ways through that period: a read that began on the empty standby and finished
+on half a seed, and a trim that raced the seed's start.
+
+**A hole in the rules.** They say that a copy records its filter, but not what a *promoted* filtered copy is. I left
+the filter in place, and the independent check then lost data twice: new keys outside the filter were never shipped, and
+`rejoin --reseed` wiped the old primary, which held the only copy of the filtered keys. A promoted copy now drops its
+filter and remembers where it widened, and a more complete cluster may not follow it.
+
+**Verify** needs no checkpoint either. The peer pins a snapshot, and the source rolls its own forward to that position
+in memory, from the log.
