@@ -55,7 +55,11 @@ void FuzzTable(FuzzedDataProvider& input, Code code, const Bytes& payload) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace harbor;
-  (void)ParseAnyBlock({reinterpret_cast<const char*>(data), size}, {kExtent, 0});
+  try {
+    (void)ParseAnyBlock({reinterpret_cast<const char*>(data), size}, {kExtent, 0});
+  } catch (const Error& error) {
+    HARBOR_CHECK(error.fault() == Fault::kRefused);
+  }
   FuzzedDataProvider input(data, size);
   const Code code = input.PickValueInArray({Code{1, 2}, Code{2, 2}, Code{10, 4}});
   const Bytes payload = input.ConsumeRandomLengthString();

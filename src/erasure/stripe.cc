@@ -104,8 +104,7 @@ std::optional<size_t> ClaimedBlockSize(BytesView bytes, const StripeId& stripe) 
   if (bytes.size() < kBlockHeaderBytes) return std::nullopt;
   const Header header = HeaderOf(bytes);
   const Code code = header.code;
-  if (header.version != kBlockVersion || code.k == 0 || code.width() > kMaxWidth ||
-      header.index >= code.width()) {
+  if (code.k == 0 || code.width() > kMaxWidth || header.index >= code.width()) {
     return std::nullopt;
   }
   const size_t payload_size = header.masked_payload_size ^ ChecksumSeed(stripe);
@@ -119,6 +118,10 @@ std::optional<Block> ParseAnyBlock(BytesView bytes, const StripeId& stripe) {
   const BytesView stored = bytes.substr(0, *size);
   const Header header = HeaderOf(stored);
   if (header.block_checksum != BlockChecksum(stored, ChecksumSeed(stripe))) return std::nullopt;
+  if (header.version != kBlockVersion) {
+    Fail(Fault::kRefused, "a block has format version {}; this build reads version {}",
+         header.version, kBlockVersion);
+  }
   return Block{header.index, stored, header.code};
 }
 

@@ -48,7 +48,8 @@ size_t BlockSize(Code code, size_t payload_size);
 // The k+m blocks of a stripe, ready to store.
 std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload);
 
-// The block at the start of `bytes`, if it is whole, intact, and the one named.
+// The block at the start of `bytes`, if it is whole, intact, and the one named. Throws kRefused if
+// it is intact but of another version, since that must not pass for damage.
 std::optional<Block> ParseBlock(BytesView bytes, const StripeId& stripe, size_t index);
 
 // The same for a copy whose index and code are not known. The block tells them.

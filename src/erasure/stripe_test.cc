@@ -29,14 +29,6 @@ std::optional<Fault> DecodeFault(Code code, const std::vector<Block>& blocks) {
   }
 }
 
-std::string Hex(BytesView bytes) {
-  std::string text;
-  for (const char byte : bytes) {
-    text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
-  }
-  return text;
-}
-
 TEST(Stripe, AllWaysToLoseFourDecodeInShuffledOrder) {
   sim::Rng rng(1);
   const std::vector<BlockSet> patterns = LossPatterns(kWide, 4);

@@ -27,4 +27,12 @@ inline std::vector<BlockSet> LossPatterns(Code code, size_t count) {
   return patterns;
 }
 
+inline std::string Hex(BytesView bytes) {
+  std::string text;
+  for (const char byte : bytes) {
+    text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
+  }
+  return text;
+}
+
 }  // namespace harbor

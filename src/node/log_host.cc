@@ -117,12 +117,15 @@ Task<> LogHost::Hold(LogId log) {
   held.open.reset();
   changed_.Notify();
   if (ended.ok() || ended.Is(Fault::kNotOwner)) co_return;
+  // Such as for an unknown format, which trying again soon will not mend.
+  const bool refused = ended.Is(Fault::kRefused) && held.tenure;
   if (held.tenure) {
-    spdlog::info("log {} closed: {}", Raw(log), ended.error().what());
+    spdlog::log(refused ? spdlog::level::err : spdlog::level::info, "log {} closed: {}", Raw(log),
+                ended.error().what());
     held.tenure->problem = ended.error().what();
   }
   const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.tenure);
-  co_await Sleep(lost_race ? 20ms : 300ms);
+  co_await Sleep(refused ? 5s : lost_race ? 20ms : 300ms);
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {

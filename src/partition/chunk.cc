@@ -59,6 +59,10 @@ RunPtr CheckedRunOf(const Chunk& chunk) {
     Fail(Fault::kCorrupt, "a chunk does not hold the entries that it names");
   }
   if (run.entries.size() > kMaxChunkBytes) Fail(Fault::kCorrupt, "a chunk is too large");
+  // A commit is sized by its entries, and zstd allows any amount of padding.
+  if (chunk.bytes.size() > run.entries.size()) {
+    Fail(Fault::kCorrupt, "a compressed chunk is larger than its entries");
+  }
   return std::make_shared<const Run>(std::move(run));
 }
 

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/test_errors.h"
 #include "runtime/signal.h"
 #include "system/certificates.h"
 #include "system/tls_credentials.h"
@@ -56,26 +57,6 @@ inline Task<> Until(std::function<bool()> condition, Duration every = 2ms) {
   while (!condition()) {
     if (Now() > deadline) Fail(Fault::kTimeout, "the condition never came true");
     co_await Sleep(every);
-  }
-}
-
-template <class T>
-testing::AssertionResult FailedWith(const Result<T>& result, Fault fault,
-                                    std::string_view text = "") {
-  if (result.ok()) return testing::AssertionFailure() << "it succeeded";
-  const std::string message = result.error().what();
-  if (result.Is(fault) && message.find(text) != std::string::npos)
-    return testing::AssertionSuccess();
-  return testing::AssertionFailure() << "fault " << +Raw(result.error().fault()) << ": " << message;
-}
-
-// Turns a function's Error into a Result.
-inline Result<> Attempt(const std::function<void()>& function) {
-  try {
-    function();
-    return Done{};
-  } catch (const Error& error) {
-    return error;
   }
 }
 

@@ -1,0 +1,28 @@
+#include "node/identity.h"
+
+#include "base/checksum.h"
+#include "base/test_errors.h"
+#include "erasure/test_bytes.h"
+#include "sim/world.h"
+
+namespace harbor {
+namespace {
+
+TEST(Identity, GoldenBytes) {
+  sim::World world;
+  const std::shared_ptr<Disk> disk = world.tester().disk();
+  world.Run(SaveIdentity(disk, {ClusterId{4}, "n", 2}));
+  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a6019304a16e02ce30d5fb49");
+}
+
+TEST(Identity, OfAnUnknownVersionIsRefusedAndNotRewrittenAsDamaged) {
+  sim::World world;
+  const std::shared_ptr<Disk> disk = world.tester().disk();
+  const Bytes record = PackVersioned(2, Identity{});
+  disk->Open("identity", true)->Write(0, Pack(std::pair(record, Crc32c(record))));
+  EXPECT_TRUE(FailedWith(world.Attempt(LoadIdentity(disk)), Fault::kRefused,
+                         "the identity file has format version 2"));
+}
+
+}  // namespace
+}  // namespace harbor

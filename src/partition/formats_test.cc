@@ -1,0 +1,170 @@
+// Stored data depends on these bytes. If one must change, so must its version and docs/formats.md.
+
+#include "base/checksum.h"
+#include "base/test_errors.h"
+#include "partition/log_rig.h"
+
+namespace harbor {
+namespace {
+
+Extent SampleExtent(uint64_t serial, StreamKind kind) {
+  const CopyId id{LogId{7}, Epoch{2}, serial, kind};
+  Extent extent{id, {1, 1}, {{NodeId{300}, id, Incarnation{5}}, {NodeId{9}, id, Incarnation{6}}}};
+  extent.length = 40;
+  extent.payload_bytes = 24;
+  extent.stripes = 1;
+  if (kind == StreamKind::kTable) {
+    extent.layout = Layout::kPlainCells;
+    extent.checksums = {0x01020304, 0x05060708};
+  }
+  return extent;
+}
+
+Segment SampleSegment() { return {SampleExtent(1, StreamKind::kLog).id, 11, 20, 100, 101}; }
+
+// Each part of an edit, in an order that is valid.
+std::vector<Edit> SampleEdits() {
+  const Extent table = SampleExtent(4, StreamKind::kTable);
+  const Holder rebuilt{NodeId{8}, {LogId{7}, Epoch{3}, 1, StreamKind::kTable}};
+  return {
+      {.settings = Settings{.version = 1, .name = "dr"},
+       .term = Term{1, TermId{33}, ClusterId{34}, 1, {ClusterId{35}}},
+       .origin = Origin{"p", {"h:1"}, {{"k"}}},
+       .start_after = Applied{10, 99},
+       .seed = Seed{false, ClusterId{35}, 1, "r", 12}},
+      {.roll = Edit::Roll{SampleExtent(1, StreamKind::kLog), SampleSegment(),
+                          SampleExtent(2, StreamKind::kLog), SampleExtent(3, StreamKind::kLog)},
+       .write_file = Edit::WriteFile{.name = "a", .extents = {table}},
+       .checkpoint = Checkpoint{10, {12, 100}, 102}},
+      {.write_file = Edit::WriteFile{"m", "xy", true},
+       .move_file = Edit::MoveFile{"a", "b"},
+       .replace_holder = Edit::ReplaceHolder{table.id, 1, rebuilt},
+       .trim = Edit::Trim{1, 0, 10},
+       .rewind_to = 15},
+  };
+}
+
+Bytes InOneStripe(BytesView record, std::optional<Extent> self = {}) {
+  return TakeDirectoryStripe(record, kMiB, std::move(self));
+}
+
+TEST(GoldenBytes, DirectoryEdits) {
+  EXPECT_EQ(Hex(InOneStripe(Pack(SampleEdits()))),
+            "0193da010e939c9a0100a2647292010200000100900095012122019123c0c0c0c0c0c093a17091a3683a"
+            "319191a16b920a6395c22301a1720cc09cc0c0949894070201029201019293cd012c9407020102059309"
+            "94070201020628180100909594070201020b1464659894070202029201019293cd012c94070202020593"
+            "0994070202020628180100909894070203029201019293cd012c94070203020593099407020302062818"
+            "01009094a161a0c2919894070204039201019293cd012c94070204030593099407020403062818010192"
+            "ce01020304ce05060708c0c0940a920c646680c0c0c0c0c09cc0c0c094a16da27879c39092a161a16293"
+            "9407020403019308940703010300c09301000ac0c0c00fc2c0");
+}
+
+TEST(GoldenBytes, DirectorySnapshot) {
+  DirectoryState state;
+  for (const Edit& edit : SampleEdits()) {
+    state.Apply(edit);
+  }
+  const Bytes stripe = InOneStripe(PackSnapshot(state), SampleExtent(5, StreamKind::kDirectory));
+  EXPECT_EQ(Hex(stripe),
+            "0193d9d4aa019b9a0100a2647292010200000100900091919501212201912393a17091a3683a319191a1"
+            "6b95c22301a1720c920a63919594070201020b1464659894070202029201019293cd012c940702020205"
+            "930994070202020628180100909894070203029201019293cd012c940702030205930994070203020628"
+            "1801009082a16293a091940702040318a16d93a27879900291940a920c646683a16193a0919407020403"
+            "18a162c0a16dc00f0702010201010028180100ac02020900070204030101012818010005080301080403"
+            "020108070605c29894070205019201019293cd012c94070205010593099407020501062818010090");
+  const std::vector<Stripe> stripes = {{0, 1, stripe}};
+  EXPECT_EQ(PackSnapshot(ReplayDirectory(stripes).state), PackSnapshot(state));
+}
+
+TEST(GoldenBytes, LogStripe) {
+  Bytes effects;
+  AppendEffect(effects,
+               {.kind = EffectKind::kPutString, .key = "k", .value = "v", .expires_ms = 9});
+  AppendEffect(effects, {.kind = EffectKind::kPutHash, .key = "h", .field_count = 1});
+  AppendEffect(effects, {.kind = EffectKind::kPutField, .key = "h", .field = "f", .value = "w"});
+  Bytes entries;
+  AppendEntry(entries, 300, effects);
+  const LogStripe stripe{{PlainChunk(ParseRun(21, entries))},
+                         LogStripe::Predecessor{SampleSegment(), 40, 24, 1}};
+  EXPECT_EQ(Hex(PackStripe(stripe)),
+            "019291961515cd012ccd012cc2b4ac021181016b0176090301680105016801660177949594070201020b"
+            "146465281801");
+}
+
+TEST(GoldenBytes, Pointer) {
+  const Pointer pointer{SampleExtent(5, StreamKind::kDirectory),
+                        Pointer::Ends{{40, 0}, {50, 30, "z"}, {20, 0}}};
+  EXPECT_EQ(Hex(PackMeta(pointer)),
+            "01929894070205019201019293cd012c9407020501059309940702050106281801009093932800c09332"
+            "1ea17a931400c0");
+}
+
+// A log as a later build might have left it.
+class UnknownVersion : public testing::Test {
+ protected:
+  UnknownVersion() {
+    tenure_ = rig_.Win();
+    const TakenOver taken = rig_.world.Run(TakeOver(*tenure_));
+    rig_.world.RunFor(1s);
+    directory_ = taken.directory->extents().back();
+    open_ = *taken.writer->open();
+  }
+
+  void Append(const Extent& extent, BytesView payload, uint8_t block_version = 1) {
+    const StripeId place{extent.id, extent.length};
+    std::vector<Bytes> blocks = EncodeStripe(extent.code, place, payload);
+    for (Bytes& block : blocks) {
+      block[4] = static_cast<char>(block_version);
+      const uint32_t checksum = Crc32c(BytesView(block).substr(4), ChecksumSeed(place));
+      std::memcpy(block.data(), &checksum, sizeof checksum);
+    }
+    rig_.world.Run(
+        AppendToHolders(rig_.cluster, extent, extent.length, blocks, Priority::kCommit, 1s));
+  }
+
+  void ExpectRefusal(std::string_view what) {
+    tenure_ = rig_.Win();
+    const Bytes pointer = tenure_->claim.pointer();
+    EXPECT_TRUE(
+        FailedWith(rig_.world.Attempt(TakeOver(*tenure_)), Fault::kRefused,
+                   fmt::format("{} has format version 2; this build reads version 1", what)));
+    EXPECT_EQ(rig_.world.etcd().Get(PointerKey(LogRig::kLog)).value, pointer);
+  }
+
+  LogRig rig_{{2, 2}, 5};
+  std::unique_ptr<Tenure> tenure_;
+  Extent directory_;
+  Extent open_;
+};
+
+TEST_F(UnknownVersion, OfThePointerIsRefused) {
+  rig_.world.Run(tenure_->claim.MovePointer(PackVersioned(2, Pointer{directory_})));
+  ExpectRefusal("a record in etcd");
+}
+
+TEST_F(UnknownVersion, OfADirectoryStripeIsRefused) {
+  Append(directory_, PackVersioned(2, DirectoryStripe{}));
+  ExpectRefusal("a log or directory stripe");
+}
+
+TEST_F(UnknownVersion, OfALogStripeIsRefused) {
+  Append(open_, PackVersioned(2, LogStripe{}));
+  ExpectRefusal("a log or directory stripe");
+}
+
+TEST_F(UnknownVersion, OfBlocksIsRefusedAndNotDroppedAsATornTail) {
+  Append(open_, PackStripe(LogStripe{}), 2);
+  ExpectRefusal("a block");
+}
+
+TEST_F(UnknownVersion, OfBlocksIsNotReportedAsDamageByAReader) {
+  Append(open_, PackStripe(LogStripe{}), 2);
+  const uint64_t offset = std::exchange(open_.length, 2 * open_.length);
+  const DamageReport report = [](const CopyId&, const Holder&) { ADD_FAILURE(); };
+  const auto read =
+      rig_.world.Attempt(ReadStripes(rig_.cluster, open_, offset, kMiB, Priority::kRead, report));
+  EXPECT_TRUE(FailedWith(read, Fault::kUnavailable, "format version 2"));
+}
+
+}  // namespace
+}  // namespace harbor
