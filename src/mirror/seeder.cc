@@ -37,7 +37,9 @@ Task<Seeder> Seeder::For(Partition& partition, Route route, SinkState sink, Filt
   } else {
     first.start = (co_await partition.applier.SnapshotFrom(partition.log.last()))->applied();
   }
-  first.term = *partition.state().history.At(first.start.position);
+  const Term* term = partition.state().history.At(first.start.position);
+  if (term == nullptr) Fail(Fault::kRefused, "the peer's seed starts before this log's history");
+  first.term = *term;
   first.term.tags.push_back(route.from);
   co_return Seeder(partition, std::move(first));
 }

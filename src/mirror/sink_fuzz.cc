@@ -25,7 +25,7 @@ class Source {
     const Position first = Near(end().position + 1);
     Bytes entries;
     do {
-      AppendEntry(entries, Near(end().time_ms + 1) & INT64_MAX, Effects());
+      AppendEntry(entries, (Near(end().time_ms) + 1) & INT64_MAX, Effects());
     } while (input_.ConsumeBool());
     Run run{.first = first, .last = first - 1, .entries = entries};
     for (BytesView rest = entries; const auto entry = TakeEntry(rest);) {

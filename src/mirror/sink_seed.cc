@@ -9,6 +9,9 @@ namespace {
 // How much of a seed a crash may cost.
 constexpr size_t kFlushBytes = 32 * kMiB;
 
+// Leaves room for all the entries that could ever follow.
+constexpr Position kMaxSeedStart = Position{1} << 62;
+
 Rows CheckedRows(BytesView compressed) {
   auto rows = Unpack<Rows>(Decompress(compressed));
   for (const auto& [key, value] : rows) {
@@ -31,6 +34,9 @@ const Bytes& Sink::WantedRow() {
 Task<> Sink::BeginSeed(const SeedRows& piece) {
   if (piece.term.first == 0 || piece.term.first > piece.start.position) {
     Fail(Fault::kInvalid, "a seed starts outside its own term");
+  }
+  if (piece.start.position > kMaxSeedStart || piece.start.time_ms < 0) {
+    Fail(Fault::kInvalid, "a seed starts at an impossible position or time");
   }
   const auto no_trimming = co_await partition_.trimmer.turn().Lock();
   Edit edit{.term = piece.term,

@@ -12,7 +12,7 @@ TEST(Identity, GoldenBytes) {
   sim::World world;
   const std::shared_ptr<Disk> disk = world.tester().disk();
   world.Run(SaveIdentity(disk, {ClusterId{4}, "n", 2}));
-  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a6019304a16e02ce30d5fb49");
+  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a7019404a16e02c2cecf7bea44");
 }
 
 TEST(Identity, OfAnUnknownVersionIsRefusedAndNotRewrittenAsDamaged) {
