@@ -29,6 +29,6 @@ helper of 8 patterns had 1.68. Each group now has stand-ins of its own.
 ## Where a rebuilt copy goes
 
 At first, to any node outside the group. On 18 nodes, a node that came back empty then got a fifth of its copies back, and after two
-dozen such restarts the four nodes that took turns held 2 to 11 MB each, down from 70. Rebuilding in place keeps disks level and
+dozen such restarts the last four held 2 to 11 MB each, down from 70. Rebuilding in place keeps disks level and
 groups whole, but 8 TB through one node would take days. So losses of up to 1 GiB are rebuilt in place, and larger ones anywhere. The
 second adds groups, which the table leaves out.
