@@ -150,6 +150,8 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
   }
 
   Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
+  if (extent == nullptr || wound.lost.any() || wound.due.any()) moves_.erase(id);
+  if (const auto move = moves_.find(id); move != moves_.end()) wound.due.set(move->second.first);
   if (auto old = wounds_.extract(id)) {
     Wound& before = old.mapped();
     Withdraw(id, before);
@@ -273,6 +275,13 @@ void Ledger::NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64
   if (member != members_.end() && member->second.second == incarnation) unsurveyed_.erase(node);
 }
 
+bool Ledger::ProposeMove(const CopyId& extent, size_t index, NodeId target) {
+  if (wounds_.contains(extent)) return false;
+  moves_[extent] = {index, target};
+  Reassess(extent);
+  return moves_.contains(extent);
+}
+
 std::optional<size_t> Ledger::Worst() {
   while (!ready_.empty()) {
     // The catalog changes without notice, and the extent may be gone or fading by now.
@@ -289,6 +298,7 @@ std::optional<Ledger::Job> Ledger::StartJob() {
   const CopyId id = std::get<CopyId>(*ready_.begin());
   Wound& wound = wounds_.at(id);
   Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.failures > 0};
+  if (auto move = moves_.extract(id)) job.move_to = move.mapped().second;
   wound.running = true;
   Reassess(id);
   return job;

@@ -18,6 +18,7 @@ class Ledger {
     BlockSet lost;
     BlockSet due;  // To be rebuilt or moved.
     bool retry = false;
+    std::optional<NodeId> move_to;  // Set if the one due block is only being moved there.
   };
 
   enum class Harm : uint8_t { kMissing, kCorrupt };
@@ -45,6 +46,11 @@ class Ledger {
   const std::set<NodeId>& unsurveyed() const { return unsurveyed_; }
   // `serials` are the copies of this epoch from earlier incarnations that were looked for.
   void NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials);
+
+  bool idle() const { return wounds_.empty(); }
+  // Asks for one try at moving a block, after all repairs. Ignored, giving false, if the extent
+  // needs anything else; and forgotten if it comes to.
+  bool ProposeMove(const CopyId& extent, size_t index, NodeId target);
 
   // The blocks lost in the worst extent that is due, if any is.
   std::optional<size_t> Worst();
@@ -103,6 +109,7 @@ class Ledger {
   bool reviewed_ = false;  // Since `members_` last changed.
   std::map<CopyId, Extent> open_;
   std::map<CopyId, std::vector<Damage>> damage_;
+  std::map<CopyId, std::pair<size_t, NodeId>> moves_;
   std::map<NodeId, Survey> surveys_;
   std::set<NodeId> unsurveyed_;
 

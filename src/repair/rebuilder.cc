@@ -78,8 +78,11 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
     std::erase(others, present);
     try {
       const bool refill = !job.retry && MayRefill(present);
-      const Member& target =
-          *cluster_.view().Find(refill ? present : PlaceReplacement(cluster_, others, Random()));
+      const NodeId chosen = job.move_to ? *job.move_to
+                            : refill    ? present
+                                        : PlaceReplacement(cluster_, others, Random());
+      const Member& target = *cluster_.view().Find(chosen);
+      if (!target.TakesWork()) continue;
       if (target.full) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(

@@ -1,5 +1,6 @@
 #include "repair/repairer.h"
 
+#include "repair/balancer.h"
 #include "repair/rebuilder.h"
 #include "repair/scrubber.h"
 #include "repair/surveyor.h"
@@ -15,7 +16,8 @@ class OneLog final : public LogRepair {
         collector_(cluster, catalog),
         surveyor_(cluster, catalog, ledger_, collector_),
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
-        scrubber_(cluster, catalog, ledger_, options.scrub_period) {}
+        scrubber_(cluster, catalog, ledger_, options.scrub_period),
+        balancer_(cluster, catalog, ledger_, options.delay / 10) {}
 
   StripeHealth health() const override { return ledger_.health(); }
 
@@ -43,6 +45,7 @@ class OneLog final : public LogRepair {
   Surveyor surveyor_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
+  Balancer balancer_;
 };
 
 class NodeRepairer final : public Repairer {
