@@ -49,7 +49,7 @@ Config LayOutCluster(const std::filesystem::path& folder, Settings initial, cons
 PairConfigs LayOutPair(const std::filesystem::path& folder, const PairShape& shape) {
   const size_t primary_ports = BlockSize(shape.primary_nodes);
   const size_t ports = primary_ports + BlockSize(shape.dr_nodes);
-  const size_t upper_offset = RoundUp(ports, 1000);
+  const size_t upper_offset = std::max<size_t>(ports, 1000);
   if (const size_t last = shape.base_port + upper_offset + ports - 1; last > UINT16_MAX) {
     Fail(Fault::kInvalid, "these clusters would need ports up to {}; choose a lower base port",
          last);
