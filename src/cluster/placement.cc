@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/checksum.h"
-#include "base/trial.h"
 
 namespace harbor {
 namespace {
@@ -138,9 +137,8 @@ std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
   return nodes;
 }
 
-std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid,
-                                  uint64_t log) {
-  const std::vector<NodeId> ring = Shuffle(cluster.view(), Trial("OWN_HOLDERS") ? log : 0);
+std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid) {
+  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
   const size_t start = std::ranges::find(ring, cluster.self()) - ring.begin();
   return Choose(cluster, ring, start, {}, cluster.settings().code.width(), avoid);
 }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
 #include "mirror/filtering.h"
 #include "mirror/seeder.h"
 
@@ -183,9 +182,7 @@ Task<> Shipper::Send(Position held_when_asked) {
     }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_.empty()) co_return;
-    Instant due = last_sent + std::max(options_.batch_interval, pace_);
-    static const Duration tick = 1us * Trial("SHIP_TICK_US");
-    if (tick > 0us) due = Now() + tick - (Now() - Instant{}) % tick;
+    const Instant due = last_sent + std::max(options_.batch_interval, pace_);
     if (Now() < due && log.BytesAfter(next_ - 1) < FullBatchBytes()) co_await SleepUntil(due);
     if (next_ > log.last()) continue;
 

@@ -22,11 +22,11 @@ struct Chunk {
 };
 
 // These may be called from any thread.
-Bytes Compress(BytesView bytes, int level = 1);
+Bytes Compress(BytesView bytes);
 Bytes Decompress(BytesView bytes);  // Throws kCorrupt.
 
 Chunk PlainChunk(const Run& run);
-Chunk CompressedChunk(const Run& run, int level = 1);
+Chunk CompressedChunk(const Run& run);
 RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
 // For chunks from outside: throws kCorrupt unless it holds just the well-formed entries it names.
 RunPtr CheckedRunOf(const Chunk& chunk);

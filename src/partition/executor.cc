@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
 #include "cluster/placement.h"
 #include "partition/takeover.h"
 
@@ -107,14 +106,8 @@ Task<> Executor::WaitForWork() {
 }
 
 Task<> Executor::Run() {
-  const Duration interval = 1us * Trial("COMMIT_US");
-  const Duration tick = 1us * Trial("COMMIT_TICK_US");
-  Instant began{};
   while (true) {
     co_await WaitForWork();
-    if (Now() < began + interval) co_await SleepUntil(began + interval);
-    if (tick > 0us) co_await Sleep(tick - (Now() - Instant{}) % tick);
-    began = Now();
     // The workspace remembers what is not applied yet, so this bounds it.
     if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.options.tail_bytes / 2);
     const auto turn = co_await turn_.Lock();
@@ -185,16 +178,7 @@ Task<> Executor::RunBatch() {
   Result<> certain = Done{};
   if (batch->run) {
     // Committing at full width proves ownership too.
-    static const bool compress = Trial("COMPRESS_LOG");
-    std::vector<Chunk> chunks;
-    if (!compress) {
-      chunks.push_back(PlainChunk(*batch->run));
-    } else if (batch->run->entries.size() <= 64 * kKiB) {
-      chunks.push_back(CompressedChunk(*batch->run));
-    } else {
-      chunks.push_back(co_await Blocking([run = batch->run] { return CompressedChunk(*run); }));
-    }
-    co_await log_.Append(std::move(chunks), {batch->run});
+    co_await log_.Append({PlainChunk(*batch->run)}, {batch->run});
     workspace_end_ = log_.last();
   } else {
     certain = co_await Try(proof_.Prove());
