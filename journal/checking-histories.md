@@ -30,6 +30,18 @@ and the last block and checks neither result, and here those reads cross the net
 failures injected into bare RocksDB, losing the last block gave the same abort, and losing the first made it accept
 the table and then find none of its keys. The simulator cannot see this, since it replaces RocksDB.
 
+**Runs**, all on a shared machine at a load of 50 to 190 on 32 cores.
+
+| Build | Options | Handoffs | Result |
+| --- | --- | --- | --- |
+| Before the role verbs and the clients that call former owners | `--seed 3 --logs 128`, with no `verify` | 5,082 | Passed. |
+| `dcfa4b3`, ASan and UBSan | `--seed 8 --seconds 120`, all faults | 277 | Passed. |
+| `dcfa4b3`, TSan | `--seed 6 --seconds 180 --logs 8`, all faults | 235 | Passed. |
+| `dcfa4b3` | `--seed 7 --logs 256`, all faults | 884 | No wrong answer, but a repair did not finish in time. |
+
+In the last run logs kept leaving holders as slow, 21,600 times in the 84 s after one healing, and most recorded
+writes timed out. Each such move creates files on every holder, so the moves may be causing each other.
+
 **ThreadSanitizer.** Debian's RocksDB is not instrumented, so its own `memcmp` calls are reported. Suppressing calls
 from that library also hides its mutexes, and gave false races in our file system. `ignore_noninstrumented_modules`
 keeps the mutexes.
