@@ -95,7 +95,7 @@ def copy_tree(tree: Path) -> None:
 
 def first_failure(tree: Path, seeds: int, jobs: int) -> str | None:
     """Builds the tree's simulator, and gives the lowest seed that fails, with its reason."""
-    subprocess.run(["ninja", "--quiet", "-C", tree / "build", f"-j{jobs}", "harbor_sim"], check=True)
+    subprocess.run(["ninja", "--quiet", f"-j{jobs}", "harbor_sim"], cwd=tree / "build", check=True)
     command = [f"{tree}/build/harbor_sim", f"--count={seeds}", f"--jobs={jobs}", "--max-failures=1"]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+) FAILED: (.*)", output, re.MULTILINE)
