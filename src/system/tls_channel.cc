@@ -18,6 +18,8 @@ using boost::system::error_code;
 constexpr size_t kBurstBytes = 64 * kKiB;
 // TCP's own retries back off, and would notice a healed network late.
 constexpr Duration kRedialAfter = 1s;
+// One AES-GCM key is good for some 2^24 records (RFC 8446, 5.5), and OpenSSL does not count them.
+constexpr size_t kWritesPerKey = 4096;
 
 // Shared by a thread's channels, and meaningful only within one step of one channel.
 struct Scratch {
@@ -210,10 +212,19 @@ void TlsChannel::Write() {
     wants_to_write_ = user_->Fill(plain, kBurstBytes);
     constexpr size_t kRoomForRecordHeaders = 512;
     unsent_.reserve(unsent_.size() + plain.size() + kRoomForRecordHeaders);
-    if (!plain.empty() && SSL_write(ssl_.get(), plain.data(), plain.size()) <= 0) FailTls();
+    if (!plain.empty()) Encrypt(plain);
   }
   SendCiphertext();
   if (wants_to_write_) WantToWrite();
+}
+
+void TlsChannel::Encrypt(BytesView plain) {
+  ERR_clear_error();
+  if (++writes_under_key_ > kWritesPerKey &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    writes_under_key_ = 0;
+  }
+  if (SSL_write(ssl_.get(), plain.data(), plain.size()) <= 0) FailTls();
 }
 
 void TlsChannel::SendCiphertext() {

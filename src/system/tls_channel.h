@@ -63,6 +63,7 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   void Handshake();
   void Decrypt();
   void Write();
+  void Encrypt(BytesView plain);
   void SendCiphertext();
   // Runs a step, and turns its Error into OnClosed.
   void Guarded(void (TlsChannel::*step)());
@@ -81,6 +82,7 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   BytesView received_;  // Ciphertext that OpenSSL has yet to take.
   Bytes unsent_;        // Ciphertext that the socket has yet to take.
   bool secured_ = false;
+  size_t writes_under_key_ = 0;
   bool tls_failed_ = false;
   bool wants_to_write_ = false;
   bool write_scheduled_ = false;

@@ -1,5 +1,6 @@
 #include "system/tls_network.h"
 
+#include <set>
 #include <span>
 
 #include "system/test_node.h"
@@ -80,6 +81,21 @@ TEST_F(TlsNetworkTest, CarriesRepliesAndErrors) {
   EXPECT_TRUE(FailedWith(loop_.Run(client_.Send(address_, "test.echo", "\xc1", kPatient).Outcome()),
                          Fault::kCorrupt));
   EXPECT_EQ(client_.connections(), 1);
+}
+
+TEST_F(TlsNetworkTest, ALongLivedConnectionChangesItsKeysBothWays) {
+  static std::set<int> directions;
+  SSL_CTX_set_msg_callback(
+      admin_.MutualContext()->native_handle(),
+      [](int sent, int, int type, const void* message, size_t, SSL*, void*) {
+        if (type == SSL3_RT_HANDSHAKE && *static_cast<const char*>(message) == SSL3_MT_KEY_UPDATE) {
+          directions.insert(sent);
+        }
+      });
+  for (int call = 0; call < 5000; ++call) {
+    ASSERT_EQ(*Call(address_, Echo{"hello"}), "hello");
+  }
+  EXPECT_EQ(directions.size(), 2);
 }
 
 TEST_F(TlsNetworkTest, ResolvesNamesAndRefusesBadAddresses) {
