@@ -13,7 +13,7 @@ CXX_FILES = $(shell find src cmake -name '*.cc' -o -name '*.h')
 all: $(BUILD)/build.ninja | build-packages
 	ninja -C $(BUILD) harbor
 
-test: $(BUILD)/build.ninja | test-packages
+test: $(BUILD)/build.ninja tests/clients/node_modules | test-packages
 	ninja -C $(BUILD)
 	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900
 	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
@@ -49,6 +49,11 @@ clean:
 $(BUILD)/build.ninja: | build-packages
 	cmake -S . -B $(BUILD) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DHARBOR_SANITIZE=$(SANITIZE)
+
+# Some builds of Node.js bring their own npm, and conflict with Debian's.
+tests/clients/node_modules: tests/clients/package-lock.json | test-packages
+	@command -v npm >/dev/null || tools/install-packages tools/packages/npm.txt
+	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
 
 build-packages:
 	@tools/install-packages tools/packages/build.txt

@@ -143,6 +143,21 @@ def test_node_redis_rides_through_a_restarted_owner(site):
     site.assert_holds("primary", {"js": b"after", "js:0": b"before", "js:19": b"before"})
 
 
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_ioredis_rides_through_the_end_of_an_owner(site, end):
+    keys = [f"{{io-{end}}}{number}" for number in range(20)]
+    script = ROOT / "tests/clients/io_redis.js"
+    with subprocess.Popen(["timeout", "300", "node", script, bystander(site, keys[0])], bufsize=1,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+        for number, key in enumerate(keys):
+            if number == 10:
+                getattr(site, end)(owner_of(site, key))
+            print(key, number, file=node.stdin)
+            assert node.stdout.readline() == f"{number} {number} 1\n"
+    assert node.returncode == 0
+    site.assert_holds("dr", {key: b"%d" % number for number, key in enumerate(keys)})
+
+
 def test_the_example_pays_once_and_only_confirms_what_dr_holds(site):
     def pay(key, *options):
         return subprocess.Popen([sys.executable, ROOT / "examples/pay_once.py", address, "alice",
