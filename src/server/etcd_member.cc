@@ -6,6 +6,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/slots.h"
 #include "config/tls_folder.h"
 #include "etcd/etcd_gateway.h"
 #include "server/listeners.h"
@@ -90,8 +91,9 @@ std::vector<std::string> EtcdFlags(const Config& config, const EtcdMember& self,
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10m",
       "--snapshot-count=10000",
-      "--max-txn-ops=4096",
-      "--max-request-bytes=8388608",
+      // `harbor recover` puts two records for each log, and one for each node, in one transaction.
+      fmt::format("--max-txn-ops={}", 4 * kSlots),
+      fmt::format("--max-request-bytes={}", 32 * kMiB),
       // Nodes take silence on a watch to mean that the member is gone.
       "--experimental-watch-progress-notify-interval=1s",
       "--logger=zap",
