@@ -17,6 +17,9 @@ constexpr Duration kMostPatience = 64s;
 constexpr Duration kStallCheckInterval = 250ms;
 // Between probes of a sink that needs nothing from here.
 constexpr Duration kProbeInterval = 100ms;
+// A seed's pieces grow only while they are quick, since one that times out crosses the link twice.
+constexpr size_t kLeastPieceBytes = 64 * kKiB;
+constexpr Duration kQuickPiece = 3s;
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 
@@ -145,12 +148,19 @@ Filter Shipper::ChooseFilter(const SinkState& sink) {
 
 Task<> Shipper::Seed(SinkState sink) {
   Seeder seeder = co_await Seeder::For(partition_, route_, std::move(sink), filter_);
+  const size_t most_bytes = std::min(options_.window_bytes / 2, kFullCommitBytes);
+  const size_t least_bytes = std::min(most_bytes, kLeastPieceBytes);
+  size_t piece_bytes = least_bytes;
   while (!seeder.finished()) {
-    const SeedRows piece = co_await seeder.NextPiece(options_.window_bytes / 2);
+    const SeedRows piece = co_await seeder.NextPiece(piece_bytes);
     co_await link_.Spend(peer_.bytes_per_second, piece.rows.size());
     bytes_sent_ += piece.rows.size();
-    co_await cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, 30s});
+    const Instant sent_at = Now();
+    const Duration timeout = 30s + piece.rows.size() / kLeastPieceBytes * 500ms;
+    co_await cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, timeout});
     progress_at_ = Now();
+    const bool quick = progress_at_ - sent_at < kQuickPiece;
+    piece_bytes = std::clamp(quick ? 2 * piece_bytes : piece_bytes / 2, least_bytes, most_bytes);
   }
 }
 
@@ -161,6 +171,8 @@ size_t Shipper::FullBatchBytes() const {
 Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
   std::vector<RunPtr> runs = co_await partition_.log.Read(next_, FullBatchBytes(), Priority::kRead);
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
+  // A large run goes alone, or it would grow at each hop of a chain until it no longer fits.
+  if (runs.size() > 1 && runs.back()->entries.size() > kFullCommitBytes) runs.pop_back();
   runs.back() = Slice(runs.back(), 0, term_end);
   for (const RunPtr& run : runs) {
     raw_bytes += run->entries.size();

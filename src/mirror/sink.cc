@@ -13,6 +13,8 @@ constexpr size_t kInlineBytes = 64 * kKiB;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
 constexpr Duration kSlowestPace = 40ms;
+// Less than a source waits for the answer.
+constexpr Duration kLongestProbeWait = 1s;
 
 }  // namespace
 
@@ -30,6 +32,11 @@ Task<SinkState> Sink::Describe(Probe probe) {
   }
   if (!probe.source_name.empty() && sources_.size() < kMaxSources) {
     sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
+  }
+  // A source that hears of an end before a batch that has arrived would send it all again.
+  const Instant give_up = Now() + kLongestProbeWait;
+  for (const uint64_t ahead = taken_; answered_ < ahead && Now() < give_up;) {
+    co_await answers_.Wait(give_up);
   }
   const Position last = co_await partition_.ConfirmLast();
   const DirectoryState& state = partition_.state();
@@ -55,6 +62,7 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
   waiting_.push_back({std::move(batch), {}});
+  ++taken_;
   work_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -149,6 +157,7 @@ Task<> Sink::Run() {
         next.receipt.Set(admitted.error());
       }
     }
+    const uint64_t admitted_through = taken_ - waiting_.size();
     if (!group.chunks.empty()) {
       const Instant start = Now();
       co_await partition_.log.Append(std::move(group.chunks), std::move(group.runs));
@@ -159,6 +168,8 @@ Task<> Sink::Run() {
     for (auto& receipt : group.receipts) {
       receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count()});
     }
+    answered_ = admitted_through;
+    answers_.Notify();
   }
 }
 

@@ -58,7 +58,10 @@ class Sink {
     Bytes next_row;
     size_t unflushed_bytes = 0;
   } loaded_;
+  uint64_t taken_ = 0;  // Batches.
+  uint64_t answered_ = 0;
   Signal work_;
+  Signal answers_;
   Scope scope_;
 };
 

@@ -163,6 +163,28 @@ TEST(Seeding, FinishesUnderWritesThatOutlastRetentionAndBlocksPromotionMeanwhile
   EXPECT_TRUE(scenario.Attempt(user.Verify(scenario.primary(), scenario.dr())).ok());
 }
 
+TEST(Seeding, SendsPiecesThatASlowLinkCarriesBeforeTheyTimeOut) {
+  Plan plan = Unconnected();
+  plan.options.mirror = {};
+  plan.large_value_bytes = 200 * kKiB;
+  Scenario scenario(plan);
+  scenario.Write(1000);
+  AwaitTrimmed(scenario, scenario.primary());
+  scenario.world().fabric().between_sites.bytes_per_second = 30 * kKiB;
+  size_t largest = 0;
+  scenario.intercept = [&largest](const Message& message) {
+    if (message.method == SeedRows::kMethod) largest = std::max(largest, message.request.size());
+    return Fate{};
+  };
+  Operator user(scenario);
+  ASSERT_TRUE(
+      scenario.Attempt(user.AddPeer(scenario.primary(), scenario.primary().PeerFor("dr"))).ok());
+  scenario.Await("the seed's end", [&] { return scenario.Watermark().has_value(); }, 10min);
+  EXPECT_GT(largest, 0);
+  EXPECT_LT(largest, 30 * 30 * kKiB);
+  scenario.Finish();
+}
+
 TEST(Seeding, ReadThatBeganBeforeItNeverSeesHalfOfIt) {
   Scenario scenario(Unconnected());
   Operator user(scenario);

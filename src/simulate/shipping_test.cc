@@ -282,6 +282,26 @@ TEST(Shipping, SilentSinkIsReportedAndWritesDoNotWaitForIt) {
   scenario.Finish();
 }
 
+TEST(Shipping, AVeryLargeCommitGoesInABatchOfItsOwn) {
+  Plan plan = MakePlan();
+  plan.large_value_bytes = kMaxValueBytes;
+  Scenario scenario(plan);
+  BuildBacklog(scenario, 150);
+  size_t large = 0;
+  scenario.intercept = [&large](const Message& message) {
+    if (message.method != Batch::kMethod || message.reply != nullptr) return Fate{};
+    const Chunk chunk = Unpack<Batch>(message.request).chunk;
+    if (chunk.bytes.size() > kFullCommitBytes + kMiB) {
+      ++large;
+      EXPECT_EQ(chunk.first, chunk.last);
+    }
+    return Fate{};
+  };
+  scenario.world().fabric().Heal();
+  scenario.AwaitWatermark(scenario.Write());
+  EXPECT_GT(large, 0);
+}
+
 TEST(Shipping, StandbyGrowsStaleWhileItsSourceIsSilent) {
   Scenario scenario;
   BuildBacklog(scenario, 1);
