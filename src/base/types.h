@@ -49,6 +49,7 @@ constexpr size_t kGiB = 1024 * kMiB;
 constexpr size_t kMaxKeyBytes = 64 * kKiB;
 constexpr size_t kMaxValueBytes = 16 * kMiB;
 constexpr size_t kMaxEntryBytes = 32 * kMiB;
+constexpr size_t kFullCommitBytes = 4 * kMiB;
 // Room for a full commit followed by one entry of the largest size.
 constexpr size_t kMaxMessageBytes = kMaxEntryBytes + 16 * kMiB;
 

@@ -63,7 +63,7 @@ class Store final : public BlockStore {
   }
 
   Usage usage() const override {
-    return {space_.used(), space_.free(), space_.full(), bytes_read_for_repair_};
+    return {space_.used(), space_.free(), space_.full(), space_.spent(), bytes_read_for_repair_};
   }
 
   void RequireGeneration(uint32_t generation) override {

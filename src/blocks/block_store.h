@@ -8,7 +8,7 @@ namespace harbor {
 
 struct BlockStoreOptions {
   uint64_t disk_limit = 0;             // Use no more than this; 0 is the whole disk.
-  uint64_t disk_reserve = 512 * kMiB;  // Kept for takeover, flush and trim; half the limit at most.
+  uint64_t disk_reserve = 512 * kMiB;  // For takeover and freeing space; half the limit at most.
   size_t journal_bytes = 2 * kMiB;     // Each of the two journal files.
 };
 
@@ -18,7 +18,8 @@ class BlockStore {
   struct Usage {
     uint64_t disk_bytes = 0;
     uint64_t free_bytes = 0;
-    bool full = false;  // Only the reserve is left.
+    bool full = false;   // Only the reserve is left.
+    bool spent = false;  // Too little of it is left for deletes and compaction.
     uint64_t bytes_read_for_repair = 0;
   };
 

@@ -170,20 +170,24 @@ TEST(BlockStore, AWipedCopyIsNotMadeAgainByALaterAppend) {
   EXPECT_EQ(*rig.Read(Id(3)), "fresh");
 }
 
-TEST(BlockStore, TheReserveIsForCommitsAndFlushes) {
+TEST(BlockStore, TheReserveIsNotForRepairAndItsLastPartOnlyForCommits) {
   Rig rig;
   rig.options.disk_limit = 2 * kMiB;
   rig.Start();
   *rig.Append(Id(1), 0, Bytes(900 * kKiB, 'a'), Priority::kRepair);
   EXPECT_FALSE(rig.store->usage().full);
   const Bytes more(400 * kKiB, 'b');
-  EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kCompaction).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kRepair).Is(Fault::kNoSpace));
-  EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kFlush).ok());
+  EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kCompaction).ok());
   EXPECT_TRUE(rig.store->usage().full);
-  EXPECT_TRUE(rig.Append(Id(3), 0, more).ok());
+  EXPECT_FALSE(rig.store->usage().spent);
+  const Bytes nearly_all(rig.store->usage().free_bytes - 100 * kKiB, 'c');
+  EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kFlush).Is(Fault::kNoSpace));
+  EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kCompaction).Is(Fault::kNoSpace));
+  EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all).ok());
+  EXPECT_TRUE(rig.store->usage().spent);
   EXPECT_TRUE(rig.Append(Id(4), 0, more).Is(Fault::kNoSpace));
-  *rig.Ask(DeleteCopies{kEpoch, {Id(1)}});
+  *rig.Ask(DeleteCopies{kEpoch, {Id(1), Id(2)}});
   EXPECT_FALSE(rig.store->usage().full);
   EXPECT_TRUE(rig.Append(Id(4), 0, more).ok());
 }

@@ -17,10 +17,13 @@ class DiskSpace {
   uint64_t used() const { return used_; }
   uint64_t free() const { return std::min(device_free_, UnderLimit()); }
   bool full() const { return free() <= reserve_; }
+  bool spent() const { return free() <= reserve_ / 4; }
 
-  // Urgent work is left to find out from the device itself whether it fits there.
+  // The last eighth of the reserve is for commits alone, since a takeover needs those. They are
+  // left to find out from the device itself whether they fit there.
   bool Admits(Priority priority, uint64_t bytes) const {
-    return priority <= Priority::kFlush ? bytes <= UnderLimit() : bytes + reserve_ <= free();
+    if (priority < Priority::kFlush) return bytes <= UnderLimit();
+    return bytes + (priority <= Priority::kCompaction ? reserve_ / 8 : reserve_) <= free();
   }
 
   void Take(uint64_t bytes) {

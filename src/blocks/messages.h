@@ -12,7 +12,7 @@ constexpr size_t kMaxBulkAppendBytes = 2 * kMiB + 64 * kKiB;
 // Adds bytes at the end of a copy, creating it at offset 0, and answers once they are synced.
 // kFenced: the copy's epoch is below the log's fence or the node's generation.
 // kRefused: another incarnation, a gap, or a copy that was deleted. A repeat changes nothing.
-// kNoSpace: no room; compaction and repair may not use the reserve.
+// kNoSpace: no room; repair may not use the reserve, and only commits may use all of it.
 // Once a write has failed, the copy takes no more.
 struct AppendBlocks {
   static constexpr std::string_view kMethod = "blocks.append";

@@ -13,7 +13,7 @@ namespace {
 // spread a rebuild's reads more evenly, and give a burst of failures more groups to hit.
 constexpr uint64_t kPatterns = 8;
 
-enum class Fitness : uint8_t { kGood, kAvoided, kFull, kSuspect };
+enum class Fitness : uint8_t { kGood, kAvoided, kFull, kSpent, kSuspect };
 
 // Every member that is not evicted, so that an outage does not shift the groups.
 std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
@@ -31,7 +31,8 @@ bool Contains(std::span<const NodeId> nodes, NodeId node) {
 
 Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> avoid) {
   if (!cluster.Healthy(node)) return Fitness::kSuspect;
-  if (cluster.view().Find(node)->full) return Fitness::kFull;
+  const Member& member = *cluster.view().Find(node);
+  if (member.full) return member.spent ? Fitness::kSpent : Fitness::kFull;
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
 }
 
@@ -70,7 +71,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   };
   add(Fitness::kGood, preferred);
   for (const auto fitness :
-       {Fitness::kGood, Fitness::kAvoided, Fitness::kFull, Fitness::kSuspect}) {
+       {Fitness::kGood, Fitness::kAvoided, Fitness::kFull, Fitness::kSpent, Fitness::kSuspect}) {
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
@@ -119,6 +120,21 @@ const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
   return patterns[number];
 }
 
+bool CanPlaceWithout(const Cluster& cluster, bool Member::* lacks_space) {
+  const Code code = cluster.settings().code;
+  std::map<std::string_view, size_t> in_domain;
+  size_t usable = 0;
+  bool any_lacks_space = false;
+  for (const auto& [id, member] : cluster.view().members) {
+    if (!member.TakesWork()) continue;
+    any_lacks_space |= member.*lacks_space;
+    if (!(member.*lacks_space) && ++in_domain[member.domain] <= code.m) ++usable;
+    if (usable == code.width()) return true;
+  }
+  // A shortage of nodes alone is not one of space.
+  return !any_lacks_space;
+}
+
 }  // namespace
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
@@ -148,19 +164,8 @@ NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, 
   return Choose(cluster, ring, 0, {others.begin(), others.end()}, others.size() + 1, {}).back();
 }
 
-bool HasRoom(const Cluster& cluster) {
-  const Code code = cluster.settings().code;
-  std::map<std::string_view, size_t> in_domain;
-  size_t usable = 0;
-  bool any_full = false;
-  for (const auto& [id, member] : cluster.view().members) {
-    if (!member.TakesWork()) continue;
-    any_full |= member.full;
-    if (!member.full && ++in_domain[member.domain] <= code.m) ++usable;
-    if (usable == code.width()) return true;
-  }
-  // A shortage of nodes alone is not one of space.
-  return !any_full;
-}
+bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
+
+bool HasReserve(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::spent); }
 
 }  // namespace harbor

@@ -22,5 +22,7 @@ NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, 
 
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);
+// The same for nodes whose reserve is spent.
+bool HasReserve(const Cluster& cluster);
 
 }  // namespace harbor

@@ -69,15 +69,16 @@ struct Member {
   bool up = false;
   WallMs since_ms = 0;    // When `up` last changed.
   bool stopping = false;  // Handing its logs over before it exits.
-  bool full = false;
+  bool full = false;      // Only its disk's reserve is left.
   Duty duty = Duty::kServing;
+  bool spent = false;  // Most of the reserve is used too.
 
   NodeId id() const;
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
   MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                 since_ms, stopping, full, duty);
+                 since_ms, stopping, full, duty, spent);
 };
 
 struct Owner {

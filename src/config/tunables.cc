@@ -68,7 +68,7 @@ void AddStorage(Rows& rows, Config& config) {
   rows.Size("disk_limit", blocks.disk_limit, 0, kPetabyte,
             "The most that a node stores; 0 is its whole disk.");
   rows.Size("disk_reserve", blocks.disk_reserve, 1 * kMiB, kPetabyte,
-            "Kept free of new writes, for takeover, flush and trim.");
+            "Kept free of new writes, for takeover, deletes and compaction.");
   rows.Size("journal_size", blocks.journal_bytes, 64 * kKiB, 1 * kGiB,
             "Each of a node's two journal files.");
 }
@@ -83,7 +83,7 @@ void AddLog(Rows& rows, PartitionOptions& log) {
             "The longest that a quiet log waits to write its state to tables.");
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
             "How far a node may trail the others in a commit before the log moves off it.");
-  rows.Size("commit_size", log.commit_bytes, 4 * kKiB, 8 * kMiB,
+  rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,
             "A commit takes no more entries once it is this large.");
   rows.Size("extent_size", log.extent_bytes, 4 * kKiB, 256 * kMiB,
             "Logs are trimmed in pieces of this size.");

@@ -97,6 +97,7 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
   record.up = true;
   record.since_ms = WallNow();
   record.full = store_.usage().full;
+  record.spent = store_.usage().spent;
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
@@ -127,11 +128,13 @@ Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
 Task<> Membership::KeepRecord() {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
-    const bool full = store_.usage().full;
+    const BlockStore::Usage usage = store_.usage();
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
-    if (std::exchange(record.full, full) == full || record.incarnation != self_.incarnation)
-      continue;
+    const bool unchanged = record.full == usage.full && record.spent == usage.spent;
+    if (unchanged || record.incarnation != self_.incarnation) continue;
+    record.full = usage.full;
+    record.spent = usage.spent;
     const auto published =
         co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},
                                       .put = {{key, PackMeta(record)}},

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/placement.h"
+
 namespace harbor {
 namespace {
 
@@ -17,6 +19,17 @@ constexpr uint64_t kSlowestTablePace = 4 * kMiB;
 constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
 
 Task<> Await(Future<> future) { co_await future.Get(); }
+
+// Half-done compactions can each wait for the space that the others hold. The times differ, so that
+// one gives way first.
+Task<> FailOnceStarved(const Cluster& cluster) {
+  const Duration patience = 10s + 1s * static_cast<int>(Random() % 30);
+  for (Instant fed = Now(); Now() - fed < patience;) {
+    co_await Sleep(1s);
+    if (HasReserve(cluster)) fed = Now();
+  }
+  Fail(Fault::kNoSpace, "a compaction does not fit in the disks' reserve");
+}
 
 }  // namespace
 
@@ -122,6 +135,11 @@ Task<> Applier::Flush() {
 Task<> Applier::Settle() {
   co_await SnapshotFrom(0);
   co_await InEngine(FirstOf(engine_->Settle(), Pause(kLongestSettle)));
+}
+
+Task<> Applier::Reclaim() {
+  co_await SnapshotFrom(0);
+  co_await InEngine(FirstOf(engine_->Reclaim(), FailOnceStarved(tenure_.cluster)));
 }
 
 Task<> Applier::Load(Rows rows) {

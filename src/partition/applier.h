@@ -28,6 +28,8 @@ class Applier {
   Task<> Load(Rows rows);
   // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
   Task<> Settle();
+  // As Engine::Reclaim. If the disks' reserve stays spent, it closes the engine to undo its work.
+  Task<> Reclaim();
 
  private:
   Task<> Run();

@@ -112,12 +112,12 @@ Task<> Executor::Run() {
     if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.options.tail_bytes / 2);
     const auto turn = co_await turn_.Lock();
     std::optional<Error> refusal = WhyNotWritable();
-    if (!refusal && !HasRoom(tenure_.cluster)) {
-      refusal = Error(Fault::kNoSpace,
-                      "the cluster's disks are full; writes resume once log is "
-                      "shipped and trimmed, or space is added");
+    if (!refusal && !HasReserve(tenure_.cluster)) {
+      refusal = Error(
+          Fault::kNoSpace,
+          "the cluster's disks are too full even for deletes; let peers catch up, or add space");
       FailWaiting(*refusal);
-      // A read that is waiting for a heartbeat may use the reserve.
+      // A read that is waiting for a heartbeat may use what is left.
       if (needed_time_ms_ > log_.end().time_ms) refusal.reset();
     }
     if (!refusal) {
@@ -156,6 +156,7 @@ Task<> Executor::RunBatch() {
   // An engine that was opened again must first replay what the workspace has forgotten.
   batch->snapshot = co_await applier_.SnapshotFrom(seen_applied_);
   seen_applied_ = batch->snapshot->applied().position;
+  workspace_->SetDisksFull(!HasRoom(tenure_.cluster));
   batch->workspace = workspace_;
   batch->log_end = log_.end();
   batch->now_ms = Tick();

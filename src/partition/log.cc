@@ -9,12 +9,20 @@ constexpr size_t kBookmarks = 16;
 // Counted for each run, so that tiny ones cannot fill memory.
 constexpr size_t kRunOverheadBytes = 128;
 
+bool HasEffects(BytesView entries) {
+  while (const auto entry = TakeEntry(entries)) {
+    if (!entry->effects.empty()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Task<> Log::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
   co_await writer_.Append(std::move(chunks));
   for (RunPtr& run : runs) {
     const size_t bytes = run->entries.size() + kRunOverheadBytes;
+    if (HasEffects(run->entries)) last_change_ = run->last;
     recent_.push_back({std::move(run), bytes_appended_});
     bytes_appended_ += bytes;
   }

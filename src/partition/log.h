@@ -27,6 +27,8 @@ class Log {
   // The last position whose entry is older than `time_ms`. Throws kNotFound if that is trimmed.
   Task<Position> LastBefore(WallMs time_ms);
 
+  // The end of the last run that this owner committed with any effect in it, or 0.
+  Position last_change() const { return last_change_; }
   uint64_t bytes_appended() const { return bytes_appended_; }
   // The bytes that this owner has committed after `position`.
   uint64_t BytesAfter(Position position) const;
@@ -55,6 +57,7 @@ class Log {
   LogWriter& writer_;
   std::deque<Recent> recent_;
   uint64_t bytes_appended_ = 0;
+  Position last_change_ = 0;
   std::deque<Bookmark> bookmarks_;
   Signal grew_;
 };

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kTidyInterval = 1s;
 // How long a requested checkpoint waits for peers to pass it.
 constexpr Duration kPeerWait = 3s;
+// Between tries to free space in a log that has only had heartbeats since the last.
+constexpr Duration kLongestRest = 10min;
 
 WallMs Milliseconds(Duration time) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
@@ -32,6 +34,7 @@ Trimmer::Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& l
   if (!tenure.writable) return;
   scope_.Spawn(Run());
   scope_.Spawn(FlushNowAndThen());
+  scope_.Spawn(FreeSpaceWhileFull());
 }
 
 Position Trimmer::LowestWatermark() const {
@@ -73,14 +76,41 @@ Task<> Trimmer::FlushNowAndThen() {
   while (true) {
     co_await Sleep(kTidyInterval);
     if (std::exchange(flushed, applier_.flushed()) != applier_.flushed()) last_flush = Now();
-    if (flushed >= log_.last()) continue;
-    const Duration quiet = Now() - last_flush;
-    const bool would_free_space = !HasRoom(tenure_.cluster) && LowestWatermark() == log_.last();
-    if (quiet < tenure_.options.flush_interval && !would_free_space) continue;
-    if (would_free_space) co_await writer_.Seal();
+    if (flushed >= log_.last() || Now() - last_flush < tenure_.options.flush_interval) continue;
     const auto done = co_await Try(applier_.Flush());
     if (done.ok()) last_flush = Now();
   }
+}
+
+Task<> Trimmer::FreeSpaceWhileFull() {
+  Position tried_at = 0;
+  Instant rest_until{};
+  Duration rest{};
+  while (true) {
+    const Position last = log_.last();
+    co_await Sleep(kTidyInterval);
+    // What a peer lacks stays, with the tables beneath it, so a try would only use up the reserve.
+    if (HasRoom(tenure_.cluster) || LowestWatermark() < last) continue;
+    if (!IsWhole(directory_.state(), log_.last())) continue;
+    // Heartbeats count too, though less and less often, since keys expire by their times.
+    const bool changed = log_.last_change() > tried_at;
+    if (!changed && Now() < rest_until) continue;
+    tried_at = log_.last();
+    co_await FreeSpace();
+    rest = changed ? kTidyInterval : std::min(2 * rest + kTidyInterval, kLongestRest);
+    rest_until = Now() + rest;
+  }
+}
+
+Task<> Trimmer::FreeSpace() {
+  co_await writer_.Seal();
+  if (!(co_await Try(applier_.Flush())).ok()) co_return;
+  // Time for Tidy to checkpoint and then trim, which is often enough and costs far less.
+  co_await Sleep(3 * kTidyInterval);
+  if (HasRoom(tenure_.cluster) || (co_await Try(applier_.Reclaim())).ok()) co_return;
+  // The closed engine leaves half-written tables.
+  co_await Sleep(kTidyInterval);
+  std::ignore = co_await Try(tenure_.repair->CollectGarbage());
 }
 
 bool Trimmer::FilesMovedOn() const {

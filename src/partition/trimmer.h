@@ -24,6 +24,8 @@ class Trimmer {
   Task<> Run();
   Task<> Tidy();
   Task<> FlushNowAndThen();
+  Task<> FreeSpaceWhileFull();
+  Task<> FreeSpace();
   Position LowestWatermark() const;
   bool FilesMovedOn() const;
   Task<> TakeCheckpoint();

@@ -36,7 +36,8 @@ void BatchJob::Run(Transaction& transaction) {
   answers_.ends.reserve(requests.size());
   for (const Batch::Request& request : requests) {
     Answer(request, transaction);
-    if (starved_ || answers_.text.size() >= kFullBytes) {
+    if (starved_ || answers_.text.size() >= kFullBytes ||
+        (transaction.CommitIsFull() && !complete())) {
       *halt_ = true;
       return;
     }

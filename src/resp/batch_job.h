@@ -22,8 +22,8 @@ struct Answers {
   uint32_t writes = 0;
 };
 
-// One attempt at a batch. It stops early rather than hold too many reply bytes, and then so do the
-// jobs behind it, so that the rest can be tried again in order.
+// One attempt at a batch. It stops early rather than hold too many reply bytes or overfill a
+// commit, and then so do the jobs behind it, so that the rest can be tried again in order.
 class BatchJob final : public Job, private Reply::Bound {
  public:
   // After this many reply bytes a job starts no further request.

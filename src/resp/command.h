@@ -51,6 +51,8 @@ struct Command {
   bool (*blind)(Args) = nullptr;
   // Not queued by MULTI.
   bool steers_multi = false;
+  // `alone` may make a large reply, so it starts only once the node has room for the largest.
+  bool prepaid = false;
 
   // Filled in by the table.
   std::string_view group;

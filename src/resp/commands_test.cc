@@ -103,6 +103,48 @@ TEST_F(CommandsTest, WaitDoesNotTrustAWatermarkFromBeforeARewind) {
   EXPECT_EQ(caller.Ask("SET b 3;WAIT 1 0"), "+OK");
 }
 
+TEST_F(CommandsTest, NoWaitConfirmsAWriteThatARejoinDropped) {
+  Caller& waiting = Connect();
+  Caller& pooled = Connect();
+  Caller& idle = Connect();
+  caller.Ask("SET b 1");
+  idle.Ask("SET b 2");
+  waiting.Ask("SET b 3;WAIT 1 0");
+  pooled.Ask("HARBOR.WAIT b dr 0");
+
+  router.settings().role = Role::kDeposed;
+  router.Close(0);
+  router.store(0) = {};
+  router.Open(0);
+  log().SetWatermark("dr", 0);
+  EXPECT_THAT(pooled.Replies(), StartsWith("-READONLY"));
+  router.settings().role = Role::kStandby;
+  log().SetWatermark("dr", 3);
+  EXPECT_THAT(waiting.Replies(), StartsWith("-UNBLOCKED the cluster's role has changed"));
+  EXPECT_TRUE(waiting.session().finished());
+
+  router.settings().role = Role::kPrimary;
+  router.settings().era += 2;
+  EXPECT_THAT(caller.Ask("SET b 4;WAIT 1 0"), StartsWith("+OK -UNBLOCKED"));
+  EXPECT_THAT(idle.Ask("HARBOR.WAIT b dr 0"), StartsWith("-UNBLOCKED"));
+  EXPECT_EQ(Connect().Ask("SET b 5;WAIT 1 0"), "+OK :1");
+}
+
+TEST_F(CommandsTest, SmallCommandsOnALargeValueDoNotOverfillACommit) {
+  caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'v')}));
+  caller.Replies();
+  const std::string replies =
+      caller.Ask(boost::replace_all_copy(Bytes(30, 'x'), "x", "APPEND b v;") + "STRLEN b");
+  std::string expected;
+  for (size_t size = kMiB + 1; size <= kMiB + 30; ++size) {
+    expected += fmt::format(":{} ", size);
+  }
+  EXPECT_EQ(replies, fmt::format("{}:{}", expected, kMiB + 30));
+  for (const auto& run : router.store(0).runs) {
+    EXPECT_LT(run->entries.size(), kFullCommitBytes + 2 * kMiB);
+  }
+}
+
 TEST_F(CommandsTest, HarborWaitCoversOtherConnectionsWrites) {
   Connect().Ask("SET b 1;SET b 2");
   EXPECT_EQ(caller.Ask("HARBOR.POSITION b;HARBOR.WAIT b dr 0"), "*2 :0 :2");

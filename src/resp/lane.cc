@@ -98,6 +98,7 @@ void Lane::Accept(Flight& flight) {
   node_.counters.errors += answers.errors;
   if (answers.writes > 0) {
     written_ = **flight.outcome;
+    if (!first_era_) first_era_ = served_->settings().era;
     node_.CountWrites(answers.writes, Now() - flight.work.received);
   }
   if (!answers.ends.empty()) answers_.push_back(std::move(answers));

@@ -31,6 +31,8 @@ class Lane {
   bool broken() const { return broken_; }
   // The log's position after the last write answered, or 0.
   Position written() const { return written_; }
+  // The era of the first write answered.
+  std::optional<uint64_t> first_era() const { return first_era_; }
   size_t request_bytes() const;
   size_t reply_bytes() const;
 
@@ -81,6 +83,7 @@ class Lane {
   std::deque<Answers> answers_;
   size_t answers_taken_ = 0;  // From the first Answers.
   Position written_ = 0;
+  std::optional<uint64_t> first_era_;
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

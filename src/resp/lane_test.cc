@@ -64,7 +64,7 @@ TEST_F(LaneTest, ReadsAreAnsweredWhenWritesAreRefused) {
   EXPECT_EQ(caller.Ask("SET b new;GET b"),
             "-READONLY You can't write against a read only replica. $3 old");
   log().refusal = Fault::kNoSpace;
-  EXPECT_THAT(caller.Ask("GET b;DEL b;GET b"), MatchesRegex(R"(\$3 old -OOM .*full.* \$3 old)"));
+  EXPECT_THAT(caller.Ask("GET b;DEL b;GET b"), MatchesRegex(R"(\$3 old -OOM refused \$3 old)"));
 }
 
 TEST_F(LaneTest, ARefusedReadIsNotRepeatedAfterALaterWrite) {

@@ -58,6 +58,12 @@ void CheckStillKnowable(const Node& node, const Written& written, int64_t wanted
   }
 }
 
+// Going back drops writes and uses their positions again. As in Redis, the connection ends.
+[[noreturn]] void RejectAfterRoleChange(Client& client) {
+  client.quitting = true;
+  Reject("UNBLOCKED the cluster's role has changed, and writes from before may have been dropped");
+}
+
 Task<> Relay(Signal& from, Signal& to) {
   co_await from.Wait();
   to.Notify();
@@ -67,6 +73,7 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
   Node& node = client.node;
   const Written written = client.pipeline.Written();
   while (true) {
+    if (client.pipeline.WroteInFormerRole()) RejectAfterRoleChange(client);
     const int64_t holding = CountPeersHolding(node, written);
     if (holding >= wanted || Now() >= deadline) co_return holding;
     CheckStillKnowable(node, written, wanted);
@@ -138,16 +145,21 @@ Task<> HarborPosition(Client& client, Args args, Reply& reply) {
   co_await client.node.WithLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
 }
 
-Task<> ReplyCovered(Log log, std::string peer, Instant deadline, Reply& reply) {
+Task<> ReplyCovered(Client& client, Log log, std::string peer, Instant deadline, Reply& reply) {
   const Position last = co_await log->ConfirmLast();
+  if (client.pipeline.WroteInFormerRole()) RejectAfterRoleChange(client);
+  // Such a log may have gone back to before the write that the caller means.
+  if (log->settings().role != Role::kPrimary) {
+    Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
+  }
   reply.Integer(co_await AwaitWatermark(*log, peer, last, deadline));
 }
 
 Task<> HarborWait(Client& client, Args args, Reply& reply) {
   const std::string peer = PeerArg(client.node, args[2]);
   const Instant deadline = DeadlineArg(args[3]);
-  co_await client.node.WithLog(SlotOf(args[1]),
-                               [&](Log log) { return ReplyCovered(log, peer, deadline, reply); });
+  co_await client.node.WithLog(
+      SlotOf(args[1]), [&](Log log) { return ReplyCovered(client, log, peer, deadline, reply); });
 }
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
@@ -254,7 +266,12 @@ Commands LogCommands() {
       Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly, HarborWatermark,
             kOneKey),
       // The log holds values that have since been deleted.
-      Alone("harbor.log", "log from count", 4, kAdmin, HarborLog),
+      {.name = "harbor.log",
+       .usage = "log from count",
+       .arity = 4,
+       .access = kAdmin,
+       .alone = HarborLog,
+       .prepaid = true},
   };
 }
 

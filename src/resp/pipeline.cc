@@ -76,6 +76,14 @@ std::map<LogId, Position> Pipeline::Written() const {
   return written;
 }
 
+bool Pipeline::WroteInFormerRole() const {
+  const Settings& settings = node_.view().settings;
+  return std::ranges::any_of(lanes_, [&](const auto& entry) {
+    const std::optional<uint64_t> era = entry.second.first_era();
+    return era && (*era != settings.era || settings.role == Role::kStandby);
+  });
+}
+
 size_t Pipeline::bytes() const {
   size_t bytes = ready_.size() + order_.size() * sizeof(Stretch);
   for (const auto& [log, lane] : lanes_) {

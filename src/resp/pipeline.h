@@ -27,6 +27,9 @@ class Pipeline {
   bool stuck() const;
   // For each log that the connection has written to, the position after its last write.
   std::map<LogId, Position> Written() const;
+  // Whether the cluster has been a standby since one of its writes, so that it may have been
+  // dropped.
+  bool WroteInFormerRole() const;
   size_t bytes() const;
 
  private:

@@ -9,8 +9,7 @@ std::string ErrorText(const Error& error) {
     case Fault::kReadOnly:
       return "READONLY You can't write against a read only replica.";
     case Fault::kNoSpace:
-      return fmt::format("OOM the cluster's disks are full, and nothing was written: {}",
-                         error.what());
+      return fmt::format("OOM {}", error.what());
     case Fault::kUnavailable:
     case Fault::kNotOwner:
       return fmt::format("CLUSTERDOWN {}", error.what());

@@ -57,7 +57,7 @@ void Session::Step() {
     TakeRequests();
     Advance();
   }
-  if (lone_ && !lone_->started && pipeline_.empty()) scope_.Spawn(RunLone());
+  if (lone_ && !lone_->started && pipeline_.empty()) StartLone();
 }
 
 void Session::Advance() {
@@ -65,7 +65,9 @@ void Session::Advance() {
   pipeline_bytes_ = pipeline_.bytes();
   const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
   const size_t input_bytes = client_.quitting ? 0 : parser_.buffered_bytes();
-  account_.Hold(input_bytes + multi_bytes + pipeline_bytes_ + output_.size() + sending_bytes_);
+  const size_t lone_bytes = blocked() ? PrepaidBytes() : 0;
+  account_.Hold(input_bytes + multi_bytes + lone_bytes + pipeline_bytes_ + output_.size() +
+                sending_bytes_);
 }
 
 size_t Session::OutputRoom() const {
@@ -151,8 +153,18 @@ void Session::Refuse(std::string_view error, Reply& reply) {
   reply.Error(error);
 }
 
-Task<> Session::RunLone() {
+size_t Session::PrepaidBytes() const {
+  return lone_->command->prepaid ? node_.options.max_reply_bytes : 0;
+}
+
+void Session::StartLone() {
+  if (PrepaidBytes() > 0 && !account_.MayGrow(PrepaidBytes())) return;
   lone_->started = true;
+  Advance();
+  scope_.Spawn(RunLone());
+}
+
+Task<> Session::RunLone() {
   const std::vector<BytesView> args(lone_->args.begin(), lone_->args.end());
   Bytes text;
   Reply reply(text, client_.protocol);

@@ -50,6 +50,8 @@ class Session {
   void TakeRequests();
   void Dispatch(Args args, Reply& reply);
   void Refuse(std::string_view error, Reply& reply);
+  size_t PrepaidBytes() const;
+  void StartLone();
   Task<> RunLone();
   void Advance();
   size_t OutputRoom() const;

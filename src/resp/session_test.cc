@@ -130,6 +130,26 @@ TEST_F(SessionTest, ClientsThatDoNotReadAreBoundedAndHurtNoOne) {
   EXPECT_EQ(node().jobs->budget.used(), 0);
 }
 
+TEST_F(SessionTest, ReadsOfTheLogWaitForRoomBeforeTheyAreBuilt) {
+  options.node_buffer_bytes = 8 * kMiB;
+  options.max_reply_bytes = 2 * kMiB;
+  Connect().SendBytes(Encode({"SET", "b", Bytes(kMiB, 'v')}));
+  std::vector<Caller*> readers;
+  for (int i = 0; i < 30; ++i) {
+    readers.push_back(&Connect());
+    readers.back()->SetReading(false);
+    readers.back()->Send("HARBOR.LOG 0 1 1");
+  }
+  EXPECT_LT(node().jobs->budget.used(), 10 * kMiB);
+  for (Caller* reader : readers) {
+    reader->SetReading(true);
+  }
+  for (const Caller* reader : readers) {
+    EXPECT_GT(reader->received.size(), kMiB);
+  }
+  EXPECT_EQ(node().jobs->budget.used(), 0);
+}
+
 TEST_F(SessionTest, LargeRequestsTakeTurnsRatherThanDeadlock) {
   options.node_buffer_bytes = 2 * kMiB;
   const Bytes request = Encode({"SET", "b", Bytes(4 * kMiB, 'v')});

@@ -243,6 +243,16 @@ void Database::Settle() {
   bridge_->AwaitRemovals();
 }
 
+void Database::Reclaim() {
+  const auto open = Use();
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  Check(db_->CompactRange(options, nullptr, nullptr), Fault::kUnavailable, "rewrite the tables");
+  bridge_->AwaitRemovals();
+}
+
 void Database::SetLevel0Trigger(int tables) {
   Check(db_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(tables)}}),
         Fault::kUnavailable, "start a compaction");

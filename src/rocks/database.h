@@ -24,8 +24,9 @@ class Database : public std::enable_shared_from_this<Database> {
   // compaction is far behind.
   void Store(const WriteBuffer::View& changes, Applied applied);
 
-  // As Engine::Settle.
+  // As Engine's.
   void Settle();
+  void Reclaim();
 
   // The stored rows. It may show the first `stores` calls of Store since Open, even those still to
   // come, but never a later one. So it is exact beneath the changes that those calls are given.

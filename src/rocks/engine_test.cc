@@ -57,6 +57,7 @@ TEST_P(EngineTest, MatchesItsLogThroughFlushesAndReopening) {
     loop_.Run(engine->Apply({AppendRandom()}));
     ASSERT_EQ(engine->applied().position, log_.size());
     if (random_() % 40 == 0) loop_.Run(engine->Flush());
+    if (step % 100 == 99) loop_.Run(engine->Reclaim());
     if (random_() % 100 == 0) held[random_() % held.size()] = engine->TakeSnapshot();
     if (random_() % 20 == 0) ExpectExact(engine->TakeSnapshot());
     if (random_() % 20 == 0) ExpectExact(held[random_() % held.size()]);

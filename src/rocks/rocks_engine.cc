@@ -111,6 +111,10 @@ class RocksEngine final : public Engine {
     if (writable_) co_await Blocking([database = database_] { database->Settle(); });
   }
 
+  Task<> Reclaim() override {
+    if (writable_) co_await Blocking([database = database_] { database->Reclaim(); });
+  }
+
   std::shared_ptr<const Snapshot> TakeSnapshot() override {
     if (!snapshot_) {
       std::shared_ptr<const Snapshot> below = tables_;

@@ -262,6 +262,20 @@ TEST_F(RocksTest, CompactionDropsExpiredStringsThatNoSnapshotCanSee) {
   EXPECT_TRUE(is_stored("slater"));
 }
 
+TEST_F(RocksTest, ReclaimingFreesExpiredStringsInTheLastLevel) {
+  const auto engine = Open();
+  loop_.Run(engine->Apply({Set("zz", 100 * kKiB, 4)}));
+  loop_.Run(engine->Flush());
+  loop_.Run(engine->Reclaim());
+  EXPECT_GT(store_.StoredBytes(), 50 * kKiB);
+  for (int entry = 0; entry < 5; ++entry) {
+    loop_.Run(engine->Apply({Set("a", 1)}));
+  }
+  loop_.Run(engine->Flush());
+  loop_.Run(engine->Reclaim());
+  EXPECT_LT(store_.StoredBytes(), 50 * kKiB);
+}
+
 // Prefix filters, partitioned filters and range deletes meet only in a tree of some size.
 TEST_F(RocksTest, FindsEachHashAmongManyTablesAndLevels) {
   constexpr uint32_t kHashes = 3000;

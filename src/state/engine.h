@@ -96,6 +96,8 @@ class Engine {
   // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
   virtual Task<> Settle() { co_return; }
 
+  // Rewrites every table, to free the space of deleted and expired rows. Otherwise as Settle.
+  virtual Task<> Reclaim() { co_return; }
   // Never blocks. At least at applied().
   virtual std::shared_ptr<const Snapshot> TakeSnapshot() = 0;
 };

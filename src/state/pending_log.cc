@@ -41,18 +41,19 @@ void PendingLog::Begin(std::shared_ptr<const Snapshot> base) {
 }
 
 void PendingLog::Add(const Effect& effect) {
-  if (spoiled_.empty()) spoiled_ = BrokenLimit(effect);
-  if (!spoiled_.empty()) return;
+  if (const std::string why = BrokenLimit(effect); !why.empty()) Spoil({Fault::kInvalid, why});
+  if (spoiled_) return;
   last_effect_offset_ = effects_.size();
   AppendEffect(effects_, effect);
   if (effects_.size() > kMaxEffectsBytes) {
-    spoiled_ = fmt::format("the changes of one command or transaction are over the limit of {} MiB",
-                           kMaxEntryBytes / kMiB);
+    Spoil({Fault::kInvalid,
+           fmt::format("the changes of one command or transaction are over the limit of {} MiB",
+                       kMaxEntryBytes / kMiB)});
   }
 }
 
 void PendingLog::RetractHeader(BytesView key) {
-  if (!spoiled_.empty()) return;
+  if (spoiled_) return;
   BytesView rest = BytesView(effects_).substr(last_effect_offset_);
   const std::optional<Effect> last = TakeEffect(rest);
   if (!last || last->kind != EffectKind::kPutHash || last->key != key) return;
@@ -61,7 +62,7 @@ void PendingLog::RetractHeader(BytesView key) {
 }
 
 void PendingLog::EndEntry(WallMs time_ms) {
-  HARBOR_CHECK(spoiled_.empty() && time_ms >= end_.time_ms);
+  HARBOR_CHECK(!spoiled_ && time_ms >= end_.time_ms);
   end_ = {end_.position + 1, time_ms};
   if (batch_.entries.empty()) {
     batch_.first = end_.position;
@@ -84,7 +85,7 @@ void PendingLog::ClearEntry() {
   if (effects_.capacity() > kLargeBufferBytes) effects_.shrink_to_fit();
   last_effect_offset_ = 0;
   index_.effects_bytes = 0;
-  spoiled_.clear();
+  spoiled_.reset();
 }
 
 std::shared_ptr<const Run> PendingLog::Finish() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/error.h"
 #include "state/read_ahead.h"
 #include "state/row_map.h"
 
@@ -23,8 +24,9 @@ class PendingLog final : public Snapshot {
   void RetractHeader(BytesView key);
   // The open entry's effects.
   BytesView effects() const { return effects_; }
-  // Why the open entry cannot be ended, or empty.
-  const std::string& spoiled() const { return spoiled_; }
+  // Makes the open entry one that cannot be ended. The first reason counts.
+  void Spoil(const Error& why) { spoiled_ = spoiled_.value_or(why); }
+  const std::optional<Error>& spoiled() const { return spoiled_; }
   void EndEntry(WallMs time_ms);
   void AbandonEntry();
   size_t batch_bytes() const { return batch_.entries.size(); }
@@ -58,7 +60,7 @@ class PendingLog final : public Snapshot {
   size_t last_batch_bytes_ = 0;
   Bytes effects_;
   size_t last_effect_offset_ = 0;
-  std::string spoiled_;
+  std::optional<Error> spoiled_;
   mutable Index index_;
 };
 

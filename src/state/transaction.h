@@ -56,10 +56,13 @@ class Transaction {
   virtual bool DeleteField(BytesView key, BytesView field) = 0;
 
   // Makes the changes since the last call one entry, if there are any. Past kMaxEntryBytes it drops
-  // them and throws kInvalid.
+  // them and throws kInvalid. While disks are full, it drops them and throws kNoSpace if they set a
+  // string or a field.
   virtual void EndEntry() = 0;
   // Drops the changes since the last EndEntry.
   virtual void AbandonEntry() = 0;
+  // If so, the job must start no other entry. A small command can make a large one.
+  virtual bool CommitIsFull() const { return false; }
 
   // Only in jobs given to Partition::Submit. A watch from another owner counts as changed.
   virtual std::shared_ptr<KeyWatch> Watch(BytesView key) = 0;

@@ -19,6 +19,11 @@ constexpr size_t kSweepRowsPerExpiry = 4;
 constexpr size_t kMaxSweepRows = 64 * 1024;
 constexpr size_t kMaxSweepKeyBytes = 512 * kKiB;
 
+Error DisksFull() {
+  return {Fault::kNoSpace,
+          "the cluster's disks are full; delete keys, let peers catch up, or add space"};
+}
+
 class LogWorkspace final : public Workspace, private KeyReader {
  public:
   explicit LogWorkspace(const Snapshot& snapshot) : log_(snapshot.applied()) {
@@ -37,6 +42,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return *this;
   }
 
+  void SetDisksFull(bool full) override { disks_full_ = full; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
   size_t batch_bytes() const override { return log_.batch_bytes(); }
@@ -64,8 +70,10 @@ class LogWorkspace final : public Workspace, private KeyReader {
   const Snapshot& rows() override { return log_; }
   ReadAhead& base() override { return log_.base(); }
   bool MayHaveHashes() const override { return may_have_hashes_; }
+  bool CommitIsFull() const override { return log_.batch_bytes() >= kFullCommitBytes; }
 
   void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
+    if (disks_full_) return log_.Spoil(DisksFull());
     if (may_have_hashes_) DropHash(key, StoredHash(key));
     PutString(key, value, expires_ms);
   }
@@ -89,6 +97,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   bool SetField(BytesView key, BytesView field, BytesView value) override {
+    if (disks_full_) log_.Spoil(DisksFull());
     Key hash = StoredHash(key);
     bool existed = false;
     if (IsLive(hash)) {
@@ -119,9 +128,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   void EndEntry() override {
-    if (const std::string why = log_.spoiled(); !why.empty()) {
+    if (const std::optional<Error> why = log_.spoiled()) {
       AbandonEntry();
-      throw Error(Fault::kInvalid, why);
+      throw Error(*why);
     }
     if (log_.effects().empty()) return;
     watches_.NoteEffects(log_.effects());
@@ -221,6 +230,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   PendingLog log_;
   WatchTable watches_;
+  bool disks_full_ = false;
   bool may_have_hashes_ = false;
   Bytes sweep_from_;
   size_t expiries_since_sweep_ = 0;

@@ -26,6 +26,8 @@ class Workspace {
 
   // Starts a batch after the last one. `now_ms` never decreases.
   virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) = 0;
+  // While it is set, entries may only delete and change expiry times.
+  virtual void SetDisksFull(bool full) = 0;
   // Whether SetString would now neither read nor block.
   virtual bool SetsAreBlind() const = 0;
   // The last entry ended, and the bytes of this batch so far.

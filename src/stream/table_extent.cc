@@ -56,9 +56,9 @@ Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payl
 Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<const Bytes> payload,
                             Priority priority, Layout layout, const WritePace& pace) {
   const std::vector<NodeId> nodes = PlaceInGroup(cluster, Random());
-  const auto full = [&](NodeId node) { return cluster.view().Find(node)->full; };
-  if (priority > Priority::kFlush && std::ranges::any_of(nodes, full)) {
-    Fail(Fault::kNoSpace, "only the reserve is left on the disks");
+  const auto spent = [&](NodeId node) { return cluster.view().Find(node)->spent; };
+  if (priority > Priority::kFlush && std::ranges::any_of(nodes, spent)) {
+    Fail(Fault::kNoSpace, "the disks are full, and their reserve is spent");
   }
   DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kTable, nodes);
   fresh.extent.layout = Coder::CanPiggyback(fresh.extent.code) ? layout : Layout::kPlainCells;

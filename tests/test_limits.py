@@ -1,0 +1,97 @@
+"""Full disks, the largest writes, and links that are slow for them."""
+
+import json
+import os
+import ssl
+from base64 import b64encode
+from urllib.request import urlopen
+
+import pytest
+
+from harness import ReplyError, wait_until
+
+MIB = 2**20
+SMALL_DISKS = {"primary:storage.disk_limit": "96MiB", "primary:storage.disk_reserve": "48MiB",
+               "storage.flush_size": "2MiB"}
+
+
+def takes(client, *command):
+    try:
+        return client.call(*command)
+    except ReplyError as error:
+        assert str(error).startswith("OOM") and str(error).count("full") == 1
+        return False
+
+
+def fill(pair, client):
+    """Writes until the disks hold too much even with no log left. Returns the values."""
+    values = {}
+    while True:
+        written = len(values)
+        while takes(client, "SET", key := f"key:{len(values)}", value := os.urandom(MIB // 2)):
+            values[key] = value
+            client.call("HARBOR.WAIT", key, "dr", 0)
+        if len(values) == written:
+            return values
+        pair.run("primary", "checkpoint")
+
+
+@pytest.mark.parametrize("removal", [("DEL",), ("PEXPIRE", 1500)], ids=["delete", "expire"])
+def test_removing_keys_frees_disks_that_are_full_of_live_data(start_pair, removal):
+    pair = start_pair(dr=14, link_rtt_ms=2, settings=SMALL_DISKS)
+    client = pair.client("primary")
+    client.pipeline([("HSET", "hash", "a", 1, "b", 2), ("MSET", "{k}1", 1, "{k}2", 2)])
+    values = fill(pair, client)
+    assert client.pipeline([("HDEL", "hash", "a"), ("GETDEL", "{k}1"), ("UNLINK", "{k}2")]) == [
+        1, b"1", 1]
+
+    before = pair.disk_bytes("primary")
+    removed = list(values)[::3]
+    for key in removed:
+        assert wait_until(lambda: takes(client, removal[0], key, *removal[1:])) == 1
+        del values[key]
+    wait_until(lambda: pair.disk_bytes("primary") < before - len(removed) * MIB, "the space")
+    wait_until(lambda: takes(client, "SET", "again", "yes"), "writes to resume")
+
+    pair.wait_mirrored()
+    pair.assert_holds("dr", values | dict.fromkeys(removed) | {"again": b"yes"})
+
+
+def test_the_largest_writes_cross_a_slow_link_once_with_four_dr_nodes_down(start_pair):
+    pair = start_pair(logs=1, link_mbit=50)
+    pair.kill(*pair.names("dr")[:4])
+    client = pair.client("primary")
+    client.call("SET", "{k}0", "before")
+    pair.wait_mirrored()
+    values = {"{k}1": os.urandom(16 * MIB), "{k}2": os.urandom(16 * MIB - 100)}
+    writes = [("SET", *item) for item in values.items()]
+    assert client.pipeline([("MULTI",), *writes, ("EXEC",)], key="k")[-1] == ["OK", "OK"]
+    pair.wait_mirrored()
+    pair.assert_holds("dr", values)
+    assert pair.link_stats()["bytes_to_dr"] < 34 * MIB
+
+
+def test_a_pipeline_of_small_commands_may_write_more_than_one_commit_holds(start_pair):
+    pair = start_pair(dr=14, link_rtt_ms=2)
+    client = pair.client("primary")
+    client.call("SET", "key", bytes(MIB))
+    assert client.pipeline([("EXPIRE", "key", 1000 + n) for n in range(100)]) == [1] * 100
+    pair.wait_mirrored()
+    assert 1000 < pair.client("dr").call("TTL", "key") <= 1099
+
+
+def test_etcd_takes_the_transaction_that_recovers_the_largest_cluster(init_site):
+    site = init_site("large", "--role", "primary", "--nodes", 3).start_all()
+    member = site.processes("etcd")[0]
+    tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")
+    tls.load_cert_chain(site.tls_dir / "admin.crt", site.tls_dir / "admin.key")
+
+    def put(number, size):
+        record = {"key": b"test/%d" % number, "value": bytes(size)}
+        return {"request_put": {name: b64encode(text).decode() for name, text in record.items()}}
+
+    # A pointer and an owner for each of the most logs, and a record for each of 1,000 nodes.
+    sizes = [700] * 16384 + [20] * 16384 + [200] * 1000
+    body = json.dumps({"success": [put(*pair) for pair in enumerate(sizes)]}).encode()
+    with urlopen(f"https://{member['client']}/v3/kv/txn", body, context=tls) as reply:
+        assert json.load(reply)["succeeded"]
