@@ -23,38 +23,41 @@ def takes(client, *command):
         return False
 
 
+def store(client, key):
+    value = os.urandom(MIB // 2)
+    return takes(client, "SET", key, value) and client.call("HARBOR.WAIT", key, "dr", 0) and value
+
+
 def fill(pair, client):
-    """Writes until the disks hold too much even with no log left. Returns the values."""
+    """Writes until the values alone, with no log, reach into the reserve. Returns them."""
     values = {}
     while True:
-        written = len(values)
-        while takes(client, "SET", key := f"key:{len(values)}", value := os.urandom(MIB // 2)):
+        while value := store(client, key := f"key:{len(values)}"):
             values[key] = value
-            client.call("HARBOR.WAIT", key, "dr", 0)
-        if len(values) == written:
-            return values
         pair.run("primary", "checkpoint")
+        if pair.status("primary")["storage"]["free_bytes"] < 3 * 48 * MIB:
+            return values
 
 
 @pytest.mark.parametrize("removal", [("DEL",), ("PEXPIRE", 1500)], ids=["delete", "expire"])
 def test_removing_keys_frees_disks_that_are_full_of_live_data(start_pair, removal):
-    pair = start_pair(dr=14, link_rtt_ms=2, settings=SMALL_DISKS)
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2, settings=SMALL_DISKS)
     client = pair.client("primary")
     client.pipeline([("HSET", "hash", "a", 1, "b", 2), ("MSET", "{k}1", 1, "{k}2", 2)])
     values = fill(pair, client)
-    assert client.pipeline([("HDEL", "hash", "a"), ("GETDEL", "{k}1"), ("UNLINK", "{k}2")]) == [
-        1, b"1", 1]
+    wait_until(lambda: not takes(client, "HSET", "hash", "b", 2), "a refusal")
+    others = [("HDEL", "hash", "a"), ("GETDEL", "{k}1"), ("UNLINK", "{k}2")]
+    assert client.pipeline(others) == [1, b"1", 1]
 
-    before = pair.disk_bytes("primary")
     removed = list(values)[::3]
     for key in removed:
         assert wait_until(lambda: takes(client, removal[0], key, *removal[1:])) == 1
-        del values[key]
-    wait_until(lambda: pair.disk_bytes("primary") < before - len(removed) * MIB, "the space")
-    wait_until(lambda: takes(client, "SET", "again", "yes"), "writes to resume")
+        values[key] = None
+    for key in removed[:len(removed) // 2]:
+        values[f"new {key}"] = wait_until(lambda: store(client, f"new {key}"), "room", interval=0.2)
 
     pair.wait_mirrored()
-    pair.assert_holds("dr", values | dict.fromkeys(removed) | {"again": b"yes"})
+    pair.assert_holds("dr", values)
 
 
 def test_the_largest_writes_cross_a_slow_link_once_with_four_dr_nodes_down(start_pair):

@@ -1,5 +1,6 @@
 #include "system/tls_network.h"
 
+#include <boost/asio/ssl/context.hpp>
 #include <set>
 #include <span>
 
