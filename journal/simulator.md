@@ -13,8 +13,8 @@ unsynced data. The model covers one rule, not the code.
 | Power loss inside disk work | A tripwire on the nth disk change silences the process | Threads would not replay. So two pieces of offloaded work never interleave; TSan runs have to cover that. |
 | Isolating seeds | One forked process each | Threads: a broken invariant aborts them all. |
 
-Only the chosen sides were built. The aim was 50 ms a seed. Over seeds 1 to 200, on a machine with three times more work
-than cores, the median was 53 ms and the 90th percentile 161 ms. The profile is flat: allocation 20%, the event heap 8%.
+Only the chosen sides were built. The aim was 50 ms a seed. The mean is 66 ms of CPU, measured on a machine with three
+times more work than cores, over the long run (commit 240e1fe, with the rate-limit draw corrected). The profile is flat: allocation 20%, the event heap 8%.
 
 700 seeds under ASan and UBSan were clean, and ran 95% of the lines of `cluster`, `stream`, `blocks`, `repair`,
 `partition`, `mirror`, `node` and `operate`. The gaps were relays, rate limits, large entries, a damaged identity file and
