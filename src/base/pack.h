@@ -43,7 +43,11 @@ template <class T>
 void PackInto(Bytes& out, const T& value) {
   struct Appender {
     Bytes& out;
-    void write(const char* data, size_t size) { out.append(data, size); }
+    void write(const char* data, size_t size) {
+      // Without room for the fields after it, a large string would be moved to one twice its size.
+      if (size > kMiB && out.size() + size > out.capacity()) out.reserve(out.size() + size + kKiB);
+      out.append(data, size);
+    }
   } appender{out};
   msgpack::pack(appender, value);
 }

@@ -46,16 +46,16 @@ uint32_t TableLayout::StoredChecksum(size_t block, uint64_t offset, const char* 
   return Checksum(block, offset, {cell, cell_payload_ + kChecksumBytes});
 }
 
-// A data copy with the writer's checksums, but not yet sealed.
-Bytes TableLayout::LayOut(size_t block, BytesView payload) const {
-  Bytes copy(copy_bytes(), '\0');
-  size_t from = block * coder_.parts() * rows_ * cell_payload_;
-  for (size_t at = 0; at < copy.size(); at += cell_bytes(), from += cell_payload_) {
-    char* cell = copy.data() + at;
+// Cells of a data copy with the writer's checksums, but not yet sealed.
+Bytes TableLayout::LayOut(size_t block, BytesView payload, uint64_t offset, size_t size) const {
+  Bytes cells(size, '\0');
+  size_t from = (block * copy_bytes() + offset) / cell_bytes() * cell_payload_;
+  for (size_t at = 0; at < size; at += cell_bytes(), from += cell_payload_) {
+    char* cell = cells.data() + at;
     if (from < payload.size()) payload.copy(cell, cell_payload_, from);
-    Store(cell + cell_payload_, WriterChecksum(block, at, cell));
+    Store(cell + cell_payload_, WriterChecksum(block, offset + at, cell));
   }
-  return copy;
+  return cells;
 }
 
 void TableLayout::Seal(size_t block, uint64_t offset, std::span<char> cells) const {
@@ -65,23 +65,30 @@ void TableLayout::Seal(size_t block, uint64_t offset, std::span<char> cells) con
   }
 }
 
-std::vector<Bytes> TableLayout::Encode(BytesView payload) const {
+std::vector<Bytes> TableLayout::Encode(BytesView payload, uint64_t offset, size_t enough) const {
+  HARBOR_CHECK(offset % cell_bytes() == 0 && offset < copy_bytes());
+  HARBOR_CHECK(offset == 0 || coder_.parts() == 1);
+  size_t size = copy_bytes() - offset;
+  if (coder_.parts() == 1 && size > enough) {
+    size = std::max<size_t>(1, enough / cell_bytes()) * cell_bytes();
+  }
+  const size_t part_size = size / coder_.parts();
   std::vector<Bytes> copies;
   std::vector<char*> parts;
   copies.reserve(code_.width());
   for (size_t block = 0; block < code_.width(); ++block) {
-    copies.push_back(block < code_.k ? LayOut(block, payload) : Bytes(copy_bytes(), '\0'));
+    copies.push_back(block < code_.k ? LayOut(block, payload, offset, size) : Bytes(size, '\0'));
     for (size_t number = 0; number < coder_.parts(); ++number) {
-      parts.push_back(copies.back().data() + number * rows_ * cell_bytes());
+      parts.push_back(copies.back().data() + number * part_size);
     }
   }
   if (code_.m > 0) {
     const size_t data_parts = code_.k * coder_.parts();
     const std::span all(parts);
-    coder_.Encoder()->Run(all.first(data_parts), all.subspan(data_parts), rows_ * cell_bytes());
+    coder_.Encoder()->Run(all.first(data_parts), all.subspan(data_parts), part_size);
   }
   for (size_t block = 0; block < copies.size(); ++block) {
-    Seal(block, 0, copies[block]);
+    Seal(block, offset, copies[block]);
   }
   return copies;
 }

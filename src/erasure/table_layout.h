@@ -33,8 +33,9 @@ class TableLayout {
     return (part.number * rows_ + row) * cell_bytes();
   }
 
-  // The k+m copies, ready to store.
-  std::vector<Bytes> Encode(BytesView payload) const;
+  // The k+m copies from `offset` on, ready to store. Plain cells stop at about `enough` bytes, and
+  // another call may go on from there. Piggybacks tie a copy's parts together, so they come whole.
+  std::vector<Bytes> Encode(BytesView payload, uint64_t offset = 0, size_t enough = SIZE_MAX) const;
 
   // The checksum that the writer keeps of a whole copy. It covers the cells' own checksums, so they
   // must be intact. Pass an earlier result to extend it.
@@ -50,7 +51,7 @@ class TableLayout {
   uint32_t Checksum(size_t block, uint64_t offset, BytesView bytes) const;
   uint32_t WriterChecksum(size_t block, uint64_t offset, const char* cell) const;
   uint32_t StoredChecksum(size_t block, uint64_t offset, const char* cell) const;
-  Bytes LayOut(size_t block, BytesView payload) const;
+  Bytes LayOut(size_t block, BytesView payload, uint64_t offset, size_t size) const;
   void Seal(size_t block, uint64_t offset, std::span<char> cells) const;
 
   CopyId extent_;

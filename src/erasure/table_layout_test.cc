@@ -42,6 +42,25 @@ struct Table {
   std::vector<Bytes> copies;
 };
 
+TEST(TableLayout, PlainCellsEncodedInStretchesMakeTheSameCopies) {
+  sim::Rng rng(1);
+  const Bytes payload = RandomBytes(rng, 170'001);
+  for (const Code code : {Code{1, 2}, kWide}) {
+    const TableLayout layout(kExtent, code, Layout::kPlainCells, payload.size());
+    for (const size_t enough : {1, 9000, 1'000'000}) {
+      std::vector<Bytes> copies(code.width());
+      while (copies[0].size() < layout.copy_bytes()) {
+        const std::vector<Bytes> cells = layout.Encode(payload, copies[0].size(), enough);
+        ASSERT_LE(cells[0].size(), std::max(enough, kMaxCellBytes));
+        for (size_t block = 0; block < cells.size(); ++block) {
+          copies[block] += cells[block];
+        }
+      }
+      EXPECT_TRUE(copies == layout.Encode(payload));
+    }
+  }
+}
+
 TEST(TableLayout, AllWaysToLoseUpToFourRebuildExactly) {
   for (const Layout kind : {Layout::kPlainCells, Layout::kPiggybackedCells}) {
     const Table table(kWide, kind, 170'001);

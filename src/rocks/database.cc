@@ -224,18 +224,24 @@ void Database::IngestTable() {
 
 void Database::AwaitCompaction() {
   while (Property("num-files-at-level0") >= kMaxLevel0Tables ||
-         Property("estimate-pending-compaction-bytes") >= kMaxCompactionDebtBytes) {
+         Property("estimate-pending-compaction-bytes") >= kMaxCompactionDebtBytes ||
+         (Property("num-files-at-level0") * typical_row_bytes_ >= kMaxLevel0RowBytes &&
+          Compacting())) {
     bridge_->Pause(kPollInterval);
   }
+}
+
+// A compaction stops being due when it starts, and can make another due as it ends.
+bool Database::Compacting() {
+  return Property("compaction-pending") > 0 || Property("num-running-compactions") > 0 ||
+         Property("compaction-pending") > 0;
 }
 
 void Database::Settle() {
   const auto open = Use();
   // Level 0 holds most overwrites and deletes, and merging it costs the same at any data size.
   SetLevel0Trigger(1);
-  // A compaction stops being due when it starts, and can make another due as it ends.
-  while (Property("compaction-pending") > 0 || Property("num-running-compactions") > 0 ||
-         Property("compaction-pending") > 0) {
+  while (Compacting()) {
     bridge_->Pause(kPollInterval);
   }
   SetLevel0Trigger(options_.level0_file_num_compaction_trigger);
@@ -266,10 +272,16 @@ void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
                                /*invalidate_page_cache=*/false);
   check(table.Open(kIncomingTable));
   check(table.Put(kAppliedKey, PackVersioned(kRowFormatVersion, applied)));
+  uint64_t bytes = 1;
+  uint64_t squares = 0;
   for (const auto row = changes.Seek("", ""); row->valid(); row->Next()) {
     const RowLayer::Value value = row->value();
     check(value ? table.Put(row->key(), *value) : table.Delete(row->key()));
+    const uint64_t size = value ? value->size() : 0;
+    bytes += size;
+    squares += size * size;
   }
+  typical_row_bytes_ = squares / bytes;
   // These hide the rows of older tables, but not those of this one.
   for (const Bytes& prefix : changes.DeletedPrefixes()) {
     check(table.DeleteRange(prefix, PrefixEnd(prefix)));

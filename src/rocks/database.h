@@ -48,6 +48,7 @@ class Database : public std::enable_shared_from_this<Database> {
   uint64_t Property(const std::string& name);
   Applied ReadApplied();
   void AwaitCompaction();
+  bool Compacting();
   void SetLevel0Trigger(int tables);
   void WriteTable(const WriteBuffer::View& changes, Applied applied);
   void IngestTable();
@@ -66,6 +67,7 @@ class Database : public std::enable_shared_from_this<Database> {
   std::unique_ptr<rocksdb::DB> db_;
 
   uint64_t stores_ = 0;
+  uint64_t typical_row_bytes_ = 0;  // The last table's mean, with each row weighted by its size.
 
   std::mutex readers_mutex_;  // Never held across a call to RocksDB.
   std::vector<std::shared_ptr<Reader>> readers_;

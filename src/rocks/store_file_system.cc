@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 
+#include "rocks/table_copy.h"
 #include "rocks/table_files.h"
 #include "rocks/thread_role.h"
 
@@ -33,26 +34,6 @@ class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   std::function<IOStatus()> on_sync_;
 };
 
-// Writes a table, and a copy of it.
-class CopyingWriter final : public rocksdb::FSWritableFileOwnerWrapper {
- public:
-  CopyingWriter(std::unique_ptr<FSWritableFile> table, std::unique_ptr<FSWritableFile> copy)
-      : FSWritableFileOwnerWrapper(std::move(table)), copy_(std::move(copy)) {}
-
-  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
-                  IODebugContext* debug) override {
-    HARBOR_CHECK(copy_->Append(data, options, debug).ok());
-    return target()->Append(data, options, debug);
-  }
-  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
-                  const rocksdb::DataVerificationInfo&, IODebugContext* debug) override {
-    return Append(data, options, debug);
-  }
-
- private:
-  std::unique_ptr<FSWritableFile> copy_;
-};
-
 // What is not overridden goes to a file system in memory, never to the local disk.
 class StoreFileSystem final : public rocksdb::FileSystemWrapper {
  public:
@@ -76,8 +57,10 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
-    if (!IsTable(path) || path == kIncomingTable) {
-      return target()->NewRandomAccessFile(path, options, file, debug);
+    if (!IsTable(path)) return target()->NewRandomAccessFile(path, options, file, debug);
+    if (path == kIncomingTable) {
+      *file = NewCopyReader(incoming_);
+      return IOStatus::OK();
     }
     uint64_t size = 0;
     IOStatus status = GetFileSize(path, {}, &size, debug);
@@ -99,9 +82,8 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
       if (path == kIncomingTable) {
         // Ingestion does not check its reads: a failed one aborts, or files the table under the
         // wrong keys. So it reads a copy in memory.
-        std::unique_ptr<rocksdb::FSWritableFile> copy;
-        HARBOR_CHECK(target()->NewWritableFile(path, options, &copy, debug).ok());
-        *file = std::make_unique<CopyingWriter>(std::move(*file), std::move(copy));
+        incoming_ = std::make_shared<TableCopy>();
+        *file = NewCopyingWriter(std::move(*file), incoming_);
       }
       return Health();
     }
@@ -165,7 +147,7 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus LinkFile(const std::string& from, const std::string& to, const IOOptions&,
                     IODebugContext*) override {
     HARBOR_CHECK(from == kIncomingTable);
-    HARBOR_CHECK(target()->DeleteFile(from, {}, nullptr).ok());
+    incoming_.reset();
     return StatusOf([&] {
       bridge_->Rename(NameOf(from), NameOf(to));
       const std::lock_guard lock(tables_mutex_);
@@ -215,6 +197,7 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   const std::unique_ptr<rocksdb::Env> memory_;
   const std::shared_ptr<FileBridge> bridge_;
   const bool writable_;
+  std::shared_ptr<TableCopy> incoming_;  // Only the flush that is under way uses it.
 
   std::mutex tables_mutex_;
   std::map<std::string, uint64_t> tables_;

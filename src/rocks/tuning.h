@@ -9,6 +9,8 @@ namespace harbor {
 // A flush waits while there are this many tables in level 0, or this much compaction is owed.
 constexpr uint64_t kMaxLevel0Tables = 24;
 constexpr uint64_t kMaxCompactionDebtBytes = 16 * kGiB;
+// A compaction holds a row of each of those tables, twice. So large rows make a flush wait sooner.
+constexpr uint64_t kMaxLevel0RowBytes = 80 * kMiB;
 
 // The settings that a node's databases share, with one new block cache. Tables and levels are
 // sized in proportion to the write buffer.

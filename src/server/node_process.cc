@@ -9,6 +9,7 @@
 #include "node/core.h"
 #include "resp/server.h"
 #include "rocks/rocks_engine.h"
+#include "server/allocator.h"
 #include "server/listeners.h"
 #include "system/asio_loop.h"
 #include "system/posix_disk.h"
@@ -123,6 +124,7 @@ void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
   RequireFreePorts(config, node);
   spdlog::info("{} of {} is starting, version {}, in {}", name, config.name(), HARBOR_VERSION,
                node.data_dir.string());
+  TuneAllocator();
   NodeProcess process(loop, config, node, ip);
   loop.Run(process.Run());
 }

@@ -17,40 +17,44 @@ constexpr Duration kPaceStep = 100ms;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;
 
-struct Encoded {
-  std::vector<Bytes> copies;
-  std::vector<uint32_t> checksums;
-};
-
-Encoded Encode(const TableLayout& layout, BytesView payload) {
-  Encoded encoded{.copies = layout.Encode(payload)};
-  for (const Bytes& copy : encoded.copies) {
-    encoded.checksums.push_back(layout.CopyChecksum(copy));
-  }
-  return encoded;
-}
-
-Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payload,
-             Priority priority, const WritePace& pace) {
-  const TableLayout layout(extent.id, extent.code, extent.layout, payload->size());
-  Encoded encoded = co_await Blocking([layout, payload] { return Encode(layout, *payload); });
-  do {
-    const bool paced = pace && pace() > 0;
-    const size_t step = paced ? pace() / (1s / kPaceStep) / extent.code.k : kMaxBulkAppendBytes;
-    const Instant next_step = Now() + kPaceStep;
+// Appends one string to each holder's copy.
+Task<> AppendPaced(Cluster& cluster, Extent& extent, std::vector<Bytes> cells, Priority priority,
+                   const WritePace& pace, Instant& next_step) {
+  for (size_t done = 0; done < cells[0].size();) {
+    if (Now() < next_step) co_await SleepUntil(next_step);
+    const size_t paced_step = pace ? pace() / (1s / kPaceStep) / extent.code.k : 0;
+    const size_t step = paced_step > 0 ? paced_step : kMaxBulkAppendBytes;
+    const size_t size = std::min({step, kMaxBulkAppendBytes, cells[0].size() - done});
+    if (paced_step > 0) next_step = Now() + kPaceStep * size / step;
     std::vector<Bytes> pieces;
-    for (const Bytes& copy : encoded.copies) {
-      pieces.push_back(copy.substr(extent.length, std::min(step, kMaxBulkAppendBytes)));
+    for (const Bytes& copy : cells) {
+      pieces.push_back(copy.substr(done, size));
     }
-    const size_t size = pieces[0].size();
     co_await AppendToHolders(cluster, extent, extent.length, std::move(pieces), priority,
                              kSlowHolder);
     extent.length += size;
-    if (paced && size == step) co_await SleepUntil(next_step);
-  } while (extent.length < layout.copy_bytes());
+    done += size;
+  }
+}
+
+// Encodes as it goes, since three whole copies would take three times the payload's memory.
+Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payload,
+             Priority priority, const WritePace& pace) {
+  const TableLayout layout(extent.id, extent.code, extent.layout, payload->size());
+  std::vector<uint32_t> checksums(extent.holders.size());
+  Instant next_step{};
+  while (extent.length < layout.copy_bytes()) {
+    std::vector<Bytes> cells = co_await Blocking([layout, payload, offset = extent.length] {
+      return layout.Encode(*payload, offset, kMaxBulkAppendBytes);
+    });
+    for (size_t block = 0; block < cells.size(); ++block) {
+      checksums[block] = layout.CopyChecksum(cells[block], checksums[block]);
+    }
+    co_await AppendPaced(cluster, extent, std::move(cells), priority, pace, next_step);
+  }
   extent.payload_bytes = payload->size();
   extent.stripes = layout.rows() * layout.coder().parts();
-  extent.checksums = std::move(encoded.checksums);
+  extent.checksums = std::move(checksums);
 }
 
 Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<const Bytes> payload,

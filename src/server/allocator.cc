@@ -1,0 +1,52 @@
+#include "server/allocator.h"
+
+#include <fmt/format.h>
+#include <jemalloc/jemalloc.h>
+
+#include "base/error.h"
+#include "base/types.h"
+
+// Programs without jemalloc, such as those with a sanitizer, leave it null.
+#pragma weak mallctl
+
+namespace harbor {
+namespace {
+
+// How long freed pages are kept for reuse.
+constexpr ssize_t kKeepSmallMs = 1000;
+constexpr ssize_t kKeepLargeMs = 200;
+
+template <class T>
+void Set(const std::string& name, T value) {
+  HARBOR_CHECK(mallctl(name.c_str(), nullptr, nullptr, &value, sizeof value) == 0);
+}
+
+// The one that all threads share for large blocks.
+unsigned LargeArena() {
+  Bytes large;
+  large.reserve(kMaxValueBytes);
+  char* block = large.data();
+  unsigned arena = 0;
+  size_t size = sizeof arena;
+  HARBOR_CHECK(mallctl("arenas.lookup", &arena, &size, static_cast<void*>(&block), sizeof block) ==
+               0);
+  return arena;
+}
+
+}  // namespace
+
+void TuneAllocator() {
+  if (mallctl == nullptr) return;
+  // Each thread has an arena, and by itself one gives pages back only while it is in use.
+  Set("arenas.dirty_decay_ms", kKeepSmallMs);
+  Set("arena.0.dirty_decay_ms", kKeepSmallMs);
+  Set("max_background_threads", size_t{1});
+  Set("background_thread", true);
+
+  // A large value is copied many times. On fresh pages, the faults cost more than the copies.
+  const unsigned large = LargeArena();
+  Set(fmt::format("arena.{}.oversize_threshold", large), size_t{SIZE_MAX});
+  Set(fmt::format("arena.{}.dirty_decay_ms", large), kKeepLargeMs);
+}
+
+}  // namespace harbor
