@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import ssl
 from base64 import b64encode
 from urllib.request import urlopen
@@ -98,3 +99,6 @@ def test_etcd_takes_the_transaction_that_recovers_the_largest_cluster(init_site)
     body = json.dumps({"success": [put(*pair) for pair in enumerate(sizes)]}).encode()
     with urlopen(f"https://{member['client']}/v3/kv/txn", body, context=tls) as reply:
         assert json.load(reply)["succeeded"]
+    with urlopen(f"https://{member['client']}/metrics", context=tls) as reply:
+        quota = re.search(rb"^etcd_server_quota_backend_bytes (.*)", reply.read(), re.MULTILINE)
+    assert float(quota[1]) == 8 * 2**30

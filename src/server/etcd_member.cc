@@ -94,6 +94,8 @@ std::vector<std::string> EtcdFlags(const Config& config, const EtcdMember& self,
       // `harbor recover` puts two records for each log, and one for each node, in one transaction.
       fmt::format("--max-txn-ops={}", 4 * kSlots),
       fmt::format("--max-request-bytes={}", 32 * kMiB),
+      // Below full width a pointer holds up to 768 KiB, and past its quota etcd stays read-only.
+      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
       // Nodes take silence on a watch to mean that the member is gone.
       "--experimental-watch-progress-notify-interval=1s",
       "--logger=zap",
