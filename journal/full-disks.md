@@ -1,0 +1,22 @@
+# Getting out of disks that are full of live data
+
+**Problem.** A full primary refused deletes too, and compaction could not use the reserve. With no log
+left to trim, only more disks helped.
+
+**Choice.** The reserve has three parts. Deletes, heartbeats and compaction may use it down to a quarter,
+flushes down to an eighth, and the rest is for commits, which a takeover needs. The workspace refuses
+entries that set a value, so a pipeline or a transaction needs no second list of commands. While disks
+stay full and peers are current, each log rewrites its tables.
+
+Two other ways were reasoned about and not built:
+
+- Compacting only where there are tombstones misses expired strings, which have none.
+- Taking turns across the cluster needs coordination through etcd, on a path that hardly ever runs.
+
+**What failed.** Logs that rewrite at once can each wait for space that the others' half-done tables
+hold. With three logs and a reserve no larger than the data, `test_limits.py` got there. A log now closes
+its engine after 10 to 40 s of that, which deletes its half-done work; that run took 39 s against 15 s
+without a stall, on a shared machine.
+
+**Left.** A single compaction that is larger than the reserve never finishes, and a full standby takes no
+deletes.
