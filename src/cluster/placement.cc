@@ -164,6 +164,15 @@ NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, 
   return Choose(cluster, ring, 0, {others.begin(), others.end()}, others.size() + 1, {}).back();
 }
 
+bool CanAvoidSuspects(const Cluster& cluster) {
+  try {
+    return std::ranges::all_of(PlaceNearSelf(cluster),
+                               [&](NodeId node) { return cluster.Healthy(node); });
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
 
 bool HasReserve(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::spent); }

@@ -20,6 +20,9 @@ std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId
 // One more holder to stand beside `others`.
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
 
+// Whether a log extent could be placed on healthy nodes alone.
+bool CanAvoidSuspects(const Cluster& cluster);
+
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);
 // The same for nodes whose reserve is spent.

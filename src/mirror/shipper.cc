@@ -10,7 +10,6 @@
 namespace harbor {
 namespace {
 
-constexpr size_t kInlineBytes = 64 * kKiB;
 constexpr size_t kMaxBatchesInFlight = 256;
 constexpr Duration kLeastPatience = 2s;
 constexpr Duration kMostPatience = 64s;

@@ -9,7 +9,6 @@ constexpr size_t kMaxWaitingBytes = 64 * kMiB;
 // The watermark waits only for the log, as long as applying stays within this much.
 constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
 constexpr size_t kMaxSources = 64;
-constexpr size_t kInlineBytes = 64 * kKiB;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
 constexpr Duration kSlowestPace = 40ms;

@@ -21,6 +21,9 @@ struct Chunk {
   MSGPACK_DEFINE(first, last, first_time_ms, last_time_ms, compressed, bytes);
 };
 
+// Up to this size, compressing or checking a chunk is quicker than handing it to another thread.
+inline constexpr size_t kInlineBytes = 64 * kKiB;
+
 // These may be called from any thread.
 Bytes Compress(BytesView bytes);
 Bytes Decompress(BytesView bytes);  // Throws kCorrupt.

@@ -6,6 +6,15 @@
 #include "partition/takeover.h"
 
 namespace harbor {
+namespace {
+
+// Compressing costs about what it saves in sending and writing, and a backlog takes less disk.
+Task<Chunk> ChunkToStore(RunPtr run) {
+  if (run->entries.size() <= kInlineBytes) co_return CompressedChunk(*run);
+  co_return co_await Blocking([run] { return CompressedChunk(*run); });
+}
+
+}  // namespace
 
 // Owns all that it touches, since it may run on another thread after the log has closed.
 struct Executor::Batch {
@@ -178,8 +187,10 @@ Task<> Executor::RunBatch() {
   }
   Result<> certain = Done{};
   if (batch->run) {
+    std::vector<Chunk> chunks;
+    chunks.push_back(co_await ChunkToStore(batch->run));
     // Committing at full width proves ownership too.
-    co_await log_.Append({PlainChunk(*batch->run)}, {batch->run});
+    co_await log_.Append(std::move(chunks), {batch->run});
     workspace_end_ = log_.last();
   } else {
     certain = co_await Try(proof_.Prove());

@@ -6,6 +6,7 @@ namespace harbor {
 namespace {
 
 constexpr size_t kBookmarks = 16;
+constexpr size_t kMaxReadExpansion = 8;
 // Counted for each run, so that tiny ones cannot fill memory.
 constexpr size_t kRunOverheadBytes = 128;
 
@@ -92,9 +93,11 @@ Task<std::vector<RunPtr>> Log::ReadStored(Position from, size_t byte_limit, Prio
   }
   std::vector<RunPtr> runs;
   size_t bytes = 0;
+  size_t packed_bytes = 0;
   while (runs.empty()) {
     HARBOR_CHECK(place.offset < stored.extent.length);
-    const size_t wanted = place.next == from ? byte_limit : tenure_.options.extent_bytes;
+    const size_t wanted =
+        place.next == from ? byte_limit / read_expansion_ : tenure_.options.extent_bytes;
     const auto stripes = co_await ReadStripes(tenure_.cluster, stored.extent, place.offset, wanted,
                                               priority, tenure_.ReportDamage());
     for (const Stripe& stripe : stripes) {
@@ -103,12 +106,14 @@ Task<std::vector<RunPtr>> Log::ReadStored(Position from, size_t byte_limit, Prio
         HARBOR_CHECK(chunk.first == place.next);
         place.next = chunk.last + 1;
         if (chunk.last < from) continue;
+        packed_bytes += chunk.bytes.size();
         runs.push_back(RunOf(std::move(chunk)));
         bytes += runs.back()->entries.size();
       }
       place.offset = stripe.next_offset;
     }
   }
+  read_expansion_ = std::clamp<size_t>(bytes / (packed_bytes + 1), 1, kMaxReadExpansion);
   bookmarks_.push_back(place);
   if (bookmarks_.size() > kBookmarks) bookmarks_.pop_front();
   co_return runs;

@@ -59,6 +59,8 @@ class Log {
   uint64_t bytes_appended_ = 0;
   Position last_change_ = 0;
   std::deque<Bookmark> bookmarks_;
+  // How much the last stored entries grew when decompressed, so that a read fetches no excess.
+  size_t read_expansion_ = 1;
   Signal grew_;
 };
 

@@ -39,6 +39,25 @@ TEST(Outage, WithoutEtcdLogsRunOnAndShip) {
   scenario.Finish();
 }
 
+TEST(Outage, StalledHolderIsWaitedForOnlyOnce) {
+  // With one node to spare, the spare extent and the directory share holders with the open one.
+  for (const size_t stalled : {1, 2}) {
+    Plan plan = QuietSite({1, 2}, 4);
+    plan.options.partition.slow_holder = 300ms;
+    Scenario scenario(plan);
+    scenario.Write();
+    scenario.RunFor(1s);
+    sim::Machine& machine = scenario.Holders(scenario.primary())[stalled]->machine;
+    machine.Pause();
+    const Instant start = Now();
+    scenario.Write();
+    EXPECT_GE(Now() - start, 300ms);
+    EXPECT_LT(Now() - start, 550ms);
+    machine.Resume();
+    scenario.Finish();
+  }
+}
+
 class BelowFullWidth : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(OwnerDies, BelowFullWidth, testing::Bool());
 

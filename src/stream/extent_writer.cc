@@ -12,6 +12,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kViewCheckInterval = 200ms;
+constexpr int kSuspectPatienceDivisor = 10;
 
 Duration AppendTimeout(Priority priority, size_t block_bytes) {
   const Duration base = priority == Priority::kCommit ? 5s : 30s;
@@ -21,6 +22,14 @@ Duration AppendTimeout(Priority priority, size_t block_bytes) {
 bool StillHolds(const Cluster& cluster, const Holder& holder) {
   const Member* member = cluster.view().Find(holder.node);
   return member != nullptr && member->Alive() && member->incarnation == holder.incarnation;
+}
+
+// A log's spare and directory often share the holder that it has just left. Waiting for that node
+// in full each time would triple the stall.
+bool OnlyAvoidableSuspects(const Cluster& cluster, const Extent& extent,
+                           const std::set<size_t>& waiting) {
+  const auto healthy = [&](size_t i) { return cluster.Healthy(extent.holders[i].node); };
+  return !waiting.empty() && std::ranges::none_of(waiting, healthy) && CanAvoidSuspects(cluster);
 }
 
 [[noreturn]] void Leave(Cluster& cluster, const Holder& holder, std::string_view why) {
@@ -75,9 +84,11 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
     }
     waiting.erase(answer->tag);
     // Slowness is judged against the other holders, so that an overload of all is no alarm.
-    if (give_up == kNever && 2 * waiting.size() < width) {
-      give_up = Now() + slow_holder + 3 * (Now() - start);
-    }
+    if (2 * waiting.size() >= width) continue;
+    const bool known_slow =
+        priority == Priority::kCommit && OnlyAvoidableSuspects(cluster, extent, waiting);
+    const Duration patience = known_slow ? slow_holder / kSuspectPatienceDivisor : slow_holder;
+    give_up = std::min(give_up, Now() + patience + 3 * (Now() - start));
   }
 }
 

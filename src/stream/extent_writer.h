@@ -12,8 +12,9 @@ DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes);
 
 // Appends `blocks[i]` to holder i at `offset`, and returns once all have synced. Once most have,
-// the rest get `slow_holder` plus a multiple of the time so far. Throws kFenced; on any other
-// failure it makes the culprits suspects and throws kUnavailable, and the extent is finished.
+// the rest get `slow_holder` plus a multiple of the time so far; in a commit, suspects get less if
+// there are nodes to replace them. Throws kFenced; on any other failure it makes the culprits
+// suspects and throws kUnavailable, and the extent is finished.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
                        std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
 
