@@ -11,11 +11,12 @@ BATCH = 200
 def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(start_pair):
     pair = start_pair(link_mbit=0, settings={"log.retention": "0"})
     client = pair.client("primary")
-    mark = os.urandom(8).hex().encode()
+    # On both sides of a number, or one cut short by a cell's checksum could read as another.
+    mark = os.urandom(4).hex().encode()
     count = DATA_BYTES // VALUE_BYTES
     samples = {}
     for first in range(0, count, BATCH):
-        values = {f"key:{i}": mark + b"%08d" % i + os.urandom(VALUE_BYTES - 24)
+        values = {f"key:{i}": mark + b"%08d" % i + mark + os.urandom(VALUE_BYTES - 24)
                   for i in range(first, min(first + BATCH, count))}
         client.pipeline([("SET", *item) for item in values.items()])
         samples.update([values.popitem()])
@@ -34,6 +35,6 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
         assert sum(file.stat().st_size for file in files) < 0.2 * DATA_BYTES
         for file in files:
             if "journal" not in file.name:
-                copies.update(re.findall(mark + rb"(\d{8})", file.read_bytes()))
+                copies.update(re.findall(mark + rb"(\d{8})" + mark, file.read_bytes()))
     assert len(copies) > 0.99 * count
     assert max(copies.values()) == 1
