@@ -43,7 +43,8 @@ Ordinary takeover, shipping and repair gave one bug. The others were in operatio
 
 - It scrubbed after every episode, which would have hidden damage that repair should find unasked. Now only after rot.
 - It took a scrub's "unreadable" for loss while nodes were still marked down, and fresh extents for orphans.
-- It waited 120 s for progress, and a lost rebuild request costs just that. The limit is now 6 minutes.
+- It waited 120 s for progress, and a lost rebuild request cost just that. The limit was first raised to 6 minutes, which
+  was the wrong fix: it is 120 s again, and a rebuild's first try now times out after 20 s.
 - It counted rot in a block journal as repaired by a scrub. That loss appears only at the next power cut, so the cut now
   comes in the same episode.
 - It charged a slow disk's time all at once, so a healed disk stayed slow for minutes.

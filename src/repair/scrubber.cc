@@ -8,7 +8,7 @@
 namespace harbor {
 namespace {
 
-constexpr CallOptions kCheckOptions{Priority::kScrub, 2min};
+constexpr CallOptions kCheckOptions{Priority::kScrub, 1min};
 constexpr size_t kExtentsAtOnce = 2;
 constexpr Duration kLongestTick = 10s;
 constexpr Duration kRepairPatience = 1min;

@@ -39,7 +39,7 @@ class Deployment {
   std::string Describe();
 
   // Longer than the longest that a node waits for one lost message.
-  static constexpr Duration kPatience = 6min;
+  static constexpr Duration kPatience = 120s;
 
  private:
   template <class T>
