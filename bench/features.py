@@ -1,9 +1,11 @@
 """What wide.py measures. Each case gets a fresh pair, checks its answers and yields figures."""
 
 import json
+import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -62,6 +64,31 @@ def blobs(size: int, rig: Rig, seconds: int) -> Figures:
     for site in ("primary", "dr"):
         took = timed(partial(rig.check, site, record))
         yield f"read back from {site}, MiB/s", report["acknowledged"] * size / MIB / took
+    yield from peaks(rig)
+
+
+def crowd(rig: Rig, _: int) -> Figures:
+    """Many clients at once, each with a value of the largest size, all in one log."""
+    clients, tail = 48, os.urandom(16 * MIB - 8)
+
+    def put(number: int) -> None:
+        key = f"blob:{number}"
+        require(rig.client_for("primary", key).set(key, b"%8d" % number + tail), "SET")
+
+    def get(site: str, number: int) -> None:
+        key = f"blob:{number}"
+        require(rig.client_for(site, key).get(key) == b"%8d" % number + tail, "GET")
+
+    def rate(work: Callable[[int], None]) -> float:
+        with ThreadPoolExecutor(clients) as pool:
+            return 16 * clients / timed(lambda: list(pool.map(work, range(clients))))
+
+    rig.link("--mbit", 0)
+    yield "48 writers, MiB/s", rate(put)
+    rig.await_mirrored("primary", "dr")
+    yield from peaks(rig, ", writing")
+    for site in ("primary", "dr"):
+        yield f"48 readers on {site}, MiB/s", rate(partial(get, site))
     yield from peaks(rig)
 
 
@@ -275,6 +302,7 @@ CASES = {
     "blobs-4k": Case(partial(blobs, 4096), settings=["log.retention=0"]),
     "blobs-1m": Case(partial(blobs, MIB), settings=["log.retention=0"]),
     "blobs-16m": Case(partial(blobs, 16 * MIB), settings=["log.retention=0"]),
+    "blobs-crowd": Case(crowd, logs=1, settings=["log.retention=0"]),
     "hash-1k": Case(partial(big_hash, 1000)),
     "hash-1m": Case(partial(big_hash, 1_000_000)),
     "skew": Case(skew, logs=32),
