@@ -23,7 +23,9 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
     pair.wait_mirrored()
     pair.run("dr", "checkpoint")
 
-    assert 1.4 * DATA_BYTES <= pair.disk_bytes("dr") <= 1.5 * DATA_BYTES
+    ratio = pair.disk_bytes("dr") / DATA_BYTES
+    print(f"DR holds {ratio:.3f} times the data")
+    assert 1.4 <= ratio <= 1.5
     pair.assert_holds("dr", samples)
 
     # Data blocks hold plain bytes, so a second copy of a value would show its mark again. The two

@@ -3,6 +3,9 @@
 namespace harbor {
 namespace {
 
+// Ordinary blocks are smaller, and never wait behind large values.
+constexpr size_t kLargeReadBytes = 64 * kKiB;
+
 Task<> ReadInto(Bytes& out, Task<Bytes> read) { out = co_await read; }
 
 Task<> ChangeNothing() { co_return; }
@@ -97,6 +100,8 @@ void FileBridge::Finish(Call& call, Result<> result) {
 }
 
 Bytes FileBridge::Read(const std::string& name, uint64_t offset, size_t size, Priority priority) {
+  std::optional<ByteGate::Pass> pass;
+  if (priority == Priority::kRead && size > kLargeReadBytes) pass.emplace(*large_reads_, size);
   const auto call = Begin(Kind::kRead, [=, this](Call& self) {
     return ReadInto(self.bytes_read, files_.Read(name, offset, size, priority));
   });

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "rocks/byte_gate.h"
 #include "runtime/scope.h"
 #include "runtime/signal.h"
 #include "state/engine.h"
@@ -18,8 +19,9 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   enum class TableId : uint64_t {};
 
   // These two run on the loop. Close fails the calls in flight, and ends all use of the FileStore
-  // and of the loop.
-  explicit FileBridge(FileStore& files) : loop_(*Loop::current), files_(files) {}
+  // and of the loop. Clients' large reads take turns at `large_reads`.
+  FileBridge(FileStore& files, std::shared_ptr<ByteGate> large_reads)
+      : large_reads_(std::move(large_reads)), loop_(*Loop::current), files_(files) {}
   void Close();
 
   Bytes Read(const std::string& name, uint64_t offset, size_t size, Priority priority);
@@ -53,6 +55,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   FileStore::TableWriter& Writer(TableId table);
   Task<> FinishWriter(TableId table, std::string name);
 
+  const std::shared_ptr<ByteGate> large_reads_;
   mutable std::mutex mutex_;
   std::optional<Error> failure_;
   std::vector<std::shared_ptr<Call>> calls_;

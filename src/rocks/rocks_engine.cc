@@ -13,6 +13,8 @@ struct RocksNode {
   size_t buffer_bytes = 0;
   size_t all_buffers_bytes = 0;
   std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
+  // Well below what a holder queues for one connection.
+  std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
   size_t engines = 0;
   std::vector<std::future<void>> closing;
 };
@@ -30,7 +32,7 @@ class RocksEngine final : public Engine {
  public:
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
-        bridge_(std::make_shared<FileBridge>(files)),
+        bridge_(std::make_shared<FileBridge>(files, node_->large_reads)),
         database_(
             std::make_shared<Database>(node_->database_options, node_->read_helpers, bridge_)) {
     ++node_->engines;
