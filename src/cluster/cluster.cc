@@ -48,6 +48,16 @@ bool Cluster::Healthy(NodeId node) const {
          found->second.until <= Now();
 }
 
+int Cluster::live_suspects() const {
+  int count = 0;
+  for (const auto& [node, suspicion] : suspects_) {
+    if (suspicion.until <= Now()) continue;
+    const Member* member = view_.Find(node);
+    if (member != nullptr && member->Alive() && !Healthy(node)) ++count;
+  }
+  return count;
+}
+
 std::string Cluster::NameOf(NodeId node) const {
   const Member* member = view_.Find(node);
   return member != nullptr ? member->name : fmt::format("{:08x}", Raw(node));

@@ -29,6 +29,8 @@ class Cluster {
   void Suspect(NodeId node);
   // Up, and not a suspect.
   bool Healthy(NodeId node) const;
+  // How many suspects are not marked down.
+  int live_suspects() const;
 
   template <class Request>
   Task<typename Request::Reply> Call(NodeId node, const Request& request,

@@ -32,6 +32,12 @@ bool OnlyAvoidableSuspects(const Cluster& cluster, const Extent& extent,
   return !waiting.empty() && std::ranges::none_of(waiting, healthy) && CanAvoidSuspects(cluster);
 }
 
+// More live suspects than one fault explains mean that all nodes are overloaded. Moves would then
+// add to the load, and so cause each other.
+int ExcessSuspects(const Cluster& cluster) {
+  return std::max(cluster.live_suspects() - cluster.settings().code.m, 0);
+}
+
 [[noreturn]] void Leave(Cluster& cluster, const Holder& holder, std::string_view why) {
   // A node that has restarted since is not to blame.
   if (StillHolds(cluster, holder)) cluster.Suspect(holder.node);
@@ -85,9 +91,10 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
     waiting.erase(answer->tag);
     // Slowness is judged against the other holders, so that an overload of all is no alarm.
     if (2 * waiting.size() >= width) continue;
-    const bool known_slow =
-        priority == Priority::kCommit && OnlyAvoidableSuspects(cluster, extent, waiting);
-    const Duration patience = known_slow ? slow_holder / kSuspectPatienceDivisor : slow_holder;
+    const bool known_slow = priority == Priority::kCommit && ExcessSuspects(cluster) == 0 &&
+                            OnlyAvoidableSuspects(cluster, extent, waiting);
+    const Duration patience = known_slow ? slow_holder / kSuspectPatienceDivisor
+                                         : slow_holder * (1 + ExcessSuspects(cluster));
     give_up = std::min(give_up, Now() + patience + 3 * (Now() - start));
   }
 }
