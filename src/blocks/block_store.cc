@@ -93,6 +93,9 @@ class Store final : public BlockStore {
   }
 
   Task<Bytes> Read(ReadBlocks request) override {
+    if (request.priority == Priority::kScrub && request.offset == 0) {
+      co_await SyncForScrub(request.copy);
+    }
     ReadRanges one{request.copy, {{request.offset, request.size}}, request.priority};
     co_return std::move((co_await ReadMany(std::move(one)))[0]);
   }
@@ -211,6 +214,17 @@ class Store final : public BlockStore {
     while ((copy = Find(id)) && copy->finished < turns) {
       co_await logs_[id.log].progress.Wait();
     }
+  }
+
+  // A scrub cannot see damage in the journal, so what it passes must not depend on that.
+  Task<> SyncForScrub(CopyId id) {
+    const Copy* copy = Find(id);
+    if (!copy || !copy->journaled) co_return;
+    auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
+    const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
+    if (synced.ok()) co_return;
+    journal_.Distrust();
+    throw Error(synced.error());
   }
 
   // Opens the file each time, since an open one would hide its removal.

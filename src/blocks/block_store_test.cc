@@ -254,6 +254,17 @@ TEST(BlockStore, ADamagedGroupInTheJournalLosesNoLaterOne) {
   EXPECT_EQ(*rig.Read(Id(2)), "second");
 }
 
+TEST(BlockStore, AScrubbedCopyNoLongerDependsOnTheJournal) {
+  Rig rig;
+  *rig.Append(Id(1), 0, "first");
+  rig.node.drive().FlipBit(JournalPath(0), 20);
+  ASSERT_EQ(*rig.Ask(ReadBlocks{Id(1), 0, 5, Priority::kScrub}), "first");
+  *rig.Append(Id(1), 5, " second");
+  rig.node.LosePower(Unsynced::kLost);
+  rig.Start();
+  EXPECT_EQ(*rig.Read(Id(1)), "first second");
+}
+
 TEST(BlockStore, AJournalOfAnotherVersionIsRefused) {
   Rig rig;
   Bytes group = EncodeGroup(1, {});

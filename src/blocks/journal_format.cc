@@ -15,8 +15,29 @@ struct GroupHeader {
   uint64_t lap;
 };
 
+constexpr size_t kLapAt = offsetof(GroupHeader, lap);
+
 uint32_t GroupChecksum(BytesView group) {
   return Crc32c(group.substr(sizeof(GroupHeader::checksum)));
+}
+
+GroupHeader HeaderOf(BytesView group) {
+  GroupHeader header;
+  std::memcpy(&header, group.data(), sizeof header);
+  return header;
+}
+
+// The first group's lap. If that very field is damaged, the second group's lap makes the first
+// one's checksum right again, which the lap of a stale group does not.
+Bytes LapOf(BytesView file) {
+  const GroupHeader first = HeaderOf(file);
+  const size_t size = sizeof first + first.size;
+  if (size + sizeof first <= file.size()) {
+    Bytes next(file.substr(size + kLapAt, sizeof first.lap));
+    Bytes mended(file.substr(0, size));
+    if (GroupChecksum(mended.replace(kLapAt, next.size(), next)) == first.checksum) return next;
+  }
+  return Bytes(file.substr(kLapAt, sizeof first.lap));
 }
 
 }  // namespace
@@ -35,15 +56,13 @@ Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records) {
 std::vector<JournalRecord> ParseJournal(BytesView file) {
   std::vector<JournalRecord> records;
   if (file.size() < sizeof(GroupHeader)) return records;
-  constexpr size_t kLapAt = offsetof(GroupHeader, lap);
-  const BytesView lap = file.substr(kLapAt, sizeof(GroupHeader::lap));
+  const Bytes lap = LapOf(file);
   if (lap.find_first_not_of('\0') == BytesView::npos) return records;
 
   // Each group is found by its lap, so that a damaged one does not take the later ones with it.
   for (size_t found = kLapAt; found != BytesView::npos;) {
     const BytesView rest = file.substr(found - kLapAt);
-    GroupHeader header;
-    std::memcpy(&header, rest.data(), sizeof header);
+    const GroupHeader header = HeaderOf(rest);
     const size_t size = sizeof header + header.size;
     const bool intact =
         size <= rest.size() && header.checksum == GroupChecksum(rest.substr(0, size));
