@@ -45,8 +45,8 @@ Ordinary takeover, shipping and repair gave one bug. The others were in operatio
 - It took a scrub's "unreadable" for loss while nodes were still marked down, and fresh extents for orphans.
 - It waited 120 s for progress, and a lost rebuild request cost just that. The limit was first raised to 6 minutes, which
   was the wrong fix: it is 120 s again, and a rebuild's first try now times out after 20 s.
-- It counted rot in a block journal as repaired by a scrub. That loss appears only at the next power cut, so the cut now
-  comes in the same episode.
+- It counted rot in a block journal as repaired by a scrub. The fault was the system's, and a scrub now syncs what it
+  passes; see [test-changes.md](test-changes.md).
 - It charged a slow disk's time all at once, so a healed disk stayed slow for minutes.
 - It drew a rate limit below the load, and then demanded a switchover. That failed 4 seeds of a first long run, which was
   stopped somewhere past 71,000.

@@ -62,7 +62,7 @@ def assert_closed(connection):
 def module_port(start_module_pair):
     pair = start_module_pair(dr=14, logs=1, link_rtt_ms=2, settings={
         "clients.max_connections": MAX_CONNECTIONS, "clients.buffer_size": "32MiB",
-        "clients.login_timeout": "4s", "clients.stall_timeout": "8s",
+        "clients.login_timeout": "4s", "clients.stall_timeout": "5s",
         "clients.idle_timeout": "8s"})
     pair.down()
     for name, access in USERS.items():
@@ -157,6 +157,17 @@ def test_clients_that_do_not_read_are_bounded_and_dropped(port):
     # They asked for 20 GB. The bound is the buffer, and one connection's output and largest reply.
     assert 4 * MIB < max(held) < (32 + 64 + 64 + 8) * MIB
     assert info(polite, "client_buffer_bytes") < MIB
+
+
+def test_a_large_pipeline_finishes_while_others_never_read(port):
+    reader = port.connect()
+    value = b"v" * MIB
+    reader.call("SET", "bait", value)
+    for _ in range(19):
+        port.connect().send(*[("GET", "bait")] * 100)
+    wait_until(lambda: info(reader, "client_buffer_bytes") > 32 * MIB, "a full buffer")
+    reader.send(*[("GET", "bait")] * 100)
+    assert all(reader.read() == value for _ in range(100))
 
 
 def test_a_trickle_cannot_keep_the_buffer_from_others(port):

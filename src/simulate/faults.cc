@@ -44,7 +44,7 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"paused peer", &Faults::PausePeer}};
   rng_.Shuffle(kinds_);
   kinds_.resize(rng_.OneOf<size_t>({3, 6, 12, kinds_.size()}));
-  if (limits != Limits::kDesign) {
+  if (limits == Limits::kAnyNumberOfWipes || limits == Limits::kLostEtcd) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {
       return kind.second == &Faults::Rot || kind.second == &Faults::RollBack;

@@ -11,8 +11,10 @@ class Faults {
   enum class Limits : uint8_t {
     kDesign,
     kAnyNumberOfWipes,
-    // No new machines, since enough of them would found a new cluster. No loss that `recover`
-    // cannot see, since it must count those with the nodes that do not answer.
+    // Enough of them would found a new cluster in an empty etcd.
+    kNoNewMachines,
+    // No new machines, and no loss that `recover` cannot see, since it must count those with the
+    // nodes that do not answer.
     kLostEtcd,
   };
 
@@ -42,6 +44,9 @@ class Faults {
   void Spring(const sim::Host& host, sim::Fabric::Fate& fate);
   // Whether the node may lose synced data now. If so, it counts as having done that.
   bool MayLoseData(Site& site, const Node& node);
+  bool MayAddMachines() const {
+    return limits_ != Limits::kNoNewMachines && limits_ != Limits::kLostEtcd;
+  }
   Duration DrawOutage();
   void UndoLater(std::function<void()> undo);
   void BootLater(Site& site, Node& node);

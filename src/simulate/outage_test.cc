@@ -120,6 +120,18 @@ TEST(Outage, FullPrimaryRefusesWritesButReadsShipsAndRecoversByItself) {
   EXPECT_GT(scenario.Status(primary).first, last - 499);
 }
 
+TEST(Outage, OneByteInsideTheReserveIsFull) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write(500);
+  scenario.Checkpoint(site);
+  scenario.RunFor(10s);
+  LeaveFree(site, scenario.plan().options.blocks.disk_reserve - 1);
+  scenario.RunFor(10s);
+  EXPECT_TRUE(scenario.TryOnce(site, kBlindWrite).Is(Fault::kNoSpace));
+  EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
+}
+
 uint64_t BytesRebuilt(Site& site) {
   uint64_t bytes = 0;
   for (Node& node : site.nodes()) {

@@ -91,7 +91,6 @@ Plan DrawPlan(sim::Rng& rng) {
   ShrinkLimits(rng, plan);
   if (rng.Chance(0.02)) {
     plan.large_value_bytes = 600 * kKiB;
-    plan.ship_bytes_per_second = 0;  // The load would outrun it for ever.
     plan.engine.part_bytes = 2 * kMiB;
     plan.options.blocks.disk_reserve = 64 * kMiB;
   }

@@ -302,6 +302,24 @@ TEST(Shipping, AVeryLargeCommitGoesInABatchOfItsOwn) {
   EXPECT_GT(large, 0);
 }
 
+TEST(Shipping, EntriesOfManySecondsEachPassARateLimitAndKeepToIt) {
+  Plan plan = MakePlan();
+  plan.ship_bytes_per_second = 64 * kKiB;
+  plan.large_value_bytes = 600 * kKiB;
+  plan.engine.part_bytes = 2 * kMiB;
+  Scenario scenario(plan);
+  BuildBacklog(scenario, 400);
+  const uint64_t backlog = scenario.Status(scenario.primary()).log_bytes;
+  ASSERT_GT(backlog, 2 * plan.large_value_bytes);
+  const Instant start = Now();
+  scenario.world().fabric().Heal();
+  scenario.AwaitWatermark(scenario.Write());
+  const uint64_t allowed = plan.ship_bytes_per_second * ((Now() - start) / 1s);
+  EXPECT_GT(allowed + plan.large_value_bytes, backlog);
+  EXPECT_LT(allowed, backlog * 3 / 2);
+  scenario.Finish();
+}
+
 TEST(Shipping, StandbyGrowsStaleWhileItsSourceIsSilent) {
   Scenario scenario;
   BuildBacklog(scenario, 1);

@@ -38,6 +38,8 @@ void Story::Tell() {
       SwitchOver(*peer);
     } else if (draw >= 92) {
       LoseEtcd(rng_.Pick(deployment_.sites()));
+    } else if (draw >= 88) {
+      LoseEtcdAfterUnseenLosses(rng_.Pick(deployment_.sites()));
     } else {
       RideOutFaults();
     }
@@ -71,6 +73,14 @@ void Story::Struggle(std::string_view name, const Operator::Verb& verb) {
   }
 }
 
+// A verb that waits for a peer rightly gives up for as long as the load outruns the rate limit.
+void Story::LetPeersCatchUp() {
+  const Plan& plan = deployment_.plan();
+  if (plan.ship_bytes_per_second != 0 && plan.large_value_bytes > plan.ship_bytes_per_second) {
+    deployment_.clients().Stop();
+  }
+}
+
 // No verb is of any use before every log has reached the peers.
 Site* Story::PickWholePeer() {
   AwaitMirrored(deployment_, *primary_);
@@ -98,7 +108,10 @@ void Story::RideOutFaults() {
   deployment_.RunFor(rng_.Between(1s, 7s));
   faults.Heal();
   deployment_.RunFor(rng_.Between(0s, 1s));
-  if (verifies) operator_.Complete("verify", verify);
+  if (verifies) {
+    LetPeersCatchUp();
+    operator_.Complete("verify", verify);
+  }
   Settle(deployment_, *primary_);
 }
 
@@ -110,6 +123,7 @@ void Story::SwitchOver(Site& to) {
   StartLoadAndFaults(faults);
   Struggle("switchover", switchover);
   faults.Heal();
+  LetPeersCatchUp();
   operator_.Complete("switchover", switchover);
   for (const LogId log : deployment_.logs()) {
     to.ledger(log).Promise(from.ledger(log).floor());
@@ -195,6 +209,25 @@ void Story::LoseEtcd(Site& site) {
     Struggle("recover", recover);
   }
   faults.Heal();
+  CompleteRecovery(site, recover);
+}
+
+// Up to m disks may have rotted or gone back in time, so every node that is left must answer.
+void Story::LoseEtcdAfterUnseenLosses(Site& site) {
+  spdlog::info("EPISODE: {} loses etcd after unseen losses", site.name());
+  AwaitMirrored(deployment_, *primary_);
+  const auto recover = [&, nodes = ListedNodes(site)] { return operator_.Recover(site, nodes); };
+  Faults faults(deployment_, Faults::Limits::kNoNewMachines);
+  StartLoadAndFaults(faults);
+  deployment_.RunFor(rng_.Between(0s, 3s));
+  if (!HasRecordedEnds(deployment_, site)) faults.WipeEtcd(site);
+  deployment_.RunFor(rng_.Between(0s, 3s));
+  faults.Heal();
+  deployment_.RunFor(5s);
+  CompleteRecovery(site, recover);
+}
+
+void Story::CompleteRecovery(Site& site, const Operator::Verb& recover) {
   operator_.Complete("recover", recover);
 
   // What was said to the empty etcd has to be said again.

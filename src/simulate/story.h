@@ -19,6 +19,7 @@ class Story {
   void StartLoadAndFaults(Faults& faults);
   // Runs a verb a few times, while the faults go on.
   void Struggle(std::string_view name, const Operator::Verb& verb);
+  void LetPeersCatchUp();
   // A peer of the primary that holds every key, or null.
   Site* PickWholePeer();
   bool CanPromote();
@@ -30,6 +31,8 @@ class Story {
   void Rejoin(Site& old, Faults& faults, bool may_need_seed);
   void DropAndReseed(Site& standby);
   void LoseEtcd(Site& site);
+  void LoseEtcdAfterUnseenLosses(Site& site);
+  void CompleteRecovery(Site& site, const Operator::Verb& recover);
   void Seed(Site& empty);
 
   Deployment& deployment_;

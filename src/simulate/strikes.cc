@@ -193,8 +193,9 @@ void Faults::Rot(Site& site, Node& node) {
     spdlog::debug("rot in {}", path);
     in_journal |= path.starts_with("blocks/journal");
   }
-  // That loses nothing until the power fails, which must happen while this node counts as lossy.
-  if (in_journal) UndoLater([this, &site, &node] { LosePower(site, node); });
+  // That loses nothing until the power fails. If it fails later, a scrub must have made it
+  // harmless.
+  if (in_journal && rng_.Chance(0.5)) UndoLater([this, &site, &node] { LosePower(site, node); });
 }
 
 void Faults::Wipe(Site& site, Node& node) {
@@ -226,11 +227,11 @@ void Faults::ReplaceMachine(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   site.Destroy(node);
   UndoLater([&site, &node] { site.SetDuty(node, Duty::kEvicted); });
-  if (limits_ != Limits::kLostEtcd) UndoLater([&site] { site.AddNode(); });
+  if (MayAddMachines()) UndoLater([&site] { site.AddNode(); });
 }
 
 void Faults::Drain(Site& site, Node& node) {
-  if (limits_ == Limits::kLostEtcd) return;
+  if (!MayAddMachines()) return;
   if (site.nodes().size() >= site.plan().nodes + kMostExtraNodes) return;
   site.AddNode();
   if (rng_.Chance(0.7)) site.SetDuty(node, Duty::kDraining);

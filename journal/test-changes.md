@@ -1,0 +1,41 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is fixed. A test that was itself wrong is replaced by one as strict. A model that wrote
+none of the code or tests checked each such change, from the history up to 82eb110. No person has reviewed this. Changes made
+before a test's first commit could be judged only by what they left.
+
+## Strictness was lost, and is restored
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| No large values under a rate limit (566292e) | The old test could not pass: at up to 250 KiB/s of load on a 64 KiB/s limit, a switchover must refuse. But the change dropped the pair from every episode. | The pair is drawn again. The load stops only before the last run of `switchover` or `verify`. 3,000 seeds with the pair forced pass; without the stop before `verify`, 7 of 1,000 failed. One directed test is new. |
+| Rot in a journal forces a power cut in the same episode (9ec5f22) | The old test was right: after a clean scrub, a copy could still depend on a damaged group. | A scrub syncs each journaled copy that it reads. Half the time the cut is left out again. |
+| Lost-etcd episodes have no rot, no rollback and no earlier loss (2f960c3) | Right while nodes are silent, and the runbook says so. Too wide otherwise. | A second episode has all three, and recovers once the surviving nodes answer. 4,000 seeds of it pass. |
+| `ClientsThatDoNotRead...` lets all clients read before it checks one (3441ffd) | The old test could not pass, since only a connection's timeout frees the buffer, and that test has no connections. Its claim was then tested nowhere. | `test_a_large_pipeline_finishes_while_others_never_read`, on a real node. |
+| `stall_timeout` from 5 s to 8 s in `test_client_limits.py` (e10787a) | Not needed. | 5 s. |
+| Progress limit from 120 s to 6 minutes (9ec5f22) | The system was slow. | Restored in 364c757. |
+
+## The test was wrong
+
+| Change | Why it stands |
+| --- | --- |
+| The margin in `Outage.FullPrimary...` (1ed821e) | A directory move frees more than one byte, and writes should then resume. The new margin makes recovery harder and refusal easier, so `OneByteInsideTheReserveIsFull` now pins the edge. |
+| The audit's expiry check uses the log's time on a standby | That is the design, and the guarantees say so. The audit cannot tell that a standby keeps a key past its deadline, so `test_expiry.py` now does. |
+| Full disks are judged by what can be stored again (bf20e31) | Put back, the demand for a fixed drop in disk use failed: rewriting stops once there is room. Room is the promise. |
+| A scrub only after rot | Stricter. |
+| "Unreadable" while nodes are marked down; fresh extents as orphans | Both must still clear within the progress limit, and a real orphan is there before and after. |
+| A slow disk's time charged all at once | The fault outlived its healing. |
+| A small read asks one holder, where it was one request (040b219) | That is what the test's name claims. |
+| The overhead test skips journals, and brackets its numbers (6e50dd1, bf67067) | Journals have a fixed size and still count in the total. |
+| Chaos users give up sooner (4f504bc) | Their patience is no assertion. The same commit lengthened pauses and added requests to former owners. |
+
+A mutex test was deleted while it failed (7592591). The mutex was fixed, and the test is back.
+
+## The block journal
+
+dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost
+the whole lap. The first group's checksum now decides between its own lap and the next group's. Tests flip every bit of a
+journal, and tear it at every byte over an older lap.
+
+Left: a wholly unreadable first header still costs the lap, and a copy is replayed only up to its first missing append.
+Both need a power cut before the copies are synced, and count as one of the m losses.
