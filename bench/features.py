@@ -272,15 +272,10 @@ def operations(keys: int, rig: Rig, _: int) -> Figures:
     require(len(export[1].read_text().splitlines()) == stranded["acknowledged"], "all exported")
     export[1].unlink()
 
-    # Until a seed begins, the source still shows the watermark of the copy that was emptied.
-    def seeds_have_begun() -> bool:
-        return all(log["last"] for log in rig.status("primary")["logs"])
-
     # With its log trimmed, the source has to copy its rows.
     rig.verb("dr", "checkpoint")
     yield "seeding, s", (
         timed(lambda: rig.verb("primary", "rejoin", "--from", "dr", "--reseed", *export))
-        + timed(lambda: wait_until(seeds_have_begun, "every log's seed begins"))
         + timed(lambda: rig.await_mirrored("dr", "primary")))
     rig.check("primary", record)
     yield from peaks(rig, ", since the restart")

@@ -60,9 +60,9 @@ now take turns, 32 MiB at a time for a node. `tests/test_large_values.py` fails 
 We considered a cap on each log's concurrent reads. It would also bound the copies of cached values, which are still
 bounded only by the number of clients, but it would make small reads wait behind slow ones. Not built.
 
-## Open: the moment after a reseed
+## The moment after a reseed
 
 `operations-4m` once read nil for a million keys just after `rejoin --reseed`. The command returns once the copy is
 empty. Until the source next ships to a log, it still shows that log's old watermark, and the copy answers as an empty
-standby does. The case had trusted that watermark. It now first waits for the seeds to begin, and then finds every key.
-The product is unchanged: a reseed should refuse reads from the moment it empties a log, and return only once the source knows.
+standby does. Making the case wait only hid that, and was undone. Now a deposed cluster claims no watermark, `rejoin` has
+the source forget the old ones before it empties anything, and a copy with no entries refuses reads.

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import Writer, wait_until
+from harness import ReplyError, Writer, wait_until
 
 
 @pytest.fixture
@@ -120,3 +120,16 @@ def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, in
     pair.run("dr", "peer", "add", "third", "--peer-config", site.config)
     assert read(site, ["other:1", "pay:1", "tmp:1"]) == {
         "other:1": b"1", "pay:1": pair.values["pay:1"], "tmp:1": None}
+
+
+def test_a_copy_emptied_for_a_seed_claims_nothing_and_never_answers_nil(trimmed_pair):
+    pair = trimmed_pair
+    # With the link cut, the source cannot learn of it from the copy.
+    pair.link("--cut")
+    pair.run("dr", "rejoin", "--from", "primary", "--export", pair.dir / "none.jsonl", "--reseed")
+    assert [log["peers"]["dr"]["watermark"] for log in pair.status("primary")["logs"]] == [None] * 4
+    with pytest.raises(ReplyError, match="seeded"):
+        pair.client("dr").call("GET", "pay:1")
+    pair.link("--heal")
+    pair.wait_mirrored()
+    pair.assert_holds("dr", pair.values)

@@ -7,6 +7,16 @@ LogMirror::LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions
   scope_.Spawn(FollowPeers());
 }
 
+void LogMirror::StartShipper(const Peer& peer) {
+  PeerLink& link = links_.try_emplace(peer.name, partition_.tenure.cluster).first->second;
+  shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, link, options_);
+}
+
+void LogMirror::Forget(const std::string& peer) {
+  partition_.SetWatermark(peer, std::nullopt);
+  if (const auto stopped = shippers_.extract(peer)) StartShipper(stopped.mapped()->peer());
+}
+
 Task<> LogMirror::FollowPeers() {
   while (true) {
     const Settings& settings = partition_.state().settings;
@@ -17,9 +27,7 @@ Task<> LogMirror::FollowPeers() {
       shipper = unchanged ? std::next(shipper) : shippers_.erase(shipper);
     }
     for (const Peer& peer : settings.peers) {
-      if (shippers_.contains(peer.name)) continue;
-      PeerLink& link = links_.try_emplace(peer.name, partition_.tenure.cluster).first->second;
-      shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, link, options_);
+      if (!shippers_.contains(peer.name)) StartShipper(peer);
     }
     const uint64_t version = settings.version;
     while (partition_.state().settings.version == version) {

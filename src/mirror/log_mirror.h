@@ -14,12 +14,15 @@ class LogMirror {
   LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options);
 
   Sink& sink() { return sink_; }
+  // Drops the peer's watermark, and any answers from it that are on their way.
+  void Forget(const std::string& peer);
   std::map<std::string, PeerStatus> status() const;
   // The worst lag that this log's traffic shows, in either direction.
   Duration active_lag() const;
 
  private:
   Task<> FollowPeers();
+  void StartShipper(const Peer& peer);
 
   Partition& partition_;
   PeerLinks& links_;

@@ -40,8 +40,9 @@ struct SinkState {
   bool has_source_last = false;  // Whether it holds the source's last entry, on the same history.
   uint64_t era = 0;
   Filter filter;
-  Seed seed;  // With the row that it wants next.
-  MSGPACK_DEFINE(takes_entries, last, last_term, has_source_last, era, filter, seed);
+  Seed seed;                 // With the row that it wants next.
+  bool may_go_back = false;  // It is deposed, so its position is no promise.
+  MSGPACK_DEFINE(takes_entries, last, last_term, has_source_last, era, filter, seed, may_go_back);
 };
 
 // Asks, linearizably, where the sink stands.

@@ -75,7 +75,8 @@ Task<> Shipper::Converse() {
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
-  partition_.SetWatermark(peer_.name, seeding_ ? std::nullopt : std::optional(shared));
+  const bool claims = !seeding_ && !sink.may_go_back;
+  partition_.SetWatermark(peer_.name, claims ? std::optional(shared) : std::nullopt);
   problem_ = peer_.paused ? "shipping is paused" : "";
   if (peer_.paused) co_return;
   if (!sink.takes_entries) {

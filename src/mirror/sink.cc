@@ -49,7 +49,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
       .era = partition_.era(),
       .filter = state.origin.filter,
-      .seed = std::move(seed)};
+      .seed = std::move(seed),
+      .may_go_back = state.settings.role == Role::kDeposed};
 }
 
 Future<BatchReceipt> Sink::Take(Batch batch) {

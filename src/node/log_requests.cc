@@ -29,6 +29,11 @@ Task<SinkState> OnProbe(LogHost& host, Probe request) {
   co_return co_await sink.Answer(std::move(request)).Get();
 }
 
+Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
+  host.Get(request.log).mirror.Forget(request.peer);
+  co_return {};
+}
+
 template <class Request>
 Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
   Sink& sink = SinkFor(host, request.route);
@@ -110,6 +115,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Probe>([&host](Probe request) { return OnProbe(host, std::move(request)); });
   server.Handle<Batch>([&host](Batch request) { return ToSink(host, std::move(request)); });
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });
+  server.Handle<ForgetWatermark>(
+      [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
   HandleInLog(server, host, FlushAndTrim);
   HandleInLog(server, host, Scrub);
   HandleInLog(server, host, ReadEntries);

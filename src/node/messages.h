@@ -129,6 +129,16 @@ struct RewindLog {
   MSGPACK_DEFINE(log, settings_version, last);
 };
 
+// Drops a peer's watermark, before that peer drops its entries.
+struct ForgetWatermark {
+  static constexpr std::string_view kMethod = "log.forget_watermark";
+  using Reply = Empty;
+
+  LogId log{};
+  std::string peer;
+  MSGPACK_DEFINE(log, peer);
+};
+
 struct NodeIdentity {
   Member member;
   ClusterId cluster{};  // 0 if it has never joined one.

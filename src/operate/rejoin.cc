@@ -82,6 +82,12 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
     cuts.push_back(reseed ? Cut{std::max(fork, ours[log].first - 1), 0}
                           : CutAtFork(log, ours[log], theirs[log], fork));
   }
+  if (reseed) {
+    // Being deposed, this cluster makes no new claim until it has been emptied.
+    const std::string name = site.settings().name;
+    co_await primary.ForEachLog<Empty>(
+        [&](LogId log) { return primary.CallOwner(ForgetWatermark{log, name}); });
+  }
   rejoined.exported = co_await GoBack(site, std::move(cuts), out);
 
   co_await site.Update([](Settings& settings) {

@@ -203,8 +203,11 @@ Task<> Executor::RunBatch() {
 
 Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   const auto check_whole = [this](Position position) {
-    if (!IsWhole(directory_.state(), position))
+    // A copy with no entries is yet to be seeded, or was emptied for a new seed.
+    const bool awaits_source = position == 0 && directory_.state().settings.role != Role::kPrimary;
+    if (awaits_source || !IsWhole(directory_.state(), position)) {
       Fail(Fault::kUnavailable, "the log is being seeded");
+    }
   };
   check_whole(log_.last());
   // Every entry after `last` will be at least as new as `clock_ms`. A standby has only its entries.
