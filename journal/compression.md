@@ -23,5 +23,6 @@ Bytes are the growth of the disks for each write, with any tables that were flus
 **Chosen:** the last. A backlog takes 3.5 times less disk at 50,000 a second, and half at 5,000, where commits are
 small. Compressing again at the sink saved nothing, and could not keep up with a saturated log.
 
-**Wrong guess.** That compressing commits would cost enough to be worth doing only while a peer is behind. It costs
-about what it saves in TLS and writes, so that variant was not built, and an outage does not change the write path.
+**Wrong guess.** That compressing commits would cost enough to be worth doing only while a peer is behind. It cost
+between nothing and 6% of the CPU, so that variant was not built, and an outage does not change the write path.
+[Later runs](baseline.md) suggest about 5%, which that variant might win back.
