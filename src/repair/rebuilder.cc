@@ -9,7 +9,7 @@ namespace {
 
 // A lost request costs the first timeout. Later tries wait longer, in case the work is just slow.
 constexpr Duration kFirstTimeout = 20s;
-constexpr size_t kMaxTimeoutDoublings = 3;
+constexpr Duration kLongestTimeout = 1min;
 constexpr Duration kTargetCheckInterval = 500ms;
 constexpr Duration kComplaintInterval = 1min;
 constexpr uint64_t kMaxRefillBytes = 1 * kGiB;  // In the whole cluster, judged by this log.
@@ -123,9 +123,8 @@ Task<> Rebuilder::Run(Plan plan, Counted /*slot*/) {
 Task<> Rebuilder::Rebuild(const RebuildCopies& request) {
   const Holder& worker = request.copies[0].holder;
   Gather<RebuildReply> call;
-  const size_t doublings =
-      std::min(ledger_.FailedRebuilds(request.extent.id), kMaxTimeoutDoublings);
-  const CallOptions options{Priority::kFlush, kFirstTimeout * (1 << doublings)};
+  const auto tries = static_cast<int64_t>(ledger_.FailedRebuilds(request.extent.id)) + 1;
+  const CallOptions options{Priority::kFlush, std::min(tries * kFirstTimeout, kLongestTimeout)};
   call.Add(0, cluster_.Call(worker.node, request, options));
   while (true) {
     if (auto answer = co_await call.Next(Now() + kTargetCheckInterval)) {
