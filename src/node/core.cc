@@ -58,6 +58,7 @@ class RunningCore final : public Core {
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     ServeLogRequests(server_, cluster_, *host_);
     scope_.Spawn(Run());
+    scope_.Spawn(membership_->KeepIdentity());
   }
 
   LogRouter& logs() override { return *host_; }

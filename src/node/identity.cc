@@ -24,11 +24,18 @@ Identity Parse(BytesView bytes) {
   return UnpackVersioned<Identity>(kIdentityVersion, "the identity file", checked.record);
 }
 
+Task<Identity> Read(const std::shared_ptr<Disk>& disk) {
+  return Blocking([disk] { return Parse(disk->Open(kFile, /*create=*/false)->Read(0, 4 * kKiB)); });
+}
+
 }  // namespace
 
+Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk) {
+  co_return (co_await Try(Read(disk))).Is(Fault::kCorrupt);
+}
+
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk) {
-  auto identity = co_await Try(
-      Blocking([disk] { return Parse(disk->Open(kFile, /*create=*/false)->Read(0, 4 * kKiB)); }));
+  auto identity = co_await Try(Read(disk));
   if (identity.Is(Fault::kNotFound)) co_return std::nullopt;
   if (identity.Is(Fault::kCorrupt)) {
     // Blocks identify themselves, so the node loses nothing by joining as if new.

@@ -19,6 +19,7 @@ struct Identity {
 
 // Empty for a new disk.
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk);
+Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk);
 Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity);
 
 }  // namespace harbor

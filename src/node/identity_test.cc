@@ -24,5 +24,17 @@ TEST(Identity, OfAnUnknownVersionIsRefusedAndNotRewrittenAsDamaged) {
                          "the identity file has format version 2"));
 }
 
+TEST(Identity, TellsARottenFileFromAMissingOne) {
+  sim::World world(1);
+  sim::Machine& node = world.AddMachine("node");
+  node.Start();
+  const auto damaged = [&] { return world.Run(node.Call(IdentityIsDamaged(node.disk()))); };
+  EXPECT_FALSE(damaged());
+  world.Run(node.Call(SaveIdentity(node.disk(), {ClusterId{7}, "node"})));
+  EXPECT_FALSE(damaged());
+  node.drive().FlipBit("identity", 5);
+  EXPECT_TRUE(damaged());
+}
+
 }  // namespace
 }  // namespace harbor

@@ -142,6 +142,17 @@ Task<> Membership::KeepRecord() {
   }
 }
 
+Task<> Membership::KeepIdentity() {
+  while (true) {
+    co_await Sleep(5s);
+    if (!co_await IdentityIsDamaged(disk_)) continue;
+    const auto turn = co_await saving_.Lock();
+    const auto saved = co_await Try(SaveIdentity(disk_, *identity_));
+    spdlog::warn("the identity file was damaged; {}",
+                 saved.ok() ? "rewritten" : saved.error().what());
+  }
+}
+
 Task<> Membership::AnnounceStop() {
   const auto stop = [incarnation = self_.incarnation](Member& member) {
     if (member.incarnation == incarnation) member.stopping = true;

@@ -24,6 +24,8 @@ class Membership {
   Task<> Join();
   // Publishes whether the disk is full. Ends when this node has been told of a later generation.
   Task<> KeepRecord();
+  // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Never ends.
+  Task<> KeepIdentity();
   Task<> AnnounceStop();
 
   NodeIdentity Describe() const;
