@@ -38,9 +38,13 @@ the table and then find none of its keys. The simulator cannot see this, since i
 | `dcfa4b3`, ASan and UBSan | `--seed 8 --seconds 120`, all faults | 277 | Passed. |
 | `dcfa4b3`, TSan | `--seed 6 --seconds 180 --logs 8`, all faults | 235 | Passed. |
 | `dcfa4b3` | `--seed 7 --logs 256`, all faults | 884 | No wrong answer, but a repair did not finish in time. |
+| Before the change below | The same, stopped after 400 s | 1,012 | No violation, but 76,700 moves off slow holders. |
+| `5f6537b` | The same | 5,097 | Passed. |
 
-In the last run logs kept leaving holders as slow, 21,600 times in the 84 s after one healing, and most recorded
+In the failed run logs kept leaving holders as slow, 21,600 times in the 84 s after one healing, and most recorded
 writes timed out. Each such move creates files on every holder, so the moves may be causing each other.
+Since 56db6b7 a writer waits longer while more than m live nodes are suspects. After 7 minutes the last run had made 46,800
+such moves and 3,110 handoffs, so a fifth as many for each handoff. The machine's load differed too.
 
 **ThreadSanitizer.** Debian's RocksDB is not instrumented, so its own `memcmp` calls are reported. Suppressing calls
 from that library also hides its mutexes, and gave false races in our file system. `ignore_noninstrumented_modules`

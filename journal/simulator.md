@@ -39,6 +39,12 @@ Seed numbers are of the code at the time.
 
 Ordinary takeover, shipping and repair gave one bug. The others were in operations that change who a cluster is.
 
+A second long run, after the limits and draws had been restored, failed 4 of 100,000 seeds, all on progress. In 19416
+and 71530 an identity file had rotted unseen, so `recover` counted a sound disk as lost; nodes now rewrite it. In 31644 and
+62518 a lost rebuild reply held a draft for 160 s; the longest wait is now a minute. My first guess for those two was a
+deleted file that the block store hid. The "fix" made both seeds pass, only because it shifted their timing; a print
+showed that the path was never taken.
+
 ## Where the simulator was wrong
 
 - It scrubbed after every episode, which would have hidden damage that repair should find unasked. Now only after rot.
