@@ -43,8 +43,8 @@ the table and then find none of its keys. The simulator cannot see this, since i
 
 In the failed run logs kept leaving holders as slow, 21,600 times in the 84 s after one healing, and most recorded
 writes timed out. Each such move creates files on every holder, so the moves may be causing each other.
-Since 56db6b7 a writer waits longer while more than m live nodes are suspects. After 7 minutes the last run had made 46,800
-such moves and 3,110 handoffs, so a fifth as many for each handoff. The machine's load differed too.
+Since 56db6b7 a writer waits longer while more than m live nodes are suspects. The last run made 96,000
+such moves, a quarter as many for each handoff, which is still a lot. The machine's load differed too.
 
 **ThreadSanitizer.** Debian's RocksDB is not instrumented, so its own `memcmp` calls are reported. Suppressing calls
 from that library also hides its mutexes, and gave false races in our file system. `ignore_noninstrumented_modules`
