@@ -82,7 +82,12 @@ void AddNode(const Series& node, const NodeFigures& figures) {
                "Entries committed to this node's logs.");
   node.Counter("harbor_link_received_bytes_total", figures.totals.bytes_received,
                "Batch bytes taken from other clusters.");
-  for (const auto& [name, bytes] : figures.totals.bytes_sent) {
+  // Totals are sampled once a second, but a peer's series exists from the start.
+  auto bytes_sent = figures.totals.bytes_sent;
+  for (const Peer& peer : figures.view.settings.peers) {
+    bytes_sent.try_emplace(peer.name, 0);
+  }
+  for (const auto& [name, bytes] : bytes_sent) {
     node.With("peer", name)
         .Counter("harbor_link_sent_bytes_total", bytes, "Batch bytes sent to the peer.");
   }
