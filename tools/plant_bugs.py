@@ -37,7 +37,7 @@ BUGS: dict[str, list[Edit]] = {
         ),
     ],
     "trim-above-watermark": [
-        Edit("partition/trimmer.cc", "watermarks_.end() ? 0 :", "watermarks_.end() ? lowest :"),
+        Edit("partition/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),
     ],
     "unverified-rebuild": [
         Edit(

@@ -242,8 +242,8 @@ Task<> Shipper::CollectReceipts() {
 void Shipper::Advance(Position position) {
   next_ = std::max(next_, position + 1);
   seeding_ = seeding_ && position < ready_at_;
-  const auto known = partition_.watermarks.find(peer_.name);
-  if (!seeding_ && (known == partition_.watermarks.end() || known->second < position)) {
+  const auto known = WatermarkOf(partition_.watermarks, peer_.name);
+  if (!seeding_ && (!known || *known < position)) {
     partition_.SetWatermark(peer_.name, position);
   }
 }
@@ -269,11 +269,10 @@ Task<> Shipper::WatchForStall() {
 
 std::optional<int64_t> Shipper::LagMs() const {
   const Log& log = partition_.log;
-  const auto known = partition_.watermarks.find(peer_.name);
+  const auto known = WatermarkOf(partition_.watermarks, peer_.name);
   // A peer that stays silent may lack all that is kept for it.
-  if (known == partition_.watermarks.end() && Now() - started_at_ < kLeastPatience) return {};
-  const Position covered = known != partition_.watermarks.end() ? known->second : 0;
-  const Position oldest = std::max(covered + 1, log.first());
+  if (!known && Now() - started_at_ < kLeastPatience) return {};
+  const Position oldest = std::max(known.value_or(0) + 1, log.first());
   if (oldest > log.last()) return 0;
   // The entry may leave memory while it waits, so its time is kept.
   if (oldest_uncovered_.position != oldest) oldest_uncovered_ = {oldest, log.TimeOf(oldest)};
@@ -291,11 +290,11 @@ Duration Shipper::active_lag() const {
 }
 
 PeerStatus Shipper::status() const {
-  PeerStatus status{
-      .lag_ms = LagMs(), .seeding = seeding_, .bytes_sent = bytes_sent_, .problem = problem_};
-  const auto known = partition_.watermarks.find(peer_.name);
-  if (known != partition_.watermarks.end()) status.watermark = known->second;
-  return status;
+  return {.watermark = WatermarkOf(partition_.watermarks, peer_.name),
+          .lag_ms = LagMs(),
+          .seeding = seeding_,
+          .bytes_sent = bytes_sent_,
+          .problem = problem_};
 }
 
 }  // namespace harbor

@@ -36,10 +36,7 @@ class Partition::Served final : public ServedLog {
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {
-    const Watermarks& watermarks = closed() ? last_watermarks_ : partition_->watermarks;
-    const auto found = watermarks.find(peer);
-    if (found == watermarks.end()) return std::nullopt;
-    return found->second;
+    return WatermarkOf(closed() ? last_watermarks_ : partition_->watermarks, peer);
   }
 
   const Settings& settings() const override {

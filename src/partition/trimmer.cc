@@ -40,8 +40,7 @@ Trimmer::Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& l
 Position Trimmer::LowestWatermark() const {
   Position lowest = log_.last();
   for (const Peer& peer : directory_.state().settings.peers) {
-    const auto found = watermarks_.find(peer.name);
-    lowest = std::min(lowest, found == watermarks_.end() ? 0 : found->second);
+    lowest = std::min(lowest, WatermarkOf(watermarks_, peer.name).value_or(0));
   }
   return lowest;
 }
