@@ -15,6 +15,8 @@ constexpr Duration kGatherTime = 10ms;
 // Tables are written this many times faster than entries come, which leaves room for compaction.
 constexpr uint64_t kTablePaceFactor = 8;
 constexpr uint64_t kSlowestTablePace = 4 * kMiB;
+// A compaction starts this many halvings slower, and regains one with each flush that it outlasts.
+constexpr uint64_t kCompactionHalvings = 2;
 // A log slower than this has only heartbeats.
 constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
 
@@ -38,7 +40,7 @@ Applier::Applier(Tenure& tenure, Directory& directory, Log& log, EngineFactory& 
       directory_(directory),
       log_(log),
       engines_(engines),
-      files_(tenure, directory, [this] { return TablePace(); }),
+      files_(tenure, directory, std::bind_front(&Applier::TablePace, this)),
       scope_(tenure.CloseOnError()) {
   scope_.Spawn(Run());
   scope_.Spawn(MeasureRate());
@@ -77,11 +79,14 @@ Task<> Applier::MeasureRate() {
 }
 
 // A table written in one burst would hold up the commits that share its disks and network.
-uint64_t Applier::TablePace() const {
+uint64_t Applier::TablePace(Priority priority) const {
   const bool awaited = engine_calls_.size() > 0;
   const bool behind = log_.BytesAfter(applied()) > tenure_.TailBytes() / 8;
   if (awaited || behind || bytes_per_second_ < kIdleBytesPerSecond) return 0;
-  return std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
+  const uint64_t pace = std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
+  if (priority != Priority::kCompaction || !engine_) return pace;
+  return pace >>
+         (kCompactionHalvings - std::min(engine_->compaction_backlog(), kCompactionHalvings));
 }
 
 Position Applier::Next() const {

@@ -36,7 +36,7 @@ class Applier {
   Task<> OpenAndFollow();
   Task<> Follow();
   Task<> MeasureRate();
-  uint64_t TablePace() const;
+  uint64_t TablePace(Priority priority) const;
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
   Task<> InEngine(Task<> call);

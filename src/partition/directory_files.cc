@@ -5,12 +5,13 @@ namespace {
 
 class Table final : public FileStore::TableWriter {
  public:
-  Table(Tenure& tenure, Directory& directory, WritePace pace)
+  Table(Tenure& tenure, Directory& directory, DirectoryFiles::Pace pace)
       : tenure_(tenure), directory_(directory), pace_(std::move(pace)) {}
 
   Task<> Add(Bytes part, Priority priority) override {
+    const WritePace pace = std::bind_front(pace_, priority);
     DraftExtent stored = co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(part),
-                                                   priority, Layout::kPiggybackedCells, pace_);
+                                                   priority, Layout::kPiggybackedCells, pace);
     extents_.push_back(std::move(stored.extent));
     drafts_.push_back(std::move(stored.draft));
   }
@@ -23,7 +24,7 @@ class Table final : public FileStore::TableWriter {
  private:
   Tenure& tenure_;
   Directory& directory_;
-  WritePace pace_;
+  DirectoryFiles::Pace pace_;
   std::vector<Extent> extents_;
   std::vector<Draft> drafts_;
 };

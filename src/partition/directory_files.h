@@ -8,10 +8,14 @@ namespace harbor {
 // An engine's files, kept in a log's directory and in table extents.
 class DirectoryFiles final : public FileStore {
  public:
-  DirectoryFiles(Tenure& tenure, Directory& directory, WritePace pace)
+  // As WritePace, for a flush or for a compaction.
+  using Pace = std::function<uint64_t(Priority)>;
+
+  DirectoryFiles(Tenure& tenure, Directory& directory, Pace pace)
       : tenure_(tenure), directory_(directory), pace_(std::move(pace)) {}
 
   const Claim& claim() const { return tenure_.claim; }
+  LogId log() const override { return tenure_.claim.log(); }
   bool writable() const override { return tenure_.writable; }
   std::vector<std::string> List() const override;
   std::optional<uint64_t> SizeOf(const std::string& name) const override;
@@ -26,7 +30,7 @@ class DirectoryFiles final : public FileStore {
 
   Tenure& tenure_;
   Directory& directory_;
-  WritePace pace_;
+  Pace pace_;
 };
 
 }  // namespace harbor

@@ -211,6 +211,7 @@ void Database::Store(const WriteBuffer::View& changes, Applied applied, ByteGate
                      size_t largest_value) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
+  compaction_backlog_ = Compacting() ? compaction_backlog_ + 1 : 0;
   AwaitCompaction();
   // RocksDB and the store each hold several copies of the row that is being written.
   std::optional<ByteGate::Pass> pass;

@@ -11,7 +11,8 @@
 namespace harbor {
 
 // One log's RocksDB. It is given whole tables and never single writes, so it has no memtable to
-// lose and no WAL. Thread-safe. Calls may block, so only TakeSnapshot is for the loop.
+// lose and no WAL. Thread-safe. Calls may block, so the loop may only take snapshots and read
+// the backlog.
 class Database : public std::enable_shared_from_this<Database> {
  public:
   Database(rocksdb::Options options, std::shared_ptr<ReadHelpers> helpers,
@@ -26,6 +27,7 @@ class Database : public std::enable_shared_from_this<Database> {
              size_t largest_value);
 
   // As Engine's.
+  uint64_t compaction_backlog() const { return compaction_backlog_; }
   void Settle();
   void Reclaim();
 
@@ -68,6 +70,7 @@ class Database : public std::enable_shared_from_this<Database> {
   std::unique_ptr<rocksdb::DB> db_;
 
   uint64_t stores_ = 0;
+  std::atomic<uint64_t> compaction_backlog_ = 0;
   uint64_t typical_row_bytes_ = 0;  // The last table's mean, with each row weighted by its size.
 
   std::mutex readers_mutex_;  // Never held across a call to RocksDB.

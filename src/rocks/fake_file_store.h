@@ -20,6 +20,7 @@ class FakeFileStore final : public FileStore {
   Duration delay{};
   bool is_writable = true;
   bool reads_fail = false;
+  bool compactions_wait = false;
   uint64_t failing_read = 0;                // A read's number, counted from 1.
   std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
   // Strikes the change with this number, counted from 1. kWait also holds up all later ones.
@@ -43,6 +44,7 @@ class FakeFileStore final : public FileStore {
     return total;
   }
 
+  LogId log() const override { return {}; }
   bool writable() const override { return is_writable; }
 
   std::vector<std::string> List() const override {
@@ -104,6 +106,9 @@ class FakeFileStore final : public FileStore {
 
     Task<> Add(Bytes part, Priority priority) override {
       HARBOR_CHECK(!part.empty() && part.size() <= kMaxTableExtentBytes);
+      if (priority == Priority::kCompaction) {
+        co_await store_.WaitWhile([&] { return store_.compactions_wait; });
+      }
       store_.bytes_written[priority] += part.size();
       co_await store_.Change([&] { parts_.push_back(std::make_shared<Bytes>(part)); });
     }

@@ -36,8 +36,8 @@ class RocksEngine final : public Engine {
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
         bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
-        database_(
-            std::make_shared<Database>(node_->database_options, node_->read_helpers, bridge_)) {
+        database_(std::make_shared<Database>(Staggered(node_->database_options, files.log()),
+                                             node_->read_helpers, bridge_)) {
     ++node_->engines;
   }
 
@@ -99,6 +99,7 @@ class RocksEngine final : public Engine {
 
   Applied applied() const override { return applied_; }
   Applied flushed() const override { return tables_->applied(); }
+  uint64_t compaction_backlog() const override { return database_->compaction_backlog(); }
 
   Task<> Flush() override {
     bridge_->Check();

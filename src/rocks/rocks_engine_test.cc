@@ -1,6 +1,7 @@
 #include "rocks/rocks_engine.h"
 
 #include "rocks/engine_fixture.h"
+#include "rocks/tuning.h"
 #include "state/workspace.h"
 
 namespace harbor {
@@ -234,6 +235,42 @@ TEST_F(RocksTest, CompactionKeepsTheFirstTableBeneathAnOldSnapshot) {
   FlushAndCompact(*engine);
   ExpectExact(early);
   ExpectExact(engine->TakeSnapshot());
+}
+
+TEST(Staggered, SpreadsLogsOverSevenFlushesAroundTheSameMean) {
+  const rocksdb::Options shared = TunedOptions(kMiB, 64 * kMiB, 1);
+  std::set<int> triggers;
+  uint64_t sizes = 0;
+  for (uint32_t log = 0; log < 7; ++log) {
+    const rocksdb::Options own = Staggered(shared, LogId{log});
+    triggers.insert(own.level0_file_num_compaction_trigger);
+    sizes += own.max_bytes_for_level_base;
+  }
+  EXPECT_EQ(triggers, std::set({5, 6, 7, 8, 9, 10, 11}));
+  EXPECT_EQ(sizes, 7 * shared.max_bytes_for_level_base);
+}
+
+TEST_F(RocksTest, CountsTheFlushesThatACompactionOutlasts) {
+  const auto engine = Open();
+  const auto flush = [&] {
+    loop_.Run(engine->Apply({Set("a", 10), Set("z", 10)}));
+    loop_.Run(engine->Flush());
+  };
+  store_.compactions_wait = true;
+  // The first table goes straight to the last level.
+  for (int i = 0; i < 1 + 8; ++i) {
+    flush();
+  }
+  EXPECT_EQ(engine->compaction_backlog(), 0U);
+  flush();
+  flush();
+  EXPECT_EQ(engine->compaction_backlog(), 2U);
+
+  store_.compactions_wait = false;
+  store_.released.Notify();
+  loop_.Run(engine->Settle());
+  flush();
+  EXPECT_EQ(engine->compaction_backlog(), 0U);
 }
 
 TEST_F(RocksTest, SettlingLeavesOnlyLiveTables) {

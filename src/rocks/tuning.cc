@@ -94,6 +94,15 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   return options;
 }
 
+rocksdb::Options Staggered(rocksdb::Options options, LogId log) {
+  const int mean = options.level0_file_num_compaction_trigger;
+  const int tables = mean - 3 + static_cast<int>((Raw(log) + 3) % 7);
+  options.level0_file_num_compaction_trigger = tables;
+  // Level 0 is also compacted when it reaches this size.
+  options.max_bytes_for_level_base = options.max_bytes_for_level_base / mean * tables;
+  return options;
+}
+
 rocksdb::Cache& CacheOf(const rocksdb::Options& options) {
   return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
 }

@@ -17,6 +17,10 @@ constexpr uint64_t kMaxLevel0RowBytes = 80 * kMiB;
 // sized in proportion to the write buffer.
 rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compaction_threads);
 
+// The settings for one log, which compacts up to three flushes sooner or later than the mean. Logs
+// with equal loads would otherwise all compact at the same time.
+rocksdb::Options Staggered(rocksdb::Options options, LogId log);
+
 rocksdb::Cache& CacheOf(const rocksdb::Options& options);
 
 // The settings for the tables that flushes write.

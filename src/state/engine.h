@@ -58,6 +58,7 @@ class FileStore {
 
   virtual ~FileStore() = default;
 
+  virtual LogId log() const = 0;
   // False below full width, when the engine must open without changing any file.
   virtual bool writable() const = 0;
   virtual std::vector<std::string> List() const = 0;
@@ -92,6 +93,8 @@ class Engine {
   virtual Applied flushed() const = 0;
   // Puts all that is applied into files. May run beside Apply.
   virtual Task<> Flush() = 0;
+  // How many flushes in a row have found a compaction running or due.
+  virtual uint64_t compaction_backlog() const { return 0; }
   // Merges recent tables, and waits until no compaction is due and replaced files are removed.
   // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
   virtual Task<> Settle() { co_return; }
