@@ -15,6 +15,11 @@ constexpr Duration kLongestDispute = 16s;
 
 }  // namespace
 
+Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping) {
+  if (ping.hold_ms > 0) co_await Sleep(1ms * ping.hold_ms);
+  co_return cluster.settings().generation;
+}
+
 Task<> Detector::Run() {
   // When a whole site starts, the others are only a moment behind.
   co_await Sleep(options_.silence_limit / 2);
@@ -34,13 +39,16 @@ std::optional<NodeId> Detector::Successor(size_t place) const {
 Task<> Detector::WatchSuccessor(size_t place) {
   while (true) {
     const std::optional<NodeId> node = Self().up ? Successor(place) : std::nullopt;
+    const Instant next_round = Now() + options_.ping_interval;
     int misses = 0;
     if (node) {
       const Member member = *cluster_.view().Find(*node);
       const auto revision = cluster_.view().RevisionOf(MemberKey(member.name));
-      const CallOptions options{.timeout = options_.silence_limit / kMisses};
       for (; misses < kMisses; ++misses) {
-        auto generation = co_await Try(cluster_.Call(*node, Ping{}, options));
+        const Duration hold = misses == 0 ? options_.ping_interval : 0s;
+        const Ping ping{static_cast<uint32_t>(hold / 1ms)};
+        const CallOptions options{.timeout = hold + options_.silence_limit / kMisses};
+        auto generation = co_await Try(cluster_.Call(*node, ping, options));
         if (!generation.ok()) continue;
         if (*generation > cluster_.settings().generation) co_return;
         break;
@@ -52,7 +60,7 @@ Task<> Detector::WatchSuccessor(size_t place) {
         if (marked.ok() && !cluster_.view().Find(*node)->up) continue;
       }
     }
-    co_await Sleep(options_.ping_interval);
+    co_await SleepUntil(next_round);
   }
 }
 

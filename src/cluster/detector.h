@@ -9,8 +9,13 @@ namespace harbor {
 struct Ping {
   static constexpr std::string_view kMethod = "cluster.ping";
   using Reply = uint32_t;
-  MSGPACK_DEFINE();
+
+  // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
+  uint32_t hold_ms = 0;
+  MSGPACK_DEFINE(hold_ms);
 };
+
+Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping);
 
 // Keeps each member's `up` current. Every node pings the next few in id order and marks them down
 // in etcd, so a killed node is noticed without waiting out a lease. Being wrong costs only time.

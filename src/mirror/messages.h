@@ -23,7 +23,10 @@ struct Locate {
   using Reply = Location;
 
   LogId log{};
-  MSGPACK_DEFINE(log);
+  // The answer waits up to `wait_ms` for an owner of a later epoch than `past`.
+  Epoch past{};
+  uint16_t wait_ms = 0;
+  MSGPACK_DEFINE(log, past, wait_ms);
 };
 
 struct Route {

@@ -24,16 +24,17 @@ std::vector<Address> SomeLinkAddresses(const View& view, NodeId first) {
   return addresses;
 }
 
-Task<Location> PeerLink::Find(Peer peer, LogId log) {
+Task<Location> PeerLink::Find(Peer peer, Locate request) {
   std::vector<Address> known = peer.addresses;
   known.insert(known.end(), learned_.begin(), learned_.end());
   if (known.empty()) Fail(Fault::kRefused, "peer {} has no addresses", peer.name);
 
   std::vector<Address> asked;
   Gather<Location> answers;
+  const Duration wait = 1ms * request.wait_ms;
   const auto ask = [&](const Address& address) {
     answers.Add(asked.size(),
-                cluster_.network().Call(address, Locate{log}, {.timeout = kLocateTimeout}));
+                cluster_.network().Call(address, request, {.timeout = wait + kLocateTimeout}));
     asked.push_back(address);
   };
   // Two are asked at once, so that one silent node costs no time, and more if both are slow.
@@ -42,7 +43,8 @@ Task<Location> PeerLink::Find(Peer peer, LogId log) {
     ask(known[Random() % known.size()]);
   }
   while (true) {
-    auto answer = co_await answers.Next(asked.size() < kMostAsked ? Now() + kAskAnother : kNever);
+    const Instant ask_another = asked.size() < kMostAsked ? Now() + wait + kAskAnother : kNever;
+    auto answer = co_await answers.Next(ask_another);
     if (!answer) ask(known[Random() % known.size()]);
     if (!answer || (!answer->result.ok() && answers.pending() > 0)) continue;
     last_to_answer_.clear();

@@ -18,7 +18,7 @@ class PeerLink {
   explicit PeerLink(Cluster& cluster) : cluster_(cluster) {}
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
-  Task<Location> Find(Peer peer, LogId log);
+  Task<Location> Find(Peer peer, Locate request);
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
 

@@ -41,10 +41,11 @@ Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOp
 
 Task<> Shipper::Run() {
   Duration pause{};
+  Locate locate{partition_.id()};
   while (true) {
     const Instant began = Now();
     ended_by_ = Obstacle::kOther;
-    const Result<> ended = co_await Try(Converse());
+    const Result<> ended = co_await Try(Converse(locate));
     streaming_ = false;
     in_flight_.clear();
     in_flight_bytes_ = 0;
@@ -57,16 +58,18 @@ Task<> Shipper::Run() {
       problem_ = {ended.error().what(), ended_by_};
       spdlog::info("log {} to {}: {}", Raw(partition_.id()), peer_.name, problem_.text);
     }
-    sink_.reset();
-    co_await Sleep(pause);
+    // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
+    locate.past = sink_ ? sink_->epoch : Epoch{};
+    locate.wait_ms = sink_ ? pause / 1ms : 0;
+    if (!std::exchange(sink_, std::nullopt)) co_await Sleep(pause);
     // A sink that is changing hands is back soon; one that refuses needs an operator.
     pause = std::min<Duration>(pause * 3 / 2 + 10ms, ended.Is(Fault::kRefused) ? 500ms : 200ms);
   }
 }
 
-Task<> Shipper::Converse() {
+Task<> Shipper::Converse(Locate locate) {
   if (!partition_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
-  if (!sink_) sink_ = co_await link_.Find(peer_, partition_.id());
+  if (!sink_) sink_ = co_await link_.Find(peer_, locate);
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   route_ = {partition_.id(), cluster_.settings().id, sink_->id};
   const Position held = partition_.log.last();
@@ -117,7 +120,7 @@ Task<> Shipper::UntilSinkMoves() {
 
 // Gives whether the peer answered.
 Task<bool> Shipper::CheckSinkStays() {
-  auto found = co_await Try(link_.Find(peer_, partition_.id()));
+  auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
   if (found.ok() && found->epoch > sink_->epoch) {
     Fail(Fault::kNotOwner, "the log has a new owner at the peer");
   }

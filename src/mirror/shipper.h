@@ -34,7 +34,7 @@ class Shipper {
   };
 
   Task<> Run();
-  Task<> Converse();
+  Task<> Converse(Locate locate);
   Task<> Ask(Position last, SinkState& answer);
   Task<> UntilSinkMoves();
   Task<bool> CheckSinkStays();

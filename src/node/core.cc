@@ -47,7 +47,7 @@ class RunningCore final : public Core {
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
-    server_.Handle<Ping>([this](Ping) { return Ready(cluster_.settings().generation); });
+    server_.Handle<Ping>([this](Ping ping) { return AnswerPing(cluster_, ping); });
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 

@@ -5,6 +5,10 @@ namespace {
 
 Task<Location> OnLocate(Cluster& cluster, Locate request) {
   const View& view = cluster.view();
+  const Instant give_up = Now() + 1ms * request.wait_ms;
+  while (view.OwnerOf(request.log).epoch <= request.past && Now() < give_up) {
+    co_await cluster.changed().Wait(give_up);
+  }
   // A node that is marked down may be cut off, with a stale view.
   if (!view.Find(cluster.self())->Alive()) Fail(Fault::kUnavailable, "the peer's node is cut off");
   const Owner owner = view.OwnerOf(request.log);

@@ -90,6 +90,34 @@ TEST(Shipping, LeavesASilentSinkThatItWasSentToAsSoonAsTheLogMoves) {
   scenario.Finish();
 }
 
+TEST(Shipping, AKilledSinkIsMarkedDownAtOnceWhateverThePhaseOfThePings) {
+  for (Duration phase = 0ms; phase < 250ms; phase += 50ms) {
+    Scenario scenario;
+    scenario.AwaitWatermark(scenario.Write());
+    scenario.RunFor(2s + phase);
+    Node& sink = scenario.Owner(scenario.dr());
+    sink.machine.Crash();
+    scenario.Await("the mark", [&] { return !scenario.dr().view().Find(sink.id())->up; }, 30ms);
+    scenario.Finish();
+  }
+}
+
+TEST(Shipping, FindsASinkThatMovesLateWithoutSittingOutItsPause) {
+  for (Duration phase = 0ms; phase < 250ms; phase += 50ms) {
+    Scenario scenario;
+    scenario.AwaitWatermark(scenario.Write());
+    scenario.dr().etcd().down = true;
+    scenario.Owner(scenario.dr()).machine.Crash();
+    const Position last = scenario.Write();
+    scenario.RunFor(2s + phase);
+    scenario.dr().etcd().down = false;
+    const Epoch lost = scenario.dr().view().OwnerOf(kLog).epoch;
+    scenario.Await("a claim", [&] { return scenario.dr().view().OwnerOf(kLog).epoch > lost; }, 5s);
+    scenario.Await("the new sink", [&] { return scenario.Watermark() >= last; }, 180ms);
+    scenario.Finish();
+  }
+}
+
 TEST(Shipping, NeverSendsAnUncommittedEntry) {
   Plan plan = MakePlan();
   plan.options.partition.heartbeat_interval = 24h;
