@@ -11,6 +11,8 @@ from meter import costs, describe_quarters, sample_each_second
 from systems import Harbor, Json, Setup, System
 
 LAG_BOUND_MS = 1000
+TOP_RATE_PRECISION = 0.05
+SLOWEST_TOP_RATE = 10_000
 
 
 @dataclass
@@ -61,13 +63,19 @@ class Trials:
             with self.kind(setup) as system:
                 runs.append(self.load(system, "--rate", 0, "--pipeline",
                                       pipeline // system.connections))
-        # Unpaced, a primary may outrun its replica.
-        fastest = max(map(speed, runs))
-        for share in (0.85, 0.7, 0.55, 0.4, 0.25):
-            if any(bounded(run) and speed(run) >= 0.95 * share * fastest for run in runs):
-                break
-            runs.append(self.fresh_load(setup, "--rate", round(share * fastest)))
+        # Unpaced, a primary may outrun its replica. Then slow down in steps, and bisect the last.
+        too_fast = max(map(speed, runs))
         good = [run for run in runs if bounded(run)]
+        while too_fast > SLOWEST_TOP_RATE:
+            held = max(map(speed, good), default=0)
+            if held >= (1 - TOP_RATE_PRECISION) * too_fast:
+                break
+            rate = round(max(0.85 * too_fast, (held + too_fast) / 2))
+            run = self.fresh_load(setup, "--rate", rate)
+            if bounded(run):
+                good.append(run)
+            if not bounded(run) or speed(run) < (1 - TOP_RATE_PRECISION / 2) * rate:
+                too_fast = rate
         return max(good, key=speed) if good else None
 
     def top(self) -> Json:
