@@ -64,7 +64,7 @@ void AddStorage(Rows& rows, Config& config) {
   rows.Size("flush_size", config.flush_bytes, 64 * kKiB, 4 * kGiB,
             "The most that a log gathers before it writes a table. A takeover replays as much.");
   rows.Count("compaction_threads", config.compaction_threads, 64,
-             "How many compactions a node runs at once.");
+             "How many compactions a node runs at once. A busy log's may use four threads.");
   rows.Size("disk_limit", blocks.disk_limit, 0, kPetabyte,
             "The most that a node stores; 0 is its whole disk.");
   rows.Size("disk_reserve", blocks.disk_reserve, 0, kPetabyte,

@@ -78,6 +78,9 @@ class Database::Listener final : public rocksdb::EventListener {
   void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
     thread_role = ThreadRole::kCompactor;
   }
+  void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo&) override {
+    thread_role = ThreadRole::kCompactor;
+  }
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     bridge_.Break(Error(Fault::kUnavailable, "a compaction failed: " + status->ToString()));
   }
@@ -216,7 +219,7 @@ void Database::Store(const WriteBuffer::View& changes, Applied applied, ByteGate
   // RocksDB and the store each hold several copies of the row that is being written.
   std::optional<ByteGate::Pass> pass;
   if (largest_value > kLargeValueBytes) pass.emplace(large_flushes, largest_value);
-  WriteTable(changes, applied);
+  ChooseGear(WriteTable(changes, applied));
   ++stores_;
   PinOvertakenReaders();
   IngestTable();
@@ -260,11 +263,11 @@ bool Database::Compacting() {
 void Database::Settle() {
   const auto open = Use();
   // Level 0 holds most overwrites and deletes, and merging it costs the same at any data size.
-  SetLevel0Trigger(1);
+  CountSettlers(+1);
   while (Compacting()) {
     bridge_->Pause(kPollInterval);
   }
-  SetLevel0Trigger(options_.level0_file_num_compaction_trigger);
+  CountSettlers(-1);
   RemoveObsoleteTables();
   bridge_->AwaitRemovals();
 }
@@ -279,12 +282,38 @@ void Database::Reclaim() {
   bridge_->AwaitRemovals();
 }
 
-void Database::SetLevel0Trigger(int tables) {
-  Check(db_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(tables)}}),
-        Fault::kUnavailable, "start a compaction");
+void Database::ChooseGear(uint64_t row_bytes) {
+  const auto now = std::chrono::steady_clock::now();
+  const auto since_last =
+      std::chrono::duration_cast<Duration>(now - std::exchange(last_flush_, now));
+  const int top_gear = TopGear(options_, typical_row_bytes_);
+  const int gear = std::min(gearbox_.OnFlush(row_bytes, since_last), top_gear);
+  // A log that compaction holds back never gets fast, but its tables pile up.
+  const int piled = static_cast<int>(Property("num-files-at-level0")) / kLevel0Tables;
+  const int threads = std::clamp(piled, gear, top_gear);
+
+  const std::lock_guard lock(gear_mutex_);
+  if (gear == gear_ && threads == threads_) return;
+  gear_ = gear;
+  threads_ = threads;
+  ApplyGear();
 }
 
-void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
+void Database::CountSettlers(int change) {
+  const std::lock_guard lock(gear_mutex_);
+  settlers_ += change;
+  ApplyGear();
+}
+
+void Database::ApplyGear() {
+  const int tables = settlers_ > 0 ? 1 : gear_ * options_.level0_file_num_compaction_trigger;
+  Check(db_->SetDBOptions({{"max_subcompactions", std::to_string(threads_)}}), Fault::kUnavailable,
+        "tune compaction");
+  Check(db_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(tables)}}),
+        Fault::kUnavailable, "tune compaction");
+}
+
+uint64_t Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
   const auto check = [this](const rocksdb::Status& status) {
     Check(status, Fault::kUnavailable, "write a table");
   };
@@ -297,7 +326,7 @@ void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
   for (const auto row = changes.Seek("", ""); row->valid(); row->Next()) {
     const RowLayer::Value value = row->value();
     check(value ? table.Put(row->key(), *value) : table.Delete(row->key()));
-    const uint64_t size = value ? value->size() : 0;
+    const uint64_t size = row->key().size() + (value ? value->size() : 0);
     bytes += size;
     squares += size * size;
   }
@@ -307,6 +336,7 @@ void Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
     check(table.DeleteRange(prefix, PrefixEnd(prefix)));
   }
   check(table.Finish());
+  return bytes;
 }
 
 void Database::Close() {

@@ -4,6 +4,7 @@
 
 #include <shared_mutex>
 
+#include "rocks/gearbox.h"
 #include "rocks/get_many.h"
 #include "rocks/store_file_system.h"
 #include "rocks/write_buffer.h"
@@ -52,8 +53,11 @@ class Database : public std::enable_shared_from_this<Database> {
   Applied ReadApplied();
   void AwaitCompaction();
   bool Compacting();
-  void SetLevel0Trigger(int tables);
-  void WriteTable(const WriteBuffer::View& changes, Applied applied);
+  void ChooseGear(uint64_t row_bytes);
+  void CountSettlers(int change);
+  void ApplyGear();
+  // Yields the bytes of its rows.
+  uint64_t WriteTable(const WriteBuffer::View& changes, Applied applied);
   void IngestTable();
   void RemoveObsoleteTables();
 
@@ -72,6 +76,13 @@ class Database : public std::enable_shared_from_this<Database> {
   uint64_t stores_ = 0;
   std::atomic<uint64_t> compaction_backlog_ = 0;
   uint64_t typical_row_bytes_ = 0;  // The last table's mean, with each row weighted by its size.
+
+  Gearbox gearbox_;
+  std::chrono::steady_clock::time_point last_flush_ = std::chrono::steady_clock::now();
+  std::mutex gear_mutex_;
+  int gear_ = 1;
+  int threads_ = 1;  // For each compaction of level 0.
+  int settlers_ = 0;
 
   std::mutex readers_mutex_;  // Never held across a call to RocksDB.
   std::vector<std::shared_ptr<Reader>> readers_;

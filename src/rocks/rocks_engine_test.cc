@@ -18,6 +18,21 @@ class RocksTest : public EngineFixture {
         {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
   }
 
+  std::shared_ptr<const harbor::Run> ChangeHashes(uint32_t hashes) {
+    std::deque<Bytes> strings;
+    std::vector<Effect> effects(100);
+    for (Effect& effect : effects) {
+      const uint32_t choice = random_() % 200;
+      effect = {.kind = choice == 0   ? EffectKind::kDeleteFields
+                        : choice < 20 ? EffectKind::kDeleteField
+                                      : EffectKind::kPutField,
+                .key = strings.emplace_back(std::to_string(random_() % hashes)),
+                .field = strings.emplace_back(std::to_string(random_() % 100)),
+                .value = strings.emplace_back(fmt::format("{}{}", random_(), random_()))};
+    }
+    return Append(effects);
+  }
+
   void MakeTables(int count) {
     const auto engine = Open();
     for (int i = 0; i < count; ++i) {
@@ -341,18 +356,7 @@ TEST_F(RocksTest, FindsEachHashAmongManyTablesAndLevels) {
   RocksEngineFactory factory({.buffer_bytes = 256 * kKiB});
   const auto engine = loop_.Run(factory.Open(store_));
   for (int entry = 0; entry < 2000; ++entry) {
-    std::deque<Bytes> strings;
-    std::vector<Effect> effects(100);
-    for (Effect& effect : effects) {
-      const uint32_t choice = random_() % 200;
-      effect = {.kind = choice == 0   ? EffectKind::kDeleteFields
-                        : choice < 20 ? EffectKind::kDeleteField
-                                      : EffectKind::kPutField,
-                .key = strings.emplace_back(std::to_string(random_() % kHashes)),
-                .field = strings.emplace_back(std::to_string(random_() % 100)),
-                .value = strings.emplace_back(fmt::format("{}{}", random_(), random_()))};
-    }
-    loop_.Run(engine->Apply({Append(effects)}));
+    loop_.Run(engine->Apply({ChangeHashes(kHashes)}));
   }
   const auto model = Overlay(EmptySnapshot(), log_, log_.size());
   OffLoop([&, snapshot = engine->TakeSnapshot()] {
@@ -365,6 +369,42 @@ TEST_F(RocksTest, FindsEachHashAmongManyTablesAndLevels) {
   });
   ExpectExact(engine->TakeSnapshot());
   EXPECT_GT(store_.files.size(), 8);
+}
+
+TEST_F(RocksTest, ThreadsShareTheCompactionOfTablesThatHavePiledUp) {
+  RocksEngineFactory factory({.buffer_bytes = 256 * kKiB, .compaction_threads = 1});
+  const auto engine = loop_.Run(factory.Open(store_));
+  const auto flush = [&](int tables) {
+    for (; tables > 0; --tables) {
+      for (int entry = 0; entry < 12; ++entry) {
+        loop_.Run(engine->Apply({ChangeHashes(300)}));
+      }
+      loop_.Run(engine->Flush());
+    }
+  };
+  const auto release = [&] {
+    store_.compactions_wait = false;
+    store_.released.Notify();
+  };
+  store_.compactions_wait = true;
+  flush(1 + 8);
+  RunUntil([&] { return store_.open_writers == 1; });
+  flush(20);
+  const auto early = engine->TakeSnapshot();
+  flush(20);
+
+  // Lets the first compaction end, and holds up the next, which has all the other tables.
+  store_.after_change = [&, before = store_.SizeOf("MANIFEST")] {
+    store_.compactions_wait = store_.SizeOf("MANIFEST") != before;
+  };
+  release();
+  RunUntil([&] { return store_.compactions_wait && store_.open_writers > 1; });
+  store_.after_change = [] {};
+  release();
+  loop_.Run(engine->Settle());
+  EXPECT_EQ(store_.bytes_written[Priority::kRead], 0U);
+  ExpectExact(early);
+  ExpectExact(engine->TakeSnapshot());
 }
 
 TEST_F(RocksTest, SnapshotsStayExactWhileWritesGoOn) {

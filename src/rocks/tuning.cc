@@ -6,6 +6,7 @@
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
+#include "rocks/gearbox.h"
 #include "state/large_rows.h"
 #include "state/rows.h"
 
@@ -78,14 +79,19 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   // Tables are remote: open few of them at the start, and read them in large pieces.
   options.max_open_files = 1000;
   options.skip_stats_update_on_db_open = true;
-  options.compaction_readahead_size = std::clamp(buffer_bytes / 32, 256 * kKiB, 2 * kMiB);
+  options.compaction_readahead_size = std::clamp(buffer_bytes / 128, 256 * kKiB, 512 * kKiB);
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(TableOptions(cache_bytes)));
   options.prefix_extractor = std::make_shared<HashOfField>();
 
   options.compression = rocksdb::kZSTD;
   options.compression_opts.level = 1;
   options.level_compaction_dynamic_level_bytes = true;
-  options.level0_file_num_compaction_trigger = 8;
+  options.level0_file_num_compaction_trigger = kLevel0Tables;
+  // These stop no write, as there are none, but RocksDB requires them to be above any trigger.
+  options.level0_slowdown_writes_trigger = kMaxLevel0Tables;
+  options.level0_stop_writes_trigger = kMaxLevel0Tables;
+  // A log runs several compactions at once only when it owes a quarter of this.
+  options.soft_pending_compaction_bytes_limit = 64 * buffer_bytes;
   options.max_bytes_for_level_base = 4 * buffer_bytes;
   // By default a table and its index just fit in three extents.
   options.target_file_size_base = buffer_bytes * 7 / 8;
@@ -101,6 +107,12 @@ rocksdb::Options Staggered(rocksdb::Options options, LogId log) {
   // Level 0 is also compacted when it reaches this size.
   options.max_bytes_for_level_base = options.max_bytes_for_level_base / mean * tables;
   return options;
+}
+
+int TopGear(const rocksdb::Options& options, uint64_t typical_row_bytes) {
+  constexpr size_t kCacheBytesPerGear = 32 * kMiB;
+  if (typical_row_bytes > options.compaction_readahead_size / 2) return 1;
+  return std::clamp<int>(CacheOf(options).GetCapacity() / kCacheBytesPerGear, 1, Gearbox::kTopGear);
 }
 
 rocksdb::Cache& CacheOf(const rocksdb::Options& options) {
