@@ -12,6 +12,17 @@ no lease shorter than 2 s, and a lease cannot tell a killed process from a slow 
 down". The takeover then took 47 to 130 ms. The worst log's lag, seen by clients, peaked at 366 ms for a killed primary
 server, 419 ms for a killed DR node, 1.9 s for a paused server and 2.3 s for a DR machine that was cut off.
 
+**Waiting at the other end.** At full size a killed machine cost up to 2 s, and two polls were part of that: the 250 ms between pings, and
+the shipper's pauses of up to 200 ms between looking for a sink. Both requests now wait at the node that answers them, so a death or a claim
+ends the wait at once, with no more messages. On 140 + 70 nodes, 18 killed machines cost 461 to 655 ms. There is no run of the old code at
+that size; the simulator shows each gain alone.
+
+**A planned handoff cost more than a crash:** 0.6 to 1.6 s on those machines, when an emptied one rejoined and took 8 logs. It also explains
+some of the slow kills in the first full run, where each kill coincided with a rejoin. A new node spent 100 to 130 ms reading a directory that
+a warm one reads in 11, on TLS handshakes. The old owner now has its heir connect first. The median takeover fell from about 270 to 160 ms, but
+the worst lag only to 0.5 to 1.1 s: the shipper's own new connection takes three round trips and then TCP's slow start, and a machine that has
+just restarted was often slow on some path. Moving one log at a time was not built, since it would lengthen the time above 250 ms.
+
 **What keeps it from flapping.** An accusation is conditional on the accuser's own record, so a node that is marked
 down has no say. Silence is counted in missed pings, so a node that wakes from a pause accuses nobody. A node disputes
 being down only when it reaches two of three random members, and waits longer each time.

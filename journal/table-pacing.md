@@ -16,4 +16,17 @@ One run each, on the same machines. Both changes went in together, so their shar
 **Why 8x.** Tables are about 3.5x smaller than entries, so that leaves room for a write amplification near 28. The pace
 is off when the log is idle, when someone waits for a flush, and when applying falls behind, so it cannot cause a stall.
 
+## Compactions
+
+In the first [full run](full-size.md) all 400 logs compacted together for 110 s, and lag during rebuilds was 386 ms at p99, against 241 after.
+
+- **Staggered.** A log's trigger is 5 to 11 tables, by its number, and the size that also triggers level 0 scales with it. A random trigger was
+  built first. It spreads no better, changes at each takeover, and made the engine's tests depend on chance.
+- **Slow at first.** The pace of 8x is for a deep tree, and a shallow one needs a fraction of it. A compaction now starts at 2x, and doubles with
+  each flush that finds one running or due. So a tree that needs 8x has it two flushes later.
+- **Not built:** a lower CPU priority for compaction threads. Most of their cost on those machines is in the network, and a starved thread can hold
+  RocksDB's lock.
+
+Both went in together, so their shares are not known. On 140 + 70 nodes, write p99 stayed under 90 ms in every second, where the full run had reached 150.
+
 **Wrong guess.** I expected repair to be the first thing to hurt lag. It was the system's own flushes.

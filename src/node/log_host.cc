@@ -12,6 +12,7 @@ constexpr Duration kSettleTime = 1s;
 // So that the first nodes of a site to start do not try to adopt everything.
 constexpr size_t kMaxOpening = 16;
 constexpr Duration kHandOverWait = 3s;
+constexpr Duration kPrepareWait = 1s;
 
 // Changes when a node comes, goes or restarts.
 uint64_t FingerprintOfMembers(const View& view) {
@@ -20,6 +21,18 @@ uint64_t FingerprintOfMembers(const View& view) {
     if (member.TakesWork()) sum += Raw(member.incarnation);
   }
   return sum;
+}
+
+std::vector<NodeId> HoldersToRecover(const Partition& partition) {
+  std::vector<Extent> extents = partition.directory->extents();
+  for (const std::optional<Extent>& extent : {partition.state().open, partition.state().spare}) {
+    if (extent) extents.push_back(*extent);
+  }
+  std::vector<NodeId> nodes;
+  for (const Extent& extent : extents) {
+    std::ranges::transform(extent.holders, std::back_inserter(nodes), &Holder::node);
+  }
+  return nodes;
 }
 
 LogStatus StatusOf(LogHost::OpenLog& open) {
@@ -98,7 +111,11 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
     if (move.from == NodeId{} && move.to == self()) {
       if (can_create || view().OwnerOf(move.log).node != NodeId{}) adopt(move.log);
     } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
-      if (std::exchange(held->second.heir, move.to) == NodeId{}) changed_.Notify();
+      // The plan shifts as other logs land, but the first heir may have begun to prepare.
+      const Member* heir = view().Find(held->second.heir);
+      if (heir != nullptr && heir->TakesWork()) continue;
+      held->second.heir = move.to;
+      changed_.Notify();
     }
   }
 }
@@ -169,6 +186,9 @@ Task<> LogHost::HandOver(Held& held) {
   if (partition.tenure.writable && partition.log.BytesAfter(partition.applier.flushed()) > kMiB) {
     const auto flushed = co_await Try(FirstOf(partition.applier.Flush(), Pause(kHandOverWait)));
   }
+  // A new node has no connections yet, and would spend most of its takeover on handshakes.
+  const PrepareToInherit request{HoldersToRecover(partition)};
+  const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await FirstOf(partition.Quiesce(), Pause(kHandOverWait));
 }
 

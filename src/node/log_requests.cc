@@ -1,5 +1,8 @@
 #include "node/log_requests.h"
 
+#include "cluster/detector.h"
+#include "cluster/placement.h"
+
 namespace harbor {
 namespace {
 
@@ -19,6 +22,24 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
                      .owner = member != nullptr && member->Alive() ? member->link_address : "",
                      .epoch = owner.epoch,
                      .others = SomeLinkAddresses(view, cluster.self())};
+}
+
+Task<Empty> OnPrepareToInherit(Cluster& cluster, PrepareToInherit request) {
+  Gather<uint32_t> pings;
+  const auto connect = [&](std::span<const NodeId> nodes, Priority priority) {
+    for (const NodeId node : nodes) {
+      if (cluster.Healthy(node)) pings.Add(0, cluster.Call(node, Ping{}, {priority}));
+    }
+  };
+  connect(request.holders, Priority::kCommit);
+  connect(request.holders, Priority::kRead);
+  // Where the first open extent and its spare will go.
+  const std::vector<NodeId> nearest = PlaceNearSelf(cluster);
+  connect(nearest, Priority::kCommit);
+  connect(PlaceNearSelf(cluster, nearest), Priority::kCommit);
+  while (co_await pings.Next()) {
+  }
+  co_return {};
 }
 
 Sink& SinkFor(LogHost& host, const Route& route) {
@@ -116,6 +137,9 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  server.Handle<PrepareToInherit>([&cluster](PrepareToInherit request) {
+    return OnPrepareToInherit(cluster, std::move(request));
+  });
   server.Handle<Probe>([&host](Probe request) { return OnProbe(host, std::move(request)); });
   server.Handle<Batch>([&host](Batch request) { return ToSink(host, std::move(request)); });
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });

@@ -51,6 +51,15 @@ struct GetNodeStatus {
   MSGPACK_DEFINE();
 };
 
+// Has a log's heir connect to the nodes that its takeover will need, while the owner still serves.
+struct PrepareToInherit {
+  static constexpr std::string_view kMethod = "node.prepare";
+  using Reply = Empty;
+
+  std::vector<NodeId> holders;
+  MSGPACK_DEFINE(holders);
+};
+
 // Flushes the log's state, trims all that no peer needs, and waits until the space is free.
 struct CheckpointLog {
   static constexpr std::string_view kMethod = "log.checkpoint";

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "blocks/messages.h"
+#include "cluster/detector.h"
 #include "simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -247,6 +249,32 @@ TEST(Takeover, AllHoldersWipedIsAnErrorAndNotAnEmptyLog) {
   scenario.RunFor(30s);
   EXPECT_EQ(site.Owner(kLog), nullptr);
   EXPECT_NE(scenario.Describe().find("lost"), std::string::npos);
+}
+
+TEST(Takeover, AnHeirReachesEveryHolderWhileTheOwnerStillServes) {
+  Scenario scenario(QuietSite(kWide, 30));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(2s);
+  Node& owner = scenario.Owner(site);
+  std::set<std::pair<std::string, std::string>> reached;
+  size_t fences = 0;
+  size_t fences_to_strangers = 0;
+  scenario.intercept = [&](const Message& message) {
+    const std::pair path(message.from.name, message.to.name);
+    if (message.method == Ping::kMethod && owner.Find(kLog)) reached.insert(path);
+    if (message.method == FenceLog::kMethod && !message.reply) {
+      ++fences;
+      fences_to_strangers += reached.contains(path) ? 0 : 1;
+    }
+    return Fate{};
+  };
+  site.SetDuty(owner, Duty::kDraining);
+  scenario.Await("an heir", [&] { return site.Owner(kLog) && site.Owner(kLog) != &owner; });
+  EXPECT_GE(fences, 3 * kWide.width());
+  EXPECT_EQ(fences_to_strangers, 0U);
+  site.SetDuty(owner, Duty::kServing);
+  scenario.Finish();
 }
 
 TEST(Takeover, LogsSpreadOutAgainWhenANodeReturns) {
