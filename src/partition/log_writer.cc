@@ -22,6 +22,7 @@ LogWriter::LogWriter(Tenure& tenure, Directory& directory, std::unique_ptr<Exten
 Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   const auto turn = co_await appending_.Lock();
   LogStripe stripe{.chunks = std::move(chunks)};
+  const WouldMove would_move = std::bind_front(&LogWriter::WouldMoveEarly, this);
   while (true) {
     while (open_->failed() && !SpareReady()) {
       spare_changed_.Notify();
@@ -29,7 +30,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     }
     if (WantsToMove() && SpareReady()) MoveToSpare();
     stripe.predecessor = predecessor_;
-    if (co_await open_->Append(PackStripe(stripe))) break;
+    if (co_await open_->Append(PackStripe(stripe), would_move)) break;
   }
   predecessor_.reset();
   for (const Chunk& chunk : stripe.chunks) {
@@ -66,6 +67,14 @@ bool LogWriter::WantsToMove() const {
   const Extent& extent = open_->extent();
   const bool full = extent.length * extent.code.k >= tenure_.options.extent_bytes;
   return (full && !segment_.empty()) || abandoned_ || !open_->Sound();
+}
+
+// One path of a busy network may stall for a few hundred ms. A commit in the spare is then quicker.
+bool LogWriter::WouldMoveEarly(std::span<const NodeId> stragglers) {
+  if (!SpareReady()) return false;
+  const std::vector<NodeId> spare = spare_->nodes();
+  const bool shared = std::ranges::find_first_of(spare, stragglers) != spare.end();
+  return !shared && tenure_.node->SpendEarlyMove();
 }
 
 void LogWriter::MoveToSpare() {

@@ -37,6 +37,7 @@ class LogWriter {
  private:
   bool WantsToMove() const;
   bool SpareReady() const { return spare_ && spare_->Sound(); }
+  bool WouldMoveEarly(std::span<const NodeId> stragglers);
   void MoveToSpare();
   Task<> KeepSpare();
   Task<> RecordNewSpare();

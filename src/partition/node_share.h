@@ -4,7 +4,7 @@
 
 namespace harbor {
 
-// What the logs of one node share, so that its memory does not grow with their number.
+// What the logs of one node share, so that its memory and its moves do not grow with their number.
 class NodeShare {
  public:
   size_t logs = 1;
@@ -19,12 +19,24 @@ class NodeShare {
     co_return Counted(large_commits_, commit_ended_);
   }
 
+  // Whether a log may leave an extent for a mere hiccup. Each move costs a few commits and a short
+  // extent, so under an overload of all they must stay rare.
+  bool SpendEarlyMove() {
+    const Instant paid_until = std::max(moves_paid_until_, Now()) + kEarlyMoveInterval;
+    if (paid_until > Now() + kEarlyMovesAtOnce * kEarlyMoveInterval) return false;
+    moves_paid_until_ = paid_until;
+    return true;
+  }
+
  private:
+  static constexpr Duration kEarlyMoveInterval = 1s;
+  static constexpr int kEarlyMovesAtOnce = 4;
   static constexpr size_t kLargeCommitsAtOnce = 2;
   static constexpr Duration kLongestStandstill = 1s;
 
   size_t large_commits_ = 0;
   Instant last_began_;
+  Instant moves_paid_until_;
   Signal commit_ended_;
 };
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulate/scenario.h"
+#include "simulate/storage_audit.h"
 
 namespace harbor::simulate {
 namespace {
@@ -12,6 +13,20 @@ void LeaveFree(Site& site, uint64_t bytes) {
     sim::Drive& drive = node.machine.drive();
     drive.capacity = drive.UsedBytes() + bytes;
   }
+}
+
+// Gives whether the log had to wait in full, because its spare extent has that holder too.
+bool WriteWhileStalled(Scenario& scenario, Node& holder) {
+  const auto directory = *scenario.Attempt(ReadDirectory(scenario.primary(), Scenario::kLog));
+  const bool in_spare =
+      std::ranges::count(directory.state.spare->holders, holder.id(), &Holder::node) > 0;
+  holder.machine.Pause();
+  const Instant start = Now();
+  scenario.Write();
+  EXPECT_GE(Now() - start, in_spare ? 300ms : 30ms);
+  EXPECT_LT(Now() - start, in_spare ? 550ms : 100ms);
+  holder.machine.Resume();
+  return in_spare;
 }
 
 TEST(Outage, WithoutEtcdLogsRunOnAndShip) {
@@ -41,24 +56,21 @@ TEST(Outage, WithoutEtcdLogsRunOnAndShip) {
 
 TEST(Outage, StalledHolderIsWaitedForOnlyOnce) {
   // With one node to spare, the spare extent and the directory share holders with the open one.
+  int full_waits = 0;
   for (const size_t stalled : {1, 2}) {
     Plan plan = QuietSite({1, 2}, 4);
     plan.options.partition.slow_holder = 300ms;
     Scenario scenario(plan);
     scenario.Write();
     scenario.RunFor(1s);
-    sim::Machine& machine = scenario.Holders(scenario.primary())[stalled]->machine;
-    machine.Pause();
-    const Instant start = Now();
-    scenario.Write();
-    EXPECT_GE(Now() - start, 300ms);
-    EXPECT_LT(Now() - start, 550ms);
-    machine.Resume();
+    full_waits += WriteWhileStalled(scenario, *scenario.Holders(scenario.primary())[stalled]);
     scenario.Finish();
   }
+  EXPECT_EQ(full_waits, 1);
 }
 
 TEST(Outage, SecondStallMovesBackToTheHolderThatHasRecovered) {
+  int full_waits = 0;
   for (const auto [first, second] : {std::pair{1, 2}, {2, 1}}) {
     Plan plan = QuietSite({1, 2}, 4);
     plan.options.partition.slow_holder = 300ms;
@@ -67,16 +79,13 @@ TEST(Outage, SecondStallMovesBackToTheHolderThatHasRecovered) {
     scenario.RunFor(1s);
     const std::vector<Node*> holders = scenario.Holders(scenario.primary());
     for (Node* stalled : {holders[first], holders[second]}) {
-      stalled->machine.Pause();
-      const Instant start = Now();
-      scenario.Write();
-      EXPECT_GE(Now() - start, 300ms);
-      EXPECT_LT(Now() - start, 550ms);
-      stalled->machine.Resume();
+      full_waits += WriteWhileStalled(scenario, *stalled);
       scenario.RunFor(300ms);
     }
     scenario.Finish();
   }
+  // So one order waits twice, which makes both holders suspects.
+  EXPECT_EQ(full_waits, 3);
 }
 
 class BelowFullWidth : public testing::TestWithParam<bool> {};

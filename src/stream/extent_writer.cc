@@ -42,6 +42,15 @@ int ExcessSuspects(const Cluster& cluster) {
   return std::max(cluster.live_suspects() - cluster.settings().code.m, 0);
 }
 
+std::vector<NodeId> NodesAt(const Extent& extent, const std::set<size_t>& places) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(places.size());
+  for (const size_t i : places) {
+    nodes.push_back(extent.holders[i].node);
+  }
+  return nodes;
+}
+
 [[noreturn]] void Leave(Cluster& cluster, const Holder& holder, std::string_view why) {
   // A node that has restarted since is not to blame.
   if (StillHolds(cluster, holder)) cluster.Suspect(holder.node);
@@ -61,7 +70,8 @@ DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
 }
 
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
-                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder) {
+                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder,
+                       WouldMove would_move) {
   const Instant start = Now();
   const size_t width = extent.holders.size();
   const size_t block_bytes = blocks.at(0).size();
@@ -76,9 +86,12 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
     waiting.insert(i);
   }
 
+  const Duration hiccup = slow_holder / kSuspectPatienceDivisor;
   Instant give_up = kNever;
+  Instant offer_move = kNever;
   while (!waiting.empty()) {
-    auto answer = co_await appends.Next(std::min(give_up, Now() + kViewCheckInterval));
+    auto answer =
+        co_await appends.Next(std::min({give_up, offer_move, Now() + kViewCheckInterval}));
     if (!answer) {
       const bool late = Now() >= give_up;
       for (const size_t i : waiting) {
@@ -86,6 +99,12 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
         if (!StillHolds(cluster, extent.holders[i])) Leave(cluster, extent.holders[i], "is down");
       }
       if (late) Leave(cluster, extent.holders[*waiting.begin()], "is slow");
+      if (Now() < offer_move) continue;
+      const std::vector<NodeId> stragglers = NodesAt(extent, waiting);
+      if (would_move(stragglers)) {
+        Fail(Fault::kUnavailable, "{} trails the other holders", cluster.NameOf(stragglers[0]));
+      }
+      offer_move = Now() + hiccup;
       continue;
     }
     if (answer->result.Is(Fault::kFenced)) *answer->result;
@@ -100,6 +119,7 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
     const Duration patience = known_slow ? slow_holder / kSuspectPatienceDivisor
                                          : slow_holder * (1 + ExcessSuspects(cluster));
     give_up = std::min(give_up, Now() + patience + 3 * (Now() - start));
+    if (would_move) offer_move = std::min(offer_move, Now() + hiccup + 2 * (Now() - start));
   }
 }
 
@@ -112,14 +132,14 @@ std::vector<NodeId> ExtentWriter::nodes() const {
   return nodes;
 }
 
-Task<bool> ExtentWriter::Append(BytesView payload) {
+Task<bool> ExtentWriter::Append(BytesView payload, WouldMove would_move) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
   std::vector<Bytes> blocks = EncodeStripe(extent.code, {extent.id, extent.length}, payload);
   const size_t block_bytes = blocks[0].size();
   try {
     co_await AppendToHolders(cluster_, extent, extent.length, std::move(blocks), Priority::kCommit,
-                             slow_holder_);
+                             slow_holder_, std::move(would_move));
   } catch (const Error& error) {
     failed_ = true;
     if (error.fault() == Fault::kFenced) throw;

@@ -11,12 +11,17 @@ namespace harbor {
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes);
 
+// Whether a writer would rather go on elsewhere than wait longer for these holders.
+using WouldMove = std::function<bool(std::span<const NodeId> stragglers)>;
+
 // Appends `blocks[i]` to holder i at `offset`, and returns once all have synced. Once most have,
 // the rest get `slow_holder` plus a multiple of the time so far; in a commit, suspects get less if
 // there are nodes to replace them. Throws kFenced; on any other failure it makes the culprits
 // suspects and throws kUnavailable, and the extent is finished.
+// It also throws kUnavailable, but blames nobody, if `would_move` agrees after a tenth of the wait.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
-                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
+                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder,
+                       WouldMove would_move = {});
 
 // Writes a log or directory extent, one stripe at a time. So any block of a stripe proves that the
 // stripe before it is committed.
@@ -31,7 +36,7 @@ class ExtentWriter {
   std::vector<NodeId> nodes() const;
 
   // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
-  Task<bool> Append(BytesView payload);
+  Task<bool> Append(BytesView payload, WouldMove would_move = {});
   bool failed() const { return failed_; }
   // Whether it is worth writing on: no holder is down, restarted, leaving or needlessly full.
   bool Sound() const;
