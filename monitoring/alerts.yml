@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
 
+      - alert: HarborDiskSlow
+        expr: avg_over_time(harbor_disk_slow[30m]) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is slow."
+
       - alert: HarborCertificateExpiring
         expr: min by (cluster) (harbor_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

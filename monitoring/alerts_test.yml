@@ -181,6 +181,19 @@ tests:
           - exp_labels: {severity: critical, cluster: p, node: filling}
             exp_annotations: {summary: "The disk of filling is full."}
 
+  - name: a disk that is slow most of the time warns, and a brief spell does not
+    interval: 1m
+    input_series:
+      - {series: 'harbor_disk_slow{cluster="dr",node="brief"}', values: 0x30 1x2 0x60}
+      - {series: 'harbor_disk_slow{cluster="dr",node="relapsing"}', values: 0x30 1x20 0 1x40}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: HarborDiskSlow}
+      - eval_time: 65m
+        alertname: HarborDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr, node: relapsing}
+            exp_annotations: {summary: "The disk of relapsing is slow."}
+
   - name: the first certificate to expire warns 30 days ahead
     interval: 1m
     input_series:

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "blocks/commit_waits.h"
 #include "blocks/copy_reads.h"
 #include "blocks/disk_scheduler.h"
 #include "blocks/disk_space.h"
@@ -79,6 +80,8 @@ class Store final : public BlockStore {
   Usage usage() const override {
     return {space_.used(), space_.free(), space_.full(), space_.spent(), bytes_read_for_repair_};
   }
+
+  std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }
 
   void RequireGeneration(uint32_t generation) override {
     generation_ = std::max(generation_, generation);
@@ -206,6 +209,8 @@ class Store final : public BlockStore {
     const size_t size = record.bytes.size();
     space_.Take(size);
     UnsyncedBytes(priority) += size;
+    std::optional<CommitWaits::Wait> wait;
+    if (priority == Priority::kCommit) wait = commit_waits_.Begin();
 
     bool journaled = false;
     if (journal_.Takes(size)) {
@@ -234,6 +239,7 @@ class Store final : public BlockStore {
       space_.GiveBack(size);
     }
     if (priority == Priority::kCommit) log.failing = result.Is(Fault::kIo);
+    if (wait) commit_waits_.End(*wait);
     UnsyncedBytes(priority) -= size;
     copy.finished = turn + 1;
     copy.ordered = std::max(copy.ordered, copy.finished);
@@ -492,6 +498,7 @@ class Store final : public BlockStore {
   uint32_t generation_ = 0;
   DiskSpace space_;
   std::array<size_t, 2> unsynced_{};
+  CommitWaits commit_waits_;
   uint64_t bytes_read_for_repair_ = 0;
   bool loaded_ = false;
   bool warned_of_loss_ = false;

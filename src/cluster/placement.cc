@@ -13,7 +13,7 @@ namespace {
 // spread a rebuild's reads more evenly, and give a burst of failures more groups to hit.
 constexpr uint64_t kPatterns = 8;
 
-enum class Fitness : uint8_t { kGood, kAvoided, kFull, kSpent, kSuspect };
+enum class Fitness : uint8_t { kGood, kAvoided, kSlow, kFull, kSpent, kSuspect };
 
 // Every member that is not evicted, so that an outage does not shift the groups.
 std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
@@ -29,10 +29,21 @@ bool Contains(std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
-Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> avoid) {
+size_t CountSlowNodes(const View& view) {
+  return std::ranges::count_if(view.members, [](const auto& member) {
+    return member.second.slow && member.second.TakesWork();
+  });
+}
+
+// More than this are no single fault. Moving all their logs would only overload the other nodes.
+size_t MostSlowNodes(const View& view) { return 2 + view.members.size() / 20; }
+
+Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> avoid,
+                  bool avoid_slow) {
   if (!cluster.Healthy(node)) return Fitness::kSuspect;
   const Member& member = *cluster.view().Find(node);
   if (member.full) return member.spent ? Fitness::kSpent : Fitness::kFull;
+  if (member.slow && avoid_slow) return Fitness::kSlow;
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
 }
 
@@ -54,6 +65,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   const View& view = cluster.view();
   const size_t per_domain = std::max<size_t>(view.settings.code.m, 1);
   const size_t preferred = PreferredPerDomain(view);
+  const bool avoid_slow = AvoidsSlowNodes(cluster);
   std::map<std::string_view, size_t> in_domain;
   for (const NodeId node : chosen) {
     if (const Member* member = view.Find(node)) ++in_domain[member->domain];
@@ -66,13 +78,13 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
       const Member& member = *view.Find(node);
       if (!member.TakesWork() || Contains(chosen, node)) continue;
       if (in_domain[member.domain] >= domain_limit) continue;
-      if (FitnessOf(cluster, node, avoid) != fitness) continue;
+      if (FitnessOf(cluster, node, avoid, avoid_slow) != fitness) continue;
       ++in_domain[member.domain];
       chosen.push_back(node);
     }
   };
   add(Fitness::kGood, preferred);
-  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kFull, Fitness::kSpent}) {
+  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull, Fitness::kSpent}) {
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
@@ -179,6 +191,23 @@ bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes) {
     return false;
   }
 }
+
+bool AvoidsSlowNodes(const Cluster& cluster) {
+  const View& view = cluster.view();
+  const size_t slow = CountSlowNodes(view);
+  if (slow == 0 || slow > MostSlowNodes(view)) return false;
+  const size_t preferred = std::max<size_t>(PreferredPerDomain(view), 1);
+  std::map<std::string_view, size_t> in_domain;
+  size_t usable = 0;
+  for (const auto& [id, member] : view.members) {
+    if (!member.TakesWork() || FitnessOf(cluster, id, {}, true) != Fitness::kGood) continue;
+    if (++in_domain[member.domain] <= preferred) ++usable;
+    if (usable == view.settings.code.width()) return true;
+  }
+  return false;
+}
+
+bool MayAvoidAnotherSlowNode(const View& view) { return CountSlowNodes(view) < MostSlowNodes(view); }
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
 

@@ -8,6 +8,7 @@ namespace harbor {
 
 // Every choice below is of distinct nodes that take work, with at most m in one failure domain.
 // Suspects, full nodes and those in `avoid` are used only when there are too few others.
+// Slow nodes are left out while AvoidsSlowNodes.
 // Throws kUnavailable when there are too few at all.
 
 // The k+m holders of a table extent: one of a fixed set of groups, picked by `seed`.
@@ -22,6 +23,12 @@ NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, 
 
 // Whether a new log extent would have none of these nodes.
 bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes);
+
+// Whether the slow nodes are few, and the others can hold a stripe spread over domains as widely as
+// usual. It is all or none, since one slow holder delays a commit as much as two do.
+bool AvoidsSlowNodes(const Cluster& cluster);
+// Whether the slow nodes would still be few with one more.
+bool MayAvoidAnotherSlowNode(const View& view);
 
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);

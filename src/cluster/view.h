@@ -72,13 +72,14 @@ struct Member {
   bool full = false;      // Only its disk's reserve is left.
   Duty duty = Duty::kServing;
   bool spent = false;  // Most of the reserve is used too.
+  bool slow = false;   // Its disk keeps commits waiting much longer than others' do.
 
   NodeId id() const;
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
   MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                 since_ms, stopping, full, duty, spent);
+                 since_ms, stopping, full, duty, spent, slow);
 };
 
 struct Owner {

@@ -71,6 +71,8 @@ void AddStorage(Rows& rows, Config& config) {
             "Kept free for takeover, deletes and compaction; 0 grows with the data.");
   rows.Size("journal_size", blocks.journal_bytes, 64 * kKiB, 1 * kGiB,
             "Each of a node's two journal files.");
+  rows.Time("slow_disk", blocks.slow_disk, 1ms, kYear,
+            "A node is avoided if commits keep waiting this long there, and far less elsewhere.");
 }
 
 void AddLog(Rows& rows, PartitionOptions& log) {

@@ -51,6 +51,8 @@ class RunningCore final : public Core {
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 
+    disk_watch_.emplace(cluster_, *store_, surroundings_.disk, options_.blocks.slow_disk);
+    disk_watch_->Start(server_);
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
@@ -82,7 +84,7 @@ class RunningCore final : public Core {
     const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
     while (true) {
       const auto ended =
-          co_await Try(FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(),
+          co_await Try(FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(*disk_watch_),
                                host_->Run(), PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
@@ -112,6 +114,7 @@ class RunningCore final : public Core {
   Detector detector_;
   std::unique_ptr<BlockStore> store_;
   std::optional<Membership> membership_;
+  std::optional<DiskWatch> disk_watch_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
   Scope scope_;

@@ -125,16 +125,17 @@ Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
   store_.RequireGeneration(generation);
 }
 
-Task<> Membership::KeepRecord() {
+Task<> Membership::KeepRecord(const DiskWatch& watch) {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
     const BlockStore::Usage usage = store_.usage();
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
-    const bool unchanged = record.full == usage.full && record.spent == usage.spent;
+    const bool unchanged = record.full == usage.full && record.spent == usage.spent && record.slow == watch.slow();
     if (unchanged || record.incarnation != self_.incarnation) continue;
     record.full = usage.full;
     record.spent = usage.spent;
+    record.slow = watch.slow();
     const auto published =
         co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},
                                       .put = {{key, PackMeta(record)}},

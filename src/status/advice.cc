@@ -273,6 +273,16 @@ void AdviseOnDisks(const Report& report, AdviceList& advice) {
   }
 }
 
+void AdviseOnSlowDisks(const Report& report, AdviceList& advice) {
+  const auto slow = NodesWhere(report, &NodeReport::slow);
+  if (slow.empty()) return;
+  advice.push_back(
+      {Severity::kWarning, "disk-slow",
+       fmt::format("{} slow: {}.", CountText(slow.size(), "disk is", "disks are"), ListText(slow)),
+       "New data goes to other nodes if there are enough, until the disk recovers. If it does not, "
+       "run `harbor nodes drain` and replace it."});
+}
+
 }  // namespace
 
 std::vector<Advice> Advise(const Report& report) {
@@ -285,6 +295,7 @@ std::vector<Advice> Advise(const Report& report) {
     AdviseOnPeer(report, name, advice);
   }
   AdviseOnDisks(report, advice);
+  AdviseOnSlowDisks(report, advice);
   if (report.source) AdviseOnSource(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
   return {advice.begin(), advice.end()};

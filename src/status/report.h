@@ -24,6 +24,7 @@ struct NodeReport {
   NodeState state = NodeState::kDown;
   Duty duty = Duty::kServing;
   bool full = false;
+  bool slow = false;
   std::optional<int64_t> down_for_ms;
   std::optional<std::string> problem;
   std::optional<size_t> logs;

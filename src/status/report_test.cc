@@ -167,6 +167,13 @@ TEST_F(ReportTest, FillingDiskNamesThePeerThatPinsTheLog) {
   EXPECT_HAS(AdviceOn("disk-filling"), "until dr has it");
 }
 
+TEST_F(ReportTest, SlowDiskIsNamed) {
+  survey_.view.members.at(Node(3)).slow = true;
+  EXPECT_EQ(Status()["nodes"][2]["slow"], false);
+  EXPECT_EQ(Status()["nodes"][3]["slow"], true);
+  EXPECT_HAS(AdviceOn("disk-slow"), "1 disk is slow: n3");
+}
+
 TEST_F(ReportTest, AdviceCoversTakeoversForksAndDeposal) {
   Log(1) = {.id = LogId{1}, .epoch = Epoch{5}, .problem = "waiting for n4, n9"};
   Log(2).peers["dr"].problem = "the histories part after position 17";

@@ -156,6 +156,8 @@ bool ExtentWriter::Sound() const {
   const auto fit = [this](const Holder& holder) {
     if (!StillHolds(cluster_, holder)) return false;
     const Member& member = *cluster_.view().Find(holder.node);
+    // A directory is dear to move, and no write waits for it.
+    if (member.slow && extent().id.kind == StreamKind::kLog && AvoidsSlowNodes(cluster_)) return false;
     return member.TakesWork() && !(member.full && HasRoom(cluster_));
   };
   return !failed_ && std::ranges::all_of(extent().holders, fit);

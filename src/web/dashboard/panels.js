@@ -16,6 +16,7 @@ function nodeTip(node) {
     node.logs !== null && `owns ${counted(node.logs, "log")}`,
     node.disk_bytes !== null && `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`,
     node.full && "its disk is full",
+    node.slow && "its disk is slow",
   ];
 }
 
