@@ -7,6 +7,7 @@
 #include "blocks/disk_scheduler.h"
 #include "blocks/disk_space.h"
 #include "blocks/journal.h"
+#include "blocks/resting_tables.h"
 
 namespace harbor {
 namespace {
@@ -16,44 +17,15 @@ constexpr size_t kMaxUnsyncedBytes = 192 * kMiB;  // For commits, and again for 
 constexpr size_t kMaxTombstones = 16384;
 constexpr size_t kRemovalsPerTurn = 16;
 constexpr Duration kCountPatience = 200ms;
-constexpr uint64_t kShortListingBytes = 1 * kGiB;
 constexpr Duration kLongestListingWait = 5s;
-
-struct Copy {
-  uint64_t accepted = 0;  // Never shrinks: a fence reports it, and a short one ends a log.
-  uint64_t stored = 0;    // Synced, and not known to be lost.
-  // Counts of appends: those accepted, those that the next may follow into the journal, those done.
-  uint32_t turns = 0;
-  uint32_t ordered = 0;
-  uint32_t finished = 0;
-  bool appendable : 1 = false;  // Made in this incarnation, and nothing has gone wrong since.
-  bool exists : 1 = false;
-  bool journaled : 1 = false;
-  bool name_synced : 1 = false;
-  bool deleting : 1 = false;
-};
-
-struct Log {
-  Epoch fence{};
-  bool failing = false;  // Its last commit here could not be written.
-  // All of its log and directory copies, since fences rest on those. A node has millions of table
-  // copies, so they are here only while new. After that they are at rest: known by their files.
-  std::map<CopyId, Copy> copies;
-  bool may_have_resting = false;
-  bool counted = false;  // Its tables have been listed since the start.
-  uint64_t resting_bytes = 0;
-  CopyId last_rested;
-  Mutex removing;   // A listing holds it too, so that it counts exactly.
-  Signal progress;  // An append has moved on.
-};
 
 class Store final : public BlockStore {
  public:
   Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
       : files_(std::make_shared<CopyFiles>(std::move(disk))),
         incarnation_(incarnation),
-        rest_after_(options.rest_after),
         space_(options),
+        resting_(logs_, space_, options.rest_after),
         journal_(files_, options.journal_bytes) {}
 
   Task<> Start() {
@@ -91,8 +63,8 @@ class Store final : public BlockStore {
     const CopyId id = request.copy;
     CheckEpoch(id.log, id.epoch);
     CheckIncarnation(request.incarnation);
-    const Copy* known = Find(id);
-    const bool too_old = !known && IsTable(id) && id <= logs_[id.log].last_rested;
+    const KnownCopy* known = Find(id);
+    const bool too_old = !known && resting_.IsTooOld(id);
     if (deleted_.contains(id) || too_old || (known && !known->appendable)) {
       Fail(Fault::kRefused, "{} was deleted or takes no more appends", PathOf(id));
     }
@@ -124,7 +96,7 @@ class Store final : public BlockStore {
     Result<> recovered = co_await Try(journal_.Recover());
     const auto logs = co_await Blocking([files = files_] { return files->ListLogs(); });
     for (const LogId log : logs) {
-      logs_[log].may_have_resting = true;
+      resting_.Expect(log);
       Adopt(logs_[log], co_await Blocking([files = files_, log] { return files->List({log}); }));
     }
     if (!recovered.ok()) throw Error(recovered.error());
@@ -134,7 +106,7 @@ class Store final : public BlockStore {
   Task<> CountAllResting() {
     for (const auto& [id, log] : logs_) {
       // After an error of the disk's, it is left until the log's owner asks.
-      while (!log.counted && (co_await Try(List(id))).Is(Fault::kUnavailable)) {
+      while (!resting_.Counted(id) && (co_await Try(List(id))).Is(Fault::kUnavailable)) {
         co_await Sleep(kWatchPeriod);
       }
     }
@@ -142,33 +114,7 @@ class Store final : public BlockStore {
     count_ended_.Notify();
   }
 
-  bool MayBeResting(const CopyId& id) {
-    return IsTable(id) && logs_[id.log].may_have_resting && Find(id) == nullptr;
-  }
-
-  void PutOldTablesToRest() {
-    for (; !new_tables_.empty(); new_tables_.pop_front()) {
-      const auto [id, made] = new_tables_.front();
-      const Copy* copy = Find(id);
-      if (!copy) continue;
-      if (Now() < made + rest_after_) return;
-      Log& log = logs_[id.log];
-      if (copy->finished < copy->turns || copy->deleting || log.removing.locked()) {
-        new_tables_.emplace_back(id, Now());
-        continue;
-      }
-      log.may_have_resting = true;
-      log.resting_bytes += copy->stored;
-      log.last_rested = std::max(log.last_rested, id);
-      log.copies.erase(id);
-    }
-  }
-
-  Copy* Find(const CopyId& id) {
-    auto& copies = logs_[id.log].copies;
-    const auto found = copies.find(id);
-    return found == copies.end() ? nullptr : &found->second;
-  }
+  KnownCopy* Find(const CopyId& id) { return FindCopy(logs_, id); }
 
   void CheckEpoch(LogId log, Epoch epoch) {
     if (epoch < logs_[log].fence || GenerationOf(epoch) < generation_) {
@@ -192,10 +138,10 @@ class Store final : public BlockStore {
       Fail(Fault::kUnavailable, "the disk is overloaded");
     }
     if (request.priority == Priority::kCommit) scheduler_.NoteCommit();
-    Log& log = logs_[request.copy.log];
-    const auto [place, added] = log.copies.try_emplace(request.copy, Copy{.appendable = true});
-    if (added && IsTable(request.copy)) new_tables_.emplace_back(request.copy, Now());
-    Copy& copy = place->second;
+    KnownLog& log = logs_[request.copy.log];
+    const auto [place, added] = log.copies.try_emplace(request.copy, KnownCopy{.appendable = true});
+    if (added && IsTable(request.copy)) resting_.NoteNew(request.copy);
+    KnownCopy& copy = place->second;
     copy.accepted += size;
     const Future<> done;
     scope_.Spawn(Write(log, copy, {request.copy, request.offset, std::move(request.bytes)},
@@ -204,7 +150,8 @@ class Store final : public BlockStore {
   }
 
   // A copy's appends finish in order. Whatever the journal cannot take is synced in its own file.
-  Task<> Write(Log& log, Copy& copy, JournalRecord record, Priority priority, Future<> done) {
+  Task<> Write(KnownLog& log, KnownCopy& copy, JournalRecord record, Priority priority,
+               Future<> done) {
     const uint32_t turn = copy.turns++;
     const size_t size = record.bytes.size();
     space_.Take(size);
@@ -247,7 +194,7 @@ class Store final : public BlockStore {
     done.Set(std::move(result));
   }
 
-  Task<> WriteOwnFile(Copy& copy, JournalRecord record, Priority priority) {
+  Task<> WriteOwnFile(KnownCopy& copy, JournalRecord record, Priority priority) {
     const size_t size = record.bytes.size();
     auto write = [files = files_, record = std::move(record), name_synced = copy.name_synced] {
       const auto file = files->OpenToWrite(record.copy, record.offset);
@@ -266,7 +213,7 @@ class Store final : public BlockStore {
 
   // Waits for the copy's appends that have been accepted so far.
   Task<> AppendsFinished(CopyId id) {
-    const Copy* copy = Find(id);
+    const KnownCopy* copy = Find(id);
     const uint32_t turns = copy ? copy->turns : 0;
     while ((copy = Find(id)) && copy->finished < turns) {
       co_await logs_[id.log].progress.Wait();
@@ -275,8 +222,8 @@ class Store final : public BlockStore {
 
   // A scrub cannot see damage in the journal, so what it passes must not depend on that.
   Task<> SyncForScrub(CopyId id) {
-    const Copy* copy = Find(id);
-    if (copy ? !copy->journaled : !MayBeResting(id)) co_return;
+    const KnownCopy* copy = Find(id);
+    if (copy ? !copy->journaled : !resting_.MayHave(id)) co_return;
     auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
     const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
     if (synced.ok()) co_return;
@@ -287,8 +234,8 @@ class Store final : public BlockStore {
   // Opens the file each time, since an open one would hide its removal.
   Task<Bytes> ReadMany(ReadRanges request) {
     const CopyId id = request.copy;
-    const Copy* copy = Find(id);
-    if (copy ? !copy->exists : !MayBeResting(id)) {
+    const KnownCopy* copy = Find(id);
+    if (copy ? !copy->exists : !resting_.MayHave(id)) {
       Fail(Fault::kNotFound, "there is no {}", PathOf(id));
     }
     const bool resting = copy == nullptr;
@@ -311,7 +258,7 @@ class Store final : public BlockStore {
 
   // The file has at most `length` bytes, or is gone.
   void NoteLoss(const CopyId& id, std::optional<uint64_t> length) {
-    Copy* copy = Find(id);
+    KnownCopy* copy = Find(id);
     if (!copy || copy->deleting) return;
     if (!std::exchange(warned_of_loss_, true)) {
       spdlog::warn("{} was removed or cut short from outside; others may be too", PathOf(id));
@@ -328,7 +275,7 @@ class Store final : public BlockStore {
     CheckEpoch(request.copy.log, request.epoch);
     logs_[request.copy.log].fence = request.epoch;
     co_await AppendsFinished(request.copy);
-    const Copy* copy = Find(request.copy);
+    const KnownCopy* copy = Find(request.copy);
     if (!loaded_ && !(copy && copy->turns > 0)) Fail(Fault::kIo, "this disk is not yet recovered");
     co_return FenceReply{incarnation_, copy ? std::optional(copy->accepted) : std::nullopt};
   }
@@ -360,7 +307,7 @@ class Store final : public BlockStore {
         deleted_in_order_.pop_front();
       }
     }
-    std::erase_if(ids, [this](const CopyId& id) { return !Find(id) && !MayBeResting(id); });
+    std::erase_if(ids, [this](const CopyId& id) { return !Find(id) && !resting_.MayHave(id); });
     Result<> result = Done{};
     for (auto next = ids.begin(); next != ids.end() && result.ok();) {
       std::vector<CopyId> some = {*next++};
@@ -377,7 +324,7 @@ class Store final : public BlockStore {
   Task<> Remove(std::vector<CopyId> ids) {
     for (const CopyId& id : ids) {
       co_await AppendsFinished(id);
-      Copy* copy = Find(id);
+      KnownCopy* copy = Find(id);
       if (!copy) continue;
       copy->deleting = true;
       copy->appendable = false;
@@ -385,21 +332,22 @@ class Store final : public BlockStore {
       // If this fails, a replay may bring back an orphan, which its owner's sweep removes.
       if (copy->journaled) (void)co_await Try(journal_.Add(record));
     }
-    Log& log = logs_[ids.front().log];
+    KnownLog& log = logs_[ids.front().log];
     const Mutex::Guard turn = co_await log.removing.Lock();
     const std::vector<uint64_t> sizes = co_await scheduler_.Run(
         Priority::kFlush, 0, [files = files_, ids] { return files->Remove(ids); });
     for (size_t i = 0; i < ids.size(); ++i) {
-      const auto copy = log.copies.extract(ids[i]);
-      const uint64_t freed = copy ? copy.mapped().stored : std::min(sizes[i], log.resting_bytes);
-      space_.GiveBack(freed);
-      if (!copy) log.resting_bytes -= freed;
+      if (const auto copy = log.copies.extract(ids[i])) {
+        space_.GiveBack(copy.mapped().stored);
+      } else {
+        resting_.NoteRemoved(ids[i].log, sizes[i]);
+      }
     }
   }
 
   // After a restart every log's owner asks at once, and a long listing takes megabytes.
-  Task<Mutex::Guard> AwaitTurnToList(const Log& log) {
-    if (log.counted && log.resting_bytes < kShortListingBytes) co_return nullptr;
+  Task<Mutex::Guard> AwaitTurnToList(LogId log) {
+    if (resting_.QuickToList(log)) co_return nullptr;
     const Instant asked = Now();
     Mutex::Guard turn = co_await listing_.Lock();
     // Its caller is about to give up, and working for those would starve the rest.
@@ -408,10 +356,10 @@ class Store final : public BlockStore {
   }
 
   Task<CopyList> List(LogId id) {
-    Log& log = logs_[id];
-    CopyList list{.incarnation = incarnation_, .table_bytes = TableBytes()};
-    if (loaded_ && log.copies.empty() && !log.may_have_resting) co_return list;
-    const Mutex::Guard only_listing = co_await AwaitTurnToList(log);
+    KnownLog& log = logs_[id];
+    CopyList list{.incarnation = incarnation_, .table_bytes = resting_.TableBytes()};
+    if (loaded_ && log.copies.empty() && !resting_.MayHaveAny(id)) co_return list;
+    const Mutex::Guard only_listing = co_await AwaitTurnToList(id);
     const Mutex::Guard no_removals = co_await log.removing.Lock();
 
     // Only what was stored before the listing began can be missed in it.
@@ -433,7 +381,7 @@ class Store final : public BlockStore {
       }
     }
     Adopt(log, found);
-    list.copies = CountResting(log, found);
+    list.copies = resting_.Count(id, found);
     for (const auto& [copy_id, copy] : log.copies) {
       if (copy.exists || found.contains(copy_id)) list.copies.push_back({copy_id, copy.stored});
     }
@@ -441,36 +389,11 @@ class Store final : public BlockStore {
     co_return list;
   }
 
-  uint64_t TableBytes() {
-    uint64_t bytes = 0;
-    for (const auto& [id, log] : logs_) {
-      bytes += log.resting_bytes;
-    }
-    for (const auto& [id, made] : new_tables_) {
-      if (const Copy* copy = Find(id)) bytes += copy->stored;
-    }
-    return bytes;
-  }
-
-  std::vector<StoredCopy> CountResting(Log& log, const CopyFiles::Lengths& found) {
-    std::vector<StoredCopy> resting;
-    uint64_t bytes = 0;
-    for (const auto& [id, length] : found) {
-      if (!IsTable(id) || log.copies.contains(id)) continue;
-      resting.push_back({id, length});
-      bytes += length;
-    }
-    space_.Correct(std::exchange(log.resting_bytes, bytes), bytes);
-    log.may_have_resting = !resting.empty();
-    log.counted = true;
-    return resting;
-  }
-
   // Takes in log and directory files that this incarnation did not write.
-  void Adopt(Log& log, const CopyFiles::Lengths& found) {
+  void Adopt(KnownLog& log, const CopyFiles::Lengths& found) {
     for (const auto& [id, length] : found) {
       if (IsTable(id) || deleted_.contains(id)) continue;
-      Copy& copy = log.copies[id];
+      KnownCopy& copy = log.copies[id];
       if (copy.turns > 0 || (copy.exists && length <= copy.stored)) continue;
       space_.Take(length - copy.stored);
       copy = {.accepted = length, .stored = length, .exists = true};
@@ -486,7 +409,7 @@ class Store final : public BlockStore {
     while (true) {
       co_await Sleep(kWatchPeriod);
       if (!loaded_) (void)co_await Try(Load());
-      PutOldTablesToRest();
+      resting_.PutOldToRest();
       co_await MeasureSpace();
       co_await journal_.CheckFiles();
     }
@@ -494,7 +417,6 @@ class Store final : public BlockStore {
 
   std::shared_ptr<CopyFiles> files_;
   Incarnation incarnation_;
-  Duration rest_after_;
   uint32_t generation_ = 0;
   DiskSpace space_;
   std::array<size_t, 2> unsynced_{};
@@ -502,8 +424,8 @@ class Store final : public BlockStore {
   uint64_t bytes_read_for_repair_ = 0;
   bool loaded_ = false;
   bool warned_of_loss_ = false;
-  std::map<LogId, Log> logs_;
-  std::deque<std::pair<CopyId, Instant>> new_tables_;  // With when each was made.
+  KnownLogs logs_;
+  RestingTables resting_;
   Mutex listing_;
   bool counted_ = false;
   Signal count_ended_;

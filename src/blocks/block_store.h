@@ -13,7 +13,7 @@ struct BlockStoreOptions {
   uint64_t disk_reserve = 0;        // For takeover and freeing space; 0 follows what is stored.
   size_t journal_bytes = 2 * kMiB;  // Each of the two journal files.
   Duration rest_after = 10min;      // A table's copy takes appends, and memory, for this long.
-  Duration slow_disk = 40ms;  // A disk may count as slow once commits keep waiting this long.
+  Duration slow_disk = 40ms;        // A disk may count as slow once commits keep waiting this long.
 };
 
 // A node's disk: everything under blocks/. Serves blocks/messages.h.
