@@ -84,7 +84,8 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
     }
   };
   add(Fitness::kGood, preferred);
-  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull, Fitness::kSpent}) {
+  for (const auto fitness :
+       {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull, Fitness::kSpent}) {
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
@@ -207,7 +208,9 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
   return false;
 }
 
-bool MayAvoidAnotherSlowNode(const View& view) { return CountSlowNodes(view) < MostSlowNodes(view); }
+bool MayAvoidAnotherSlowNode(const View& view) {
+  return CountSlowNodes(view) < MostSlowNodes(view);
+}
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
 

@@ -19,6 +19,24 @@ struct Site {
     cluster.Reset(std::move(view));
   }
 
+  void MarkSlow(std::initializer_list<int> numbers) {
+    View view = cluster.view();
+    for (const int number : numbers) {
+      view.members.at(NodeIdOf(fmt::format("n{}", number))).slow = true;
+    }
+    cluster.Reset(std::move(view));
+  }
+
+  // Of 100 table extents.
+  size_t ExtentsOnSlowNodes() const {
+    const auto slow = [this](NodeId node) { return cluster.view().Find(node)->slow; };
+    size_t count = 0;
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      if (std::ranges::any_of(PlaceInGroup(cluster, seed), slow)) ++count;
+    }
+    return count;
+  }
+
   size_t MostInOneRack(std::span<const NodeId> nodes) const {
     std::map<std::string, size_t> in_rack;
     size_t most = 0;
@@ -65,6 +83,41 @@ TEST(Placement, FewRacksHoldAtMostFourBlocksEach) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     ASSERT_EQ(site.MostInOneRack(PlaceInGroup(site.cluster, seed)), 4);
   }
+}
+
+TEST(Placement, AvoidsSlowNodesOnlyWhileTheyAreFew) {
+  Site site(20, 20);
+  site.MarkSlow({0, 1, 2});
+  EXPECT_EQ(site.ExtentsOnSlowNodes(), 0);
+  EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), site.cluster.self()), 0);
+  EXPECT_FALSE(MayAvoidAnotherSlowNode(site.cluster.view()));
+  site.MarkSlow({3});
+  EXPECT_GT(site.ExtentsOnSlowNodes(), 50);
+}
+
+TEST(Placement, UsesSlowNodesRatherThanCrowdARack) {
+  // Thirteen racks of one node, and a large one.
+  Site site(20, 20);
+  View view = site.cluster.view();
+  for (int i = 13; i < 20; ++i) {
+    view.members.at(NodeIdOf(fmt::format("n{}", i))).domain = "large";
+  }
+  site.cluster.Reset(std::move(view));
+  site.MarkSlow({0});
+  EXPECT_EQ(site.ExtentsOnSlowNodes(), 0);
+  site.MarkSlow({1});
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    ASSERT_LE(site.MostInOneRack(PlaceInGroup(site.cluster, seed)), 2);
+  }
+}
+
+TEST(Placement, PrefersASlowNodeToASuspect) {
+  Site site(15, 15);
+  site.MarkSlow({1});
+  EXPECT_TRUE(AvoidsSlowNodes(site.cluster));
+  site.cluster.Suspect(NodeIdOf("n2"));
+  EXPECT_FALSE(AvoidsSlowNodes(site.cluster));
+  EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), NodeIdOf("n2")), 0);
 }
 
 TEST(Placement, TooFewNodesOrRacksAreAnError) {

@@ -83,9 +83,9 @@ class RunningCore final : public Core {
   Task<> Run() {
     const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
     while (true) {
-      const auto ended =
-          co_await Try(FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(*disk_watch_),
-                               host_->Run(), PublishCompleteness(cluster_, interval)));
+      const auto ended = co_await Try(FirstOf(follower_.Run(), detector_.Run(),
+                                              membership_->KeepRecord(*disk_watch_), host_->Run(),
+                                              PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();

@@ -10,16 +10,22 @@
 namespace harbor {
 namespace {
 
+// A sample is the longest wait in one period. Periods without commits give none.
 constexpr Duration kSamplePeriod = 250ms;
-constexpr size_t kSamples = 8;            // Periods without commits are left out.
-constexpr Duration kOldestSample = 10s;  // An idle log commits only once a second.
-constexpr size_t kOwnSamples = 4;
-// Fewer, or the first node to notice an overload of all would take it for its own.
-constexpr size_t kFellowSamples = 2;
+constexpr size_t kSamples = 40;
+constexpr Duration kOldestSample = 30s;  // An idle log commits only once a second.
+
+// Fellows are judged on half as many samples. Otherwise noise, or being the first to notice an
+// overload of all, would make a node stand out.
+struct Rule {
+  GetCommitWait own;
+  GetCommitWait fellows;
+  int factor;
+};
+// One for a disk that is far slower, in a second. One for a smaller or fitful gap, in up to ten.
+constexpr std::array kRules = {Rule{{4, 8}, {2, 8}, 5}, Rule{{10, kSamples}, {5, kSamples}, 3}};
 constexpr size_t kFellows = 7;
-constexpr int kSlowFactor = 3;
 constexpr CallOptions kAskOptions{Priority::kCommit, 200ms};
-constexpr Duration kPauseAfterAsking = 500ms;
 
 constexpr Duration kFastProbe = 2ms;  // Enough for any load, whatever other disks can do.
 constexpr int kProbeFactor = 2;
@@ -29,19 +35,19 @@ constexpr Duration kLongestProbeGap = 1min;
 // A disk may pass the probe and yet fail under load. It then stays away twice as long each time.
 constexpr Duration kShortestRest = 5s;
 constexpr Duration kLongestRest = 30min;
-constexpr Duration kRelapseWithin = 10min;
+constexpr Duration kRelapseWithin = 5min;
 
 }  // namespace
 
 void DiskWatch::Start(RpcServer& server) {
-  server.Handle<GetCommitWait>([this](GetCommitWait) { return AnswerWait(); });
+  server.Handle<GetCommitWait>([this](auto question) { return AnswerWait(question); });
   server.Handle<GetProbeTime>([this](GetProbeTime) { return AnswerProbe(); });
   scope_.Spawn(TakeSamples());
   scope_.Spawn(Judge());
 }
 
-Task<GetCommitWait::Reply> DiskWatch::AnswerWait() {
-  const std::optional<Duration> wait = WaitReachedBy(kFellowSamples);
+Task<GetCommitWait::Reply> DiskWatch::AnswerWait(GetCommitWait question) {
+  const std::optional<Duration> wait = WaitOf(question);
   co_return wait ? std::optional(*wait / 1us) : std::nullopt;
 }
 
@@ -50,18 +56,21 @@ Task<GetProbeTime::Reply> DiskWatch::AnswerProbe() { co_return co_await Probe() 
 Task<> DiskWatch::TakeSamples() {
   while (true) {
     co_await Sleep(kSamplePeriod);
-    if (const auto wait = store_.TakeLongestCommitWait()) samples_.push_back({Now(), *wait});
-    if (samples_.size() > kSamples) samples_.pop_front();
     std::erase_if(samples_, [](const Sample& one) { return Now() - one.taken > kOldestSample; });
-    sampled_.Notify();
+    const std::optional<Duration> wait = store_.TakeLongestCommitWait();
+    if (!wait) continue;
+    samples_.push_front({Now(), *wait});
+    if (samples_.size() > kSamples) samples_.pop_back();
+    if (*wait >= slow_wait_) waited_long_.Notify();
   }
 }
 
-std::optional<Duration> DiskWatch::WaitReachedBy(size_t samples) const {
-  if (samples_.size() < samples) return std::nullopt;
-  std::vector<Sample> sorted(samples_.begin(), samples_.end());
+std::optional<Duration> DiskWatch::WaitOf(GetCommitWait question) const {
+  const size_t latest = std::min<size_t>(question.latest, samples_.size());
+  if (question.count == 0 || question.count > latest) return std::nullopt;
+  std::vector<Sample> sorted(samples_.begin(), samples_.begin() + latest);
   std::ranges::sort(sorted, std::greater(), &Sample::longest_wait);
-  return sorted[samples - 1].longest_wait;
+  return sorted[question.count - 1].longest_wait;
 }
 
 std::vector<NodeId> DiskWatch::DrawFellows(size_t count) const {
@@ -78,10 +87,10 @@ std::vector<NodeId> DiskWatch::DrawFellows(size_t count) const {
 }
 
 // The median. A fellow that does not answer counts as slow, and an idle one not at all.
-Task<Duration> DiskWatch::FellowsWait() {
+Task<Duration> DiskWatch::FellowsWait(GetCommitWait question) {
   Gather<GetCommitWait::Reply> answers;
   for (const NodeId fellow : DrawFellows(kFellows)) {
-    answers.Add(0, cluster_.Call(fellow, GetCommitWait{}, kAskOptions));
+    answers.Add(0, cluster_.Call(fellow, question, kAskOptions));
   }
   std::vector<Duration> waits;
   while (auto answer = co_await answers.Next()) {
@@ -113,16 +122,16 @@ Task<> DiskWatch::Judge() {
 
 Task<> DiskWatch::AwaitSlowness() {
   while (true) {
-    co_await sampled_.Wait();
-    const Duration own = WaitReachedBy(kOwnSamples).value_or(0s);
-    if (own < slow_wait_) continue;
-    const Duration fellows = co_await FellowsWait();
-    if (own / kSlowFactor > fellows && MayAvoidAnotherSlowNode(cluster_.view())) {
+    co_await waited_long_.Wait();
+    for (const Rule& rule : kRules) {
+      const Duration own = WaitOf(rule.own).value_or(0s);
+      if (own < slow_wait_) continue;
+      const Duration fellows = co_await FellowsWait(rule.fellows);
+      if (own / rule.factor <= fellows || !MayAvoidAnotherSlowNode(cluster_.view())) continue;
       spdlog::warn("the disk is slow: commits wait {} ms here, and {} ms on other nodes", own / 1ms,
                    fellows / 1ms);
       co_return;
     }
-    co_await Sleep(kPauseAfterAsking);
   }
 }
 
@@ -130,7 +139,7 @@ Task<> DiskWatch::AwaitSlowness() {
 Task<> DiskWatch::AwaitRecovery() {
   Duration gap = kFirstProbeGap;
   for (int passes = 0;;) {
-    const Result<bool> passed = co_await Try(PassesProbe());
+    Result<bool> passed = co_await Try(PassesProbe());
     passes = passed.ok() && *passed ? passes + 1 : 0;
     if (passes == kPassesInARow) co_return;
     co_await Sleep(passes > 0 ? kFirstProbeGap : gap);

@@ -7,11 +7,15 @@
 
 namespace harbor {
 
-// Yields how many microseconds commits have lately waited there, or nothing if there were too few.
+// Yields the longest commit wait, in microseconds, that `count` of the node's `latest` samples have
+// reached. Empty if it has too few.
 struct GetCommitWait {
   static constexpr std::string_view kMethod = "node.commit_wait";
   using Reply = std::optional<int64_t>;
-  MSGPACK_DEFINE();
+
+  uint32_t count = 0;
+  uint32_t latest = 0;
+  MSGPACK_DEFINE(count, latest);
 };
 
 // Yields ProbeDisk's time in microseconds.
@@ -39,25 +43,24 @@ class DiskWatch {
   };
 
   Task<> TakeSamples();
-  // The longest wait that this many of the recent samples have reached.
-  std::optional<Duration> WaitReachedBy(size_t samples) const;
+  std::optional<Duration> WaitOf(GetCommitWait question) const;
   std::vector<NodeId> DrawFellows(size_t count) const;
-  Task<Duration> FellowsWait();
+  Task<Duration> FellowsWait(GetCommitWait question);
   Task<> Judge();
   Task<> AwaitSlowness();
   Task<> AwaitRecovery();
   Task<bool> PassesProbe();
   Task<Duration> Probe();
 
-  Task<GetCommitWait::Reply> AnswerWait();
+  Task<GetCommitWait::Reply> AnswerWait(GetCommitWait question);
   Task<GetProbeTime::Reply> AnswerProbe();
 
   Cluster& cluster_;
   BlockStore& store_;
   std::shared_ptr<Disk> disk_;
   Duration slow_wait_;
-  std::deque<Sample> samples_;
-  Signal sampled_;
+  std::deque<Sample> samples_;  // Newest first.
+  Signal waited_long_;
   Mutex probing_;
   bool slow_ = false;
   Scope scope_;

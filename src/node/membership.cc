@@ -131,7 +131,8 @@ Task<> Membership::KeepRecord(const DiskWatch& watch) {
     const BlockStore::Usage usage = store_.usage();
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
-    const bool unchanged = record.full == usage.full && record.spent == usage.spent && record.slow == watch.slow();
+    const bool unchanged =
+        record.full == usage.full && record.spent == usage.spent && record.slow == watch.slow();
     if (unchanged || record.incarnation != self_.incarnation) continue;
     record.full = usage.full;
     record.spent = usage.spent;

@@ -42,6 +42,7 @@ void ShrinkLimits(sim::Rng& rng, Plan& plan) {
   plan.options.repair.delay = rng.OneOf<Duration>({500ms, 3s, 10min});
   plan.options.repair.scrub_period = rng.OneOf<Duration>({10s, 168h, 168h});
   plan.options.blocks.journal_bytes = rng.OneOf<size_t>({8 * kKiB, 32 * kKiB});
+  plan.options.blocks.slow_disk = rng.OneOf<Duration>({1ms, 10ms, 40ms});
   plan.engine.buffer_bytes = rng.OneOf<size_t>({2 * kKiB, 8 * kKiB, 64 * kKiB});
   plan.engine.part_bytes = rng.OneOf<size_t>({4 * kKiB, 64 * kKiB});
   plan.engine.max_tables = rng.Between(2, 5);

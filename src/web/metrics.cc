@@ -74,7 +74,7 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   node.Gauge("harbor_disk_full", self != nullptr && self->full,
              "Whether only the reserve is left.");
   node.Gauge("harbor_disk_slow", self != nullptr && self->slow,
- "Whether new data avoids this disk, since it kept commits waiting.");
+             "Whether new data avoids this disk, since it kept commits waiting.");
   node.Gauge("harbor_certificate_expiry_timestamp_seconds", Seconds(figures.certificate_expiry_ms),
              "When this node's certificate expires.");
   node.Counter("harbor_repair_read_bytes_total", status.repair.bytes_read,
