@@ -4,6 +4,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kSuspectFor = 5s;
+constexpr Duration kAlarmCountsFor = 30s;
 
 }  // namespace
 
@@ -37,7 +38,10 @@ void Cluster::Suspect(NodeId node) {
   if (member == nullptr) return;
   const bool news = Healthy(node);
   suspects_[node] = {member->incarnation, Now() + kSuspectFor};
-  if (news) changed_.Notify();
+  if (!news) return;
+  std::erase_if(alarms_, [](const Alarm& old) { return old.raised + kAlarmCountsFor <= Now(); });
+  alarms_.push_back({node, member->incarnation, Now()});
+  changed_.Notify();
 }
 
 bool Cluster::Healthy(NodeId node) const {
@@ -53,12 +57,12 @@ Instant Cluster::SuspectUntil(NodeId node) const {
   return restarted ? Instant::min() : found->second.until;
 }
 
-int Cluster::live_suspects() const {
+int Cluster::RecentAlarms(NodeId but) const {
   int count = 0;
-  for (const auto& [node, suspicion] : suspects_) {
-    if (suspicion.until <= Now()) continue;
-    const Member* member = view_.Find(node);
-    if (member != nullptr && member->Alive() && !Healthy(node)) ++count;
+  for (const Alarm& alarm : alarms_) {
+    if (alarm.raised + kAlarmCountsFor <= Now() || alarm.node == but) continue;
+    const Member* member = view_.Find(alarm.node);
+    if (member != nullptr && member->Alive() && member->incarnation == alarm.incarnation) ++count;
   }
   return count;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/view.h"
 
 namespace harbor {
@@ -31,8 +33,8 @@ class Cluster {
   bool Healthy(NodeId node) const;
   // When the node stops being a suspect, if it is one.
   Instant SuspectUntil(NodeId node) const;
-  // How many suspects are not marked down.
-  int live_suspects() const;
+  // How often nodes that are still up have lately become suspects, leaving out `but`.
+  int RecentAlarms(NodeId but) const;
 
   template <class Request>
   Task<typename Request::Reply> Call(NodeId node, const Request& request,
@@ -56,12 +58,19 @@ class Cluster {
     Instant until;
   };
 
+  struct Alarm {
+    NodeId node;
+    Incarnation incarnation;
+    Instant raised;
+  };
+
   Network& network_;
   MetaStore& meta_;
   NodeId self_;
   View view_;
   Signal changed_;
   std::map<NodeId, Suspicion> suspects_;
+  std::deque<Alarm> alarms_;
 };
 
 }  // namespace harbor

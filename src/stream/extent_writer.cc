@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kViewCheckInterval = 200ms;
 constexpr int kSuspectPatienceDivisor = 10;
+constexpr int kMostDoublings = 4;
 
 Duration AppendTimeout(Priority priority, size_t block_bytes) {
   const Duration base = priority == Priority::kCommit ? 5s : 30s;
@@ -24,22 +25,28 @@ bool StillHolds(const Cluster& cluster, const Holder& holder) {
   return member != nullptr && member->Alive() && member->incarnation == holder.incarnation;
 }
 
-// A log's spare and directory often share the holder that it has just left. Waiting for that node
-// in full each time would triple the stall.
-bool OnlyAvoidableSuspects(const Cluster& cluster, const Extent& extent,
-                           const std::set<size_t>& waiting) {
-  std::vector<NodeId> suspects;
-  for (const size_t i : waiting) {
-    if (cluster.Healthy(extent.holders[i].node)) return false;
-    suspects.push_back(extent.holders[i].node);
-  }
-  return !suspects.empty() && WouldAvoid(cluster, suspects);
+bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
+  const Member* member = cluster.view().Find(node);
+  return member != nullptr && member->slow && AvoidsSlowNodes(cluster);
 }
 
-// More live suspects than one fault explains mean that all nodes are overloaded. Moves would then
-// add to the load, and so cause each other.
-int ExcessSuspects(const Cluster& cluster) {
-  return std::max(cluster.live_suspects() - cluster.settings().code.m, 0);
+// How far the `stragglers` may trail the other holders.
+Duration PatienceWith(const Cluster& cluster, std::span<const NodeId> stragglers, Priority priority,
+                      Duration slow_holder) {
+  // More alarms than one fault explains mean that all nodes are overloaded. Moves would then add to
+  // the load, and so cause each other. A node's own alarms never delay the escape from it.
+  const int excess = cluster.RecentAlarms(stragglers.front()) - cluster.settings().code.m;
+  if (excess > 0 && !IsAvoidedAsSlow(cluster, stragglers.front())) {
+    return slow_holder * (1 << std::min(excess, kMostDoublings));
+  }
+  // A log's spare and directory often share the holder that it has just left. Waiting for that node
+  // in full each time would triple the stall.
+  const auto healthy = [&](NodeId node) { return cluster.Healthy(node); };
+  if (priority == Priority::kCommit && std::ranges::none_of(stragglers, healthy) &&
+      WouldAvoid(cluster, stragglers)) {
+    return slow_holder / kSuspectPatienceDivisor;
+  }
+  return slow_holder;
 }
 
 std::vector<NodeId> NodesAt(const Extent& extent, const std::set<size_t>& places) {
@@ -87,12 +94,17 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
   }
 
   const Duration hiccup = slow_holder / kSuspectPatienceDivisor;
+  std::optional<Instant> trailing_from;
   Instant give_up = kNever;
   Instant offer_move = kNever;
   while (!waiting.empty()) {
     auto answer =
         co_await appends.Next(std::min({give_up, offer_move, Now() + kViewCheckInterval}));
     if (!answer) {
+      const std::vector<NodeId> stragglers = NodesAt(extent, waiting);
+      if (trailing_from) {
+        give_up = *trailing_from + PatienceWith(cluster, stragglers, priority, slow_holder);
+      }
       const bool late = Now() >= give_up;
       for (const size_t i : waiting) {
         if (late) cluster.Suspect(extent.holders[i].node);
@@ -100,7 +112,6 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
       }
       if (late) Leave(cluster, extent.holders[*waiting.begin()], "is slow");
       if (Now() < offer_move) continue;
-      const std::vector<NodeId> stragglers = NodesAt(extent, waiting);
       if (would_move(stragglers)) {
         Fail(Fault::kUnavailable, "{} trails the other holders", cluster.NameOf(stragglers[0]));
       }
@@ -114,11 +125,9 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
     waiting.erase(answer->tag);
     // Slowness is judged against the other holders, so that an overload of all is no alarm.
     if (2 * waiting.size() >= width) continue;
-    const bool known_slow = priority == Priority::kCommit && ExcessSuspects(cluster) == 0 &&
-                            OnlyAvoidableSuspects(cluster, extent, waiting);
-    const Duration patience = known_slow ? slow_holder / kSuspectPatienceDivisor
-                                         : slow_holder * (1 + ExcessSuspects(cluster));
-    give_up = std::min(give_up, Now() + patience + 3 * (Now() - start));
+    if (!trailing_from) trailing_from = Now() + 3 * (Now() - start);
+    // The earliest that it can be. Few appends last until then, so only those work it out.
+    give_up = *trailing_from + hiccup;
     if (would_move) offer_move = std::min(offer_move, Now() + hiccup + 2 * (Now() - start));
   }
 }
@@ -157,7 +166,8 @@ bool ExtentWriter::Sound() const {
     if (!StillHolds(cluster_, holder)) return false;
     const Member& member = *cluster_.view().Find(holder.node);
     // A directory is dear to move, and no write waits for it.
-    if (member.slow && extent().id.kind == StreamKind::kLog && AvoidsSlowNodes(cluster_)) return false;
+    if (extent().id.kind == StreamKind::kLog && IsAvoidedAsSlow(cluster_, holder.node))
+      return false;
     return member.TakesWork() && !(member.full && HasRoom(cluster_));
   };
   return !failed_ && std::ranges::all_of(extent().holders, fit);

@@ -16,9 +16,9 @@ using WouldMove = std::function<bool(std::span<const NodeId> stragglers)>;
 
 // Appends `blocks[i]` to holder i at `offset`, and returns once all have synced. Once most have,
 // the rest get `slow_holder` plus a multiple of the time so far; in a commit, suspects get less if
-// there are nodes to replace them. Throws kFenced; on any other failure it makes the culprits
-// suspects and throws kUnavailable, and the extent is finished.
-// It also throws kUnavailable, but blames nobody, if `would_move` agrees after a tenth of the wait.
+// there are nodes to replace them, and all get more after many alarms. Throws kFenced; on any other
+// failure it makes the culprits suspects and throws kUnavailable, and the extent is finished. It
+// also throws kUnavailable, but blames nobody, if `would_move` agrees after a tenth of the wait.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
                        std::vector<Bytes> blocks, Priority priority, Duration slow_holder,
                        WouldMove would_move = {});
@@ -38,7 +38,8 @@ class ExtentWriter {
   // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
   Task<bool> Append(BytesView payload, WouldMove would_move = {});
   bool failed() const { return failed_; }
-  // Whether it is worth writing on: no holder is down, restarted, leaving, or needlessly full or slow.
+  // Whether it is worth writing on: no holder is down, restarted, leaving, or needlessly full or
+  // slow.
   bool Sound() const;
 
  private:
