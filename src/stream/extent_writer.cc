@@ -30,15 +30,18 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
   return member != nullptr && member->slow && AvoidsSlowNodes(cluster);
 }
 
+// More alarms than one fault explains mean that all nodes are overloaded. Moves would then add to
+// the load, and so cause each other. A node's own alarms never delay the escape from it.
+int ExcessAlarms(const Cluster& cluster, NodeId straggler) {
+  if (IsAvoidedAsSlow(cluster, straggler)) return 0;
+  return std::max(cluster.RecentAlarms(straggler) - cluster.settings().code.m, 0);
+}
+
 // How far the `stragglers` may trail the other holders.
 Duration PatienceWith(const Cluster& cluster, std::span<const NodeId> stragglers, Priority priority,
                       Duration slow_holder) {
-  // More alarms than one fault explains mean that all nodes are overloaded. Moves would then add to
-  // the load, and so cause each other. A node's own alarms never delay the escape from it.
-  const int excess = cluster.RecentAlarms(stragglers.front()) - cluster.settings().code.m;
-  if (excess > 0 && !IsAvoidedAsSlow(cluster, stragglers.front())) {
-    return slow_holder * (1 << std::min(excess, kMostDoublings));
-  }
+  const int excess = ExcessAlarms(cluster, stragglers[0]);
+  if (excess > 0) return slow_holder * (1 << std::min(excess, kMostDoublings));
   // A log's spare and directory often share the holder that it has just left. Waiting for that node
   // in full each time would triple the stall.
   const auto healthy = [&](NodeId node) { return cluster.Healthy(node); };
@@ -112,7 +115,7 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
       }
       if (late) Leave(cluster, extent.holders[*waiting.begin()], "is slow");
       if (Now() < offer_move) continue;
-      if (would_move(stragglers)) {
+      if (ExcessAlarms(cluster, stragglers[0]) == 0 && would_move(stragglers)) {
         Fail(Fault::kUnavailable, "{} trails the other holders", cluster.NameOf(stragglers[0]));
       }
       offer_move = Now() + hiccup;
