@@ -49,6 +49,11 @@ bool Cluster::Healthy(NodeId node) const {
   return member != nullptr && member->Alive() && SuspectUntil(node) <= Now();
 }
 
+bool Cluster::Slow(NodeId node) const {
+  const Member* member = view_.Find(node);
+  return member != nullptr && member->slow;
+}
+
 Instant Cluster::SuspectUntil(NodeId node) const {
   const auto found = suspects_.find(node);
   if (found == suspects_.end()) return Instant::min();

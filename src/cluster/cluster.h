@@ -31,6 +31,8 @@ class Cluster {
   void Suspect(NodeId node);
   // Up, and not a suspect.
   bool Healthy(NodeId node) const;
+  // Whether it says that its disk is slow.
+  bool Slow(NodeId node) const;
   // When the node stops being a suspect, if it is one.
   Instant SuspectUntil(NodeId node) const;
   // How often nodes that are still up have lately become suspects, leaving out `but`.

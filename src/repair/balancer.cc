@@ -120,7 +120,7 @@ Task<std::set<NodeId>> Balancer::FindNeedy(const Shares& shares) {
   needy.merge(filling_);
   std::erase_if(needy, [this](NodeId node) {
     const Member* member = cluster_.view().Find(node);
-    return member == nullptr || !member->TakesWork() || member->full;
+    return member == nullptr || !member->TakesWork() || member->full || member->slow;
   });
   co_return needy;
 }

@@ -74,7 +74,7 @@ Task<> Rebuilder::Dispatch() {
 // Rebuilding in place keeps groups whole and disks level, but one node does all the writing.
 bool Rebuilder::MayRefill(NodeId node) const {
   const Member* member = cluster_.view().Find(node);
-  return cluster_.Healthy(node) && member->TakesWork() && !member->full &&
+  return cluster_.Healthy(node) && member->TakesWork() && !member->full && !member->slow &&
          ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
 }
 

@@ -72,7 +72,9 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   for (const size_t block : order_) {
     const NodeId node = extent_.holders[block].node;
     if (lost_[block] || !cluster_.Healthy(node)) standing[block] = Standing::kDoubtful;
-    if (intake_ && intake_->IsSlow(node)) standing[block] = Standing::kDoubtful;
+    if (intake_ && (intake_->IsSlow(node) || cluster_.Slow(node))) {
+      standing[block] = Standing::kDoubtful;
+    }
   }
   if (banned) standing[*banned] = Standing::kFailed;
   const Duration delay =

@@ -26,8 +26,7 @@ bool StillHolds(const Cluster& cluster, const Holder& holder) {
 }
 
 bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
-  const Member* member = cluster.view().Find(node);
-  return member != nullptr && member->slow && AvoidsSlowNodes(cluster);
+  return cluster.Slow(node) && AvoidsSlowNodes(cluster);
 }
 
 // More alarms than one fault explains mean that all nodes are overloaded. Moves would then add to

@@ -5,16 +5,16 @@
 namespace harbor {
 
 std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent) {
-  std::vector<std::tuple<bool, bool, size_t>> ranked;
+  std::vector<std::tuple<bool, bool, bool, size_t>> ranked;
   for (size_t index = 0; index < extent.holders.size(); ++index) {
     const NodeId node = extent.holders[index].node;
     const bool local_copy = extent.code.k == 1 && node == cluster.self();
-    ranked.emplace_back(!cluster.Healthy(node), !local_copy, index);
+    ranked.emplace_back(!cluster.Healthy(node), cluster.Slow(node), !local_copy, index);
   }
   std::ranges::sort(ranked);
   std::vector<size_t> order;
   order.reserve(ranked.size());
-  for (const auto& [unhealthy, remote, index] : ranked) {
+  for (const auto& [unhealthy, slow, remote, index] : ranked) {
     order.push_back(index);
   }
   return order;

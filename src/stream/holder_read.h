@@ -7,8 +7,8 @@
 
 namespace harbor {
 
-// Block indices, best first: healthy holders before others, data before parity, and this node
-// first among plain copies.
+// Block indices, best first: healthy holders before others, then quick before slow, data before
+// parity, and this node first among plain copies.
 std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent);
 
 // How long to wait for a holder's bytes before asking others too.
