@@ -3,6 +3,7 @@
 import json
 import shutil
 import sys
+import zlib
 from pathlib import Path
 
 from .disk import CUT_POWER, Disk
@@ -17,7 +18,9 @@ class Testbed:
         self.folder = folder.resolve()
         self.data = self.folder / "disk"  # Where every host sees its own disk.
         self.hosts: list[str] = json.loads((self.folder / "hosts.json").read_text())
-        self.network = Network(self.folder.name, self.hosts)
+        # Namespaces are the whole machine's, and two testbeds' folders may have one name.
+        name = f"{self.folder.name}-{zlib.crc32(bytes(self.folder)):08x}"
+        self.network = Network(name, self.hosts)
 
     @staticmethod
     def create(folder: Path, counts: tuple[int, int], round_trip_ms: float,
