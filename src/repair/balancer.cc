@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMovesPerRound = 1024;
 
-// Those below the mean by a `part` of it, and by more than `noise`.
+// The nodes that fall short of the mean by more than `part` of it, and by more than `noise` bytes.
 std::set<NodeId> FarBelowMean(const std::map<NodeId, double>& bytes, double part, double noise) {
   double mean = 0;
   for (const auto& [node, held] : bytes) {
@@ -48,8 +48,8 @@ class Balancer::Shares {
 
   const std::map<NodeId, double>& bytes() const { return bytes_; }
   double mean() const { return total_ / static_cast<double>(bytes_.size()); }
-  // The gap that chance explains in the sum of so many logs like this one. A steady cluster soon is
-  // within it, and so moves nothing. To close a gap of under one copy would only open another.
+  // How far random placement alone may leave a node from the mean, over `logs` logs like this one.
+  // It is at least one copy, since moving a copy to close a smaller gap would open another.
   double Noise(size_t logs, double deviations) const {
     return std::max(deviations * std::sqrt(variance_ * static_cast<double>(logs)), largest_);
   }
@@ -83,7 +83,7 @@ Task<> Balancer::Run(Duration interval) {
   }
 }
 
-// A move never crowds a failure domain more than the stripe's worst one is already.
+// A move may not put more of a stripe in one failure domain than its fullest domain has now.
 bool Balancer::KeepsDomainsApart(const Extent& extent, size_t index, NodeId target) const {
   const View& view = cluster_.view();
   std::map<std::string_view, size_t> in_domain;
@@ -103,15 +103,15 @@ std::set<NodeId> Balancer::FindEmptyDisks(const Shares& shares) const {
   for (const auto& [node, bytes] : surveyor_.table_bytes()) {
     if (shares.bytes().contains(node)) disks[node] = static_cast<double>(bytes);
   }
-  // Narrower than for one log: once the first logs have lifted a disk into it, the rest give
-  // nothing.
+  // This margin is tighter than the one for a single log. All logs fill a disk at once, and those
+  // that come late give nothing if it is already within the margin.
   return FarBelowMean(disks, 0.1, shares.Noise(cluster_.settings().logs, 1));
 }
 
-// A large log can tell from its own tables. For a small one only whole disks say enough, and its
-// sweep is quick to see them all.
+// A large log has enough tables to show which nodes hold too little. A small log has not, so it
+// also compares whole disks, whose sizes its sweep collects.
 Task<std::set<NodeId>> Balancer::FindNeedy(const Shares& shares) {
-  // While the data grows, an old figure alone makes a node look empty.
+  // While data grows, a disk may look empty only because its figure is old. So ask it again.
   const std::set<NodeId> doubted = FindEmptyDisks(shares);
   co_await surveyor_.Survey({doubted.begin(), doubted.end()});
   std::set<NodeId> needy = FindEmptyDisks(shares);
@@ -125,8 +125,8 @@ Task<std::set<NodeId>> Balancer::FindNeedy(const Shares& shares) {
   co_return needy;
 }
 
-// The part of a copy that must fit under the mean. It differs from log to log, so that a node gets
-// its due on average even where that is less than one copy of each.
+// A node takes a copy if this fraction of it fits under the mean. The fraction varies from log to
+// log, so that a node is filled even where its share of each log is less than one copy.
 double Balancer::Rounding(NodeId node) const {
   constexpr uint64_t kSteps = 1024;
   return static_cast<double>(Mix(Mix(Raw(node)) + Raw(catalog_.ids().log())) % kSteps + 1) / kSteps;
