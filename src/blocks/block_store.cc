@@ -50,7 +50,8 @@ class Store final : public BlockStore {
   }
 
   Usage usage() const override {
-    return {space_.used(), space_.free(), space_.full(), space_.spent(), bytes_read_for_repair_};
+    return {space_.used(),  space_.free(),          space_.full(),
+            space_.spent(), bytes_read_for_repair_, scheduler_.busy()};
   }
 
   std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }
@@ -137,7 +138,10 @@ class Store final : public BlockStore {
     if (UnsyncedBytes(request.priority) + size > kMaxUnsyncedBytes) {
       Fail(Fault::kUnavailable, "the disk is overloaded");
     }
-    if (request.priority == Priority::kCommit) scheduler_.NoteCommit();
+    if (request.priority == Priority::kCommit) {
+      scheduler_.NoteCommit();
+      if (request.copy.kind == StreamKind::kLog) scheduler_.NoteDemand(size);
+    }
     KnownLog& log = logs_[request.copy.log];
     const auto [place, added] = log.copies.try_emplace(request.copy, KnownCopy{.appendable = true});
     if (added && IsTable(request.copy)) resting_.NoteNew(request.copy);

@@ -25,6 +25,7 @@ class BlockStore {
     bool full = false;   // Only the reserve is left.
     bool spent = false;  // Too little of it is left for deletes and compaction.
     uint64_t bytes_read_for_repair = 0;
+    bool busy = false;  // Log commits and reads have lately been more than a trickle.
   };
 
   // Replays the journal and registers the handlers.

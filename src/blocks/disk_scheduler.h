@@ -21,6 +21,10 @@ class DiskScheduler {
 
   // While commits are about, less bulk work is let in front of them on the device.
   void NoteCommit() { last_commit_ = Now(); }
+  // Counts bytes that a client may be waiting for. Reads count by themselves.
+  void NoteDemand(size_t bytes);
+  // Whether those have lately been more than a trickle.
+  bool busy() const;
 
  private:
   // A place in a queue and then a slot, for as long as it exists.
@@ -50,6 +54,7 @@ class DiskScheduler {
   std::array<Queue, Raw(Priority::kScrub) + 1> queues_;
   uint64_t bulk_clock_ = 0;
   std::optional<Instant> last_commit_;
+  Instant trickle_ends_{};  // When a trickle would have met the demand so far.
 };
 
 }  // namespace harbor

@@ -54,6 +54,21 @@ TEST(DiskScheduler, LowPrioritiesKeepAFloor) {
   EXPECT_NEAR(flushes / static_cast<double>(rig.served[Priority::kScrub]), 16, 2);
 }
 
+TEST(DiskScheduler, ItIsBusyDuringMoreThanATrickleOfDemandAndBrieflyAfter) {
+  Rig rig;
+  rig.Saturate(Priority::kRepair);
+  for (int i = 0; i < 100; ++i) {
+    rig.scheduler.NoteDemand(2 * kKiB);
+    rig.world.RunFor(100ms);
+    ASSERT_FALSE(rig.scheduler.busy());
+  }
+  rig.world.Run(rig.Work(Priority::kRead, 100 * kMiB));
+  rig.world.RunFor(1s);
+  EXPECT_TRUE(rig.scheduler.busy());
+  rig.world.RunFor(1s);
+  EXPECT_FALSE(rig.scheduler.busy());
+}
+
 TEST(DiskScheduler, AFullQueueRefusesAndCancelledWorkFreesIt) {
   Rig rig;
   auto waiting = std::make_unique<Gather<Done>>();

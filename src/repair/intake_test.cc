@@ -29,39 +29,61 @@ void FillAndLoseOne(RepairRig& rig, size_t tables, size_t table_bytes, size_t lo
   rig.Fill(tables, table_bytes, 0);
   rig.Seal(rig.WriteLog({log_bytes / 2, log_bytes / 2}));
   rig.SetDuty(rig.First(), Duty::kServing);
-  rig.Kill(rig.nodes.rbegin()->second);
-  rig.SetDuty(rig.nodes.rbegin()->second, Duty::kEvicted);
+  rig.Evict(rig.nodes.rbegin()->second);
+}
+
+struct Asked {
+  uint64_t at_once = 0;  // The most that was on its way.
+  uint64_t largest = 0;
+};
+
+Asked RebuildWithTransit(Code code, Duration transit, bool busy) {
+  RepairRig rig(code, code.width() + 1, {.floor_bytes_per_second = kGiB});
+  if (busy) rig.KeepBusy();
+  FillAndLoseOne(rig, 3, code.k * 2'000'000, 4 * kMiB);
+  std::deque<std::pair<Duration, uint64_t>> on_the_way;
+  uint64_t bytes = 0;
+  Asked most;
+  rig.world.fabric().intercept = [&](const Message& message) {
+    if (!IsRead(message) || message.reply) return Fate{};
+    on_the_way.emplace_back(rig.world.elapsed() + transit, BytesAskedBy(message));
+    bytes += on_the_way.back().second;
+    for (; on_the_way.front().first <= rig.world.elapsed(); on_the_way.pop_front()) {
+      bytes -= on_the_way.front().second;
+    }
+    most = {std::max(most.at_once, bytes), std::max(most.largest, BytesAskedBy(message))};
+    return Fate{.delay = transit};
+  };
+  EXPECT_TRUE(rig.Heals());
+  EXPECT_TRUE(rig.Whole());
+  return most;
 }
 
 TEST(Intake, AWorkerAwaitsFewBytesAtATime) {
   for (const Code code : {kWide, Code{1, 2}}) {
-    RepairRig rig(code, code.width() + 1, {.floor_bytes_per_second = kGiB});
-    FillAndLoseOne(rig, 3, code.k * 2'000'000, 4 * kMiB);
-    constexpr Duration kTransit = 150ms;
-    std::deque<std::pair<Duration, uint64_t>> on_the_way;
-    uint64_t bytes = 0;
-    uint64_t most = 0;
-    rig.world.fabric().intercept = [&](const Message& message) {
-      if (!IsRead(message) || message.reply) return Fate{};
-      on_the_way.emplace_back(rig.world.elapsed() + kTransit, BytesAskedBy(message));
-      bytes += on_the_way.back().second;
-      for (; on_the_way.front().first <= rig.world.elapsed(); on_the_way.pop_front()) {
-        bytes -= on_the_way.front().second;
-      }
-      most = std::max(most, bytes);
-      return Fate{.delay = kTransit};
-    };
-    ASSERT_TRUE(rig.Heals());
-    EXPECT_TRUE(rig.Whole());
-    EXPECT_GT(most, ByteWindow::kPieceBytes);
-    EXPECT_LE(most, ByteWindow::kBytes);
+    const Asked asked = RebuildWithTransit(code, 150ms, /*busy=*/false);
+    EXPECT_GT(asked.at_once, ByteWindow::kPieceBytes);
+    EXPECT_LE(asked.at_once, ByteWindow::kLeastBytes);
   }
+}
+
+TEST(Intake, AnIdleWorkerAwaitsMoreWhilePiecesArePrompt) {
+  const Asked asked = RebuildWithTransit(kWide, 10ms, /*busy=*/false);
+  EXPECT_GT(asked.at_once, ByteWindow::kMostBytes / 2);
+  EXPECT_LE(asked.at_once, ByteWindow::kMostBytes);
+}
+
+TEST(Intake, ABusyWorkerAwaitsFewBytesInSmallPiecesHoweverPrompt) {
+  const Asked asked = RebuildWithTransit(kWide, 10ms, /*busy=*/true);
+  EXPECT_GT(asked.at_once, ByteWindow::kPieceBytes);
+  EXPECT_LE(asked.at_once, ByteWindow::kLeastBytes);
+  EXPECT_EQ(asked.largest, ByteWindow::kPieceBytes / 4);
 }
 
 TEST(Intake, ARebuildIsSpreadOverTheTimeThatItIsChargedFor) {
   constexpr uint64_t kFloor = 10'000'000;
   RepairRig rig(kWide, kWide.width() + 1, {.floor_bytes_per_second = kFloor});
-  rig.lag = 100ms;  // No cause to slow down, and no room to speed up.
+  rig.KeepBusy();
   FillAndLoseOne(rig, 6, 20'000'000, 2 * kKiB);
   std::map<int64_t, uint64_t> by_tenth_second;
   rig.world.fabric().intercept = [&](const Message& message) {

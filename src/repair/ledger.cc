@@ -13,7 +13,7 @@ constexpr size_t kExtentsPerSlice = 512;
 constexpr Duration kReviewPausePerExtent = 500us;
 // With no margin left, a node gets this fraction of the delay to come back.
 constexpr int kNoMarginDivisor = 10;
-constexpr Duration kFadingGrace = 10s;
+constexpr Duration kFadingGrace = 5s;
 constexpr Duration kFirstRetry = 250ms;
 constexpr size_t kMaxRetryDoublings = 7;
 

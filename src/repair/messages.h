@@ -12,11 +12,19 @@ struct NewCopy {
   MSGPACK_DEFINE(index, holder);
 };
 
+// What an owner paces its rebuilds by.
+struct NodeLoad {
+  int64_t lag_ms = 0;    // The worst of the node's logs.
+  bool busy = false;     // As in BlockStore::Usage.
+  uint64_t backlog = 0;  // The bytes that its own logs have to rebuild.
+  MSGPACK_DEFINE(lag_ms, busy, backlog);
+};
+
 struct RebuildReply {
   std::string problem;          // Empty if every new copy is whole and synced.
   std::vector<Holder> damaged;  // Found on the way.
-  int64_t lag_ms = 0;           // Of the node that did the work.
-  MSGPACK_DEFINE(problem, damaged, lag_ms);
+  NodeLoad load;                // Of the node that did the work.
+  MSGPACK_DEFINE(problem, damaged, load);
 };
 
 // Makes new copies of a sealed extent from one set of reads, and stores them on their holders.
@@ -27,7 +35,7 @@ struct RebuildCopies {
   Extent extent;
   uint64_t lost = 0;              // A bit for each block that is not worth asking for.
   std::vector<NewCopy> copies;    // In order of index.
-  uint64_t bytes_per_second = 0;  // Of reads. 0 is no limit.
+  uint64_t bytes_per_second = 0;  // Of reads.
 
   BlockSet Wanted() const {
     BlockSet wanted;

@@ -16,11 +16,6 @@ double ReadRatio(RepairRig& rig) {
   return static_cast<double>(counters.bytes_read) / static_cast<double>(counters.bytes_rebuilt);
 }
 
-void Evict(RepairRig& rig, Node& node) {
-  rig.Kill(node);
-  rig.SetDuty(node, Duty::kEvicted);
-}
-
 TEST(Rebuild, ANodeThatReturnsEmptyIsRebuiltAtOnceEvenWithNoSpareNode) {
   for (const auto& [code, count] : {std::pair(kWide, 18), {kWide, 14}, {{1, 2}, 4}, {{1, 2}, 3}}) {
     RepairRig rig(code, count);
@@ -42,7 +37,7 @@ TEST(Rebuild, AWholeNodeCostsFewerReadsWithPiggybacksAndAllSurvivorsShareThem) {
     for (int i = 0; i < 300; ++i) {
       rig.Seal(rig.WriteTable(4000, layout));
     }
-    Evict(rig, rig.First());
+    rig.Evict(rig.First());
     ASSERT_TRUE(rig.Heals());
     EXPECT_TRUE(rig.Whole());
     EXPECT_LE(ReadRatio(rig), layout == Layout::kPlainCells ? 10 : 7.6);
@@ -88,7 +83,7 @@ TEST(Rebuild, FourLostBlocksComeFromOneSetOfReads) {
   RepairRig rig(kWide, 18);
   const Extent table = rig.Seal(rig.WriteTable(500'000));
   for (const size_t index : {0, 5, 10, 12}) {
-    Evict(rig, rig.HolderOf(table, index));
+    rig.Evict(rig.HolderOf(table, index));
   }
   ASSERT_TRUE(rig.Heals());
   EXPECT_TRUE(rig.Whole());
@@ -174,7 +169,7 @@ TEST(Rebuild, AHelperThatIsIntactButWrongIsLeftOut) {
     const Bytes original = rig.CopyOf(table, lost);
     const TableLayout layout(table.id, kWide, table.layout, table.payload_bytes);
     rig.Overwrite(table, 1, layout.Encode(Bytes(table.payload_bytes, 'x'))[1]);
-    Evict(rig, rig.HolderOf(table, lost));
+    rig.Evict(rig.HolderOf(table, lost));
     ASSERT_TRUE(rig.Heals());
     EXPECT_TRUE(rig.CopyOf(rig.catalog.extents.at(table.id), lost) == original);
     EXPECT_EQ(rig.world.Run(rig.repair->Scrub()).copies_damaged, 1);
@@ -187,7 +182,7 @@ TEST(Rebuild, AShortHelperAndAFrozenOneAreGoneAround) {
   const Extent table = rig.Seal(rig.WriteTable(300'000));
   rig.Overwrite(table, 2, rig.CopyOf(table, 2).substr(0, table.length / 2));
   rig.HolderOf(table, 11).machine.Pause();
-  Evict(rig, rig.HolderOf(table, 0));
+  rig.Evict(rig.HolderOf(table, 0));
   EXPECT_TRUE(rig.Heals());
   rig.HolderOf(table, 11).machine.Resume();
   EXPECT_TRUE(rig.Whole());
@@ -197,7 +192,7 @@ TEST(Rebuild, RebuiltCopiesSurviveAPowerCutRightAfterTheyCount) {
   RepairRig rig(kWide, 15);
   rig.catalog.commit_time = 0s;
   rig.Fill(5);
-  Evict(rig, rig.First());
+  rig.Evict(rig.First());
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.Degraded() > 0; }));
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.Degraded() == 0; }));
   rig.repair.reset();
@@ -224,7 +219,7 @@ TEST(Rebuild, ATargetDeletedMidwayIsNeverCountedInPart) {
     }
     return Fate{};
   };
-  Evict(rig, rig.HolderOf(log, 0));
+  rig.Evict(rig.HolderOf(log, 0));
   ASSERT_TRUE(rig.Heals());
   EXPECT_EQ(removed, 1);
   EXPECT_EQ(rig.catalog.replaced.size(), 1);
@@ -260,10 +255,10 @@ TEST(Rebuild, FadingExtentsAreLeftToGoUnlessTheirMarginIsThin) {
   RepairRig rig(kWide, 18);
   const Extent fading = rig.Seal(rig.WriteLog({100}));
   rig.catalog.fading.insert(fading.id);
-  Evict(rig, rig.HolderOf(fading, 0));
+  rig.Evict(rig.HolderOf(fading, 0));
   EXPECT_FALSE(rig.Heals(5s));
-  Evict(rig, rig.HolderOf(fading, 1));
-  Evict(rig, rig.HolderOf(fading, 2));
+  rig.Evict(rig.HolderOf(fading, 1));
+  rig.Evict(rig.HolderOf(fading, 2));
   EXPECT_TRUE(rig.Heals(1s));
 }
 

@@ -18,6 +18,7 @@ constexpr uint64_t kMaxRefillBytes = 1 * kGiB;  // In the whole cluster, judged 
 // A commit costs k+m syncs, so a finished rebuild waits this long to share one with others.
 constexpr Duration kGatherTime = 200ms;
 constexpr size_t kMaxUncommitted = 128;
+constexpr size_t kTargetDraws = 6;
 
 // The bytes that a rebuild reads from each block, if all goes well.
 std::vector<uint64_t> ReadsOf(const RebuildCopies& request) {
@@ -78,6 +79,16 @@ bool Rebuilder::MayRefill(NodeId node) const {
          ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
 }
 
+// Of a few draws, the node that has waited longest. With one draw some workers get half as much
+// again as the mean, and the rebuild waits for them.
+NodeId Rebuilder::ChooseTarget(std::span<const NodeId> others) {
+  std::array<NodeId, kTargetDraws> drawn;
+  std::ranges::generate(drawn, [&] { return PlaceReplacement(cluster_, others, Random()); });
+  const NodeId chosen = std::ranges::min(drawn, {}, [&](NodeId node) { return last_turn_[node]; });
+  last_turn_[chosen] = ++turns_;
+  return chosen;
+}
+
 // A block's present node is always a candidate, so repair needs no spare node.
 Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
   Plan plan{{std::move(job.extent), job.lost.to_ullong()}};
@@ -94,9 +105,7 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
     std::erase(others, present);
     try {
       const bool refill = !job.retry && MayRefill(present);
-      const NodeId chosen = job.move_to ? *job.move_to
-                            : refill    ? present
-                                        : PlaceReplacement(cluster_, others, Random());
+      const NodeId chosen = job.move_to ? *job.move_to : refill ? present : ChooseTarget(others);
       const Member& target = *cluster_.view().Find(chosen);
       if (!target.TakesWork()) continue;
       if (target.full) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
@@ -163,7 +172,7 @@ Task<> Rebuilder::Rebuild(const Plan& plan, Counted slot) {
   while (true) {
     if (auto answer = co_await call.Next(Now() + kTargetCheckInterval)) {
       const RebuildReply& reply = *answer->result;
-      pacer_.NoteLag(std::chrono::milliseconds(reply.lag_ms));
+      pacer_.NoteWorker(reply.load);
       for (const Holder& holder : reply.damaged) {
         ledger_.NoteDamage(request.extent.id, holder, Ledger::Harm::kCorrupt);
       }

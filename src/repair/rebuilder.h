@@ -23,6 +23,7 @@ class Rebuilder {
   Task<> Dispatch();
   Plan Place(Ledger::Job job);
   bool MayRefill(NodeId node) const;
+  NodeId ChooseTarget(std::span<const NodeId> others);
   NodeId ChooseWorker(const Plan& plan, std::span<const uint64_t> reads) const;
   Task<> Run(Plan plan, Counted slot);
   Task<> Rebuild(const Plan& plan, Counted slot);
@@ -34,6 +35,8 @@ class Rebuilder {
   Ledger& ledger_;
   Collector& collector_;
   Pacer& pacer_;
+  std::map<NodeId, uint64_t> last_turn_;  // As a target.
+  uint64_t turns_ = 0;
   size_t building_ = 0;
   Signal commit_now_;
   Instant quiet_until_{};

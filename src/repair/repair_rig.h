@@ -48,6 +48,15 @@ class MemoryCatalog final : public Catalog {
 
 class RepairRig : public StoreRig {
  public:
+  // A further log, which one of the nodes owns.
+  struct OwnedLog {
+    explicit OwnedLog(LogId log) : ids(log, kEpoch) {}
+
+    CopyIds ids;
+    MemoryCatalog catalog{ids};
+    std::unique_ptr<LogRepair> repair;
+  };
+
   RepairRig(Code code, size_t count, RepairOptions options = {}, uint64_t seed = 1)
       : StoreRig(code, count, seed) {
     const auto read_lag = [this] { return lag; };
@@ -87,6 +96,36 @@ class RepairRig : public StoreRig {
     for (size_t i = 0; i < logs; ++i) {
       Seal(WriteLog({17, 5000, 0, 1234}));
     }
+  }
+
+  OwnedLog& AddLog(Node& owner, size_t tables, size_t table_bytes) {
+    OwnedLog& log = owner.machine.Own(std::make_unique<OwnedLog>(LogId{++logs_added_}));
+    for (size_t i = 0; i < tables; ++i) {
+      const Bytes payload = RandomBytes(world.rng(), table_bytes);
+      log.catalog.extents.Put(
+          world.Run(WriteTableExtent(cluster, log.ids, payload, Priority::kFlush)).extent);
+    }
+    const auto entered = owner.machine.Enter();
+    log.repair = workers_.at(owner.member.id())->Adopt(log.catalog);
+    log.catalog.repair = log.repair.get();
+    return log;
+  }
+
+  // From now on every disk takes commits, as under a load of writes.
+  void KeepBusy() {
+    const CopyId copy = *CopyIds(LogId{++logs_added_}, kEpoch).Next(StreamKind::kLog);
+    scope_.Spawn(Commit(*store_, copy, Incarnation{1}));
+    for (auto& [id, node] : nodes) {
+      if (!node.machine.running()) continue;
+      const auto entered = node.machine.Enter();
+      node.machine.Own(std::make_unique<Scope>())
+          .Spawn(Commit(*node.store, copy, node.member.incarnation));
+    }
+  }
+
+  void Evict(Node& node) {
+    Kill(node);
+    SetDuty(node, Duty::kEvicted);
   }
 
   void Wipe(Node& node) {
@@ -145,6 +184,14 @@ class RepairRig : public StoreRig {
   MemoryCatalog catalog{ids};
 
  private:
+  static Task<> Commit(BlockStore& store, CopyId copy, Incarnation incarnation) {
+    const Bytes bytes(64 * kKiB, 'x');
+    for (uint64_t offset = 0;; offset += bytes.size()) {
+      co_await store.Append({copy, incarnation, offset, Priority::kCommit, bytes});
+      co_await Sleep(1s);
+    }
+  }
+
   void Adopt() {
     repair = owner_->Adopt(catalog);
     catalog.repair = repair.get();
@@ -155,6 +202,8 @@ class RepairRig : public StoreRig {
   RpcServer server_;
   std::unique_ptr<BlockStore> store_;
   std::unique_ptr<Repairer> owner_;
+  uint32_t logs_added_ = 0;
+  Scope scope_;
 
  public:
   std::unique_ptr<LogRepair> repair;  // Last, so that it goes first.

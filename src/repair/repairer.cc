@@ -11,13 +11,18 @@ namespace {
 
 class OneLog final : public LogRepair {
  public:
-  OneLog(Cluster& cluster, Catalog& catalog, Pacer& pacer, const RepairOptions& options)
-      : ledger_(cluster, catalog, options.delay),
+  OneLog(Cluster& cluster, Catalog& catalog, LoadGauge& gauge, Pacer& pacer,
+         const RepairOptions& options)
+      : gauge_(gauge),
+        ledger_(cluster, catalog, options.delay),
         collector_(cluster, catalog),
         surveyor_(cluster, catalog, ledger_, collector_),
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
         scrubber_(cluster, catalog, ledger_, options.scrub_period),
-        balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {}
+        balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {
+    gauge_.Add(ledger_);
+  }
+  ~OneLog() override { gauge_.Remove(ledger_); }
 
   StripeHealth health() const override { return ledger_.health(); }
 
@@ -40,6 +45,7 @@ class OneLog final : public LogRepair {
   Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }
 
  private:
+  LoadGauge& gauge_;
   Ledger ledger_;
   Collector collector_;
   Surveyor surveyor_;
@@ -51,15 +57,16 @@ class OneLog final : public LogRepair {
 class NodeRepairer final : public Repairer {
  public:
   NodeRepairer(Cluster& cluster, RpcServer& server, BlockStore& store,
-               const std::function<Duration()>& lag, const RepairOptions& options)
+               std::function<Duration()> lag, const RepairOptions& options)
       : cluster_(cluster),
         store_(store),
         options_(options),
-        pacer_(cluster, lag, options),
-        worker_(cluster, server, store, lag) {}
+        gauge_(store, std::move(lag)),
+        pacer_(cluster, gauge_, options),
+        worker_(cluster, server, store, gauge_) {}
 
   std::unique_ptr<LogRepair> Adopt(Catalog& catalog) override {
-    return std::make_unique<OneLog>(cluster_, catalog, pacer_, options_);
+    return std::make_unique<OneLog>(cluster_, catalog, gauge_, pacer_, options_);
   }
 
   RepairCounters counters() const override {
@@ -70,6 +77,7 @@ class NodeRepairer final : public Repairer {
   Cluster& cluster_;
   BlockStore& store_;
   RepairOptions options_;
+  LoadGauge gauge_;
   Pacer pacer_;
   RepairWorker worker_;
 };
@@ -78,7 +86,7 @@ class NodeRepairer final : public Repairer {
 
 std::unique_ptr<Repairer> Repairer::Create(Cluster& cluster, RpcServer& server, BlockStore& store,
                                            std::function<Duration()> lag, RepairOptions options) {
-  return std::make_unique<NodeRepairer>(cluster, server, store, lag, options);
+  return std::make_unique<NodeRepairer>(cluster, server, store, std::move(lag), options);
 }
 
 }  // namespace harbor

@@ -13,11 +13,6 @@ using Message = sim::Fabric::Message;
 using Fate = sim::Fabric::Fate;
 constexpr Code kWide{10, 4};
 
-void Evict(RepairRig& rig, Node& node) {
-  rig.Kill(node);
-  rig.SetDuty(node, Duty::kEvicted);
-}
-
 bool CarriesBlocks(const Message& message) {
   return message.method == ReadRanges::kMethod && message.reply != nullptr && message.reply->ok();
 }
@@ -73,7 +68,7 @@ TEST(Stragglers, AHelperThatDiesAtAnyReplyLeavesTheWritersBytes) {
       rig.world.After(0s, [&] { died->machine.Crash(); });
       return Fate{.lost = true};
     };
-    Evict(rig, rig.HolderOf(log, 0));
+    rig.Evict(rig.HolderOf(log, 0));
     ASSERT_TRUE(rig.Heals(2min)) << fatal;
     if (died != nullptr) rig.Start(*died);
     ASSERT_TRUE(rig.Whole()) << fatal;
@@ -109,7 +104,7 @@ TEST(Stragglers, AWorkerThatWakesAfterAnotherFinishedDestroysNothing) {
       rig.world.After(0s, [&] { frozen->machine.Pause(); });
       return Fate{};
     };
-    Evict(rig, rig.HolderOf(table, 0));
+    rig.Evict(rig.HolderOf(table, 0));
     ASSERT_TRUE(rig.world.RunUntil([&] { return frozen != nullptr; }));
     rig.Mark(*frozen, false);
     if (new_owner) rig.TakeOver();
@@ -135,7 +130,7 @@ TEST(Stragglers, ALossDuringADrainWithBusyHelpersPutsEachBlockInItsPlace) {
     return Fate{};
   };
   rig.SetDuty(rig.First(), Duty::kDraining);
-  Evict(rig, rig.nodes.rbegin()->second);
+  rig.Evict(rig.nodes.rbegin()->second);
   ASSERT_TRUE(rig.Heals(10min));
   EXPECT_TRUE(rig.world.RunUntil([&] { return rig.CopiesOn(rig.First()) == 0; }, 10min));
   EXPECT_TRUE(rig.Whole());
@@ -171,8 +166,8 @@ TEST(Stragglers, EveryReadAndWriteOfARebuildQueuesAsRepair) {
     }
     return Fate{};
   };
-  Evict(rig, rig.First());
-  Evict(rig, rig.nodes.rbegin()->second);
+  rig.Evict(rig.First());
+  rig.Evict(rig.nodes.rbegin()->second);
   rig.SetDuty(std::next(rig.nodes.begin())->second, Duty::kDraining);
   ASSERT_TRUE(rig.Heals());
   EXPECT_EQ(reads, std::set{Priority::kRepair});

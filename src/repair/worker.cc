@@ -7,8 +7,9 @@
 namespace harbor {
 namespace {
 
-// Each holds up to a whole extent in memory.
-constexpr size_t kMaxRunning = 3;
+// Each holds up to a whole extent in memory, and adds to the rate of reads.
+constexpr size_t kMaxRunningIfIdle = 3;
+constexpr size_t kMaxRunningIfBusy = 2;
 constexpr size_t kMaxWaiting = 64;
 constexpr size_t kWindowBytes = 1 * kMiB;  // Of one copy.
 constexpr CallOptions kStoreOptions{Priority::kRepair, 60s};
@@ -38,23 +39,31 @@ void CheckIndices(const RebuildCopies& request) {
 }  // namespace
 
 RepairWorker::RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store,
-                           std::function<Duration()> lag)
-    : cluster_(cluster), store_(store), intake_(cluster), lag_(std::move(lag)) {
+                           const LoadGauge& gauge)
+    : cluster_(cluster),
+      store_(store),
+      gauge_(gauge),
+      intake_(cluster, [&gauge] { return gauge.busy(); }),
+      outflow_([&gauge] { return gauge.busy(); }) {
   server.Handle<RebuildCopies>([this](auto request) { return Rebuild(std::move(request)); });
   server.Handle<CheckCopy>([this](auto request) { return Check(std::move(request)); });
+}
+
+bool RepairWorker::HasRoom() const {
+  return rebuilds_running_ < (gauge_.busy() ? kMaxRunningIfBusy : kMaxRunningIfIdle);
 }
 
 Task<RebuildReply> RepairWorker::Rebuild(RebuildCopies request) {
   CheckIndices(request);
   if (rebuilds_waiting_ == kMaxWaiting) Fail(Fault::kUnavailable, "too many rebuilds are waiting");
-  if (rebuilds_running_ == kMaxRunning) {
+  if (!HasRoom()) {
     const Counted waiting(rebuilds_waiting_, rebuild_ended_);
-    while (rebuilds_running_ == kMaxRunning) {
+    while (!HasRoom()) {
       co_await rebuild_ended_.Wait();
     }
   }
   const Counted running(rebuilds_running_, rebuild_ended_);
-  const Intake::Allowance allowance(intake_, request.bytes_per_second);
+  const ByteWindow::Allowance allowance(intake_.window(), request.bytes_per_second);
 
   RebuildReply reply;
   const DamageReport report = [&reply](const CopyId& /*extent*/, const Holder& holder) {
@@ -68,7 +77,7 @@ Task<RebuildReply> RepairWorker::Rebuild(RebuildCopies request) {
   } else {
     reply.problem = fmt::format("{}: {}", cluster_.NameOf(cluster_.self()), built.error().what());
   }
-  reply.lag_ms = lag_() / 1ms;
+  reply.load = gauge_.Read();
   co_return reply;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "blocks/block_store.h"
+#include "repair/load_gauge.h"
 #include "repair/messages.h"
 #include "stream/extent_reader.h"
 
@@ -9,12 +10,12 @@ namespace harbor {
 // Serves repair/messages.h.
 class RepairWorker {
  public:
-  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store,
-               std::function<Duration()> lag);
+  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store, const LoadGauge& gauge);
 
   uint64_t bytes_rebuilt() const { return bytes_rebuilt_; }
 
  private:
+  bool HasRoom() const;
   Task<RebuildReply> Rebuild(RebuildCopies request);
   Task<> RebuildTable(const RebuildCopies& request, DamageReport report);
   Task<> RebuildBlocks(const RebuildCopies& request, DamageReport report);
@@ -30,9 +31,9 @@ class RepairWorker {
 
   Cluster& cluster_;
   BlockStore& store_;
+  const LoadGauge& gauge_;
   Intake intake_;
   ByteWindow outflow_;
-  std::function<Duration()> lag_;
   uint64_t bytes_rebuilt_ = 0;
   size_t rebuilds_running_ = 0;
   size_t rebuilds_waiting_ = 0;

@@ -93,7 +93,7 @@ Task<std::vector<Stripe>> ReadStripes(Cluster& cluster, Extent extent, uint64_t 
     if (reads.pending() == 0) FailUnreadable(extent, problem);
 
     auto answer = co_await reads.Next(hedge_at);
-    if (!answer && intake && intake->has_line()) {
+    if (!answer && intake && intake->window().has_line()) {
       hedge_at = Now() + delay;  // The holders may not have been asked yet.
     } else if (!answer) {
       wanted += reads.pending();

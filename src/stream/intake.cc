@@ -1,13 +1,10 @@
 #include "stream/intake.h"
 
-#include <numeric>
-
 #include "stream/holder_read.h"
 
 namespace harbor {
 namespace {
 
-constexpr size_t kPieceBytes = ByteWindow::kPieceBytes;
 // A helper that answers, but this much later than the others, would set the pace of the rebuild.
 constexpr int kSlowFactor = 5;
 constexpr Duration kLeastSlowTime = 300ms;
@@ -16,28 +13,20 @@ constexpr Duration kSlowFor = 15s;
 }  // namespace
 
 Task<Bytes> Intake::Read(Holder holder, ByteRange range, Instant* asked) {
-  if (range.size <= kPieceBytes) co_return co_await ReadPiece(holder, range, asked);
+  const size_t most = window_.read_bytes();
+  if (range.size <= most) co_return co_await ReadPiece(holder, range, asked);
   Bytes bytes;
   bytes.reserve(range.size);
   while (bytes.size() < range.size) {
-    const size_t size = std::min(kPieceBytes, range.size - bytes.size());
+    const size_t size = std::min(most, range.size - bytes.size());
     bytes += co_await ReadPiece(holder, {range.offset + bytes.size(), size}, asked);
   }
   co_return bytes;
 }
 
-Task<ByteWindow::Permit> Intake::AwaitTurn(size_t bytes) {
-  const Mutex::Guard first_in_line = co_await line_.Lock();
-  if (Now() < next_turn_) co_await SleepUntil(next_turn_);
-  if (!rates_.empty() && !rates_.contains(0)) {
-    next_turn_ = Now() + Duration(bytes * 1'000'000 / std::reduce(rates_.begin(), rates_.end()));
-  }
-  co_return co_await window_.Admit(bytes);
-}
-
 Task<Bytes> Intake::ReadPiece(Holder holder, ByteRange range, Instant* asked) {
   if (asked != nullptr) *asked = kNever;
-  const ByteWindow::Permit permit = co_await AwaitTurn(range.size);
+  const ByteWindow::Permit permit = co_await window_.Admit(range.size);
   const Instant start = Now();
   if (asked != nullptr) *asked = start;
   std::vector<ByteRange> ranges = {range};
