@@ -26,7 +26,7 @@ class Store final : public BlockStore {
         incarnation_(incarnation),
         space_(options),
         resting_(logs_, space_, options.rest_after),
-        journal_(files_, options.journal_bytes) {}
+        journal_(files_, options.journal_bytes, options.sync_interval) {}
 
   Task<> Start() {
     const Result<> loaded = co_await Try(Load());

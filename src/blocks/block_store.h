@@ -12,6 +12,7 @@ struct BlockStoreOptions {
   uint64_t disk_limit = 0;          // Use no more than this; 0 is the whole disk.
   uint64_t disk_reserve = 0;        // For takeover and freeing space; 0 follows what is stored.
   size_t journal_bytes = 2 * kMiB;  // Each of the two journal files.
+  Duration sync_interval = 800us;   // Between shared syncs, once the disk has stalled.
   Duration rest_after = 10min;      // A table's copy takes appends, and memory, for this long.
   Duration slow_disk = 40ms;        // A disk may count as slow once commits keep waiting this long.
 };

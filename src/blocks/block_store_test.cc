@@ -96,6 +96,24 @@ TEST(BlockStore, ManyAppendsShareASync) {
   EXPECT_LT(rig.world.elapsed() - start, 110ms);
 }
 
+// How long 40 appends take, one after another, if they go to each of some logs in turn.
+Duration TimeToAppendInTurn(uint32_t logs) {
+  Rig rig;
+  rig.options.sync_interval = 100ms;
+  rig.Start();
+  const Duration start = rig.world.elapsed();
+  for (uint32_t i = 0; i < 40; ++i) {
+    *rig.Append({LogId{i % logs}, kEpoch, 1, StreamKind::kLog}, i / logs, "x");
+  }
+  return rig.world.elapsed() - start;
+}
+
+TEST(BlockStore, SpacesTheSyncsOfSeveralLogsButNotOfOne) {
+  EXPECT_LT(TimeToAppendInTurn(1), 1s);
+  EXPECT_GE(TimeToAppendInTurn(2), 3s);
+  EXPECT_LT(TimeToAppendInTurn(2), 3500ms);
+}
+
 TEST(BlockStore, AFenceCountsAnAppendThatIsStillBeingWritten) {
   for (const size_t size : {size_t{10}, kLarge}) {
     Rig rig;

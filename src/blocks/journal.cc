@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
 // Above this, writing the bytes twice costs more than a sync of their own.
 constexpr size_t kMaxJournaledBytes = 128 * kKiB;
 constexpr Duration kRetryPause = 1s;
+// So many syncs may come in a burst, so that a light load never waits.
+constexpr int kBurstSyncs = 8;
 
 size_t CostOf(const JournalRecord& record) { return record.bytes.size() + kJournalRecordOverhead; }
 
@@ -53,6 +57,10 @@ Task<> Journal::WriteGroups() {
   co_await turn.Get();
 
   while (!waiting_.empty()) {
+    // A disk that runs out of operations stalls for much longer than this.
+    if (Now() < next_sync_ && LogsOverlap()) co_await SleepUntil(next_sync_);
+    next_sync_ =
+        std::clamp(next_sync_, Now() - kBurstSyncs * sync_interval_, Now()) + sync_interval_;
     if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > room_) EndLap();
     if (lap_ || co_await StartLap()) {
       co_await WriteGroup();
@@ -63,6 +71,12 @@ Task<> Journal::WriteGroups() {
     }
   }
   writing_ = false;
+}
+
+// A log has one commit in flight, so one that is alone has nothing to wait for.
+bool Journal::LogsOverlap() const {
+  return std::ranges::any_of(
+      waiting_, [this](const Waiting& waiting) { return waiting.record->copy.log != last_log_; });
 }
 
 Task<bool> Journal::StartLap() {
@@ -89,6 +103,7 @@ Task<> Journal::WriteGroup() {
     JournalRecord& record = *waiting_.front().record;
     room_ -= std::min(room_, CostOf(record));
     sides_[current_].copies.insert(record.copy);
+    last_log_ = record.copy.log;
     records->push_back(std::move(record));
     group.push_back(std::move(waiting_.front()));
     waiting_.pop_front();

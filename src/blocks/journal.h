@@ -12,8 +12,8 @@ namespace harbor {
 // synced in the background once the journal has moved on to its other side.
 class Journal {
  public:
-  Journal(std::shared_ptr<CopyFiles> files, size_t journal_bytes)
-      : files_(std::move(files)), journal_bytes_(journal_bytes) {}
+  Journal(std::shared_ptr<CopyFiles> files, size_t journal_bytes, Duration sync_interval)
+      : files_(std::move(files)), journal_bytes_(journal_bytes), sync_interval_(sync_interval) {}
 
   // Replays what an earlier run left. Until that has succeeded, all records are refused.
   Task<> Recover();
@@ -44,6 +44,7 @@ class Journal {
   };
 
   Task<> WriteGroups();
+  bool LogsOverlap() const;
   Task<bool> StartLap();
   void EndLap();
   Task<> WriteGroup();
@@ -51,6 +52,9 @@ class Journal {
 
   std::shared_ptr<CopyFiles> files_;
   size_t journal_bytes_;
+  Duration sync_interval_;
+  Instant next_sync_{};
+  LogId last_log_{};  // Of the last record written.
   std::array<Side, 2> sides_;
   size_t current_ = 1;
   std::shared_ptr<JournalLap> lap_;  // Null between laps.

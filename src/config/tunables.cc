@@ -73,6 +73,8 @@ void AddStorage(Rows& rows, Config& config) {
             "Each of a node's two journal files.");
   rows.Time("slow_disk", blocks.slow_disk, 1ms, kYear,
             "A node is avoided if commits keep waiting this long there, and far less elsewhere.");
+  rows.Time("sync_interval", blocks.sync_interval, 0s, 100ms,
+            "A disk that has stalled syncs the commits of several logs once in this time.");
 }
 
 void AddLog(Rows& rows, PartitionOptions& log) {
