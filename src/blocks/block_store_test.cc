@@ -96,22 +96,30 @@ TEST(BlockStore, ManyAppendsShareASync) {
   EXPECT_LT(rig.world.elapsed() - start, 110ms);
 }
 
-// How long 40 appends take, one after another, if they go to each of some logs in turn.
-Duration TimeToAppendInTurn(uint32_t logs) {
+TEST(BlockStore, SpacesTheSyncsOfSeveralLogsForAWhileAfterAStall) {
   Rig rig;
   rig.options.sync_interval = 100ms;
   rig.Start();
-  const Duration start = rig.world.elapsed();
-  for (uint32_t i = 0; i < 40; ++i) {
-    *rig.Append({LogId{i % logs}, kEpoch, 1, StreamKind::kLog}, i / logs, "x");
-  }
-  return rig.world.elapsed() - start;
-}
+  uint64_t serial = 0;
+  const auto time_appends = [&](uint32_t appends, uint32_t logs) {
+    const Duration start = rig.world.elapsed();
+    for (uint32_t i = 0; i < appends; ++i) {
+      *rig.Append({LogId{i % logs}, kEpoch, ++serial, StreamKind::kLog}, 0, "x");
+    }
+    return rig.world.elapsed() - start;
+  };
+  EXPECT_LT(time_appends(40, 2), 1s);
 
-TEST(BlockStore, SpacesTheSyncsOfSeveralLogsButNotOfOne) {
-  EXPECT_LT(TimeToAppendInTurn(1), 1s);
-  EXPECT_GE(TimeToAppendInTurn(2), 3s);
-  EXPECT_LT(TimeToAppendInTurn(2), 3500ms);
+  const Duration usual = std::exchange(rig.node.drive().sync_time, 2s);
+  time_appends(1, 1);
+  rig.node.drive().sync_time = usual;
+  const Duration spaced = time_appends(40, 2);
+  EXPECT_GE(spaced, 3s);
+  EXPECT_LT(spaced, 3500ms);
+  EXPECT_LT(time_appends(40, 1), 1s);
+
+  rig.world.RunFor(2min);
+  EXPECT_LT(time_appends(40, 2), 1s);
 }
 
 TEST(BlockStore, AFenceCountsAnAppendThatIsStillBeingWritten) {

@@ -12,6 +12,9 @@ constexpr size_t kMaxJournaledBytes = 128 * kKiB;
 constexpr Duration kRetryPause = 1s;
 // So many syncs may come in a burst, so that a light load never waits.
 constexpr int kBurstSyncs = 8;
+// A sync that takes this many intervals is a stall, after which syncs are spaced for a while.
+constexpr int kStallIntervals = 10;
+constexpr Duration kSpacingTime = 2min;
 
 size_t CostOf(const JournalRecord& record) { return record.bytes.size() + kJournalRecordOverhead; }
 
@@ -57,10 +60,7 @@ Task<> Journal::WriteGroups() {
   co_await turn.Get();
 
   while (!waiting_.empty()) {
-    // A disk that runs out of operations stalls for much longer than this.
-    if (Now() < next_sync_ && LogsOverlap()) co_await SleepUntil(next_sync_);
-    next_sync_ =
-        std::clamp(next_sync_, Now() - kBurstSyncs * sync_interval_, Now()) + sync_interval_;
+    co_await AwaitTurnToSync();
     if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > room_) EndLap();
     if (lap_ || co_await StartLap()) {
       co_await WriteGroup();
@@ -73,10 +73,14 @@ Task<> Journal::WriteGroups() {
   writing_ = false;
 }
 
-// A log has one commit in flight, so one that is alone has nothing to wait for.
-bool Journal::LogsOverlap() const {
-  return std::ranges::any_of(
+// A disk with a budget of operations stalls for tens of milliseconds once that is spent. One that
+// has done so gets fewer syncs, each shared by more logs.
+Task<> Journal::AwaitTurnToSync() {
+  // A log has one commit in flight, so one that is alone has nothing to wait for.
+  const bool several_logs = std::ranges::any_of(
       waiting_, [this](const Waiting& waiting) { return waiting.record->copy.log != last_log_; });
+  if (several_logs && Now() < spaced_until_ && Now() < next_sync_) co_await SleepUntil(next_sync_);
+  next_sync_ = std::clamp(next_sync_, Now() - kBurstSyncs * sync_interval_, Now()) + sync_interval_;
 }
 
 Task<bool> Journal::StartLap() {
@@ -109,7 +113,9 @@ Task<> Journal::WriteGroup() {
     waiting_.pop_front();
   }
 
+  const Instant start = Now();
   auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  if (Now() - start > kStallIntervals * sync_interval_) spaced_until_ = Now() + kSpacingTime;
   if (!errors.ok()) EndLap();
   for (size_t i = 0; i < group.size(); ++i) {
     if (errors.ok() && !errors->contains(i)) {

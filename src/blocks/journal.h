@@ -44,7 +44,7 @@ class Journal {
   };
 
   Task<> WriteGroups();
-  bool LogsOverlap() const;
+  Task<> AwaitTurnToSync();
   Task<bool> StartLap();
   void EndLap();
   Task<> WriteGroup();
@@ -54,6 +54,7 @@ class Journal {
   size_t journal_bytes_;
   Duration sync_interval_;
   Instant next_sync_{};
+  Instant spaced_until_{};
   LogId last_log_{};  // Of the last record written.
   std::array<Side, 2> sides_;
   size_t current_ = 1;
