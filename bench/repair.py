@@ -10,24 +10,16 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from systems import Harbor, Json, Setup, System, pinned, run
+from shell import run, wait_for
+from systems import Harbor, Json, Setup, System, pinned
 
 MB = 1_000_000
 BLOB_BYTES = 16384
 QUIET_CORES = 0.4
-
-
-def wait_for(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + 300
-    while not condition():
-        if time.monotonic() > deadline:
-            raise RuntimeError(f"gave up waiting for {what}")
-        time.sleep(0.1)
 
 
 def wait_until_quiet(system: System) -> None:
@@ -93,8 +85,8 @@ class Mirror(Harbor):
             for name in names:
                 self.harbor("nodes", "evict", *self.replica, name)
         else:
-            run(pinned(self.setup.server_cores, self.setup.harbor, "start", "--dir", self.folder,
-                       *names))
+            run(*pinned(self.setup.server_cores, self.setup.harbor, "start", "--dir", self.folder,
+                        *names))
             self.pids = [p["pid"] for p in self.processes("dr")]
         time.sleep(0.2)  # For the owners to hear of it.
         wait_for(lambda: all(map(is_whole, watched)), "the rebuild")

@@ -12,7 +12,8 @@ from typing import Any
 
 import redis
 
-from systems import Harbor, Json, disk_bytes, proc_number, run
+from shell import run
+from systems import Harbor, Json, disk_bytes, proc_number
 
 PATIENCE_SECONDS = 600
 
@@ -45,7 +46,7 @@ class Rig(Harbor):
                 for word in (self.setup.harbor, *arguments, "-c", self.folder / f"{site}.toml")]
 
     def verb(self, site: str, *arguments: object) -> str:
-        return run(self.command(site, *arguments))
+        return run(*self.command(site, *arguments))
 
     def status(self, site: str) -> Json:
         command = self.command(site, "status", "--json")

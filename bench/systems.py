@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from shell import run
+
 Json = dict[str, Any]
 
 
@@ -33,13 +35,6 @@ class Setup:
 
 def pinned(cores: list[int], *command: object) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
-
-
-def run(command: list[str]) -> str:
-    done = subprocess.run(command, capture_output=True, text=True)
-    if done.returncode != 0:
-        raise RuntimeError(f"{' '.join(command)} failed:\n{done.stdout}{done.stderr}")
-    return done.stdout
 
 
 def await_info(port: int, line: str) -> None:
@@ -94,10 +89,10 @@ class System:
 
     def start(self) -> None:
         setup = self.setup
-        run(pinned(setup.server_cores, setup.harbor, "up", "--dir", self.folder,
-                   "--base-port", setup.base_port, "--link-rtt-ms", setup.round_trip_ms,
-                   "--primary", setup.primary_nodes, "--logs", setup.logs,
-                   *(f"--set={setting}" for setting in setup.settings)))
+        run(*pinned(setup.server_cores, setup.harbor, "up", "--dir", self.folder,
+                    "--base-port", setup.base_port, "--link-rtt-ms", setup.round_trip_ms,
+                    "--primary", setup.primary_nodes, "--logs", setup.logs,
+                    *(f"--set={setting}" for setting in setup.settings)))
 
     def stop(self) -> None:
         if (self.folder / "processes.json").exists():
@@ -105,11 +100,11 @@ class System:
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def harbor(self, *arguments: object) -> str:
-        return run(pinned(self.setup.client_cores, self.setup.harbor, *arguments))
+        return run(*pinned(self.setup.client_cores, self.setup.harbor, *arguments))
 
     def run_bench(self, *arguments: object) -> str:
         program = self.setup.client or self.setup.harbor
-        return run(pinned(self.setup.client_cores, program, "bench", *arguments))
+        return run(*pinned(self.setup.client_cores, program, "bench", *arguments))
 
     def link(self, *arguments: object) -> str:
         return self.harbor("link", "--dir", self.folder, *arguments)

@@ -10,8 +10,8 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from .pair import Json, Pair, wait_for
-from .shell import run
+from .pair import Json, Pair
+from .shell import run, wait_for
 from .testbed import Testbed
 
 MB = 1_000_000
@@ -77,7 +77,7 @@ class Trial:
 
     def cap_disks(self) -> None:
         for host in self.dr.hosts:
-            self.testbed.disk(host).cap(DISK_IOPS, DISK_MIB_PER_SECOND)
+            self.testbed.disk(host).cap(DISK_IOPS, self.options.disk_mib_per_second)
 
     def steer(self, steered: bool) -> None:
         if steered == self.steered:
@@ -114,7 +114,7 @@ class Trial:
         start = time.time()
         for host in victims:
             self.dr.run("nodes", "evict", *self.dr.names_on(host, "nodes"))
-        wait_for(self.is_whole, "the rebuild")
+        wait_for(self.is_whole, "the rebuild", poll_seconds=0.25)
         end = time.time()
         after = self.dr.status()["repair"]
         counts = ("bytes_read", "bytes_rebuilt")
@@ -139,7 +139,8 @@ class Trial:
             stack.enter_context(self.running(load, out / f"{name}.txt"))
             time.sleep(STEADY_SECONDS)
             if case.slow_helper:
-                self.testbed.disk(helper).cap(DISK_IOPS // 10, DISK_MIB_PER_SECOND / 10)
+                slow_disk = self.testbed.disk(helper)
+                slow_disk.cap(DISK_IOPS // 10, self.options.disk_mib_per_second / 10)
             if case.cut_seconds:
                 self.testbed.network.partition(self.primary.hosts, self.dr.hosts)
                 time.sleep(case.cut_seconds)
@@ -181,11 +182,14 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=200_000, help="writes a second")
     parser.add_argument("--megabytes-each", type=int, default=2000, help="on each DR node")
     parser.add_argument("--card-mbit", type=int, default=1000)
+    parser.add_argument("--disk-mib-per-second", type=float, default=DISK_MIB_PER_SECOND)
+    parser.add_argument("--round-trip-ms", type=float, default=40, help="between the sites")
     parser.add_argument("--set", action="append", default=[], help="as for `harbor init`")
     options = parser.parse_args()
 
     options.out.mkdir(parents=True, exist_ok=True)
-    testbed = Testbed.create(options.folder, (options.primary + 1, options.dr + 1), 40, 32)
+    counts = (options.primary + 1, options.dr + 1)
+    testbed = Testbed.create(options.folder, counts, options.round_trip_ms, 32)
     try:
         trial = Trial(testbed, options)
         trial.prepare()

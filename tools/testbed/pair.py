@@ -2,25 +2,15 @@
 
 import json
 import subprocess
-import time
 import tomllib
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from .network import site_of
-from .shell import run
+from .shell import run, wait_for
 from .testbed import Testbed
 
 Json = dict[str, Any]
-
-
-def wait_for(condition: Callable[[], object], what: str, seconds: float = 600) -> None:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise RuntimeError(f"gave up waiting for {what}")
-        time.sleep(0.5)
 
 
 class Site:
