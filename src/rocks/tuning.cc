@@ -124,7 +124,6 @@ rocksdb::Options FlushOptions(rocksdb::Options options) {
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
   table.partition_filters = false;
-  if (getenv("HARBOR_FLUSH_LZ4")) options.compression = rocksdb::kLZ4Compression;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return options;
 }
