@@ -200,9 +200,6 @@ class Store final : public BlockStore {
 
   Task<> WriteOwnFile(KnownCopy& copy, JournalRecord record, Priority priority) {
     const size_t size = record.bytes.size();
-    if (hold_back_ && priority > Priority::kRead && Now() < commit_waits_.late_until()) {
-      co_return co_await WriteGently(copy, std::move(record), priority);
-    }
     auto write = [files = files_, record = std::move(record), name_synced = copy.name_synced] {
       const auto file = files->OpenToWrite(record.copy, record.offset);
       file->Write(record.offset, record.bytes);
@@ -216,19 +213,6 @@ class Store final : public BlockStore {
       throw Error(written.error());
     }
     copy.name_synced = true;
-  }
-
-  // While commits are late, bulk writes go one small piece at a time, with the disk left idle between.
-  Task<> WriteGently(KnownCopy& copy, JournalRecord record, Priority priority) {
-    constexpr size_t kPiece = 256 * kKiB;
-    for (size_t at = 0; at < record.bytes.size(); at += kPiece) {
-      const Mutex::Guard turn = co_await gentle_.Lock();
-      const Instant start = Now();
-      co_await WriteOwnFile(copy, {record.copy, record.offset + at, record.bytes.substr(at, kPiece)},
-                            Priority::kCommit);
-      co_await Sleep(std::max<Duration>(40ms, Now() - start));
-    }
-    (void)priority;
   }
 
   // Waits for the copy's appends that have been accepted so far.
@@ -441,8 +425,6 @@ class Store final : public BlockStore {
   DiskSpace space_;
   std::array<size_t, 2> unsynced_{};
   CommitWaits commit_waits_;
-  const bool hold_back_ = std::getenv("HARBOR_HOLD_BACK") != nullptr;
-  Mutex gentle_;
   uint64_t bytes_read_for_repair_ = 0;
   bool loaded_ = false;
   bool warned_of_loss_ = false;

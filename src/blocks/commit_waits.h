@@ -15,7 +15,6 @@ class CommitWaits {
   Wait Begin() { return began_.insert(began_.end(), Now()); }
   void End(Wait wait) {
     Note(*wait);
-    if (Now() - *wait > 40ms) late_until_ = Now() + 10s;
     began_.erase(wait);
   }
 
@@ -25,10 +24,7 @@ class CommitWaits {
     return std::exchange(longest_, std::nullopt);
   }
 
-  Instant late_until() const { return late_until_; }
-
  private:
-  Instant late_until_;
   void Note(Instant began) { longest_ = std::max<Duration>(longest_.value_or(0s), Now() - began); }
 
   std::list<Instant> began_;  // Oldest first.
