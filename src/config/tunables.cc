@@ -86,7 +86,7 @@ void AddLog(Rows& rows, PartitionOptions& log) {
   rows.Time("flush_interval", log.flush_interval, 100ms, kYear,
             "The longest that a quiet log waits to write its state to tables.");
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
-            "How far a holder may trail in a commit; a tenth of it, if the log's spare lacks it.");
+            "How far a holder may trail in a commit, or a tenth of that if the spare lacks it.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
             "While writes overlap, a log starts at most one commit in this time.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,
