@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "node/log_host.h"
 #include "simulate/scenario.h"
 #include "simulate/storage_audit.h"
 
@@ -15,17 +16,27 @@ void LeaveFree(Site& site, uint64_t bytes) {
   }
 }
 
+void ExpectStalledWriteToTake(Scenario& scenario, Node& holder, Duration least, Duration most) {
+  holder.machine.Pause();
+  const Instant start = Now();
+  scenario.Write();
+  EXPECT_GE(Now() - start, least);
+  EXPECT_LT(Now() - start, most);
+  holder.machine.Resume();
+}
+
+void SpendAllEarlyMoves(Node& owner) {
+  auto& host = dynamic_cast<LogHost&>(owner.core->logs());
+  while (host.Get(Scenario::kLog).partition.tenure.node->SpendEarlyMove()) {
+  }
+}
+
 // Gives whether the log had to wait in full, because its spare extent has that holder too.
 bool WriteWhileStalled(Scenario& scenario, Node& holder) {
   const auto directory = *scenario.Attempt(ReadDirectory(scenario.primary(), Scenario::kLog));
   const bool in_spare =
       std::ranges::count(directory.state.spare->holders, holder.id(), &Holder::node) > 0;
-  holder.machine.Pause();
-  const Instant start = Now();
-  scenario.Write();
-  EXPECT_GE(Now() - start, in_spare ? 300ms : 30ms);
-  EXPECT_LT(Now() - start, in_spare ? 550ms : 100ms);
-  holder.machine.Resume();
+  ExpectStalledWriteToTake(scenario, holder, in_spare ? 300ms : 30ms, in_spare ? 550ms : 100ms);
   return in_spare;
 }
 
@@ -70,22 +81,27 @@ TEST(Outage, StalledHolderIsWaitedForOnlyOnce) {
 }
 
 TEST(Outage, SecondStallMovesBackToTheHolderThatHasRecovered) {
-  int full_waits = 0;
-  for (const auto [first, second] : {std::pair{1, 2}, {2, 1}}) {
-    Plan plan = QuietSite({1, 2}, 4);
-    plan.options.partition.slow_holder = 300ms;
-    Scenario scenario(plan);
-    scenario.Write();
-    scenario.RunFor(1s);
-    const std::vector<Node*> holders = scenario.Holders(scenario.primary());
-    for (Node* stalled : {holders[first], holders[second]}) {
-      full_waits += WriteWhileStalled(scenario, *stalled);
+  for (const bool may_move_early : {false, true}) {
+    for (const auto [first, second] : {std::pair{1, 2}, {2, 1}}) {
+      Plan plan = QuietSite({1, 2}, 4);
+      plan.options.partition.slow_holder = 300ms;
+      Scenario scenario(plan);
+      scenario.Write();
+      scenario.RunFor(1s);
+      const std::vector<Node*> holders = scenario.Holders(scenario.primary());
+      if (may_move_early) {
+        WriteWhileStalled(scenario, *holders[first]);
+      } else {
+        // An early move blames nobody. Without one, both holders become suspects in either order.
+        SpendAllEarlyMoves(scenario.Owner(scenario.primary()));
+        ExpectStalledWriteToTake(scenario, *holders[first], 300ms, 550ms);
+      }
       scenario.RunFor(300ms);
+      ExpectStalledWriteToTake(scenario, *holders[second], 300ms, 550ms);
+      scenario.RunFor(300ms);
+      scenario.Finish();
     }
-    scenario.Finish();
   }
-  // So one order waits twice, which makes both holders suspects.
-  EXPECT_EQ(full_waits, 3);
 }
 
 class BelowFullWidth : public testing::TestWithParam<bool> {};
