@@ -76,6 +76,23 @@ three above, which only their authors had judged. None lost strictness for what 
 | `AVeryLargeCommit...`, the slot map, the fork's kind, `wait_mirrored` (543d03b, 53b0c52, 90e7c1e, 54ce5e6) | The verdicts above stand. |
 | The audit's `watermark` | Stricter. It had passed a DR cluster that lost all its logs and answered only errors; it now demands a read-back. |
 
+## From 11d961d on
+
+A model that wrote none of these changes read each one. It judged the two stall tests by planting bugs under the old and the new
+version. One had lost strictness.
+
+| Change | Verdict |
+| --- | --- |
+| `Outage.SecondStallMovesBack...` accepts an early move (bcde0a1) | **Weaker, and restored.** The old test was wrong to demand 300 ms of a write that may now move after 30. But an early move blames nobody, so only one of its two orders still made two suspects, and that order is the ring's own. With placement's preference for the oldest suspect removed, the old test failed at 1,606 ms and the new one passed. It now also runs both orders with the node's early moves spent, under the old limits, and fails on that bug again. |
+| `Outage.StalledHolderIsWaitedForOnlyOnce`, the same (bcde0a1) | As strict. The holder that the spare shares keeps both limits, and the other's upper limit fell from 550 to 100 ms. With the short wait for suspects removed, it fails at 613 ms. |
+| `Intake.ARebuildIsSpread...` keeps the disks busy, where it set a lag (42bfae3) | As strict. Both hold the pacer at its usual rate, by the rule of their time. The limits are the same. |
+| `Intake.AWorkerAwaitsFewBytesAtATime` (42bfae3) | The same bound under a new name. It now holds for an idle worker only while pieces are late; a new test holds a busy one to it however prompt they are. |
+| The golden bytes of a member (5257e40) | The format gained a field, with its page. |
+| Random episodes draw `slow_disk` (5257e40) | Stricter. The seeds that draw it now get other faults. |
+| `Evict` moved into repair's rig; `ChangeHashes` and `OutlastsAStall` are shared; `wait_for` moved | The same calls, draws and assertions. |
+
+Neither version of the stall tests notices if the short wait for a suspect is used even when no other node could replace it.
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost

@@ -155,6 +155,29 @@ def test_only_a_promotion_excuses_a_write_on_dr_or_a_lost_one(promise):
     assert verdict(promise, story(), promoted=False) == "VIOLATED"
 
 
+def test_a_switchover_may_drop_no_write():
+    def durable(record):
+        return judge(History(list(record.values()), switched_over=True), "durable").word
+
+    record = story()
+    assert durable(record) == "VIOLATED"
+    del record["a3"]
+    assert durable(record) == "ok"
+
+
+def test_a_consistent_promotion_may_drop_claimed_writes_but_keeps_one_moment():
+    def words(record):
+        history = History(list(record.values()), exported=["a3"], consistent=True)
+        return {promise: judge(history, promise).word for promise in PROMISES}
+
+    record = story() | {"claim": ev.Claim("primary", 13, 13.1, "WAIT", "a3")}
+    record["stall 17"] = replace(record["stall 17"], watermark=5)
+    assert set(words(record).values()) == {"ok"}
+    record["b3"] = write("primary", 13, "b3", "b2", 3)
+    record["dr end of b"] = read("dr", 30, 6, "b1 b2 b3", final=True)
+    assert words(record)["promotion"] == "VIOLATED"
+
+
 def test_every_promise_has_a_planted_violation():
     assert {promise for promise, *_ in PLANTED} | {"export", "read-only"} == set(PROMISES)
 

@@ -73,7 +73,8 @@ def exported_writes(path: Path) -> list[str]:
 
 def check(args: argparse.Namespace) -> int:
     exported = exported_writes(args.export) if args.export else None
-    history = History(events.load(args.file), args.promoted, exported, args.clock_skew)
+    history = History(events.load(args.file), args.promoted, exported, args.clock_skew,
+                      args.switched_over, args.consistent)
     passed = True
     for promise in PROMISES:
         verdict = judge(history, promise)
@@ -114,9 +115,13 @@ def parse_arguments() -> argparse.Namespace:
     verb = verbs.add_parser("check", help="judge a record, offline")
     verb.set_defaults(run=check)
     verb.add_argument("file", type=Path)
-    verb.add_argument("--promoted", action="store_true", help="DR was promoted during the run")
+    change = verb.add_mutually_exclusive_group()
+    change.add_argument("--promoted", action="store_true", help="DR was promoted during the run")
+    change.add_argument("--consistent", action="store_true", help="it was, with that option")
+    change.add_argument("--switched-over", action="store_true",
+                        help="DR became the primary by a switchover, which may drop nothing")
     verb.add_argument("--export", type=Path, metavar="FILE", help="what rejoin exported")
-    verb.add_argument("--clock-skew", type=float, default=0.25, help="seconds; for expiry")
+    verb.add_argument("--clock-skew", type=float, default=0.25, help="of the servers, in seconds")
     verb.add_argument("--untested", nargs="+", default=[], choices=PROMISES, metavar="PROMISE",
                       help="promises that this run did not try, and that may have no observations")
     return parser.parse_args()

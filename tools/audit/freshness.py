@@ -33,6 +33,8 @@ def settle(history: History, debts: Iterable[Debt]) -> Iterator[Finding]:
     for read in history.reads:
         reads[read.site, read.lane].append(read)
     for (site, lane, dropped), waiting in groups.items():
+        if dropped and history.consistent and site == history.standby:
+            continue
         waiting.sort(key=lambda debt: debt.since, reverse=True)
         owed = ""
         for read in reads[site, lane]:
@@ -120,6 +122,8 @@ def watermark(history: History) -> Iterator[Finding]:
     for lane in {history.writes[debt.write_id].lane for debt in debts
                  if debt.site == history.standby}:
         yield (history.standby, lane) in history.final, ("no read-back of", lane)
+    if history.consistent:
+        return  # The standby's positions go back.
     waiting = sorted(history.all(Watermark), key=lambda mark: mark.end, reverse=True)
     floors: dict[tuple[str, int], int] = {}
     for read in history.reads:
@@ -146,9 +150,22 @@ def harbor_wait(history: History) -> Iterator[Finding]:
     return settle(history, claimed(history, ("HARBOR.WAIT",)))
 
 
+def one_moment(history: History) -> Iterator[Finding]:
+    """No write that is kept was sent after one that is dropped had been acknowledged."""
+    last_kept = max((write.start for write in history.writes.values()
+                     if write.site == history.primary and history.outcome_of(write.lane)
+                     and not history.dropped(write.id)), default=0)
+    for write in history.done:
+        if history.dropped(write.id):
+            yield last_kept < write.end + history.clock_skew, ("kept one from", last_kept, write)
+
+
 def promotion(history: History) -> Iterator[Finding]:
-    """A promoted standby keeps all that was claimed for it, or read from it."""
+    """A promoted standby keeps all that was claimed for it or read from it, or else one moment."""
     if not any(write.site == history.standby for write in history.done):
+        return
+    if history.consistent:
+        yield from one_moment(history)
         return
     debts = [*claimed(history, ("WAIT", "WAITAOF", "HARBOR.WAIT", WAIT_AFTER_READ)),
              *below_watermarks(history), *seen(history, history.standby)]

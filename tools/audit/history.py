@@ -12,9 +12,12 @@ AnEvent = TypeVar("AnEvent", bound=Event)
 
 class History:
     def __init__(self, events: list[Event], promoted: bool = False,
-                 exported: list[str] | None = None, clock_skew: float = 0.25) -> None:
+                 exported: list[str] | None = None, clock_skew: float = 0.25,
+                 switched_over: bool = False, consistent: bool = False) -> None:
         self._events = sorted(events, key=lambda event: event.start)
-        self.promoted = promoted
+        self.promoted = promoted or switched_over or consistent
+        self.consistent = consistent
+        self.switched_over = switched_over
         self.exported = exported
         self.clock_skew = clock_skew
         [self.run] = self.all(Run)
@@ -24,7 +27,7 @@ class History:
         self.reads = self.all(Read)
         self.positions = {write_id: position for page in self.all(Page)
                           for write_id, position in zip(page.ids, page.positions) if write_id}
-        self.promoted_at = self._last_refusal() if promoted else math.inf
+        self.promoted_at = self._last_refusal() if self.promoted else math.inf
         self.depth: dict[str, int] = {}
         self._span: dict[str, list[int]] = {}
         self._walk_tree()
@@ -54,9 +57,9 @@ class History:
         return self.final.get((self.standby if self.promoted else self.primary, lane))
 
     def dropped(self, write_id: str) -> bool:
-        """Whether a promotion left this write behind on the old primary."""
+        """Whether a promotion left this write behind on the old primary. No switchover may."""
         write = self.writes.get(write_id)
-        if not self.promoted or write is None or write.site != self.primary:
+        if not self.promoted or self.switched_over or write is None or write.site != self.primary:
             return False
         outcome = self.outcome_of(write.lane)
         return outcome is not None and not self.includes(outcome.head, write_id)

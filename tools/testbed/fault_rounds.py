@@ -1,0 +1,280 @@
+"""Runs rounds of faults, each on a new testbed under load, and audits what the clients saw."""
+
+import argparse
+import random
+import signal
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from time import sleep
+
+from .audited_run import AuditedRun
+from .pair import Site
+from .shell import run as run_program
+from .shell import wait_for
+from .testbed import Testbed
+
+# Tables and rebuilds become frequent.
+SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
+COMPACTION_THREADS = 2
+
+
+def others(site: Site, hosts: list[str]) -> list[str]:
+    return [host for host in site.hosts if host not in hosts]
+
+
+def owner_and_others(run: AuditedRun, site: Site, count: int) -> list[str]:
+    owner = run.owner(site)
+    return [owner, *random.sample(others(site, [owner]), count - 1)]
+
+
+def tolerance(run: AuditedRun, site: Site) -> int:
+    return int(run.status(site)["code"]["m"])
+
+
+def outage(run: AuditedRun, fault: Callable[[list[str]], None], hosts: list[str],
+           seconds: float = 3) -> None:
+    fault(hosts)
+    sleep(seconds)
+    run.start(hosts)
+    sleep(3)
+
+
+def cut_link(run: AuditedRun) -> None:
+    run.partition(run.primary.hosts, run.dr.hosts)
+    for _ in range(2):
+        sleep(5)
+        run.operate(run.primary, "checkpoint")
+
+
+def processes(run: AuditedRun) -> None:
+    for site in (run.primary, run.dr):
+        for count in (1, tolerance(run, site)):
+            for fault in (run.kill, run.lose_power, run.stop):
+                outage(run, fault, owner_and_others(run, site, count))
+        for seconds in (0.2, 1, 5):
+            run.pause([run.owner(site)], seconds)
+            sleep(2)
+        # A returning node inherits logs after a second, so these hit heirs as they prepare.
+        for seconds in (1.2, 1.5, 1.8):
+            heir = [run.owner(site)]
+            run.stop(heir)
+            run.start(heir)
+            sleep(seconds)
+            outage(run, run.lose_power, heir, 1)
+
+
+def partitions(run: AuditedRun) -> None:
+    for site in (run.primary, run.dr):
+        for count in (1, tolerance(run, site)):
+            for direction in ("both", "out", "in"):
+                few = owner_and_others(run, site, count)
+                sides = (others(site, few), few) if direction == "in" else (few, others(site, few))
+                run.partition(*sides, one_way=direction != "both")
+                sleep(5)
+                run.heal()
+                sleep(4)
+    for sender, receiver in ((run.primary, run.dr), (run.dr, run.primary)):
+        run.partition(sender.hosts, receiver.hosts, one_way=True)
+        sleep(6)
+    cut_link(run)
+    for site in (run.primary, run.dr):
+        outage(run, run.lose_power, [run.owner(site)])
+    run.heal()
+
+
+def lost_disks(run: AuditedRun) -> None:
+    run.operate(run.primary, "bench", *run.primary.login, "--workload=blobs", "--hot-percent=0",
+                "--value-bytes=16384", "--rate=3000", "--seconds=20", "--drain-seconds=120",
+                "--record", run.out / "fill.rec")
+    for site in (run.dr, run.primary):
+        for evict in (False, True):
+            # etcd has three members, and may lose one.
+            etcd_host, *spared = random.sample(run.etcd_hosts(site), 3)
+            candidates = others(site, [etcd_host, *spared])
+            lost = [etcd_host, *random.sample(candidates, tolerance(run, site) - 1)]
+            run.wipe(lost)
+            sleep(3)
+            if evict:
+                run.evict(site, lost)
+            else:
+                run.start(lost)
+            sleep(1)
+            run.note(f"stripes: {run.status(site)['stripes']}")
+            owners = set(run.owners(site)) - {*lost, *spared}
+            outage(run, run.lose_power, sorted(owners)[:1], 1)
+            if evict:
+                run.start(lost)
+            run.pair.await_current()
+            run.await_whole(site)
+            run.operate(site, "scrub")
+    for site in (run.dr, run.primary):
+        run.operate(site, "bench", *site.login, "--check", run.out / "fill.rec")
+
+
+def whole_sites(run: AuditedRun) -> None:
+    for hosts in (run.dr.hosts, run.primary.hosts, run.dr.hosts + run.primary.hosts):
+        outage(run, run.lose_power, hosts)
+        run.pair.await_current()
+        sleep(3)
+    outage(run, run.lose_power, owner_and_others(run, run.dr, 5), 8)
+    for site in (run.dr, run.primary):
+        run.pair.await_current()
+        hosts = run.etcd_hosts(site)
+        outage(run, run.lose_power, hosts[:2], 5)
+        run.pair.await_current()
+        run.kill(hosts)
+        for host in hosts:
+            [member] = site.names_on(host, "etcd")
+            run_program(*run.testbed.on(host, "rm", "-r", run.testbed.data / member))
+        run.start(hosts)
+        sleep(8)
+        run.operate(site, "recover")
+        run.pair.await_current()
+        sleep(3)
+
+
+def slow_disks(run: AuditedRun) -> None:
+    for turn in range(12):
+        site = (run.dr, run.primary)[turn % 2]
+        # An owner holds blocks of its own logs, so one of the slow disks is sure to be in use.
+        owner, slow_owner = random.sample(sorted(set(run.owners(site))), 2)
+        slow = [slow_owner, random.choice(others(site, [owner, slow_owner]))]
+        run.cap(slow, random.choice([20, 50, 100]), 1)
+        # The owner goes during the early moves, as a mark is made, or well after it.
+        sleep((0.5, 2, 6)[turn // 2 % 3])
+        run.lose_power([owner])
+        sleep(2)
+        run.start([owner])
+        sleep(2)
+        run.cap(slow, 0, 0)
+        # An owner goes just after its early moves, with a holder still to take the stripe it left.
+        owner = run.owner(site)
+        stalled = random.sample(others(site, [owner]), 2)
+        run.send(stalled, signal.SIGSTOP)
+        sleep(0.05)
+        run.lose_power([owner])
+        run.send(stalled, signal.SIGCONT)
+        sleep(1)
+        run.start([owner])
+        sleep(3)
+
+
+def rocksdb_threads(run: AuditedRun, host: str) -> int:
+    """Threads that share a compaction bear the name of the pool's thread that made them."""
+    listing = run_program("ps", "-Lo", "comm=", *run.testbed.network.processes(host))
+    return listing.split().count("rocksdb:low")
+
+
+def busy_log(run: AuditedRun) -> None:
+    sleep(10)
+    for fault in (run.kill, run.lose_power, run.stop, run.kill):
+        for site in (run.primary, run.dr):
+            owner = run.owner(site)
+            wait_for(lambda: rocksdb_threads(run, owner) > COMPACTION_THREADS,
+                     "a shared compaction", poll_seconds=0.01)
+            outage(run, fault, [owner], 1)
+
+
+def switchover(run: AuditedRun) -> None:
+    outage(run, run.lose_power, [run.owner(run.dr)])
+    run.pair.await_current()
+    run.operate(run.primary, "switchover", "--to", "dr")
+    sleep(3)
+    outage(run, run.lose_power, run.dr.hosts)
+    run.pair.await_current()
+    sleep(3)
+
+
+def disaster(run: AuditedRun, *promote_options: object) -> None:
+    sleep(10)
+    # Some logs stop shipping before the rest, which ship until the primary goes.
+    run.partition(run.primary.hosts[:2], run.dr.hosts)
+    sleep(8)
+    run.lose_power(run.primary.hosts)
+    etcd_hosts = run.etcd_hosts(run.dr)
+    lost = [etcd_hosts[0], *random.sample(others(run.dr, etcd_hosts), 3)]
+    run.wipe(lost)
+    run.operate(run.dr, "promote", "--yes", *promote_options)
+    run.end_client("load")
+    if not promote_options:
+        run.check_load(run.dr)
+    run.partition(run.primary.hosts, run.dr.hosts)
+    run.start(run.primary.hosts)
+    sleep(10)
+    run.heal()
+    run.operate(run.primary, "rejoin", "--from", "dr", "--export", run.export)
+    run.start(lost)
+    sleep(5)
+
+
+def consistent_disaster(run: AuditedRun) -> None:
+    disaster(run, "--consistent", "--export", run.out / "dropped.jsonl")
+
+
+@dataclass
+class Round:
+    faults: Callable[[AuditedRun], None]
+    check: str = "--untested promotion export never-waits"  # The audit's options.
+    primary: int = 6
+    dr: int = 18
+    logs: int = 8
+    rate: int = 16_000
+    retention: str = "0"
+
+
+ROUNDS = {
+    "processes": Round(processes),
+    "partitions": Round(partitions, "--untested promotion export"),
+    "lost-disks": Round(lost_disks, dr=19),
+    "whole-sites": Round(whole_sites),
+    # With twice k+m nodes, a spare extent shares only its owner with the open one.
+    "slow-disks": Round(slow_disks, primary=8, dr=30),
+    "busy-log": Round(busy_log, logs=1, rate=120_000),
+    "switchover": Round(switchover, "--switched-over --untested export never-waits"),
+    "disaster": Round(disaster, "--promoted"),
+    # The old primary has to go back below its watermarks, and so needs the log from there.
+    "consistent": Round(consistent_disaster, "--consistent", retention="1min"),
+}
+
+
+def play(name: str, options: argparse.Namespace) -> None:
+    plan, out = ROUNDS[name], (options.out / name).resolve()
+    out.mkdir(parents=True)
+    random.seed(name)
+    testbed = Testbed.create(options.folder, (plan.primary + 1, plan.dr + 1), 40, 16)
+    run = AuditedRun(testbed, options.harbor, out)
+    try:
+        settings = [*SETTINGS, f"log.retention={plan.retention}"]
+        run.begin(plan.logs, int(plan.rate * options.load), settings)
+        sleep(8)
+        plan.faults(run)
+        if run.export.exists():
+            run.judge(*plan.check.split(), "--export", run.export)
+        else:
+            run.judge(*plan.check.split())
+            for site in (run.primary, run.dr):
+                run.check_load(site, "--acknowledged")
+    except BaseException:
+        print(f"{name} FAILED; its testbed stays up in {options.folder}", flush=True)
+        for client in run.clients.values():
+            client.terminate()
+        raise
+    testbed.remove()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new one, for the disks; best under /dev/shm")
+    parser.add_argument("out", type=Path, help="for each round's records, verdicts and logs")
+    parser.add_argument("--rounds", nargs="+", choices=ROUNDS, default=list(ROUNDS))
+    parser.add_argument("--harbor", type=Path, default=Path("build/harbor"))
+    parser.add_argument("--load", type=float, default=1, help="times each round's usual rate")
+    options = parser.parse_args()
+    for name in options.rounds:
+        play(name, options)
+        print(f"{name} passed", flush=True)
+
+
+if __name__ == "__main__":
+    main()
