@@ -9,7 +9,7 @@ namespace {
 // A piece this late is held up by the other node, and must not hold up the rest.
 constexpr Duration kLapseAfter = 200ms;
 // The window settles where half of the pieces take this long.
-constexpr Duration kPrompt = 40ms;
+constexpr Duration kPrompt = 30ms;
 // Each piece moves the width by this fraction of its size.
 constexpr size_t kStepDivisor = 4;
 
