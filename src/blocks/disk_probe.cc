@@ -27,12 +27,13 @@ Task<Duration> ProbeDisk(std::shared_ptr<Disk> disk) {
   const auto file = co_await Blocking([disk] { return disk->Open(kPath, true); });
   const Instant start = Now();
   int writes = 0;
-  for (; writes < kWrites && Now() < start + kLongestProbe; ++writes) {
+  // At least one, even if this thread has stalled since the start.
+  do {
     co_await Blocking([file, bytes] {
       file->Write(0, *bytes);
       file->Sync();
     });
-  }
+  } while (++writes < kWrites && Now() < start + kLongestProbe);
   const Duration mean = (Now() - start) / writes;
   co_await Blocking([disk] { disk->Remove(kPath); });
   co_return mean;
