@@ -3,7 +3,10 @@
 **Problem.** The target is four times SeaweedFS's MB rebuilt per CPU-second. Harbor did 26 against 14 to 21, on rebuilds of 90 MB.
 Restarting a node with nothing to rebuild costs the cluster 0.35 CPU-seconds and 0.6 s, so that size also measured the start.
 
-**Result: about three times, a miss.** All of this is `bench/repair.py`, on a shared machine. Each cell is the range of three
+**Result: 1.6 times, a miss.** On a quiet machine Harbor rebuilt 29 MB a CPU-second, and SeaweedFS 17 to 20. We first reported
+three times, from the figures below, and that was wrong: the machine was busy with other work.
+
+All that follows is `bench/repair.py`, on a shared machine. Each cell is the range of three
 rebuilds of one node that restarted empty. "Before" is commit 9ef6984 and "after" is dcaddac.
 
 | Data, cores, load average | Before | After | SeaweedFS | MB/s before | After |
@@ -13,7 +16,7 @@ rebuilds of one node that restarted empty. "Before" is commit 9ef6984 and "after
 | 6 GB, 20, 7 to 33 | 35 to 36 | 37 to 40 | 12 to 14 | 120 to 124 | 266 to 272 |
 | The same, one node evicted, once | 34 | 41 | | 291 | 244 |
 
-So most of the step from 1.4 to 3 times came from measuring more data, on which Harbor did better and SeaweedFS worse.
+So most of the apparent step from 1.4 to 3 times came from measuring more data, on which Harbor did better and SeaweedFS worse.
 The code gained 8 to 30%, after giving some back for speed and lag.
 
 ## Steps
