@@ -114,7 +114,7 @@ class Trial:
         start = time.time()
         for host in victims:
             self.dr.run("nodes", "evict", *self.dr.names_on(host, "nodes"))
-        wait_for(self.is_whole, "the rebuild", poll_seconds=0.25)
+        wait_for(self.is_whole, "the rebuild", poll_seconds=0.5)
         end = time.time()
         after = self.dr.status()["repair"]
         counts = ("bytes_read", "bytes_rebuilt")
