@@ -166,13 +166,15 @@ def test_a_switchover_may_drop_no_write():
 
 
 def test_a_consistent_promotion_may_drop_claimed_writes_but_keeps_one_moment():
-    def words(record):
-        history = History(list(record.values()), exported=["a3"], consistent=True)
+    def words(record, cut_off=("a3",)):
+        history = History(list(record.values()), exported=["a3"], cut_off=list(cut_off))
         return {promise: judge(history, promise).word for promise in PROMISES}
 
     record = story() | {"claim": ev.Claim("primary", 13, 13.1, "WAIT", "a3")}
     record["stall 17"] = replace(record["stall 17"], watermark=5)
     assert set(words(record).values()) == {"ok"}
+    for wrong_export in ([], ["a3", "a3"], ["a2", "a3"]):
+        assert words(record, wrong_export)["promotion"] == "VIOLATED"
     record["b3"] = write("primary", 13, "b3", "b2", 3)
     record["dr end of b"] = read("dr", 30, 6, "b1 b2 b3", final=True)
     assert words(record)["promotion"] == "VIOLATED"

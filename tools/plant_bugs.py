@@ -26,6 +26,16 @@ BUGS: dict[str, list[Edit]] = {
     "commit-early": [
         Edit("stream/extent_writer.cc", "while (!waiting.empty())", "while (waiting.size() > 1)"),
     ],
+    "early-move-commits": [
+        Edit("stream/extent_writer.cc", "(stragglers)) {", "(stragglers)) { co_return;"),
+    ],
+    "spare-is-ignored": [
+        Edit(
+            "partition/takeover.cc",
+            "if (stripes.size() > 1) {\n    // The writer had moved on",
+            "if (false) {\n    //",
+        ),
+    ],
     "no-fence": [
         Edit("blocks/block_store.cc", "logs_[request.copy.log].fence = request.epoch;", ""),
     ],

@@ -73,8 +73,9 @@ def exported_writes(path: Path) -> list[str]:
 
 def check(args: argparse.Namespace) -> int:
     exported = exported_writes(args.export) if args.export else None
+    cut_off = exported_writes(args.consistent) if args.consistent else None
     history = History(events.load(args.file), args.promoted, exported, args.clock_skew,
-                      args.switched_over, args.consistent)
+                      args.switched_over, cut_off)
     passed = True
     for promise in PROMISES:
         verdict = judge(history, promise)
@@ -117,7 +118,8 @@ def parse_arguments() -> argparse.Namespace:
     verb.add_argument("file", type=Path)
     change = verb.add_mutually_exclusive_group()
     change.add_argument("--promoted", action="store_true", help="DR was promoted during the run")
-    change.add_argument("--consistent", action="store_true", help="it was, with that option")
+    change.add_argument("--consistent", type=Path, metavar="FILE",
+                        help="it was, with that option, and exported this file")
     change.add_argument("--switched-over", action="store_true",
                         help="DR became the primary by a switchover, which may drop nothing")
     verb.add_argument("--export", type=Path, metavar="FILE", help="what rejoin exported")

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from .events import WAIT_AFTER_READ, Claim, Read, Watermark
+from .events import WAIT_AFTER_READ, Claim, Read, Watermark, Write
 from .history import History
 
 # One observation: whether the promise held, and the evidence.
@@ -160,16 +160,24 @@ def one_moment(history: History) -> Iterator[Finding]:
             yield last_kept < write.end + history.clock_skew, ("kept one from", last_kept, write)
 
 
-def promotion(history: History) -> Iterator[Finding]:
-    """A promoted standby keeps all that was claimed for it or read from it, or else one moment."""
-    if not any(write.site == history.standby for write in history.done):
-        return
-    if history.consistent:
-        yield from one_moment(history)
-        return
+def held_by_standby(history: History) -> Iterator[Write]:
+    """The primary's writes that were claimed for the standby, or read from it."""
     debts = [*claimed(history, ("WAIT", "WAITAOF", "HARBOR.WAIT", WAIT_AFTER_READ)),
              *below_watermarks(history), *seen(history, history.standby)]
     for write_id in sorted({debt.write_id for debt in debts if debt.site == history.standby}):
         write = history.writes.get(write_id)
         if write and write.site == history.primary and history.outcome_of(write.lane):
-            yield not history.dropped(write_id), ("lost", write)
+            yield write
+
+
+def promotion(history: History) -> Iterator[Finding]:
+    """A promoted standby keeps all that it held, or else one moment and an export of the rest."""
+    if not any(write.site == history.standby for write in history.done):
+        return
+    if history.consistent:
+        yield from one_moment(history)
+    for write in held_by_standby(history):
+        yield not history.dropped(write.id) or write.id in history.cut_off, ("lost", write)
+    for write_id, times in history.cut_off.items():
+        if write_id in history.writes:
+            yield times == 1 and history.dropped(write_id), (f"exported {times} times", write_id)

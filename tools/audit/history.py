@@ -1,7 +1,7 @@
 """A record, indexed for the checks."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import TypeVar
 
@@ -13,12 +13,14 @@ AnEvent = TypeVar("AnEvent", bound=Event)
 class History:
     def __init__(self, events: list[Event], promoted: bool = False,
                  exported: list[str] | None = None, clock_skew: float = 0.25,
-                 switched_over: bool = False, consistent: bool = False) -> None:
+                 switched_over: bool = False, cut_off: list[str] | None = None) -> None:
+        """`exported` is what rejoin exported, and `cut_off` what `promote --consistent` did."""
         self._events = sorted(events, key=lambda event: event.start)
-        self.promoted = promoted or switched_over or consistent
-        self.consistent = consistent
+        self.consistent = cut_off is not None
+        self.promoted = promoted or switched_over or self.consistent
         self.switched_over = switched_over
         self.exported = exported
+        self.cut_off = Counter(cut_off or [])
         self.clock_skew = clock_skew
         [self.run] = self.all(Run)
         self.primary, self.standby = self.run.site, self.run.standby

@@ -17,6 +17,7 @@ from .testbed import Testbed
 # Tables and rebuilds become frequent.
 SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
 COMPACTION_THREADS = 2
+CUT_OFF = "cut-off.jsonl"  # What `promote --consistent` exports.
 
 
 def others(site: Site, hosts: list[str]) -> list[str]:
@@ -209,7 +210,7 @@ def disaster(run: AuditedRun, *promote_options: object) -> None:
 
 
 def consistent_disaster(run: AuditedRun) -> None:
-    disaster(run, "--consistent", "--export", run.out / "dropped.jsonl")
+    disaster(run, "--consistent", "--export", run.out / CUT_OFF)
 
 
 @dataclass
@@ -234,7 +235,7 @@ ROUNDS = {
     "switchover": Round(switchover, "--switched-over --untested export never-waits"),
     "disaster": Round(disaster, "--promoted"),
     # The old primary has to go back below its watermarks, and so needs the log from there.
-    "consistent": Round(consistent_disaster, "--consistent", retention="1min"),
+    "consistent": Round(consistent_disaster, f"--consistent {{out}}/{CUT_OFF}", retention="1min"),
 }
 
 
@@ -249,10 +250,11 @@ def play(name: str, options: argparse.Namespace) -> None:
         run.begin(plan.logs, int(plan.rate * options.load), settings)
         sleep(8)
         plan.faults(run)
+        check = [option.format(out=out) for option in plan.check.split()]
         if run.export.exists():
-            run.judge(*plan.check.split(), "--export", run.export)
+            run.judge(*check, "--export", run.export)
         else:
-            run.judge(*plan.check.split())
+            run.judge(*check)
             for site in (run.primary, run.dr):
                 run.check_load(site, "--acknowledged")
     except BaseException:
