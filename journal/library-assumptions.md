@@ -24,6 +24,7 @@ Each test fails without its fix.
 | We assumed | In fact | Fix and test |
 | --- | --- | --- |
 | An empty etcd member that reaches no other may found the cluster. | A founder's id is fixed, and etcd refuses a repeat only if a member answers within 1 s. An emptied member that started first made a quorum with a lagging one, and **a committed key was gone**. That can undo a claim or a pointer. | It waits until most members can say whether it has run. `test_an_emptied_member_that_starts_first_undoes_no_commit` |
+| A running etcd member knows whether another has ever run. | It knows what it has applied. One that was down for the other's whole life, or lost its commit index in a kill, says no. The test above failed on that once in CI, and **the key was gone again**. | A no counts only after a write through that member, or if most members were found empty. `test_a_member_that_missed_anothers_whole_life_is_no_witness` |
 | `WAIT` concerns only a connection's writes. | Redis notes its offset after every command. A client that lost a reply, reconnected, read its write and sent `WAIT` got 0 from Redis with a frozen replica, and **every peer** from us. | Reads count too. `CommandsTest.WaitCoversWhatTheConnectionHasRead` |
 | Lines found in an export file will be on disk after the next sync. | Linux reports a failed write once, and keeps showing the data. A second `rejoin` would have skipped those lines, synced, and **dropped the entries**. | Earlier lines are written again. `Exporting.AgainWritesTheEarlierLinesAgainInCaseTheirSyncFailed` checks that; no disk error was injected. |
 | etcd's reads are linearizable. | 3.4.23 repeats a read's id when it retries, and can then answer from the past after a pause ([etcd 20418](https://github.com/etcd-io/etcd/issues/20418)). A former owner could have passed its proof. We did not reproduce it. | Transactions go through etcd's log even if they only read. `OneMember.AReadGoesThroughTheLogAndChangesNothing` |

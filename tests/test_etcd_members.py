@@ -22,8 +22,8 @@ class Member:
         self._tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")
         self._tls.load_cert_chain(site.tls_dir / "admin.crt", site.tls_dir / "admin.key")
 
-    def start(self):
-        self._site.start(self._process)
+    def start(self, *options):
+        self._site.start(self._process, options=options)
 
     def kill(self):
         self._site.running[self._process["name"]].kill()
@@ -85,11 +85,7 @@ def test_members_may_start_one_by_one(members):
     assert wait_until(third.get, "the third to join") == [b"before the third"]
 
 
-def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
-    emptied, behind, current = members
-    start_all(members)
-    behind.kill()
-    wait_until(current.get, "a leader")
+def check_that_emptying_undoes_no_commit(emptied, behind, current):
     current.put(b"committed")
     emptied.kill()
     current.kill()
@@ -98,7 +94,8 @@ def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
     emptied.start()
     wait_until(lambda: emptied.has_data() or emptied.said("has no data"), "it to decide")
     behind.start()
-    wait_until(lambda: behind.get() or emptied.said("has lost its data"), "them to meet")
+    verdicts = ("has lost its data", "has no quorum")
+    wait_until(lambda: behind.get() or any(map(emptied.said, verdicts)), "them to meet")
     assert behind.get() == []
 
     current.start()
@@ -110,6 +107,24 @@ def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
         return emptied.get()
 
     assert wait_until(rejoined, "the emptied member to rejoin") == [b"committed"]
+
+
+def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
+    _, behind, current = members
+    start_all(members)
+    behind.kill()
+    wait_until(current.get, "a leader")
+    check_that_emptying_undoes_no_commit(*members)
+
+
+def test_a_member_that_missed_anothers_whole_life_is_no_witness(members):
+    emptied, behind, current = members
+    start_all([behind, current])
+    behind.kill()
+    emptied.start("--new")  # True, though no quorum is there to say so.
+    wait_until(emptied.get, "a quorum")
+    wait_until(current.get, "a leader")
+    check_that_emptying_undoes_no_commit(*members)
 
 
 def test_etcd_takes_no_request_that_it_cannot_read_back_at_start(members):

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "config/tls_folder.h"
 #include "etcd/etcd_gateway.h"
@@ -24,16 +25,27 @@ constexpr Duration kRejoinPatience = 30s;
 struct IsWaiting {
   static constexpr std::string_view kMethod = "etcd.waiting";
   using Reply = Empty;
-  MSGPACK_DEFINE();
+  std::string asker;
+  MSGPACK_DEFINE(asker);
 };
 
-Task<Empty> Acknowledge(IsWaiting /*request*/) { co_return {}; }
+enum class Memory {
+  kHasRun,
+  kNeverRan,  // From a member that has applied every commit.
+  kNone,      // From one that is empty too, or may have missed commits.
+};
 
 std::optional<Json> FindMember(const Json& members, const std::string& peer_url) {
   for (const Json& member : members) {
     if (member.value("peerURLs", Json::array()) == Json::array({peer_url})) return member;
   }
   return std::nullopt;
+}
+
+// Founders are listed by name from the start, and with client URLs once they have run.
+bool HasRun(const Json& members, const std::string& peer_url) {
+  const std::optional<Json> entry = FindMember(members, peer_url);
+  return !entry || !entry->contains("name") || entry->contains("clientURLs");
 }
 
 class Joiner {
@@ -46,7 +58,7 @@ class Joiner {
 
   Task<bool> HasRunBefore() {
     RpcServer server;
-    server.Handle<IsWaiting>(Acknowledge);
+    server.Handle<IsWaiting>([this](IsWaiting request) { return NoteEmpty(std::move(request)); });
     TlsNetwork network(loop_, credentials_);
     network.Listen(JoinAddress(ListenIp(config_, self_.host), self_.peer_port));
     network.Serve(&server);
@@ -54,13 +66,14 @@ class Joiner {
     // A member that is replaying its log shows its past for a moment, so two rounds must agree.
     for (int round = 0, agreeing = 0; agreeing < 2; ++round) {
       if (round > 0) co_await Sleep(kRetryPause);
-      const auto ask = [&](size_t index) { return RemembersSelf(network, others_[index]); };
-      size_t witnesses = 1;
-      for (auto& answer : co_await ForEach<bool>(others_.size(), others_.size(), ask)) {
-        if (answer.ok() && *answer) co_return true;
-        witnesses += answer.ok();
+      const auto ask = [&](size_t index) { return Ask(network, others_[index]); };
+      bool never_ran = false;
+      for (auto& memory : co_await ForEach<Memory>(others_.size(), others_.size(), ask)) {
+        if (memory.ok() && *memory == Memory::kHasRun) co_return true;
+        never_ran |= memory.ok() && *memory == Memory::kNeverRan;
       }
-      agreeing = witnesses > config_.etcd.size() / 2 ? agreeing + 1 : 0;
+      const bool most_were_empty = 1 + found_empty_.size() > config_.etcd.size() / 2;
+      agreeing = never_ran || most_were_empty ? agreeing + 1 : 0;
       if (round == 1 && agreeing == 0) {
         spdlog::warn("{} has no data, and waits until most members answer", self_.name);
       }
@@ -89,16 +102,39 @@ class Joiner {
  private:
   std::string peer_url() const { return EtcdUrl(self_.peer_address()); }
 
-  // Throws if `other` cannot say.
-  Task<bool> RemembersSelf(Network& network, const EtcdMember& other) {
+  // The asker may found the cluster, and stop answering, before it is asked in turn.
+  Task<Empty> NoteEmpty(IsWaiting request) {
+    found_empty_.insert(std::move(request.asker));
+    co_return {};
+  }
+
+  // Throws if `other` does not answer.
+  Task<Memory> Ask(Network& network, const EtcdMember& other) {
     auto members = co_await Try(ListMembers(other));
     if (!members.ok()) {
-      co_await network.Call(other.peer_address(), IsWaiting{}, {.timeout = kAnswerLimit});
-      co_return false;
+      const IsWaiting question{self_.name};
+      co_await network.Call(other.peer_address(), question, {.timeout = kAnswerLimit});
+      found_empty_.insert(other.name);
+      co_return Memory::kNone;
     }
-    // Founders are listed by name from the start, and with client URLs once they have run.
-    const std::optional<Json> entry = FindMember(*members, peer_url());
-    co_return !entry || !entry->contains("name") || entry->contains("clientURLs");
+    if (HasRun(*members, peer_url())) co_return Memory::kHasRun;
+    if (found_empty_.contains(other.name)) co_return Memory::kNone;
+
+    // It may have been down, or behind, for all of this member's life.
+    if (const auto caught_up = co_await Try(CatchUp(other)); !caught_up.ok()) {
+      if (doubted_.insert(other.name).second) {
+        spdlog::warn("{} has no quorum, so it cannot say whether {} has run", other.name,
+                     self_.name);
+      }
+      co_return Memory::kNone;
+    }
+    co_return HasRun(co_await ListMembers(other), peer_url()) ? Memory::kHasRun : Memory::kNeverRan;
+  }
+
+  // Deleting a key that nobody writes changes nothing, but is applied after every earlier commit.
+  Task<> CatchUp(const EtcdMember& other) {
+    EtcdGateway etcd(loop_, credentials_, {other.address()});
+    co_await etcd.Post(EtcdGateway::Kind::kWrite, "/v3/kv/deleterange", R"({"key":"AQ=="})");
   }
 
   // The peer port answers even without a quorum, unlike the client port.
@@ -134,6 +170,8 @@ class Joiner {
   const EtcdMember& self_;
   std::vector<EtcdMember> others_;
   TlsCredentials credentials_;
+  std::set<std::string> found_empty_;
+  std::set<std::string> doubted_;
 };
 
 }  // namespace

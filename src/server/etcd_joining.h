@@ -13,8 +13,9 @@ enum class EtcdEntry {
 };
 
 // Readies the others for a member that has no data. A founder always gets the same id, and Raft
-// loses commits if an id comes back having forgotten them. So this waits until most members can
-// say whether the member has run. Throws kUnavailable if it has, and they cannot replace it.
+// loses commits if an id comes back having forgotten them. So this waits until one member
+// remembers it, or a quorum says that it never ran, or most members are found empty. Throws
+// kUnavailable if it has run, and the others cannot replace it.
 Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self);
 
 std::string EtcdUrl(const Address& address);

@@ -29,9 +29,10 @@ class Site:
         listed = harbor_json("config", "list", "-c", self.config)
         return [process for process in listed if kind in (None, process["kind"])]
 
-    def start(self, process, config=None):
+    def start(self, process, config=None, options=()):
         with open(self.dir / f"{process['name']}.log", "ab") as log:
             command = [HARBOR, process["kind"], "-c", config or self.config, process["name"]]
+            command += options
             self.running[process["name"]] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def start_all(self):
