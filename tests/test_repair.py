@@ -91,3 +91,7 @@ def test_drain_empties_a_node_under_load_and_evict_rebuilds_a_dead_one(start_pai
     assert "is up" in pair.run("dr", "nodes", "evict", "dr-3", expect=1).stderr
     assert "needs 14" in pair.run("dr", "nodes", "drain", "dr-3", expect=1).stderr
     assert "no node named" in pair.run("dr", "nodes", "drain", "dr-99", expect=1).stderr
+
+    refused = pair.run("dr", "nodes", "evict", "dr-1", "dr-99", expect=1)
+    assert "no node named dr-99" in refused.stderr and not refused.stdout
+    assert pair.run("dr", "nodes", "evict", "dr-1", "dr-2").stdout.count("is evicted") == 2

@@ -19,10 +19,7 @@ Task<Member> FindMember(Admin& admin, std::string name) {
 
 class NodeVerb : public Verb {
  public:
-  void Declare(CLI::App& app) override {
-    AddConfigOption(app, path_);
-    app.add_option("name", name_, "The node")->required();
-  }
+  void Declare(CLI::App& app) override { AddConfigOption(app, path_); }
 
   int Run() override {
     Admin admin(path_);
@@ -33,8 +30,6 @@ class NodeVerb : public Verb {
  protected:
   virtual Task<> Act(Admin& admin) = 0;
 
-  std::string name_;
-
  private:
   std::string path_;
 };
@@ -43,6 +38,7 @@ class Drain : public NodeVerb {
  public:
   void Declare(CLI::App& app) override {
     NodeVerb::Declare(app);
+    app.add_option("name", name_, "The node")->required();
     app.add_flag("--cancel", cancel_, "Let the node take logs and blocks again");
   }
 
@@ -104,25 +100,47 @@ class Drain : public NodeVerb {
     }
   }
 
+  std::string name_;
   bool cancel_ = false;
 };
 
 class Evict : public NodeVerb {
-  Task<> Act(Admin& admin) override {
-    const Member found = co_await FindMember(admin, name_);
-    // A node that has only just died is still listed as up.
-    for (int i = 0; found.Alive() && i < 10 && (co_await FindMember(admin, name_)).up; ++i) {
-      co_await Sleep(kPollInterval);
-    }
-    co_await UpdateMember(admin.meta(), name_, [](Member& member) {
-      if (member.Alive()) {
-        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost",
-             member.name);
-      }
-      member.duty = Duty::kEvicted;
-    });
-    fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name_);
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_option("names", names_, "The nodes")->required();
   }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    // Eviction cannot be undone, so one wrong name stops them all.
+    for (const std::string& name : names_)
+      co_await AwaitDown(admin, name);
+    for (const std::string& name : names_) {
+      co_await UpdateMember(admin.meta(), name, [](Member& member) {
+        CheckDown(member);
+        member.duty = Duty::kEvicted;
+      });
+      fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
+    }
+  }
+
+  // A node that has only just died is still listed as up.
+  static Task<> AwaitDown(Admin& admin, std::string name) {
+    Member member = co_await FindMember(admin, name);
+    for (int i = 0; member.Alive() && i < 10; ++i) {
+      co_await Sleep(kPollInterval);
+      member = co_await FindMember(admin, name);
+    }
+    CheckDown(member);
+  }
+
+  static void CheckDown(const Member& member) {
+    if (!member.Alive()) return;
+    Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
+  }
+
+  std::vector<std::string> names_;
 };
 
 const RegisterVerb<Drain> kDrain(
@@ -131,7 +149,7 @@ const RegisterVerb<Drain> kDrain(
      .example = "harbor nodes drain -c demo/dr.toml dr-3"});
 const RegisterVerb<Evict> kEvict(
     {.name = "nodes evict",
-     .summary = "Declare a stopped node's disk gone for good, and rebuild it now",
+     .summary = "Declare stopped nodes' disks gone for good, and rebuild them now",
      .example = "harbor nodes evict -c demo/dr.toml dr-3"});
 
 }  // namespace
