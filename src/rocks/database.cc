@@ -38,6 +38,7 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 
   const char* Name() const override { return "ExpiryFilter"; }
   bool Filter(int, const Slice& key, const Slice& value, std::string*, bool*) const override {
+    LoneRows::NoteRow(key.ToStringView(), value.size());
     return IsDroppable(key.ToStringView(), value.ToStringView(), time_ms_);
   }
 
@@ -184,6 +185,7 @@ Applied Database::Open(StoredFiles stored) {
   options_.disable_auto_compactions = !stored.writable;
   options_.max_manifest_file_size = ManifestRollBytes(stored);
   options_.compaction_filter_factory = std::make_shared<ExpiryFilters>(*this);
+  options_.sst_partitioner_factory = lone_rows_;
   options_.listeners.push_back(std::make_shared<Listener>(*bridge_));
   env_ = rocksdb::NewCompositeEnv(NewStoreFileSystem(bridge_, std::move(stored)));
   options_.env = env_.get();
@@ -192,6 +194,7 @@ Applied Database::Open(StoredFiles stored) {
   const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
   db_.reset(db);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
+  lone_rows_->NoteTables(CountTables());
   return ReadApplied();
 }
 
@@ -199,6 +202,14 @@ uint64_t Database::Property(const std::string& name) {
   std::string value;
   HARBOR_CHECK(db_->GetProperty("rocksdb." + name, &value));
   return std::stoull(value);
+}
+
+uint64_t Database::CountTables() {
+  uint64_t tables = 0;
+  for (int level = 0; level < options_.num_levels; ++level) {
+    tables += Property(fmt::format("num-files-at-level{}", level));
+  }
+  return tables;
 }
 
 Applied Database::ReadApplied() {
@@ -220,6 +231,7 @@ void Database::Store(const WriteBuffer::View& changes, Applied applied, ByteGate
   std::optional<ByteGate::Pass> pass;
   if (largest_value > kLargeValueBytes) pass.emplace(large_flushes, largest_value);
   ChooseGear(WriteTable(changes, applied));
+  lone_rows_->NoteTables(CountTables());
   ++stores_;
   PinOvertakenReaders();
   IngestTable();

@@ -6,6 +6,7 @@
 
 #include "rocks/gearbox.h"
 #include "rocks/get_many.h"
+#include "rocks/lone_rows.h"
 #include "rocks/store_file_system.h"
 #include "rocks/write_buffer.h"
 
@@ -50,6 +51,7 @@ class Database : public std::enable_shared_from_this<Database> {
   std::shared_lock<std::shared_mutex> Use();
   void Check(const rocksdb::Status& status, Fault fault, std::string_view doing) const;
   uint64_t Property(const std::string& name);
+  uint64_t CountTables();
   Applied ReadApplied();
   void AwaitCompaction();
   bool Compacting();
@@ -68,6 +70,7 @@ class Database : public std::enable_shared_from_this<Database> {
   rocksdb::Options options_;
   const std::shared_ptr<ReadHelpers> helpers_;
   const std::shared_ptr<FileBridge> bridge_;
+  const std::shared_ptr<LoneRows> lone_rows_ = std::make_shared<LoneRows>();
 
   std::shared_mutex open_mutex_;
   std::unique_ptr<rocksdb::Env> env_;

@@ -1,6 +1,7 @@
 #include "rocks/rocks_engine.h"
 
 #include "rocks/engine_fixture.h"
+#include "rocks/lone_rows.h"
 #include "rocks/tuning.h"
 #include "state/workspace.h"
 
@@ -239,6 +240,33 @@ TEST_F(RocksTest, HoldsTheLargestKeysAndValues) {
   FlushAndCompact(*engine);
   engine.reset();
   ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, LargeRowsAreNotRewrittenWithTheirNeighbours) {
+  constexpr size_t kRow = LoneRows::kLeastRowBytes;
+  RocksEngineFactory factory({.buffer_bytes = 4 * kMiB});
+  auto engine = loop_.Run(factory.Open(store_));
+  const auto write_and_settle = [&](BytesView key) {
+    loop_.Run(engine->Apply({Set(key, kRow)}));
+    loop_.Run(engine->Flush());
+    loop_.Run(engine->Settle());
+  };
+  const BytesView keys = "hqbvkdsmfxaoiucrlgwetjpn";
+  for (size_t i = 0; i < keys.size(); ++i) {
+    write_and_settle(keys.substr(i, 1));
+  }
+  write_and_settle("h");
+  EXPECT_LT(store_.bytes_written[Priority::kCompaction], keys.size() * kRow * 3 / 2);
+  engine.reset();
+  ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST(LoneRows, StopsWhenALogHasManyTables) {
+  LoneRows lone_rows;
+  lone_rows.NoteTables(LoneRows::kMaxTables - 1);
+  EXPECT_NE(lone_rows.CreatePartitioner({}), nullptr);
+  lone_rows.NoteTables(LoneRows::kMaxTables);
+  EXPECT_EQ(lone_rows.CreatePartitioner({}), nullptr);
 }
 
 TEST_F(RocksTest, CompactionKeepsTheFirstTableBeneathAnOldSnapshot) {
