@@ -79,9 +79,6 @@ class Database::Listener final : public rocksdb::EventListener {
   void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
     thread_role = ThreadRole::kCompactor;
   }
-  void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo&) override {
-    thread_role = ThreadRole::kCompactor;
-  }
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     bridge_.Break(Error(Fault::kUnavailable, "a compaction failed: " + status->ToString()));
   }
@@ -99,6 +96,7 @@ class Database::TableSnapshot final : public Snapshot {
   Applied applied() const override { return reader_->flushed; }
 
   std::optional<Bytes> Get(BytesView row_key) const override {
+    const ScopedRole role(ThreadRole::kReader);
     std::optional<Bytes> value;
     CheckRead(TryGet(row_key, value));
     return value;
@@ -108,6 +106,7 @@ class Database::TableSnapshot final : public Snapshot {
     from = std::max(from, kFirstRowKey);
     if (!to.empty() && to <= from) return;
     const auto open = database_->Use();
+    const ScopedRole role(ThreadRole::kReader);
     const Slice end(to);
     rocksdb::ReadOptions options;
     if (!to.empty()) options.iterate_upper_bound = &end;
@@ -194,6 +193,7 @@ Applied Database::Open(StoredFiles stored) {
   const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
   db_.reset(db);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
+  bridge_->NoteOpened();
   lone_rows_->NoteTables(CountTables());
   return ReadApplied();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -41,6 +42,10 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   void DropTable(TableId table);
   void Remove(const std::string& name);
 
+  // Whether RocksDB has finished opening the files.
+  bool opened() const { return opened_; }
+  void NoteOpened() { opened_ = true; }
+
   // Makes all calls fail from now on. The first error counts.
   void Break(const Error& error);
   // Throws that error, if there is one. Also for the loop.
@@ -62,6 +67,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
 
   const size_t part_bytes_;
   const std::shared_ptr<ByteGate> large_reads_;
+  std::atomic<bool> opened_ = false;
   mutable std::mutex mutex_;
   std::optional<Error> failure_;
   std::vector<std::shared_ptr<Call>> calls_;

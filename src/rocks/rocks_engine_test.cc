@@ -427,9 +427,14 @@ TEST_F(RocksTest, ThreadsShareTheCompactionOfTablesThatHavePiledUp) {
   };
   release();
   RunUntil([&] { return store_.compactions_wait && store_.open_writers > 1; });
-  store_.after_change = [] {};
+  // Other threads again then check the new tables, and they too must outlast a failed read.
+  store_.after_change = [&] { store_.failing_read = store_.reads + 2; };
+  const uint64_t read_for_clients = store_.bytes_read[Priority::kRead];
   release();
   loop_.Run(engine->Settle());
+  store_.after_change = [] {};
+  store_.failing_read = 0;
+  EXPECT_EQ(store_.bytes_read[Priority::kRead], read_for_clients);
   EXPECT_EQ(store_.bytes_written[Priority::kRead], 0U);
   ExpectExact(early);
   ExpectExact(engine->TakeSnapshot());

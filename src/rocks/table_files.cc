@@ -18,7 +18,9 @@ constexpr Duration kFirstRetry = 10ms;
 constexpr Duration kLastRetry = 60s;
 constexpr size_t kMaxPrefetchBytes = 2 * kMiB;
 
-Priority PriorityOfThread() {
+Priority PriorityOfThread(const FileBridge& bridge) {
+  // Those threads open tables side by side: at first for a takeover, and then for compactions.
+  if (thread_role == ThreadRole::kUnnamed && bridge.opened()) return Priority::kCompaction;
   if (thread_role == ThreadRole::kCompactor) return Priority::kCompaction;
   return thread_role == ThreadRole::kFlusher ? Priority::kFlush : Priority::kRead;
 }
@@ -45,7 +47,7 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
 
  private:
   Bytes ReadPatiently(uint64_t offset, size_t size) const {
-    const Priority priority = PriorityOfThread();
+    const Priority priority = PriorityOfThread(*bridge_);
     for (Duration pause = kFirstRetry;; pause *= 2) {
       try {
         Bytes bytes = bridge_->Read(name_, offset, size, priority);
@@ -108,7 +110,9 @@ class TableWriter final : public rocksdb::FSWritableFile {
   uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
 
  private:
-  void SendPart() { bridge_->AddToTable(id_, std::exchange(part_, {}), PriorityOfThread()); }
+  void SendPart() {
+    bridge_->AddToTable(id_, std::exchange(part_, {}), PriorityOfThread(*bridge_));
+  }
 
   const std::shared_ptr<FileBridge> bridge_;
   const std::string name_;

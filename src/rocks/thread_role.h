@@ -7,9 +7,18 @@ namespace harbor {
 
 // What the thread that calls the file system is doing. RocksDB does not say.
 // A cache prober's reads fail at once, and so do a prefetcher's large ones.
-enum class ThreadRole { kReader, kCacheProber, kPrefetcher, kOpener, kFlusher, kCompactor };
+// The threads that RocksDB starts for a moment are unnamed, since no call tells us of them.
+enum class ThreadRole {
+  kUnnamed,
+  kReader,
+  kCacheProber,
+  kPrefetcher,
+  kOpener,
+  kFlusher,
+  kCompactor
+};
 
-inline thread_local ThreadRole thread_role = ThreadRole::kReader;
+inline thread_local ThreadRole thread_role = ThreadRole::kUnnamed;
 
 // How many reads of tables have failed on this thread. RocksDB 7.8 loses some of these errors: a
 // scan among range deletes can skip the table and report success.
