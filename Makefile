@@ -57,7 +57,6 @@ tests/clients/node_modules: tests/clients/package-lock.json | test-packages
 
 build-packages:
 	@tools/install-packages tools/packages/build.txt
-	@[ "$$(uname -m)" != x86_64 ] || tools/install-packages tools/packages/build-x86_64.txt
 
 test-packages lint-packages: %-packages: | build-packages
 	@tools/install-packages tools/packages/$*.txt

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "system/fast_cipher.h"
 #include "system/file_stamp.h"
 #include "system/openssl.h"
 
@@ -105,10 +104,9 @@ struct TlsCredentials::Loaded {
          files.certificate.string(), files.authority.string(), problem);
   }
 
-  Context NewContext(int lowest_version, const char* properties) const {
-    SSL_CTX* context = SSL_CTX_new_ex(nullptr, properties, TLS_method());
-    RequireOpenSsl(context != nullptr, "set up TLS");
-    auto made = std::make_shared<ssl::context>(context);
+  Context NewContext(int lowest_version) const {
+    auto made = std::make_shared<ssl::context>(ssl::context::tls);
+    SSL_CTX* context = made->native_handle();
     RequireOpenSsl(SSL_CTX_use_certificate(context, chain.front().get()) &&
                        SSL_CTX_use_PrivateKey(context, key.get()),
                    "use the certificate");
@@ -127,7 +125,7 @@ struct TlsCredentials::Loaded {
   }
 
   Context NewMutualContext() const {
-    Context made = NewContext(TLS1_3_VERSION, PreferFastCipher());
+    Context made = NewContext(TLS1_3_VERSION);
     SSL_CTX* context = made->native_handle();
     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -141,7 +139,7 @@ struct TlsCredentials::Loaded {
   }
 
   Context NewServerContext() const {
-    Context made = NewContext(TLS1_2_VERSION, kAvoidFastCipher);
+    Context made = NewContext(TLS1_2_VERSION);
     SSL_CTX_set_cipher_list(made->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
     return made;
   }
