@@ -21,8 +21,11 @@ class Member:
         self._process = process
         self._tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")
         self._tls.load_cert_chain(site.tls_dir / "admin.crt", site.tls_dir / "admin.key")
+        self._log = site.dir / f"{process['name']}.log"
+        self._earlier_text = ""
 
     def start(self, *options):
+        self._earlier_text = self._log.read_text() if self._log.exists() else ""
         self._site.start(self._process, options=options)
 
     def kill(self):
@@ -36,7 +39,8 @@ class Member:
         return self._site.running[self._process["name"]].poll() is None
 
     def said(self, words):
-        return words in (self._site.dir / f"{self._process['name']}.log").read_text()
+        """Since its last start."""
+        return words in self._log.read_text().removeprefix(self._earlier_text)
 
     def has_data(self):
         return (self._site.dir / self._process["data_dir"] / "member/wal").exists()
