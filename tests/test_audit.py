@@ -173,6 +173,11 @@ def test_a_consistent_promotion_may_drop_claimed_writes_but_keeps_one_moment():
     record = story() | {"claim": ev.Claim("primary", 13, 13.1, "WAIT", "a3")}
     record["stall 17"] = replace(record["stall 17"], watermark=5)
     assert set(words(record).values()) == {"ok"}
+    # DR's first write takes the position of one that it had shown, and has dropped.
+    record["shown"] = read("dr", 18, 5, "a1 a2 a3")
+    record["new page"] = page("dr", 22, ["a1", "b1", "b2", "a2", "a4"])
+    assert set(words(record).values()) == {"ok"}
+    assert words(record | {"new": read("dr", 23, 5, "a1 a2")})["prefix"] == "VIOLATED"
     for wrong_export in ([], ["a3", "a3"], ["a2", "a3"]):
         assert words(record, wrong_export)["promotion"] == "VIOLATED"
     record["b3"] = write("primary", 13, "b3", "b2", 3)

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from .events import WAIT_AFTER_READ, Claim, Read, Watermark, Write
+from .events import WAIT_AFTER_READ, Claim, Event, Read, Watermark, Write
 from .history import History
 
 # One observation: whether the promise held, and the evidence.
@@ -45,24 +45,45 @@ def settle(history: History, debts: Iterable[Debt]) -> Iterator[Finding]:
                 yield history.includes(read.head, owed), ("must include", owed, read)
 
 
+@dataclass(frozen=True)
+class Branch:
+    """A lane's writes on one site: those that a promotion dropped, or the rest."""
+
+    log: int
+    lane: str
+    site: str
+    dropped: bool
+
+
 class LogIndex:
     """Our writes by log position, as far as either site's log was read."""
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._lanes: dict[tuple[int, str, bool], list[tuple[int, str]]] = defaultdict(list)
+        self._lanes: dict[Branch, list[tuple[int, str]]] = defaultdict(list)
         for write_id, position in sorted(history.positions.items(), key=lambda pair: pair[1]):
             if write := history.writes.get(write_id):
-                group = history.run.logs[write.lane], write.lane, history.dropped(write_id)
-                self._lanes[group].append((position, write_id))
+                log = history.run.logs[write.lane]
+                branch = Branch(log, write.lane, write.site, history.dropped(write_id))
+                self._lanes[branch].append((position, write_id))
 
-    def through(self, log: int, position: int, time: float) -> Iterator[str]:
-        """Each lane's newest write at or below a position that was named at this time."""
-        for (its_log, _, dropped), writes in self._lanes.items():
-            # After a promotion, the positions of dropped writes are used again.
-            if its_log == log and not (dropped and time > self._history.promoted_at):
+    def through(self, log: int, position: int, named: Event) -> Iterator[str]:
+        """Each lane's newest write at or below a position that this answer named."""
+        for branch, writes in self._lanes.items():
+            if branch.log == log and self._may_mean(named, branch):
                 if at := bisect.bisect_right(writes, position, key=lambda pair: pair[0]):
                     yield writes[at - 1][1]
+
+    def _may_mean(self, named: Event, branch: Branch) -> bool:
+        """After a promotion, the positions of dropped writes are used again."""
+        history = self._history
+        if branch.dropped:
+            return named.end <= history.promoted_at
+        if history.consistent and branch.site == history.standby:
+            # These even take positions that had been named already.
+            _, first = self._lanes[branch][0]
+            return named.site == history.standby and history.writes[first].start < named.end
+        return True
 
 
 def claimed(history: History, commands: tuple[str, ...]) -> Iterator[Debt]:
@@ -74,7 +95,7 @@ def claimed(history: History, commands: tuple[str, ...]) -> Iterator[Debt]:
 def below_watermarks(history: History) -> Iterator[Debt]:
     index = LogIndex(history)
     for mark in history.all(Watermark):
-        for write_id in index.through(mark.log, mark.watermark, mark.end):
+        for write_id in index.through(mark.log, mark.watermark, mark):
             yield Debt(history.peer_of(mark.site), mark.end, write_id)
 
 
@@ -104,13 +125,13 @@ def prefix(history: History) -> Iterator[Finding]:
         log = history.run.logs[read.lane]
         for write_id, value in read.items.items():
             yield bool(value) == history.includes(read.head, write_id), (write_id, read)
-        for write_id in index.through(log, read.position, read.end):
+        for write_id in index.through(log, read.position, read):
             if history.writes[write_id].lane == read.lane:
                 yield history.includes(read.head, write_id), ("must include", write_id, read)
         shown = max(read.position, history.positions.get(read.head, 0))
         if not read.final:
             debts += [Debt(read.site, read.end, write_id)
-                      for write_id in index.through(log, shown, read.end)]
+                      for write_id in index.through(log, shown, read)]
     yield from settle(history, debts)
 
 
