@@ -8,7 +8,6 @@
 #include "blocks/disk_space.h"
 #include "blocks/journal.h"
 #include "blocks/resting_tables.h"
-#include "runtime/buffer_pool.h"
 
 namespace harbor {
 namespace {
@@ -246,7 +245,8 @@ class Store final : public BlockStore {
     const bool resting = copy == nullptr;
     const size_t cost = resting ? LikelyBytes(request.ranges) : Clip(request.ranges, copy->stored);
     // The loop will free it, and has pages to reuse. A disk thread would fault in new ones.
-    Bytes room = TakeBuffer(std::min(cost, kMaxMessageBytes));
+    Bytes room;
+    room.reserve(std::min(cost, kMaxMessageBytes));
     auto read = [files = files_, id, resting, ranges = std::move(request.ranges),
                  room = std::move(room)]() mutable {
       const auto file = files->disk().Open(PathOf(id), false);

@@ -4,15 +4,13 @@ namespace harbor {
 
 Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
   Joined joined{std::move(room)};
-  size_t filled = 0;
   for (const ByteRange& range : ranges) {
-    joined.bytes.resize(std::max(joined.bytes.size(), filled + range.size));
-    const size_t size = file.ReadInto({&joined.bytes[filled], range.size}, range.offset);
-    filled += size;
+    const size_t before = joined.bytes.size();
+    file.ReadOnto(joined.bytes, range.offset, range.size);
+    const size_t size = joined.bytes.size() - before;
     if (size == range.size) continue;
     joined.early_end = std::min(range.offset + size, joined.early_end.value_or(UINT64_MAX));
   }
-  joined.bytes.resize(filled);
   return joined;
 }
 

@@ -105,22 +105,6 @@ void Recipe::Run(std::span<const char* const> in, std::span<char* const> out, si
   }
 }
 
-void Recipe::Add(size_t input, const char* in, std::span<char* const> out, size_t size) const {
-  std::array<uint8_t*, kMaxWidth> targets;
-  for (const Pass& pass : passes_) {
-    const auto used = std::ranges::find(pass.inputs, input);
-    if (used == pass.inputs.end()) continue;
-    for (size_t i = 0; i < pass.outputs.size(); ++i) {
-      targets[i] = reinterpret_cast<uint8_t*>(out[pass.outputs[i]]);
-    }
-    ec_encode_data_update(static_cast<int>(size), static_cast<int>(pass.inputs.size()),
-                          static_cast<int>(pass.outputs.size()),
-                          static_cast<int>(used - pass.inputs.begin()),
-                          const_cast<uint8_t*>(pass.tables.data()),
-                          reinterpret_cast<uint8_t*>(const_cast<char*>(in)), targets.data());
-  }
-}
-
 void Recipe::RunPadded(std::span<const char* const> in, std::span<char* const> out,
                        size_t size) const {
   Bytes scratch((in.size() + out.size()) * kVectorBytes, '\0');

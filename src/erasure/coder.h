@@ -45,8 +45,6 @@ class Recipe {
   const std::vector<Part>& inputs() const { return inputs_; }
   // One buffer of `size` bytes for each input, and one for each output.
   void Run(std::span<const char* const> in, std::span<char* const> out, size_t size) const;
-  // Adds the share of one input, by its index, to outputs that began as zeros.
-  void Add(size_t input, const char* in, std::span<char* const> out, size_t size) const;
 
  private:
   // Outputs that are computed in one pass over their inputs.

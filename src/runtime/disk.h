@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/types.h"
@@ -12,11 +11,11 @@ namespace harbor {
 class File {
  public:
   virtual ~File() = default;
-  // Returns how many bytes it read, which is short only at the end of the file.
-  virtual size_t ReadInto(std::span<char> out, uint64_t offset) = 0;
+  // Appends to `out`. Short only at the end of the file.
+  virtual void ReadOnto(Bytes& out, uint64_t offset, size_t size) = 0;
   Bytes Read(uint64_t offset, size_t size) {
-    Bytes bytes(size, '\0');
-    bytes.resize(ReadInto(bytes, offset));
+    Bytes bytes;
+    ReadOnto(bytes, offset, size);
     return bytes;
   }
   virtual uint64_t Size() = 0;

@@ -35,10 +35,9 @@ class Drive::OpenFile final : public File {
   OpenFile(Drive& drive, SimLoop& loop, std::shared_ptr<Inode> inode)
       : drive_(drive), loop_(loop), inode_(std::move(inode)) {}
 
-  size_t ReadInto(std::span<char> out, uint64_t offset) override {
+  void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
     drive_.Admit(loop_);
-    if (offset >= inode_->current.size()) return 0;
-    return inode_->current.copy(out.data(), out.size(), offset);
+    if (offset < inode_->current.size()) out.append(inode_->current, offset, size);
   }
 
   uint64_t Size() override { return inode_->current.size(); }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/buffer_pool.h"
 #include "stream/holder_read.h"
 
 namespace harbor {
@@ -10,6 +9,15 @@ namespace {
 
 // Less than this is decoded on the loop, where it takes no longer than a change of thread.
 constexpr size_t kInlineDecodeBytes = 512 * kKiB;
+
+std::vector<std::span<const Part>> ByBlock(std::span<const Part> parts) {
+  std::vector<std::span<const Part>> blocks;
+  while (!parts.empty()) {
+    blocks.push_back(parts.first(std::ranges::count(parts, parts[0].block, &Part::block)));
+    parts = parts.subspan(blocks.back().size());
+  }
+  return blocks;
+}
 
 }  // namespace
 
@@ -75,24 +83,15 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   Fetched fetched;
   std::string problem;
   Gather<Fetched> reads;
-  // A rebuild decodes each part as it comes, and so need not hold them all. If its plan changes it
-  // must ask for them again, and then keeps them.
-  std::optional<CellDecoder> early;
-  if (const auto first = intake_ ? Plan(wanted, standing) : nullptr) {
-    if (first->inputs() != wanted.parts) early.emplace(layout_, wanted, first);
-  }
 
   while (const auto recipe = Plan(wanted, standing)) {
-    if (early && early->recipe().inputs() != recipe->inputs()) early.reset();
-    if (early) Absorb(fetched, *early);
     Cells to_ask{{}, wanted.first_row, wanted.rows};
     bool complete = true;
     for (const Part part : recipe->inputs()) {
-      if (early ? early->Has(part) : fetched.contains(part)) continue;
+      if (fetched.contains(part)) continue;
       complete = false;
       if (awaited.emplace(part, Now()).second) to_ask.parts.push_back(part);
     }
-    if (complete && early) co_return co_await Finish(wanted, std::move(*early), {});
     if (complete) co_return co_await Compute(wanted, recipe, std::move(fetched));
     Ask(to_ask, awaited, reads);
 
@@ -185,40 +184,16 @@ Task<CellReader::Fetched> CellReader::Fetch(Cells cells, Instant* asked) {
 Task<std::vector<Bytes>> CellReader::Compute(const Cells& wanted,
                                              std::shared_ptr<const Recipe> recipe,
                                              Fetched fetched) {
-  if (recipe->inputs() != wanted.parts) {
-    co_return co_await Finish(wanted, CellDecoder(layout_, wanted, recipe), std::move(fetched));
-  }
-  std::vector<Bytes> bytes = Join(wanted, wanted.rows * layout_.cell_bytes(), fetched);
-  CheckWholeCopies(wanted, bytes);
-  co_return bytes;
-}
-
-void CellReader::Absorb(Fetched& fetched, CellDecoder& decoder) {
-  for (const auto& [part, place] : fetched) {
-    decoder.Add(part, place.reply->data() + place.at);
-    if (place.reply.use_count() == 1) RecycleBuffer(std::move(*place.reply));
-  }
-  fetched.clear();
-}
-
-// `inputs` is empty if the decoder has them already.
-Task<std::vector<Bytes>> CellReader::Finish(const Cells& wanted, CellDecoder decoder,
-                                            Fetched inputs) {
-  const size_t work = decoder.recipe().inputs().size() * wanted.rows * layout_.cell_bytes();
-  auto decode = [decoder = std::move(decoder), inputs = std::move(inputs)]() mutable {
-    if (!inputs.empty()) {
-      std::vector<const char*> in;
-      for (const Part part : decoder.recipe().inputs()) {
-        in.push_back(inputs.at(part).reply->data() + inputs.at(part).at);
-      }
-      decoder.AddAll(in);
-    }
-    return decoder.Finish();
-  };
+  const size_t part_bytes = wanted.rows * layout_.cell_bytes();
   std::vector<Bytes> bytes;
-  if (work <= kInlineDecodeBytes) {
-    bytes = decode();
+  if (recipe->inputs() == wanted.parts) {
+    bytes = Join(wanted, part_bytes, fetched);
+  } else if (recipe->inputs().size() * part_bytes <= kInlineDecodeBytes) {
+    bytes = Decode(layout_, wanted, *recipe, fetched);
   } else {
+    auto decode = [layout = layout_, wanted, recipe, fetched = std::move(fetched)] {
+      return Decode(layout, wanted, *recipe, fetched);
+    };
     bytes = co_await Blocking(std::move(decode));
   }
   CheckWholeCopies(wanted, bytes);
@@ -246,6 +221,34 @@ std::vector<Bytes> CellReader::Join(const Cells& wanted, size_t part_bytes,
     }
   }
   return blocks;
+}
+
+// Throws kCorrupt if the result fails the writer's checksums.
+std::vector<Bytes> CellReader::Decode(const TableLayout& layout, const Cells& wanted,
+                                      const Recipe& recipe, const Fetched& fetched) {
+  const size_t size = wanted.rows * layout.cell_bytes();
+  std::vector<const char*> in;
+  for (const Part part : recipe.inputs()) {
+    const Place& place = fetched.at(part);
+    in.push_back(place.reply->data() + place.at);
+  }
+  std::vector<Bytes> decoded;
+  decoded.reserve(wanted.parts.size());
+  std::vector<char*> out;
+  for (const std::span<const Part> parts : ByBlock(wanted.parts)) {
+    Bytes& bytes = decoded.emplace_back(parts.size() * size, '\0');
+    for (size_t i = 0; i < parts.size(); ++i) {
+      out.push_back(&bytes[i * size]);
+    }
+  }
+  recipe.Run(in, out, size);
+  for (size_t i = 0; i < out.size(); ++i) {
+    const Part part = wanted.parts[i];
+    if (!layout.Finish(part.block, layout.OffsetOf(part, wanted.first_row), {out[i], size})) {
+      Fail(Fault::kCorrupt, "a decoded cell fails its writer's checksum");
+    }
+  }
+  return decoded;
 }
 
 void CellReader::CheckWholeCopies(const Cells& wanted, std::span<const Bytes> bytes) const {

@@ -1,9 +1,15 @@
 #pragma once
 
-#include "stream/cell_decoder.h"
 #include "stream/extent_reader.h"
 
 namespace harbor {
+
+// The same rows of some parts of a table extent. The parts are in order.
+struct Cells {
+  std::vector<Part> parts;
+  size_t first_row = 0;
+  size_t rows = 0;
+};
 
 // Fetches cells of one table extent from their holders, or else decodes them from others.
 class CellReader {
@@ -38,8 +44,8 @@ class CellReader {
   Task<std::vector<Bytes>> Compute(const Cells& wanted, std::shared_ptr<const Recipe> recipe,
                                    Fetched fetched);
   static std::vector<Bytes> Join(const Cells& wanted, size_t part_bytes, const Fetched& fetched);
-  static void Absorb(Fetched& fetched, CellDecoder& decoder);
-  Task<std::vector<Bytes>> Finish(const Cells& wanted, CellDecoder decoder, Fetched inputs);
+  static std::vector<Bytes> Decode(const TableLayout& layout, const Cells& wanted,
+                                   const Recipe& recipe, const Fetched& fetched);
   void CheckWholeCopies(const Cells& wanted, std::span<const Bytes> bytes) const;
 
   Cluster& cluster_;

@@ -4,8 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "runtime/buffer_pool.h"
-
 namespace harbor {
 namespace {
 
@@ -91,7 +89,6 @@ void FrameWriter::AppendFrame(Queue& queue, Bytes& out, size_t room) {
   queue.sent += part.size();
   if (queue.sent < message.body.size()) return;
   bytes_ -= MemoryOf(message);
-  RecycleBuffer(std::move(queue.messages.front().body));
   queue.messages.pop_front();
   queue.sent = 0;
 }
@@ -146,7 +143,7 @@ void FrameReader::BeginFrame() {
   } else {
     RequireFormat(!unfinished);
     unfinished = {{frame_.kind, frame_.priority, frame_.fault, frame_.call}, frame_.body_bytes};
-    unfinished->message.body = TakeRoom(frame_.body_bytes);
+    unfinished->message.body.reserve(frame_.body_bytes);
   }
   method_end_ = unfinished->message.method.size() + frame_.method_bytes;
   body_end_ = unfinished->message.body.size() + frame_.part_bytes;

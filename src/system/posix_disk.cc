@@ -38,15 +38,17 @@ class PosixFile final : public File {
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override { close(descriptor_); }
 
-  size_t ReadInto(std::span<char> out, uint64_t offset) override {
+  void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
+    const size_t start = out.size();
+    out.resize(start + size);
     size_t done = 0;
-    while (done < out.size()) {
-      const ssize_t count = pread(descriptor_, &out[done], out.size() - done, offset + done);
+    while (done < size) {
+      const ssize_t count = pread(descriptor_, &out[start + done], size - done, offset + done);
       if (count == 0) break;
       if (count < 0 && errno != EINTR) FailOn("read", path_);
       if (count > 0) done += count;
     }
-    return done;
+    out.resize(start + done);
   }
 
   uint64_t Size() override {
