@@ -37,10 +37,10 @@ struct Asked {
   uint64_t largest = 0;
 };
 
-Asked RebuildWithTransit(Code code, Duration transit, bool busy) {
+Asked RebuildWithTransit(Code code, Duration transit, bool busy, size_t log_bytes = 4 * kMiB) {
   RepairRig rig(code, code.width() + 1, {.floor_bytes_per_second = kGiB});
   if (busy) rig.KeepBusy();
-  FillAndLoseOne(rig, 3, code.k * 2'000'000, 4 * kMiB);
+  FillAndLoseOne(rig, 3, code.k * 2'000'000, log_bytes);
   std::deque<std::pair<Duration, uint64_t>> on_the_way;
   uint64_t bytes = 0;
   Asked most;
@@ -71,6 +71,12 @@ TEST(Intake, AnIdleWorkerAwaitsMoreWhilePiecesArePrompt) {
   const Asked asked = RebuildWithTransit(kWide, 10ms, /*busy=*/false);
   EXPECT_GT(asked.at_once, ByteWindow::kMostBytes / 2);
   EXPECT_LE(asked.at_once, ByteWindow::kMostBytes);
+}
+
+TEST(Intake, AnIdleWorkerAsksAHelperForTwoPartsInOneCall) {
+  const Asked asked = RebuildWithTransit(kWide, 10ms, /*busy=*/false, /*log_bytes=*/0);
+  EXPECT_GT(asked.largest, 3 * ByteWindow::kPieceBytes / 2);
+  EXPECT_LE(asked.largest, ByteWindow::kLeastBytes);
 }
 
 TEST(Intake, ABusyWorkerAwaitsFewBytesInSmallPiecesHoweverPrompt) {

@@ -37,7 +37,7 @@ Instant ByteWindow::RoomAt(size_t bytes) const {
 void ByteWindow::Remove(std::list<Piece>::iterator piece) {
   const size_t step = piece->bytes / kStepDivisor;
   // Only a full window tells whether a wider one would do.
-  const bool full = RoomAt(kPieceBytes) > Now();
+  const bool full = RoomAt(std::max(piece->bytes, kPieceBytes)) > Now();
   if (Now() - piece->admitted > kPrompt) {
     width_ = std::max(width_ - step, kLeastBytes);
   } else if (full && !busy_()) {

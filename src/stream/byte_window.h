@@ -48,12 +48,15 @@ class ByteWindow {
   // First come, first served. Hold the result until the piece has arrived.
   Task<Permit> Admit(size_t bytes);
   // Whatever is sent on a path waits behind a piece, so a busy node asks for small ones, though
-  // each costs a call and a disk read.
-  size_t read_bytes() const { return busy_() ? kPieceBytes / 4 : kPieceBytes; }
+  // each costs a call and a disk read. An idle one saves CPU with large ones.
+  size_t read_bytes() const { return busy_() ? kPieceBytes / 4 : kIdleParts * kPieceBytes; }
+  size_t parts_per_read() const { return busy_() ? 1 : kIdleParts; }
   // Whether some pieces are waiting their turn.
   bool has_line() const { return line_.locked(); }
 
  private:
+  static constexpr size_t kIdleParts = 2;
+
   // When `bytes` more will fit, if no piece arrives first.
   Instant RoomAt(size_t bytes) const;
   void Remove(std::list<Piece>::iterator piece);

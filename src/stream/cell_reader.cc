@@ -90,7 +90,7 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
     for (const Part part : recipe->inputs()) {
       if (fetched.contains(part)) continue;
       complete = false;
-      if (awaited.emplace(part, Now()).second) to_ask.parts.push_back(part);
+      if (awaited.emplace(part, kNever).second) to_ask.parts.push_back(part);
     }
     if (complete) co_return co_await Compute(wanted, recipe, std::move(fetched));
     Ask(to_ask, awaited, reads);
@@ -113,14 +113,18 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   FailUnreadable(extent_, problem);
 }
 
-// A reader asks each holder once. A rebuild asks for part after part, of each holder in turn.
+// A reader asks each holder once. A rebuild asks each in turn, for a part or two.
 void CellReader::Ask(const Cells& cells, Awaited& awaited, Gather<Fetched>& reads) {
+  const size_t parts_per_call = intake_ ? intake_->window().parts_per_read() : kPiggybackParts;
   std::map<std::pair<size_t, size_t>, std::vector<Part>> calls;
-  for (const Part part : cells.parts) {
-    calls[{intake_ ? part.number : 0, part.block}].push_back(part);
+  for (const std::span<const Part> parts : ByBlock(cells.parts)) {
+    for (size_t i = 0; i < parts.size(); ++i) {
+      calls[{i / parts_per_call, parts[i].block}].push_back(parts[i]);
+    }
   }
   for (auto& [order, parts] : calls) {
     Instant* asked = &awaited.at(parts[0]);
+    *asked = Now();
     reads.Add(order.second, Fetch({std::move(parts), cells.first_row, cells.rows}, asked));
   }
 }
@@ -168,7 +172,7 @@ Task<CellReader::Fetched> CellReader::Fetch(Cells cells, Instant* asked) {
   for (const Part part : cells.parts) {
     ranges.push_back({layout_.OffsetOf(part, cells.first_row), size});
   }
-  Task<Bytes> read = intake_ ? intake_->Read(holder, ranges[0], asked)
+  Task<Bytes> read = intake_ ? intake_->Read(holder, ranges, asked)
                              : ReadFromHolder(cluster_, holder, ranges, priority_);
   const auto reply = std::make_shared<Bytes>(co_await read);
   Fetched fetched;

@@ -31,7 +31,8 @@ class CellReader {
     size_t at = 0;
   };
   using Fetched = std::map<Part, Place>;
-  using Awaited = std::map<Part, Instant>;  // Since when, as Intake::Read has it.
+  // Since when, as Intake::Read has it. The first part of a call stands for the others.
+  using Awaited = std::map<Part, Instant>;
 
   Task<std::vector<Bytes>> ReadWithout(const Cells& wanted, std::optional<size_t> banned);
   Task<std::vector<Bytes>> ReadInHalves(const Cells& wanted);

@@ -26,12 +26,17 @@ Duration HedgeDelay(Priority priority, size_t bytes) {
   return base + static_cast<int64_t>(bytes / (16 * kKiB)) * 1ms;
 }
 
-Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,
-                           Priority priority) {
+size_t TotalSize(std::span<const ByteRange> ranges) {
   size_t total = 0;
   for (const ByteRange& range : ranges) {
     total += range.size;
   }
+  return total;
+}
+
+Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,
+                           Priority priority) {
+  const size_t total = TotalSize(ranges);
   // A node that is marked down is still asked, since the view may be stale, but only briefly.
   const Member* member = cluster.view().Find(holder.node);
   const Duration patience = !member || !member->up ? 1s : priority <= Priority::kRead ? 5s : 30s;
@@ -57,7 +62,7 @@ CopySource SourceAt(Cluster& cluster, const Holder& holder, Priority priority) {
 
 CopySource SourceAt(Intake& intake, const Holder& holder) {
   return [&intake, holder](uint64_t offset, size_t size) {
-    return intake.Read(holder, {offset, size});
+    return intake.Read(holder, {{offset, size}});
   };
 }
 

@@ -14,6 +14,8 @@ std::vector<size_t> ByPreference(const Cluster& cluster, const Extent& extent);
 // How long to wait for a holder's bytes before asking others too.
 Duration HedgeDelay(Priority priority, size_t bytes);
 
+size_t TotalSize(std::span<const ByteRange> ranges);
+
 // Reads from one copy, one range after another. Throws kCorrupt if the copy is missing, short or
 // unreadable.
 Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,

@@ -12,24 +12,26 @@ constexpr Duration kSlowFor = 15s;
 
 }  // namespace
 
-Task<Bytes> Intake::Read(Holder holder, ByteRange range, Instant* asked) {
+Task<Bytes> Intake::Read(Holder holder, std::vector<ByteRange> ranges, Instant* asked) {
   const size_t most = window_.read_bytes();
-  if (range.size <= most) co_return co_await ReadPiece(holder, range, asked);
+  const size_t total = TotalSize(ranges);
+  if (total <= most) co_return co_await ReadPiece(holder, std::move(ranges), asked);
   Bytes bytes;
-  bytes.reserve(range.size);
-  while (bytes.size() < range.size) {
-    const size_t size = std::min(most, range.size - bytes.size());
-    bytes += co_await ReadPiece(holder, {range.offset + bytes.size(), size}, asked);
+  bytes.reserve(total);
+  for (const ByteRange& range : ranges) {
+    for (size_t done = 0; done < range.size; done += most) {
+      const ByteRange piece{range.offset + done, std::min(most, range.size - done)};
+      bytes += co_await ReadPiece(holder, {piece}, asked);
+    }
   }
   co_return bytes;
 }
 
-Task<Bytes> Intake::ReadPiece(Holder holder, ByteRange range, Instant* asked) {
+Task<Bytes> Intake::ReadPiece(Holder holder, std::vector<ByteRange> ranges, Instant* asked) {
   if (asked != nullptr) *asked = kNever;
-  const ByteWindow::Permit permit = co_await window_.Admit(range.size);
+  const ByteWindow::Permit permit = co_await window_.Admit(TotalSize(ranges));
   const Instant start = Now();
   if (asked != nullptr) *asked = start;
-  std::vector<ByteRange> ranges = {range};
   Bytes bytes = co_await ReadFromHolder(cluster_, holder, std::move(ranges), Priority::kRepair);
   const Duration time = Now() - start;
   if (time > std::max(kLeastSlowTime, kSlowFactor * usual_time_)) NoteSlow(holder.node);

@@ -16,7 +16,7 @@ class Intake {
 
   // As ReadFromHolder, a piece at a time. Keeps `asked` at the time since which it has waited for
   // the holder: kNever while it waits its turn.
-  Task<Bytes> Read(Holder holder, ByteRange range, Instant* asked = nullptr);
+  Task<Bytes> Read(Holder holder, std::vector<ByteRange> ranges, Instant* asked = nullptr);
   ByteWindow& window() { return window_; }
 
   // So that the next rebuilds need not each wait to find it out. Only the last node is kept, since
@@ -25,7 +25,7 @@ class Intake {
   bool IsSlow(NodeId node) const { return node == slow_node_ && Now() < slow_until_; }
 
  private:
-  Task<Bytes> ReadPiece(Holder holder, ByteRange range, Instant* asked);
+  Task<Bytes> ReadPiece(Holder holder, std::vector<ByteRange> ranges, Instant* asked);
 
   Cluster& cluster_;
   ByteWindow window_;
