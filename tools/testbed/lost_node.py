@@ -22,6 +22,8 @@ HANDOFF_SECONDS = 4  # Losing the node costs lag too, which is not the rebuild's
 LINK_BITS_PER_WRITE = 1000  # Tidewater's 2 Gbit/s for 2 million writes a second.
 DISK_IOPS = 3000
 DISK_MIB_PER_SECOND = 125
+# No lag lowers the budget, and no busy disk caps it. Each worker's window stays.
+UNSTEERED = {"lag_target": "1000h", "floor_rate": "1GiB/s"}
 # A node with terabytes of tables has few of them in its page cache.
 FORGET_CACHE = 'find "$1" -path "*/tables/*" -exec dd if={} iflag=nocache count=0 status=none ";"'
 
@@ -83,8 +85,11 @@ class Trial:
         if steered == self.steered:
             return
         self.steered = steered
-        unsteered_file = re.sub(r"# lag_target = .*", 'lag_target = "1000h"', self.steered_file)
-        self.dr.file.write_text(self.steered_file if steered else unsteered_file)
+        text = self.steered_file
+        for name, value in () if steered else UNSTEERED.items():
+            text, found = re.subn(rf"# {name} = .*", f'{name} = "{value}"', text)
+            assert found == 1, name
+        self.dr.file.write_text(text)
         self.testbed.lose_power(self.dr.hosts)
         self.dr.start(self.dr.hosts)
 
