@@ -23,6 +23,21 @@ a warm one reads in 11, on TLS handshakes. The old owner now has its heir connec
 the worst lag only to 0.5 to 1.1 s: the shipper's own new connection takes three round trips and then TCP's slow start, and a machine that has
 just restarted was often slow on some path. Moving one log at a time was not built, since it would lengthen the time above 250 ms.
 
+In the next full run a restarted primary server cost 0.4 to 0.5 s, though its takeover took 30 ms. The rest was two new connections across
+the link, one after the other. Now both ends connect before the move. A shipper whose sink has gone also has the peer hold its first question
+for up to 150 ms, since an immediate answer named the old owner. On one busy machine, with 6 logs at 30,000 writes a second, in two alternating
+runs of four events each; its link does not delay TCP's own handshake:
+
+| Worst log's lag, ms | Before | After |
+| --- | ---: | ---: |
+| A primary server stops | 146 to 253 | 138 to 191 |
+| It returns | 246 to 296 | 148 to 194 |
+| A DR node stops | 216 to 228 | 172 to 200 |
+| A DR node is killed | 225 to 291 | 223 to 245 |
+
+**Wrong guess:** that handshakes with all 200 nodes keep a new node's loop busy when it inherits. They take 140 ms of CPU, and are over half a
+second before.
+
 **What keeps it from flapping.** An accusation is conditional on the accuser's own record, so a node that is marked
 down has no say. Silence is counted in missed pings, so a node that wakes from a pause accuses nobody. A node disputes
 being down only when it reaches two of three random members, and waits longer each time.

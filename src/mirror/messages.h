@@ -65,7 +65,8 @@ struct BatchReceipt {
   Position last = 0;  // Committed. At least the batch's last entry.
   TermId last_term{};
   int64_t pace_us = 0;  // How far apart the sink would like batches to be.
-  MSGPACK_DEFINE(last, last_term, pace_us);
+  Address heir;         // Where the log is about to move, if it is.
+  MSGPACK_DEFINE(last, last_term, pace_us, heir);
 };
 
 // Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.

@@ -56,6 +56,16 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
   }
 }
 
+Task<> PeerLink::Connect(Address node) {
+  const CallOptions as_a_batch{Priority::kCommit, kLocateTimeout};
+  const auto answer = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
+}
+
+Task<> PeerLink::ConnectToSink(Peer peer, LogId log) {
+  auto sink = co_await Try(Find(std::move(peer), {log}));
+  if (sink.ok() && !sink->owner.empty()) co_await Connect(sink->owner);
+}
+
 void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location) {
   if (location.id == own.id) Fail(Fault::kRefused, "peer {} is this cluster itself", peer.name);
   if (location.name != peer.name) {

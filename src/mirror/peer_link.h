@@ -19,6 +19,10 @@ class PeerLink {
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
   Task<Location> Find(Peer peer, Locate request);
+  // These make the connections that shipping will need, which takes several round trips. A failure
+  // is left for the shipper to find.
+  Task<> Connect(Address node);
+  Task<> ConnectToSink(Peer peer, LogId log);
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
 

@@ -18,6 +18,8 @@ constexpr Duration kMostPatience = 64s;
 constexpr Duration kStallCheckInterval = 250ms;
 // Between probes of a sink that needs nothing from here.
 constexpr Duration kProbeInterval = 100ms;
+// For a sink that has gone to get an heir. Asking sooner would name the old one, and waste a trip.
+constexpr Duration kMoveWait = 150ms;
 // A seed's pieces grow only while they are quick, since one that times out crosses the link twice.
 constexpr size_t kLeastPieceBytes = 64 * kKiB;
 constexpr Duration kQuickPiece = 3s;
@@ -60,7 +62,8 @@ Task<> Shipper::Run() {
     }
     // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
     locate.past = sink_ ? sink_->epoch : Epoch{};
-    locate.wait_ms = sink_ ? pause / 1ms : 0;
+    const bool sink_left = ended.Is(Fault::kNotOwner) || ended.Is(Fault::kUnreachable);
+    locate.wait_ms = sink_ ? std::max(pause, sink_left ? kMoveWait : Duration{}) / 1ms : 0;
     if (!std::exchange(sink_, std::nullopt)) co_await Sleep(pause);
     // A sink that is changing hands is back soon; one that refuses needs an operator.
     pause = std::min<Duration>(pause * 3 / 2 + 10ms, ended.Is(Fault::kRefused) ? 500ms : 200ms);
@@ -293,6 +296,9 @@ Task<> Shipper::CollectReceipts() {
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     progress_at_ = Now();
     window_changed_.Notify();
+    if (std::exchange(heir_, receipt.heir) != receipt.heir && !heir_.empty()) {
+      scope_.Spawn(link_.Connect(heir_));
+    }
   }
 }
 

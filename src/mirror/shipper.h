@@ -62,6 +62,7 @@ class Shipper {
 
   // Of the present conversation with the sink.
   std::optional<Location> sink_;
+  Address heir_;
   Route route_;
   Filter filter_;
   Position ready_at_ = 0;  // A seeded sink claims nothing before this.

@@ -166,7 +166,7 @@ Task<> Sink::Run() {
     const Position last = partition_.log.last();
     const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
     for (auto& receipt : group.receipts) {
-      receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count()});
+      receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_});
     }
     answered_ = admitted_through;
     answers_.Notify();

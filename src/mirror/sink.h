@@ -13,6 +13,8 @@ class Sink {
 
   Future<SinkState> Answer(Probe probe);
   Future<BatchReceipt> Take(Batch batch);
+  // Later receipts name it, so that the source connects to it while this sink still serves.
+  void NameHeir(Address link_address) { heir_ = std::move(link_address); }
   Future<Empty> Take(SeedRows rows);
 
   // The lag that a source reported a moment ago, or 0.
@@ -62,6 +64,7 @@ class Sink {
   uint64_t answered_ = 0;
   Signal work_;
   Signal answers_;
+  Address heir_;
   Scope scope_;
 };
 

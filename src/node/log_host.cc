@@ -13,6 +13,8 @@ constexpr Duration kSettleTime = 1s;
 constexpr size_t kMaxOpening = 16;
 constexpr Duration kHandOverWait = 3s;
 constexpr Duration kPrepareWait = 1s;
+// For a source to hear of the heir and connect to it, which takes three round trips.
+constexpr Duration kSourceNotice = 200ms;
 
 // Changes when a node comes, goes or restarts.
 uint64_t FingerprintOfMembers(const View& view) {
@@ -182,14 +184,29 @@ Task<> LogHost::HandOver(Held& held) {
   }
   if (!held.open) co_return;
   Partition& partition = held.open->partition;
+  const Member* heir = view().Find(held.heir);
+  const bool has_source = heir != nullptr && partition.state().settings.role == Role::kStandby;
+  if (has_source) held.open->mirror.sink().NameHeir(heir->link_address);
+  const Instant source_ready = Now() + (has_source ? kSourceNotice : Duration{});
   // With little left to replay, the heir serves sooner.
   if (partition.tenure.writable && partition.log.BytesAfter(partition.applier.flushed()) > kMiB) {
     const auto flushed = co_await Try(FirstOf(partition.applier.Flush(), Pause(kHandOverWait)));
   }
   // A new node has no connections yet, and would spend most of its takeover on handshakes.
-  const PrepareToInherit request{HoldersToRecover(partition)};
+  const PrepareToInherit request{partition.id(), HoldersToRecover(partition)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
+  co_await SleepUntil(source_ready);
   co_await FirstOf(partition.Quiesce(), Pause(kHandOverWait));
+}
+
+Task<> LogHost::ConnectToSinks(LogId log) {
+  const Instant give_up = Now() + kPrepareWait / 2;
+  Gather<> peers;
+  for (const Peer& peer : view().settings.peers) {
+    peers.Add(0, links_.try_emplace(peer.name, cluster_).first->second.ConnectToSink(peer, log));
+  }
+  while (co_await peers.Next(give_up)) {
+  }
 }
 
 std::shared_ptr<ServedLog> LogHost::Find(LogId log) {

@@ -33,6 +33,9 @@ class LogHost final : public LogRouter {
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
 
+  // Ahead of inheriting the log. Returns soon even if a peer is silent.
+  Task<> ConnectToSinks(LogId log);
+
   size_t log_count() const { return held_.size(); }
   std::vector<LogStatus> Status() const;
   Duration active_lag() const;

@@ -24,7 +24,7 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
                      .others = SomeLinkAddresses(view, cluster.self())};
 }
 
-Task<Empty> OnPrepareToInherit(Cluster& cluster, PrepareToInherit request) {
+Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit request) {
   Gather<uint32_t> pings;
   const auto connect = [&](std::span<const NodeId> nodes, Priority priority) {
     for (const NodeId node : nodes) {
@@ -37,6 +37,7 @@ Task<Empty> OnPrepareToInherit(Cluster& cluster, PrepareToInherit request) {
   const std::vector<NodeId> nearest = PlaceNearSelf(cluster);
   connect(nearest, Priority::kCommit);
   connect(PlaceNearSelf(cluster, nearest), Priority::kCommit);
+  co_await host.ConnectToSinks(request.log);
   while (co_await pings.Next()) {
   }
   co_return {};
@@ -137,8 +138,8 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
-  server.Handle<PrepareToInherit>([&cluster](PrepareToInherit request) {
-    return OnPrepareToInherit(cluster, std::move(request));
+  server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
+    return OnPrepareToInherit(cluster, host, std::move(request));
   });
   server.Handle<Probe>([&host](Probe request) { return OnProbe(host, std::move(request)); });
   server.Handle<Batch>([&host](Batch request) { return ToSink(host, std::move(request)); });

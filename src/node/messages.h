@@ -51,13 +51,14 @@ struct GetNodeStatus {
   MSGPACK_DEFINE();
 };
 
-// Has a log's heir connect to the nodes that its takeover will need, while the owner still serves.
+// Has a log's heir connect to the nodes that it will need, while the owner still serves.
 struct PrepareToInherit {
   static constexpr std::string_view kMethod = "node.prepare";
   using Reply = Empty;
 
+  LogId log{};
   std::vector<NodeId> holders;
-  MSGPACK_DEFINE(holders);
+  MSGPACK_DEFINE(log, holders);
 };
 
 // Flushes the log's state, trims all that no peer needs, and waits until the space is free.

@@ -277,6 +277,31 @@ TEST(Takeover, AnHeirReachesEveryHolderWhileTheOwnerStillServes) {
   scenario.Finish();
 }
 
+TEST(Takeover, TheLinkToOrFromAnHeirIsUsedWhileTheOwnerStillServes) {
+  for (const std::string name : {"primary", "dr"}) {
+    Scenario scenario;
+    Site& site = scenario.site(name);
+    scenario.AwaitWatermark(scenario.Write());
+    Node& owner = scenario.Owner(site);
+    std::set<std::pair<std::string, std::string>> used;
+    scenario.intercept = [&](const Message& message) {
+      if (CrossesLink(message) && owner.Find(kLog))
+        used.emplace(message.from.name, message.to.name);
+      return Fate{};
+    };
+    site.SetDuty(owner, Duty::kDraining);
+    while (owner.Find(kLog)) {
+      scenario.Write();
+    }
+    scenario.Await("an heir", [&] { return site.Owner(kLog) && site.Owner(kLog) != &owner; });
+    const Node& source = scenario.Owner(scenario.primary());
+    const Node& sink = scenario.Owner(scenario.dr());
+    EXPECT_TRUE(used.contains({source.name(), sink.name()})) << name;
+    site.SetDuty(owner, Duty::kServing);
+    scenario.Finish();
+  }
+}
+
 TEST(Takeover, LogsSpreadOutAgainWhenANodeReturns) {
   Plan plan = QuietSite({1, 2}, 4);
   plan.logs = 4;
