@@ -260,10 +260,20 @@ void Database::IngestTable() {
 void Database::AwaitCompaction() {
   while (Property("num-files-at-level0") >= kMaxLevel0Tables ||
          Property("estimate-pending-compaction-bytes") >= kMaxCompactionDebtBytes ||
-         (Property("num-files-at-level0") * typical_row_bytes_ >= kMaxLevel0RowBytes &&
-          Compacting())) {
+         (LargeRowsPileUp() && Compacting())) {
     bridge_->Pause(kPollInterval);
   }
+}
+
+// Flushes go on beside a compaction, but stop short of making the next one due. Lone rows then move
+// down first, or that one would rewrite them.
+bool Database::LargeRowsPileUp() {
+  if (Property("num-files-at-level0") * typical_row_bytes_ < kMaxLevel0RowBytes) return false;
+  rocksdb::ColumnFamilyMetaData tree;
+  db_->GetColumnFamilyMetaData(&tree);
+  const uint64_t waiting =
+      std::ranges::count(tree.levels[0].files, false, &rocksdb::SstFileMetaData::being_compacted);
+  return waiting * typical_row_bytes_ >= kMaxLevel0RowBytes / 2;
 }
 
 // A compaction stops being due when it starts, and can make another due as it ends.

@@ -54,6 +54,7 @@ class Database : public std::enable_shared_from_this<Database> {
   uint64_t CountTables();
   Applied ReadApplied();
   void AwaitCompaction();
+  bool LargeRowsPileUp();
   bool Compacting();
   void ChooseGear(uint64_t row_bytes);
   void CountSettlers(int change);

@@ -3,6 +3,7 @@
 #include "rocks/engine_fixture.h"
 #include "rocks/lone_rows.h"
 #include "rocks/tuning.h"
+#include "runtime/promise.h"
 #include "state/workspace.h"
 
 namespace harbor {
@@ -259,6 +260,29 @@ TEST_F(RocksTest, LargeRowsAreNotRewrittenWithTheirNeighbours) {
   EXPECT_LT(store_.bytes_written[Priority::kCompaction], keys.size() * kRow * 3 / 2);
   engine.reset();
   ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {
+  RocksEngineFactory factory({.buffer_bytes = kMaxValueBytes});
+  const auto engine = loop_.Run(factory.Open(store_));
+  const auto flush = [&](int tables) {
+    for (; tables > 0; --tables) {
+      loop_.Run(engine->Apply({Set("a", kMaxValueBytes)}));
+      loop_.Run(engine->Flush());
+    }
+  };
+  store_.compactions_wait = true;
+  flush(1 + 4);
+  RunUntil([&] { return store_.open_writers == 1; });
+  flush(3);
+
+  loop_.Run(engine->Apply({Set("a", kMaxValueBytes)}));
+  loop_.Run(Pause(300ms));
+  EXPECT_EQ(engine->flushed().position, log_.size() - 1);
+  store_.compactions_wait = false;
+  store_.released.Notify();
+  loop_.Run(engine->Flush());
+  ExpectExact(engine->TakeSnapshot());
 }
 
 TEST(LoneRows, StopsWhenALogHasManyTables) {
