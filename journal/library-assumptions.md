@@ -10,7 +10,7 @@ Sources are Debian's (`apt-get source`), at the installed version unless noted.
 | Library | Parts |
 | --- | --- |
 | etcd 3.4.23 | Bootstrap, transactions, reads and quota in `etcdserver`; the watch server and `mvcc/watchable_store.go`; the gateway in `embed/serve.go`; the size check in `wal/decoder.go` |
-| RocksDB 7.8.3 | Ingestion, `SstFileWriter`'s range deletes, the manifest's rollover, option defaults; the fixes from 7.9 to 9.10 in `HISTORY.md`, searched for the features that we use |
+| RocksDB 7.8.3 | Ingestion, `SstFileWriter`'s range deletes, the manifest's rollover, option defaults, subcompactions, `SetOptions` and `SetDBOptions`, partitioners; the fixes from 7.9 to 9.10 in `HISTORY.md`, searched for the features that we use |
 | ISA-L 2.30 | The Cauchy matrix; the fixes up to 2.31.1. The assembly was tested, not read. |
 | Redis 7.0.15 | `processCommand`, `EXEC` and `WATCH`, `getNodeByQuery`, `WAIT`, expiry, inline requests; the sections on hash tags and redirection in Valkey's cluster specification |
 | OpenSSL 3.0.20 (3.0.22 is installed) | Record reads, `SSL_get_error`, key updates, host names, the chain's dates |
@@ -30,6 +30,7 @@ Each test fails without its fix.
 | etcd's reads are linearizable. | 3.4.23 repeats a read's id when it retries, and can then answer from the past after a pause ([etcd 20418](https://github.com/etcd-io/etcd/issues/20418)). A former owner could have passed its proof. We did not reproduce it. | Transactions go through etcd's log even if they only read. `OneMember.AReadGoesThroughTheLogAndChangesNothing` |
 | `--max-request-bytes` may be 32 MiB. | etcd committed 12 MB, and then **could not start**: it reads no log record of 10 MiB. `recover` would send that for the most logs under a wide code. | The limit is 9 MiB, and pointers go ahead in batches. `test_etcd_takes_no_request_that_it_cannot_read_back_at_start`, `EtcdContents.*` |
 | A table costs the manifest under 512 bytes. | It costs two keys, and RocksDB counts the opening list against the limit. Past the limit every change rewrites the list: 791 times and 784 MB for 300 flushes, with 4 KB keys and tiny tables. | The limit follows the stored size. `RocksTest.LongKeysDoNotMakeEveryFlushRewriteTheManifest`. See below for the rest. |
+| Every thread of a shared compaction is announced by `OnSubcompactionBegin`. | `CompactionJob::Run` then opens the new tables on further threads, which read as clients do, with no retry. One failed read reopened the engine in 22 of 30 tries, against none with one thread. | Threads with no role count as a compaction's. `RocksTest.ThreadsShareTheCompactionOfTablesThatHavePiledUp` |
 | A certificate lasts until its own date. | OpenSSL checks the authority's too, so the alert could stay silent. | The metric gives the chain's first date. `TlsCredentials.ExpireWithTheirAuthorityIfThatComesFirst` |
 
 For the empty member, a flag for the first start would have been simpler, but a unit file keeps its flags after a disk is lost.
@@ -47,6 +48,8 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
 | Watches | Progress is sent only to a watcher that has caught up, in order with its events, at most about 2 s apart; we allow 3 s. A revision is never split. A compacted watch says so, and we read everything again. |
 | Ingestion | Every table holds the key `@`, so it overlaps all earlier ones and gets a later sequence number. The ordering bugs fixed in 7.10 need memtables or `change_level`, and we use neither. |
 | Range deletes | A table's deletes spare its own rows. The 7.8 header does not promise that, so 60 seeded runs mixed them with snapshots, compactions and reopening, over hashes that span many files. All scans and lookups were exact. |
+| Shared compactions, and tables of one row | 60 seeded runs with up to four threads, range deletes across their boundaries, snapshots and reopening were exact. So were 60 more with a table for each row over 2 KB. |
+| Changing RocksDB's options | `SetOptions` appends to the manifest, and its failure ends the engine like any other change. `SetDBOptions` turns on `bytes_per_sync`, which calls no `Sync` on our tables. The options file stays in memory. |
 | RocksDB's read errors | The lost-row bugs fixed in 8.7, and the snapshot at 0 fixed in 9.10, were already worked around. |
 | ISA-L | Between guard pages, four checksum routines matched the scalar one at every length to 8,192, and five coding routines did from 64 to 260 bytes, with up to 120 inputs and 31 outputs. Every length that we pass fits an `int`. `EveryCode.*` tests each allowed code. |
 | Redis's errors | Their order, spoiled transactions, redirects within `MULTI`, expiry of a watched key and hash tags agree. |

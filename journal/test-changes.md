@@ -93,6 +93,21 @@ version. One had lost strictness.
 
 Neither version of the stall tests notices if the short wait for a suspect is used even when no other node could replace it.
 
+## From 471aa12 on
+
+A model that wrote no server code read each change to an existing test. It made the three last changes itself, so those verdicts
+are not independent.
+
+| Change | Verdict |
+| --- | --- |
+| `test_an_emptied_member_that_starts_first...` also stops waiting when a member says "has no quorum" (e879f16) | The test failed once and was right: [the server was fixed](library-assumptions.md#what-did-not-hold), and that is its new answer. The assertions are the same. But the words could come from the member's first life, and end the wait too soon; see below. |
+| `ThreadsShareTheCompaction...` fails a read after each change (24e8f22) | Stricter. |
+| `RebuildWithTransit` takes the log's size (7ed0605) | Its callers keep the old size. |
+| `test_drain_empties_a_node...` evicts two nodes at its end (3d9fb2d) | Added after the old assertions. |
+| The etcd tests read only what a member said since its last start (63156c8) | Stricter. |
+| The audit checks what `promote --consistent` exports (2e1ba22) | Stricter. It had excused every dropped write. |
+| The audit's positions after a consistent promotion (ca5c955) | The checker was wrong. It reported over 5,000 violations of `watermark` and `prefix`, in which a read was owed a write that was sent up to half a minute later, and took a position that the promotion had freed. The same record was judged again, and passes. The exception holds only with `--consistent`, and a later read that lacks such a write still fails. |
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost
