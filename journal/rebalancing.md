@@ -43,11 +43,11 @@ Reasoned, not built:
   and then none.
 - **Stopping early.** A round has 1,024 moves, and a node stopped being needy a quarter below the mean. It now stays needy while
   the last round gave it something.
-- **Less than one copy.** In a wide cluster a node's due of a small log is a fraction of a copy. Each log rounds it up or down by a
-  hash, so that the sum comes out right.
+- **Less than one copy.** In a wide cluster a node's due of a small log is a fraction of a copy. Each log rounds it up or down at
+  random, so that the sum comes out right.
 - **Late logs gave nothing.** `tests/test_rebalance.py` failed once in CI. Logs learn of an empty disk at different moments, and the
   first few lifted it to within three deviations of the mean, where the others saw no need. With one table a log, one copy is enough for that.
-  The allowance for whole disks is now one deviation; the test is unchanged. The rule of a tenth still keeps large clusters still.
+  The allowance for whole disks is now one deviation; the test is unchanged. We thought that the rule of a tenth would keep large clusters still.
 
 | Deviations allowed for a disk | The test's emptiest new primary node, as a part of the mean | Runs at 0.5 or less |
 | ---: | --- | --- |
@@ -56,3 +56,21 @@ Reasoned, not built:
 | 1 | 0.82 to 1.01, after 42 s | 0 of 16 |
 
 The counts of steady moves above were made with three deviations. Their test, which allows 1% of the copies, passes with one.
+
+## It moved half of a healthy cluster
+
+**How we knew.** `harbor status` on the primary showed repair at 1.9 GB/s in a full-size run, with nothing lost. The 400 nodes held 400 GB, and
+moved 217 GB in five waves. A node had about 30 copies, so chance alone left one in six over a tenth below the mean. Each log then gave such a
+node its own mean, because it had no copy there, as it has none on most nodes. A disk that lacked a fifth got a whole share more, and the donors
+were needy in the next wave.
+
+| A needy disk gets from each log | Copies moved, of 1,920 | Given above the mean | The new node, of 24 |
+| --- | ---: | ---: | ---: |
+| The log's mean | 574 | 74 | 17 |
+| **The part of that mean which the disk lacks** | 94 | 0 | 23 |
+
+That is `Balance.ManySmallLogsTogetherGiveADiskOnlyWhatItLacks`, with 80 nodes and logs. The rounding is now drawn in each round: with a fixed
+one, a log that gave nothing to an empty disk would never give to a half-full one.
+
+**Four tests did not reproduce it.** The logs must look at the same moment, a move must take longer than asking a disk again, and the sweeps
+must already have seen every disk. All three hold in a real cluster a few minutes after it starts.

@@ -10,17 +10,26 @@ namespace {
 
 constexpr size_t kMovesPerRound = 1024;
 
-// The nodes that fall short of the mean by more than `part` of it, and by more than `noise` bytes.
-std::set<NodeId> FarBelowMean(const std::map<NodeId, double>& bytes, double part, double noise) {
+// The nodes that fall short of the mean by more than `part` of it, and by more than `noise` bytes,
+// each with the part that it lacks.
+std::map<NodeId, double> FarBelowMean(const std::map<NodeId, double>& bytes, double part,
+                                      double noise) {
   double mean = 0;
   for (const auto& [node, held] : bytes) {
     mean += held / static_cast<double>(bytes.size());
   }
-  std::set<NodeId> below;
+  std::map<NodeId, double> below;
   for (const auto& [node, held] : bytes) {
-    if (held < mean - std::max(part * mean, noise)) below.insert(node);
+    if (held < mean - std::max(part * mean, noise)) below[node] = 1 - held / mean;
   }
   return below;
+}
+
+// A node takes a copy if this fraction of it fits under its goal. The fraction varies from round to
+// round, so that a node is filled even where its due of each log is less than one copy.
+double Rounding(uint64_t round, NodeId node) {
+  constexpr uint64_t kSteps = 1024;
+  return static_cast<double>(Mix(round + Raw(node)) % kSteps + 1) / kSteps;
 }
 
 }  // namespace
@@ -98,8 +107,8 @@ bool Balancer::KeepsDomainsApart(const Extent& extent, size_t index, NodeId targ
   return member != nullptr && in_domain[member->domain] < worst;
 }
 
-std::set<NodeId> Balancer::FindEmptyDisks(const Shares& shares) const {
-  std::map<NodeId, double> disks;
+Balancer::ByNode Balancer::FindEmptyDisks(const Shares& shares) const {
+  ByNode disks;
   for (const auto& [node, bytes] : surveyor_.table_bytes()) {
     if (shares.bytes().contains(node)) disks[node] = static_cast<double>(bytes);
   }
@@ -108,28 +117,31 @@ std::set<NodeId> Balancer::FindEmptyDisks(const Shares& shares) const {
   return FarBelowMean(disks, 0.1, shares.Noise(cluster_.settings().logs, 1));
 }
 
-// A large log has enough tables to show which nodes hold too little. A small log has not, so it
-// also compares whole disks, whose sizes its sweep collects.
-Task<std::set<NodeId>> Balancer::FindNeedy(const Shares& shares) {
+// Gives the bytes of this log that each needy node should hold. A large log has enough tables to
+// show which nodes hold too little. A small log has not, so it also compares whole disks, whose
+// sizes its sweep collects.
+Task<Balancer::ByNode> Balancer::SetGoals(const Shares& shares) {
   // While data grows, a disk may look empty only because its figure is old. So ask it again.
-  const std::set<NodeId> doubted = FindEmptyDisks(shares);
-  co_await surveyor_.Survey({doubted.begin(), doubted.end()});
-  std::set<NodeId> needy = FindEmptyDisks(shares);
-  std::erase_if(needy, [&](NodeId node) { return !doubted.contains(node); });
-  needy.merge(FarBelowMean(shares.bytes(), 0.25, shares.Noise(1, 3)));
-  needy.merge(filling_);
-  std::erase_if(needy, [this](NodeId node) {
-    const Member* member = cluster_.view().Find(node);
+  std::vector<NodeId> doubted;
+  for (const auto& [node, lack] : FindEmptyDisks(shares)) {
+    doubted.push_back(node);
+  }
+  co_await surveyor_.Survey(doubted);
+
+  ByNode goals = filling_;
+  for (const auto& [node, lack] : FindEmptyDisks(shares)) {
+    if (!std::ranges::binary_search(doubted, node)) continue;
+    // Most nodes hold none of a small log. If each log gave its whole mean, the disk would double.
+    goals.emplace(node, std::min(shares.mean(), shares.bytes().at(node) + lack * shares.mean()));
+  }
+  for (const auto& [node, lack] : FarBelowMean(shares.bytes(), 0.25, shares.Noise(1, 3))) {
+    goals[node] = shares.mean();
+  }
+  std::erase_if(goals, [this](const auto& goal) {
+    const Member* member = cluster_.view().Find(goal.first);
     return member == nullptr || !member->TakesWork() || member->full || member->slow;
   });
-  co_return needy;
-}
-
-// A node takes a copy if this fraction of it fits under the mean. The fraction varies from log to
-// log, so that a node is filled even where its share of each log is less than one copy.
-double Balancer::Rounding(NodeId node) const {
-  constexpr uint64_t kSteps = 1024;
-  return static_cast<double>(Mix(Mix(Raw(node)) + Raw(catalog_.ids().log())) % kSteps + 1) / kSteps;
+  co_return goals;
 }
 
 Task<size_t> Balancer::ProposeMoves() {
@@ -140,14 +152,15 @@ Task<size_t> Balancer::ProposeMoves() {
   co_await VisitSealed(catalog_, [&](const Extent& extent) {
     if (lasts(extent)) shares.Add(extent);
   });
-  const std::set<NodeId> needy = co_await FindNeedy(shares);
+  const ByNode goals = co_await SetGoals(shares);
   filling_.clear();
   size_t moves = 0;
-  if (needy.empty()) co_return moves;
+  if (goals.empty()) co_return moves;
 
-  const std::vector<NodeId> targets(needy.begin(), needy.end());
+  const std::vector<std::pair<NodeId, double>> targets(goals.begin(), goals.end());
+  const uint64_t round = Random();
   const auto share_of = [&](const Holder& holder) {
-    return needy.contains(holder.node) ? 0 : shares[holder.node];
+    return goals.contains(holder.node) ? 0 : shares[holder.node];
   };
   co_await VisitSealed(catalog_, [&](const Extent& extent) {
     if (moves == kMovesPerRound || !lasts(extent)) return;
@@ -156,13 +169,13 @@ Task<size_t> Balancer::ProposeMoves() {
     const size_t index = donor - extent.holders.begin();
     const auto length = static_cast<double>(extent.length);
     for (size_t turn = 0; turn < targets.size(); ++turn) {
-      const NodeId target = targets[(moves + turn) % targets.size()];
-      if (shares[target] + Rounding(target) * length > shares.mean()) continue;
+      const auto [target, goal] = targets[(moves + turn) % targets.size()];
+      if (shares[target] + Rounding(round, target) * length > goal) continue;
       if (!KeepsDomainsApart(extent, index, target)) continue;
       if (!ledger_.ProposeMove(extent.id, index, target)) return;
       shares[donor->node] -= length;
       shares[target] += length;
-      filling_.insert(target);
+      filling_[target] = goal;
       ++moves;
       return;
     }

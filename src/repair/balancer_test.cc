@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "repair/messages.h"
 #include "repair/repair_rig.h"
 
 namespace harbor {
@@ -71,6 +72,53 @@ TEST(Balance, ASteadyClusterMovesLittleAndThenNothing) {
   }
   EXPECT_LT(moved, copies / 100);
   RecordProperty("moved", fmt::format("{} of {}", moved, copies));
+}
+
+std::map<NodeId, size_t> CopiesByNode(std::span<RepairRig::OwnedLog* const> logs) {
+  std::map<NodeId, size_t> copies;
+  for (const RepairRig::OwnedLog* log : logs) {
+    for (const Extent& extent : log->catalog.extents) {
+      for (const Holder& holder : extent.holders) {
+        ++copies[holder.node];
+      }
+    }
+  }
+  return copies;
+}
+
+TEST(Balance, ManySmallLogsTogetherGiveADiskOnlyWhatItLacks) {
+  constexpr size_t kTables = 8;
+  constexpr size_t kMean = 3 * kTables;
+  RepairRig rig({1, 2}, 80, {.delay = 10min});
+  rig.SetDuty(rig.First(), Duty::kDraining);
+  // Logs that open together look together, and none sees what the others are about to give.
+  std::vector<RepairRig::OwnedLog*> logs;
+  for (auto& [id, node] : rig.nodes) {
+    logs.push_back(&rig.AddLog(node, 0, 0));
+  }
+  rig.world.fabric().intercept = [](const sim::Fabric::Message& message) {
+    return sim::Fabric::Fate{.delay = message.method == RebuildCopies::kMethod ? 2s : 0s};
+  };
+  for (RepairRig::OwnedLog* log : logs) {
+    rig.AddTables(*log, kTables, 1000);
+  }
+  std::map<NodeId, size_t> before = CopiesByNode(logs);
+  rig.world.RunFor(3min);  // Until every sweep has seen every disk.
+  rig.SetDuty(rig.First(), Duty::kServing);
+  rig.world.RunFor(5min);
+
+  const std::map<NodeId, size_t> after = CopiesByNode(logs);
+  size_t surplus = 0;
+  for (const auto& [node, copies] : after) {
+    if (copies > before[node]) surplus += copies - std::min(copies, kMean);
+  }
+  EXPECT_LT(surplus, kMean);
+  size_t moved = 0;
+  for (const RepairRig::OwnedLog* log : logs) {
+    moved += log->catalog.replaced.size();
+  }
+  EXPECT_LT(moved, logs.size() * kMean / 10);
+  EXPECT_GE(after.at(rig.First().member.id()), kMean * 3 / 4);
 }
 
 TEST(Balance, NothingMovesWhileANodeIsDown) {

@@ -100,15 +100,19 @@ class RepairRig : public StoreRig {
 
   OwnedLog& AddLog(Node& owner, size_t tables, size_t table_bytes) {
     OwnedLog& log = owner.machine.Own(std::make_unique<OwnedLog>(LogId{++logs_added_}));
+    AddTables(log, tables, table_bytes);
+    const auto entered = owner.machine.Enter();
+    log.repair = workers_.at(owner.member.id())->Adopt(log.catalog);
+    log.catalog.repair = log.repair.get();
+    return log;
+  }
+
+  void AddTables(OwnedLog& log, size_t tables, size_t table_bytes) {
     for (size_t i = 0; i < tables; ++i) {
       const Bytes payload = RandomBytes(world.rng(), table_bytes);
       log.catalog.extents.Put(
           world.Run(WriteTableExtent(cluster, log.ids, payload, Priority::kFlush)).extent);
     }
-    const auto entered = owner.machine.Enter();
-    log.repair = workers_.at(owner.member.id())->Adopt(log.catalog);
-    log.catalog.repair = log.repair.get();
-    return log;
   }
 
   // From now on every disk takes commits, as under a load of writes.
