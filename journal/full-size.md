@@ -30,14 +30,27 @@ not measured again at this size.
 
 See [repair's pace](repair-pace.md#on-separate-machines).
 
-## Left open: all logs compact at once
+## Three runs of ten minutes
 
-Logs with equal loads reach their eighth table together. [Random buffer sizes](table-pacing.md) spread flushes, but eight of them average out.
-Each log then rewrote its 225 MB of initial data, which took 110 s and nearly all of the primary machines' CPU. Lag rose by half. The old tables
-stayed for a checkpoint, so stored data went from about 110 to 231 GB before falling back.
+Lag is the worst log's, in ms. The last run is in [scale](../docs/scale.md#the-full-run).
 
-The initial data made this worse than a real tree would: it was one level, and every new table overlapped all of it. Two cures are untested:
-a random compaction trigger for each log, and a lower CPU priority for compaction threads.
+| | First (64955fb) | Second (24e8f22, less cbd46d5) |
+| --- | --- | --- |
+| Cores; the primary's commit interval | 594; 8 ms | 780; the default |
+| DR machines lost | 27, of 5 nodes | 35, of 4 nodes |
+| Steady, p99 | 137 | 181 |
+| During rebuilds, p99 | 334 | 213; 380 with planned handoffs |
+| A DR machine killed | median 900, 7 of 21 over 1,000 | median 545, 1 of 28 over 1,000 |
+| A DR machine destroyed | 2,500 to 3,500 | 2,180 to 2,450 |
+| A primary server returns; five DR machines do | not told apart | 380 to 560; 560 to 1,400 |
+| Covered writes read back | all | all |
+
+The machines differ, so not all of the gain is the code's. Between the two came [staggered compactions](table-pacing.md#compactions),
+[early moves](hiccups.md) and [held requests](failure-detection.md). In the first, all 400 logs had rewritten their initial data at once, which
+took 110 s and nearly all of the primary machines' CPU.
+
+The second showed two more things: [handoffs paid for new connections](failure-detection.md), and
+[the balancer moved half of the primary's data](rebalancing.md#it-moved-half-of-a-healthy-cluster).
 
 ## Unexplained
 
