@@ -29,7 +29,8 @@ makes a tree as deep as 128 million writes would. All ran side by side, with the
 **Chosen:** gears. A log goes up one for each 12 MiB of rows that it flushes in a second, to four. A lookup tries every table of level 0, and
 each thread holds an output part, so a log at Tidewater's rate stays in first gear, and compacts as it did. Tables that pile up bring
 threads too, since a log that compaction holds back would never look fast. Levels stay 10x apart: 5x would let overwritten rows take a
-quarter more disk, not a ninth, and disk is what the code is for. Universal compaction is still [ruled out](engine-write-path.md).
+quarter more disk, not a ninth, and disk is what the code is for. In second gear RocksDB 7.8.3 [uses one thread](library-assumptions.md) though we ask for two; that kept up
+with 113,000 writes a second for 10 minutes, so we left it. Universal compaction is still [ruled out](engine-write-path.md).
 
 **What is left.** The cost still grows with the tree. In one run of 170 s and 65 million writes, the second half took 343,000 a second at
 23 µs, while the host's other tenants were busy. Lag stayed under 200 ms, and the slowest write took 2.8 s. Only compactions of level 0

@@ -3,7 +3,7 @@
 **Problem.** One log took two or three 16 MiB values a second, and fewer as it grew. [Earlier work](wide.md) blamed the owner's loop.
 
 **How we knew the cause.** That was no longer so: in a profile the loop was half busy, and the compaction thread under a tenth. But the
-bytes written for each value rose from 120 MB to 430 MB within 30 s, and writes stalled for up to 6 s. A listener then gave each compaction's
+bytes written for each value rose from 170 MB to 430 MB within 32 s, and writes stalled for up to 6 s. A listener then gave each compaction's
 size and time. Values were rewritten with their neighbours in every level, at about 130 MB/s, and flushes waited for all of that time.
 
 **Method.** `harbor up --logs 1 --link-mbit 0 --set log.retention=0`, then `harbor bench --workload blobs --value-bytes 16777216 --rate 0

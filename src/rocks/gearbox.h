@@ -8,7 +8,7 @@ namespace harbor {
 
 // Chooses a log's gear from how fast it flushes. In gear n, level 0 gathers n times the tables, so
 // that the level below is rewritten less often, and n threads share a compaction. That costs reads
-// and memory, so most logs stay in the first.
+// and memory, so most logs stay in the first. Asked for two threads, RocksDB 7.8 uses one.
 class Gearbox {
  public:
   static constexpr int kTopGear = 4;
