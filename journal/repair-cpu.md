@@ -1,27 +1,27 @@
 # The CPU that a rebuild takes
 
 **Problem.** The target is four times SeaweedFS's MB rebuilt per CPU-second. Harbor did 26 against 14 to 21, on rebuilds of 90 MB.
-Restarting a node with nothing to rebuild costs the cluster 0.35 CPU-seconds and 0.6 s, so that size also measured the start.
 
-**Result: 1.6 times, a miss.** On a quiet machine Harbor rebuilt 29 MB a CPU-second, and SeaweedFS 17 to 20. We first reported
-three times, from the figures below, and that was wrong: the machine was busy with other work.
+**Result: 1.9 times, a miss.** [The docs](../docs/repair.md#cpu) have the figures and what they count. All figures here are MB per
+CPU-second from `bench/repair.py`, for a node that restarts empty.
 
-All that follows is `bench/repair.py`, on a shared machine. Each cell is the range of three
-rebuilds of one node that restarted empty. "Before" is commit 9ef6984 and "after" is dcaddac.
+## A claim that was wrong
 
-| Data, cores, load average | Before | After | SeaweedFS | MB/s before | After |
-| --- | --- | --- | --- | --- | --- |
-| 2 GB, 6, 25 to 64 | 30 to 34 | 35 to 39 | 11 to 21 | 46 to 77 | 108 to 121 |
-| 6 GB, 6, 35 to 70 | 34 to 38 | 44 to 50 | not run | 104 to 111 | 190 to 202 |
-| 6 GB, 20, 7 to 33 | 35 to 36 | 37 to 40 | 12 to 14 | 120 to 124 | 266 to 272 |
-| The same, one node evicted, once | 34 | 41 | | 291 | 244 |
+We first reported three times. That came from a busy machine, where SeaweedFS happened to run badly, and it did not hold on a quiet one.
+The ratio also depends on the processor, and on the size, since a node's start is counted.
 
-So most of the apparent step from 1.4 to 3 times came from measuring more data, on which Harbor did better and SeaweedFS worse.
-The code gained 8 to 30%, after giving some back for speed and lag.
+| Machine | Data | Harbor | SeaweedFS | Ratio |
+| --- | --- | --- | --- | ---: |
+| Shared, load average 7 to 33 (dcaddac) | 6 GB | 37 to 40 | 12 to 14 | 3 |
+| **Quiet, EPYC family 25** (7ed0605) | 6 GB | 30 to 34 | 11, 17, 18 | 1.9 |
+| The same | 1 GB | 24 to 27 | 16 to 17 | 1.6 |
+| Shared, EPYC family 26, load average 12 to 55, a quarter of an hour apart (471aa12) | 6 GB | 50, 65, 64 | 19, 24, 22 | 2.9 |
 
-## Steps
+Only the quiet machine's rows count. On the shared one, the same code gave 41 to 65 within an hour.
 
-Rebuilds of about 350 MB on 6 cores, at a load average of 28 to 75. Differences under a tenth are noise.
+## First round: copies and commits
+
+From 9ef6984 to dcaddac, which gained 8 to 30%. Rebuilds of about 350 MB on 6 cores, at a load average of 28 to 75. Differences under a tenth are noise.
 
 | Change | MB per CPU-second | Kept |
 | --- | --- | --- |
@@ -40,18 +40,63 @@ A refill was bound by the empty node's one thread, which took in seven bytes for
 bind first. A helper that decodes reads its own share locally and sends one copy instead, so the network carries about the same. It costs
 CPU, since 17 nodes now connect to each other and fault in buffers. We took the speed.
 
-What bounds these rebuilds now is the budget's start. By arithmetic, 32 MiB/s a node, growing by half every 200 ms, needs 1.3 s to
-allow the 3.3 GB that they read. Four at once wrote 736 MB/s, so it is not the disk.
+## Second round: where the rest goes
+
+A profile of all nodes at 471aa12, on the shared machine of family 26, during an eviction:
+
+| Share | Of the CPU |
+| ---: | --- |
+| 25% | OpenSSL |
+| 15% | The kernel's sending and receiving |
+| 11% | Harbor's own code and the allocator, spread thinly over hundreds of functions |
+| 9% | The disk's calls |
+| 8% | Copying and zeroing |
+| 8% | Page faults, and giving pages back |
+| 6% | Decoding and checksums |
+
+Load from other work hid every gain in plain before-and-after runs. So one build had a switch for each option, and one cluster
+of 6 GB lost a node again and again with the switches changed in between. Each row is beside its own control; 10 cores.
+
+| Option | Without | With | Rebuilds of each | Kept |
+| --- | ---: | ---: | ---: | --- |
+| **Two parts, 1 MiB, in each call to a helper while idle** (7ed0605) | 47 | 51 | 15 | Yes |
+| Beyond that: new copies in pieces of 1 MiB too | 51 | 51 | 15 | No |
+| Four parts in each call, both ways | 51 | 49 | 15 | No |
+| Decoding each part as it comes (cb98b5d) | 51 | 52 | 15 | No |
+| That, with a pool of buffers that need no zeroing (cb98b5d) | 51 | 52 | 15 | No |
+| TLS bursts of 256 KiB, not 64 | 57.5 | 58.5 | 6 | No |
+| For comparison, the 132 KiB pieces of a busy node, not 528 | 49 | 35.5 | 6 | Yes, [for lag](repair-window.md) |
+
+These are medians; single rebuilds differed by 15% either way. On the quiet machine, alternating with 5ba797e, the winner took the median of
+nine rebuilds from 31.1 to 31.7. That is within the old range of 29 to 33, so **the gain is unproven there**. It stays because it is a few
+lines, and cost [no lag](repair-window.md#two-parts-a-call).
+
+Decoding as parts come halved the page faults, but its passes over the output took back most of that. It must also read everything again
+when a helper fails midway.
+
+| Also tried, in separate runs | Without | With | Why not |
+| --- | --- | --- | --- |
+| Intel's vector AES, as an OpenSSL provider of our own (cbd46d5) | 50, 65, 64 | 73, 84, 84 | See below |
+| Keeping freed pages for 10 s, not 1 | 80, 88, 83, 77 | 70, 90, 92, 75 | It helps only a second rebuild that follows at once |
+| Huge pages | 70, 70, 69, 65 | 68, 67, 69, 65 | No gain |
+| ChaCha20, in GB/s from `openssl speed` | 5.3 | 4.2 | Slower |
+
+The last three had no commit. The two on pages ran on top of the provider.
+
+**The largest gain was removed** (42dfa14). OpenSSL 3.0 encrypts 5.3 GB/s on that processor, and 3.6 does 21, with instructions that 3.0
+does not use. The provider agreed with OpenSSL at every record length. But it was 200 lines of cryptographic glue, with detection and
+fallbacks, for what a newer OpenSSL gives by itself. Nor would it have run on the quiet machine, which lacks AVX-512; OpenSSL 3.6 gave 33 to 34
+there, against 30 to 31 just before.
 
 ## What is left
 
-In a profile of the last row: AES 16%, the kernel's sending and receiving 17%, copying 12%, page faults and their cleanup 9%,
-zeroing buffers 3%, decoding and checksums 5%, and the disk's calls 7%. Nothing else is over 7%.
+Four times would be 67 on the quiet machine, so half of the CPU would have to go. No one cost is that large, and nearly all grow with the
+seven bytes that are moved for each one rebuilt.
 
+- Only a code that reads less would move fewer. Adding up partial results along a chain of helpers does not: each link would carry a whole
+  copy, where most helpers now send half.
 - Four of the copies are into and out of OpenSSL's buffers. The kernel here has no TLS of its own.
-- OpenSSL 3.0 encrypts 4.5 GB/s on this processor and 3.6 does 10.7. Under 3.6 the row with 20 cores gave 45 to 50. We ship Debian 12's.
-- Checking helpers' cells only after the result fails its checksum would save about 1.5%, and read everything again after damage. Not built.
-- Adding up partial results along a chain of helpers moves no fewer bytes. Each link would carry a whole copy, where most helpers now send half.
+- Checking helpers' cells only after the result fails its checksum would save about 2%, and read everything again after damage. Not built.
 
-**Wrong guesses:** that SeaweedFS would rebuild 8 to 11 MB a CPU-second here, as in the first baseline; that it would improve with more data;
-and that larger bursts would save much, when the cost is in touching cold memory rather than in the calls.
+**Wrong guesses:** that SeaweedFS would rebuild 8 to 11 here, as in the first baseline; that larger bursts would save much, which we tried
+twice; and that page faults, being 8% of the profile, would give back 8% when they were gone.
