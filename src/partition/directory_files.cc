@@ -1,7 +1,12 @@
 #include "partition/directory_files.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
+
+// So that an extent is stored again before the next one loses a holder too.
+constexpr uint64_t kRewriteSpeedup = 4;
 
 class Table final : public FileStore::TableWriter {
  public:
@@ -9,24 +14,63 @@ class Table final : public FileStore::TableWriter {
       : tenure_(tenure), directory_(directory), pace_(std::move(pace)) {}
 
   Task<> Add(Bytes part, Priority priority) override {
-    const WritePace pace = std::bind_front(pace_, priority);
-    DraftExtent stored = co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(part),
-                                                   priority, Layout::kPiggybackedCells, pace);
-    extents_.push_back(std::move(stored.extent));
-    drafts_.push_back(std::move(stored.draft));
+    priority_ = priority;
+    parts_.push_back(co_await Store(std::move(part), 1));
+    co_await Mend();
   }
 
   Task<> Finish(std::string name) override {
-    Edit::WriteFile write{.name = std::move(name), .extents = std::move(extents_)};
-    co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts_)).Get();
+    co_await Mend();
+    Edit::WriteFile write{.name = std::move(name)};
+    std::vector<Draft> drafts;
+    for (DraftExtent& part : std::exchange(parts_, {})) {
+      write.extents.push_back(std::move(part.extent));
+      drafts.push_back(std::move(part.draft));
+    }
+    co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts)).Get();
   }
 
  private:
+  Task<DraftExtent> Store(Bytes payload, uint64_t speedup) {
+    const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };
+    return WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(payload), priority_,
+                            Layout::kPiggybackedCells, pace);
+  }
+
+  // Repair knows nothing of an unfinished table, which may take minutes. Its first extents could
+  // lose one holder after another, and then take the place of tables that are whole.
+  Task<> Mend() {
+    while (DraftExtent* part = FindWeakened()) {
+      co_await Rewrite(*part);
+    }
+  }
+
+  // A holder that has restarted may have done so on a new disk.
+  DraftExtent* FindWeakened() {
+    const auto has_left = [this](const Holder& holder) {
+      const Member* member = tenure_.cluster.view().Find(holder.node);
+      return member == nullptr || !member->Alive() || member->incarnation != holder.incarnation;
+    };
+    for (DraftExtent& part : parts_) {
+      if (std::ranges::any_of(part.extent.holders, has_left)) return &part;
+    }
+    return nullptr;
+  }
+
+  // Throws if too much is lost. The engine then starts again from the files that it had.
+  Task<> Rewrite(DraftExtent& part) {
+    const Extent old = part.extent;
+    Bytes payload = co_await ReadTableExtent(tenure_.cluster, old, 0, old.payload_bytes, priority_,
+                                             tenure_.ReportDamage());
+    part = co_await Store(std::move(payload), kRewriteSpeedup);
+    tenure_.Release(old.holders);
+  }
+
   Tenure& tenure_;
   Directory& directory_;
   DirectoryFiles::Pace pace_;
-  std::vector<Extent> extents_;
-  std::vector<Draft> drafts_;
+  Priority priority_ = Priority::kFlush;
+  std::vector<DraftExtent> parts_;
 };
 
 }  // namespace
