@@ -231,7 +231,8 @@ ROUNDS = {
     "whole-sites": Round(whole_sites),
     # With twice k+m nodes, a spare extent shares only its owner with the open one.
     "slow-disks": Round(slow_disks, primary=8, dr=30),
-    "busy-log": Round(busy_log, logs=1, rate=120_000),
+    # A log shares its compactions only from about 190,000 writes a second.
+    "busy-log": Round(busy_log, logs=1, rate=220_000),
     "switchover": Round(switchover, "--switched-over --untested export never-waits"),
     "disaster": Round(disaster, "--promoted"),
     # The old primary has to go back below its watermarks, and so needs the log from there.
