@@ -77,6 +77,9 @@ BUGS: dict[str, list[Edit]] = {
     "expiry-by-wall-clock": [
         Edit("partition/executor.cc", "co_await ReachTime(expiry_ms);", "(void)expiry_ms;"),
     ],
+    "weakened-table": [
+        Edit("partition/directory_files.cc", "part = FindWeakened()", "part = nullptr"),
+    ],
     "drafts-are-garbage": [
         Edit("repair/collector.cc", " || ids.IsDraft(copy)", ""),
     ],

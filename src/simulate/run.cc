@@ -34,7 +34,9 @@ void LogPlan(const Plan& plan) {
 
 RunSummary RunSeed(uint64_t seed) {
   sim::Rng rng(~seed);
-  Deployment deployment(seed, DrawPlan(rng));
+  Plan plan = DrawPlan(rng);
+  if (seed % 4 == 0) plan.first_compaction_delay = 5s;
+  Deployment deployment(seed, std::move(plan));
   LogPlan(deployment.plan());
   Story story(deployment);
   if (rng.Chance(0.05)) {

@@ -1,14 +1,16 @@
 #include "simulate/watched_engines.h"
 
-#include "partition/directory_files.h"
+#include "simulate/watched_files.h"
 
 namespace harbor::simulate {
 namespace {
 
 class WatchedEngine final : public Engine {
  public:
-  WatchedEngine(std::unique_ptr<Engine> engine, const Claim& claim, Site& site, Verdict& verdict)
-      : engine_(std::move(engine)),
+  WatchedEngine(std::unique_ptr<FileStore> files, std::unique_ptr<Engine> engine,
+                const Claim& claim, Site& site, Verdict& verdict)
+      : files_(std::move(files)),
+        engine_(std::move(engine)),
         epoch_(claim.epoch()),
         site_(site),
         ledger_(site.ledger(claim.log())),
@@ -37,6 +39,7 @@ class WatchedEngine final : public Engine {
   std::shared_ptr<const Snapshot> TakeSnapshot() override { return engine_->TakeSnapshot(); }
 
  private:
+  std::unique_ptr<FileStore> files_;
   std::unique_ptr<Engine> engine_;
   Epoch epoch_;
   Site& site_;
@@ -47,17 +50,19 @@ class WatchedEngine final : public Engine {
 class Factory final : public EngineFactory {
  public:
   Factory(Site& site, Deployment& deployment)
-      : site_(site), verdict_(deployment.verdict()), engines_(deployment.plan().engine) {}
+      : site_(site), deployment_(deployment), engines_(deployment.plan().engine) {}
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
-    const Claim& claim = dynamic_cast<DirectoryFiles&>(files).claim();
-    auto engine = co_await engines_.Open(files);
-    co_return std::make_unique<WatchedEngine>(std::move(engine), claim, site_, verdict_);
+    auto& stored = dynamic_cast<DirectoryFiles&>(files);
+    auto watched = WatchedFiles(stored, site_, deployment_);
+    auto engine = co_await engines_.Open(*watched);
+    co_return std::make_unique<WatchedEngine>(std::move(watched), std::move(engine), stored.claim(),
+                                              site_, deployment_.verdict());
   }
 
  private:
   Site& site_;
-  Verdict& verdict_;
+  Deployment& deployment_;
   MemoryEngineFactory engines_;
 };
 

@@ -33,14 +33,14 @@ class AuditedRun:
     def site_of(self, host: str) -> Site:
         return self.primary if host in self.primary.hosts else self.dr
 
-    def begin(self, logs: int, rate: int, settings: list[str]) -> None:
+    def begin(self, logs: int, rate: int, workload: list[str], settings: list[str]) -> None:
         options = [f"--set={setting}" for setting in settings]
         self.dr.init("--role=standby", "--logs", logs, *options)
         self.primary.init("--role=primary", "--peer", self.dr.file, *options)
         self.start(self.dr.hosts + self.primary.hosts)
         self.pair.await_current()
         self.spawn("load", self.primary.command(
-            "bench", *self.primary.login, "--rate", rate, "--seconds=3600", "--json",
+            "bench", *self.primary.login, "--rate", rate, *workload, "--seconds=3600", "--json",
             "--record", self.load_record))
         self.spawn("record", self.audit("record", "--seconds=3600", "--lanes", max(2 * logs, 4)))
         wait_for(self.record.exists, "the recorder")

@@ -221,6 +221,7 @@ class Round:
     dr: int = 18
     logs: int = 8
     rate: int = 16_000
+    workload: str = "--workload=payments"
     retention: str = "0"
 
 
@@ -231,8 +232,9 @@ ROUNDS = {
     "whole-sites": Round(whole_sites),
     # With twice k+m nodes, a spare extent shares only its owner with the open one.
     "slow-disks": Round(slow_disks, primary=8, dr=30),
-    # A log shares its compactions only from about 190,000 writes a second.
-    "busy-log": Round(busy_log, logs=1, rate=220_000),
+    # A log shares its compactions only from 24 MiB of rows a second.
+    "busy-log": Round(busy_log, logs=1, rate=20_000,
+                      workload="--workload=blobs --value-bytes=2048 --hot-percent=10"),
     "switchover": Round(switchover, "--switched-over --untested export never-waits"),
     "disaster": Round(disaster, "--promoted"),
     # The old primary has to go back below its watermarks, and so needs the log from there.
@@ -248,7 +250,7 @@ def play(name: str, options: argparse.Namespace) -> None:
     run = AuditedRun(testbed, options.harbor, out)
     try:
         settings = [*SETTINGS, f"log.retention={plan.retention}"]
-        run.begin(plan.logs, int(plan.rate * options.load), settings)
+        run.begin(plan.logs, int(plan.rate * options.load), plan.workload.split(), settings)
         sleep(8)
         plan.faults(run)
         check = [option.format(out=out) for option in plan.check.split()]
