@@ -1,8 +1,43 @@
 # The baseline
 
-Commit 7516622 is the version that later ones are measured against. Here it alternates with 5e6a167, three times each, on the
-machine of [performance](../docs/performance.md). Both took their load from the later `harbor bench`, and every write was
+Commit 7516622 is the version that later ones are measured against. Each comparison alternates the two builds three times, on the kind of
+machine that [performance](../docs/performance.md) describes. Both take their load from the later `harbor bench`, and every write is
 read back: `bench/compare.py --systems harbor --harbor BUILD --client NEW --pipelines 8000`. All runs are shown, in order.
+
+## Against 2d61f3a
+
+| | 7516622 | 2d61f3a |
+| --- | --- | --- |
+| **Unpaced, 48 s:** thousand writes a second, second half | 245, 318, 297 | 445, 465, 436 |
+| CPU µs per write | 20.9, 15.1, 15.4 | 13.4, 13.6, 13.8 |
+| Bytes written to disks per write | 1,200, 1,080, 1,180 | 680, 670, 680 |
+| Worst log's lag, p99 ms | 1,966, 3,736, 3,572 | 95, 156, 101 |
+| **50,000 a second, 24 s:** CPU µs per write | 44.8, 41.5, 46.5 | 50.1, 46.8, 46.3 |
+| Worst log's lag, p99 ms | 54, 54, 56 | 55, 52, 50 |
+| **5,000 a second, 12 s:** CPU µs per write | 433, 433, 423 | 305, 277, 296 |
+| Bytes written to disks per write | 6,600, 6,300, 6,400 | 3,700, 3,700, 3,700 |
+| Write p99 ms | 3.2, 3.4, 3.4 | 3.3, 3.1, 3.2 |
+| Worst log's lag, p99 ms | 48, 48, 48 | 56, 56, 58 |
+| **The same for 6 s, with 36 busy loops on the servers' cores:** write p99 ms | 10.9, 10.4, 10.6 | 11.4, 11.4, 11.3 |
+| Worst log's lag, p99 ms | 62, 60, 63 | 70, 67, 66 |
+| **16 MiB values, unpaced, 40 s, one run:** writes a second, second half | 1.6 | 2.4 |
+| Slowest write, s | 2.0 | 4.6 |
+| Peak of a node, MiB | 1,135 | 918 |
+
+**Better:** a saturated log takes half as many writes again, and keeps its lag, for [larger and shared compactions](busy-logs.md). A quiet log takes a third less CPU.
+**Worse:** a quiet log's lag is 8 ms higher, as [the price](commit-pacing.md) of that. At 50,000 a second CPU is 4% higher by the medians, and on busy
+cores write p99 is 7% higher. The slowest 16 MiB write takes twice as long, since a flush now waits for compaction to bound memory.
+
+**The overloaded machine.** The comparison below found write p99 there three to ten times the baseline's. That came from running the builds one after the
+other, under work that varied, as far as we can tell. We ran 7516622 and dafef24 at the same moment, on the same 10 cores and disk of a shared
+machine, with 30 and then 90 busy loops, for 8 s. The tail varied a hundredfold between pairs, and little within one.
+
+| Write p99, ms | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 7516622 | 35 | 110 | 819 | 8.6 | 141 | 418 |
+| dafef24 | 19 | 109 | 967 | 9.1 | 141 | 360 |
+
+## Against 5e6a167, earlier
 
 | | 7516622 | 5e6a167 |
 | --- | --- | --- |
@@ -33,7 +68,7 @@ the runs on the overloaded machine were read back.
 | Write p99 ms | 1.8, 1.7, 1.5 | 1.9, 2.0, 1.9 |
 | Overloaded by other work (load average 40 to 96), 8 s: write p99 ms | 67, 15, 13 | 205, 158, 87 |
 
-The last row is worse each time. The other work varied from run to run, and the cause was not found.
+The last row is worse each time. The other work varied from run to run; see above.
 
 **Wrong guess:** that runs of 8 s showed the top rate. They gave 437,000 to 488,000 at 10 to 11 µs. Once compaction runs all
 the time, both versions sustain about 60% of that, at 16 to 19 µs.

@@ -32,6 +32,8 @@ threads too, since a log that compaction holds back would never look fast. Level
 quarter more disk, not a ninth, and disk is what the code is for. In second gear RocksDB 7.8.3 [uses one thread](library-assumptions.md) though we ask for two; that kept up
 with 113,000 writes a second for 10 minutes, so we left it. Universal compaction is still [ruled out](engine-write-path.md).
 
+On the quiet machine, one log then took 436,000 to 465,000 writes a second in three runs of 48 s, with lag under 414 ms.
+
 **What is left.** The cost still grows with the tree. In one run of 170 s and 65 million writes, the second half took 343,000 a second at
 23 µs, while the host's other tenants were busy. Lag stayed under 200 ms, and the slowest write took 2.8 s. Only compactions of level 0
 are shared among threads. A tree of terabytes will not take this rate.

@@ -15,7 +15,8 @@ at 63156c8: `bench/compare.py --systems harbor --rows write-p99 light-cpu --set 
 | 600 µs | 3.1, 3.1, 4.7 | 320, 324, 345 |
 | None | 3.0, 3.5, 3.9 | 322, 342, 348 |
 
-**Wrong guess:** a shorter interval costs CPU, and gains nothing that shows above the noise.
+**Wrong guess:** a shorter interval costs CPU, and gains nothing that shows above the noise. Part of the tail is the test's own: DR's
+14 syncs land on the same disk and cores every 15 ms. At 2d61f3a p99 was 3.3, 3.1 and 3.2 ms, and 2.6, 2.9 and 2.8 with the link cut.
 
 ## CPU
 

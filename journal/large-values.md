@@ -16,6 +16,8 @@ Figures are of the second half, but for the peak.
 | Each row of 8 MiB or more has its own (fc10db8) | 1.8, 1.8 | 289, 293 | 6.4, 5.7 | 761, 833 |
 | **And three flushes go on beside a compaction** (8e81cf7) | 3.2, 2.9 | 238, 266 | 4.2, 3.2 | 899, 917 |
 
+On the quiet machine, whose cores are slower, 2d61f3a took 2.4 a second, against [the baseline's](baseline.md) 1.6.
+
 A table of one row overlaps few others, so RocksDB moves it down by editing the manifest. The gain grows with the tree.
 `engine_bench --workload blobs --value-bytes 16777216 --batch 1 --writes 300 --rate 8` compacted 59 MB a value without it, and 25 MB with it.
 
