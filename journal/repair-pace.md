@@ -41,12 +41,35 @@ and kept raising their rates. We took the cause to be machines whose five worker
 **Chosen:** a usual rate, three times the floor, that just meets the goal of 8 TB in 4 hours. Lag is not spent on going faster than that.
 Half the target was the first threshold, but an owner's own lag under load is 50 to 65 ms, so it changed nothing.
 
-**The price** is idle speed. With 40 writes a second a rebuild reads 24 MB/s for each survivor, a fifth of what the disks allow. Its lag was
-near the threshold of 50 ms, which may have kept the rate from growing: in the full run, with the link cut and so no lag to steer by, rebuilds read
-50 MB/s. But with steering off it was no faster, though a compaction ran meanwhile. The limit was not traced.
+**The price** was idle speed. With 40 writes a second a rebuild read 24 MB/s for each survivor, a fifth of what the disks allow.
 
-**Not solved:** a slow disk. Workers read around a slow helper, but it still holds blocks of 28 logs' commits, and still receives new
-copies and compacted tables. Lag was 149 ms at p99 before the rebuild began.
+## Busy and idle
+
+**Wrong guess:** that low lag shows an idle cluster. The link makes most of lag: over 40 ms an idle log's is about 50, right at the threshold,
+and over 80 ms it could never be below. With the link cut, and so no lag to steer by, the full run's rebuilds had read 50 MB/s.
+
+**Chosen** (42bfae3): each disk says whether clients keep it busy. If so, repair keeps to its usual rate however low the lag. If not, the
+budget doubles until the workers cannot keep up, and [their windows](repair-window.md#busy-and-idle) widen. Lag still halves it in both.
+
+| Changed with it | Because |
+| --- | --- |
+| An owner's rate follows its backlog, up to 2.5 times the mean | By chance some logs lose twice as many copies as the mean, and went on long after the others. |
+| A new copy goes to the longest-waiting of 6 random nodes | With one draw some workers got half as much again as the mean. |
+| The kernel's readahead is off (14f3119) | A rebuild reads parts of copies, and the disks read a tenth more than it asked for. |
+
+20 DR machines, whose disks and cards allow 125 to 131 MB/s. These changes were measured only together, and with those for
+[slow disks](slow-disks.md).
+
+| Case | Before (ff76468) | After (35b8564 and 471aa12) |
+| --- | --- | --- |
+| Idle: MB/s read for each survivor | 24 | 70 to 78 |
+| Four nodes lost under load: worst log's lag p99 in ms, at MB/s | 130 at 23 | 186 at 43 |
+
+**Still missed:** idle repair reaches about 60% of the limit. In these short rebuilds the first second is slow, and the last 3 s are a tail.
+
+**A switch that stopped working.** The testbed turned steering off by raising `repair.lag_target`. Now the usual rate caps a busy cluster whatever
+its lag, so that changed nothing: 26 MB/s and 127 ms on the 20 machines. It now raises `repair.floor_rate` too. On the testbed, with an 80 ms link
+and 10 cores, lag then went from 131 ms to 414 during a rebuild at 28 MB/s.
 
 **Not tried:** sharing the worst lag of all logs among owners. It needs a new message through the relays, and would let one stuck log hold
 all repair at its floor.

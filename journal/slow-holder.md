@@ -30,6 +30,11 @@ machine, sharing one disk. Other tenants of its host slowed the second and third
 holder, and each waited for it again. The first fix worked only while no suspect was needed: after two stalls among four
 nodes, the log could move back onto the one that was still stopped.
 
-**Open.** `harbor chaos --logs 256 --seed 7 --seconds 40`, on 4 cores of a machine at load average 50 to 95, kept every
+**Storms.** `harbor chaos --logs 256 --seed 7 --seconds 40`, on 4 cores of a machine at load average 50 to 95, kept every
 promise. But logs left an extent as slow 23,500 times in its five minutes, up to 437 times a second for one holder. Each
-log decides alone, and each move adds to the overload. A limit on a node's moves a second was not built.
+log decided alone, and each move added to the overload.
+
+A node now waits longer once it has raised more alarms than one fault explains. That halves the moves without ending them, and later runs
+of that command, on a busier machine, failed to make progress in time. [Slow disks](slow-disks.md#when-every-disk-is-slow) has the figures.
+
+Two cases never reach this setting, and have their own cures: [a hiccup](hiccups.md), and [a disk that is steadily slow](slow-disks.md).
