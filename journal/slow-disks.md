@@ -29,7 +29,7 @@ rebuild at p99 in ms, and the MB/s read for each survivor. Before the rebuilds l
 | **Mark** | 139 at 22; 154 at 21 | 115 at 25 |
 | Both | 127 at 22; 82 at 22 | 97 at 25 |
 
-The slow node marked itself in all four rebuilds where it could, and no other node did. We did not trace why the first one of bcde0a1 escaped.
+One node marked itself in each of the four rebuilds with marking and a slow helper, and none otherwise. We did not trace why the first one of bcde0a1 escaped.
 A first attempt on 10 cores told nothing, and was stopped: with no slow disk lag was already 199 ms (bcde0a1) and 340 (marking), and with one it
 was 266 and 299, and 373 and 332.
 
@@ -65,7 +65,7 @@ average of up to 145. The first and third ran at the same time.
 | Count suspects (5257e40) | 604 | 17,498 in 230 s | 76, 411 | **Failed:** a checkpoint timed out |
 | Count alarms for 30 s, and double the wait for each past m (20ac92b) | 397 | not run | | |
 | **And make no early moves meanwhile** (cf69fef) | 263 | 14,551 in 400 s | 36, 320 | **Failed:** a scrub timed out |
-| The same, later (2d61f3a) | not run | 12,648 in 409 s | 31, 452 | **Failed:** a switchover gave up, with DR behind |
+| The same, later (42f794a) | not run | 12,648 in 409 s | 31, 452 | **Failed:** a switchover gave up, with DR behind |
 
 So the bound halves a storm, and **does not end it**. Each failure was of an operator's command to finish; no run reported a lost or wrong
 write. But most writes timed out, so there were few to check. An earlier version passed this command at a load average of 50 to 95. We have not
