@@ -43,7 +43,7 @@ could [watch its memory](memory-limit.md).
 So the gain is modest, and the slowest write and the lag got worse at saturation. We think that is the wait for
 compaction, now reached sooner, but did not isolate it. The owner's loop is still three quarters busy: 37% of that is
 sending and encrypting, and most of the rest is copies. Going much further needs shared buffers from the socket to the
-disk, or large values stored apart. We built neither.
+disk, or large values stored apart. We built neither. [Later work](large-values.md) cut the compactions.
 
 ## A node with 128 MiB took 450
 
