@@ -9,15 +9,28 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMovesPerRound = 1024;
+constexpr size_t kSampledDisks = 24;
 
-// The nodes that fall short of the mean by more than `part` of it, and by more than `noise` bytes,
-// each with the part that it lacks.
-std::map<NodeId, double> FarBelowMean(const std::map<NodeId, double>& bytes, double part,
-                                      double noise) {
+double Mean(const std::map<NodeId, double>& bytes) {
   double mean = 0;
   for (const auto& [node, held] : bytes) {
     mean += held / static_cast<double>(bytes.size());
   }
+  return mean;
+}
+
+std::map<NodeId, double> Sample(std::map<NodeId, double> bytes) {
+  std::map<NodeId, double> sample;
+  while (!bytes.empty() && sample.size() < kSampledDisks) {
+    sample.insert(bytes.extract(std::next(bytes.begin(), Random() % bytes.size())));
+  }
+  return sample;
+}
+
+// The nodes that fall short of `mean` by more than `part` of it, and by more than `noise` bytes,
+// each with the part that it lacks.
+std::map<NodeId, double> FarBelow(double mean, const std::map<NodeId, double>& bytes, double part,
+                                  double noise) {
   std::map<NodeId, double> below;
   for (const auto& [node, held] : bytes) {
     if (held < mean - std::max(part * mean, noise)) below[node] = 1 - held / mean;
@@ -107,34 +120,51 @@ bool Balancer::KeepsDomainsApart(const Extent& extent, size_t index, NodeId targ
   return member != nullptr && in_domain[member->domain] < worst;
 }
 
-Balancer::ByNode Balancer::FindEmptyDisks(const Shares& shares) const {
+Balancer::ByNode Balancer::KnownDisks(const Shares& shares) const {
   ByNode disks;
   for (const auto& [node, bytes] : surveyor_.table_bytes()) {
     if (shares.bytes().contains(node)) disks[node] = static_cast<double>(bytes);
   }
+  return disks;
+}
+
+// The sweep's figures can be minutes old. While data grows, that makes some disks look empty, and
+// after it has shrunk, the mean look high. So those disks and a sample of all are asked again.
+Task<Balancer::ByNode> Balancer::FindEmptyDisks(const Shares& shares) {
   // This margin is tighter than the one for a single log. All logs fill a disk at once, and those
   // that come late give nothing if it is already within the margin.
-  return FarBelowMean(disks, 0.1, shares.Noise(cluster_.settings().logs, 1));
+  constexpr double kMargin = 0.1;
+  const double noise = shares.Noise(cluster_.settings().logs, 1);
+  ByNode disks = KnownDisks(shares);
+  const ByNode doubted = FarBelow(Mean(disks), disks, kMargin, noise);
+  if (doubted.empty()) co_return doubted;
+
+  ByNode sample = Sample(disks);
+  std::set<NodeId> asked;
+  for (const auto& [node, bytes] : disks) {
+    if (doubted.contains(node) || sample.contains(node)) asked.insert(node);
+  }
+  co_await surveyor_.Survey({asked.begin(), asked.end()});
+  disks = KnownDisks(shares);
+  for (auto& [node, bytes] : sample) {
+    bytes = disks.at(node);
+  }
+  ByNode empty = FarBelow(std::min(Mean(disks), Mean(sample)), disks, kMargin, noise);
+  std::erase_if(empty, [&](const auto& disk) { return !doubted.contains(disk.first); });
+  co_return empty;
 }
 
 // Gives the bytes of this log that each needy node should hold. A large log has enough tables to
 // show which nodes hold too little. A small log has not, so it also compares whole disks, whose
 // sizes its sweep collects.
 Task<Balancer::ByNode> Balancer::SetGoals(const Shares& shares) {
-  // While data grows, a disk may look empty only because its figure is old. So ask it again.
-  std::vector<NodeId> doubted;
-  for (const auto& [node, lack] : FindEmptyDisks(shares)) {
-    doubted.push_back(node);
-  }
-  co_await surveyor_.Survey(doubted);
-
   ByNode goals = filling_;
-  for (const auto& [node, lack] : FindEmptyDisks(shares)) {
-    if (!std::ranges::binary_search(doubted, node)) continue;
+  for (const auto& [node, lack] : co_await FindEmptyDisks(shares)) {
     // Most nodes hold none of a small log. If each log gave its whole mean, the disk would double.
     goals.emplace(node, std::min(shares.mean(), shares.bytes().at(node) + lack * shares.mean()));
   }
-  for (const auto& [node, lack] : FarBelowMean(shares.bytes(), 0.25, shares.Noise(1, 3))) {
+  for (const auto& [node, lack] :
+       FarBelow(shares.mean(), shares.bytes(), 0.25, shares.Noise(1, 3))) {
     goals[node] = shares.mean();
   }
   std::erase_if(goals, [this](const auto& goal) {

@@ -19,7 +19,8 @@ class Balancer {
   Task<> Run(Duration interval);
   Task<size_t> ProposeMoves();
   Task<ByNode> SetGoals(const Shares& shares);
-  ByNode FindEmptyDisks(const Shares& shares) const;
+  ByNode KnownDisks(const Shares& shares) const;
+  Task<ByNode> FindEmptyDisks(const Shares& shares);
   bool KeepsDomainsApart(const Extent& extent, size_t index, NodeId target) const;
 
   Cluster& cluster_;

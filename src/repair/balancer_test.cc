@@ -121,6 +121,40 @@ TEST(Balance, ManySmallLogsTogetherGiveADiskOnlyWhatItLacks) {
   EXPECT_GE(after.at(rig.First().member.id()), kMean * 3 / 4);
 }
 
+TEST(Balance, DisksThatHaveAllShrunkDoNotLookEmpty) {
+  RepairRig rig({1, 2}, 80, {.delay = 10min});
+  std::vector<RepairRig::OwnedLog*> logs;
+  for (auto& [id, node] : rig.nodes) {
+    logs.push_back(&rig.AddLog(node, 8, 1000));
+  }
+  const auto moved = [&] {
+    size_t count = 0;
+    for (const RepairRig::OwnedLog* log : logs) {
+      count += log->catalog.replaced.size();
+    }
+    return count;
+  };
+  rig.world.RunFor(5min);
+  const CopyId passing{.log = LogId{999}, .kind = StreamKind::kTable};
+  for (auto& [id, node] : rig.nodes) {
+    const AppendBlocks append{
+        .copy = passing, .incarnation = node.member.incarnation, .bytes = Bytes(100'000, 'x')};
+    rig.world.Run(rig.cluster.Call(id, append));
+  }
+  rig.SetDuty(rig.First(), Duty::kDraining);
+  rig.world.RunFor(3min);
+
+  // Each sweep now holds figures that are too high, and corrects one in 2 s.
+  for (auto& [id, node] : rig.nodes) {
+    rig.world.Run(rig.cluster.Call(id, DeleteCopies{Epoch{1}, {passing}}));
+  }
+  rig.SetDuty(rig.First(), Duty::kServing);
+  const size_t before = moved();
+  rig.world.RunFor(5min);
+  EXPECT_LT(moved() - before, 100U) << "the drained node is due 24";
+  RecordProperty("moved", moved() - before);
+}
+
 TEST(Balance, NothingMovesWhileANodeIsDown) {
   RepairRig rig({3, 2}, 8, {.delay = 100s});
   rig.SetDuty(rig.First(), Duty::kDraining);
