@@ -191,7 +191,7 @@ def disaster(run: AuditedRun, *promote_options: object) -> None:
     sleep(10)
     # Some logs stop shipping before the rest, which ship until the primary goes.
     run.partition(run.primary.hosts[:2], run.dr.hosts)
-    sleep(8)
+    sleep(15)  # A busy recorder needs this long to observe `never-waits`.
     run.lose_power(run.primary.hosts)
     etcd_hosts = run.etcd_hosts(run.dr)
     lost = [etcd_hosts[0], *random.sample(others(run.dr, etcd_hosts), 3)]
