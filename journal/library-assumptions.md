@@ -19,7 +19,7 @@ Sources are Debian's (`apt-get source`), at the installed version unless noted.
 
 ## What did not hold
 
-Each test fails without its fix.
+Each test named here fails without its fix.
 
 | We assumed | In fact | Fix and test |
 | --- | --- | --- |
@@ -31,6 +31,7 @@ Each test fails without its fix.
 | `--max-request-bytes` may be 32 MiB. | etcd committed 12 MB, and then **could not start**: it reads no log record of 10 MiB. `recover` would send that for the most logs under a wide code. | The limit is 9 MiB, and pointers go ahead in batches. `test_etcd_takes_no_request_that_it_cannot_read_back_at_start`, `EtcdContents.*` |
 | A table costs the manifest under 512 bytes. | It costs two keys, and RocksDB counts the opening list against the limit. Past the limit every change rewrites the list: 791 times and 784 MB for 300 flushes, with 4 KB keys and tiny tables. | The limit follows the stored size. `RocksTest.LongKeysDoNotMakeEveryFlushRewriteTheManifest`. See below for the rest. |
 | Every thread of a shared compaction is announced by `OnSubcompactionBegin`. | `CompactionJob::Run` then opens the new tables on further threads, which read as clients do, with no retry. One failed read reopened the engine in 22 of 30 tries, against none with one thread. | Threads with no role count as a compaction's. `RocksTest.ThreadsShareTheCompactionOfTablesThatHavePiledUp` |
+| `max_subcompactions=2` gives two threads. | 7.8 splits a compaction only at two boundaries or more, so it uses one. 8.4 fixes that. | None: one thread keeps up in second gear, and the docs now say so. |
 | A certificate lasts until its own date. | OpenSSL checks the authority's too, so the alert could stay silent. | The metric gives the chain's first date. `TlsCredentials.ExpireWithTheirAuthorityIfThatComesFirst` |
 
 For the empty member, a flag for the first start would have been simpler, but a unit file keeps its flags after a disk is lost.

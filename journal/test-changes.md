@@ -95,8 +95,8 @@ Neither version of the stall tests notices if the short wait for a suspect is us
 
 ## From 471aa12 on
 
-A model that wrote no server code read each change to an existing test. It made the three last changes itself, so those verdicts
-are not independent.
+A model that wrote no server code read each change to an existing test. None lost strictness. It made the changes from 63156c8
+down itself, so those verdicts are not independent.
 
 | Change | Verdict |
 | --- | --- |
@@ -104,9 +104,13 @@ are not independent.
 | `ThreadsShareTheCompaction...` fails a read after each change (24e8f22) | Stricter. |
 | `RebuildWithTransit` takes the log's size (7ed0605) | Its callers keep the old size. |
 | `test_drain_empties_a_node...` evicts two nodes at its end (3d9fb2d) | Added after the old assertions. |
+| `AddTables` is split from `AddLog` in repair's rig (2c3558b); `Site.start` takes options (e879f16) | The same calls and draws. |
 | The etcd tests read only what a member said since its last start (63156c8) | Stricter. |
 | The audit checks what `promote --consistent` exports (2e1ba22) | Stricter. It had excused every dropped write. |
 | The audit's positions after a consistent promotion (ca5c955) | The checker was wrong. It reported over 5,000 violations of `watermark` and `prefix`, in which a read was owed a write that was sent up to half a minute later, and took a position that the promotion had freed. The same record was judged again, and passes. The exception holds only with `--consistent`, and a later read that lacks such a write still fails. |
+| The `busy-log` round writes 20,000 values of 2 KiB a second, not 120,000 payments (42f794a) | The round was wrong: it waits for a shared compaction, and payments never brought one, since [RocksDB runs two threads as one](library-assumptions.md#what-did-not-hold). One try gave up after 10 minutes. Two more were stopped while they waited, at 60,000 and 220,000 offered, and one for want of cores. None had reached its first fault. The faults and checks are the same. |
+| `disaster` and `consistent` stall some logs for 15 s, not 8 | The rounds were wrong. `never-waits` needs 5 s of samples under a second apart, and the busy recorder got 2.9 to 4.9 s. So `consistent` failed with that promise unobserved, on 2d61f3a and on d796342. Those records have no violation, and about 30 writes answered in each stalled log, about as fast as before the stall. It was then run once with the longer stall; `disaster` had passed with the shorter. |
+| Every fourth seed has slow compactions, and all check the holders of finished tables (42f794a) | Stricter. 100,000 seeds had passed on 2d61f3a, which lost an extent at full size: the simulator's tables took milliseconds to write. With the fix removed, seed 12 now fails. |
 
 ## The block journal
 
