@@ -30,27 +30,28 @@ not measured again at this size.
 
 See [repair's pace](repair-pace.md#on-separate-machines).
 
-## Three runs of ten minutes
+## Runs of ten minutes
 
-Lag is the worst log's, in ms. The last run is in [scale](../docs/scale.md#the-full-run).
+The first was on 64955fb, with 594 cores and commits on the primary spaced by 8 ms. During rebuilds the worst log's lag was 334 ms at p99, 7 of 21 killed
+machines cost over 1 s, and destroyed ones up to 3.5 s. All 400 logs had rewritten their initial data at once, which took 110 s and nearly all of the
+primary machines' CPU. Then came [staggered compactions](table-pacing.md#compactions), [early moves](hiccups.md) and [held requests](failure-detection.md).
+The machines differ, so not all of the gain in [the next two runs](../docs/scale.md#the-full-run) is the code's.
 
-| | First (64955fb) | Second (24e8f22, less cbd46d5) |
-| --- | --- | --- |
-| Cores; the primary's commit interval | 594; 8 ms | 780; the default |
-| DR machines lost | 27, of 5 nodes | 35, of 4 nodes |
-| Steady, p99 | 137 | 181 |
-| During rebuilds, p99 | 334 | 213; 380 with planned handoffs |
-| A DR machine killed | median 900, 7 of 21 over 1,000 | median 545, 1 of 28 over 1,000 |
-| A DR machine destroyed | 2,500 to 3,500 | 2,180 to 2,450 |
-| A primary server returns; five DR machines do | not told apart | 380 to 560; 560 to 1,400 |
-| Covered writes read back | all | all |
+Each of those found something that no smaller test had:
 
-The machines differ, so not all of the gain is the code's. Between the two came [staggered compactions](table-pacing.md#compactions),
-[early moves](hiccups.md) and [held requests](failure-detection.md). In the first, all 400 logs had rewritten their initial data at once, which
-took 110 s and nearly all of the primary machines' CPU.
+| Run | Found |
+| --- | --- |
+| 42dfa14 | [Handoffs paid for new connections](failure-detection.md), and [the balancer moved half of the primary's data](rebalancing.md#it-moved-half-of-a-healthy-cluster). |
+| 2d61f3a | [A compaction lost data](unfinished-tables.md). |
 
-The second showed two more things: [handoffs paid for new connections](failure-detection.md), and
-[the balancer moved half of the primary's data](rebalancing.md#it-moved-half-of-a-healthy-cluster).
+## Left open: machines that trail for minutes
+
+On 2d61f3a lag during rebuilds was 183 to 215 ms at p99 in each minute until second 300, and 343 to 598 after. Early moves rose from 28 a second to 74, and
+half of them named six machines. Several of those marked their disks slow for a while. Compaction was due by then, and the machines that had never been
+wiped held about half as much again as the mean, so served more of repair's reads. The same schedule on faster machines reached 250 ms at worst.
+
+Untested cures: a limit at each helper on repair's reads while it is busy; and keeping new spares off a node that has caused several early moves, which
+now blame nobody.
 
 ## Unexplained
 
@@ -60,5 +61,4 @@ The disks may still have been freeing the trimmed log.
 ## Wrong guesses
 
 - That etcd or the views would bend first. Its busiest member used 4% of a core at 1,000 nodes.
-- That the run needed 850 cores. It ran on 594, once commits on the primary were spaced by 8 ms. With the default of 1 ms, machines with
-  10 primary nodes were already 65% busy.
+- That one good run showed the target met. The same schedule an hour later, on other machines, had twice the lag.

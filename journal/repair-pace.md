@@ -31,7 +31,7 @@ over the target. Bursts hurt, at three scales, and each needed its own bound. On
 | | With [a window](repair-window.md) at each worker (7029cda) | p99 124, max 149 | 22 |
 | 200 DR nodes | The same (8356997) | peaks of 343, 417, 242, 233, 306 | 30 |
 | | Each extent read evenly, and growth only below half the target (4c458d3) | peaks of 197, 265, 229; and 649 when a machine stalled | 30 |
-| | Growth only below a third of the target (64955fb) | [the full run](../docs/scale.md#the-full-run) | 21 |
+| | Growth only below a third of the target (64955fb) | p99 334, in [the first full run](full-size.md#runs-of-ten-minutes) | 21 |
 
 ![Steering alone, on 20 machines](../docs/images/rebuild-before.png)
 

@@ -27,6 +27,7 @@ In the first [full run](full-size.md) all 400 logs compacted together for 110 s,
 - **Not built:** a lower CPU priority for compaction threads. Most of their cost on those machines is in the network, and a starved thread can hold
   RocksDB's lock.
 
-Both went in together, so their shares are not known. On 140 + 70 nodes, write p99 stayed under 90 ms in every second, where the full run had reached 150.
+Both went in together, so their shares are not known. In the next two full runs write p99 was 29 to 41 ms in each part after the first minute, where the first had reached 150.
+The price was [a table that stays unfinished for a minute](unfinished-tables.md).
 
 **Wrong guess.** I expected repair to be the first thing to hurt lag. It was the system's own flushes.
