@@ -71,5 +71,8 @@ budget doubles until the workers cannot keep up, and [their windows](repair-wind
 its lag, so that changed nothing: 26 MB/s and 127 ms on the 20 machines. It now raises `repair.floor_rate` too. On the testbed, with an 80 ms link
 and 10 cores, lag then went from 131 ms to 414 during a rebuild at 28 MB/s.
 
+**Surprise.** On the 20 machines, with both lifted, a rebuild read 73 MB/s and lag was 128 ms (d63ed86, one run). There the windows are enough, and the
+usual rate gives up two thirds of the speed. It stays the default, since at full size even that rate missed the target in one run of two.
+
 **Not tried:** sharing the worst lag of all logs among owners. It needs a new message through the relays, and would let one stuck log hold
 all repair at its floor.
