@@ -72,10 +72,10 @@ were needy in the next wave.
 That is `Balance.ManySmallLogsTogetherGiveADiskOnlyWhatItLacks`, with 80 nodes and logs. The rounding is now drawn in each round: with a fixed
 one, a log that gave nothing to an empty disk would never give to a half-full one.
 
-**Four tests did not reproduce it.** The logs must look at the same moment, a move must take longer than asking a disk again, and the sweeps
+**The first tests did not reproduce it.** The logs must look at the same moment, a move must take longer than asking a disk again, and the sweeps
 must already have seen every disk. All three hold in a real cluster a few minutes after it starts.
 
 **It went on.** With that change and no writes at all, the 400 nodes still moved 174 GB in ten minutes. Their data had just shrunk by a third, after a
 checkpoint. A sweep takes 13 minutes there, so the mean came from old, high figures, and every disk that had been seen lately looked empty. Only those
 were asked again. Now 24 random disks are too, and the lower of the two means counts. In `Balance.DisksThatHaveAllShrunkDoNotLookEmpty` moves fell from
-1,178 to 32, of which 24 are due to a drained node. This has not run on 400 nodes.
+1,178 to 32, of which 24 are due to a drained node. A primary of 80 nodes then moved 2 GB of over 100 in ten minutes. This has not run on 400.
