@@ -66,6 +66,7 @@ average of up to 145. The first and third ran at the same time.
 | Count alarms for 30 s, and double the wait for each past m (20ac92b) | 397 | not run | | |
 | **And make no early moves meanwhile** (cf69fef) | 263 | 14,551 in 400 s | 36, 320 | **Failed:** a scrub timed out |
 | The same, later (42f794a) | not run | 12,648 in 409 s | 31, 452 | **Failed:** a switchover gave up, with DR behind |
+| The same (d63ed86), beside CI on the other cores; load about 90 | not run | not counted | | **Failed:** a scrub timed out |
 
 So the bound halves a storm, and **does not end it**. Each failure was of an operator's command to finish; no run reported a lost or wrong
 write. But most writes timed out, so there were few to check. An earlier version passed this command at a load average of 50 to 95. We have not
