@@ -96,7 +96,7 @@ Neither version of the stall tests notices if the short wait for a suspect is us
 ## From 471aa12 on
 
 A model that wrote no server code read each change to an existing test. None lost strictness. It made the changes from 63156c8
-down itself, so those verdicts are not independent.
+down itself, so those verdicts are not independent. Another model [judged them again](#a-second-judgement).
 
 | Change | Verdict |
 | --- | --- |
@@ -111,6 +111,20 @@ down itself, so those verdicts are not independent.
 | The `busy-log` round writes 20,000 values of 2 KiB a second, not 120,000 payments (42f794a) | The round was wrong: it waits for a shared compaction, and payments never brought one, since [RocksDB runs two threads as one](library-assumptions.md#what-did-not-hold). One try gave up after 10 minutes. Two more were stopped while they waited, at 60,000 and 220,000 offered, and one for want of cores. None had reached its first fault. The faults and checks are the same. |
 | `disaster` and `consistent` stall some logs for 15 s, not 8 | The rounds were wrong. `never-waits` needs 5 s of samples under a second apart, and the busy recorder got 2.9 to 4.9 s. So `consistent` failed with that promise unobserved, on 2d61f3a and on d796342. Those records have no violation, and about 30 writes answered in each stalled log, about as fast as before the stall. It was then run once with the longer stall; `disaster` had passed with the shorter. |
 | Every fourth seed has slow compactions, and all check the holders of finished tables (42f794a) | Stricter. 100,000 seeds had passed on 2d61f3a, which lost an extent at full size: the simulator's tables took milliseconds to write. With the fix removed, seed 12 now fails. |
+
+### A second judgement
+
+A model that wrote none of these changes judged the last six rows. It read the diffs and checked the saved records again, but ran no
+round and no seed. None was loosened to hide a failure of the system.
+
+| Change | Verdict |
+| --- | --- |
+| The etcd tests' `said` (63156c8) | Stricter. Words from an earlier life no longer end a wait. |
+| The export of `promote --consistent` (2e1ba22) | Stricter. The check of one moment stays. A dropped write that DR had held must now be in the export, once, and no kept write may be. |
+| Positions after a consistent promotion (ca5c955) | The checker was wrong. On four records the old rule gives 27,509 violations. In 27,499 the write was sent after the read had ended. In the other 10 it overlapped the read, and lay one position above the read's. The new rule gives none. Planted after the promotion, a stale read, a lost kept write and a dropped write that comes back all still fail. It exempts a little more than it must: with `--consistent`, the old primary's watermarks never stand for DR's writes, even after `rejoin`. `linearizable` and `durable` still demand those that were acknowledged. |
+| 2 KiB values in `busy-log` (b5e00f5, 42f794a) | The round was wrong. Three threads need 24 MiB of rows a second, and 120,000 payments are about 16. The four saved earlier tries have no fault in them, so no failure was hidden. The new form had all eight faults, under the same trigger and checks, and passed. The row above omits that overwrites fell from 50% to 10% of the writes. No round now has faults within a shared compaction of small rows, and why 220,000 offered payments brought none is not shown. |
+| The stall of 15 s (e316a82) | The rounds were wrong, and the fault is now longer. The checker and its 5 s are unchanged. The two failed records have `never-waits` unobserved and no violation. Each stalled log had 2.9 to 4.9 s of samples and 29 to 33 writes done, and no counted sample took over 0.3 s. With 15 s, each has 7.0 to 8.2 s and 62 to 70 writes. `disaster` has not run with the longer stall. |
+| Slow compactions in every fourth seed (42f794a) | Stricter. It adds a check and one delay of 5 s for each engine, and removes no check or draw. That seed 12 fails without the fix was not tried again. |
 
 ## The block journal
 
