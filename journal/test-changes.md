@@ -123,7 +123,7 @@ round and no seed. None was loosened to hide a failure of the system.
 | The export of `promote --consistent` (2e1ba22) | Stricter. The check of one moment stays. A dropped write that DR had held must now be in the export, once, and no kept write may be. |
 | Positions after a consistent promotion (ca5c955) | The checker was wrong. On four records the old rule gives 27,509 violations. In 27,499 the write was sent after the read had ended. In the other 10 it overlapped the read, and lay one position above the read's. The new rule gives none. Planted after the promotion, a stale read, a lost kept write and a dropped write that comes back all still fail. It exempts a little more than it must: with `--consistent`, the old primary's watermarks never stand for DR's writes, even after `rejoin`. `linearizable` and `durable` still demand those that were acknowledged. |
 | 2 KiB values in `busy-log` (b5e00f5, 42f794a) | The round was wrong. Three threads need 24 MiB of rows a second, and 120,000 payments are about 16. The four saved earlier tries have no fault in them, so no failure was hidden. The new form had all eight faults, under the same trigger and checks, and passed. The row above omits that overwrites fell from 50% to 10% of the writes. No round now has faults within a shared compaction of small rows, and why 220,000 offered payments brought none is not shown. |
-| The stall of 15 s (e316a82) | The rounds were wrong, and the fault is now longer. The checker and its 5 s are unchanged. The two failed records have `never-waits` unobserved and no violation. Each stalled log had 2.9 to 4.9 s of samples and 29 to 33 writes done, and no counted sample took over 0.3 s. With 15 s, each has 7.0 to 8.2 s and 62 to 70 writes. `disaster` has not run with the longer stall. |
+| The stall of 15 s (e316a82) | The rounds were wrong, and the fault is now longer. The checker and its 5 s are unchanged. The two failed records have `never-waits` unobserved and no violation. Each stalled log had 2.9 to 4.9 s of samples and 29 to 33 writes done, and no counted sample took over 0.3 s. With 15 s, each has 7.0 to 8.2 s and 62 to 70 writes. `disaster` then ran once with it, on d63ed86, and **failed with `never-waits` unobserved** and no violation. The recorder sampled each log only about once a second; the primary answered all 527 recorded writes of the stall within 0.31 s. It was not rerun. The sampling, not the stall, needs mending. |
 | Slow compactions in every fourth seed (42f794a) | Stricter. It adds a check and one delay of 5 s for each engine, and removes no check or draw. That seed 12 fails without the fix was not tried again. |
 
 ## The block journal
