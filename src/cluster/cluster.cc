@@ -44,6 +44,11 @@ void Cluster::Suspect(NodeId node) {
   changed_.Notify();
 }
 
+bool Cluster::StillRuns(NodeId node, Incarnation incarnation) const {
+  const Member* member = view().Find(node);
+  return member != nullptr && member->Alive() && member->incarnation == incarnation;
+}
+
 bool Cluster::Healthy(NodeId node) const {
   const Member* member = view_.Find(node);
   return member != nullptr && member->Alive() && SuspectUntil(node) <= Now();

@@ -31,6 +31,8 @@ class Cluster {
   void Suspect(NodeId node);
   // Up, and not a suspect.
   bool Healthy(NodeId node) const;
+  // Alive in the view, and not restarted since that incarnation.
+  bool StillRuns(NodeId node, Incarnation incarnation) const;
   // Whether it says that its disk is slow.
   bool Slow(NodeId node) const;
   // When the node stops being a suspect, if it is one.

@@ -48,8 +48,7 @@ class Table final : public FileStore::TableWriter {
   // A holder that has restarted may have done so on a new disk.
   DraftExtent* FindWeakened() {
     const auto has_left = [this](const Holder& holder) {
-      const Member* member = tenure_.cluster.view().Find(holder.node);
-      return member == nullptr || !member->Alive() || member->incarnation != holder.incarnation;
+      return !tenure_.cluster.StillRuns(holder.node, holder.incarnation);
     };
     for (DraftExtent& part : parts_) {
       if (std::ranges::any_of(part.extent.holders, has_left)) return &part;

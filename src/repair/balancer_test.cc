@@ -86,6 +86,14 @@ std::map<NodeId, size_t> CopiesByNode(std::span<RepairRig::OwnedLog* const> logs
   return copies;
 }
 
+size_t CopiesMoved(std::span<RepairRig::OwnedLog* const> logs) {
+  size_t moved = 0;
+  for (const RepairRig::OwnedLog* log : logs) {
+    moved += log->catalog.replaced.size();
+  }
+  return moved;
+}
+
 TEST(Balance, ManySmallLogsTogetherGiveADiskOnlyWhatItLacks) {
   constexpr size_t kTables = 8;
   constexpr size_t kMean = 3 * kTables;
@@ -113,11 +121,7 @@ TEST(Balance, ManySmallLogsTogetherGiveADiskOnlyWhatItLacks) {
     if (copies > before[node]) surplus += copies - std::min(copies, kMean);
   }
   EXPECT_LT(surplus, kMean);
-  size_t moved = 0;
-  for (const RepairRig::OwnedLog* log : logs) {
-    moved += log->catalog.replaced.size();
-  }
-  EXPECT_LT(moved, logs.size() * kMean / 10);
+  EXPECT_LT(CopiesMoved(logs), logs.size() * kMean / 10);
   EXPECT_GE(after.at(rig.First().member.id()), kMean * 3 / 4);
 }
 
@@ -127,13 +131,6 @@ TEST(Balance, DisksThatHaveAllShrunkDoNotLookEmpty) {
   for (auto& [id, node] : rig.nodes) {
     logs.push_back(&rig.AddLog(node, 8, 1000));
   }
-  const auto moved = [&] {
-    size_t count = 0;
-    for (const RepairRig::OwnedLog* log : logs) {
-      count += log->catalog.replaced.size();
-    }
-    return count;
-  };
   rig.world.RunFor(5min);
   const CopyId passing{.log = LogId{999}, .kind = StreamKind::kTable};
   for (auto& [id, node] : rig.nodes) {
@@ -149,10 +146,10 @@ TEST(Balance, DisksThatHaveAllShrunkDoNotLookEmpty) {
     rig.world.Run(rig.cluster.Call(id, DeleteCopies{Epoch{1}, {passing}}));
   }
   rig.SetDuty(rig.First(), Duty::kServing);
-  const size_t before = moved();
+  const size_t before = CopiesMoved(logs);
   rig.world.RunFor(5min);
-  EXPECT_LT(moved() - before, 100U) << "the drained node is due 24";
-  RecordProperty("moved", moved() - before);
+  EXPECT_LT(CopiesMoved(logs) - before, 100U) << "the drained node is due 24";
+  RecordProperty("moved", CopiesMoved(logs) - before);
 }
 
 TEST(Balance, NothingMovesWhileANodeIsDown) {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "repair/repair_rig.h"
+#include "stream/holder_read.h"
 
 namespace harbor {
 namespace {
@@ -16,11 +17,7 @@ constexpr Code kWide{10, 4};
 bool IsRead(const Message& message) { return message.method == ReadRanges::kMethod; }
 
 uint64_t BytesAskedBy(const Message& message) {
-  uint64_t bytes = 0;
-  for (const ByteRange& range : Unpack<ReadRanges>(message.request).ranges) {
-    bytes += range.size;
-  }
-  return bytes;
+  return TotalSize(Unpack<ReadRanges>(message.request).ranges);
 }
 
 // The one node that holds nothing becomes the worker for every extent.

@@ -187,8 +187,7 @@ Task<> Rebuilder::Rebuild(const Plan& plan, Counted slot) {
 }
 
 void Rebuilder::RequireUp(NodeId node, Incarnation incarnation) const {
-  const Member* member = cluster_.view().Find(node);
-  if (member == nullptr || !member->Alive() || member->incarnation != incarnation) {
+  if (!cluster_.StillRuns(node, incarnation)) {
     Fail(Fault::kUnreachable, "{} went down", cluster_.NameOf(node));
   }
 }

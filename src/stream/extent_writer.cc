@@ -21,8 +21,7 @@ Duration AppendTimeout(Priority priority, size_t block_bytes) {
 }
 
 bool StillHolds(const Cluster& cluster, const Holder& holder) {
-  const Member* member = cluster.view().Find(holder.node);
-  return member != nullptr && member->Alive() && member->incarnation == holder.incarnation;
+  return cluster.StillRuns(holder.node, holder.incarnation);
 }
 
 bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
