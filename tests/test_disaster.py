@@ -1,5 +1,6 @@
 """The operator's cycle on real processes: promote, rejoin, switch over, verify and recover."""
 
+import contextlib
 import json
 
 import pytest
@@ -134,8 +135,8 @@ def test_verify_while_writes_go_on(pair):
     assert report["same"] and report["rows"] >= 5000
 
 
-@pytest.mark.parametrize("restart_nodes", [False, True])
-def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes):
+@pytest.mark.parametrize("restart_nodes, busy", [(False, False), (True, False), (True, True)])
+def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes, busy):
     pair = start_pair(settings=QUICK)
     values = write(pair, "primary", "flushed")
     pair.wait_mirrored()
@@ -145,12 +146,26 @@ def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes):
 
     etcd, nodes = pair.names("dr", "etcd"), pair.names("dr")
     lost = sorted({log["owner"] for log in pair.status("dr")["logs"]})
-    pair.kill(*etcd, *(nodes if restart_nodes else lost))
+    with contextlib.ExitStack() as load:
+        if busy:
+            writer = load.enter_context(Writer(pair.client("primary")))
+            writer.wait_for_more()
+        pair.kill(*etcd, *(nodes if restart_nodes else lost))
+    values |= writer.acknowledged if busy else {}
     pair.wipe(*etcd, *lost)
     values |= write(pair, "primary", "meanwhile")
     pair.start(*etcd, *(set(nodes) - set(lost) if restart_nodes else []))
 
-    assert json.loads(pair.run("dr", "recover", "--json").stdout)["needed"]
+    recovery = pair.run("dr", "recover", "--json", expect=None)
+    report = json.loads(recovery.stdout)
+    assert report["needed"]
+    # A kill can tear a stripe so that holders which restarted cannot tell if it was committed.
+    awaited = report["nodes_awaited"]
+    assert set(awaited) <= set(lost if restart_nodes else [])
+    assert recovery.returncode == (1 if awaited else 0), recovery.stderr
+    if awaited:
+        assert " ".join(awaited) in recovery.stderr and "nodes evict" in recovery.stderr
+        pair.run("dr", "nodes", "evict", *awaited)
     assert not json.loads(pair.run("dr", "recover", "--json").stdout)["needed"]
     pair.wait_mirrored()
     pair.assert_holds("dr", values)

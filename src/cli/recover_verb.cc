@@ -3,6 +3,7 @@
 #include "cli/admin.h"
 #include "cli/verb.h"
 #include "operate/recover.h"
+#include "operate/stall.h"
 
 namespace harbor {
 namespace {
@@ -19,27 +20,33 @@ class RecoverVerb : public Verb {
 
   int Run() override {
     Admin admin(path_);
-    const Recovery recovery = admin.Run(Work(admin));
+    const auto [recovery, stall] = admin.Run(Work(admin));
     if (json_) {
-      const nlohmann::json report{{"needed", recovery.needed},
-                                  {"generation", recovery.generation},
-                                  {"logs_found", recovery.logs_found},
-                                  {"nodes_missing", recovery.nodes_missing}};
+      const nlohmann::json report{
+          {"needed", recovery.needed},         {"generation", recovery.generation},
+          {"logs_found", recovery.logs_found}, {"nodes_missing", recovery.nodes_missing},
+          {"logs_waiting", stall.logs},        {"nodes_awaited", stall.nodes}};
       fmt::print("{}\n", report.dump());
     } else if (!recovery.needed) {
       fmt::print("etcd already matches the nodes. Nothing was changed.\n");
     } else {
-      fmt::print("Rebuilt etcd from the blocks of {} logs. All are served.\n", recovery.logs_found);
-      if (!recovery.nodes_missing.empty()) {
-        fmt::print("Start or evict the missing nodes: {}\n",
-                   fmt::join(recovery.nodes_missing, " "));
-      }
+      fmt::print("Rebuilt etcd from the blocks of {} logs.\n", recovery.logs_found);
+    }
+    if (!stall.logs.empty()) {
+      Fail(Fault::kUnavailable,
+           "{} of the logs cannot tell where they end without {}; start those nodes, or 'harbor "
+           "nodes evict' the ones whose disks are gone for good, and run this again",
+           stall.logs.size(), fmt::join(stall.nodes, " "));
+    }
+    if (!json_) fmt::print("All logs are served.\n");
+    if (!json_ && !recovery.nodes_missing.empty()) {
+      fmt::print("Start or evict the missing nodes: {}\n", fmt::join(recovery.nodes_missing, " "));
     }
     return kExitSuccess;
   }
 
  private:
-  Task<Recovery> Work(Admin& admin) const {
+  Task<std::pair<Recovery, Stall>> Work(Admin& admin) const {
     std::vector<Member> nodes;
     for (const NodeConfig& node : admin.config().nodes) {
       nodes.push_back(node.AsMember());
@@ -49,10 +56,9 @@ class RecoverVerb : public Verb {
     Recovery recovery =
         co_await Recover(admin.site(), admin.config().core.initial, std::move(nodes), force_);
     progress.Show("waiting for every log");
-    co_await admin.Refresh();
     // A log that opened before enough nodes had joined opens again, for writes, once they have.
-    co_await admin.site().DescribeLogs(kServePatience);
-    co_return recovery;
+    Stall stall = co_await AwaitLogsUnlessStalled(admin.site(), kServePatience);
+    co_return std::pair(std::move(recovery), std::move(stall));
   }
 
   std::string path_;

@@ -217,8 +217,12 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
 }
 
 LogHost::OpenLog& LogHost::Get(LogId log) {
-  if (Find(log) == nullptr) Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
-  return *held_.at(log).open;
+  const auto held = held_.find(log);
+  if (Find(log) != nullptr) return *held->second.open;
+  if (held != held_.end() && held->second.tenure && !held->second.tenure->problem.empty()) {
+    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log), held->second.tenure->problem);
+  }
+  Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
 }
 
 Task<> LogHost::WaitIfOpening(LogId log) {
@@ -236,6 +240,7 @@ std::vector<LogStatus> LogHost::Status() const {
     status.id = id;
     status.epoch = held.tenure->claim.epoch();
     if (!held.tenure->problem.empty()) status.problem = held.tenure->problem;
+    status.awaited = held.tenure->awaited;
     logs.push_back(std::move(status));
   }
   return logs;

@@ -14,7 +14,7 @@ namespace harbor {
 struct LogStatus {
   LogId id{};
   Epoch epoch{};
-  bool open = false;  // If not, only `problem` is known.
+  bool open = false;  // If not, only `problem` and `awaited` are known.
   bool writable = false;
   std::string problem;  // What it is waiting for, or empty.
   Role role{};          // As bound in its directory.
@@ -31,9 +31,10 @@ struct LogStatus {
   std::map<std::string, PeerStatus> peers;
   StripeHealth health;
   uint64_t bytes_received = 0;  // From sources, by this owner.
+  std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
   MSGPACK_DEFINE(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                  applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                 bytes_received);
+                 bytes_received, awaited);
 };
 
 struct NodeStatus {

@@ -16,13 +16,24 @@ struct Inheritance {
   Stripes last_stripes;  // Of the last segment, if its final stripe is uncertain.
 };
 
+void NoteWait(Tenure& tenure, std::vector<NodeId> unheard) {
+  std::vector<std::string> names;
+  for (const NodeId node : unheard) {
+    names.push_back(tenure.cluster.NameOf(node));
+  }
+  tenure.problem = names.empty()
+                       ? "more blocks of a committed stripe are lost than the code can bear"
+                       : fmt::format("waiting for {}", fmt::join(names, ", "));
+  tenure.awaited = std::move(unheard);
+}
+
 Task<Stripes> Recover(Tenure& tenure, Extent extent, const Pointer::End* recorded) {
   const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
   if (recorded != nullptr) extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
-  Stripes stripes = co_await RecoverExtent(
-      tenure.cluster, tenure.claim.epoch(), std::move(extent),
-      recorded != nullptr ? ExtentEnd::kRecorded : ExtentEnd::kUnknown,
-      [&tenure](std::string problem) { tenure.problem = std::move(problem); });
+  Stripes stripes =
+      co_await RecoverExtent(tenure.cluster, tenure.claim.epoch(), std::move(extent),
+                             recorded != nullptr ? ExtentEnd::kRecorded : ExtentEnd::kUnknown,
+                             std::bind_front(NoteWait, std::ref(tenure)));
   if (last_in_etcd) {
     stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
   }
@@ -167,6 +178,7 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
 Task<TakenOver> TakeOver(Tenure& tenure) {
   Inheritance found = co_await Inherit(tenure);
   tenure.problem.clear();
+  tenure.awaited.clear();
   if (!tenure.FullWidth()) co_return co_await ServeReadsOnly(tenure, std::move(found));
 
   DirectoryState& state = found.state;

@@ -44,6 +44,7 @@ struct Tenure {
   std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
   bool writable = true;         // False if it was taken over below full width.
   std::string problem;          // What it is waiting for, for operators.
+  std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
   LogRepair* repair = nullptr;  // Set while the log is open.
   std::optional<Error> closed;
   Signal closing;

@@ -107,6 +107,11 @@ Task<> Operator::Recover(Site& site, std::vector<Member> nodes) {
   co_await harbor::Recover(console, initial, std::move(nodes), /*force=*/false);
 }
 
+Task<Stall> Operator::AwaitLogs(Site& site) {
+  Console console(site);
+  co_return co_await AwaitLogsUnlessStalled(console, Console::kPatience);
+}
+
 void Operator::Interrupt(const Verb& verb) {
   sim::Rng& rng = deployment_.rng();
   Scope command;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "operate/promote.h"
+#include "operate/stall.h"
 #include "simulate/deployment.h"
 
 namespace harbor::simulate {
@@ -23,6 +24,8 @@ class Operator {
   // It is a violation if it finds a difference.
   Task<> Verify(Site& site, Site& peer);
   Task<> Recover(Site& site, std::vector<Member> nodes);
+  // What `harbor recover` ends with.
+  static Task<Stall> AwaitLogs(Site& site);
 
   // Runs a verb and kills it at a random moment, unless it ends first.
   void Interrupt(const Verb& verb);

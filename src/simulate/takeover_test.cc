@@ -2,6 +2,7 @@
 
 #include "blocks/messages.h"
 #include "cluster/detector.h"
+#include "simulate/operator.h"
 #include "simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -41,6 +42,30 @@ void WipeAndBoot(Site& site, Node& node) {
   site.Boot(node);
 }
 
+// The site loses power and etcd's contents, and is recovered without the `absent` nodes.
+Stall RecoverWithout(Scenario& scenario, Site& site, std::span<Node* const> absent) {
+  const std::vector<Member> listed = ListedNodes(site);
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  site.etcd().Wipe();
+  for (Node& node : site.nodes()) {
+    if (std::ranges::count(absent, &node) == 0) site.Boot(node);
+  }
+  scenario.RunFor(2s);
+  Operator user(scenario);
+  *scenario.Attempt(user.Recover(site, listed));
+  return *scenario.Attempt(Operator::AwaitLogs(site));
+}
+
+std::set<std::string> NamesOf(std::span<Node* const> nodes) {
+  std::set<std::string> names;
+  for (const Node* node : nodes) {
+    names.insert(node->name());
+  }
+  return names;
+}
+
 class TornStripe : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Blocks, TornStripe, testing::Range<size_t>(0, 15));
 
@@ -71,6 +96,47 @@ TEST_P(TornStripe, OnTheStandbyIsShippedAgain) {
   TearStripe(scenario, scenario.dr(), GetParam());
   EXPECT_EQ(scenario.Watermark(), before);
   scenario.AwaitWatermark(before + 1);
+  scenario.Finish();
+}
+
+TEST_P(TornStripe, StallsARecoveryOnlyIfTheFourLostHoldersCouldDecideIt) {
+  Scenario scenario(QuietSite(kWide, 18));
+  Site& site = scenario.primary();
+  const Position before = scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  const std::span lost = std::span(holders).last(kWide.m);
+  const auto left = [&](Node* node) { return std::ranges::count(lost, node) == 0; };
+  const size_t blocks_left = std::ranges::count_if(TearStripe(scenario, site, GetParam()), left);
+
+  const Stall stall = RecoverWithout(scenario, site, lost);
+  for (Node* node : lost) {
+    site.Destroy(*node);
+  }
+  const bool decidable = blocks_left >= kWide.k || kWide.k - blocks_left > kWide.m;
+  EXPECT_EQ(stall.nodes, decidable ? std::set<std::string>{} : NamesOf(lost));
+  if (!decidable) site.ReplaceGoneNodes();
+  EXPECT_TRUE(scenario.Attempt(Operator::AwaitLogs(site))->logs.empty());
+  EXPECT_GE(scenario.ReadAll(site), before);
+  site.ReplaceGoneNodes();
+  scenario.Finish();
+}
+
+// The nodes that run show just what they would after a tear that left nine blocks.
+TEST(Takeover, ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff) {
+  Scenario scenario(QuietSite(kWide, 18));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  sim::Machine& forgetful = holders[1]->machine;
+  const sim::Drive::Image image = forgetful.drive().SyncedImage();
+  const Position last = scenario.Write();
+  forgetful.LosePower();
+  forgetful.drive().Restore(image);
+
+  const std::span off = std::span(holders).last(kWide.m);
+  EXPECT_EQ(RecoverWithout(scenario, site, off).nodes, NamesOf(off));
+  site.Boot(*off[0]);
+  EXPECT_GE(scenario.ReadAll(site), last);
   scenario.Finish();
 }
 

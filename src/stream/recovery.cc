@@ -51,13 +51,12 @@ class Judge {
 
   std::vector<Stripe> TakeKept() { return std::move(kept_); }
 
-  std::string Unheard() const {
-    std::vector<std::string> names;
+  std::vector<NodeId> Unheard() const {
+    std::vector<NodeId> nodes;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      if (!answers_[i]) names.push_back(cluster_.NameOf(extent_.holders[i].node));
+      if (!answers_[i]) nodes.push_back(extent_.holders[i].node);
     }
-    if (names.empty()) return "more blocks of a committed stripe are lost than the code can bear";
-    return fmt::format("waiting for {}", fmt::join(names, ", "));
+    return nodes;
   }
 
  private:

@@ -4,8 +4,8 @@
 
 namespace harbor {
 
-// Told, in words for an operator, what a takeover is waiting for.
-using WaitReport = std::function<void(std::string)>;
+// Told which holders a takeover is waiting for. With none, only a disk that comes back can help.
+using WaitReport = std::function<void(std::vector<NodeId>)>;
 
 enum class ExtentEnd : uint8_t {
   kUnknown,   // Its recorded length is only a floor.
