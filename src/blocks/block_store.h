@@ -23,8 +23,9 @@ class BlockStore {
   struct Usage {
     uint64_t disk_bytes = 0;
     uint64_t free_bytes = 0;
-    bool full = false;   // Only the reserve is left.
-    bool spent = false;  // Too little of it is left for deletes and compaction.
+    bool full = false;       // Only the reserve is left.
+    bool spent = false;      // Too little of it is left for compaction.
+    bool exhausted = false;  // Or even for deletes.
     uint64_t bytes_read_for_repair = 0;
     bool busy = false;  // Log commits and reads have lately been more than a trickle.
   };

@@ -229,6 +229,21 @@ TEST(DiskSpace, TheReserveFollowsTheDataUnlessItIsSet) {
   EXPECT_EQ(reserve({.disk_reserve = kMiB}, 8000 * kGiB), kMiB);
 }
 
+TEST(DiskSpace, CompactionsThatTakeAllTheyMayLeaveRoomForDeletesAndThenForAFlush) {
+  DiskSpace space({.disk_reserve = 64 * kMiB});
+  space.SetDeviceFree(kGiB);
+  while (space.Admits(Priority::kCompaction, kKiB)) {
+    space.Take(kKiB);
+  }
+  EXPECT_TRUE(space.spent());
+  uint64_t deletes = 0;
+  for (; !space.exhausted(); deletes += kKiB) {
+    space.Take(kKiB);
+  }
+  EXPECT_EQ(deletes, 4 * kMiB);
+  EXPECT_TRUE(space.Admits(Priority::kFlush, deletes));
+}
+
 TEST(BlockStore, AWipedCopyIsNotMadeAgainByALaterAppend) {
   Rig rig;
   *rig.Append(Id(1), 0, Bytes(kLarge, 'a'));
@@ -255,7 +270,7 @@ TEST(BlockStore, TheReserveIsNotForRepairAndItsLastPartOnlyForCommits) {
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kCompaction).ok());
   EXPECT_TRUE(rig.store->usage().full);
   EXPECT_FALSE(rig.store->usage().spent);
-  const Bytes nearly_all(rig.store->usage().free_bytes - 100 * kKiB, 'c');
+  const Bytes nearly_all(rig.store->usage().free_bytes - 50 * kKiB, 'c');
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kFlush).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kCompaction).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all).ok());

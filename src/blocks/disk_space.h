@@ -23,14 +23,21 @@ class DiskSpace {
         std::max(kLeastAutomaticReserve, std::min(used_ / 8, 8 * kGiB + used_ / 100));
     return std::min(fixed_reserve_ > 0 ? fixed_reserve_ : fitting, limit_ / 2);
   }
+  // As the reserve goes, work stops in an order that leaves a way out. In sixteenths of it:
+  //   16  full       new values and repair
+  //    4  spent      a compaction's next extent, and at 3 the one under way
+  //    2  exhausted  deletes, which a compaction must never shut out
+  //    1             flushes, which free the log that deletes wrote
   bool full() const { return free() <= reserve(); }
-  bool spent() const { return free() <= reserve() / 4; }
+  bool spent() const { return free() <= Sixteenths(4); }
+  bool exhausted() const { return free() <= Sixteenths(2); }
 
-  // The last eighth of the reserve is for commits alone, since a takeover needs those. They are
-  // left to find out from the device itself whether they fit there.
+  // The last of the reserve is for commits alone, since a takeover needs those. They are left to
+  // find out from the device itself whether they fit there.
   bool Admits(Priority priority, uint64_t bytes) const {
     if (priority < Priority::kFlush) return bytes <= UnderLimit();
-    return bytes + (priority <= Priority::kCompaction ? reserve() / 8 : reserve()) <= free();
+    if (priority == Priority::kFlush) return bytes + Sixteenths(1) <= free();
+    return bytes + (priority == Priority::kCompaction ? Sixteenths(3) : reserve()) <= free();
   }
 
   void Take(uint64_t bytes) {
@@ -46,6 +53,7 @@ class DiskSpace {
   void SetDeviceFree(uint64_t bytes) { device_free_ = bytes; }
 
  private:
+  uint64_t Sixteenths(uint64_t count) const { return reserve() / 16 * count; }
   uint64_t UnderLimit() const { return limit_ - std::min(limit_, used_); }
 
   uint64_t limit_;

@@ -13,7 +13,7 @@ namespace {
 // spread a rebuild's reads more evenly, and give a burst of failures more groups to hit.
 constexpr uint64_t kPatterns = 8;
 
-enum class Fitness : uint8_t { kGood, kAvoided, kSlow, kFull, kSpent, kSuspect };
+enum class Fitness : uint8_t { kGood, kAvoided, kSlow, kFull, kSpent, kExhausted, kSuspect };
 
 // Every member that is not evicted, so that an outage does not shift the groups.
 std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
@@ -42,6 +42,7 @@ Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> a
                   bool avoid_slow) {
   if (!cluster.Healthy(node)) return Fitness::kSuspect;
   const Member& member = *cluster.view().Find(node);
+  if (member.exhausted) return Fitness::kExhausted;
   if (member.full) return member.spent ? Fitness::kSpent : Fitness::kFull;
   if (member.slow && avoid_slow) return Fitness::kSlow;
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
@@ -84,8 +85,8 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
     }
   };
   add(Fitness::kGood, preferred);
-  for (const auto fitness :
-       {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull, Fitness::kSpent}) {
+  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull,
+                             Fitness::kSpent, Fitness::kExhausted}) {
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
@@ -215,5 +216,9 @@ bool MayAvoidAnotherSlowNode(const View& view) {
 bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
 
 bool HasReserve(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::spent); }
+
+bool HasRoomForDeletes(const Cluster& cluster) {
+  return CanPlaceWithout(cluster, &Member::exhausted);
+}
 
 }  // namespace harbor

@@ -34,5 +34,7 @@ bool MayAvoidAnotherSlowNode(const View& view);
 bool HasRoom(const Cluster& cluster);
 // The same for nodes whose reserve is spent.
 bool HasReserve(const Cluster& cluster);
+// And for those whose reserve is exhausted.
+bool HasRoomForDeletes(const Cluster& cluster);
 
 }  // namespace harbor

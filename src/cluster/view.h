@@ -71,15 +71,16 @@ struct Member {
   bool stopping = false;  // Handing its logs over before it exits.
   bool full = false;      // Only its disk's reserve is left.
   Duty duty = Duty::kServing;
-  bool spent = false;  // Most of the reserve is used too.
-  bool slow = false;   // Its disk keeps commits waiting much longer than others' do.
+  bool spent = false;      // Too little of the reserve is left for compaction.
+  bool exhausted = false;  // Or even for deletes.
+  bool slow = false;       // Its disk keeps commits waiting much longer than others' do.
 
   NodeId id() const;
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
   MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                 since_ms, stopping, full, duty, spent, slow);
+                 since_ms, stopping, full, duty, spent, slow, exhausted);
 };
 
 struct Owner {

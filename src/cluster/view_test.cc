@@ -25,7 +25,7 @@ TEST(EtcdRecords, GoldenBytes) {
             "019a0304a170920a04cd01900502069195a2647291a3683a319191a16b07c308");
   const Member member{
       "n", "r", "a", "l", "c", "h", Incarnation{9}, true, 5, false, true, Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "019ea16ea172a161a16ca163a16809c305c2c302c2c2");
+  EXPECT_EQ(Hex(PackMeta(member)), "019fa16ea172a161a16ca163a16809c305c2c302c2c2c2");
   EXPECT_EQ(Hex(PackMeta(Owner{NodeId{300}, Epoch{2}})), "0192cd012c02");
   EXPECT_EQ(Hex(PackMeta(WallMs{300})), "01cd012c");
 }

@@ -3,6 +3,15 @@
 #include <spdlog/spdlog.h>
 
 namespace harbor {
+namespace {
+
+void NoteSpace(Member& record, const BlockStore::Usage& usage) {
+  record.full = usage.full;
+  record.spent = usage.spent;
+  record.exhausted = usage.exhausted;
+}
+
+}  // namespace
 
 Task<> Membership::Load() {
   identity_ = co_await LoadIdentity(disk_);
@@ -96,8 +105,7 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
   Member record = self_;
   record.up = true;
   record.since_ms = WallNow();
-  record.full = store_.usage().full;
-  record.spent = store_.usage().spent;
+  NoteSpace(record, store_.usage());
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
@@ -128,15 +136,12 @@ Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
 Task<> Membership::KeepRecord(const DiskWatch& watch) {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
-    const BlockStore::Usage usage = store_.usage();
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
-    const bool unchanged =
-        record.full == usage.full && record.spent == usage.spent && record.slow == watch.slow();
-    if (unchanged || record.incarnation != self_.incarnation) continue;
-    record.full = usage.full;
-    record.spent = usage.spent;
+    const Bytes before = PackMeta(record);
+    NoteSpace(record, store_.usage());
     record.slow = watch.slow();
+    if (PackMeta(record) == before || record.incarnation != self_.incarnation) continue;
     const auto published =
         co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},
                                       .put = {{key, PackMeta(record)}},

@@ -128,7 +128,7 @@ Task<> Executor::Run() {
     if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.TailBytes() / 2);
     const auto turn = co_await turn_.Lock();
     std::optional<Error> refusal = WhyNotWritable();
-    if (!refusal && !HasReserve(tenure_.cluster)) {
+    if (!refusal && !HasRoomForDeletes(tenure_.cluster)) {
       refusal = Error(
           Fault::kNoSpace,
           "the cluster's disks are too full even for deletes; let peers catch up, or add space");
