@@ -226,8 +226,7 @@ class Store final : public BlockStore {
 
   // A scrub cannot see damage in the journal, so what it passes must not depend on that.
   Task<> SyncForScrub(CopyId id) {
-    const KnownCopy* copy = Find(id);
-    if (copy ? !copy->journaled : !resting_.MayHave(id)) co_return;
+    if (!journal_.Holds(id)) co_return;
     auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
     const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
     if (synced.ok()) co_return;

@@ -96,6 +96,50 @@ TEST(BlockStore, ManyAppendsShareASync) {
   EXPECT_LT(rig.world.elapsed() - start, 110ms);
 }
 
+// Fills several laps with a few appends to each of many copies. Yields the longest wait.
+Duration AppendToManyCopies(Rig& rig, uint64_t copies, const Bytes& block, uint64_t rounds) {
+  Duration longest{};
+  for (uint64_t round = 0; round < rounds; ++round) {
+    const Duration start = rig.world.elapsed();
+    std::vector<Task<Empty>> appends;
+    for (uint64_t serial = 0; serial < copies; ++serial) {
+      const uint64_t offset = round * block.size();
+      appends.push_back(
+          rig.Send(AppendBlocks{Id(serial), rig.incarnation, offset, Priority::kCommit, block}));
+    }
+    for (Task<Empty>& append : appends) {
+      rig.world.Run(std::move(append));
+    }
+    longest = std::max(longest, rig.world.elapsed() - start);
+  }
+  return longest;
+}
+
+TEST(BlockStore, AppendsDoNotWaitWhileManyCopiesAreSyncedAndStillSurvivePowerLoss) {
+  constexpr uint64_t kCopies = 200;
+  constexpr uint64_t kRounds = 150;
+  Rig rig;
+  rig.node.drive().sync_time = 20ms;
+  EXPECT_LT(AppendToManyCopies(rig, kCopies, "x", kRounds), 100ms);
+  rig.node.LosePower(Unsynced::kLost);
+  rig.Start();
+  for (uint64_t serial = 0; serial < kCopies; ++serial) {
+    ASSERT_EQ(*rig.Read(Id(serial)), Bytes(kRounds, 'x'));
+  }
+}
+
+TEST(BlockStore, TheJournalGrowsOnlyAsFarAsItsCopiesCallFor) {
+  constexpr uint64_t kCopies = 50;
+  Rig rig;
+  rig.node.drive().sync_time = 20ms;
+  AppendToManyCopies(rig, kCopies, Bytes(4 * kKiB, 'x'), 40);
+  for (const size_t side : {0, 1}) {
+    const uint64_t size = rig.node.drive().Files().at(JournalPath(side));
+    EXPECT_GT(size, rig.options.journal_bytes);
+    EXPECT_LE(size, kCopies * 16 * kKiB);
+  }
+}
+
 TEST(BlockStore, SpacesTheSyncsOfSeveralLogsForAWhileAfterAStall) {
   Rig rig;
   rig.options.sync_interval = 100ms;

@@ -9,6 +9,9 @@ namespace {
 
 // Above this, writing the bytes twice costs more than a sync of their own.
 constexpr size_t kMaxJournaledBytes = 128 * kKiB;
+// How long a lap may get while the other side is being freed: for each copy there, and in all.
+constexpr size_t kStretchBytesPerCopy = 16 * kKiB;
+constexpr size_t kMaxStretchedBytes = 16 * kMiB;
 constexpr Duration kRetryPause = 1s;
 // So many syncs may come in a burst, so that a light load never waits.
 constexpr int kBurstSyncs = 8;
@@ -38,6 +41,10 @@ Task<Done> Journal::Add(JournalRecord& record) {
   return stored.Get();
 }
 
+bool Journal::Holds(const CopyId& copy) const {
+  return std::ranges::any_of(sides_, [&](const Side& side) { return side.unsynced.Has(copy); });
+}
+
 void Journal::Distrust() {
   for (Side& side : sides_) {
     if (side.state != State::kFree) side.distrusted = true;
@@ -61,7 +68,7 @@ Task<> Journal::WriteGroups() {
 
   while (!waiting_.empty()) {
     co_await AwaitTurnToSync();
-    if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > room_) EndLap();
+    if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > Room()) EndLap();
     if (lap_ || co_await StartLap()) {
       co_await WriteGroup();
       continue;
@@ -83,6 +90,17 @@ Task<> Journal::AwaitTurnToSync() {
   next_sync_ = std::clamp(next_sync_, Now() - kBurstSyncs * sync_interval_, Now()) + sync_interval_;
 }
 
+// Freeing a side takes a sync for each of its copies, so seconds for hundreds of logs on a busy
+// disk. Rather than wait for that, the lap outgrows its file, and so shares those syncs more
+// widely.
+size_t Journal::Room() const {
+  const Side& other = sides_[1 - current_];
+  const size_t syncing = other.state == State::kSyncing ? other.unsynced.size() : 0;
+  const size_t stretched = std::min(syncing * kStretchBytesPerCopy, kMaxStretchedBytes);
+  const size_t limit = std::max(journal_bytes_, stretched);
+  return limit - std::min(limit, lap_bytes_);
+}
+
 Task<bool> Journal::StartLap() {
   Side& next = sides_[1 - current_];
   while (next.state == State::kSyncing) {
@@ -92,7 +110,7 @@ Task<bool> Journal::StartLap() {
   current_ = 1 - current_;
   next.state = State::kWriting;
   lap_ = std::make_shared<JournalLap>(files_, current_, journal_bytes_, Random());
-  room_ = journal_bytes_;
+  lap_bytes_ = 0;
   co_return true;
 }
 
@@ -103,10 +121,10 @@ void Journal::EndLap() {
 Task<> Journal::WriteGroup() {
   std::vector<Waiting> group;
   const auto records = std::make_shared<std::vector<JournalRecord>>();
-  while (!waiting_.empty() && (group.empty() || CostOf(*waiting_.front().record) <= room_)) {
+  while (!waiting_.empty() && (group.empty() || CostOf(*waiting_.front().record) <= Room())) {
     JournalRecord& record = *waiting_.front().record;
-    room_ -= std::min(room_, CostOf(record));
-    sides_[current_].copies.insert(record.copy);
+    lap_bytes_ += CostOf(record);
+    sides_[current_].unsynced.Note(record);
     last_log_ = record.copy.log;
     records->push_back(std::move(record));
     group.push_back(std::move(waiting_.front()));
@@ -130,8 +148,8 @@ Task<> Journal::WriteGroup() {
 Task<> Journal::Free(size_t side) {
   Side& freed = sides_[side];
   freed.state = State::kSyncing;
-  auto synced = co_await Try(Blocking(
-      [files = files_, copies = std::exchange(freed.copies, {})] { SyncCopies(*files, copies); }));
+  auto synced = co_await Try(
+      Blocking([files = files_, unsynced = freed.unsynced] { unsynced.Sync(*files); }));
   if (!synced.ok()) {
     spdlog::warn("cannot sync the copies in the block journal: {}", synced.error().what());
     Distrust();
@@ -144,7 +162,7 @@ Task<> Journal::Free(size_t side) {
     Distrust();
     co_await Sleep(kRetryPause);
   }
-  freed.state = State::kFree;
+  freed = {State::kFree};
   side_changed_.Notify();
 }
 

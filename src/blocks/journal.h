@@ -24,6 +24,8 @@ class Journal {
   // must live until then.
   Task<Done> Add(JournalRecord& record);
 
+  // Whether some of the copy's bytes may be durable only here.
+  bool Holds(const CopyId& copy) const;
   // Says that a sync of some copy failed, which may have lost what this journal wrote there.
   void Distrust();
   // Notices a journal file that was removed.
@@ -34,7 +36,7 @@ class Journal {
 
   struct Side {
     State state = State::kStuck;
-    std::set<CopyId> copies;
+    UnsyncedCopies unsynced;
     bool distrusted = false;
   };
 
@@ -45,6 +47,7 @@ class Journal {
 
   Task<> WriteGroups();
   Task<> AwaitTurnToSync();
+  size_t Room() const;
   Task<bool> StartLap();
   void EndLap();
   Task<> WriteGroup();
@@ -59,7 +62,7 @@ class Journal {
   std::array<Side, 2> sides_;
   size_t current_ = 1;
   std::shared_ptr<JournalLap> lap_;  // Null between laps.
-  size_t room_ = 0;                  // Left in this lap.
+  size_t lap_bytes_ = 0;
   bool recovered_ = false;
   bool removed_ = false;
   std::deque<Waiting> waiting_;

@@ -86,6 +86,23 @@ void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies) {
   }
 }
 
+void UnsyncedCopies::Note(const JournalRecord& record) {
+  if (record.deletes) return;
+  if (record.offset == 0) {
+    created_.insert(record.copy);
+  } else if (!created_.contains(record.copy)) {
+    grown_.insert(record.copy);
+  }
+}
+
+void UnsyncedCopies::Sync(CopyFiles& files) const {
+  SyncCopies(files, created_);
+  // Their names were synced with their first bytes.
+  for (const CopyId& copy : grown_) {
+    if (const auto file = files.Find(copy)) file->Sync();
+  }
+}
+
 void RewriteCopies(CopyFiles& files, size_t side) {
   Replay(files, ReadSide(files.disk(), side), false);
 }

@@ -13,9 +13,22 @@ std::string JournalPath(size_t side);
 // At a start: puts both sides' records in their copies, durably, and then empties both.
 void RecoverJournal(CopyFiles& files, size_t journal_bytes);
 
-// Makes one side's records durable in their copies, so that the side can be written again.
+// What one side's records have left to be synced, before the side can be written again.
+class UnsyncedCopies {
+ public:
+  void Note(const JournalRecord& record);
+  size_t size() const { return grown_.size() + created_.size(); }
+  bool Has(const CopyId& copy) const { return grown_.contains(copy) || created_.contains(copy); }
+  void Sync(CopyFiles& files) const;
+
+ private:
+  std::set<CopyId> grown_;
+  std::set<CopyId> created_;
+};
+
+// Makes these copies durable, with their names.
 void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies);
-// The same after a failed sync, when the system may have dropped what it had yet to write.
+// Frees a side after a failed sync, when the system may have dropped what it had yet to write.
 void RewriteCopies(CopyFiles& files, size_t side);
 
 // One pass over one side. Used by one thread at a time.
