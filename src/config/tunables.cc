@@ -70,7 +70,7 @@ void AddStorage(Rows& rows, Config& config) {
   rows.Size("disk_reserve", blocks.disk_reserve, 0, kPetabyte,
             "Kept free for takeover, deletes and compaction; 0 grows with the data.");
   rows.Size("journal_size", blocks.journal_bytes, 64 * kKiB, 1 * kGiB,
-            "Each of a node's two journal files.");
+            "Each of a node's two journal files. With hundreds of logs they may grow to 16MiB.");
   rows.Time("slow_disk", blocks.slow_disk, 1ms, kYear,
             "A node is avoided if commits keep waiting this long there, and far less elsewhere.");
   rows.Time("sync_interval", blocks.sync_interval, 0s, 100ms,
@@ -84,7 +84,7 @@ void AddLog(Rows& rows, PartitionOptions& log) {
   rows.Time("heartbeat_interval", log.heartbeat_interval, 10ms, 1h,
             "How often an idle log writes an empty entry.");
   rows.Time("flush_interval", log.flush_interval, 100ms, kYear,
-            "The longest that a quiet log waits to write its state to tables.");
+            "How often a quiet log writes its state to tables; less often under overload.");
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
             "How far a holder may trail in a commit, or a tenth of that if the spare lacks it.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,

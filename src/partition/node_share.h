@@ -1,5 +1,6 @@
 #pragma once
 
+#include "partition/flush_pace.h"
 #include "repair/counted.h"
 
 namespace harbor {
@@ -8,6 +9,7 @@ namespace harbor {
 class NodeShare {
  public:
   size_t logs = 1;
+  FlushPace quiet_flushes;
 
   // A commit holds six copies of its entries, so the largest take turns. One that is stuck does
   // not stop the others.

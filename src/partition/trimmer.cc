@@ -76,7 +76,10 @@ Task<> Trimmer::FlushNowAndThen() {
     co_await Sleep(kTidyInterval);
     if (std::exchange(flushed, applier_.flushed()) != applier_.flushed()) last_flush = Now();
     if (flushed >= log_.last() || Now() - last_flush < tenure_.options.flush_interval) continue;
+    co_await tenure_.node->quiet_flushes.AwaitTurn();
+    const Instant began = Now();
     const auto done = co_await Try(applier_.Flush());
+    tenure_.node->quiet_flushes.NoteFlushTook(Now() - began);
     if (done.ok()) last_flush = Now();
   }
 }

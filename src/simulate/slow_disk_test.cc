@@ -11,8 +11,9 @@ constexpr Duration kSlowSync = 60ms;
 // One site under load, which counts where its appends go.
 class Busy : public Scenario {
  public:
-  Busy(Code code, size_t nodes, uint32_t logs, Duration write_gap = 20ms)
-      : Scenario(PlanOf(code, nodes, logs)) {
+  Busy(Code code, size_t nodes, uint32_t logs, Duration write_gap = 20ms,
+       size_t journal_bytes = 256 * kKiB)
+      : Scenario(PlanOf(code, nodes, logs, journal_bytes)) {
     Await("every log", [this] {
       return std::ranges::all_of(this->logs(), [this](LogId log) { return primary().Owner(log); });
     });
@@ -56,13 +57,13 @@ class Busy : public Scenario {
   }
 
  private:
-  static Plan PlanOf(Code code, size_t nodes, uint32_t logs) {
+  static Plan PlanOf(Code code, size_t nodes, uint32_t logs, size_t journal_bytes) {
     Plan plan = QuietSite(code, nodes);
     plan.logs = logs;
     plan.large_value_bytes = 1000;
     plan.options.partition.heartbeat_interval = 1s;
     plan.options.partition.flush_interval = 5s;
-    plan.options.blocks.journal_bytes = 256 * kKiB;
+    plan.options.blocks.journal_bytes = journal_bytes;
     return plan;
   }
 
@@ -190,6 +191,26 @@ TEST(NoisyDisks, LogsDoNotKeepMovingWhileAllAreOverloaded) {
     site.RunFor(100ms);
   }
   EXPECT_LT(site.log_extents_opened(), 12 * kLogs);
+  site.Finish();
+}
+
+// Syncing every log's copies takes longer here than a commit may wait.
+TEST(Overload, ManyLogsKeepTheirExtentsAndFlushLessUntilItEnds) {
+  constexpr uint32_t kLogs = 128;
+  Busy site({1, 2}, 4, kLogs, 20ms, 32 * kKiB);
+  site.SetAllDisks([] { return 40ms; });
+  site.ResetCounts();
+  const uint64_t answered = site.clients().answered();
+  site.RunFor(30s);
+  EXPECT_GT(site.clients().answered() - answered, 1200);
+  EXPECT_LT(site.log_extents_opened(), kLogs / 8);
+  EXPECT_LT(site.AppendsTo(0, StreamKind::kTable), kLogs / 2);
+
+  site.SetAllDisks([] { return sim::Drive::kSyncTime; });
+  site.RunFor(10s);
+  site.ResetCounts();
+  site.RunFor(10s);
+  EXPECT_GT(site.AppendsTo(0, StreamKind::kTable), kLogs / 2);
   site.Finish();
 }
 
