@@ -39,8 +39,7 @@ void FuzzStripe(FuzzedDataProvider& input, Code code, const Bytes& payload) {
 }
 
 void FuzzTable(FuzzedDataProvider& input, Code code, const Bytes& payload) {
-  const Layout kind = Coder::CanPiggyback(code) ? Layout::kPiggybackedCells : Layout::kPlainCells;
-  const TableLayout layout(kExtent, code, kind, payload.size());
+  const TableLayout layout(kExtent, code, BestLayout(code), payload.size());
   const std::vector<Bytes> written = layout.Encode(payload);
   std::vector<Bytes> copies = written;
   Damage(input, copies);

@@ -7,7 +7,8 @@
 #include <cstring>
 #include <map>
 
-#include "erasure/generator.h"
+#include "erasure/cauchy_generator.h"
+#include "erasure/layered_generator.h"
 
 namespace harbor {
 namespace {
@@ -51,7 +52,17 @@ std::shared_ptr<const Recipe> Solve(const Generator& generator, std::span<const 
   return std::make_shared<Recipe>(candidates, wanted, sums);
 }
 
+std::unique_ptr<Generator> GeneratorOf(Code code, Layout layout, size_t parts) {
+  if (layout == Layout::kLayeredCells) return std::make_unique<LayeredGenerator>();
+  return std::make_unique<CauchyGenerator>(code, parts);
+}
+
 }  // namespace
+
+Layout BestLayout(Code code) {
+  if (code == LayeredGenerator::kCode) return Layout::kLayeredCells;
+  return code.k >= 2 && code.m >= 2 ? Layout::kPiggybackedCells : Layout::kPlainCells;
+}
 
 Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
                const std::vector<Row>& rows) {
@@ -64,15 +75,20 @@ Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
 
   // Parts of one number depend on much the same inputs.
   for (size_t number = 0; number < kPiggybackParts; ++number) {
-    Pass pass;
+    std::vector<size_t> outs;
     for (size_t out = 0; out < outputs.size(); ++out) {
-      if (outputs[out].number == number) pass.outputs.push_back(out);
+      if (outputs[out].number == number) outs.push_back(out);
     }
-    if (pass.outputs.empty()) continue;
+    if (outs.empty()) continue;
+    std::vector<size_t> ins;
     for (size_t in = 0; in < used.size(); ++in) {
       const auto needs = [&](size_t out) { return rows[out][used[in]] != 0; };
-      if (std::ranges::any_of(pass.outputs, needs)) pass.inputs.push_back(in);
+      if (std::ranges::any_of(outs, needs)) ins.push_back(in);
     }
+    AddPass(std::move(ins), outs);
+  }
+
+  for (Pass& pass : passes_) {
     Row matrix;
     for (const size_t out : pass.outputs) {
       for (const size_t in : pass.inputs) {
@@ -82,8 +98,14 @@ Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
     pass.tables.resize(matrix.size() * 32);
     ec_init_tables(static_cast<int>(pass.inputs.size()), static_cast<int>(pass.outputs.size()),
                    matrix.data(), pass.tables.data());
-    passes_.push_back(std::move(pass));
   }
+}
+
+// Outputs with the same inputs share a pass, which reads those from memory once.
+void Recipe::AddPass(std::vector<size_t> inputs, std::span<const size_t> outputs) {
+  auto pass = std::ranges::find(passes_, inputs, &Pass::inputs);
+  if (pass == passes_.end()) pass = passes_.insert(pass, {std::move(inputs)});
+  pass->outputs.insert(pass->outputs.end(), outputs.begin(), outputs.end());
 }
 
 void Recipe::Run(std::span<const char* const> in, std::span<char* const> out, size_t size) const {
@@ -91,7 +113,7 @@ void Recipe::Run(std::span<const char* const> in, std::span<char* const> out, si
   if (size < kVectorBytes) return RunPadded(in, out, size);
 
   std::array<uint8_t*, kMaxParts> sources;
-  std::array<uint8_t*, kMaxWidth> targets;
+  std::array<uint8_t*, kMaxParts> targets;
   for (const Pass& pass : passes_) {
     for (size_t i = 0; i < pass.inputs.size(); ++i) {
       sources[i] = reinterpret_cast<uint8_t*>(const_cast<char*>(in[pass.inputs[i]]));
@@ -119,6 +141,14 @@ void Recipe::RunPadded(std::span<const char* const> in, std::span<char* const> o
   }
 }
 
+Coder::Coder(Code code, Layout layout)
+    : code_(code), layout_(layout), parts_(layout > Layout::kPlainCells ? kPiggybackParts : 1) {
+  if (layout > BestLayout(code)) {
+    Fail(Fault::kRefused, "an extent has layout {}; with its code this build reads up to {}",
+         Raw(layout), Raw(BestLayout(code)));
+  }
+}
+
 std::vector<Part> Coder::PartsOf(BlockSet blocks) const {
   std::vector<Part> parts;
   parts.reserve(blocks.count() * parts_);
@@ -136,10 +166,10 @@ std::shared_ptr<const Recipe> Coder::Encoder() const {
 }
 
 std::shared_ptr<const Recipe> Coder::Plan(BlockSet usable, std::span<const Part> wanted) const {
-  using Key = std::tuple<uint8_t, uint8_t, size_t, uint64_t, std::vector<Part>>;
+  using Key = std::tuple<uint8_t, uint8_t, Layout, uint64_t, std::vector<Part>>;
   thread_local std::map<Key, std::shared_ptr<const Recipe>> cache;
 
-  Key key(code_.k, code_.m, parts_, usable.to_ullong(), {wanted.begin(), wanted.end()});
+  Key key(code_.k, code_.m, layout_, usable.to_ullong(), {wanted.begin(), wanted.end()});
   if (const auto found = cache.find(key); found != cache.end()) return found->second;
   if (cache.size() == kMaxCachedRecipes) cache.clear();
   return cache[std::move(key)] = Search(usable, wanted);
@@ -147,11 +177,11 @@ std::shared_ptr<const Recipe> Coder::Plan(BlockSet usable, std::span<const Part>
 
 std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Part> wanted) const {
   HARBOR_CHECK(code_.k > 0 && code_.width() <= kMaxWidth && !wanted.empty());
-  const Generator generator(code_, parts_);
+  const auto generator = GeneratorOf(code_, layout_, parts_);
   std::shared_ptr<const Recipe> best;
   const auto consider = [&](std::vector<Part> candidates) {
     std::erase_if(candidates, [&](Part part) { return !usable[part.block]; });
-    auto recipe = Solve(generator, candidates, wanted);
+    auto recipe = Solve(*generator, candidates, wanted);
     if (recipe && (!best || recipe->inputs().size() < best->inputs().size())) best = recipe;
   };
 
@@ -161,7 +191,7 @@ std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Par
   consider(all);
   if (parts_ == 1) return best;
 
-  consider(generator.Shortcut(wanted[0].block));
+  consider(generator->Shortcut(wanted[0].block));
   // Which parity parts are free of piggybacks depends on the part wanted.
   const auto parity = std::ranges::find_if(all, [&](Part part) { return part.block >= code_.k; });
   for (size_t turn = parts_; turn < static_cast<size_t>(all.end() - parity); turn += parts_) {

@@ -25,6 +25,18 @@ struct Code {
 
 using BlockSet = std::bitset<kMaxWidth>;
 
+// The version of an extent's format. The last two add piggybacks to the parity, so that a rebuild
+// reads less: Hitchhiker's, or layered ones.
+enum class Layout : uint8_t {
+  kBlocks = 0,
+  kPlainCells = 1,
+  kPiggybackedCells = 2,
+  kLayeredCells = 3,
+};
+
+// The one whose rebuilds read least. The code can have any earlier one too.
+Layout BestLayout(Code code);
+
 // A piggybacked code cuts each block into this many parts. A plain one leaves it whole.
 constexpr size_t kPiggybackParts = 4;
 
@@ -54,19 +66,19 @@ class Recipe {
     std::vector<uint8_t> tables;
   };
 
+  void AddPass(std::vector<size_t> inputs, std::span<const size_t> outputs);
   void RunPadded(std::span<const char* const> in, std::span<char* const> out, size_t size) const;
 
   std::vector<Part> inputs_;
   std::vector<Pass> passes_;
 };
 
-// Cauchy Reed-Solomon, plain or piggybacked. Either way any k blocks give all the others.
+// Reed-Solomon, plain or piggybacked. Either way any k blocks give all the others.
 // Thread-safe.
 class Coder {
  public:
-  Coder(Code code, bool piggybacked) : code_(code), parts_(piggybacked ? kPiggybackParts : 1) {}
-
-  static bool CanPiggyback(Code code) { return code.k >= 2 && code.m >= 2; }
+  // Throws kRefused for a layout that the code cannot have.
+  Coder(Code code, Layout layout);
 
   size_t parts() const { return parts_; }
   std::vector<Part> PartsOf(BlockSet blocks) const;
@@ -80,6 +92,7 @@ class Coder {
   std::shared_ptr<const Recipe> Search(BlockSet usable, std::span<const Part> wanted) const;
 
   Code code_;
+  Layout layout_;
   size_t parts_;
 };
 

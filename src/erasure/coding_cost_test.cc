@@ -71,7 +71,8 @@ void PrintDegradedReads(const TableLayout& layout, const std::vector<Bytes>& cop
 TEST(CodingCost, DISABLED_Tables) {
   sim::Rng rng(1);
   const Bytes payload = RandomBytes(rng, 20 * kMiB);
-  for (const Layout kind : {Layout::kPlainCells, Layout::kPiggybackedCells}) {
+  for (const Layout kind :
+       {Layout::kPlainCells, Layout::kPiggybackedCells, Layout::kLayeredCells}) {
     const TableLayout layout(kExtent, kWide, kind, payload.size());
     std::vector<Bytes> copies;
     const double encode = CpuMicroseconds(5, [&](size_t) { copies = layout.Encode(payload); });
@@ -79,8 +80,7 @@ TEST(CodingCost, DISABLED_Tables) {
       const BlockSet lost = BlockSet().set(block);
       Decode(layout, copies, lost, layout.coder().PartsOf(lost), layout.rows());
     });
-    fmt::print("{}: encodes {:.0f} MB/s, rebuilds {:.0f} MB/s\n",
-               kind == Layout::kPlainCells ? "plain" : "piggybacked",
+    fmt::print("layout {}: encodes {:.0f} MB/s, rebuilds {:.0f} MB/s\n", Raw(kind),
                static_cast<double>(payload.size()) / encode,
                static_cast<double>(layout.copy_bytes()) / rebuild);
     for (const size_t losses : {1, 2, 4}) {

@@ -11,25 +11,18 @@ using Row = std::vector<uint8_t>;
 // Adds `factor` times `from` to `to`.
 void AddScaled(Row& to, const Row& from, uint8_t factor);
 
+inline Part At(size_t block, size_t number) {
+  return {static_cast<uint8_t>(block), static_cast<uint8_t>(number)};
+}
+
 class Generator {
  public:
-  Generator(Code code, size_t parts);
+  virtual ~Generator() = default;
 
   // The coefficient of each data part, block by block.
-  Row RowOf(Part part) const;
+  virtual Row RowOf(Part part) const = 0;
   // For a piggybacked code, parts that give `block` when it alone is lost.
-  std::vector<Part> Shortcut(size_t block) const;
-
- private:
-  Row Plain(size_t block, size_t number) const;
-  Row Piggyback(size_t group, size_t number) const;
-  size_t GroupOf(size_t block) const;
-  std::vector<Part> DataShortcut(size_t block) const;
-  std::vector<Part> ParityShortcut(size_t block) const;
-
-  Code code_;
-  size_t parts_;
-  std::vector<uint8_t> cauchy_;
+  virtual std::vector<Part> Shortcut(size_t block) const = 0;
 };
 
 }  // namespace harbor

@@ -33,8 +33,8 @@ std::optional<Parts> Compute(const Coder& coder, const Parts& stored, BlockSet u
   return all;
 }
 
-void ExpectSurvives(Code code, bool piggybacked, const std::vector<BlockSet>& losses) {
-  const Coder coder(code, piggybacked);
+void ExpectSurvives(Code code, Layout layout, const std::vector<BlockSet>& losses) {
+  const Coder coder(code, layout);
   const BlockSet data_blocks((uint64_t{1} << code.k) - 1);
   sim::Rng rng(code.width());
   Parts data;
@@ -54,10 +54,8 @@ TEST(EveryCode, OfUpToFifteenBlocksSurvivesEveryWayToLoseM) {
     for (uint8_t m = 1; k + m <= 15; ++m) {
       const Code code{k, m};
       const std::vector<BlockSet> losses = LossPatterns(code, m);
-      ExpectSurvives(code, /*piggybacked=*/false, losses);
-      if (Coder::CanPiggyback(code) && code.width() <= 9) {
-        ExpectSurvives(code, /*piggybacked=*/true, losses);
-      }
+      ExpectSurvives(code, Layout::kPlainCells, losses);
+      if (code.width() <= 9) ExpectSurvives(code, BestLayout(code), losses);
     }
   }
 }
@@ -73,7 +71,7 @@ TEST(EveryCode, SurvivesOneLossAndMLossesDrawnAtRandom) {
       for (const size_t block : std::span(blocks).first(m)) {
         most.set(block);
       }
-      ExpectSurvives({k, m}, Coder::CanPiggyback({k, m}), {BlockSet().set(blocks.back()), most});
+      ExpectSurvives({k, m}, BestLayout({k, m}), {BlockSet().set(blocks.back()), most});
     }
   }
 }

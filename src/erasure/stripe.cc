@@ -45,7 +45,7 @@ void DecodeMissing(Code code, BlockSet present, std::span<const char* const> con
     out.push_back(payload.data() + index * size);
   }
   if (missing.empty()) return;
-  const auto recipe = Coder(code, false).Plan(present, missing);
+  const auto recipe = Coder(code, Layout::kBlocks).Plan(present, missing);
   HARBOR_CHECK(recipe != nullptr);
   std::vector<const char*> in;
   for (const Part part : recipe->inputs()) {
@@ -83,7 +83,9 @@ std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView pay
   }
   if (code.k > 1 && code.m > 0) {
     const std::span all(contents);
-    Coder(code, false).Encoder()->Run(all.first(code.k), all.subspan(code.k, code.m), size);
+    Coder(code, Layout::kBlocks)
+        .Encoder()
+        ->Run(all.first(code.k), all.subspan(code.k, code.m), size);
   }
 
   const uint32_t seed = ChecksumSeed(stripe);

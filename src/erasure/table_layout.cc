@@ -24,10 +24,8 @@ void Store(char* to, uint32_t value) { std::memcpy(to, &value, sizeof value); }
 }  // namespace
 
 TableLayout::TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes)
-    : extent_(extent), code_(code), coder_(code, layout == Layout::kPiggybackedCells) {
-  if (layout != Layout::kPlainCells && layout != Layout::kPiggybackedCells) {
-    Fail(Fault::kRefused, "a table extent has layout {}; this build reads 1 and 2", Raw(layout));
-  }
+    : extent_(extent), code_(code), coder_(code, layout) {
+  if (layout == Layout::kBlocks) Fail(Fault::kRefused, "a table extent has a log's layout");
   const size_t part_payload = DivideUp(payload_bytes, code.k * coder_.parts());
   rows_ = DivideUp(part_payload, kMaxCellBytes - 2 * kChecksumBytes);
   cell_payload_ = DivideUp(part_payload, rows_);

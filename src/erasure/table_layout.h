@@ -11,16 +11,13 @@
 
 namespace harbor {
 
-// The version of an extent's format.
-enum class Layout : uint8_t { kBlocks = 0, kPlainCells = 1, kPiggybackedCells = 2 };
-
 // A shorter payload gets smaller cells rather than padding.
 constexpr size_t kMaxCellBytes = 4 * kKiB;
 
 // Thread-safe.
 class TableLayout {
  public:
-  // Throws kRefused for a layout that is not one of cells.
+  // Throws kRefused for a layout that is not one of cells, or that the code cannot have.
   TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes);
 
   const Coder& coder() const { return coder_; }

@@ -62,7 +62,8 @@ TEST(TableLayout, PlainCellsEncodedInStretchesMakeTheSameCopies) {
 }
 
 TEST(TableLayout, AllWaysToLoseUpToFourRebuildExactly) {
-  for (const Layout kind : {Layout::kPlainCells, Layout::kPiggybackedCells}) {
+  for (const Layout kind :
+       {Layout::kPlainCells, Layout::kPiggybackedCells, Layout::kLayeredCells}) {
     const Table table(kWide, kind, 170'001);
     for (const size_t losses : {1, 2, 3, 4}) {
       for (const BlockSet lost : LossPatterns(kWide, losses)) {
@@ -84,34 +85,49 @@ TEST(TableLayout, OtherCodesPiggybackToo) {
 }
 
 TEST(TableLayout, FiveLossesHaveNoPlan) {
-  const Coder coder(kWide, true);
-  for (const BlockSet lost : LossPatterns(kWide, 5)) {
-    ASSERT_EQ(coder.Plan(~lost, coder.PartsOf(lost)), nullptr);
+  for (const Layout kind : {Layout::kPiggybackedCells, Layout::kLayeredCells}) {
+    const Coder coder(kWide, kind);
+    for (const BlockSet lost : LossPatterns(kWide, 5)) {
+      ASSERT_EQ(coder.Plan(~lost, coder.PartsOf(lost)), nullptr);
+    }
   }
+}
+
+std::vector<size_t> QuartersReadForEachBlock(Layout kind) {
+  const Coder coder(kWide, kind);
+  std::vector<size_t> quarters;
+  for (size_t block = 0; block < kWide.width(); ++block) {
+    const BlockSet lost = BlockSet().set(block);
+    quarters.push_back(coder.Plan(~lost, coder.PartsOf(lost))->inputs().size());
+  }
+  return quarters;
 }
 
 TEST(TableLayout, PiggybacksCutTheReadsOfARebuild) {
-  const Coder coder(kWide, true);
-  std::vector<size_t> quarters;
-  for (const BlockSet lost : LossPatterns(kWide, 1)) {
-    quarters.push_back(coder.Plan(~lost, coder.PartsOf(lost))->inputs().size());
-  }
-  const std::vector<size_t> expected = {26, 26, 26, 26, 26, 26, 26, 26, 26, 26, 40, 33, 33, 33};
-  EXPECT_EQ(quarters, expected);
+  EXPECT_EQ(QuartersReadForEachBlock(Layout::kPiggybackedCells),
+            std::vector<size_t>({26, 26, 26, 26, 26, 26, 26, 26, 26, 26, 40, 33, 33, 33}));
+  EXPECT_EQ(QuartersReadForEachBlock(Layout::kLayeredCells),
+            std::vector<size_t>({19, 19, 19, 19, 19, 19, 16, 16, 16, 16, 22, 22, 22, 22}));
 }
 
-TEST(TableLayout, ASmallReadAroundOneLossCostsNoMoreThanPlain) {
-  const Coder coder(kWide, true);
-  for (const Part part : coder.PartsOf(0x3ff)) {
-    EXPECT_EQ(coder.Plan(~BlockSet().set(part.block), {&part, 1})->inputs().size(), 10);
+TEST(TableLayout, ASmallReadAroundOneLossReadsOneLayerAtMost) {
+  for (const auto& [kind, most] :
+       {std::pair(Layout::kPiggybackedCells, 10), std::pair(Layout::kLayeredCells, 19)}) {
+    const Coder coder(kWide, kind);
+    for (const Part part : coder.PartsOf(0x3ff)) {
+      EXPECT_LE(coder.Plan(~BlockSet().set(part.block), {&part, 1})->inputs().size(), most);
+    }
   }
 }
 
 TEST(TableLayout, AFlippedBitInAHelperFailsTheWritersChecksum) {
-  Table table(kWide, Layout::kPiggybackedCells, 50'000);
-  table.copies[10][table.layout.OffsetOf({10, 1}, 0) + 5] ^= 1;
-  EXPECT_FALSE(table.layout.Intact(10, 0, table.copies[10]));
-  EXPECT_TRUE(table.Rebuild(0b1).empty());
+  for (const auto& [kind, part] : {std::pair(Layout::kPiggybackedCells, Part{10, 1}),
+                                   std::pair(Layout::kLayeredCells, Part{10, 0})}) {
+    Table table(kWide, kind, 50'000);
+    table.copies[10][table.layout.OffsetOf(part, 0) + 5] ^= 1;
+    EXPECT_FALSE(table.layout.Intact(10, 0, table.copies[10]));
+    EXPECT_TRUE(table.Rebuild(0b1).empty());
+  }
 }
 
 TEST(TableLayout, ACellIsBoundToItsPlace) {
@@ -144,6 +160,8 @@ TEST(TableLayout, OverheadIsNearTheCodes) {
 
 TEST(TableLayout, AnUnknownLayoutIsRefused) {
   EXPECT_THROW(TableLayout(kExtent, kWide, Layout{9}, 1), Error);
+  EXPECT_THROW(TableLayout(kExtent, kWide, Layout::kBlocks, 1), Error);
+  EXPECT_THROW(TableLayout(kExtent, {6, 4}, Layout::kLayeredCells, 1), Error);
 }
 
 // Stored data depends on these bytes.
@@ -158,6 +176,7 @@ TEST(TableLayout, GoldenBytes) {
   };
   EXPECT_EQ(checksum(Layout::kPlainCells), 3031707950U);
   EXPECT_EQ(checksum(Layout::kPiggybackedCells), 3073942223U);
+  EXPECT_EQ(checksum(Layout::kLayeredCells), 531671890U);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ class Table final : public FileStore::TableWriter {
   Task<DraftExtent> Store(Bytes payload, uint64_t speedup) {
     const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };
     return WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(payload), priority_,
-                            Layout::kPiggybackedCells, pace);
+                            Layout::kLayeredCells, pace);
   }
 
   // Repair knows nothing of an unfinished table, which may take minutes. Its first extents could

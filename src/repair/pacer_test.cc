@@ -41,7 +41,7 @@ TEST(Pacer, AnIdleClusterGoesFastUntilWritesBeginHoweverLongItsLink) {
 TEST(Pacer, ABusyClusterReadsAtOneRateFromStartToEnd) {
   constexpr size_t kNodes = 200;
   constexpr size_t kLost = 5;
-  constexpr size_t kTablesEach = 28;
+  constexpr size_t kTablesEach = 42;
   RepairRig rig(kWide, kNodes, {.floor_bytes_per_second = kFloor});
   std::vector<const RepairRig::OwnedLog*> logs;
   for (auto& [id, node] : rig.nodes | std::views::drop(kLost)) {

@@ -32,7 +32,9 @@ TEST(Rebuild, ANodeThatReturnsEmptyIsRebuiltAtOnceEvenWithNoSpareNode) {
 }
 
 TEST(Rebuild, AWholeNodeCostsFewerReadsWithPiggybacksAndAllSurvivorsShareThem) {
-  for (const Layout layout : {Layout::kPlainCells, Layout::kPiggybackedCells}) {
+  const std::map<Layout, double> most_reads = {
+      {Layout::kPlainCells, 10}, {Layout::kPiggybackedCells, 7.6}, {Layout::kLayeredCells, 5}};
+  for (const auto& [layout, most] : most_reads) {
     RepairRig rig(kWide, 18);
     for (int i = 0; i < 300; ++i) {
       rig.Seal(rig.WriteTable(4000, layout));
@@ -40,7 +42,7 @@ TEST(Rebuild, AWholeNodeCostsFewerReadsWithPiggybacksAndAllSurvivorsShareThem) {
     rig.Evict(rig.First());
     ASSERT_TRUE(rig.Heals());
     EXPECT_TRUE(rig.Whole());
-    EXPECT_LE(ReadRatio(rig), layout == Layout::kPlainCells ? 10 : 7.6);
+    EXPECT_LE(ReadRatio(rig), most);
     const uint64_t mean = rig.Counters().bytes_read / 17;
     for (auto& [id, node] : rig.nodes) {
       if (!node.member.up) continue;
@@ -151,14 +153,31 @@ TEST(Rebuild, TheWorstExtentGoesFirst) {
 TEST(Rebuild, AFlippedBitInAHelperIsRepairedNotSpread) {
   for (const size_t helper : {3, 10}) {
     RepairRig rig(kWide, 15);
-    for (const Extent& extent :
-         {rig.Seal(rig.WriteTable(300'000)), rig.Seal(rig.WriteLog({9000, 9000}))}) {
+    for (const Extent& extent : {rig.Seal(rig.WriteTable(300'000, Layout::kPiggybackedCells)),
+                                 rig.Seal(rig.WriteLog({9000, 9000}))}) {
       rig.FlipBit(extent, helper, extent.length - 20);
       rig.Overwrite(extent, 5, "");
       rig.repair->ReportDamage(extent.id, extent.holders[5]);
     }
     ASSERT_TRUE(rig.Heals());
     EXPECT_TRUE(rig.Whole());
+  }
+}
+
+TEST(Rebuild, AFlippedBitInAnyPartOfTheLayerThatIsReadIsRepairedNotSpread) {
+  const Coder coder(kWide, Layout::kLayeredCells);
+  for (size_t lost = 0; lost < kWide.width(); ++lost) {
+    const BlockSet wanted = BlockSet().set(lost);
+    const auto recipe = coder.Plan(~wanted, coder.PartsOf(wanted));
+    for (const Part part : recipe->inputs()) {
+      RepairRig rig(kWide, 15);
+      const Extent table = rig.Seal(rig.WriteTable(300'000));
+      rig.FlipBit(table, part.block, table.length / coder.parts() * (part.number + 1) - 20);
+      rig.Overwrite(table, lost, "");
+      rig.repair->ReportDamage(table.id, table.holders[lost]);
+      ASSERT_TRUE(rig.Heals());
+      EXPECT_TRUE(rig.Whole());
+    }
   }
 }
 
@@ -302,9 +321,9 @@ TEST(Rebuild, LagSlowsItToAFloorThatRisesAsTheMarginShrinks) {
     EXPECT_TRUE(rig.Heals(60s));
     return (rig.world.elapsed() - start) / 1.0s;
   };
-  // 4.3 MB of reads for one loss, and 6 MB for more.
-  EXPECT_LT(seconds_to_heal(50ms, 1), 3);
-  EXPECT_NEAR(seconds_to_heal(1s, 1), 21, 3);
+  // 2.9 MB of reads for one loss, and 6 MB for more.
+  EXPECT_LT(seconds_to_heal(50ms, 1), 2);
+  EXPECT_NEAR(seconds_to_heal(1s, 1), 14, 2);
   EXPECT_NEAR(seconds_to_heal(1s, 3), 7.5, 1.5);
 }
 

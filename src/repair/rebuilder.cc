@@ -23,7 +23,7 @@ constexpr size_t kTargetDraws = 6;
 // The bytes that a rebuild reads from each block, if all goes well.
 std::vector<uint64_t> ReadsOf(const RebuildCopies& request) {
   const Extent& extent = request.extent;
-  const Coder coder(extent.code, extent.layout == Layout::kPiggybackedCells);
+  const Coder coder(extent.code, extent.layout);
   const auto recipe = coder.Plan(~BlockSet(request.lost), coder.PartsOf(request.Wanted()));
   std::vector<uint64_t> reads(extent.code.width());
   if (!recipe) {

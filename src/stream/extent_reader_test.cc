@@ -108,7 +108,7 @@ TEST_P(AnyExtent, SixCopiesDamagedInDifferentStripesStillRead) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, AnyExtent,
                          testing::Values(Layout::kBlocks, Layout::kPlainCells,
-                                         Layout::kPiggybackedCells));
+                                         Layout::kPiggybackedCells, Layout::kLayeredCells));
 
 TEST(ReadStripes, BytesPastTheCommittedLengthAreNeverRead) {
   StoreRig rig(kWide, 14);

@@ -96,7 +96,7 @@ class StoreRig {
     disk->Open(PathOf(extent.holders[index].copy), true)->Write(0, bytes);
   }
 
-  Written WriteTable(size_t size, Layout layout = Layout::kPiggybackedCells) {
+  Written WriteTable(size_t size, Layout layout = Layout::kLayeredCells) {
     const Bytes payload = RandomBytes(world.rng(), size);
     return {world.Run(WriteTableExtent(cluster, ids, payload, Priority::kFlush, layout)),
             {payload}};

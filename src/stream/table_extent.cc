@@ -66,7 +66,7 @@ Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<cons
     Fail(Fault::kNoSpace, "the disks are full, and their reserve is spent");
   }
   DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kTable, nodes);
-  fresh.extent.layout = Coder::CanPiggyback(fresh.extent.code) ? layout : Layout::kPlainCells;
+  fresh.extent.layout = std::min(layout, BestLayout(fresh.extent.code));
   Result<> stored = co_await Try(Store(cluster, fresh.extent, std::move(payload), priority, pace));
   if (stored.ok()) co_return fresh;
 

@@ -13,9 +13,10 @@ constexpr size_t kMaxTableExtentBytes = 20 * kMiB;
 using WritePace = std::function<uint64_t()>;
 
 // Stores `payload` at full width, starting again on other nodes when a holder fails or is slow, and
-// waiting while there are too few. Throws only kFenced. A code that cannot be piggybacked is plain.
+// waiting while there are too few. Throws only kFenced. A code that cannot have `layout` gets its
+// best.
 Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
-                                   Layout layout = Layout::kPiggybackedCells, WritePace pace = {});
+                                   Layout layout = Layout::kLayeredCells, WritePace pace = {});
 
 // Exactly these bytes of the payload, or kUnavailable. Decodes around losses as ReadStripes does.
 Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
