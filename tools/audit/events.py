@@ -1,7 +1,6 @@
 """The record: one JSON object a line, each an exchange with one site."""
 
 import json
-import threading
 import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -143,14 +142,14 @@ def now() -> float:
 
 
 class Recording:
+    """Each event is one system call, so threads need no lock. Busy ones would queue for it."""
+
     def __init__(self, path: Path, mode: str) -> None:
-        self._file = path.open(mode, buffering=1)
-        self._lock = threading.Lock()
+        self._file = path.open(mode + "b", buffering=0)
 
     def add(self, event: Event) -> None:
         line = json.dumps({"kind": type(event).__name__, **asdict(event)})
-        with self._lock:
-            self._file.write(line + "\n")
+        self._file.write(line.encode() + b"\n")
 
 
 def parse(line: str) -> Event:

@@ -65,6 +65,7 @@ class Recorder:
             yield self._read, self._pause, Client(site), lane
         for lane in {log: lane for lane, log in self._logs.items()}.values():
             yield self._watch_peer, 0.25, Client(site), peer.name, lane
+            yield self._read_above_watermark, 0.25, Client(site), peer.name, lane
             yield self._follow_log, 0.1, Client(site), lane, [0]
             yield self._read_and_wait, 0.5, Client(site), Client(peer), lane
         yield self._scan, 2, Client(site)
@@ -149,22 +150,24 @@ class Recorder:
         self._record.add(lanes.read_lane(client, lane, list(self._recent[lane])))
 
     def _watch_peer(self, client: Client, peer: str, lane: str) -> None:
-        slot, ask = slot_of(lane), ("HARBOR.WATERMARK", key(lane, "head"), peer)
-        start = now()
-        [(log, last, watermark)] = checked(client.ask(slot, ask))
-        if watermark is None:
+        """Does nothing else, since `never-waits` needs samples under a second apart."""
+        if mark := ask_watermark(client, peer, lane):
+            self._record.add(mark)
+
+    def _read_above_watermark(self, client: Client, peer: str, lane: str) -> None:
+        mark = ask_watermark(client, peer, lane)
+        if mark is None or mark.last <= mark.watermark:
             return
-        self._record.add(events.Watermark(client.site.name, start, now(), log, last, watermark))
-        if last <= watermark:
-            return
-        [page] = client.ask(slot, ("HARBOR.LOG", log, watermark + 1, 1))
+        position = mark.watermark + 1
+        [page] = client.ask(slot_of(lane), ("HARBOR.LOG", mark.log, position, 1))
         if not is_trimmed(page):
             checked([page])
-        found = bool(page) and not is_trimmed(page) and page[0][0] == watermark + 1
+        found = bool(page) and not is_trimmed(page) and page[0][0] == position
         # If the watermark has moved on, the entry may have been trimmed with good reason.
-        if checked(client.ask(slot, ask))[0][2] == watermark:
+        again = ask_watermark(client, peer, lane)
+        if again and again.watermark == mark.watermark:
             self._record.add(
-                events.Retention(client.site.name, start, now(), log, watermark + 1, found))
+                events.Retention(mark.site, mark.start, now(), mark.log, position, found))
 
     def _follow_log(self, client: Client, lane: str, cursor: list[int]) -> None:
         slot, log = slot_of(lane), self._logs[lane]
@@ -229,6 +232,15 @@ class Recorder:
         [ranges] = checked(Client(site).send(0, ("CLUSTER", "SLOTS")))
         covered = {slot for low, high, *_ in ranges for slot in range(low, high + 1)}
         self._record.add(events.SlotMap(site.name, start, now(), len(covered)))
+
+
+def ask_watermark(client: Client, peer: str, lane: str) -> events.Watermark | None:
+    start = now()
+    [(log, last, watermark)] = checked(
+        client.ask(slot_of(lane), ("HARBOR.WATERMARK", key(lane, "head"), peer)))
+    if watermark is None:
+        return None
+    return events.Watermark(client.site.name, start, now(), log, last, watermark)
 
 
 def is_trimmed(reply: Any) -> bool:
