@@ -135,6 +135,20 @@ def test_verify_while_writes_go_on(pair):
     assert report["same"] and report["rows"] >= 5000
 
 
+def recover(pair, may_evict):
+    """Recovers DR, evicting the nodes that it names, as the runbook says. Gives its report."""
+    done = pair.run("dr", "recover", "--json", expect=None)
+    report = json.loads(done.stdout)
+    awaited = report["nodes_awaited"]
+    assert set(awaited) <= may_evict
+    assert done.returncode == (1 if awaited else 0), done.stderr
+    if awaited:
+        assert " ".join(awaited) in done.stderr and "nodes evict" in done.stderr
+        pair.run("dr", "nodes", "evict", *awaited)
+        assert not recover(pair, may_evict - set(awaited))["needed"]
+    return report
+
+
 @pytest.mark.parametrize("restart_nodes, busy", [(False, False), (True, False), (True, True)])
 def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes, busy):
     pair = start_pair(settings=QUICK)
@@ -156,16 +170,8 @@ def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes, bus
     values |= write(pair, "primary", "meanwhile")
     pair.start(*etcd, *(set(nodes) - set(lost) if restart_nodes else []))
 
-    recovery = pair.run("dr", "recover", "--json", expect=None)
-    report = json.loads(recovery.stdout)
-    assert report["needed"]
     # A kill can tear a stripe so that holders which restarted cannot tell if it was committed.
-    awaited = report["nodes_awaited"]
-    assert set(awaited) <= set(lost if restart_nodes else [])
-    assert recovery.returncode == (1 if awaited else 0), recovery.stderr
-    if awaited:
-        assert " ".join(awaited) in recovery.stderr and "nodes evict" in recovery.stderr
-        pair.run("dr", "nodes", "evict", *awaited)
+    assert recover(pair, may_evict=set(lost) if restart_nodes else set())["needed"]
     assert not json.loads(pair.run("dr", "recover", "--json").stdout)["needed"]
     pair.wait_mirrored()
     pair.assert_holds("dr", values)

@@ -7,7 +7,7 @@
 namespace harbor {
 namespace {
 
-// Long enough for a takeover to hear of an eviction that came just before.
+// Long enough for nodes that were started together to join.
 constexpr Duration kLookInterval = 5s;
 
 Task<Stall> FindStall(Site& site) {
@@ -27,8 +27,9 @@ Task<Stall> FindStall(Site& site) {
     for (const LogStatus& log : status->logs) {
       if (!std::ranges::all_of(log.awaited, is_down)) continue;
       for (const NodeId node : log.awaited) {
-        stall.logs.insert(log.id);
         const Member* member = site.view().Find(node);
+        if (member != nullptr && member->duty == Duty::kEvicted) continue;
+        stall.logs.insert(log.id);
         stall.nodes.insert(member != nullptr ? member->name : "(a node not in the config file)");
       }
     }

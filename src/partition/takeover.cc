@@ -34,6 +34,8 @@ Task<Stripes> Recover(Tenure& tenure, Extent extent, const Pointer::End* recorde
       co_await RecoverExtent(tenure.cluster, tenure.claim.epoch(), std::move(extent),
                              recorded != nullptr ? ExtentEnd::kRecorded : ExtentEnd::kUnknown,
                              std::bind_front(NoteWait, std::ref(tenure)));
+  // An extent that is still waiting says so again.
+  tenure.awaited.clear();
   if (last_in_etcd) {
     stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
   }
