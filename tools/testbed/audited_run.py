@@ -13,6 +13,8 @@ from .shell import run, wait_for
 from .testbed import Testbed
 
 AUDIT = [sys.executable, "-m", "tools.audit"]
+BALLAST = [sys.executable, "-m", "tools.testbed.ballast"]
+WAITING = "waiting for "  # How a log's problem begins when it names nodes.
 
 
 class AuditedRun:
@@ -49,15 +51,22 @@ class AuditedRun:
         with (self.out / f"{name}.txt").open("w") as file:
             self.clients[name] = subprocess.Popen(command, stdout=file, stderr=file)
 
+    def client_options(self, site: Site) -> list[object]:
+        nodes = tomllib.loads(site.file.read_text())["nodes"]
+        tls = self.testbed.folder / f"{site.name}-tls"
+        return [f"--{site.name}", *(f"{node['host']}:{node['client_port']}" for node in nodes),
+                f"--{site.name}-ca", tls / "ca.crt",
+                f"--{site.name}-password-file", tls / "admin.password"]
+
     def audit(self, verb: str, *options: object) -> list[str]:
         """It runs on an operator's host, which no fault touches."""
-        for site in (self.primary, self.dr):
-            nodes = tomllib.loads(site.file.read_text())["nodes"]
-            tls = self.testbed.folder / f"{site.name}-tls"
-            options += (f"--{site.name}", *(f"{n['host']}:{n['client_port']}" for n in nodes),
-                        f"--{site.name}-ca", tls / "ca.crt",
-                        f"--{site.name}-password-file", tls / "admin.password")
-        return self.testbed.on(self.dr.operator, *AUDIT, verb, self.record, *options)
+        return self.testbed.on(self.dr.operator, *AUDIT, verb, self.record, *options,
+                               *self.client_options(self.primary), *self.client_options(self.dr))
+
+    def ballast(self, verb: str, site: Site) -> None:
+        self.note(f"{site.name}: {verb} ballast")
+        self.note(run(*self.testbed.on(site.operator, *BALLAST, verb, self.out / "ballast.json",
+                                       *self.client_options(site))))
 
     def status(self, site: Site) -> Json:
         """Also while it has bad news, and so fails."""
@@ -80,6 +89,25 @@ class AuditedRun:
 
     def owner(self, site: Site) -> str:
         return self.owners(site)[0]
+
+    def awaited_hosts(self, site: Site) -> list[str]:
+        """Those that takeovers wait for, once all other logs are open and only down hosts are."""
+        awaited: set[str] = set()
+
+        def settled() -> bool:
+            logs = self.status(site)["logs"]
+            problems = [log["problem"] or "" for log in logs if not log["open"]]
+            if not logs or not all(problem.startswith(WAITING) for problem in problems):
+                return False
+            awaited.clear()
+            for problem in problems:
+                names = problem.removeprefix(WAITING).split(", ")
+                awaited.update(self.host_of(site, name) for name in names)
+            self.note(f"{len(problems)} logs wait: {problems}")
+            return awaited <= self.down
+
+        wait_for(settled, f"the takeovers of {site.name}", poll_seconds=1)
+        return sorted(awaited)
 
     def etcd_hosts(self, site: Site) -> list[str]:
         return [host for host in site.hosts if site.names_on(host, "etcd")]
@@ -142,6 +170,28 @@ class AuditedRun:
         self.note(f"cap {hosts} at {iops} IOPS and {mib_per_second} MiB/s")
         for host in hosts:
             self.testbed.disk(host).cap(iops, mib_per_second)
+
+    def crowd(self, hosts: list[str]) -> None:
+        """Another program's file takes all that is left of each disk."""
+        self.note(f"crowd {hosts}")
+        for host in hosts:
+            hog = self.testbed.data / "hog"
+            # ext4 keeps what it could allocate.
+            done = subprocess.run(self.testbed.on(host, "fallocate", "--length=1T", hog),
+                                  capture_output=True, text=True)
+            if "No space left" not in done.stderr:
+                raise RuntimeError(f"the disk of {host} did not fill: {done.stderr}")
+
+    def uncrowd(self, hosts: list[str]) -> None:
+        self.note(f"uncrowd {hosts}")
+        for host in hosts:
+            run(*self.testbed.on(host, "rm", self.testbed.data / "hog"))
+
+    def expect_refusal(self, site: Site, words: str, *arguments: object) -> None:
+        done = subprocess.run(site.command(*arguments), capture_output=True, text=True)
+        self.note(f"{site.name}: {' '.join(map(str, arguments))}: {done.stdout}{done.stderr}")
+        if done.returncode != 1 or words not in done.stderr:
+            raise RuntimeError(f"{arguments} should have failed with '{words}': see faults.txt")
 
     def operate(self, site: Site, *arguments: object) -> None:
         self.note(f"{site.name}: {' '.join(map(str, arguments))}")

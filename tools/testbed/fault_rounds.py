@@ -4,11 +4,12 @@ import argparse
 import random
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from time import sleep
 
-from .audited_run import AuditedRun
+from .audited_run import WAITING, AuditedRun
 from .pair import Site
 from .shell import run as run_program
 from .shell import wait_for
@@ -17,6 +18,7 @@ from .testbed import Testbed
 # Tables and rebuilds become frequent.
 SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
 COMPACTION_THREADS = 2
+MOST_BLACKOUTS = 10
 CUT_OFF = "cut-off.jsonl"  # What `promote --consistent` exports.
 
 
@@ -187,15 +189,14 @@ def switchover(run: AuditedRun) -> None:
     sleep(3)
 
 
-def disaster(run: AuditedRun, *promote_options: object) -> None:
-    sleep(10)
-    # Some logs stop shipping before the rest, which ship until the primary goes.
-    run.partition(run.primary.hosts[:2], run.dr.hosts)
-    sleep(15)  # A busy recorder needs this long to observe `never-waits`.
-    run.lose_power(run.primary.hosts)
+def four_dr_hosts(run: AuditedRun) -> list[str]:
+    """One of them has an etcd member."""
     etcd_hosts = run.etcd_hosts(run.dr)
-    lost = [etcd_hosts[0], *random.sample(others(run.dr, etcd_hosts), 3)]
-    run.wipe(lost)
+    return [etcd_hosts[0], *random.sample(others(run.dr, etcd_hosts), 3)]
+
+
+def promote_and_rejoin(run: AuditedRun, *promote_options: object) -> None:
+    """The primary is down. It comes back cut off, and takes writes for a while."""
     run.operate(run.dr, "promote", "--yes", *promote_options)
     run.end_client("load")
     if not promote_options:
@@ -205,12 +206,80 @@ def disaster(run: AuditedRun, *promote_options: object) -> None:
     sleep(10)
     run.heal()
     run.operate(run.primary, "rejoin", "--from", "dr", "--export", run.export)
+
+
+def disaster(run: AuditedRun, *promote_options: object) -> None:
+    sleep(10)
+    # Some logs stop shipping before the rest, which ship until the primary goes.
+    run.partition(run.primary.hosts[:2], run.dr.hosts)
+    sleep(15)  # A busy recorder needs this long to observe `never-waits`.
+    run.lose_power(run.primary.hosts)
+    lost = four_dr_hosts(run)
+    run.wipe(lost)
+    promote_and_rejoin(run, *promote_options)
     run.start(lost)
     sleep(5)
 
 
 def consistent_disaster(run: AuditedRun) -> None:
     disaster(run, "--consistent", "--export", run.out / CUT_OFF)
+
+
+def black_out_until_a_log_waits(run: AuditedRun, also: list[str]) -> list[str]:
+    """DR loses power, and then the hosts in `also`. Returns the four DR hosts that stay off."""
+    for _ in range(MOST_BLACKOUTS):
+        run.pair.await_current()
+        sleep(3)
+        off = four_dr_hosts(run)
+        # A stripe is torn at the hosts that go first, and is in doubt if those come back.
+        back = random.sample(others(run.dr, off), len(run.dr.hosts) - len(off))
+        run.lose_power(back + off + also)
+        run.start(back)
+        if run.awaited_hosts(run.dr):
+            return off
+        run.start(off + also)
+    raise RuntimeError("no power cut left a stripe in doubt")
+
+
+def blackout(run: AuditedRun) -> None:
+    run.start(black_out_until_a_log_waits(run, []))
+    gone = black_out_until_a_log_waits(run, run.primary.hosts)
+    run.wipe(gone)
+    run.expect_refusal(run.dr, WAITING, "promote", "--yes")
+    run.evict(run.dr, gone)
+    promote_and_rejoin(run)
+    run.await_whole(run.dr)
+
+
+def delete_through_a_power_loss(run: AuditedRun) -> None:
+    owner = run.owner(run.primary)
+    with ThreadPoolExecutor() as pool:
+        deleting = pool.submit(run.ballast, "delete", run.primary)
+        sleep(1)
+        outage(run, run.lose_power, [owner], 1)
+        deleting.result()
+
+
+def full_disks(run: AuditedRun) -> None:
+    # Live data fills the primary. Each later fill begins only if deletes have made room.
+    for _ in range(2):
+        run.ballast("fill", run.primary)
+        run.operate(run.primary, "checkpoint")
+        delete_through_a_power_loss(run)
+    # Then the log that DR lacks does, since DR's own disks have no byte left.
+    run.ballast("delete", run.primary)
+    run.pair.await_current()
+    crowded = others(run.dr, run.etcd_hosts(run.dr))
+    run.crowd(crowded)
+    sleep(15)
+    run.ballast("fill", run.primary)
+    outage(run, run.lose_power, crowded[:2], 1)
+    delete_through_a_power_loss(run)
+    run.uncrowd(crowded)
+    run.ballast("fill", run.primary)
+    run.pair.await_current()
+    for site in (run.primary, run.dr):
+        run.ballast("check", site)
 
 
 @dataclass
@@ -223,6 +292,7 @@ class Round:
     rate: int = 16_000
     workload: str = "--workload=payments"
     retention: str = "0"
+    disk_gib: float = 16
 
 
 ROUNDS = {
@@ -239,6 +309,10 @@ ROUNDS = {
     "disaster": Round(disaster, "--promoted"),
     # The old primary has to go back below its watermarks, and so needs the log from there.
     "consistent": Round(consistent_disaster, f"--consistent {{out}}/{CUT_OFF}", retention="1min"),
+    "blackout": Round(blackout, "--promoted --untested never-waits", rate=8000),
+    # The default reserve leaves about 200 MB of such a disk.
+    "full-disks": Round(full_disks, "--untested promotion export", logs=4, rate=2000,
+                        disk_gib=0.75),
 }
 
 
@@ -246,7 +320,7 @@ def play(name: str, options: argparse.Namespace) -> None:
     plan, out = ROUNDS[name], (options.out / name).resolve()
     out.mkdir(parents=True)
     random.seed(name)
-    testbed = Testbed.create(options.folder, (plan.primary + 1, plan.dr + 1), 40, 16)
+    testbed = Testbed.create(options.folder, (plan.primary + 1, plan.dr + 1), 40, plan.disk_gib)
     run = AuditedRun(testbed, options.harbor, out)
     try:
         settings = [*SETTINGS, f"log.retention={plan.retention}"]
