@@ -126,6 +126,49 @@ round and no seed. None was loosened to hide a failure of the system.
 | The stall of 15 s (e316a82) | The rounds were wrong, and the fault is now longer. The checker and its 5 s are unchanged. The two failed records have `never-waits` unobserved and no violation. Each stalled log had 2.9 to 4.9 s of samples and 29 to 33 writes done, and no counted sample took over 0.3 s. With 15 s, each has 7.0 to 8.2 s and 62 to 70 writes. `disaster` then ran once with it, on d63ed86, and **failed with `never-waits` unobserved** and no violation. The recorder sampled each log only about once a second; the primary answered all 527 recorded writes of the stall within 0.31 s. It was not rerun. The sampling, not the stall, needs mending. |
 | Slow compactions in every fourth seed (42f794a) | Stricter. It adds a check and one delay of 5 s for each engine, and removes no check or draw. That seed 12 fails without the fix was not tried again. |
 
+## From c284983 on
+
+A model that wrote none of these changes judged them. One test demands less than it did.
+
+| Change | Verdict |
+| --- | --- |
+| `test_recover_after_losing_etcd_and_four_nodes` evicts the nodes that `recover` names (c284983, c05acb6) | **Weaker in one demand, and it stands**; see below. |
+| `TheReserveIsNotForRepair...` leaves 50 KiB, not 100 (11d3eea) | As strict. The part for commits alone was halved, to 64 KiB there, and the figure with it. With that part removed, the test fails. With compaction let into the deletes' part, the new `DiskSpace` test fails. The cost is the system's: a takeover has half the room that it had. |
+| `EtcdRecords.GoldenBytes` (11d3eea) | As strict. The array has one more field, at its end, as the format's rules allow; the other bytes are the same. The last three fields are all false, so their order is not pinned. |
+| Repair's tests on layout 3 (cb0d100) | As strict. Times and their margins shrank with the reads, and the pacer's test has half as many tables again, to read as much. The flipped-bit test keeps layout 2, and a new one flips each part that layout 3 reads. |
+| `ASmallReadAroundOneLoss...` allows 19 parts on layout 3 (cb0d100) | Weaker, by design: such a read took 10. Layout 2 keeps its bound. |
+
+### The recovery that waits
+
+**What was lost.** With restarted nodes, the old test demanded that `recover` finish with no operator, as the guarantee then said. The
+new one accepts any stall that names only lost nodes, and the guarantee was narrowed. Its checks of the data are the same, and one case adds a writer.
+
+**Why it stands.** The old test contradicted the modelled rule, which promises an end only once silent holders are evicted. The
+requirements allow a pause, but not the loss of an entry whose stripe lacks one block. Counting silent nodes as lacking would cause that loss.
+The simulator now pins when a stall is right. With silent nodes counted, five of its cases fail; with one more lacking holder demanded, two do.
+
+**Safe fixes do exist,** though not in the rule. A commit mark decides every case, and on a standby alone it would cost lag but no write
+latency. A standby could also fetch the stripe again from a living primary. Neither is built. After a power cut under load, about half of the
+logs waited, and a promotion with them.
+
+**The eviction does run,** by chance: in 9 of 20 runs of the case with a writer on 11d3eea, and 4 of 12 on c05acb6. All passed. Six of those 13
+named only some of the lost nodes. The first form of the test would have failed if a second extent had then needed another; c05acb6 allows
+that. The round `blackout` repeats its power cut until a log waits.
+
+**A claim was false.** The guarantees said that no read gives a false nil, even past the tolerance. In
+`ACommittedStripeThatLooksTorn...`, evicting the four nodes instead of starting one drops an acknowledged write with no error. That is five
+losses, and looks just like a tear. The guarantees now say so.
+
+### Changes to the audit
+
+The model that made these wrote this, so they still need an independent verdict.
+
+| Change | Why |
+| --- | --- |
+| Watermarks are sampled by a thread that does nothing else, and the record has no lock (755189d) | In the failed `disaster`, samples of a stalled log were a median 1.0 to 1.4 s apart: between two, the thread also read the entry above the watermark, and queued twice for the lock. Only 1.5 to 3.5 s counted. The rule, the faults and the load are unchanged. `disaster` and `consistent` then ran once each, on busier cores, and passed. In `disaster` the gaps were 0.3 s, and 8.1 to 9.4 s counted. |
+| `disaster` shares its last steps with `blackout` | The same calls and draws, in the same order. |
+| New: `blackout` and `full-disks` | Their first tries ran side by side and starved, and were stopped before any fault. `blackout` then passed. `full-disks` passed with smaller disks, half the logs and load, and larger values. But its last deletes ended before their power loss, and left only 19 values to read. It now deletes a third at a time, not half, cuts the power sooner, and fills once more at the end; it passed again. |
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost
