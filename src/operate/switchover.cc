@@ -9,6 +9,8 @@ namespace {
 // Writes are paused only once the standby has come this close.
 constexpr Duration kCloseEnough = 700ms;
 constexpr Duration kLongestPause = 5s;
+// Under a steady overload it comes no closer, but drains quickly once the writes stop.
+constexpr Duration kCloseEnoughIfSteady = kLongestPause / 2;
 
 Task<LogDescription> UntilHeld(Site& to, LogId log, const LogDescription& wanted, Instant give_up) {
   const Position last = wanted.end.position;
@@ -40,7 +42,7 @@ Task<> Prepare(Site& from, Site& to) {
   if (peer->paused) Fail(Fault::kRefused, "shipping to {} is paused", to.name());
   if (to.settings().role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", to.name());
   const Instant give_up = Now() + Site::kPatience;
-  while (true) {
+  for (Duration lag_before = Duration::max();;) {
     const Instant start = Now();
     const std::vector<LogDescription> logs = co_await CatchUp(from, to, give_up - start);
     CheckPromotable(logs);
@@ -48,7 +50,9 @@ Task<> Prepare(Site& from, Site& to) {
       if (log.origin.filter.prefixes.empty()) continue;
       Fail(Fault::kRefused, "{} holds only some of the keys", to.name());
     }
-    if (Now() - start <= kCloseEnough) break;
+    const Duration lag = Now() - start;
+    const bool steady = lag >= std::exchange(lag_before, lag);
+    if (lag <= (steady ? kCloseEnoughIfSteady : kCloseEnough)) break;
     if (Now() >= give_up) Fail(Fault::kTimeout, "{} lags too far for a short pause", to.name());
   }
   co_await EnsurePeer(to, from);

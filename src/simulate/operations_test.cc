@@ -134,6 +134,38 @@ TEST(Switchover, LosesNothingWhenKilledAtEachStep) {
   EXPECT_GT(step, 3);
 }
 
+// Keeps the standby behind by this much, under load.
+void DelayBatches(Scenario& scenario, Duration lag) {
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [lag](const Scenario::Message& message) {
+    const bool is_batch = message.method == Batch::kMethod && message.reply == nullptr;
+    return Scenario::Fate{.delay = is_batch ? lag : 0s};
+  };
+  scenario.clients().Start(20ms);
+  scenario.RunFor(10s);
+}
+
+TEST(Switchover, GoesAheadWhenASmallLagIsSteady) {
+  Scenario scenario;
+  Operator user(scenario);
+  DelayBatches(scenario, 1200ms);
+  const Instant start = Now();
+  EXPECT_TRUE(scenario.Attempt(user.Switchover(scenario.primary(), scenario.dr())).ok());
+  EXPECT_LT(Now() - start, 10s);
+  scenario.Finish(scenario.dr());
+}
+
+TEST(Switchover, DoesNotPauseWritesWhenTheLagIsLarge) {
+  Scenario scenario;
+  Operator user(scenario);
+  DelayBatches(scenario, 3500ms);
+  const uint64_t version = scenario.primary().view().settings.version;
+  EXPECT_TRUE(
+      scenario.Attempt(user.Switchover(scenario.primary(), scenario.dr())).Is(Fault::kTimeout));
+  EXPECT_EQ(scenario.primary().view().settings.version, version);
+  scenario.Finish();
+}
+
 TEST(Rejoin, RefusesToEmptyThePrimary) {
   Scenario scenario;
   Operator user(scenario);
