@@ -8,8 +8,7 @@ LogMirror::LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions
 }
 
 void LogMirror::StartShipper(const Peer& peer) {
-  PeerLink& link = links_.try_emplace(peer.name, partition_.tenure.cluster).first->second;
-  shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, link, options_);
+  shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, links_.To(peer), options_);
 }
 
 void LogMirror::Forget(const std::string& peer) {

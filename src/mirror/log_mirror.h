@@ -5,9 +5,6 @@
 
 namespace harbor {
 
-// This server's links, by peer name.
-using PeerLinks = std::map<std::string, PeerLink>;
-
 // One log's part in mirroring: its sink, and a shipper for each peer that its directory names.
 class LogMirror {
  public:

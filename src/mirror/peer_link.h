@@ -34,4 +34,16 @@ class PeerLink {
   Instant budget_free_at_{};
 };
 
+// This server's links, each made when it is first needed.
+class PeerLinks {
+ public:
+  explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {}
+
+  PeerLink& To(const Peer& peer) { return links_.try_emplace(peer.name, cluster_).first->second; }
+
+ private:
+  Cluster& cluster_;
+  std::map<std::string, PeerLink> links_;
+};
+
 }  // namespace harbor

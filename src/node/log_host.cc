@@ -203,7 +203,7 @@ Task<> LogHost::ConnectToSinks(LogId log) {
   const Instant give_up = Now() + kPrepareWait / 2;
   Gather<> peers;
   for (const Peer& peer : view().settings.peers) {
-    peers.Add(0, links_.try_emplace(peer.name, cluster_).first->second.ConnectToSink(peer, log));
+    peers.Add(0, links_.To(peer).ConnectToSink(peer, log));
   }
   while (co_await peers.Next(give_up)) {
   }

@@ -61,7 +61,7 @@ class LogHost final : public LogRouter {
   Repairer& repairer_;
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
-  PeerLinks links_;
+  PeerLinks links_{cluster_};
   std::map<LogId, Held> held_;
   Signal changed_;
 };
