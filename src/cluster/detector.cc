@@ -10,6 +10,8 @@ namespace {
 // Silence is counted in missed pings, not in time, so that a node that was itself paused does not
 // wake up and accuse others.
 constexpr int kMisses = 3;
+// Among reads, an answer could wait behind many megabytes.
+constexpr Priority kPingPriority = Priority::kCommit;
 constexpr size_t kWitnesses = 3;
 constexpr Duration kLongestDispute = 16s;
 
@@ -47,7 +49,7 @@ Task<> Detector::WatchSuccessor(size_t place) {
       for (; misses < kMisses; ++misses) {
         const Duration hold = misses == 0 ? options_.ping_interval : 0s;
         const Ping ping{static_cast<uint32_t>(hold / 1ms)};
-        const CallOptions options{.timeout = hold + options_.silence_limit / kMisses};
+        const CallOptions options{kPingPriority, hold + options_.silence_limit / kMisses};
         auto generation = co_await Try(cluster_.Call(*node, ping, options));
         if (!generation.ok()) continue;
         if (*generation > cluster_.settings().generation) co_return;
@@ -113,7 +115,7 @@ Task<bool> Detector::ReachesOthers() {
   if (others.empty()) co_return true;
   Gather<uint32_t> pings;
   for (size_t i = 0; i < kWitnesses; ++i) {
-    const CallOptions options{.timeout = options_.silence_limit / kMisses};
+    const CallOptions options{kPingPriority, options_.silence_limit / kMisses};
     pings.Add(i, cluster_.Call(others[Random() % others.size()], Ping{}, options));
   }
   size_t reached = 0;

@@ -77,8 +77,8 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
     }
   }
   if (banned) standing[*banned] = Standing::kFailed;
-  const Duration delay =
-      HedgeDelay(priority_, wanted.parts.size() * wanted.rows * layout_.cell_bytes());
+  const size_t wanted_bytes = wanted.parts.size() * wanted.rows * layout_.cell_bytes();
+  const Duration delay = HedgeDelay(priority_, std::max(wanted_bytes, bytes_in_all_));
   Awaited awaited;
   Fetched fetched;
   std::string problem;

@@ -20,6 +20,9 @@ class CellReader {
 
   const TableLayout& layout() const { return layout_; }
 
+  // Reads that add up to `bytes` will run side by side, so each takes as long as all.
+  void ExpectInAll(size_t bytes) { bytes_in_all_ = bytes; }
+
   // For each block, the stored bytes of its parts one after another, verified. Throws kUnavailable.
   Task<std::vector<Bytes>> Read(Cells wanted);
 
@@ -57,6 +60,7 @@ class CellReader {
   DamageReport report_;
   Intake* intake_;
   std::vector<size_t> order_;
+  size_t bytes_in_all_ = 0;
   bool met_damage_ = false;
 };
 

@@ -83,7 +83,9 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
   const Instant start = Now();
   const size_t width = extent.holders.size();
   const size_t block_bytes = blocks.at(0).size();
-  const CallOptions options{priority, AppendTimeout(priority, block_bytes)};
+  // Other logs' commits would queue behind a huge block, and take its holder to be slow.
+  const Priority on_wire = block_bytes > kFullCommitBytes ? Priority::kFlush : priority;
+  const CallOptions options{on_wire, AppendTimeout(priority, block_bytes)};
   Gather<Empty> appends;
   std::set<size_t> waiting;
   for (size_t i = 0; i < width; ++i) {

@@ -122,6 +122,7 @@ Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, si
   if (size == 0) co_return Bytes();
   CellReader reader(cluster, std::move(extent), priority, {}, std::move(report));
   const TableLayout& layout = reader.layout();
+  reader.ExpectInAll(size);
   const size_t per_cell = layout.cell_payload();
   const std::vector<Cells> runs =
       RunsOf(layout, offset / per_cell, (offset + size + per_cell - 1) / per_cell);
