@@ -3,7 +3,6 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/snapshot.h>
-#include <rocksdb/sst_file_writer.h>
 
 #include "rocks/thread_role.h"
 #include "rocks/tuning.h"
@@ -221,20 +220,21 @@ Applied Database::ReadApplied() {
   return UnpackVersioned<Applied>(kRowFormatVersion, "the log's state", record);
 }
 
-void Database::Store(const WriteBuffer::View& changes, Applied applied, ByteGate& large_flushes,
+void Database::Store(const WriteBuffer::View& changes, Applied applied, FlushGates& gates,
                      size_t largest_value) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
   compaction_backlog_ = Compacting() ? compaction_backlog_ + 1 : 0;
   AwaitCompaction();
-  // RocksDB and the store each hold several copies of the row that is being written.
   std::optional<ByteGate::Pass> pass;
-  if (largest_value > kLargeValueBytes) pass.emplace(large_flushes, largest_value);
-  ChooseGear(WriteTable(changes, applied));
+  if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
+  const std::unique_lock no_reclaim(reclaim_mutex_, std::try_to_lock);
+  FlushWriter writer(FlushOptions(options_), gates.lone_tables);
+  ChooseGear(WriteTables(writer, changes, applied, no_reclaim.owns_lock()));
   lone_rows_->NoteTables(CountTables());
   ++stores_;
   PinOvertakenReaders();
-  IngestTable();
+  IngestTables(writer.paths());
   RemoveObsoleteTables();
 }
 
@@ -245,7 +245,7 @@ void Database::RemoveObsoleteTables() {
   Check(db_->EnableFileDeletions(/*force=*/false), Fault::kUnavailable, "remove old tables");
 }
 
-void Database::IngestTable() {
+void Database::IngestTables(const std::vector<std::string>& paths) {
   // Unless a snapshot exists, a database's first table gets sequence number 0. With a snapshot at 0
   // taken after that, compaction drops every row of that table.
   std::optional<rocksdb::ManagedSnapshot> force_numbering;
@@ -254,7 +254,7 @@ void Database::IngestTable() {
   options.move_files = true;
   options.failed_move_fall_back_to_copy = false;
   options.write_global_seqno = false;
-  Check(db_->IngestExternalFile({kIncomingTable}, options), Fault::kUnavailable, "add a table");
+  Check(db_->IngestExternalFile(paths, options), Fault::kUnavailable, "add a table");
 }
 
 void Database::AwaitCompaction() {
@@ -271,8 +271,9 @@ bool Database::LargeRowsPileUp() {
   if (Property("num-files-at-level0") * typical_row_bytes_ < kMaxLevel0RowBytes) return false;
   rocksdb::ColumnFamilyMetaData tree;
   db_->GetColumnFamilyMetaData(&tree);
-  const uint64_t waiting =
-      std::ranges::count(tree.levels[0].files, false, &rocksdb::SstFileMetaData::being_compacted);
+  const uint64_t waiting = std::ranges::count_if(tree.levels[0].files, [](const auto& table) {
+    return !table.being_compacted && table.largestkey != kAppliedKey;
+  });
   return waiting * typical_row_bytes_ >= kMaxLevel0RowBytes / 2;
 }
 
@@ -296,6 +297,7 @@ void Database::Settle() {
 
 void Database::Reclaim() {
   const auto open = Use();
+  const std::lock_guard reclaiming(reclaim_mutex_);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
@@ -335,29 +337,30 @@ void Database::ApplyGear() {
         Fault::kUnavailable, "tune compaction");
 }
 
-uint64_t Database::WriteTable(const WriteBuffer::View& changes, Applied applied) {
+uint64_t Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
+                               Applied applied, bool may_cut) {
   const auto check = [this](const rocksdb::Status& status) {
     Check(status, Fault::kUnavailable, "write a table");
   };
-  rocksdb::SstFileWriter table({}, FlushOptions(options_), nullptr,
-                               /*invalidate_page_cache=*/false);
-  check(table.Open(kIncomingTable));
-  check(table.Put(kAppliedKey, PackVersioned(kRowFormatVersion, applied)));
+  const std::vector<Bytes> deleted_prefixes = changes.DeletedPrefixes();
+  check(writer.Add(kAppliedKey, PackVersioned(kRowFormatVersion, applied)));
   uint64_t bytes = 1;
   uint64_t squares = 0;
   for (const auto row = changes.Seek("", ""); row->valid(); row->Next()) {
     const RowLayer::Value value = row->value();
-    check(value ? table.Put(row->key(), *value) : table.Delete(row->key()));
     const uint64_t size = row->key().size() + (value ? value->size() : 0);
+    // A deleted prefix could span a cut.
+    const bool alone = may_cut && value && deleted_prefixes.empty() &&
+                       lone_rows_->FitsAlone(*db_, row->key(), size);
+    check(alone ? writer.AddAlone(row->key(), *value) : writer.Add(row->key(), value));
     bytes += size;
     squares += size * size;
   }
   typical_row_bytes_ = squares / bytes;
-  // These hide the rows of older tables, but not those of this one.
-  for (const Bytes& prefix : changes.DeletedPrefixes()) {
-    check(table.DeleteRange(prefix, PrefixEnd(prefix)));
+  for (const Bytes& prefix : deleted_prefixes) {
+    check(writer.DeletePrefix(prefix));
   }
-  check(table.Finish());
+  check(writer.Finish());
   return bytes;
 }
 

@@ -4,6 +4,7 @@
 
 #include <shared_mutex>
 
+#include "rocks/flush_writer.h"
 #include "rocks/gearbox.h"
 #include "rocks/get_many.h"
 #include "rocks/lone_rows.h"
@@ -25,7 +26,7 @@ class Database : public std::enable_shared_from_this<Database> {
   Applied Open(StoredFiles stored);
   // Stores the changes and the position after them, atomically. One call at a time. Waits while
   // compaction is far behind, and for its turn if a value is large.
-  void Store(const WriteBuffer::View& changes, Applied applied, ByteGate& large_flushes,
+  void Store(const WriteBuffer::View& changes, Applied applied, FlushGates& gates,
              size_t largest_value);
 
   // As Engine's.
@@ -59,9 +60,10 @@ class Database : public std::enable_shared_from_this<Database> {
   void ChooseGear(uint64_t row_bytes);
   void CountSettlers(int change);
   void ApplyGear();
-  // Yields the bytes of its rows.
-  uint64_t WriteTable(const WriteBuffer::View& changes, Applied applied);
-  void IngestTable();
+  // Yields the bytes of their rows.
+  uint64_t WriteTables(FlushWriter& writer, const WriteBuffer::View& changes, Applied applied,
+                       bool may_cut);
+  void IngestTables(const std::vector<std::string>& paths);
   void RemoveObsoleteTables();
 
   void PinOvertakenReaders();
@@ -76,6 +78,10 @@ class Database : public std::enable_shared_from_this<Database> {
   std::shared_mutex open_mutex_;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
+
+  // RocksDB 7.8 may plan a manual compaction across a table that it is just then adding to a deep
+  // level. So while one runs, a flush writes a single table, which goes above all others.
+  std::mutex reclaim_mutex_;
 
   uint64_t stores_ = 0;
   std::atomic<uint64_t> compaction_backlog_ = 0;

@@ -1,5 +1,7 @@
 #include "rocks/lone_rows.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
@@ -30,6 +32,16 @@ void LoneRows::NoteRow(BytesView key, size_t value_bytes) {
   if (value_bytes < kLeastRowBytes) return;
   earlier_key.swap(latest_key);
   latest_key = key;
+}
+
+bool LoneRows::FitsAlone(rocksdb::DB& db, BytesView key, size_t value_bytes) const {
+  if (value_bytes < kLeastRowBytes || !has_room_) return false;
+  rocksdb::ColumnFamilyMetaData tree;
+  db.GetColumnFamilyMetaData(&tree);
+  return std::ranges::none_of(tree.levels.back().files, [key](const auto& table) {
+    return table.smallestkey != table.largestkey && table.smallestkey <= key &&
+           key <= table.largestkey;
+  });
 }
 
 std::unique_ptr<rocksdb::SstPartitioner> LoneRows::CreatePartitioner(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <rocksdb/db.h>
 #include <rocksdb/sst_partitioner.h>
 
 #include <atomic>
@@ -22,6 +23,11 @@ class LoneRows final : public rocksdb::SstPartitionerFactory {
   static void NoteRow(BytesView key, size_t value_bytes);
 
   void NoteTables(uint64_t tables) { has_room_ = tables < kMaxTables; }
+
+  // Whether a flush should give this row a table of its own too. That pays unless a table of many
+  // rows spans its key in the last level. A new key then goes straight there, and is never
+  // compacted.
+  bool FitsAlone(rocksdb::DB& db, BytesView key, size_t value_bytes) const;
 
   const char* Name() const override { return "LoneRows"; }
   std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(

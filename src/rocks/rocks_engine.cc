@@ -17,8 +17,10 @@ struct RocksNode {
   std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
   // Well below what a holder queues for one connection.
   std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
-  std::shared_ptr<ByteGate> large_flushes = std::make_shared<ByteGate>(2 * kMaxValueBytes);
+  std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
   size_t engines = 0;
+  size_t frozen_bytes = 0;  // Of all engines.
+  Signal thawed;
   std::vector<std::future<void>> closing;
 };
 
@@ -45,6 +47,7 @@ class RocksEngine final : public Engine {
     scope_.Cancel();
     bridge_->Close();
     --node_->engines;
+    Thaw(frozen_bytes_);
     std::erase_if(node_->closing, [](const std::future<void>& closed) {
       return closed.wait_for(0s) == std::future_status::ready;
     });
@@ -64,6 +67,7 @@ class RocksEngine final : public Engine {
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
     for (auto next = runs.begin(); next != runs.end();) {
+      if ((*next)->entries.size() > kFullCommitBytes) co_await AwaitNodeRoom();
       co_await AwaitTurn();
       std::vector<std::shared_ptr<const Run>> group;
       Applied end = applied_;
@@ -159,6 +163,20 @@ class RocksEngine final : public Engine {
     }
   }
 
+  // A large write can exceed a log's whole share, so it waits for the flushes of the node.
+  Task<> AwaitNodeRoom() {
+    while (node_->frozen_bytes >= node_->all_buffers_bytes / 2) {
+      co_await node_->thawed.Wait();
+      bridge_->Check();
+    }
+  }
+
+  void Thaw(size_t bytes) {
+    frozen_bytes_ -= bytes;
+    node_->frozen_bytes -= bytes;
+    node_->thawed.Notify();
+  }
+
   // `fill` adds about `bytes` to the active buffer, and owns all it touches.
   template <class Fill>
   Task<> Write(size_t bytes, Applied end, Fill fill) {
@@ -188,6 +206,7 @@ class RocksEngine final : public Engine {
     fill_percent_ = RandomFill();
     frozen_.push_back({active_view_, applied_, active_->bytes(), active_->largest_value()});
     frozen_bytes_ += active_->bytes();
+    node_->frozen_bytes += active_->bytes();
     // The index of the next buffer is made large enough at once, but never a large part of it.
     StartBuffer(std::min(active_->rows(), BufferLimit() / 128));
     RenewTables(flushed());
@@ -211,11 +230,11 @@ class RocksEngine final : public Engine {
         co_await changed_.Wait();
       }
       co_await Blocking(
-          [database = database_, frozen = frozen_.front(), gate = node_->large_flushes] {
-            database->Store(*frozen.view, frozen.applied, *gate, frozen.largest_value);
+          [database = database_, frozen = frozen_.front(), gates = node_->flush_gates] {
+            database->Store(*frozen.view, frozen.applied, *gates, frozen.largest_value);
           });
       const Applied flushed = frozen_.front().applied;
-      frozen_bytes_ -= frozen_.front().bytes;
+      Thaw(frozen_.front().bytes);
       frozen_.pop_front();
       ++buffers_stored_;
       RenewTables(flushed);
@@ -226,6 +245,7 @@ class RocksEngine final : public Engine {
   void Break(const Error& error) {
     bridge_->Break(error);
     changed_.Notify();
+    node_->thawed.Notify();
   }
 
   const std::shared_ptr<RocksNode> node_;

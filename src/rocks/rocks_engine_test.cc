@@ -262,6 +262,95 @@ TEST_F(RocksTest, LargeRowsAreNotRewrittenWithTheirNeighbours) {
   ExpectExact(Open()->TakeSnapshot());
 }
 
+TEST_F(RocksTest, NewLargeRowsAreNeverCompacted) {
+  RocksEngineFactory factory;
+  auto engine = loop_.Run(factory.Open(store_));
+  // The first flush is numbered, and so rewritten once.
+  loop_.Run(engine->Apply({Set("a", LoneRows::kLeastRowBytes)}));
+  loop_.Run(engine->Flush());
+  loop_.Run(engine->Settle());
+  store_.bytes_written.clear();
+  const BytesView keys = "hqbvkdsmfxco";
+  for (size_t i = 0; i < keys.size(); ++i) {
+    loop_.Run(engine->Apply({Set(keys.substr(i, 1), LoneRows::kLeastRowBytes), Set("z", 10)}));
+    if (i % 3 == 2) loop_.Run(engine->Flush());
+  }
+  loop_.Run(engine->Settle());
+  EXPECT_LT(store_.bytes_written[Priority::kCompaction], kMiB);
+  engine.reset();
+  ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, AFlushOfSeveralTablesIsWholeOrAbsentAfterEachChange) {
+  RocksEngineFactory factory;
+  auto engine = loop_.Run(factory.Open(store_));
+  std::vector<FakeFileStore::Files> moments;
+  store_.after_change = [&] { moments.push_back(store_.files); };
+  for (int round = 0; round < 2; ++round) {
+    loop_.Run(engine->Apply({Set("a", 10), Set("b", LoneRows::kLeastRowBytes), Set("c", 10),
+                             Set("d", LoneRows::kLeastRowBytes)}));
+    loop_.Run(engine->Flush());
+  }
+  engine.reset();
+  store_.after_change = [] {};
+  for (const FakeFileStore::Files& files : moments) {
+    store_.files = files;
+    engine = Open();
+    EXPECT_EQ(engine->applied().position % 4, 0);
+    const auto stored = engine->TakeSnapshot();
+    const auto model = Overlay(EmptySnapshot(), log_, stored->applied().position);
+    EXPECT_TRUE(OffLoop([&] { return LastingRows(*stored) == LastingRows(*model); }));
+    loop_.Run(engine->Settle());
+    engine.reset();
+    for (const std::string& name : store_.List()) {
+      EXPECT_FALSE(name.starts_with("incoming"));
+    }
+  }
+}
+
+TEST_F(RocksTest, LargeRowsAmongDeletesAndOverwritesAreExactInEverySnapshot) {
+  RocksEngineFactory factory;
+  const auto engine = loop_.Run(factory.Open(store_));
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  for (int round = 0; round < 16; ++round) {
+    const Bytes key(1, 'l' + random_() % 3);
+    const Bytes other(1, 'l' + random_() % 3);
+    const Bytes value(LoneRows::kLeastRowBytes, 'a' + round);
+    loop_.Run(engine->Apply({Append({{EffectKind::kDeleteString, other}}),
+                             Append({{EffectKind::kPutString, key, "", value}})}));
+    if (round % 5 == 3) loop_.Run(engine->Apply({Append({{EffectKind::kDeleteFields, key}})}));
+    if (round % 2 == 0) {
+      loop_.Run(engine->Apply({Append({{EffectKind::kPutField, key, other, value}})}));
+    }
+    loop_.Run(engine->Flush());
+    if (round % 6 == 1) snapshots.push_back(engine->TakeSnapshot());
+  }
+  loop_.Run(engine->Settle());
+  snapshots.push_back(engine->TakeSnapshot());
+  for (const auto& snapshot : snapshots) {
+    const auto model = Overlay(EmptySnapshot(), log_, snapshot->applied().position);
+    EXPECT_TRUE(OffLoop([&] { return LastingRows(*snapshot) == LastingRows(*model); }));
+  }
+}
+
+TEST_F(RocksTest, ALargeWriteWaitsWhileOtherLogsFlushesFillTheNode) {
+  FakeFileStore stalled_store;
+  const auto stalled = loop_.Run(factory_.Open(stalled_store));
+  const auto engine = Open();
+  stalled_store.mishap = FakeFileStore::Mishap::kWait;
+  const auto large = Set("a", kFullCommitBytes);
+  loop_.Run(stalled->Apply({large}));
+
+  Scope scope;
+  scope.Spawn(engine->Apply({large}));
+  RunUntil([&] { return stalled_store.waiting > 0; });
+  loop_.Run(Pause(100ms));
+  EXPECT_EQ(engine->applied().position, 0);
+  stalled_store.mishap = FakeFileStore::Mishap::kFailAfter;
+  stalled_store.released.Notify();
+  RunUntil([&] { return engine->applied().position == 1; });
+}
+
 TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {
   RocksEngineFactory factory({.buffer_bytes = kMaxValueBytes});
   const auto engine = loop_.Run(factory.Open(store_));
@@ -272,7 +361,10 @@ TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {
     }
   };
   store_.compactions_wait = true;
-  flush(1 + 4);
+  // This table spans the large row's key, so each flush is one table in level 0.
+  loop_.Run(engine->Apply({Set("z", 1)}));
+  loop_.Run(engine->Flush());
+  flush(4);
   RunUntil([&] { return store_.open_writers == 1; });
   flush(3);
 

@@ -21,6 +21,7 @@ const std::string kRestoredManifest = "MANIFEST-000001";
 
 bool IsTable(std::string_view path) { return path.ends_with(".sst") || path.ends_with(".blob"); }
 std::string NameOf(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+bool IsIncoming(const std::string& path) { return NameOf(path).starts_with("incoming"); }
 
 class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -49,7 +50,9 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
       WriteInMemory(kRocksFolder + "/" + kRestoredManifest, *stored.manifest);
       WriteInMemory(kCurrent, kRestoredManifest + "\n");
     }
-    RemoveTable(NameOf(kIncomingTable));
+    for (const auto& [name, size] : std::map(tables_)) {
+      if (IsIncoming(name)) RemoveTable(name);
+    }
   }
 
   const char* Name() const override { return "StoreFileSystem"; }
@@ -58,8 +61,9 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
     if (!IsTable(path)) return target()->NewRandomAccessFile(path, options, file, debug);
-    if (path == kIncomingTable) {
-      *file = NewCopyReader(incoming_);
+    if (IsIncoming(path)) {
+      const std::lock_guard lock(tables_mutex_);
+      *file = NewCopyReader(incoming_.at(path));
       return IOStatus::OK();
     }
     uint64_t size = 0;
@@ -79,11 +83,12 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
         const std::lock_guard lock(tables_mutex_);
         tables_[name] = size;
       });
-      if (path == kIncomingTable) {
+      if (IsIncoming(path)) {
         // Ingestion does not check its reads: a failed one aborts, or files the table under the
         // wrong keys. So it reads a copy in memory.
-        incoming_ = std::make_shared<TableCopy>();
-        *file = NewCopyingWriter(std::move(*file), incoming_);
+        const std::lock_guard lock(tables_mutex_);
+        incoming_[path] = std::make_shared<TableCopy>();
+        *file = NewCopyingWriter(std::move(*file), incoming_[path]);
       }
       return Health();
     }
@@ -143,14 +148,13 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
     return status.ok() && to == kCurrent ? Publish() : status;
   }
 
-  // RocksDB links only the incoming table, and then deletes the old name. So this moves it.
+  // RocksDB links only incoming tables, and then deletes the old name. So this moves it.
   IOStatus LinkFile(const std::string& from, const std::string& to, const IOOptions&,
                     IODebugContext*) override {
-    HARBOR_CHECK(from == kIncomingTable);
-    incoming_.reset();
     return StatusOf([&] {
       bridge_->Rename(NameOf(from), NameOf(to));
       const std::lock_guard lock(tables_mutex_);
+      HARBOR_CHECK(incoming_.erase(from) == 1);
       tables_[NameOf(to)] = tables_.extract(NameOf(from)).mapped();
     });
   }
@@ -197,10 +201,10 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   const std::unique_ptr<rocksdb::Env> memory_;
   const std::shared_ptr<FileBridge> bridge_;
   const bool writable_;
-  std::shared_ptr<TableCopy> incoming_;  // Only the flush that is under way uses it.
 
   std::mutex tables_mutex_;
   std::map<std::string, uint64_t> tables_;
+  std::map<std::string, std::shared_ptr<TableCopy>> incoming_;  // By path.
 
   std::mutex manifest_mutex_;
   std::string published_name_;
@@ -208,6 +212,10 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+std::string IncomingTable(size_t number) {
+  return kRocksFolder + (number == 0 ? "/incoming.sst" : fmt::format("/incoming-{}.sst", number));
+}
 
 Task<StoredFiles> ListStoredFiles(FileStore& files) {
   StoredFiles stored{.writable = files.writable()};

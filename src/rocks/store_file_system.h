@@ -17,8 +17,8 @@ Task<StoredFiles> ListStoredFiles(FileStore& files);
 
 // RocksDB's one folder.
 inline const std::string kRocksFolder = "/harbor";
-// Where a table is written before RocksDB adopts it.
-inline const std::string kIncomingTable = kRocksFolder + "/incoming.sst";
+// Where a flush writes each of its tables, from 0, before RocksDB adopts them.
+std::string IncomingTable(size_t number);
 
 // Keeps RocksDB's tables in the FileStore, and a copy of its current manifest there as one small
 // file. Its other files (CURRENT, OPTIONS, LOCK, empty logs) exist only in memory. Opening RocksDB
