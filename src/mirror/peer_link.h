@@ -2,6 +2,7 @@
 
 #include "cluster/cluster.h"
 #include "mirror/messages.h"
+#include "partition/turns.h"
 
 namespace harbor {
 
@@ -25,6 +26,8 @@ class PeerLink {
   Task<> ConnectToSink(Peer peer, LogId log);
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
+  // A batch above kFullCommitBytes needs one, from before it is read until its receipt.
+  Task<Counted> AwaitLargeTurn() { return large_batches_.Await(); }
 
  private:
   Cluster& cluster_;
@@ -32,6 +35,7 @@ class PeerLink {
   Address last_to_answer_;
   uint64_t bytes_per_second_ = 0;
   Instant budget_free_at_{};
+  Turns large_batches_{3};
 };
 
 // This server's links, each made when it is first needed.

@@ -23,6 +23,7 @@ constexpr Duration kMoveWait = 150ms;
 // A seed's pieces grow only while they are quick, since one that times out crosses the link twice.
 constexpr size_t kLeastPieceBytes = 64 * kKiB;
 constexpr Duration kQuickPiece = 3s;
+constexpr Duration kQuickLargeBatch = 1s;
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 
@@ -51,6 +52,7 @@ Task<> Shipper::Run() {
     streaming_ = false;
     in_flight_.clear();
     in_flight_bytes_ = 0;
+    link_is_quick_ = false;
     if (ended.ok()) {
       co_await Sleep(kProbeInterval);
       continue;
@@ -199,6 +201,14 @@ Task<> Shipper::Seed(SinkState sink) {
   }
 }
 
+bool Shipper::WindowIsFull() const {
+  if (in_flight_.empty()) return false;
+  // One large batch would fill the window, and leave the link idle while the sink commits it.
+  const InFlight& oldest = in_flight_.front();
+  const size_t exempt = link_is_quick_ && oldest.bytes > kFullCommitBytes ? oldest.bytes : 0;
+  return in_flight_bytes_ - exempt >= window_.bytes() || in_flight_.size() >= kMaxBatchesInFlight;
+}
+
 size_t Shipper::FullBatchBytes() const {
   return std::min(options_.batch_bytes, window_.bytes() / 2 + 1);
 }
@@ -250,12 +260,14 @@ Task<> Shipper::Send(Position held_when_asked) {
   const History& history = partition_.state().history;
   Instant last_sent{};
   while (true) {
-    while (in_flight_bytes_ >= window_.bytes() || in_flight_.size() >= kMaxBatchesInFlight) {
+    while (WindowIsFull()) {
       co_await window_changed_.Wait();
     }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_.empty()) co_return;
     co_await GatherBatch(last_sent);
+    std::optional<Counted> large_turn;
+    if (log.SeemsLargeAt(next_)) large_turn.emplace(co_await link_.AwaitLargeTurn());
     if (next_ > log.last()) continue;
 
     Batch batch{route_, history.IdAt(next_ - 1), *history.At(next_), filter_};
@@ -267,10 +279,12 @@ Task<> Shipper::Send(Position held_when_asked) {
     size_t raw_bytes = 0;
     last_sent = Now();
     batch.chunk = co_await NextChunk(history.EndOfTerm(next_, log.last()), raw_bytes);
+    if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.lag_ms = LagMs().value_or(0);
     in_flight_.push_back({batch.chunk.last, batch.chunk.first_time_ms, raw_bytes, Now(),
-                          cluster_.network().Call(sink_->owner, batch, kBatchCall)});
+                          cluster_.network().Call(sink_->owner, batch, kBatchCall),
+                          std::move(large_turn)});
     in_flight_bytes_ += raw_bytes;
     bytes_sent_ += batch.chunk.bytes.size();
     next_ = std::max(next_, batch.chunk.last + 1);
@@ -290,6 +304,7 @@ Task<> Shipper::CollectReceipts() {
     Advance(same_history ? receipt.last : in_flight_.front().last);
     const Duration round_trip = Now() - in_flight_.front().sent_at;
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
+    if (in_flight_.front().bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
     window_.OnReceipt(in_flight_.front().bytes, round_trip);
     in_flight_bytes_ -= in_flight_.front().bytes;
     in_flight_.pop_front();

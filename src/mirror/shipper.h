@@ -26,6 +26,7 @@ class Shipper {
     size_t bytes;
     Instant sent_at;
     Task<BatchReceipt> receipt;
+    std::optional<Counted> large_turn;
   };
 
   struct Problem {
@@ -46,6 +47,7 @@ class Shipper {
   Task<> Seed(SinkState sink);
   Task<> Send(Position held_when_asked);
   Task<> GatherBatch(Instant last_sent);
+  bool WindowIsFull() const;
   size_t FullBatchBytes() const;
   Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
   Task<> CollectReceipts();
@@ -69,6 +71,7 @@ class Shipper {
   Position next_ = 0;
   std::deque<InFlight> in_flight_;
   size_t in_flight_bytes_ = 0;
+  bool link_is_quick_ = false;  // By the last large batch.
   Duration pace_{};
   Instant progress_at_{};
   bool streaming_ = false;

@@ -54,14 +54,16 @@ Task<SinkState> Sink::Describe(Probe probe) {
 }
 
 Future<BatchReceipt> Sink::Take(Batch batch) {
-  if (waiting_bytes_ > kMaxWaitingBytes) {
+  const bool large = IsLarge(batch.chunk);
+  auto place = large ? partition_.tenure.node->TakePlaceForLargeBatch() : std::nullopt;
+  if (waiting_bytes_ > kMaxWaitingBytes || (large && !place)) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }
   heard_at_ = Now();
   source_lag_ = std::chrono::milliseconds(std::clamp<int64_t>(batch.lag_ms, 0, 1 << 30));
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
-  waiting_.push_back({std::move(batch), {}});
+  waiting_.push_back({std::move(batch), {}, std::move(place)});
   ++taken_;
   work_.Notify();
   return waiting_.back().receipt.future();
@@ -116,7 +118,9 @@ Task<> Sink::Admit(Batch batch, Group& group) {
   if (batch.chunk.bytes.size() <= kInlineBytes) {
     run = CheckedRunOf(batch.chunk);
   } else {
-    run = co_await Blocking([chunk = batch.chunk] { return CheckedRunOf(chunk); });
+    const auto lent = std::make_shared<Chunk>(std::move(batch.chunk));
+    run = co_await Blocking([lent] { return CheckedRunOf(*lent); });
+    batch.chunk = std::move(*lent);
   }
   if (run->first <= end) {
     run = Slice(run, end + 1, run->last);
@@ -144,33 +148,43 @@ Task<> Sink::Run() {
       co_await work_.Wait();
     }
     co_await partition_.applier.CatchUpTo(kMaxUnappliedBytes);
-    const auto turn = co_await partition_.turn.Lock();
-    Group group{.end = partition_.log.end()};
-    while (!waiting_.empty() && group.bytes < partition_.tenure.options.commit_bytes) {
-      Waiting next = std::move(waiting_.front());
-      waiting_.pop_front();
-      waiting_bytes_ -= next.batch.chunk.bytes.size() + sizeof(Waiting);
-      const Result<> admitted = co_await Try(Admit(std::move(next.batch), group));
-      if (admitted.ok()) {
-        group.receipts.push_back(std::move(next.receipt));
-      } else {
-        next.receipt.Set(admitted.error());
-      }
+    std::optional<Counted> large_turn;
+    if (waiting_.front().large_place) {
+      large_turn.emplace(co_await partition_.tenure.node->large_commits.Await());
     }
-    const uint64_t admitted_through = taken_ - waiting_.size();
-    if (!group.chunks.empty()) {
-      const Instant start = Now();
-      co_await partition_.log.Append(std::move(group.chunks), std::move(group.runs));
-      commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
-    }
-    const Position last = partition_.log.last();
-    const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
-    for (auto& receipt : group.receipts) {
-      receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_});
-    }
-    answered_ = admitted_through;
-    answers_.Notify();
+    co_await CommitGroup(large_turn.has_value());
+    if (large_turn) co_await partition_.applier.AbsorbLargeCommit();
   }
+}
+
+Task<> Sink::CommitGroup(bool may_be_large) {
+  const auto turn = co_await partition_.turn.Lock();
+  Group group{.end = partition_.log.end()};
+  while (!waiting_.empty() && group.bytes < partition_.tenure.options.commit_bytes) {
+    if (waiting_.front().large_place && !may_be_large) break;
+    Waiting next = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_bytes_ -= next.batch.chunk.bytes.size() + sizeof(Waiting);
+    const Result<> admitted = co_await Try(Admit(std::move(next.batch), group));
+    if (admitted.ok()) {
+      group.receipts.push_back(std::move(next.receipt));
+    } else {
+      next.receipt.Set(admitted.error());
+    }
+  }
+  const uint64_t admitted_through = taken_ - waiting_.size();
+  if (!group.chunks.empty()) {
+    const Instant start = Now();
+    co_await partition_.log.Append(std::move(group.chunks), std::move(group.runs));
+    commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
+  }
+  const Position last = partition_.log.last();
+  const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
+  for (auto& receipt : group.receipts) {
+    receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_});
+  }
+  answered_ = admitted_through;
+  answers_.Notify();
 }
 
 }  // namespace harbor

@@ -25,6 +25,7 @@ class Sink {
   struct Waiting {
     Batch batch;
     Promise<BatchReceipt> receipt;
+    std::optional<Counted> large_place;  // Set if the batch is large.
   };
   // What the next commit will hold.
   struct Group {
@@ -37,6 +38,7 @@ class Sink {
 
   Task<SinkState> Describe(Probe probe);
   Task<> Run();
+  Task<> CommitGroup(bool may_be_large);
   Task<> Admit(Batch batch, Group& group);
   bool StartsTerm(const Batch& batch, Position end) const;
   void CheckTakesEntries() const;

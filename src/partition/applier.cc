@@ -124,6 +124,18 @@ Task<> Applier::CatchUpTo(uint64_t bytes) {
   }
 }
 
+Task<std::shared_ptr<const Snapshot>> Applier::AbsorbLargeCommit() {
+  // An engine may take long to open, and a seed may start meanwhile and stop the applying.
+  const Position last = log_.last();
+  while (engine_ && Next() <= last) {
+    wanted_ = std::max(wanted_, last);
+    hurry_.Notify();
+    co_await progressed_.WaitFor(1s);
+  }
+  log_.ShedExcess();
+  co_return applied() == last&& engine_ ? engine_->TakeSnapshot() : nullptr;
+}
+
 Task<> Applier::InEngine(Task<> call) {
   const Future<> failure = failure_;
   auto outcome = co_await Start(engine_calls_, std::move(call)).Outcome();

@@ -22,6 +22,9 @@ class Applier {
   Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position);
   // Waits until at most `bytes` of this owner's commits are still to be applied.
   Task<> CatchUpTo(uint64_t bytes);
+  // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
+  // a snapshot of all, or null if the engine is not open.
+  Task<std::shared_ptr<const Snapshot>> AbsorbLargeCommit();
 
   // These throw if the engine fails. Flush covers all that was committed at the call.
   Task<> Flush();

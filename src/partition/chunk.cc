@@ -92,6 +92,12 @@ Chunk JoinedChunk(std::span<const RunPtr> runs, std::span<const Frames> frames) 
   return chunk;
 }
 
+bool IsLarge(const Chunk& chunk) {
+  const Bytes& bytes = chunk.bytes;
+  if (!chunk.compressed) return bytes.size() > kFullCommitBytes;
+  return ZSTD_getFrameContentSize(bytes.data(), bytes.size()) > kFullCommitBytes;
+}
+
 RunPtr RunOf(Chunk chunk) {
   Bytes entries = chunk.compressed ? Decompress(chunk.bytes) : std::move(chunk.bytes);
   return std::make_shared<const Run>(

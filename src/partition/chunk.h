@@ -34,6 +34,8 @@ Chunk PlainChunk(const Run& run);
 Chunk CompressedChunk(const Run& run);
 // One chunk for consecutive runs. Compresses only those whose place in `frames` is null.
 Chunk JoinedChunk(std::span<const RunPtr> runs, std::span<const Frames> frames);
+// Whether its first run exceeds kFullCommitBytes, or claims to.
+bool IsLarge(const Chunk& chunk);
 RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
 // For chunks from outside: throws kCorrupt unless it holds just the well-formed entries it names.
 RunPtr CheckedRunOf(const Chunk& chunk);

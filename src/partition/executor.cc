@@ -18,6 +18,8 @@ Task<Chunk> ChunkToStore(RunPtr run) {
   co_return co_await Blocking([run] { return CompressedChunk(*run); });
 }
 
+bool IsLarge(const Job& job) { return job.input_bytes() > kFullCommitBytes; }
+
 }  // namespace
 
 // Owns all that it touches, since it may run on another thread after the log has closed.
@@ -126,7 +128,10 @@ Task<> Executor::Run() {
     co_await WaitForWork();
     // The workspace remembers what is not applied yet, so this bounds it.
     if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.TailBytes() / 2);
-    const auto turn = co_await turn_.Lock();
+    if (!WhyNotWritable() && !waiting_.empty() && IsLarge(*waiting_.front().job)) {
+      large_turn_.emplace(co_await tenure_.node->large_commits.Await());
+    }
+    Mutex::Guard turn = co_await turn_.Lock();
     std::optional<Error> refusal = WhyNotWritable();
     if (!refusal && !HasRoomForDeletes(tenure_.cluster)) {
       refusal = Error(
@@ -147,11 +152,24 @@ Task<> Executor::Run() {
       next_heartbeat_ = Now() + std::min<Duration>(tenure_.options.heartbeat_interval, 100ms);
     }
     batch_ended_.Notify();
+    turn.reset();
+    if (large_turn_) co_await EndLargeTurn();
   }
 }
 
+Task<> Executor::EndLargeTurn() {
+  const auto snapshot = co_await applier_.AbsorbLargeCommit();
+  if (snapshot && workspace_ && workspace_end_ == log_.last()) {
+    // An empty batch makes the workspace let go of the entries too.
+    workspace_->Begin(snapshot, clock_ms_);
+    workspace_->Finish(/*heartbeat=*/false);
+    seen_applied_ = workspace_end_;
+  }
+  large_turn_.reset();
+}
+
 Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
-  batch->blind = !batch->sweep && workspace_->SetsAreBlind() &&
+  batch->blind = !batch->sweep && !large_turn_ && workspace_->SetsAreBlind() &&
                  std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
   if (batch->blind) {
     batch->Execute();
@@ -181,6 +199,7 @@ Task<> Executor::RunBatch() {
   batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
   if (batch->sweep) next_heartbeat_ = Now() + tenure_.options.heartbeat_interval;
   for (const Waiting& waiting : waiting_) {
+    if (!large_turn_ && IsLarge(*waiting.job)) break;
     batch->jobs.push_back(waiting.job);
   }
   in_batch_ = true;
@@ -195,9 +214,9 @@ Task<> Executor::RunBatch() {
   }
   Result<> certain = Done{};
   if (batch->run) {
-    std::optional<Counted> turn;
-    if (batch->run->entries.size() > kFullCommitBytes) {
-      turn.emplace(co_await tenure_.node->AwaitLargeCommit());
+    // A short command can write much too, such as EXPIRE of a large value.
+    if (!large_turn_ && batch->run->entries.size() > kFullCommitBytes) {
+      large_turn_.emplace(co_await tenure_.node->large_commits.Await());
     }
     std::vector<Chunk> chunks;
     chunks.push_back(co_await ChunkToStore(batch->run));

@@ -35,6 +35,7 @@ class Executor {
   Task<> Run();
   Task<> WaitForWork();
   Task<> RunBatch();
+  Task<> EndLargeTurn();
   Task<> Execute(std::shared_ptr<Batch> batch);
   Task<Counted> AwaitReadTurn();
   Task<> ReachTime(WallMs time_ms);
@@ -51,6 +52,7 @@ class Executor {
   Position workspace_end_ = 0;
   Position seen_applied_ = 0;  // By the last batch.
   std::deque<Waiting> waiting_;
+  std::optional<Counted> large_turn_;
   WallMs clock_ms_ = 0;    // No later entry is older.
   bool in_batch_ = false;  // The clock stands still until the batch is committed.
   WallMs needed_time_ms_ = 0;

@@ -52,6 +52,19 @@ void Log::Forget(Position position) {
   }
 }
 
+void Log::ShedExcess() {
+  while (!recent_.empty() && bytes_appended_ - recent_.front().bytes_before > tenure_.TailBytes()) {
+    recent_.pop_front();
+  }
+}
+
+bool Log::SeemsLargeAt(Position position) const {
+  if (position < first() || position > last()) return false;
+  const auto found = FindRecent(position);
+  if (found != recent_.end()) return found->run->entries.size() > kFullCommitBytes;
+  return Locate(position).extent.payload_bytes > tenure_.options.extent_bytes + kFullCommitBytes;
+}
+
 std::deque<Log::Recent>::const_iterator Log::FindRecent(Position position) const {
   if (recent_.empty() || position < recent_.front().run->first) return recent_.end();
   return std::ranges::lower_bound(recent_, position, {},

@@ -37,6 +37,10 @@ class Log {
   uint64_t BytesAfter(Position position) const;
   // Lets go of the entries in memory through `position`.
   void Forget(Position position);
+  // Keeps no more than the log's share in memory, even if that is less than its last commit.
+  void ShedExcess();
+  // Whether a read from here may well yield a run above kFullCommitBytes.
+  bool SeemsLargeAt(Position position) const;
   uint64_t stored_bytes() const;
 
  private:

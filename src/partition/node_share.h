@@ -1,7 +1,7 @@
 #pragma once
 
 #include "partition/flush_pace.h"
-#include "repair/counted.h"
+#include "partition/turns.h"
 
 namespace harbor {
 
@@ -11,14 +11,14 @@ class NodeShare {
   size_t logs = 1;
   FlushPace quiet_flushes;
 
-  // A commit holds six copies of its entries, so the largest take turns. One that is stuck does
-  // not stop the others.
-  Task<Counted> AwaitLargeCommit() {
-    while (large_commits_ >= kLargeCommitsAtOnce && Now() < last_began_ + kLongestStandstill) {
-      co_await commit_ended_.Wait(last_began_ + kLongestStandstill);
-    }
-    last_began_ = Now();
-    co_return Counted(large_commits_, commit_ended_);
+  // A commit above kFullCommitBytes holds several copies of its entries. Its turn lasts until they
+  // are applied, so a slow engine holds back the writers.
+  Turns large_commits{2};
+
+  // A place for a large batch from a peer to wait for its turn, unless all are taken.
+  std::optional<Counted> TakePlaceForLargeBatch() {
+    if (large_batches_ >= kLargeBatchesWaiting) return std::nullopt;
+    return Counted(large_batches_, batch_left_);
   }
 
   // Whether a log may leave an extent for a mere hiccup. Each move costs a few commits and a short
@@ -33,13 +33,11 @@ class NodeShare {
  private:
   static constexpr Duration kEarlyMoveInterval = 1s;
   static constexpr int kEarlyMovesAtOnce = 4;
-  static constexpr size_t kLargeCommitsAtOnce = 2;
-  static constexpr Duration kLongestStandstill = 1s;
+  static constexpr size_t kLargeBatchesWaiting = 8;
 
-  size_t large_commits_ = 0;
-  Instant last_began_;
+  size_t large_batches_ = 0;
   Instant moves_paid_until_;
-  Signal commit_ended_;
+  Signal batch_left_;
 };
 
 }  // namespace harbor

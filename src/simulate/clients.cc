@@ -17,6 +17,7 @@ Bytes ReceiptOf(uint64_t write) { return fmt::format("{}#{}", write % 3 == 0 ? '
 Bytes RandomValue(sim::Rng& rng, const Plan& plan) {
   const size_t most = plan.large_value_bytes;
   Bytes value(rng.Chance(0.02) ? rng.Between(1000, most) : rng.Between(8, 100), '\0');
+  if (plan.every_value_bytes > 0) value.resize(plan.every_value_bytes);
   for (char& byte : value) {
     byte = static_cast<char>(rng.Next() & (plan.compressible ? 0x03 : 0xff));
   }
@@ -40,6 +41,7 @@ class RecordingJob final : public Job {
   }
 
   bool blind() const override { return request_ == Request::kBlindWrite; }
+  size_t input_bytes() const override { return blind() ? value_.size() : 0; }
   bool writes() const { return blind() || request_ == Request::kReadThenWrite; }
 
   void Run(Transaction& transaction) override {

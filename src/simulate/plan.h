@@ -20,6 +20,7 @@ struct Plan {
   uint32_t logs = 1;
   uint64_t ship_bytes_per_second = 0;
   size_t large_value_bytes = 12000;   // At most. One value in fifty is large.
+  size_t every_value_bytes = 0;       // If set, all values have this size instead.
   bool compressible = false;          // Whether values are.
   Duration first_compaction_delay{};  // For each engine, after a table's first extent.
   CoreOptions options;

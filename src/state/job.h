@@ -16,6 +16,9 @@ class Job {
   // True if Run only calls SetString and EndEntry, so that it need not leave the loop.
   virtual bool blind() const { return false; }
 
+  // The size of its arguments, which is about the most that it usually writes.
+  virtual size_t input_bytes() const { return 0; }
+
   // Adds the keys that Run is likely to use. Called just before it, on the same thread.
   virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}
 };

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include "blocks/messages.h"
+#include "mirror/messages.h"
+#include "runtime/promise.h"
+#include "simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+using Request = Scenario::Request;
+
+constexpr uint32_t kLogs = 16;
+// Less than an append's timeout, and enough for every turn that a standstill allows.
+constexpr Duration kStall = 6s;
+
+// Each site is one node, so that it has every log.
+Plan CrowdedNodes() {
+  Plan plan = MakePlan();
+  for (SitePlan& site : plan.sites) {
+    site.code = {1, 0};
+    site.nodes = 1;
+  }
+  plan.logs = kLogs;
+  plan.every_value_bytes = kFullCommitBytes + kKiB;
+  return plan;
+}
+
+bool IsLargeRequest(const Message& message) {
+  return message.reply == nullptr && message.request.size() > kFullCommitBytes;
+}
+
+// One write for each log. They do not all state their size beforehand.
+std::vector<Future<Position>> WriteEverywhere(Scenario& scenario, Scope& scope) {
+  Site& site = scenario.primary();
+  std::vector<Future<Position>> writes;
+  for (const LogId log : scenario.logs()) {
+    scenario.Await("an owner", [&] { return site.Owner(log) != nullptr; });
+  }
+  scenario.RunFor(3s);
+  for (const LogId log : scenario.logs()) {
+    const Request request = Raw(log) % 2 ? Request::kBlindWrite : Request::kReadThenWrite;
+    writes.push_back(Start(scope, scenario.clients().Send(site, log, request)));
+  }
+  return writes;
+}
+
+void AwaitAll(Scenario& scenario, const std::vector<Future<Position>>& writes, Duration limit) {
+  const auto done = [&] { return std::ranges::all_of(writes, &Future<Position>::ready); };
+  scenario.Await("every write", done, limit);
+  for (const Future<Position>& write : writes) {
+    EXPECT_TRUE(scenario.Attempt(write.Get()).ok());
+  }
+}
+
+TEST(LargeValues, AStalledDiskHoldsAtMostFourOfANodesCommits) {
+  Scenario scenario(CrowdedNodes());
+  size_t commits = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (!AppendsEntries(message) || !IsLargeRequest(message)) return Fate{};
+    ++commits;
+    return Fate{.delay = kStall};
+  };
+  Scope scope;
+  const auto writes = WriteEverywhere(scenario, scope);
+  scenario.RunFor(kStall - 100ms);
+  EXPECT_EQ(commits, 4);
+  scenario.intercept = nullptr;
+  AwaitAll(scenario, writes, Scenario::kPatience);
+  scenario.Finish();
+}
+
+TEST(LargeValues, AStalledLinkHoldsAtMostSixOfANodesBatchesAndNoWrite) {
+  Scenario scenario(CrowdedNodes());
+  size_t batches = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method != Batch::kMethod || !IsLargeRequest(message)) return Fate{};
+    ++batches;
+    return Fate{.lost = true};
+  };
+  Scope scope;
+  const auto writes = WriteEverywhere(scenario, scope);
+  const Instant start = Now();
+  AwaitAll(scenario, writes, 1s);
+  // Until the first shipper gives up on its receipt.
+  scenario.RunFor(start + 1900ms - Now());
+  EXPECT_GE(batches, 3);
+  EXPECT_LE(batches, 6);
+  scenario.Finish();
+}
+
+TEST(LargeValues, AStalledStandbyRefusesBatchesAndLaterGetsThemAll) {
+  Scenario scenario(CrowdedNodes());
+  size_t refusals = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method == Batch::kMethod && message.reply != nullptr) {
+      refusals += message.reply->Is(Fault::kUnavailable);
+    }
+    const bool stalls = AppendsEntries(message) && IsLargeRequest(message);
+    return Fate{.delay = stalls && message.from.site == "dr" ? kStall : 0s};
+  };
+  Scope scope;
+  AwaitAll(scenario, WriteEverywhere(scenario, scope), 1s);
+  scenario.Await("a refusal", [&] { return refusals > 0; });
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
