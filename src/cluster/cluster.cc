@@ -1,10 +1,13 @@
 #include "cluster/cluster.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
 constexpr Duration kSuspectFor = 5s;
 constexpr Duration kAlarmCountsFor = 30s;
+constexpr Duration kRelapseAfter = 1s;
 
 }  // namespace
 
@@ -36,12 +39,25 @@ Task<MetaStore::Outcome> Cluster::Commit(MetaStore::Transaction transaction) {
 void Cluster::Suspect(NodeId node) {
   const Member* member = view_.Find(node);
   if (member == nullptr) return;
-  const bool news = Healthy(node);
+  const bool news = Healthy(node) || IsRelapse(node);
   suspects_[node] = {member->incarnation, Now() + kSuspectFor};
   if (!news) return;
   std::erase_if(alarms_, [](const Alarm& old) { return old.raised + kAlarmCountsFor <= Now(); });
   alarms_.push_back({node, member->incarnation, Now()});
   changed_.Notify();
+}
+
+// With too few healthy nodes, writers go from one suspect to the next, and so no suspicion ever
+// ends. Unless those moves raise alarms, nothing slows them down.
+bool Cluster::IsRelapse(NodeId suspect) const {
+  const auto is_fresh = [suspect](const Alarm& alarm) {
+    return alarm.node == suspect && Now() < alarm.raised + kRelapseAfter;
+  };
+  if (std::ranges::any_of(alarms_, is_fresh)) return false;
+  const size_t healthy = std::ranges::count_if(view_.members, [this](const auto& member) {
+    return member.second.TakesWork() && Healthy(member.first);
+  });
+  return healthy < settings().code.width();
 }
 
 bool Cluster::StillRuns(NodeId node, Incarnation incarnation) const {

@@ -37,7 +37,7 @@ class Cluster {
   bool Slow(NodeId node) const;
   // When the node stops being a suspect, if it is one.
   Instant SuspectUntil(NodeId node) const;
-  // How often nodes that are still up have lately become suspects, leaving out `but`.
+  // How often nodes that are still up have lately become suspects or relapsed, leaving out `but`.
   int RecentAlarms(NodeId but) const;
 
   template <class Request>
@@ -67,6 +67,8 @@ class Cluster {
     Incarnation incarnation;
     Instant raised;
   };
+
+  bool IsRelapse(NodeId suspect) const;
 
   Network& network_;
   MetaStore& meta_;

@@ -194,6 +194,20 @@ TEST(NoisyDisks, LogsDoNotKeepMovingWhileAllAreOverloaded) {
   site.Finish();
 }
 
+// A stripe needs three of the four, so the logs can only move from one suspect to another.
+TEST(Overload, LogsDoNotKeepMovingBetweenSuspects) {
+  constexpr uint32_t kLogs = 32;
+  Busy site({1, 2}, 4, kLogs, 5ms);
+  site.ResetCounts();
+  for (size_t step = 0; step < 60; ++step) {
+    site.SetAllDisks([] { return sim::Drive::kSyncTime; });
+    site.drive(1 + step % 3).sync_time = 500ms;
+    site.RunFor(500ms);
+  }
+  EXPECT_LT(site.log_extents_opened(), 12 * kLogs);
+  site.Finish();
+}
+
 // Syncing every log's copies takes longer here than a commit may wait.
 TEST(Overload, ManyLogsKeepTheirExtentsAndFlushLessUntilItEnds) {
   constexpr uint32_t kLogs = 128;
