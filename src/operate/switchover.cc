@@ -36,6 +36,14 @@ Task<std::vector<LogDescription>> CatchUp(Site& from, Site& to, Duration limit) 
       [&](LogId log) { return UntilHeld(to, log, wanted[Raw(log)], give_up); });
 }
 
+// A primary that cannot commit has no lag either. So each log is given new settings to bind, as it
+// will be in the pause.
+Task<> RehearsePause(Site& from) {
+  co_await from.Update([](Settings& settings) {
+    if (settings.role == Role::kPrimary) ++settings.version;
+  });
+}
+
 Task<> Prepare(Site& from, Site& to) {
   const Peer* peer = from.settings().FindPeer(to.settings().name);
   if (peer == nullptr) Fail(Fault::kRefused, "{} does not ship to {}", from.name(), to.name());
@@ -44,6 +52,7 @@ Task<> Prepare(Site& from, Site& to) {
   const Instant give_up = Now() + Site::kPatience;
   for (Duration lag_before = Duration::max();;) {
     const Instant start = Now();
+    co_await RehearsePause(from);
     const std::vector<LogDescription> logs = co_await CatchUp(from, to, give_up - start);
     CheckPromotable(logs);
     for (const LogDescription& log : logs) {

@@ -159,11 +159,23 @@ TEST(Switchover, DoesNotPauseWritesWhenTheLagIsLarge) {
   Scenario scenario;
   Operator user(scenario);
   DelayBatches(scenario, 3500ms);
-  const uint64_t version = scenario.primary().view().settings.version;
+  // Had it paused them, the standby would have drained in time.
   EXPECT_TRUE(
       scenario.Attempt(user.Switchover(scenario.primary(), scenario.dr())).Is(Fault::kTimeout));
-  EXPECT_EQ(scenario.primary().view().settings.version, version);
+  EXPECT_EQ(scenario.primary().view().settings.role, Role::kPrimary);
   scenario.Finish();
+}
+
+TEST(Switchover, WaitsOutAStallOfThePrimary) {
+  Scenario scenario;
+  Operator user(scenario);
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [until = Now() + 15s](const Scenario::Message& message) {
+    const bool stalls = message.method == AppendBlocks::kMethod && message.to.site == "primary";
+    return Scenario::Fate{.lost = stalls && Now() < until};
+  };
+  EXPECT_TRUE(scenario.Attempt(user.Switchover(scenario.primary(), scenario.dr())).ok());
+  scenario.Finish(scenario.dr());
 }
 
 TEST(Rejoin, RefusesToEmptyThePrimary) {
