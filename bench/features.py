@@ -67,6 +67,20 @@ def blobs(size: int, rig: Rig, seconds: int) -> Figures:
     yield from peaks(rig)
 
 
+def flood(flags: tuple[object, ...], rig: Rig, seconds: int) -> Figures:
+    """Each connection writes values of the largest size, as fast as they are acknowledged."""
+    start = time.monotonic()
+    report, record = rig.write("--workload", "blobs", "--value-bytes", 16 * MIB, *ONE_AT_A_TIME,
+                               "--seconds", 2 * seconds, *flags)
+    yield "MiB/s, until mirrored", 16 * report["acknowledged"] / (time.monotonic() - start)
+    yield "write, p50 ms", report["write_ms"]["p50"]
+    yield "slowest write, ms", report["write_ms"]["max"]
+    yield "worst lag p99 ms", report["worst_lag_ms"]["p99"]
+    for site in ("primary", "dr"):
+        rig.check(site, record)
+    yield from peaks(rig)
+
+
 def crowd(rig: Rig, _: int) -> Figures:
     """Many clients at once, each with a value of the largest size."""
     clients, tail = 48, os.urandom(16 * MIB - 8)
@@ -327,6 +341,11 @@ CASES = {
     "blobs-4k": Case(partial(blobs, 4096), settings=["log.retention=0"]),
     "blobs-1m": Case(partial(blobs, MIB), settings=["log.retention=0"]),
     "blobs-16m": Case(partial(blobs, 16 * MIB), settings=["log.retention=0"]),
+    "blobs-flood": Case(partial(flood, ("--connections", 2, "--hot-percent", 0)),
+                        logs=1, settings=["log.retention=0"]),
+    "blobs-flood-16": Case(
+        partial(flood, ("--connections", 4, "--hot-percent", 100, "--hot-keys", 64)),
+        logs=16, settings=["log.retention=0"]),
     "blobs-crowd": Case(crowd, logs=1, settings=["log.retention=0"]),
     "blobs-crowd-16": Case(crowd, logs=16, settings=["log.retention=0"]),
     "hash-1k": Case(partial(big_hash, 1000)),

@@ -90,7 +90,7 @@ void AddLog(Rows& rows, PartitionOptions& log) {
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
             "While writes overlap, a log starts at most one commit in this time.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,
-            "A commit takes no more entries once it is this large.");
+            "A commit takes no more entries once it is this large, or 1/256 of storage.memory.");
   rows.Size("extent_size", log.extent_bytes, 4 * kKiB, 256 * kMiB,
             "Logs are trimmed in pieces of this size.");
   rows.Size("directory_size", log.directory_bytes, 4 * kKiB, 256 * kMiB,

@@ -165,7 +165,7 @@ class RocksEngine final : public Engine {
 
   // A large write can exceed a log's whole share, so it waits for the flushes of the node.
   Task<> AwaitNodeRoom() {
-    while (node_->frozen_bytes >= node_->all_buffers_bytes / 2) {
+    while (node_->frozen_bytes >= node_->all_buffers_bytes / 4 + BufferLimit()) {
       co_await node_->thawed.Wait();
       bridge_->Check();
     }

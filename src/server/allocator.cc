@@ -15,6 +15,8 @@ namespace {
 // How long freed pages are kept for reuse.
 constexpr ssize_t kKeepSmallMs = 1000;
 constexpr ssize_t kKeepLargeMs = 3000;
+// A smaller node can free more between two looks at its size than it has to spare.
+constexpr size_t kLeastLimitToKeep = 256 * kMiB;
 
 template <class T>
 void Set(const std::string& name, T value) {
@@ -42,11 +44,12 @@ unsigned LargeArena() {
 
 }  // namespace
 
-bool TuneAllocator() {
+bool TuneAllocator(size_t limit) {
   if (mallctl == nullptr) return false;
+  const bool keeps = limit >= kLeastLimitToKeep;
   // Each thread has an arena, and by itself one gives pages back only while it is in use.
-  Set("arenas.dirty_decay_ms", kKeepSmallMs);
-  Set("arena.0.dirty_decay_ms", kKeepSmallMs);
+  Set("arenas.dirty_decay_ms", keeps ? kKeepSmallMs : 0);
+  Set("arena.0.dirty_decay_ms", keeps ? kKeepSmallMs : 0);
   // Otherwise the loop's free buffers are given back at once whenever they add up to 8 MiB.
   Set("arena.0.oversize_threshold", size_t{SIZE_MAX});
   Set("max_background_threads", size_t{1});
@@ -55,7 +58,7 @@ bool TuneAllocator() {
   // A large value is copied many times. On fresh pages, the faults cost more than the copies.
   const unsigned large = LargeArena();
   Set(fmt::format("arena.{}.oversize_threshold", large), size_t{SIZE_MAX});
-  Set(fmt::format("arena.{}.dirty_decay_ms", large), kKeepLargeMs);
+  Set(fmt::format("arena.{}.dirty_decay_ms", large), keeps ? kKeepLargeMs : 0);
   return true;
 }
 

@@ -36,6 +36,9 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
   CoreOptions options = config.core;
   options.self = node.AsMember();
   options.partition.all_tails_bytes = config.memory_bytes / 16;
+  // A commit is held about ten times over, by its owner and its holders.
+  size_t& commit_bytes = options.partition.commit_bytes;
+  commit_bytes = std::min(commit_bytes, config.memory_bytes / 256);
   return options;
 }
 
@@ -70,7 +73,7 @@ class NodeProcess {
 
   Task<> Run() {
     // A sanitizer replaces the allocator, and its own memory would count.
-    if (TuneAllocator()) {
+    if (TuneAllocator(config_.memory_bytes)) {
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
     }
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
