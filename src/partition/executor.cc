@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kNodeReadsAtOnce = 64;
 constexpr size_t kLeastReadsAtOnce = 8;
+// So many replies go out before the next commit starts. The disks would idle through more.
+constexpr size_t kFewReplies = 16;
 
 // Compressing costs about what it saves in sending and writing, and a backlog takes less disk.
 Task<Chunk> ChunkToStore(RunPtr run) {
@@ -115,6 +117,8 @@ WallMs Executor::Tick() {
 }
 
 Task<> Executor::WaitForWork() {
+  // Jobs that have been through a commit are older than any that wait for one.
+  if (std::exchange(few_replies_due_, false) && !waiting_.empty()) co_await NextTurn();
   // A job that came during the last commit is a sign of more, which can share the next one's syncs.
   // A lone client that awaits each reply is never held back.
   if (!waiting_.empty() && Now() < next_commit_) co_await SleepUntil(next_commit_);
@@ -227,6 +231,7 @@ Task<> Executor::RunBatch() {
     certain = co_await Try(proof_.Prove());
   }
   in_batch_ = false;
+  few_replies_due_ = started.size() <= kFewReplies;
   for (size_t i = 0; i < started.size(); ++i) {
     started[i].done.Set(certain.ok() ? std::move(batch->outcomes[i]) : certain.error());
   }

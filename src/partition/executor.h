@@ -58,6 +58,7 @@ class Executor {
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
   Instant next_commit_{};
+  bool few_replies_due_ = false;
   std::optional<uint64_t> deposed_era_;
   bool stopped_ = false;
   Signal work_;

@@ -1,5 +1,6 @@
 #include "system/asio_loop.h"
 
+#include <boost/asio/post.hpp>
 #include <latch>
 #include <map>
 
@@ -32,6 +33,21 @@ TEST(AsioLoop, PostsRunInOrderAndBeforeTheEndOfTheTurn) {
   loop.Post([&] { order += "b"; });
   loop.Run(Until([&] { return order.size() == 5; }));
   EXPECT_EQ(order, "abend");
+}
+
+TEST(AsioLoop, TheNextTurnFollowsTheSendsOfThisOne) {
+  AsioLoop loop;
+  std::string order;
+  loop.Post([&] {
+    loop.PostNextTurn([&] { order += "next"; });
+    loop.Post([&] {
+      loop.AtEndOfTurn([&] { order += "call "; });
+      // As a client's connection does.
+      boost::asio::post(loop.context(), [&] { order += "reply "; });
+    });
+  });
+  loop.Run(Until([&] { return order.ends_with("next"); }));
+  EXPECT_EQ(order, "call reply next");
 }
 
 TEST(AsioLoop, TimersFireInOrderNeverEarlyAndNotWhenCancelled) {
