@@ -7,7 +7,7 @@ namespace harbor {
 struct PartitionOptions {
   Duration retention = 60s;  // How long entries stay readable when no peer needs them.
   Duration heartbeat_interval = 1s;
-  Duration commit_interval = 1ms;      // While writes overlap, commits start this far apart.
+  Duration commit_interval = 800us;    // While writes overlap, commits start this far apart.
   Duration flush_interval = 10min;     // How long a quiet log keeps entries only in memory.
   Duration slow_holder = 300ms;        // How far a holder may trail the others before it is left.
   size_t commit_bytes = 2 * kMiB;      // A commit takes no more entries once it is this large.
