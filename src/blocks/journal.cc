@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
+
 namespace harbor {
 namespace {
 
@@ -32,6 +34,7 @@ bool Journal::Takes(size_t size) const {
 }
 
 Task<Done> Journal::Add(JournalRecord& record) {
+  Trace(10);
   const Future<> stored;
   waiting_.push_back({&record, stored});
   if (!writing_) scope_.Spawn(WriteGroups());
@@ -114,7 +117,16 @@ Task<> Journal::WriteGroup() {
   }
 
   const Instant start = Now();
-  auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  // The owner has yet to send to the other holders, so it keeps its thread.
+  static const bool inline_syncs = Switch("HB_INLINE");
+  const bool on_loop = inline_syncs && !trial_owner;
+  Result<std::map<size_t, Error>> errors = std::map<size_t, Error>{};
+  if (on_loop) {
+    errors = lap_->Commit(*records);
+  } else {
+    errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  }
+  Trace(15);
   if (Now() - start > kStallIntervals * sync_interval_) spaced_until_ = Now() + kSpacingTime;
   if (!errors.ok()) EndLap();
   for (size_t i = 0; i < group.size(); ++i) {

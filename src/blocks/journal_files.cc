@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
+
 namespace harbor {
 namespace {
 
@@ -91,6 +93,7 @@ void RewriteCopies(CopyFiles& files, size_t side) {
 }
 
 std::map<size_t, Error> JournalLap::Commit(const std::vector<JournalRecord>& records) {
+  Trace(11);
   if (!journal_) {
     Disk& disk = files_->disk();
     journal_ = disk.Open(JournalPath(side_), true);
@@ -106,8 +109,16 @@ std::map<size_t, Error> JournalLap::Commit(const std::vector<JournalRecord>& rec
     }
   }
   const Bytes group = EncodeGroup(lap_, records);
-  journal_->Write(end_, group);
+  Trace(12);
+  static const int direct = Switch("HB_DIRECT");
+  if (direct) {
+    journal_->WriteDirect(end_, group);
+  } else {
+    journal_->Write(end_, group);
+  }
+  Trace(13);
   journal_->Sync();
+  Trace(14);
   end_ += group.size();
   return errors;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
 #include "cluster/placement.h"
 #include "partition/takeover.h"
 #include "state/large_rows.h"
@@ -91,6 +92,7 @@ std::optional<Error> Executor::WhyNotWritable() const {
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
+  if (waiting_.empty()) Trace(1);
   waiting_.push_back({std::move(job), {}});
   work_.Notify();
   return waiting_.back().done.future();
@@ -183,6 +185,8 @@ Task<> Executor::RunBatch() {
   for (const Waiting& waiting : waiting_) {
     batch->jobs.push_back(waiting.job);
   }
+  Trace(2);
+  trial_owner = true;
   in_batch_ = true;
   next_commit_ = Now() + tenure_.options.commit_interval;
   co_await Execute(batch);
@@ -202,7 +206,9 @@ Task<> Executor::RunBatch() {
     std::vector<Chunk> chunks;
     chunks.push_back(co_await ChunkToStore(batch->run));
     // Committing at full width proves ownership too.
+    Trace(3);
     co_await log_.Append(std::move(chunks), {batch->run});
+    Trace(4);
     workspace_end_ = log_.last();
   } else {
     certain = co_await Try(proof_.Prove());

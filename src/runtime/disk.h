@@ -20,6 +20,7 @@ class File {
   }
   virtual uint64_t Size() = 0;
   virtual void Write(uint64_t offset, BytesView bytes) = 0;
+  virtual void WriteDirect(uint64_t offset, BytesView bytes) { Write(offset, bytes); }
   // Makes the contents durable, but not the name.
   virtual void Sync() = 0;
 };

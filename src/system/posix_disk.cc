@@ -67,6 +67,20 @@ class PosixFile final : public File {
     }
   }
 
+  // For a trial: a file that is written from its start, in order.
+  void WriteDirect(uint64_t offset, BytesView bytes) override {
+    constexpr size_t kBlock = 4096;
+    if (offset == 0) fcntl(descriptor_, F_SETFL, O_DIRECT);
+    tail_ += bytes;
+    const size_t size = (tail_.size() + kBlock - 1) / kBlock * kBlock;
+    char* room = static_cast<char*>(aligned_alloc(kBlock, size));
+    std::fill(room + tail_.copy(room, size), room + size, 0);
+    Write(offset / kBlock * kBlock, BytesView(room, size));
+    free(room);
+    tail_.erase(0, tail_.size() / kBlock * kBlock);
+  }
+  Bytes tail_;
+
   void Sync() override {
     if (fdatasync(descriptor_) != 0) FailOn("sync", path_);
   }
