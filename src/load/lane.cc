@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/trace.h"
+
 namespace harbor::load {
 namespace {
 
@@ -97,6 +99,8 @@ void Lane::Send() {
     script_->Append(next_, out);
     in_flight_.push_back({paced ? IntendedTime(next_) : now, out.size() - before});
     in_flight_bytes_ += in_flight_.back().bytes;
+    Trace(20, (place_.Elapsed() - in_flight_.back().intended).count());
+    Trace(21);
     ++next_;
   }
   connection->Flush();
@@ -139,6 +143,7 @@ void Lane::Settle(const Reply& reply, Duration now) {
     place_.measured.wrong.Add(
         fmt::format("request {} of lane {} got {}", sequence, record_.id, reply.Describe()));
   }
+  Trace(22, (place_.Elapsed() - now).count());
   place_.measured.At(now).latency.Add(now - request.intended);
   if (options_.track_coverage) coverage_.Acknowledge(sequence, now);
 }

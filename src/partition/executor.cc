@@ -92,7 +92,7 @@ std::optional<Error> Executor::WhyNotWritable() const {
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
-  if (waiting_.empty()) Trace(1);
+  Trace(1);
   waiting_.push_back({std::move(job), {}});
   work_.Notify();
   return waiting_.back().done.future();

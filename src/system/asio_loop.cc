@@ -3,6 +3,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "base/trace.h"
+
 namespace harbor {
 namespace {
 
@@ -17,7 +19,10 @@ std::mt19937_64 SeededGenerator() {
 
 }  // namespace
 
-AsioLoop::AsioLoop() : random_(SeededGenerator()) { current = this; }
+AsioLoop::AsioLoop() : random_(SeededGenerator()) {
+  current = this;
+  TrialSlice();
+}
 
 AsioLoop::~AsioLoop() {
   RunWhile([this] { return offloaded_ > 0; });
