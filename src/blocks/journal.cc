@@ -59,7 +59,12 @@ Task<> Journal::WriteGroups() {
   writing_ = true;
   // Appends that arrived together with the first share its sync.
   const Future<> turn;
-  Loop::current->Post([turn] { turn.Set(Done{}); });
+  static const bool sends_first = Switch("HB_SENDS");
+  if (sends_first) {
+    Loop::current->PostNextTurn([turn] { turn.Set(Done{}); });
+  } else {
+    Loop::current->Post([turn] { turn.Set(Done{}); });
+  }
   co_await turn.Get();
 
   while (!waiting_.empty()) {

@@ -117,6 +117,8 @@ WallMs Executor::Tick() {
 Task<> Executor::WaitForWork() {
   // A job that came during the last commit is a sign of more, which can share the next one's syncs.
   // A lone client that awaits each reply is never held back.
+  static const bool replies_first = Switch("HB_REPLY");
+  if (replies_first && !waiting_.empty()) co_await NextTurn();
   if (!waiting_.empty() && Now() < next_commit_) co_await SleepUntil(next_commit_);
   while (waiting_.empty() && needed_time_ms_ <= log_.end().time_ms && Now() < next_heartbeat_) {
     co_await work_.Wait(next_heartbeat_);

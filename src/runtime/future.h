@@ -43,6 +43,13 @@ class Future {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+// Lets the loop send and receive first.
+inline Task<Done> NextTurn() {
+  const Future<> turn;
+  Loop::current->PostNextTurn([turn] { turn.Set(Done{}); });
+  return turn.Get();
+}
+
 // Runs `work` off the loop. It goes on if the caller is cancelled, so it must own all it touches.
 template <class Work, class T = std::invoke_result_t<Work&>>
 Task<ValueOf<T>> Blocking(Work work) {

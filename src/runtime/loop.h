@@ -23,6 +23,8 @@ class Loop {
   virtual void Post(Callback callback) = 0;
   // The same, and the only method that other threads may call.
   virtual void PostFromThread(Callback callback) = 0;
+  // Runs `callback` once the work posted so far has sent its messages, and waiting ones are read.
+  virtual void PostNextTurn(Callback callback) = 0;
 
   virtual TimerId At(Instant when, Callback callback) = 0;
   // Does nothing if the timer has fired.

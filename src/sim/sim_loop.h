@@ -28,6 +28,7 @@ class SimLoop final : public Loop {
   uint64_t Random() override { return scheduler_.rng().Next(); }
   void Post(Callback callback) override { At(Now(), std::move(callback)); }
   void PostFromThread(Callback callback) override { Post(std::move(callback)); }
+  void PostNextTurn(Callback callback) override { Post(std::move(callback)); }
   TimerId At(Instant when, Callback callback) override;
   void Cancel(TimerId timer) override { scheduler_.Cancel(timer); }
   // `work` runs in one piece after a random delay, and `then` after another.

@@ -70,6 +70,10 @@ void AsioLoop::PostFromThread(Callback callback) {
   boost::asio::post(context_, std::move(callback));
 }
 
+void AsioLoop::PostNextTurn(Callback callback) {
+  AtEndOfTurn([this, callback = std::move(callback)]() mutable { Post(std::move(callback)); });
+}
+
 // Asio runs the turn after every socket that is ready now, so their work is batched.
 void AsioLoop::ScheduleTurn() {
   if (std::exchange(turn_scheduled_, true)) return;

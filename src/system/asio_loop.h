@@ -46,6 +46,7 @@ class AsioLoop final : public Loop {
   uint64_t Random() override { return random_(); }
   void Post(Callback callback) override;
   void PostFromThread(Callback callback) override;
+  void PostNextTurn(Callback callback) override;
   TimerId At(Instant when, Callback callback) override;
   void Cancel(TimerId timer) override { timers_.Remove(timer); }
   void Offload(Callback work, Callback then) override;
