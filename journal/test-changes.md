@@ -168,6 +168,7 @@ The model that made these wrote this, so they still need an independent verdict.
 | Watermarks are sampled by a thread that does nothing else, and the record has no lock (755189d) | In the failed `disaster`, samples of a stalled log were a median 1.0 to 1.4 s apart: between two, the thread also read the entry above the watermark, and queued twice for the lock. Only 1.5 to 3.5 s counted. The rule, the faults and the load are unchanged. `disaster` and `consistent` then ran once each, on busier cores, and passed. In `disaster` the gaps were 0.3 s, and 8.1 to 9.4 s counted. |
 | `disaster` shares its last steps with `blackout` | The same calls and draws, in the same order. |
 | New: `blackout` and `full-disks` | Their first tries ran side by side and starved, and were stopped before any fault. `blackout` then passed. `full-disks` passed with smaller disks, half the logs and load, and larger values. But its last deletes ended before their power loss, and left only 19 values to read. It now deletes a third at a time, not half, cuts the power sooner, and fills once more at the end; it passed again. |
+| `no-early-trim` passes over a probe that finds the old primary's log ended, after a promotion (written by the model that ran the suite) | The checker was wrong. `test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin` failed in 1 of 10 runs of the whole suite on a busy machine, with one violation: entry 10 of a log whose watermark was 9 could not be read. Within that probe's 170 ms, `rejoin` had taken the log back to 9, and its export holds entries 10 to 118. A trimmed entry gives an error, not an empty page, and still fails at any time. So does an empty page before a promotion. Both are now planted. |
 
 ## The block journal
 

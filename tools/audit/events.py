@@ -79,6 +79,7 @@ class Retention(Event):
     log: int
     position: int
     found: bool
+    log_ended: bool = False  # Before this position, so the entry was dropped and not trimmed.
 
 
 @dataclass

@@ -89,7 +89,10 @@ def log_order(history: History) -> Iterator[Finding]:
 def no_early_trim(history: History) -> Iterator[Finding]:
     """The entry just above a watermark can always be read."""
     for probe in history.all(Retention):
-        yield probe.found, probe
+        # A rejoin cuts the old primary's log back to the watermark. `export` checks what it drops.
+        rejoining = probe.site == history.primary and probe.end > history.promoted_at
+        if not (rejoining and probe.log_ended):
+            yield probe.found, probe
 
 
 def never_waits(history: History) -> Iterator[Finding]:

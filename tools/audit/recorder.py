@@ -166,8 +166,8 @@ class Recorder:
         # If the watermark has moved on, the entry may have been trimmed with good reason.
         again = ask_watermark(client, peer, lane)
         if again and again.watermark == mark.watermark:
-            self._record.add(
-                events.Retention(mark.site, mark.start, now(), mark.log, position, found))
+            self._record.add(events.Retention(mark.site, mark.start, now(), mark.log, position,
+                                              found, log_ended=page == []))
 
     def _follow_log(self, client: Client, lane: str, cursor: list[int]) -> None:
         slot, log = slot_of(lane), self._logs[lane]
