@@ -36,6 +36,7 @@ Each cell below is worst lag p99 ms / CPU µs per write.
 **Chosen:** the first. It gives up about 9 ms of lag on a quiet log, staying under 60, for 30% of the CPU and a third of
 the disk writes. A batch of 24 KiB goes after 5 ms, so a busy log gives up nothing. Commits are held back only when a
 write arrived during the last one, so a lone client never waits. 2 ms would save more, but moves write p99 away from 3 ms.
+The interval [later became 0.8 ms](write-latency.md).
 
 Fixed log blocks gain nothing, and their padding costs DR 19,000 bytes a write at 200 a second, against 215.
 

@@ -1,7 +1,7 @@
 # Write latency and CPU at 5,000 a second
 
 **Problem.** At Tidewater's rate for one log, write p99 sits at its target of 3 ms, and a write costs twice Valkey's CPU.
-We looked for a cheap gain in each, and found none. Nothing changed in the product.
+We looked for a cheap gain in each, and found none. Nothing changed in the product. [A later trace](write-latency.md) did find one for latency.
 
 ## Latency
 
