@@ -24,7 +24,11 @@ compaction, or one that waited for space, would have lost data to losses that we
 measured apart. `SlowTable.*` fails without it. The simulator now checks the holders of every table as it enters the directory, and finds the planted
 bug `weakened-table`.
 
-**Left:** an unfinished extent is in no scrub. Holders can also go while the directory's own commit is stalled, when repair is stalled too.
+**Later:** an unfinished extent was still in no scrub or status count, so rot in it waited for the next weekly scrub, and "no stripe degraded" could be
+false. Repair already had a kind of extent that it watches but cannot rebuild: the open ones, whose writers it asks to move on. Unfinished extents are now listed
+with those, and the request makes the table's writer store one again. Nothing new is stored.
+
+**Left:** holders can go while the directory's own commit is stalled, when repair is stalled too.
 
 **Not repeated at full size.** The run that was meant to do so offered no load: its clients were started a second after their common start time, and
 refused. Nobody looked until it had ended, and there was no machine time for another. Its faults did run, on 133 GB of still data, and left no stripe unreadable.

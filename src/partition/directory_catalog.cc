@@ -10,12 +10,14 @@ std::vector<Extent> DirectoryCatalog::open() const {
     if (!recorded) continue;
     extents.push_back(in_use != nullptr && in_use->id == recorded->id ? *in_use : *recorded);
   }
+  std::ranges::move(tenure_.unfinished.List(), std::back_inserter(extents));
   return extents;
 }
 
 void DirectoryCatalog::Abandon(const CopyId& extent) {
   if (directory_.extents().back().id == extent) directory_.Abandon();
   writer_.Abandon(extent);
+  tenure_.unfinished.Abandon(extent);
 }
 
 Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Draft draft) {

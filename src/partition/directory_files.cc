@@ -23,42 +23,46 @@ class Table final : public FileStore::TableWriter {
     co_await Mend();
     Edit::WriteFile write{.name = std::move(name)};
     std::vector<Draft> drafts;
-    for (DraftExtent& part : std::exchange(parts_, {})) {
-      write.extents.push_back(std::move(part.extent));
-      drafts.push_back(std::move(part.draft));
+    for (const Held& part : std::exchange(parts_, {})) {
+      write.extents.push_back(part->stored.extent);
+      drafts.push_back(part->stored.draft);
     }
     co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts)).Get();
   }
 
  private:
-  Task<DraftExtent> Store(Bytes payload, uint64_t speedup) {
+  using Held = std::shared_ptr<UnfinishedExtents::Entry>;
+
+  Task<Held> Store(Bytes payload, uint64_t speedup) {
     const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };
-    return WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(payload), priority_,
-                            Layout::kLayeredCells, pace);
+    DraftExtent stored = co_await WriteTableExtent(tenure_.cluster, tenure_.ids, std::move(payload),
+                                                   priority_, Layout::kLayeredCells, pace);
+    co_return tenure_.unfinished.Add(std::move(stored));
   }
 
-  // Repair knows nothing of an unfinished table, which may take minutes. Its first extents could
+  // Repair cannot rebuild an unfinished table, which may take minutes. Its first extents could
   // lose one holder after another, and then take the place of tables that are whole.
   Task<> Mend() {
-    while (DraftExtent* part = FindWeakened()) {
+    while (Held* part = FindWeakened()) {
       co_await Rewrite(*part);
     }
   }
 
   // A holder that has restarted may have done so on a new disk.
-  DraftExtent* FindWeakened() {
+  Held* FindWeakened() {
     const auto has_left = [this](const Holder& holder) {
       return !tenure_.cluster.StillRuns(holder.node, holder.incarnation);
     };
-    for (DraftExtent& part : parts_) {
-      if (std::ranges::any_of(part.extent.holders, has_left)) return &part;
+    for (Held& part : parts_) {
+      if (part->abandoned || std::ranges::any_of(part->stored.extent.holders, has_left))
+        return &part;
     }
     return nullptr;
   }
 
   // Throws if too much is lost. The engine then starts again from the files that it had.
-  Task<> Rewrite(DraftExtent& part) {
-    const Extent old = part.extent;
+  Task<> Rewrite(Held& part) {
+    const Extent old = part->stored.extent;
     Bytes payload = co_await ReadTableExtent(tenure_.cluster, old, 0, old.payload_bytes, priority_,
                                              tenure_.ReportDamage());
     part = co_await Store(std::move(payload), kRewriteSpeedup);
@@ -69,7 +73,7 @@ class Table final : public FileStore::TableWriter {
   Directory& directory_;
   DirectoryFiles::Pace pace_;
   Priority priority_ = Priority::kFlush;
-  std::vector<DraftExtent> parts_;
+  std::vector<Held> parts_;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace harbor {
 namespace {
 
-// A table whose first extent waits, unknown to repair, while its second is written.
+// A table whose first extent waits, in no directory, while its second is written.
 class SlowTable : public testing::Test {
  protected:
   SlowTable() { rig.world.Run(table->Add(first, Priority::kCompaction)); }
@@ -73,6 +73,33 @@ TEST_F(SlowTable, IsCheckedAgainAfterItsLastExtent) {
   rig.Kill(*holders.at(1));
   rig.Kill(*holders.at(2));
   EXPECT_EQ(rig.world.Run(files.Read("1.sst", 0, kMiB, Priority::kRead)), first);
+}
+
+TEST_F(SlowTable, CountsAsDegradedUntilItIsStoredAgain) {
+  const Extent extent = tenure->unfinished.List().at(0);
+  const auto degraded = [&] { return partition->repair->health().stripes_by_lost[1]; };
+  Replace(rig.HolderOf(extent, 0));
+  EXPECT_EQ(degraded(), extent.stripes);
+
+  rig.world.Run(table->Add(second, Priority::kCompaction));
+  rig.world.RunFor(1s);
+  EXPECT_EQ(degraded(), 0);
+}
+
+TEST_F(SlowTable, IsScrubbedAndStoredAgainIfDamaged) {
+  for (auto& [id, node] : rig.nodes) {
+    const auto entered = node.machine.Enter();
+    const auto no_lag = [] { return Duration{}; };
+    node.machine.Own(Repairer::Create(*node.cluster, *node.server, *node.store, no_lag, {}));
+  }
+  const Extent extent = tenure->unfinished.List().at(0);
+  rig.FlipBit(extent, 0, 100);
+  EXPECT_EQ(rig.world.Run(partition->repair->Scrub()).copies_damaged, 1);
+  ASSERT_TRUE(Finish().ok());
+
+  EXPECT_FALSE(partition->state().extents.contains(extent.id));
+  EXPECT_EQ(rig.world.Run(partition->repair->Scrub()).copies_damaged, 0);
+  EXPECT_EQ(rig.world.Run(files.Read("1.sst", 0, kMiB, Priority::kRead)), first + second);
 }
 
 TEST_F(SlowTable, IsWrittenOnceIfNoHolderLeaves) {

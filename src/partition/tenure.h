@@ -3,6 +3,7 @@
 #include "cluster/ownership.h"
 #include "partition/node_share.h"
 #include "partition/options.h"
+#include "partition/unfinished_extents.h"
 #include "repair/repairer.h"
 #include "stream/extent_reader.h"
 #include "stream/extent_writer.h"
@@ -41,6 +42,7 @@ struct Tenure {
   const PartitionOptions options;
   Claim claim;
   CopyIds ids;
+  UnfinishedExtents unfinished;
   std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
   bool writable = true;         // False if it was taken over below full width.
   std::string problem;          // What it is waiting for, for operators.

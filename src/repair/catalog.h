@@ -13,8 +13,9 @@ class Catalog {
   virtual CopyIds& ids() = 0;
   // All that are still needed. May change whenever the caller waits.
   virtual const ExtentTable& sealed() const = 0;
-  // The directory's own extent and the log's open and spare ones, at their committed lengths.
-  // These are never rebuilt: Abandon moves their writers on, which seals or drops them.
+  // The directory's own extent, the log's open and spare ones at their committed lengths, and those
+  // of unfinished tables. These are never rebuilt: Abandon moves their writers on, which seals or
+  // drops them.
   virtual std::vector<Extent> open() const = 0;
   virtual void Abandon(const CopyId& extent) = 0;
   // Whether only a checkpoint or the log's retention time keeps this extent, so it will go soon.
