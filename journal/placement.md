@@ -4,7 +4,8 @@
 8 TB in 4 hours at 28 MB/s a helper allows the busiest helper 1.4 times an even share.
 
 Simulated by `tools/placement_risk.py`: 200 nodes of 8 TB in 20 racks, 4,000 trials for each burst. "Fullest" and "busiest" are
-multiples of the mean. The last three columns are chances of losing any data.
+multiples of the mean. The last three columns are chances of losing any data. The hours are for Hitchhiker; with
+[layered piggybacks](table-coding.md#layered-piggybacks) they are a third fewer.
 
 | Placement | Groups | Fullest node | Busiest helper | Rebuild, h | 5 at once | 10 at once | Rack and 2 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -10,14 +10,36 @@
 | Plain | 10 | Built. It stays, for codes that cannot be piggybacked. |
 | Hitchhiker-XOR | 7.64, by arithmetic | Misses. |
 | Hitchhiker, with one parity changed in place | 7.5, by arithmetic | A node's mix of data and parity copies varies. Over 100 extents the ratio has a deviation of 0.16, so about one node in four would miss. |
-| Two of those side by side, and a piggyback for three of the parities | 7.125; 7.0 to 7.4 on real nodes of 60 to 100 MB | Built, and the default. |
+| Two of those side by side, and a piggyback for three of the parities | 7.125; 7.0 to 7.4 on real nodes of 60 to 100 MB | Built. It was the default, and stays for other codes. |
+| [Layered piggybacks](#layered-piggybacks) | 4.75 | Built, and the default for (10,4). |
 
-The price is 60% more CPU to encode, about 0.4 ns a byte, and twice the reads for a small read with four blocks lost.
+Hitchhiker's price is 60% more CPU to encode, about 0.4 ns a byte, and twice the reads for a small read with four blocks lost.
 With one block lost, which is nearly always the case, a small read costs the same as plain.
 
-There is no decoder for each case. `generator.cc` says what each stored part is, and one Gaussian elimination finds
+There is no decoder for each case. A generator says what each stored part is, and one Gaussian elimination finds
 the way from whatever is in reach to whatever is wanted. So the fallback to plain decoding is not a second path.
 Plans are cached; with many different losses the cache misses, and that is most of a small read's 74 to 81 µs.
+
+### Layered piggybacks
+
+**Problem.** Two rounds of trimming left [a rebuild's CPU](repair-cpu.md) at twice its target, and nearly all of it grew with the bytes read.
+We had taken 7.1 to be about the least that a practical code reads. It is not.
+
+| Option | Bytes read per byte | |
+| --- | ---: | --- |
+| Clay | 3.25 | Not built. It cuts a copy into 256 parts, so a helper makes up to 64 reads of 8 KiB for each copy. |
+| LESS as [published](https://www.usenix.org/conference/fast26/presentation/cheng), with four parts: groups of 3, 3, 3, 3 and 2 blocks | 4.64 | Not built. One group mixes data and parity, so parity parts depend on each other. |
+| **Its layers, with the four parity blocks as one group** (cb0d100) | 4.75 | Each part of the parity is still RS(10,4) plus piggybacks of data. |
+
+It has four parts, as before, so the reader, the cells and the checksums did not change. The new code is one generator of 80 lines.
+
+Not every choice of points survives four losses. We took the powers of one element, and tried all 1,001 patterns for each element. Numbered block by
+block, none worked: the best failed one pattern. Numbered part by part, 16 did, and 7 is the least. Another (k,m) would need its own search, so those keep Hitchhiker.
+
+**The price.** A small read of a lost block needs a whole layer: 16.9 cells for each one, not 10, and 30 with four lost, not 19.9. Repair also needs all 13
+other holders for its short cut, not 11, so a second absent node more often sends it back to 10. Encoding got cheaper, since a parity part has 17.5 inputs and not 22.
+
+Decoding in one pass for each part would have read the same 19 inputs four times. Outputs with the same inputs now share a pass.
 
 ## The layout
 

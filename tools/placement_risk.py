@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 WIDTH = 14
 PARITY = 4
-READS_PER_BYTE = 7.125
+READS_PER_BYTE = 4.75
 HOURS_A_YEAR = 8766
 
 Group = list[int]
