@@ -10,7 +10,7 @@ before it is acknowledged. A node holds about a million copies, and its space mu
 | A file for each copy, and a shared journal | One for each group, 0.21 ms on a file written beforehand | Small appends are written twice. |
 
 We built the third only; the sync times come from the measurement behind `02-one-engine.md`. The journal's two files of 2 MiB take
-3.6% on 18 nodes with 2 GB. With 823 MB of tables, the standby's disks held 1.495 times that, journals included.
+3.6% on 18 nodes with 2 GB, and [grow with hundreds of logs](overload.md). With 823 MB of tables, the standby's disks held 1.495 times that, journals included.
 
 An append that the journal cannot take, for any reason, is synced in its own file. That one fallback covers large appends, a failed
 journal write, and a side that cannot be reused yet. After a failed sync the system may have dropped the pages, and a second sync would

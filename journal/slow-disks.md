@@ -70,4 +70,4 @@ average of up to 145. The first and third ran at the same time.
 
 So the bound halves a storm, and **does not end it**. Each failure was of an operator's command to finish; no run reported a lost or wrong
 write. But most writes timed out, so there were few to check. An earlier version passed this command at a load average of 50 to 95. We have not
-established whether the difference is in the code or in the machine.
+established whether the difference is in the code or in the machine. [The causes](overload.md) turned out to be the journal and timed flushes.

@@ -35,6 +35,6 @@ promise. But logs left an extent as slow 23,500 times in its five minutes, up to
 log decided alone, and each move added to the overload.
 
 A node now waits longer once it has raised more alarms than one fault explains. That halves the moves without ending them, and later runs
-of that command, on a busier machine, failed to make progress in time. [Slow disks](slow-disks.md#when-every-disk-is-slow) has the figures.
+of that command, on a busier machine, failed to make progress in time. [Slow disks](slow-disks.md#when-every-disk-is-slow) has the figures, and [overload](overload.md) the cure.
 
 Two cases never reach this setting, and have their own cures: [a hiccup](hiccups.md), and [a disk that is steadily slow](slow-disks.md).
