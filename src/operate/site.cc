@@ -62,6 +62,7 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
   std::optional<Instant> give_up_at;
   while (true) {
     Result<Bytes> reply = Error(Fault::kUnavailable, "no node serves it");
+    const Instant sent_at = Now();
     const Owner owner = view_.OwnerOf(log);
     if (const Member* member = view_.Find(owner.node)) {
       co_await FirstOf(Receive(network_.Send(member->address, method, body, options), reply),
@@ -70,7 +71,9 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
     if (reply.ok()) co_return std::move(*reply);
 
     const Instant failed_at = Now();
-    give_up_at = give_up_at.value_or(failed_at + patience);
+    // A long job, such as a scrub, may meet several handoffs with the log served in between.
+    const bool was_served = failed_at - sent_at > patience && !reply.Is(Fault::kTimeout);
+    if (!give_up_at || was_served) give_up_at = failed_at + patience;
     if (!MayPassWithAHandoff(reply.error().fault()) || failed_at >= *give_up_at) {
       Fail(reply.error().fault(), "log {}: {}", Raw(log), reply.error().what());
     }

@@ -285,6 +285,24 @@ TEST(Verify, NamesTheKeyThatDiffersInOneByte) {
   }
 }
 
+TEST(Commands, ALongJobOutlastsTwoOwners) {
+  Scenario scenario(QuietSite({1, 2}, 6));
+  Site& site = scenario.primary();
+  scenario.Write();
+  harbor::Site console(site.name(), site.admin().network(), site.admin().meta());
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = message.method == DescribeLog::kMethod};
+  };
+  Scope command;
+  const auto answer = Start(command, console.CallOwner(DescribeLog{kLog}, {.timeout = 1h}));
+  for (const bool last : {false, true}) {
+    scenario.RunFor(2 * harbor::Site::kPatience);
+    scenario.Owner(site).machine.Crash();
+    if (last) scenario.intercept = nullptr;
+  }
+  EXPECT_TRUE(scenario.Attempt(answer.Get()).ok());
+}
+
 TEST(Recover, RebuildsEtcdWithFourNodesGoneAndThePrimaryStillHoldingItsLog) {
   Plan plan = MakePlan(Topology::kPair, {10, 4});
   plan.sites[1].nodes = 18;
