@@ -161,7 +161,7 @@ losses, and looks just like a tear. The guarantees now say so.
 
 ### Changes to the audit
 
-The model that made these wrote this, so they still need an independent verdict.
+The model that made these wrote this table. Another [judged them](#from-c05acb6-on).
 
 | Change | Why |
 | --- | --- |
@@ -169,6 +169,23 @@ The model that made these wrote this, so they still need an independent verdict.
 | `disaster` shares its last steps with `blackout` | The same calls and draws, in the same order. |
 | New: `blackout` and `full-disks` | Their first tries ran side by side and starved, and were stopped before any fault. `blackout` then passed. `full-disks` passed with smaller disks, half the logs and load, and larger values. But its last deletes ended before their power loss, and left only 19 values to read. It now deletes a third at a time, not half, cuts the power sooner, and fills once more at the end; it passed again. |
 | `no-early-trim` passes over a probe that finds the old primary's log ended, after a promotion (written by the model that ran the suite) | The checker was wrong. `test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin` failed in 1 of 10 runs of the whole suite on a busy machine, with one violation: entry 10 of a log whose watermark was 9 could not be read. Within that probe's 170 ms, `rejoin` had taken the log back to 9, and its export holds entries 10 to 118. A trimmed entry gives an error, not an empty page, and still fails at any time. So does an empty page before a promotion. Both are now planted. |
+
+## From c05acb6 on
+
+A model that wrote none of these changes read each diff from 81ccb11 on, and the saved records. None hid a failure of the system. One
+case lost its test.
+
+| Change | Verdict |
+| --- | --- |
+| The recovery test evicts until `recover` names no more (c05acb6) | As strict as the form before it, but for allowing a second stall. Each stall must name only lost nodes that are not yet evicted, so there are four at most. Without restarts, none is allowed. |
+| A thread for watermarks, and no lock on the record (755189d) | As strict. Only the sampling changed, and the probe above the watermark kept its pace. The saved `disaster` gives the stated gaps and 8.1 to 9.4 s. A torn line would fail the check, not pass it. |
+| `disaster` shares its steps with `blackout` (47cedcf) | The same calls and draws. |
+| The second form of `full-disks` (47cedcf) | Stricter. Both forms passed. In the second, all three power losses fall within their deletes, and 104 values are read back, not 19. In neither was a delete refused for space, so that path is left to other tests. |
+| `no-early-trim` passes over a log that has ended (851af3f) | The checker was wrong. The old record cannot tell an empty page from an error. But a read just before the probe was at position 118, one within it was at 9, and the export runs from 10 to 118. `Log::Read` fails below the first position before it looks at the last, so a trim cannot give an empty page. The exception starts at the promotion, a little before it must; `export` still demands each dropped write. |
+| `AFewFlushesOfLargeRows...` starts with a small row that spans the large one's key (79099fc) | **As strict for packed tables, but its old case has no test now.** That case, one large key written over and over, now gets tables of its own. Tried again with compaction stalled, it stops after four flushes, not eight, and then reads back exactly. So the bound got tighter, and nothing pins it. |
+| The erasure tests take a layout, not a flag (cb0d100) | As strict. Layout 2 keeps its exhaustive losses, reads and golden bytes, and layout 3 gains the same. The rigs now write layout 3 unless told otherwise, as the server does. |
+| `Busy` takes a journal's size; simulated writes state their size, and a plan may fix it (d05b853, 23d67d3) | The old callers keep their values, and the draws are the same. Seeds now pass through the node's turns. |
+| The simulator's `PostNextTurn` is `Post` (33dbf0c) | No check changed. But seeds do not try the real loop's new order; only `asio_loop_test` and real processes do. |
 
 ## The block journal
 
