@@ -183,6 +183,7 @@ case lost its test.
 | The second form of `full-disks` (47cedcf) | Stricter. Both forms passed. In the second, all three power losses fall within their deletes, and 104 values are read back, not 19. In neither was a delete refused for space, so that path is left to other tests. |
 | `no-early-trim` passes over a log that has ended (851af3f) | The checker was wrong. The old record cannot tell an empty page from an error. But a read just before the probe was at position 118, one within it was at 9, and the export runs from 10 to 118. `Log::Read` fails below the first position before it looks at the last, so a trim cannot give an empty page. The exception starts at the promotion, a little before it must; `export` still demands each dropped write. |
 | `AFewFlushesOfLargeRows...` starts with a small row that spans the large one's key (79099fc) | **As strict for packed tables, but its old case has no test now.** That case, one large key written over and over, now gets tables of its own. Tried again with compaction stalled, it stops after four flushes, not eight, and then reads back exactly. So the bound got tighter, and nothing pins it. |
+| `Switchover.DoesNotPause...` checks the role, not the settings' version (e6520f7) | As strict. The rehearsal now raises the version on purpose. With the limit on a steady lag removed, the pause succeeds and the new form fails. |
 | The erasure tests take a layout, not a flag (cb0d100) | As strict. Layout 2 keeps its exhaustive losses, reads and golden bytes, and layout 3 gains the same. The rigs now write layout 3 unless told otherwise, as the server does. |
 | `Busy` takes a journal's size; simulated writes state their size, and a plan may fix it (d05b853, 23d67d3) | The old callers keep their values, and the draws are the same. Seeds now pass through the node's turns. |
 | The simulator's `PostNextTurn` is `Post` (33dbf0c) | No check changed. But seeds do not try the real loop's new order; only `asio_loop_test` and real processes do. |
