@@ -65,7 +65,7 @@ budget doubles until the workers cannot keep up, and [their windows](repair-wind
 | Idle: MB/s read for each survivor | 24 | 70 to 78 |
 | Four nodes lost under load: worst log's lag p99 in ms, at MB/s | 130 at 23 | 186 at 43 |
 
-**Still missed:** idle repair reaches about 60% of the limit. In these short rebuilds the first second is slow, and the last 3 s are a tail.
+That is about 60% of the limit. [The last section](#what-limits-an-idle-rebuild) says why.
 
 **A switch that stopped working.** The testbed turned steering off by raising `repair.lag_target`. Now the usual rate caps a busy cluster whatever
 its lag, so that changed nothing: 26 MB/s and 127 ms on the 20 machines. It now raises `repair.floor_rate` too. On the testbed, with an 80 ms link
@@ -76,3 +76,42 @@ usual rate gives up two thirds of the speed. It stays the default, since at full
 
 **Not tried:** sharing the worst lag of all logs among owners. It needs a new message through the relays, and would let one stuck log hold
 all repair at its floor.
+
+## What limits an idle rebuild
+
+**Problem.** 70 MB/s from disks that allow 131. We suspected IOPS, the writes of new copies, too few reads in flight, and uneven helpers.
+
+One build had a switch for each suspect (c10fbee). Every run began from the same saved disks: 20 hosts of 700 MB, on a quiet machine, with layered piggybacks.
+Rates are percentages of the disks' cap, from their own counters.
+
+| Change | Runs | Once under way | First 95% of the bytes | Worst log's lag, p99 ms |
+| --- | ---: | ---: | ---: | ---: |
+| None | 2 | 70, 74 | 52, 51 | 127, 113 |
+| **Cards of 10 Gbit/s** | 1 | 94 or more | 66 | 59 |
+| One part in each call, not two | 1 | 74 | 51 | 119 |
+| That, with 8 rebuilds for each owner, and windows that shrink in proportion to their width | 2 | 74, 74 | 51, 55 | 127, 127 |
+| That, with windows aimed at 40 ms, and a budget that starts four times as high | 1 | 76 | 64 | 127 |
+
+**It is the cards**, which were capped just below the disks. No disk did over 660 reads a second, the busiest helper read 1.08 times the mean, and lag never
+halved a budget. Every node both sends and receives, to and from whomever the placement chose, so some cards queue while others rest. Only deeper queues fill
+them all, and commits wait in those. With every speed and time scaled by 8, on a busy machine, one run each:
+
+| Pieces in flight at a worker | Once under way | Lag p99 in ms, divided by 8 |
+| ---: | ---: | ---: |
+| 8 | 73 | 119 |
+| 13 | 80 | 295 |
+| 17 | 86 | 590 |
+
+The rest of the 70 MB/s was the length of the test. The budget needs 0.6 s to grow, and the last extents leave workers idle. Neither counts in a rebuild of hours.
+
+**Nothing was kept.** Two or three points are within the runs' spread, and the higher start saves 0.4 s once. The gain came from elsewhere: at the same rate of
+reads, [layered piggybacks](table-coding.md#layered-piggybacks) rebuild half as much again.
+
+**Wrong guesses.** A capped disk serves 13 MB at once and then stalls for 90 ms, and we took that for the cause; a model of it lost nothing. A trace showed a third of the
+workers held at their narrowest window by the others' queues. Making windows fairer evened them out, and left the total where it was. On the shared machine the same
+settings gave 40 to 63, so a dozen runs there decided nothing.
+
+**Not tried:** sending commits ahead of bulk bytes at the card, which would let the queues be deep. It needs a queueing discipline on every host and switch.
+
+**"Off" did not show the failure,** since it left the windows on, and its plot was from another commit than the other's. No setting removes the windows, nor should one.
+The testbed now takes a patched build for that case. A second pair of runs was cut short by our own time limit.

@@ -22,7 +22,7 @@ HANDOFF_SECONDS = 4  # Losing the node costs lag too, which is not the rebuild's
 LINK_BITS_PER_WRITE = 1000  # Tidewater's 2 Gbit/s for 2 million writes a second.
 DISK_IOPS = 3000
 DISK_MIB_PER_SECOND = 125
-# No lag lowers the budget, and no busy disk caps it. Each worker's window stays.
+# No lag lowers the budget, and no busy disk caps it. Only another build can lack windows too.
 UNSTEERED = {"lag_target": "1000h", "floor_rate": "1GiB/s"}
 # A node with terabytes of tables has few of them in its page cache.
 FORGET_CACHE = 'find "$1" -path "*/tables/*" -exec dd if={} iflag=nocache count=0 status=none ";"'
@@ -87,9 +87,11 @@ class Trial:
         self.steered = steered
         text = self.steered_file
         for name, value in () if steered else UNSTEERED.items():
-            text, found = re.subn(rf"# {name} = .*", f'{name} = "{value}"', text)
+            text, found = re.subn(rf"(?m)^(# )?{name} = .*", f'{name} = "{value}"', text)
             assert found == 1, name
         self.dr.file.write_text(text)
+        other_build = None if steered else self.options.harbor_off
+        self.dr.harbor = (other_build or self.options.harbor).resolve()
         self.testbed.lose_power(self.dr.hosts)
         self.dr.start(self.dr.hosts)
 
@@ -181,6 +183,8 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="for the records, which bench/plot.py draws")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--harbor", type=Path, default=Path("build/harbor"))
+    parser.add_argument("--harbor-off", type=Path,
+                        help="for the case `off`: a build with unscheduled.patch")
     parser.add_argument("--primary", type=int, default=8, help="nodes")
     parser.add_argument("--dr", type=int, default=20, help="nodes")
     parser.add_argument("--logs", type=int, default=40)
