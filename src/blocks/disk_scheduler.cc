@@ -1,11 +1,12 @@
 #include "blocks/disk_scheduler.h"
 
+#include "stream/knob.h"
 namespace harbor {
 namespace {
 
 constexpr size_t kReadSlots = 16;
 constexpr size_t kIdleBulkSlots = 4;
-constexpr size_t kBusyBulkSlots = 2;
+#define kBusyBulkSlots size_t(KNOB(DISK,2))
 constexpr Duration kBusyAfterCommit = 200ms;
 constexpr size_t kLeastCharge = 32 * kKiB;  // What any operation costs, however small.
 constexpr size_t kMaxWaitingBytes = 256 * kMiB;

@@ -1,5 +1,6 @@
 #include "repair/pacer.h"
 
+#include "stream/knob.h"
 #include <algorithm>
 #include <cmath>
 
@@ -10,7 +11,7 @@ constexpr Duration kSamplePeriod = 20ms;
 constexpr int kSamplesPerStep = 10;
 // Rebuilds at a time, for each node's share. At full speed workers need a line, or some have none.
 constexpr double kBusySlots = 3;
-constexpr double kIdleSlots = 5;
+#define kIdleSlots double(KNOB(SLOTS,5))
 constexpr size_t kMaxRebuilds = 32;
 // Times the floor. By default that rebuilds 8 TB on 200 nodes in a little over three hours.
 constexpr double kUsualRate = 3;
@@ -100,7 +101,7 @@ Task<> Pacer::Steer() {
   NotePressure(own);
   own_backlog_ = static_cast<double>(own.backlog);
   workers_backlog_ = own_backlog_ / LeastShare();
-  bytes_per_second_ = UsualRate();
+  bytes_per_second_ = UsualRate()*KNOB(START,1);
   double growth = kFastGrowth;
   while (running_ > 0 || !waiting_.empty()) {
     for (int sample = 0; sample < kSamplesPerStep; ++sample) {
@@ -108,13 +109,15 @@ Task<> Pacer::Steer() {
       NotePressure(gauge_.Read());
     }
     const bool held_back = std::exchange(held_back_, false) || Now() < next_start_;
-    if (std::exchange(worst_lag_, {}) > options_.lag_target) {
+    if (std::exchange(worst_lag_, {}) > KNOB(LAGX,1)*options_.lag_target) {
+ fprintf(stderr, "HALVE\n");
       bytes_per_second_ = std::max(bytes_per_second_ / 2, Floor(1));
       growth = kSlowGrowth;
     } else if (held_back) {
       // Growing only while it binds keeps the rate near the real one, so halving it has effect.
       bytes_per_second_ *= growth;
     }
+    if (KNOB(TRACE,0)) fprintf(stderr, "PACE %ld rate %.0f running %zu of %zu held %d busy %d growth %.2f\n", WallNow(), bytes_per_second_/1e6, running_, Slots(), held_back, busy(), growth);
     // Low lag is no leave to go faster: an owner sees a few logs, and the worst of all lags far
     // more.
     if (busy()) bytes_per_second_ = std::min(bytes_per_second_, UsualRate());

@@ -1,6 +1,7 @@
 #include "repair/worker.h"
 
 #include "repair/counted.h"
+#include "stream/knob.h"
 #include "stream/holder_read.h"
 #include "stream/table_extent.h"
 
@@ -8,7 +9,7 @@ namespace harbor {
 namespace {
 
 // Each holds up to a whole extent in memory, and adds to the rate of reads.
-constexpr size_t kMaxRunningIfIdle = 3;
+#define kMaxRunningIfIdle size_t(KNOB(RUNNING,3))
 constexpr size_t kMaxRunningIfBusy = 2;
 constexpr size_t kMaxWaiting = 64;
 constexpr size_t kWindowBytes = 1 * kMiB;  // Of one copy.

@@ -1,6 +1,7 @@
 #include "stream/cell_reader.h"
 
 #include <algorithm>
+#include "stream/knob.h"
 
 #include "stream/holder_read.h"
 
@@ -115,7 +116,7 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
 
 // A reader asks each holder once. A rebuild asks each in turn, for a part or two.
 void CellReader::Ask(const Cells& cells, Awaited& awaited, Gather<Fetched>& reads) {
-  const size_t parts_per_call = intake_ ? intake_->window().parts_per_read() : kPiggybackParts;
+  const size_t parts_per_call = intake_ ? std::min<size_t>(KNOB(PARTS,2),intake_->window().parts_per_read()) : kPiggybackParts;
   std::map<std::pair<size_t, size_t>, std::vector<Part>> calls;
   for (const std::span<const Part> parts : ByBlock(cells.parts)) {
     for (size_t i = 0; i < parts.size(); ++i) {

@@ -2,12 +2,13 @@
 
 #include "stream/holder_read.h"
 
+#include "stream/knob.h"
 namespace harbor {
 namespace {
 
 // A helper that answers, but this much later than the others, would set the pace of the rebuild.
 constexpr int kSlowFactor = 5;
-constexpr Duration kLeastSlowTime = 300ms;
+#define kLeastSlowTime Duration(300ms*KNOB(SCALE,1))
 constexpr Duration kSlowFor = 15s;
 
 }  // namespace
@@ -40,6 +41,7 @@ Task<Bytes> Intake::ReadPiece(Holder holder, std::vector<ByteRange> ranges, Inst
 }
 
 void Intake::NoteSlow(NodeId node) {
+  fprintf(stderr, "SLOW\n");
   slow_node_ = node;
   slow_until_ = Now() + kSlowFor;
 }

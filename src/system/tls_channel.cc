@@ -7,6 +7,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include "stream/knob.h"
 namespace harbor {
 namespace {
 
@@ -38,6 +39,7 @@ void SetOptions(int socket) {
     setsockopt(socket, level, name, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+ if (KNOB(CUBIC,0)) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
   // Leaves the backlog with the user, who can still reorder it.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * kBurstBytes);
   // Drops a connection that a partition has stalled, since its own retries would resume late.
