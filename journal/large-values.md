@@ -28,9 +28,73 @@ the bytes written were back at 260 to 410 MB a value. To build that, drop the `/
 | Not built | Why |
 | --- | --- |
 | Blob files | They [write less](engine-write-path.md). But an expiry time is part of the value, so the filter would read every blob in every compaction. |
-| Ingesting lone rows straight into the last level | It would spare the one compaction that is left. Today every ingested table overlaps the one before it, so RocksDB 7.8's choice of a deep level is never exercised. |
 | Direct I/O for tables | Writing to the page cache is a fifth of the CPU, and `dd` was twice as fast without it. But cells are not aligned, and compactions would read from the disk. |
 
 **The price.** A node peaks 40 to 50 MiB higher in `blobs-crowd` and `blobs-crowd-16`. A log has more tables, so the rule stops at 16,384.
 Past about 2,000, each change [rewrites the manifest's list](library-assumptions.md) until the next handoff. By our estimate that is up to 2 MB.
 Small rows between the large ones share the gain only in part, since their tables span the lone ones. We did not measure such a mix.
+
+## Skipping the compaction
+
+**Problem.** One log still took 2 or 3 values a second, and the slowest write took 4.6 s, against the baseline's 2.0. Every value was
+compacted once, and flushes waited for that.
+
+**The change** (79099fc, 23d67d3). A flush cuts its table before and after each row of 8 MiB or more, and RocksDB adopts all the pieces in one
+change. A piece that overlaps nothing goes to the last level. The steps below are single runs of 20 s with 2 connections, on 6 cores of a shared
+machine (load average 28 to 87), so trust the bytes more than the times.
+
+| Step | Link | Writes | MB written for each | Slowest, s | Worst lag p99, s |
+| --- | --- | ---: | ---: | ---: | ---: |
+| Before | Uncapped | 51 | 175 | 3.4 | 1.1 |
+| Cut tables | Uncapped | 68 | 149 | 1.4 | 0.6 |
+| Before | 1 Gbit/s | 68 | 189 | 2.7 | 5.0 |
+| Cut, two written at once, and two batches in flight | 1 Gbit/s | 78 | 147 | 1.1 | 0.9 |
+
+148 MB is the floor: a log and a table, at 3x and at 1.4x. Timers showed why the last two parts were needed. A flush took 280 ms a value, in
+serial synced appends, against 190 ms for a commit. And one batch filled the shipping window, so the link was idle while the sink committed it.
+
+`bench/wide.py --seconds 8 blobs-flood blobs-flood-16 payments`, three alternating runs, alone on 32 cores. *After* is 23d67d3 with the changes of a106080.
+
+| | Before (90d5e4e) | After |
+| --- | --- | --- |
+| One log, MiB/s until mirrored | 48, 48, 49 | 67, 71, 67 |
+| Its slowest write, s | 2.5, 3.2, 2.5 | 1.1, 1.2, 1.1 |
+| Its worst lag p99, s | 4.9, 6.4, 6.0 | 0.9, 1.1, 0.7 |
+| 16 logs, MiB/s until mirrored | 92, 100, 87 | 110, 92, 90 |
+| Their median write, s | 5.6, 5.2, 5.5 | 6.4, 6.9, 8.0 |
+| Their slowest write, s | 26, 23, 26 | 12, 18, 19 |
+| Payments, thousands a second | 557, 596, 577 | 584, 616, 559 |
+| Payments one at a time, p99 ms | 3.4, 2.9, 2.8 | 2.9, 2.9, 3.2 |
+
+On 16 logs the rate did not change, and the median write got slower.
+
+**Two exceptions.** A row stays in the flush's table if a table of many rows spans its key in the last level. It could not go there, and
+cutting would only add tables to level 0. And nothing is cut beside a manual compaction: in Debian's 7.8.3 only automatic compactions and `CompactFiles`
+call `WaitForIngestFile`, so one could be planned across a table that is being adopted.
+
+| Not built | Why |
+| --- | --- |
+| Adopting lone tables in a change of their own | A checkpoint between two changes would hold rows from after its position. |
+| Files of our own for values, with pointers in the tables | It would also help overwrites and mixed keys, but needs a new row format and its own garbage collection. |
+
+**What is left.** The owner's loop spends about 170 ms on a value, mostly encrypting, sending and copying, so one log cannot fill the link.
+Compression was a wrong guess: it takes about 12 ms. Adoption reads a neighbouring row to rule out an overlap. We still have not measured small and large rows mixed.
+
+## False alarms
+
+**Problem.** `blobs-crowd-16` once stopped on a `MOVED` from DR. On 2 cores it did so in 4 runs of 4, and the logs showed up to 12 healthy nodes
+marked down within 2 s.
+
+**Wrong guess:** that the writes did it, or the spreading of logs after a start. It came with the reads. A 16 MiB read is ten runs, and each was
+given 200 ms as if it ran alone. A late run is decoded from ten others, so a busy moment could multiply the traffic by ten. Pings shared a connection with those replies.
+
+| On 2 cores | Runs | Marked down | Reads |
+| --- | ---: | --- | --- |
+| Before | 3 with their logs read | Several nodes each time | `MOVED` |
+| Pings on the connection of commits | 2 | None | `CLUSTERDOWN`: holders' replies timed out |
+| **And a run waits as long as its whole read would** (f4efc43) | 2 | None | All right, at 61 and 98 MiB/s |
+
+A 16 MiB read now waits 1.1 s for a silent holder that is not yet marked down, and not 0.2 s.
+
+The writes did raise another false alarm. Other logs' commits queued behind a 16 MiB block, and left their holder as slow: 96 times in a flood of
+132 writes. With blocks above 4 MiB on the bulk connection it was 3 times in 139.

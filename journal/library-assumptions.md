@@ -47,7 +47,7 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
 | etcd's errors | `no leader` is said only before a transaction is proposed. Everything else, the quota's error included, counts as an unknown outcome, and writes are not sent twice. |
 | etcd's limits | The gateway takes replies up to 2 GiB and any number of watches. 16,384 logs and 1,000 nodes are recovered, read back and restarted in a test. Reads go on under a quota alarm, also tested. |
 | Watches | Progress is sent only to a watcher that has caught up, in order with its events, at most about 2 s apart; we allow 3 s. A revision is never split. A compacted watch says so, and we read everything again. |
-| Ingestion | Every table holds the key `@`, so it overlaps all earlier ones and gets a later sequence number. The ordering bugs fixed in 7.10 need memtables or `change_level`, and we use neither. |
+| Ingestion | A flush's first table holds the key `@`, so it overlaps all earlier ones and gets a later sequence number. Its [other tables](large-values.md#skipping-the-compaction), if any, go to the lowest level that they fit. The ordering bugs fixed in 7.10 need memtables or `change_level`, and we use neither. |
 | Range deletes | A table's deletes spare its own rows. The 7.8 header does not promise that, so 60 seeded runs mixed them with snapshots, compactions and reopening, over hashes that span many files. All scans and lookups were exact. |
 | Shared compactions, and tables of one row | 60 seeded runs with up to four threads, range deletes across their boundaries, snapshots and reopening were exact. So were 60 more with a table for each row over 2 KB. |
 | Changing RocksDB's options | `SetOptions` appends to the manifest, and its failure ends the engine like any other change. `SetDBOptions` turns on `bytes_per_sync`, which calls no `Sync` on our tables. The options file stays in memory. |

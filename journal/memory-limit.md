@@ -59,3 +59,50 @@ Each read had its own thread. 9,000 clients each asked a DR node for a 48 KiB va
   compact, but did not isolate that.
 - 16 MiB writes are only a quarter to a half faster. Sending and encrypting now take half of the owner's thread, and copies
   most of the rest. Large values stored apart would spare the compactions; we did not build that.
+
+## A bound for each stage
+
+**Problem.** A long flood of 16 MiB values to 16 logs had taken a node to 1,223 MiB. We did not see that figure again. The old code
+reached 961 to 988 MiB in `blobs-flood-16`, and 1,032 in `blobs-crowd-16` on 2 cores.
+
+**How we knew the cause.** jemalloc's profile at the peak, with four logs a node. Sizes are as allocated, which is 20 MiB for a 16 MiB value.
+
+| Where the bytes were | MiB | Bounded for the node? |
+| --- | ---: | --- |
+| Clients' requests | 260 | Yes |
+| Flushes | 248 | Yes |
+| Commits and holders | 229 | No: one more began each second if none ended |
+| Write buffers | 202 | No: each log could pass its share by a value |
+| Entries waiting for a turn, or kept as a log's tail | 120 | No: one or two for each log |
+| Batches for the peer | 20 | No: one for each log |
+
+A turn now starts before a large command runs and lasts until it is applied, and applying waits for the node's flushes (23d67d3). So a slow
+stage holds back the clients. [Capacity](../docs/capacity.md#memory) lists the bounds. `LargeValues.*` stalls a disk, the link and the standby
+in simulated time, and counts what is in flight.
+
+| Peak of a primary / DR node, MiB | Before | After |
+| --- | --- | --- |
+| `blobs-flood`, [three alternating runs](large-values.md#skipping-the-compaction) | 878 to 890 / 689 to 740 | 673 to 717 / 489 to 523 |
+| `blobs-flood-16`, the same | 961 to 988 / 384 to 406 | 908 to 941 / 397 to 432 |
+| 64 logs, one run on 6 shared cores, with only the turns | 966 / 442 | 853 / 422 |
+
+The flood's peak fell little, since freed pages fill up to 85% on purpose. The stages' worst cases still add up to more than 1 GiB, so the limit
+also rests on the governor, which stops admitting large values at 75%. Compactions of large rows take no turns. A smaller share of the clients' buffers for
+large values would free about 128 MiB more. We did not build it: each simple rule let slow readers or busy pipelines starve large writers.
+
+## A node with 128 MiB
+
+`tenfold` peaked at 148 MiB. Under a like load, 27 MiB were the program's code, and commits of 2 MiB took about 30 on their owner and holders.
+One run each, on 6 shared cores:
+
+| Step | Peak, MiB |
+| --- | ---: |
+| Before | 148 |
+| Commits stop at 1/256 of the limit | 137 |
+| And a quarter of the logs' tails (not kept) | 132, 133 |
+| **Smaller commits, and no freed pages kept below 256 MiB** (a106080) | 114 |
+
+**Wrong guess:** that the tails mattered. The node freed more between two looks of the governor than it had to spare.
+
+**The price.** In three alternating unpaced runs of 4 KiB values, such a node's site took 6,600 to 7,400 writes a second, against 9,000 to 9,200.
+`tenfold` offers more than either, so its write p99 went from 1.9 to 26 s, in two runs under unlike load from other work. Nodes of 512 MiB or more are not affected.
