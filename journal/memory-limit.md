@@ -86,7 +86,7 @@ in simulated time, and counts what is in flight.
 | `blobs-flood-16`, the same | 961 to 988 / 384 to 406 | 908 to 941 / 397 to 432 |
 | 64 logs, one run on 6 shared cores, with only the turns | 966 / 442 | 853 / 422 |
 
-The flood's peak fell little, since freed pages fill up to 85% on purpose. The stages' worst cases still add up to more than 1 GiB, so the limit
+One flood of 90 s on 6 shared cores still reached 993 MiB. The flood's peak fell little, since freed pages fill up to 85% on purpose. The stages' worst cases still add up to more than 1 GiB, so the limit
 also rests on the governor, which stops admitting large values at 75%. Compactions of large rows take no turns. A smaller share of the clients' buffers for
 large values would free about 128 MiB more. We did not build it: each simple rule let slow readers or busy pipelines starve large writers.
 
