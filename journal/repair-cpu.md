@@ -2,7 +2,7 @@
 
 **Problem.** The target is four times SeaweedFS's MB rebuilt per CPU-second. Harbor did 26 against 14 to 21, on rebuilds of 90 MB.
 
-**Result: 1.9 times, a miss.** [The docs](../docs/repair.md#cpu) have the figures and what they count. All figures here are MB per
+**Result: 2.8 times, a miss.** [The docs](../docs/repair.md#cpu) have the figures and what they count. All figures here are MB per
 CPU-second from `bench/repair.py`, for a node that restarts empty.
 
 ## A claim that was wrong
@@ -88,10 +88,22 @@ does not use. The provider agreed with OpenSSL at every record length. But it wa
 fallbacks, for what a newer OpenSSL gives by itself. Nor would it have run on the quiet machine, which lacks AVX-512; OpenSSL 3.6 gave 33 to 34
 there, against 30 to 31 just before.
 
+## Third round: read less
+
+The second round ended at 1.9 times. No one cost was large, and nearly all grew with the seven bytes moved for each one rebuilt. So we changed the code:
+[layered piggybacks](table-coding.md#layered-piggybacks) move 4.75.
+
+| Machine | Hitchhiker | Layered | SeaweedFS |
+| --- | --- | --- | --- |
+| Shared, 6 cores, load average 50 to 130; 81ccb11 and 6388ae9 in turn, nine rebuilds each | 36.6 (30.1 to 43.0) | 53.0 (44.5 to 57.4) | not run |
+| Family 25, in separate runs (7ed0605, c5c346c) | 32 (30 to 34) | 43 (40 to 44) | 17, then 15.4 |
+
+So the gain is 35 to 45%. At SeaweedFS's earlier 17, the ratio would be 2.5. With four nodes lost nothing was gained, as most extents then need ten blocks anyway.
+
 ## What is left
 
-Four times would be 67 on the quiet machine, so half of the CPU would have to go. No one cost is that large, and nearly all grow with the
-seven bytes that are moved for each one rebuilt.
+Four times would be 62, so another 30% of the CPU would have to go. A profile now has 17% in AES-GCM, about 10% in the rest of OpenSSL, 14% in sockets, 10% in page faults and
+giving pages back, 9% in copying and zeroing, and 8% in decoding and checksums. The idle cluster's heartbeats take 0.3 cores meanwhile.
 
 - Only a code that reads less would move fewer. Adding up partial results along a chain of helpers does not: each link would carry a whole
   copy, where most helpers now send half.

@@ -41,6 +41,20 @@ other holders for its short cut, not 11, so a second absent node more often send
 
 Decoding in one pass for each part would have read the same 19 inputs four times. Outputs with the same inputs now share a pass.
 
+### Lag under load
+
+The budget counts bytes read, so a loaded rebuild now writes new copies half as fast again. Whether that costs lag is **not settled**. We had one comparison, on the testbed:
+26 nodes on 6 cores of a machine at a load average of 70 to 170, with 10,000 writes a second and half the usual floor. Each build lost three nodes, the old build first.
+
+| Build | Worst log's lag before, p99 ms | During the rebuild | Bytes read per byte |
+| --- | --- | --- | --- |
+| Hitchhiker (81ccb11) | 155, 160, 146 | 364, 362, 441 | 7.1, 7.1, 7.3 |
+| Layered (6388ae9) | 183, 163, 196 | 713, 838, 490 | 5.3, 6.0, 5.0 |
+
+The new build was worse, and no faster. It was also worse before any rebuild, the runs did not alternate, and the builds differ in much else. Its reads over 4.75
+suggest that workers took helpers to be slow and read around them, which now doubles a rebuild's reads. This needs a quiet machine. If it holds, a `repair.floor_rate` of
+6 MiB/s reads a quarter less and still finishes sooner than Hitchhiker did.
+
 ## The layout
 
 Laying cells out row by row makes a 16 KB read touch several nodes, unless cells are large, and large cells make it
