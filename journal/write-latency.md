@@ -52,11 +52,20 @@ took 2 s of load in turn, 30 times each, with no stamps. The host was busy for a
 | 600 µs | 2.98 | 2.69; 22.3 | 16 |
 
 **Chosen:** replies first, and 800 µs. A commit takes about 700 µs here, so less does not help. Replies go first only for up to 16 jobs, since the disks
-would idle through more. That bound is reasoned, not tuned. With 1, 12 and 200 clients that await each reply, rates overlapped the old ones
-whenever the host was quiet.
+would idle through more. That bound is reasoned, not tuned. Clients that await each reply showed no clear change, below.
 
-**The price** is up to a quarter more commits on the primary, where disks are fast. On [capped disks](sync-spacing.md), 600 µs and 1 ms gave the same
-p99 and the same operations a second.
+The result, in alternating runs; c5c346c has other changes too. The host was busy for the third runs of the last three rows.
+
+| | 81ccb11 | c5c346c |
+| --- | --- | --- |
+| Write p99 at 5,000 a second, 12 s | 3.20, 3.07, 3.01 | 2.75, 3.07, 2.85 |
+| CPU in that run | 285, 268, 277 | 303, 301, 273 |
+| Writes a second of 1 client that awaits each reply, 2 s | 1,194, 923, 675 | 1,092, 1,228, 536 |
+| Of 12 | 7,521, 7,822, 3,419 | 7,652, 7,392, 4,791 |
+| Of 200 | 54,694, 48,333, 28,943 | 45,854, 49,040, 31,776 |
+
+**The price** is 4 to 8% more CPU at this rate, for up to a quarter more commits on the primary, where disks are fast. On [capped disks](sync-spacing.md), 600 µs and 1 ms gave a p99
+of 5.2 to 6.0 and of 5.0 to 8.6 ms, with the same operations a second.
 
 ## A quiet log's lag
 
