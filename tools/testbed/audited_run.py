@@ -14,6 +14,7 @@ from .testbed import Testbed
 
 AUDIT = [sys.executable, "-m", "tools.audit"]
 BALLAST = [sys.executable, "-m", "tools.testbed.ballast"]
+CHURN = [sys.executable, "-m", "tools.testbed.churn"]
 WAITING = "waiting for "  # How a log's problem begins when it names nodes.
 
 
@@ -67,6 +68,10 @@ class AuditedRun:
         self.note(f"{site.name}: {verb} ballast")
         self.note(run(*self.testbed.on(site.operator, *BALLAST, verb, self.out / "ballast.json",
                                        *self.client_options(site))))
+
+    def churn(self, verb: str) -> list[str]:
+        return self.testbed.on(self.primary.operator, *CHURN, verb, self.out / "churn.json",
+                               *self.client_options(self.primary), *self.client_options(self.dr))
 
     def status(self, site: Site) -> Json:
         """Also while it has bad news, and so fails."""

@@ -81,20 +81,20 @@ def delete(client: Client, ledger: Ledger) -> str:
             f"for space and {replies.count(NO_REPLY)} lost replies")
 
 
-def read(client: Client, key: str) -> bytes | None:
+def read(client: Client, tag: str, command: Command) -> bytes | None:
     replies: list[Any] = []
 
     def answered() -> bool:
-        replies[:] = [attempt(client, key, ("GET", key))]
+        replies[:] = [attempt(client, tag, command)]
         return replies[0] is None or isinstance(replies[0], bytes)
 
-    wait_for(answered, f"a read of {key}")
+    wait_for(answered, f"a read of {command[1]!r}")
     return replies[0] and bytes(replies[0])
 
 
 def check(client: Client, ledger: Ledger) -> str:
     for key, present in ledger.items():
-        value = read(client, key)
+        value = read(client, key, ("GET", key))
         if value not in (None, value_of(key)) or present not in (None, value is not None):
             raise RuntimeError(f"{client.site.name} is wrong about {key}; present: {present}")
     outcomes = list(ledger.values())

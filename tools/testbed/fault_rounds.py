@@ -282,6 +282,48 @@ def full_disks(run: AuditedRun) -> None:
         run.ballast("check", site)
 
 
+def await_new_thread(run: AuditedRun, host: str) -> None:
+    """A flush starts a thread for each row that it gives a table of its own."""
+    processes = run.testbed.network.processes(host)
+
+    def threads() -> set[Path]:
+        return {task for pid in processes for task in Path(f"/proc/{pid}/task").iterdir()}
+
+    known = threads()
+    wait_for(lambda: threads() - known, "a flush of a large row", poll_seconds=0.005)
+
+
+def check_churn(run: AuditedRun) -> None:
+    run.pair.await_current()
+    run.note(run_program(*run.churn("check")))
+
+
+def large_values(run: AuditedRun) -> None:
+    run.spawn("churn", run.churn("write"))
+    sleep(10)
+    for fault in (run.kill, run.lose_power) * 4:
+        for site in (run.primary, run.dr):
+            owner = random.choice(run.owners(site))
+            sleep(3)
+            await_new_thread(run, owner)
+            sleep(random.uniform(0, 0.3))
+            outage(run, fault, [owner], 1)
+    run.end_client("churn")
+    check_churn(run)
+    # With the caches gone, the tables are read around lost disks, and then from rebuilt copies.
+    everything = run.dr.hosts + run.primary.hosts
+    outage(run, run.lose_power, everything)
+    run.pair.await_current()
+    lost = four_dr_hosts(run) + others(run.primary, run.etcd_hosts(run.primary))[:2]
+    run.wipe(lost)
+    run.note(run_program(*run.churn("check")))
+    run.start(lost)
+    for site in (run.primary, run.dr):
+        run.await_whole(site)
+    outage(run, run.lose_power, everything)
+    check_churn(run)
+
+
 @dataclass
 class Round:
     faults: Callable[[AuditedRun], None]
@@ -313,6 +355,8 @@ ROUNDS = {
     # The default reserve leaves about 200 MB of such a disk.
     "full-disks": Round(full_disks, "--untested promotion export", logs=4, rate=2000,
                         disk_gib=0.75),
+    # Each log has two of the churn's four hash tags.
+    "large-values": Round(large_values, logs=2, rate=2000),
 }
 
 
