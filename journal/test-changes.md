@@ -188,6 +188,22 @@ case lost its test.
 | `Busy` takes a journal's size; simulated writes state their size, and a plan may fix it (d05b853, 23d67d3) | The old callers keep their values, and the draws are the same. Seeds now pass through the node's turns. |
 | The simulator's `PostNextTurn` is `Post` (33dbf0c) | No check changed. But seeds do not try the real loop's new order; only `asio_loop_test` and real processes do. |
 
+### A read that spans a consistent promotion
+
+The model that made this change wrote this, so it still needs an independent verdict.
+
+On 6b9c5af, `consistent` reported 26 violations of `prefix`, all from one read. A recorded read is two exchanges: the log's position, and then
+the values. This one began at 10:03:23.12 and got position 53,737. The log went back to 53,667 and reopened at 23.34, and the read ended at 24.32.
+Three seconds later a new write took position 53,737, and the checker owed it to that read and the 25 that followed.
+
+The rule of ca5c955 let a position stand for DR's own writes if the read *ended* after the lane's first such write was sent. Now it does if
+the read *began* after DR acknowledged its first write in any lane. That excuses reads that span the promotion, and demands more of later
+ones in a lane that DR has not yet written. The record passes with one observation fewer, and two older records keep their counts. In each of
+the three, a position too high was planted in the first eight reads after the promotion, and all 24 failed.
+
+`busy-log` and `disaster` also failed, each with one promise unobserved. Nothing was changed, and no round was run again. They shared 8 and
+6 cores with a build and the simulator, which was a mistake. `busy-log` is marginal anyway: its one earlier pass had one finished scan.
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost

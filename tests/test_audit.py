@@ -181,6 +181,9 @@ def test_a_consistent_promotion_may_drop_claimed_writes_but_keeps_one_moment():
     record["new page"] = page("dr", 22, ["a1", "b1", "b2", "a2", "a4"])
     assert set(words(record).values()) == {"ok"}
     assert words(record | {"new": read("dr", 23, 5, "a1 a2")})["prefix"] == "VIOLATED"
+    # This read gets its position before the log goes back, and its values afterwards.
+    spanning = replace(read("dr", 19.5, 5, "a1 a2"), end=21.05)
+    assert words(record | {"new": spanning})["prefix"] == "ok"
     for wrong_export in ([], ["a3", "a3"], ["a2", "a3"]):
         assert words(record, wrong_export)["promotion"] == "VIOLATED"
     record["b3"] = write("primary", 13, "b3", "b2", 3)

@@ -1,6 +1,7 @@
 """The promises of the form: once this has been said, later reads include that write."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -60,6 +61,8 @@ class LogIndex:
 
     def __init__(self, history: History) -> None:
         self._history = history
+        self._promoted_by = min((write.end for write in history.done
+                                 if write.site == history.standby), default=math.inf)
         self._lanes: dict[Branch, list[tuple[int, str]]] = defaultdict(list)
         for write_id, position in sorted(history.positions.items(), key=lambda pair: pair[1]):
             if write := history.writes.get(write_id):
@@ -80,9 +83,9 @@ class LogIndex:
         if branch.dropped:
             return named.end <= history.promoted_at
         if history.consistent and branch.site == history.standby:
-            # These even take positions that had been named already.
-            _, first = self._lanes[branch][0]
-            return named.site == history.standby and history.writes[first].start < named.end
+            # These even take positions that had been named already. A read asks for its position
+            # first, so one that spans the promotion may name an old one.
+            return named.site == history.standby and named.start > self._promoted_by
         return True
 
 
