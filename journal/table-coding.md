@@ -43,7 +43,7 @@ Decoding in one pass for each part would have read the same 19 inputs four times
 
 ### Lag under load
 
-The budget counts bytes read, so a loaded rebuild now writes new copies half as fast again. Whether that costs lag is **not settled**. We had one comparison, on the testbed:
+The budget counts bytes read, so a loaded rebuild now writes new copies half as fast again. The first comparison, on the testbed, suggested that this costs lag:
 26 nodes on 6 cores of a machine at a load average of 70 to 170, with 10,000 writes a second and half the usual floor. Each build lost three nodes, the old build first.
 
 | Build | Worst log's lag before, p99 ms | During the rebuild | Bytes read per byte |
@@ -52,8 +52,18 @@ The budget counts bytes read, so a loaded rebuild now writes new copies half as 
 | Layered (6388ae9) | 183, 163, 196 | 713, 838, 490 | 5.3, 6.0, 5.0 |
 
 The new build was worse, and no faster. It was also worse before any rebuild, the runs did not alternate, and the builds differ in much else. Its reads over 4.75
-suggest that workers took helpers to be slow and read around them, which now doubles a rebuild's reads. This needs a quiet machine. If it holds, a `repair.floor_rate` of
-6 MiB/s reads a quarter less and still finishes sooner than Hitchhiker did.
+suggest that workers took helpers to be slow and read around them, which now doubles a rebuild's reads.
+
+We then let the builds take turns, new first, on 20 cores with 50,000 writes a second and default settings. Each turn lost two nodes.
+Other work shared some of those cores during the first turn, and the rest of the machine during the second.
+
+| Build | Worst log's lag before, p99 ms | During the rebuild | Seconds, for about 440 MB | Bytes read per byte |
+| --- | --- | --- | --- | --- |
+| Layered (6b9c5af) | 84, 79; 58, 58; 59, 60 | 201, 129; 82, 73; 83, 80 | 6, 5; 5, 5; 4, 5 | 4.75 to 4.80 |
+| Hitchhiker (81ccb11) | 60, 60; 59, 59; 60, 73 | 106, 85; 79, 63; 110, 91 | 7, 8; 6, 7; 7, 8 | 7.0 to 7.3 |
+
+With enough CPU, lag is about the same and the rebuild takes 30% less time, so the floor stays. Both sets of runs that were short of CPU went
+against the new build. It may well do worse there: it needs all 13 helpers to be prompt.
 
 ## The layout
 

@@ -190,7 +190,8 @@ case lost its test.
 
 ### A read that spans a consistent promotion
 
-The model that made this change wrote this, so it still needs an independent verdict.
+The model that made this change wrote this. Another then read the diff, and agrees that the checker was wrong: no read can owe a write that was
+sent after it ended. The new rule exempts a little more than that, namely reads that began before DR had acknowledged its first write.
 
 On 6b9c5af, `consistent` reported 26 violations of `prefix`, all from one read. A recorded read is two exchanges: the log's position, and then
 the values. This one began at 10:03:23.12 and got position 53,737. The log went back to 53,667 and reopened at 23.34, and the read ended at 24.32.

@@ -84,3 +84,17 @@ On a shared machine, an idle pair used a quarter of the CPU of one that took 5,0
 wake 500 times a second with no requests. Fewer Go threads, a slower heartbeat and a longer batch interval did not lower their CPU.
 
 At the top rate, a profile is flat: zstd 22%, RocksDB 12%, copying 8% over a dozen places, and no function of Harbor's above 2.4%.
+
+## A regression that was not one
+
+The first figures after these changes looked worse than earlier ones: 16 and 20 µs a write at the top rate against 13.5, and one lag of 62 ms.
+They had not run beside the old build. Taking turns on a quiet machine, with runs of 32 s and of 16 s:
+
+| | 81ccb11 | d64c15e |
+| --- | --- | --- |
+| Top rate, thousands a second | 477, 498, 483 | 474, 489, 442 |
+| CPU in that run, µs | 13.2, 12.3, 13.0 | 13.2, 12.8, 13.3 |
+| Worst log's lag at 50,000 a second, p99 ms | 52, 52, 57 | 52, 52, 56 |
+| CPU in that run | 46.1, 41.5, 45.9 | 47.1, 42.0, 48.5 |
+
+So the cost is about 2% of CPU, and perhaps of the top rate.
