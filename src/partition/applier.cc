@@ -133,7 +133,8 @@ Task<std::shared_ptr<const Snapshot>> Applier::AbsorbLargeCommit() {
     co_await progressed_.WaitFor(1s);
   }
   log_.ShedExcess();
-  co_return applied() == last&& engine_ ? engine_->TakeSnapshot() : nullptr;
+  if (!engine_ || applied() != last) co_return nullptr;
+  co_return engine_->TakeSnapshot();
 }
 
 Task<> Applier::InEngine(Task<> call) {

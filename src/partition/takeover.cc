@@ -180,7 +180,6 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
 Task<TakenOver> TakeOver(Tenure& tenure) {
   Inheritance found = co_await Inherit(tenure);
   tenure.problem.clear();
-  tenure.awaited.clear();
   if (!tenure.FullWidth()) co_return co_await ServeReadsOnly(tenure, std::move(found));
 
   DirectoryState& state = found.state;
