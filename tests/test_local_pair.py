@@ -36,6 +36,13 @@ def test_up_lists_its_processes_and_is_mirroring_when_it_returns(shared_pair):
     assert after["bytes_to_primary"] > before["bytes_to_primary"]
 
 
+def test_the_standby_can_be_promoted_as_soon_as_up_returns(start_pair):
+    # On so long a link, the first entries arrive well after the standby's first answer.
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=400)
+    pair.link("--cut")
+    pair.run("dr", "promote", "--yes")
+
+
 def test_log_read_is_binary_safe_and_the_same_on_both_sides(shared_pair):
     client = shared_pair.client("primary")
     key, value = 'a "key"\n', bytes(range(256))

@@ -52,7 +52,9 @@ std::string MissingForMirroring(const Settings& settings, const LogStatus& log) 
   for (const Peer& peer : settings.peers) {
     const auto found = log.peers.find(peer.name);
     const PeerStatus status = found != log.peers.end() ? found->second : PeerStatus{};
-    if (settings.role != Role::kPrimary || peer.paused || status.watermark) continue;
+    // A standby that has answered but holds no entry yet could not be promoted.
+    const bool reached = status.watermark.value_or(0) > 0;
+    if (settings.role != Role::kPrimary || peer.paused || reached) continue;
     return fmt::format("log {} to reach {} {}", Raw(log.id), peer.name, status.problem);
   }
   return "";
