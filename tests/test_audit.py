@@ -14,7 +14,7 @@ sys.path.insert(0, str(ROOT))
 from tools.audit import events as ev  # noqa: E402
 from tools.audit.history import History  # noqa: E402
 from tools.audit.promises import PROMISES, expected, judge  # noqa: E402
-from tools.audit.resp import Client, Site, parse_address, slot_of  # noqa: E402
+from tools.audit.resp import Client, Site, first_error, parse_address, slot_of  # noqa: E402
 
 AUDIT = [sys.executable, "-m", "tools.audit"]
 
@@ -281,3 +281,29 @@ def test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write(start_pair, t
         pair.run("primary", "rejoin", "--from", "dr", "--export", tmp_path / "lost.jsonl")
         assert len((tmp_path / "lost.jsonl").read_text().splitlines()) == len(waits)
         assert list(answers) == [False] * len(waits)
+
+
+def test_a_wait_during_the_promotion_back_never_confirms_a_dropped_write(start_pair, tmp_path):
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2)
+    site = Site("primary", list(map(parse_address, addresses(pair, "primary"))), None, None, 60)
+    client, slot = Client(site), slot_of("pay")
+    pair.link("--cut")
+    assert client.ask(slot, ("SET", "pay", 100)) == [b"OK"]
+    position = client.ask(slot, ("HARBOR.POSITION", "pay"))[0][1]
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", tmp_path / "lost.jsonl")
+    # Other writes take the dropped one's position.
+    pair.client("dr").pipeline([("INCR", "{pay}other")] * position)
+    pair.wait_mirrored("dr", "primary")
+    pair.wait_mirrored("primary", "dr")
+
+    def answer_unless_standby():
+        answer = client.send(slot, ("WAIT", 1, 1))
+        return None if "replica" in first_error(answer) else answer
+
+    with ThreadPoolExecutor(1) as pool:
+        promotion = pool.submit(pair.run, "primary", "promote", "--yes")
+        answer = wait_until(answer_unless_standby, "the promotion", interval=0)
+        promotion.result()
+    assert first_error(answer).startswith("UNBLOCKED"), answer

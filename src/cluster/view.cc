@@ -101,7 +101,9 @@ Task<View> ReadView(MetaStore& meta) {
 Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change) {
   const auto change_and_count = [change](Settings& settings) {
     const Bytes before = Pack(settings);
+    const bool was_standby = settings.role == Role::kStandby;
     change(settings);
+    if (!was_standby && settings.role == Role::kStandby) ++settings.demotions;
     if (Pack(settings) != before) ++settings.version;
   };
   return Update<Settings>(meta, SettingsKey(), "etcd holds no cluster", change_and_count);

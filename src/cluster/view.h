@@ -50,10 +50,11 @@ struct Settings {
   Role role = Role::kStandby;
   uint64_t era = 0;  // Grows with each promotion. A later era supersedes an earlier one.
   std::vector<Peer> peers;
-  WallMs cut_ms = 0;  // Set while a consistent promotion is going back to this time.
+  WallMs cut_ms = 0;       // Set while a consistent promotion is going back to this time.
+  uint64_t demotions = 0;  // How often it has become a standby, which does not change the era.
 
   const Peer* FindPeer(std::string_view peer_name) const;
-  MSGPACK_DEFINE(version, id, name, code, logs, generation, role, era, peers, cut_ms);
+  MSGPACK_DEFINE(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

@@ -138,6 +138,43 @@ TEST_F(CommandsTest, NoWaitConfirmsAWriteThatARejoinDropped) {
   EXPECT_EQ(Connect().Ask("SET b 5;WAIT 1 0"), "+OK :1");
 }
 
+// A promotion, or a second rejoin, passes through the role that the first rejoin began with.
+TEST_F(CommandsTest, WaitDoesNotConfirmADroppedWriteWhenTheStandbyIsDeposedAgain) {
+  caller.Ask("SET b 1");
+  router.settings().role = Role::kDeposed;
+  ++router.settings().demotions;
+  log().SetWatermark("dr", 1);
+  EXPECT_THAT(caller.Ask("WAIT 1 0"), StartsWith("-UNBLOCKED the cluster's role has changed"));
+}
+
+TEST_F(CommandsTest, WaitCoversWhatWasReadFromADeposedPrimary) {
+  Connect().Ask("SET b 1");
+  router.settings().role = Role::kDeposed;
+  EXPECT_EQ(caller.Ask("GET b;WAIT 1 0"), "$1 1");
+  // As in a switchover, which goes on shipping.
+  log().SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Replies(), ":1");
+}
+
+TEST_F(CommandsTest, WaitDoesNotTrustAWatermarkFromBeforeARewindOnAnotherNode) {
+  Connect().Ask("SET a other;SET b 1");
+  log().SetWatermark("dr", 1);
+  caller.Ask("PING");
+  router.Close(0);
+  // It comes back with another entry at that position.
+  router.store(0) = router.store(1);
+  router.Open(0);
+  EXPECT_EQ(caller.Ask("GET b;WAIT 1 0"), "$-1");
+}
+
+TEST_F(CommandsTest, WaitDoesNotCountAPeerThatWasEmptiedForANewSeed) {
+  caller.Ask("SET b 1");
+  log().SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Ask("WAIT 1 0"), ":1");
+  log().ForgetWatermark("dr");
+  EXPECT_EQ(caller.Ask("WAIT 1 0"), "");
+}
+
 TEST_F(CommandsTest, SmallCommandsOnALargeValueDoNotOverfillACommit) {
   caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'v')}));
   caller.Replies();

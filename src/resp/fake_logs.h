@@ -98,6 +98,11 @@ class FakeLog final : public ServedLog {
     moved_.Notify();
   }
 
+  void ForgetWatermark(const std::string& peer) {
+    watermarks_.erase(peer);
+    moved_.Notify();
+  }
+
   Position last() const { return store_.rows->applied().position; }
 
   Future<Position> Submit(std::shared_ptr<Job> job) override { return Add(std::move(job), false); }

@@ -97,9 +97,10 @@ void Lane::Accept(Flight& flight) {
   flight.work.starved = flight.job->starved();
   node_.counters.errors += answers.errors;
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
-  if (answers.writes > 0 || served_->settings().role == Role::kPrimary) {
+  const Settings& settings = served_->settings();
+  if (answers.writes > 0 || settings.role != Role::kStandby) {
     seen_ = **flight.outcome;
-    if (!first_era_) first_era_ = served_->settings().era;
+    if (!first_reign_) first_reign_ = {settings.era, settings.demotions};
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
   if (!answers.ends.empty()) answers_.push_back(std::move(answers));
@@ -198,6 +199,13 @@ size_t Lane::TakeReplies(size_t count, Bytes& out) {
     }
   }
   return taken;
+}
+
+bool Lane::UsedInFormerRole() const {
+  if (!first_reign_) return false;
+  const Settings& now = node_.view().settings;
+  return now.role == Role::kStandby || now.era != first_reign_->era ||
+         now.demotions != first_reign_->demotions;
 }
 
 size_t Lane::request_bytes() const {

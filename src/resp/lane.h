@@ -29,10 +29,10 @@ class Lane {
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // A write's outcome is unknown. It, and all behind it, will never be answered.
   bool broken() const { return broken_; }
-  // The log's position after the last command answered as the primary, or 0.
+  // The log's position after the last command that was not answered as a standby, or 0.
   Position seen() const { return seen_; }
-  // The era of the first such command.
-  std::optional<uint64_t> first_era() const { return first_era_; }
+  // Whether the cluster has been a standby, or been promoted, since the first such command.
+  bool UsedInFormerRole() const;
   size_t request_bytes() const;
   size_t reply_bytes() const;
 
@@ -61,6 +61,12 @@ class Lane {
     bool may_have_written() const;
   };
 
+  // While both stay the same, no position of the log is used for a second entry.
+  struct Reign {
+    uint64_t era;
+    uint64_t demotions;
+  };
+
   bool LaunchFirst();
   bool FindLog();
   void Hold();
@@ -83,7 +89,7 @@ class Lane {
   std::deque<Answers> answers_;
   size_t answers_taken_ = 0;  // From the first Answers.
   Position seen_ = 0;
-  std::optional<uint64_t> first_era_;
+  std::optional<Reign> first_reign_;
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

@@ -73,7 +73,7 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
   Node& node = client.node;
   const Written written = client.pipeline.Seen();
   while (true) {
-    if (client.pipeline.WroteInFormerRole()) RejectAfterRoleChange(client);
+    if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
     const int64_t holding = CountPeersHolding(node, written);
     if (holding >= wanted || Now() >= deadline) co_return holding;
     CheckStillKnowable(node, written, wanted);
@@ -147,7 +147,7 @@ Task<> HarborPosition(Client& client, Args args, Reply& reply) {
 
 Task<> ReplyCovered(Client& client, Log log, std::string peer, Instant deadline, Reply& reply) {
   const Position last = co_await log->ConfirmLast();
-  if (client.pipeline.WroteInFormerRole()) RejectAfterRoleChange(client);
+  if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
   // Such a log may have gone back to before the write that the caller means.
   if (log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");

@@ -79,10 +79,12 @@ void Node::SetUsers(const std::vector<User>& users) {
 }
 
 Position Node::KnownWatermark(LogId log, const std::string& peer) const {
-  const std::shared_ptr<ServedLog> served = router.Find(log);
-  if (const auto watermark = served ? served->Watermark(peer) : std::nullopt) return *watermark;
-  const auto noted = noted_watermarks_.find({log, peer});
-  return noted == noted_watermarks_.end() ? 0 : noted->second;
+  if (const std::shared_ptr<ServedLog> served = router.Find(log)) {
+    return served->Watermark(peer).value_or(0);
+  }
+  const auto notes = noted_watermarks_.find(log);
+  if (notes == noted_watermarks_.end() || !notes->second.contains(peer)) return 0;
+  return notes->second.at(peer);
 }
 
 void Node::CountWrites(uint32_t writes, Duration latency) {
@@ -108,15 +110,12 @@ Task<> Node::FollowChanges() {
 // Without these notes, one old write to a log that has since left would fail every later WAIT on
 // its connection.
 Task<> Node::NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served) {
-  // A log that was rewound uses its positions again, and old notes say nothing about those.
-  for (auto& [subject, watermark] : noted_watermarks_) {
-    if (subject.first == log) watermark = std::min(watermark, served->committed());
-  }
   while (!served->closed()) {
+    // Older notes go, since the log may have been rewound meanwhile, or a peer emptied.
+    auto& notes = noted_watermarks_[log];
+    notes.clear();
     for (const Peer& peer : served->settings().peers) {
-      if (const auto watermark = served->Watermark(peer.name)) {
-        noted_watermarks_[{log, peer.name}] = *watermark;
-      }
+      notes[peer.name] = served->Watermark(peer.name).value_or(0);
     }
     co_await served->watermark_moved().Wait();
   }

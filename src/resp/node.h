@@ -43,7 +43,7 @@ class Node {
   // Closes each connection whose user is not in `users`, with the same password and access.
   void SetUsers(const std::vector<User>& users);
 
-  // The latest watermark that this node knows, even if the log has left it; 0 if none.
+  // The watermark now, or else as it was when the log last left this node; 0 if none.
   Position KnownWatermark(LogId log, const std::string& peer) const;
   void CountWrites(uint32_t writes, Duration latency);
 
@@ -63,7 +63,7 @@ class Node {
   Task<> NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served);
 
   std::set<const ServedLog*> followed_;
-  std::map<std::pair<LogId, std::string>, Position> noted_watermarks_;
+  std::map<LogId, std::map<std::string, Position>> noted_watermarks_;
   Scope scope_;
 };
 

@@ -76,12 +76,9 @@ std::map<LogId, Position> Pipeline::Seen() const {
   return seen;
 }
 
-bool Pipeline::WroteInFormerRole() const {
-  const Settings& settings = node_.view().settings;
-  return std::ranges::any_of(lanes_, [&](const auto& entry) {
-    const std::optional<uint64_t> era = entry.second.first_era();
-    return era && (*era != settings.era || settings.role == Role::kStandby);
-  });
+bool Pipeline::UsedInFormerRole() const {
+  return std::ranges::any_of(lanes_,
+                             [](const auto& entry) { return entry.second.UsedInFormerRole(); });
 }
 
 size_t Pipeline::bytes() const {

@@ -29,7 +29,7 @@ class Pipeline {
   std::map<LogId, Position> Seen() const;
   // Whether the cluster has been a standby since one of its commands, so that what it saw may have
   // been dropped.
-  bool WroteInFormerRole() const;
+  bool UsedInFormerRole() const;
   size_t bytes() const;
 
  private:

@@ -87,6 +87,7 @@ TEST(Promote, OldPrimaryIsRefusedStopsWritingAndExportsItsTail) {
   scenario.Finish(scenario.dr());
   user.AuditExports(scenario.dr());
   EXPECT_EQ(user.exported_writes(), 20);
+  EXPECT_EQ(scenario.primary().view().settings.demotions, 1);
 }
 
 TEST(Promote, ConsistentOneSurvivesAKillAtEachStepAndACheckpoint) {
@@ -130,6 +131,7 @@ TEST(Switchover, LosesNothingWhenKilledAtEachStep) {
     EXPECT_GE(scenario.ReadAll(scenario.dr()), acknowledged);
     scenario.Finish(scenario.dr());
     EXPECT_EQ(scenario.Status(scenario.primary()).role, Role::kStandby);
+    EXPECT_EQ(scenario.primary().view().settings.demotions, 1);
   }
   EXPECT_GT(step, 3);
 }
