@@ -13,9 +13,14 @@ class RocksTest : public EngineFixture {
  protected:
   std::unique_ptr<Engine> Open() { return loop_.Run(factory_.Open(store_)); }
 
+  Bytes RandomBytes(size_t size) {
+    Bytes bytes(size, '\0');
+    std::ranges::generate(bytes, std::ref(random_));
+    return bytes;
+  }
+
   std::shared_ptr<const harbor::Run> Set(BytesView key, size_t bytes, WallMs expires_ms = 0) {
-    Bytes value(bytes, '\0');
-    std::ranges::generate(value, std::ref(random_));
+    const Bytes value = RandomBytes(bytes);
     return Append(
         {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
   }
@@ -376,6 +381,75 @@ TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {
   loop_.Run(engine->Flush());
   ExpectExact(engine->TakeSnapshot());
 }
+
+// The parameter says whether small rows on both sides keep the key from a table of its own.
+class OverwrittenLargeKey : public RocksTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr size_t kRow = LoneRows::kLeastRowBytes;
+  static constexpr size_t kWrites = 48;
+
+  Task<> Overwrite(Engine& engine) {
+    for (size_t i = 0; i < kWrites; ++i) {
+      const Bytes small = std::to_string(i);
+      std::ranges::copy(small, value_.begin());
+      std::vector<Effect> effects = {{EffectKind::kPutString, "m", "", value_}};
+      if (GetParam()) {
+        effects.push_back({EffectKind::kPutString, "a", "", small});
+        effects.push_back({EffectKind::kPutString, "z", "", small});
+      }
+      co_await engine.Apply({Append(effects)});
+    }
+  }
+
+  void ExpectRowsExact(std::shared_ptr<const Snapshot> snapshot) {
+    const auto model = Overlay(EmptySnapshot(), log_, snapshot->applied().position);
+    EXPECT_TRUE(OffLoop([&] { return snapshot->Get("sm") == model->Get("sm"); }));
+    EXPECT_TRUE(OffLoop([&] { return LastingRows(*snapshot) == LastingRows(*model); }));
+  }
+
+  Bytes value_ = RandomBytes(kRow);
+};
+
+TEST_P(OverwrittenLargeKey, StaysExactAndBoundedWhileCompactionIsStalled) {
+  RocksEngineFactory factory({.memory_bytes = 8 * kRow, .buffer_bytes = kRow});
+  auto engine = loop_.Run(factory.Open(store_));
+  uint64_t most_stored = 0;
+  size_t most_files = 0;
+  Position most_unflushed = 0;
+  store_.after_change = [&] {
+    most_stored = std::max(most_stored, store_.StoredBytes());
+    most_files = std::max(most_files, store_.files.size());
+    most_unflushed =
+        std::max(most_unflushed, engine->applied().position - engine->flushed().position);
+  };
+  store_.compactions_wait = true;
+  Scope scope;
+  scope.Spawn(Overwrite(*engine));
+  RunUntil([&] { return engine->compaction_backlog() > 0; });
+  // A slow machine may look too soon, and then only checks less.
+  for (uint64_t changes = 0; std::exchange(changes, store_.changes) != store_.changes;) {
+    loop_.Run(Pause(500ms));
+  }
+  EXPECT_LT(engine->applied().position, kWrites / 2);
+  auto stalled = engine->TakeSnapshot();
+  ExpectRowsExact(stalled);
+
+  store_.compactions_wait = false;
+  store_.released.Notify();
+  RunUntil([&] { return scope.size() == 0; });
+  ExpectRowsExact(std::exchange(stalled, nullptr));
+  loop_.Run(engine->Flush());
+  loop_.Run(engine->Settle());
+  store_.after_change = [] {};
+  EXPECT_LE(most_unflushed, 4);
+  EXPECT_LT(most_stored, 20 * kRow);
+  EXPECT_LT(most_files, 48);
+  EXPECT_LT(store_.StoredBytes(), 3 * kRow);
+  engine.reset();
+  ExpectRowsExact(Open()->TakeSnapshot());
+}
+
+INSTANTIATE_TEST_SUITE_P(AloneOrAmongSmallRows, OverwrittenLargeKey, testing::Bool());
 
 TEST(LoneRows, StopsWhenALogHasManyTables) {
   LoneRows lone_rows;
