@@ -81,6 +81,32 @@ def flood(flags: tuple[object, ...], rig: Rig, seconds: int) -> Figures:
     yield from peaks(rig)
 
 
+def mixed(size: int, rig: Rig, seconds: int) -> Figures:
+    """Payments on three logs, alone and then beside 32 MiB/s of large values on the first."""
+    owners = [log["owner"] for log in rig.status("primary")["logs"]]
+    places = {"same log": 0,
+              "same node": owners.index(owners[0], 1),
+              "other node": next(log for log, name in enumerate(owners) if name != owners[0])}
+
+    def load(log: int, rate: float, *flags: object) -> Json:
+        only_log = ("--clients", len(owners), "--client", log, "--start-at", time.time() + 1)
+        return rig.write(*only_log, "--seconds", seconds, "--rate", rate * len(owners), *flags)[0]
+
+    for name in ("alone", "mixed"):
+        with ThreadPoolExecutor() as pool:
+            payments = {place: pool.submit(load, log, 5000) for place, log in places.items()}
+            if name == "mixed":
+                large = load(0, 32 * MIB / size, "--workload", "blobs", "--value-bytes", size,
+                             "--hot-percent", 0)
+                yield from latency("large write", large)
+        for place, future in payments.items():
+            yield from latency(f"{name}, {place}", future.result())
+            yield f"{name}, {place}, lag p99 ms", future.result()["worst_lag_ms"]["p99"]
+    for record in rig.folder.glob("*.rec"):
+        rig.check("dr", record)
+    yield from peaks(rig)
+
+
 def crowd(rig: Rig, _: int) -> Figures:
     """Many clients at once, each with a value of the largest size."""
     clients, tail = 48, os.urandom(16 * MIB - 8)
@@ -348,6 +374,8 @@ CASES = {
         logs=16, settings=["log.retention=0"]),
     "blobs-crowd": Case(crowd, logs=1, settings=["log.retention=0"]),
     "blobs-crowd-16": Case(crowd, logs=16, settings=["log.retention=0"]),
+    "mixed-1m": Case(partial(mixed, MIB), logs=8, settings=["log.retention=0"]),
+    "mixed-16m": Case(partial(mixed, 16 * MIB), logs=8, settings=["log.retention=0"]),
     "hash-1k": Case(partial(big_hash, 1000)),
     "hash-1m": Case(partial(big_hash, 1_000_000)),
     "skew": Case(skew, logs=32),

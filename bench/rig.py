@@ -1,5 +1,6 @@
 """A local Harbor pair, with the tools that wide.py times it with."""
 
+import itertools
 import json
 import os
 import signal
@@ -39,7 +40,7 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 class Rig(Harbor):
     """A `site` is "primary" or "dr", whatever its role is now."""
 
-    records = 0
+    record_numbers = itertools.count()
 
     def command(self, site: str, *arguments: object) -> list[str]:
         return [str(word)
@@ -65,8 +66,7 @@ class Rig(Harbor):
         return report
 
     def write(self, *flags: object) -> tuple[Json, Path]:
-        self.records += 1
-        record = self.folder / f"{self.records}.rec"
+        record = self.folder / f"{next(self.record_numbers)}.rec"
         return self.bench("primary", "--record", record, *flags), record
 
     def check(self, site: str, record: Path) -> None:
