@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "blocks/cached_reads.h"
 #include "blocks/commit_waits.h"
 #include "blocks/copy_reads.h"
 #include "blocks/disk_scheduler.h"
@@ -22,7 +23,8 @@ constexpr Duration kLongestListingWait = 5s;
 class Store final : public BlockStore {
  public:
   Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
-      : files_(std::make_shared<CopyFiles>(std::move(disk))),
+      : files_(std::make_shared<CopyFiles>(disk)),
+        cached_(std::move(disk)),
         incarnation_(incarnation),
         space_(options),
         resting_(logs_, space_, options.rest_after),
@@ -243,18 +245,28 @@ class Store final : public BlockStore {
     }
     const bool resting = copy == nullptr;
     const size_t cost = resting ? LikelyBytes(request.ranges) : Clip(request.ranges, copy->stored);
+    if (request.priority == Priority::kRead && cached_.Takes(cost)) {
+      if (std::optional<Bytes> reply = co_await cached_.Read(request)) {
+        scheduler_.NoteDemand(cost);
+        co_return std::move(*reply);
+      }
+    }
     // The loop will free it, and has pages to reuse. A disk thread would fault in new ones.
     Bytes room;
     room.reserve(std::min(cost, kMaxMessageBytes));
+    const bool sums = request.sum.has_value();
     auto read = [files = files_, id, resting, ranges = std::move(request.ranges),
-                 room = std::move(room)]() mutable {
+                 sum = std::move(request.sum), room = std::move(room)]() mutable {
       const auto file = files->disk().Open(PathOf(id), false);
       if (resting) room.reserve(Clip(ranges, file->Size()));
-      return ReadJoined(*file, ranges, std::move(room));
+      Joined joined = ReadJoined(*file, ranges, std::move(room));
+      if (sum && !joined.early_end) joined.bytes = SumOf(joined.bytes, ranges, *sum);
+      return joined;
     };
     auto joined = co_await Try(scheduler_.Run(request.priority, cost, std::move(read)));
     if (!resting && joined.Is(Fault::kNotFound)) NoteLoss(id, std::nullopt);
     if (!resting && joined->early_end) NoteLoss(id, joined->early_end);
+    if (sums && joined->early_end) Fail(Fault::kIo, "a cell is missing");
     if (request.priority == Priority::kRepair) bytes_read_for_repair_ += joined->bytes.size();
     co_return std::move(joined->bytes);
   }
@@ -419,6 +431,7 @@ class Store final : public BlockStore {
   }
 
   std::shared_ptr<CopyFiles> files_;
+  CachedReads cached_;
   Incarnation incarnation_;
   uint32_t generation_ = 0;
   DiskSpace space_;

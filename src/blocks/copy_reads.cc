@@ -14,6 +14,22 @@ Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
   return joined;
 }
 
+Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum) {
+  if (ranges.empty() || ranges.size() != sum.factors.size()) {
+    Fail(Fault::kInvalid, "a sum needs ranges, and a factor for each");
+  }
+  const size_t size = joined.size() / ranges.size();
+  Bytes total(size, '\0');
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const BytesView cells = joined.substr(i * size, size);
+    if (ranges[i].size != size || !sum.format.Intact(ranges[i].offset, cells)) {
+      Fail(Fault::kIo, "a cell is missing or damaged");
+    }
+    AddScaled(total, cells, sum.factors[i]);
+  }
+  return total;
+}
+
 size_t Clip(std::vector<ByteRange>& ranges, uint64_t length) {
   size_t total = 0;
   for (ByteRange& range : ranges) {

@@ -15,6 +15,9 @@ struct Joined {
 // Blocks. The bytes are put in `room`.
 Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room);
 
+// The weighted sum of the ranges in `joined`. Throws kIo unless they are all there, and intact.
+Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum);
+
 // Cuts the ranges to a copy's length, and yields their total. Throws kInvalid if that is too much.
 size_t Clip(std::vector<ByteRange>& ranges, uint64_t length);
 

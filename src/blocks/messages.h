@@ -2,7 +2,7 @@
 
 // What a node's block store offers. To it, a copy is an append-only run of bytes.
 
-#include "erasure/stripe.h"
+#include "erasure/table_layout.h"
 
 namespace harbor {
 
@@ -45,7 +45,16 @@ struct ByteRange {
   MSGPACK_DEFINE(offset, size);
 };
 
+// A holder's share in decoding lost cells.
+struct CellSum {
+  CellFormat format;
+  std::vector<uint8_t> factors;  // One for each range.
+  MSGPACK_DEFINE(format, factors);
+};
+
 // As ReadBlocks, for several ranges of one copy. The reply has one after another.
+// With `sum` they are cells, as many in each, and the reply is their weighted sum. kIo if a cell is
+// missing or damaged.
 struct ReadRanges {
   static constexpr std::string_view kMethod = "blocks.ranges";
   using Reply = Bytes;
@@ -53,7 +62,8 @@ struct ReadRanges {
   CopyId copy;
   std::vector<ByteRange> ranges;
   Priority priority = Priority::kRead;
-  MSGPACK_DEFINE(copy, ranges, priority);
+  std::optional<CellSum> sum;
+  MSGPACK_DEFINE(copy, ranges, priority, sum);
 };
 
 struct FenceReply {

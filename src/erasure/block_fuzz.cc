@@ -44,7 +44,7 @@ void FuzzTable(FuzzedDataProvider& input, Code code, const Bytes& payload) {
   std::vector<Bytes> copies = written;
   Damage(input, copies);
   for (size_t block = 0; block < copies.size(); ++block) {
-    HARBOR_CHECK(!layout.Intact(block, 0, copies[block]) ||
+    HARBOR_CHECK(!layout.FormatOf(block).Intact(0, copies[block]) ||
                  written[block].starts_with(copies[block]));
   }
 }

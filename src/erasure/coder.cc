@@ -1,6 +1,7 @@
 #include "erasure/coder.h"
 
 #include <isa-l/erasure_code.h>
+#include <isa-l/gf_vect_mul.h>
 
 #include <algorithm>
 #include <array>
@@ -64,6 +65,16 @@ Layout BestLayout(Code code) {
   return code.k >= 2 && code.m >= 2 ? Layout::kPiggybackedCells : Layout::kPlainCells;
 }
 
+void AddScaled(std::span<char> to, BytesView from, uint8_t factor) {
+  HARBOR_CHECK(from.size() <= to.size());
+  if (factor == 0) return;
+  std::array<uint8_t, 32> table;
+  gf_vect_mul_init(factor, table.data());
+  auto* target = reinterpret_cast<uint8_t*>(to.data());
+  ec_encode_data_update(static_cast<int>(from.size()), 1, 1, 0, table.data(),
+                        reinterpret_cast<uint8_t*>(const_cast<char*>(from.data())), &target);
+}
+
 Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
                const std::vector<Row>& rows) {
   std::vector<size_t> used;
@@ -71,6 +82,7 @@ Recipe::Recipe(std::span<const Part> candidates, std::span<const Part> outputs,
     if (std::ranges::none_of(rows, [i](const Row& row) { return row[i] != 0; })) continue;
     used.push_back(i);
     inputs_.push_back(candidates[i]);
+    factors_.push_back(rows[0][i]);
   }
 
   // Parts of one number depend on much the same inputs.
@@ -189,7 +201,8 @@ std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Par
   if (best) return best;
   std::vector<Part> all = PartsOf(usable);
   consider(all);
-  if (parts_ == 1) return best;
+  // Just k blocks give each part in one way only.
+  if (parts_ == 1 || usable.count() <= code_.k) return best;
 
   consider(generator->Shortcut(wanted[0].block));
   // Which parity parts are free of piggybacks depends on the part wanted.

@@ -47,6 +47,9 @@ struct Part {
   auto operator<=>(const Part&) const = default;
 };
 
+// Adds `factor` times `from` to the start of `to`.
+void AddScaled(std::span<char> to, BytesView from, uint8_t factor);
+
 // Computes some parts of a stripe from others.
 class Recipe {
  public:
@@ -55,6 +58,8 @@ class Recipe {
          const std::vector<std::vector<uint8_t>>& rows);
 
   const std::vector<Part>& inputs() const { return inputs_; }
+  // What the first output takes of each input.
+  const std::vector<uint8_t>& factors() const { return factors_; }
   // One buffer of `size` bytes for each input, and one for each output.
   void Run(std::span<const char* const> in, std::span<char* const> out, size_t size) const;
 
@@ -70,6 +75,7 @@ class Recipe {
   void RunPadded(std::span<const char* const> in, std::span<char* const> out, size_t size) const;
 
   std::vector<Part> inputs_;
+  std::vector<uint8_t> factors_;
   std::vector<Pass> passes_;
 };
 

@@ -62,9 +62,7 @@ uint8_t Weight(Part parity, uint8_t point) {
 
 size_t ColumnOf(Part data) { return data.block * kPiggybackParts + data.number; }
 
-}  // namespace
-
-Row LayeredGenerator::RowOf(Part part) const {
+Row ComputeRow(Part part) {
   Row row(kCode.k * kPiggybackParts);
   if (part.block < kCode.k) {
     row[ColumnOf(part)] = 1;
@@ -74,6 +72,19 @@ Row LayeredGenerator::RowOf(Part part) const {
     if (data.block < kCode.k) row[ColumnOf(data)] = Weight(part, PointOf(data));
   }
   return row;
+}
+
+}  // namespace
+
+Row LayeredGenerator::RowOf(Part part) const {
+  static const auto kRows = [] {
+    std::array<Row, kGroupOf.size() * kPiggybackParts> rows;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      rows[i] = ComputeRow(At(i / kPiggybackParts, i % kPiggybackParts));
+    }
+    return rows;
+  }();
+  return kRows[ColumnOf(part)];
 }
 
 std::vector<Part> LayeredGenerator::Shortcut(size_t block) const {

@@ -21,7 +21,21 @@ uint32_t Load(const char* from) {
 
 void Store(char* to, uint32_t value) { std::memcpy(to, &value, sizeof value); }
 
+uint32_t Checksum(const CellFormat& format, uint64_t offset, BytesView bytes) {
+  return Crc32c(bytes, ChecksumSeed({format.extent, offset * kMaxWidth + format.block}));
+}
+
 }  // namespace
+
+bool CellFormat::Intact(uint64_t offset, BytesView cells) const {
+  if (cell_bytes <= kChecksumBytes || cells.size() % cell_bytes != 0) return false;
+  const size_t coded = cell_bytes - kChecksumBytes;
+  for (size_t at = 0; at < cells.size(); at += cell_bytes) {
+    const uint32_t expected = Checksum(*this, offset + at, cells.substr(at, coded));
+    if (Load(&cells[at + coded]) != expected) return false;
+  }
+  return true;
+}
 
 TableLayout::TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes)
     : extent_(extent), code_(code), coder_(code, layout) {
@@ -31,17 +45,9 @@ TableLayout::TableLayout(const CopyId& extent, Code code, Layout layout, uint64_
   cell_payload_ = DivideUp(part_payload, rows_);
 }
 
-uint32_t TableLayout::Checksum(size_t block, uint64_t offset, BytesView bytes) const {
-  return Crc32c(bytes, ChecksumSeed({extent_, offset * kMaxWidth + block}));
-}
-
 // Scrambled, or the stored checksum would be the same for every data cell: a CRC's residue.
 uint32_t TableLayout::WriterChecksum(size_t block, uint64_t offset, const char* cell) const {
-  return static_cast<uint32_t>(Mix(Checksum(block, offset, {cell, cell_payload_})));
-}
-
-uint32_t TableLayout::StoredChecksum(size_t block, uint64_t offset, const char* cell) const {
-  return Checksum(block, offset, {cell, cell_payload_ + kChecksumBytes});
+  return static_cast<uint32_t>(Mix(Checksum(FormatOf(block), offset, {cell, cell_payload_})));
 }
 
 // Cells of a data copy with the writer's checksums, but not yet sealed.
@@ -59,7 +65,7 @@ Bytes TableLayout::LayOut(size_t block, BytesView payload, uint64_t offset, size
 void TableLayout::Seal(size_t block, uint64_t offset, std::span<char> cells) const {
   const size_t coded = cell_payload_ + kChecksumBytes;
   for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
-    Store(&cells[at + coded], StoredChecksum(block, offset + at, &cells[at]));
+    Store(&cells[at + coded], Checksum(FormatOf(block), offset + at, {&cells[at], coded}));
   }
 }
 
@@ -96,15 +102,6 @@ uint32_t TableLayout::CopyChecksum(BytesView cells, uint32_t so_far) const {
     so_far = Crc32c(cells.substr(at + cell_bytes() - kChecksumBytes, kChecksumBytes), so_far);
   }
   return so_far;
-}
-
-bool TableLayout::Intact(size_t block, uint64_t offset, BytesView cells) const {
-  if (cells.size() % cell_bytes() != 0) return false;
-  const size_t coded = cell_payload_ + kChecksumBytes;
-  for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
-    if (Load(&cells[at + coded]) != StoredChecksum(block, offset + at, &cells[at])) return false;
-  }
-  return true;
 }
 
 bool TableLayout::Finish(size_t block, uint64_t offset, std::span<char> cells) const {

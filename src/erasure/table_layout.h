@@ -14,6 +14,17 @@ namespace harbor {
 // A shorter payload gets smaller cells rather than padding.
 constexpr size_t kMaxCellBytes = 4 * kKiB;
 
+// All that it takes to check the cells of one copy.
+struct CellFormat {
+  CopyId extent;
+  uint8_t block = 0;
+  uint16_t cell_bytes = 0;
+
+  // Whether `cells`, read at `offset`, are whole and intact.
+  bool Intact(uint64_t offset, BytesView cells) const;
+  MSGPACK_DEFINE(extent, block, cell_bytes);
+};
+
 // Thread-safe.
 class TableLayout {
  public:
@@ -38,16 +49,15 @@ class TableLayout {
   // must be intact. Pass an earlier result to extend it.
   uint32_t CopyChecksum(BytesView cells, uint32_t so_far = 0) const;
 
-  // Whether `cells`, read at `offset` in copy `block`, are whole and intact.
-  bool Intact(size_t block, uint64_t offset, BytesView cells) const;
+  CellFormat FormatOf(size_t block) const {
+    return {extent_, static_cast<uint8_t>(block), static_cast<uint16_t>(cell_bytes())};
+  }
   // Makes freshly decoded cells as they were stored. False if a data cell fails its writer's
   // checksum; parity cells have none, and are checked as a whole copy.
   bool Finish(size_t block, uint64_t offset, std::span<char> cells) const;
 
  private:
-  uint32_t Checksum(size_t block, uint64_t offset, BytesView bytes) const;
   uint32_t WriterChecksum(size_t block, uint64_t offset, const char* cell) const;
-  uint32_t StoredChecksum(size_t block, uint64_t offset, const char* cell) const;
   Bytes LayOut(size_t block, BytesView payload, uint64_t offset, size_t size) const;
   void Seal(size_t block, uint64_t offset, std::span<char> cells) const;
 

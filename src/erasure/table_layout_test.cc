@@ -125,7 +125,7 @@ TEST(TableLayout, AFlippedBitInAHelperFailsTheWritersChecksum) {
                                    std::pair(Layout::kLayeredCells, Part{10, 0})}) {
     Table table(kWide, kind, 50'000);
     table.copies[10][table.layout.OffsetOf(part, 0) + 5] ^= 1;
-    EXPECT_FALSE(table.layout.Intact(10, 0, table.copies[10]));
+    EXPECT_FALSE(table.layout.FormatOf(10).Intact(0, table.copies[10]));
     EXPECT_TRUE(table.Rebuild(0b1).empty());
   }
 }
@@ -133,13 +133,14 @@ TEST(TableLayout, AFlippedBitInAHelperFailsTheWritersChecksum) {
 TEST(TableLayout, ACellIsBoundToItsPlace) {
   const Table table(kWide, Layout::kPiggybackedCells, 50'000);
   const BytesView cell = BytesView(table.copies[4]).substr(0, table.layout.cell_bytes());
-  EXPECT_TRUE(table.layout.Intact(4, 0, cell));
-  EXPECT_FALSE(table.layout.Intact(5, 0, cell));
-  EXPECT_FALSE(table.layout.Intact(4, cell.size(), cell));
-  EXPECT_FALSE(table.layout.Intact(4, 0, cell.substr(1)));
+  EXPECT_TRUE(table.layout.FormatOf(4).Intact(0, cell));
+  EXPECT_FALSE(table.layout.FormatOf(5).Intact(0, cell));
+  EXPECT_FALSE(table.layout.FormatOf(4).Intact(cell.size(), cell));
+  EXPECT_FALSE(table.layout.FormatOf(4).Intact(0, cell.substr(1)));
   CopyId other = kExtent;
   ++other.serial;
-  EXPECT_FALSE(TableLayout(other, kWide, Layout::kPiggybackedCells, 50'000).Intact(4, 0, cell));
+  EXPECT_FALSE(
+      TableLayout(other, kWide, Layout::kPiggybackedCells, 50'000).FormatOf(4).Intact(0, cell));
 }
 
 TEST(TableLayout, ACopysChecksumFollowsItsContents) {

@@ -162,7 +162,7 @@ Task<> RepairWorker::CheckTable(const Extent& extent, size_t index) {
   for (uint64_t offset = 0; offset < extent.length; offset += window) {
     const Bytes cells = co_await ReadLocal(extent.holders.at(index).copy, offset,
                                            std::min<uint64_t>(window, extent.length - offset));
-    if (!layout.Intact(index, offset, cells)) Fail(Fault::kCorrupt, "a cell is damaged");
+    if (!layout.FormatOf(index).Intact(offset, cells)) Fail(Fault::kCorrupt, "a cell is damaged");
     checksum = layout.CopyChecksum(cells, checksum);
   }
   if (checksum != extent.checksums.at(index)) Fail(Fault::kCorrupt, "it is not the writer's copy");

@@ -127,7 +127,7 @@ class Database::TableSnapshot final : public Snapshot {
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
     return GetManyFromTables(
         [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
-        *database_->helpers_, std::move(row_keys));
+        *database_->bridge_, *database_->helpers_, std::move(row_keys));
   }
 
  private:

@@ -1,10 +1,9 @@
 #include "rocks/file_bridge.h"
 
+#include "runtime/future.h"
+
 namespace harbor {
 namespace {
-
-// Ordinary blocks are smaller, and never wait behind large values.
-constexpr size_t kLargeReadBytes = 64 * kKiB;
 
 Task<> ReadInto(Bytes& out, Task<Bytes> read) { out = co_await read; }
 
@@ -19,6 +18,7 @@ struct FileBridge::Call {
   Kind kind;
   std::function<Task<>(Call&)> start;
   Bytes bytes_read;
+  FileBlocks blocks_read;
   std::optional<Result<>> result;
   std::condition_variable finished;
 };
@@ -107,6 +107,30 @@ Bytes FileBridge::Read(const std::string& name, uint64_t offset, size_t size, Pr
   });
   Await(*call);
   return std::move(call->bytes_read);
+}
+
+Task<> FileBridge::ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges) {
+  Gather<Bytes> reads;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    reads.Add(i, files_.Read(ranges[i].name, ranges[i].offset, ranges[i].size, Priority::kRead));
+  }
+  while (auto read = co_await reads.Next()) {
+    FileRange& range = ranges[read->tag];
+    if (!read->result.ok() || read->result->size() != range.size) continue;
+    blocks.emplace(std::move(range), std::move(*read->result));
+  }
+}
+
+FileBlocks FileBridge::ReadTogether(std::vector<FileRange> ranges) {
+  const auto call = Begin(Kind::kRead, [this, ranges = std::move(ranges)](Call& self) mutable {
+    return ReadAllInto(self.blocks_read, std::move(ranges));
+  });
+  try {
+    Await(*call);
+  } catch (const Error&) {
+    return {};
+  }
+  return std::move(call->blocks_read);
 }
 
 void FileBridge::WriteSmall(const std::string& name, Bytes bytes, bool append) {

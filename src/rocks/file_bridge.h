@@ -12,6 +12,19 @@
 
 namespace harbor {
 
+// Ordinary blocks are smaller, and never wait behind large values.
+constexpr size_t kLargeReadBytes = 64 * kKiB;
+
+struct FileRange {
+  std::string name;
+  uint64_t offset = 0;
+  size_t size = 0;
+
+  auto operator<=>(const FileRange&) const = default;
+};
+
+using FileBlocks = std::map<FileRange, Bytes>;
+
 // A FileStore for threads that may block. Each call runs on the loop and throws its Error. Once a
 // change has failed, its outcome is unknown, so every later call fails too. Changes take effect in
 // the order of their calls.
@@ -29,6 +42,8 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   void Close();
 
   Bytes Read(const std::string& name, uint64_t offset, size_t size, Priority priority);
+  // Reads small ranges for clients, all at once. Leaves out those that fail, and never throws.
+  FileBlocks ReadTogether(std::vector<FileRange> ranges);
   void WriteSmall(const std::string& name, Bytes bytes, bool append);
   void Rename(const std::string& from, const std::string& to);
   // Tables are stored in parts of this size.
@@ -62,6 +77,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   void Await(Call& call);
   Task<> Perform(std::shared_ptr<Call> call);
   void Finish(Call& call, Result<> result);
+  Task<> ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges);
   FileStore::TableWriter& Writer(TableId table);
   Task<> FinishWriter(TableId table, std::string name);
 

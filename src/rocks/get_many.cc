@@ -3,59 +3,126 @@
 #include <algorithm>
 #include <latch>
 #include <mutex>
+#include <set>
 
+#include "rocks/cache_probe.h"
 #include "rocks/thread_role.h"
 
 namespace harbor {
 namespace {
 
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
-constexpr size_t kMinReadsPerThread = 2;
 constexpr int kMaxHelpers = 16;
+constexpr size_t kMinLoneReadsPerThread = 2;
+size_t Env(const char* n, size_t d) { return getenv(n) ? atoi(getenv(n)) : d; }
+// Waves use several threads only to unpack their blocks, while others are on the way.
+const size_t kMaxWaveThreads = Env("WT", 4);
+const size_t kMinWaveKeysPerThread = Env("WK", 32);
+// A node's waves share this. More would queue on the disks until they seemed slow.
+const size_t kNodeReadsInFlight = Env("WN", 128);
+// A lookup may lack a filter, an index and a block, in more than one table.
+constexpr int kMaxRounds = 6;
+
+// A row that the caches cannot answer, and the block that would help.
+struct Cold {
+  Bytes key;
+  FileRange block;
+};
 
 class Fetch {
  public:
-  explicit Fetch(const TryGetRow& get) : get_(get) {}
+  Fetch(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers)
+      : get_(get), bridge_(bridge), helpers_(helpers) {}
 
-  // Returns the keys that it could not answer.
-  std::vector<Bytes> FromCaches(std::vector<Bytes> row_keys) {
-    const ScopedRole role(ThreadRole::kCacheProber);
-    std::vector<Bytes> cold;
+  FetchedRows Run(std::vector<Bytes> row_keys) {
     fetched_.reserve(row_keys.size());
+    std::vector<Cold> cold;
     for (Bytes& key : row_keys) {
-      if (bytes_ > kMaxFetchedBytes) return {};
-      if (!TryGet(key)) cold.push_back(std::move(key));
+      Probe(std::move(key), {}, cold);
     }
-    return cold;
+    const size_t per_thread = std::max(kMinWaveKeysPerThread, cold.size() / kMaxWaveThreads + 1);
+    Share(std::span(cold), per_thread, &Fetch::ReadInWaves);
+    Share(std::span(lone_), kMinLoneReadsPerThread, &Fetch::ReadInTurn);
+    return std::move(fetched_);
   }
 
-  // Each thread takes one stretch of the sorted keys, since neighbours often share a block.
-  void FromFiles(std::span<Bytes> row_keys, ReadHelpers& helpers) {
-    if (row_keys.empty()) return;
-    const size_t idle = std::max(0, kMaxHelpers - helpers.busy);
-    const size_t stretch = std::max(kMinReadsPerThread, row_keys.size() / (idle + 1) + 1);
-    const auto done = std::make_shared<std::latch>((row_keys.size() - 1) / stretch);
-    for (; row_keys.size() > stretch; row_keys = row_keys.subspan(stretch)) {
-      ++helpers.busy;
-      helpers.threads.Run(
-          [&, keys = row_keys.first(stretch)] {
-            ReadInTurn(keys);
-            --helpers.busy;
+ private:
+  // After one failure more are likely, and each may take long.
+  bool Stopped() const { return failed_ || bytes_ > kMaxFetchedBytes; }
+
+  // Each thread takes one stretch of the sorted rows, since neighbours often share a block.
+  template <class Row>
+  void Share(std::span<Row> rows, size_t least_stretch, void (Fetch::*read)(std::span<Row>)) {
+    if (rows.empty() || Stopped()) return;
+    const size_t idle = std::max(0, kMaxHelpers - helpers_.busy);
+    const size_t stretch = std::max(least_stretch, rows.size() / (idle + 1) + 1);
+    const auto done = std::make_shared<std::latch>((rows.size() - 1) / stretch);
+    for (; rows.size() > stretch; rows = rows.subspan(stretch)) {
+      ++helpers_.busy;
+      helpers_.threads.Run(
+          [this, read, some = rows.first(stretch)] {
+            (this->*read)(some);
+            --helpers_.busy;
           },
           [done] { done->count_down(); });
     }
-    ReadInTurn(row_keys);
+    (this->*read)(rows);
     done->wait();
   }
 
-  FetchedRows Take() { return std::move(fetched_); }
+  void ReadInWaves(std::span<Cold> rows) {
+    ++helpers_.waves;
+    std::vector<Cold> left;
+    for (int round = 0; round < kMaxRounds && !rows.empty(); ++round) {
+      std::vector<Cold> still_cold;
+      while (!rows.empty() && !Stopped()) {
+        rows = rows.subspan(ReadWave(rows, still_cold));
+      }
+      left = std::move(still_cold);
+      rows = left;
+    }
+    --helpers_.waves;
+    for (Cold& row : rows) {
+      LeaveAlone(std::move(row.key));
+    }
+  }
 
- private:
+  // Returns how many of the rows it has tried again.
+  size_t ReadWave(std::span<Cold> rows, std::vector<Cold>& still_cold) {
+    const size_t most = std::max<size_t>(1, kNodeReadsInFlight / helpers_.waves);
+    std::set<FileRange> wanted;
+    size_t count = 0;
+    for (; count < rows.size(); ++count) {
+      if (wanted.size() == most && !wanted.contains(rows[count].block)) break;
+      wanted.insert(rows[count].block);
+    }
+    const FileBlocks blocks = bridge_.ReadTogether({wanted.begin(), wanted.end()});
+    for (Cold& row : rows.first(count)) {
+      Probe(std::move(row.key), blocks, still_cold);
+    }
+    if (blocks.size() < wanted.size()) failed_ = true;
+    return count;
+  }
+
+  void Probe(Bytes key, const FileBlocks& blocks, std::vector<Cold>& cold) {
+    CacheProbe probe(blocks);
+    if (Stopped() || TryGet(key)) return;
+    if (std::optional<FileRange> block = probe.TakeMissed()) {
+      cold.push_back({std::move(key), std::move(*block)});
+    } else {
+      LeaveAlone(std::move(key));
+    }
+  }
+
+  void LeaveAlone(Bytes key) {
+    const std::lock_guard lock(mutex_);
+    lone_.push_back(std::move(key));
+  }
+
   void ReadInTurn(std::span<Bytes> row_keys) {
     const ScopedRole role(ThreadRole::kPrefetcher);
     for (Bytes& key : row_keys) {
-      // After one failure more are likely, and each may take long.
-      if (bytes_ > kMaxFetchedBytes || !TryGet(key)) return;
+      if (Stopped() || !TryGet(key)) return;
     }
   }
 
@@ -70,21 +137,22 @@ class Fetch {
   }
 
   const TryGetRow& get_;
+  FileBridge& bridge_;
+  ReadHelpers& helpers_;
   std::atomic<size_t> bytes_ = 0;
+  std::atomic<bool> failed_ = false;
   std::mutex mutex_;
   FetchedRows fetched_;
+  std::vector<Bytes> lone_;  // Rows that no wave can serve.
 };
 
 }  // namespace
 
-FetchedRows GetManyFromTables(const TryGetRow& get, ReadHelpers& helpers,
+FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
                               std::vector<Bytes> row_keys) {
   std::ranges::sort(row_keys);
   row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
-  Fetch fetch(get);
-  std::vector<Bytes> cold = fetch.FromCaches(std::move(row_keys));
-  fetch.FromFiles(cold, helpers);
-  return fetch.Take();
+  return Fetch(get, bridge, helpers).Run(std::move(row_keys));
 }
 
 }  // namespace harbor

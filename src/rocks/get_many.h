@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "state/engine.h"
+#include "rocks/file_bridge.h"
 #include "system/thread_pool.h"
 
 namespace harbor {
@@ -11,14 +11,16 @@ namespace harbor {
 struct ReadHelpers {
   ThreadPool threads;
   std::atomic<int> busy = 0;
+  std::atomic<size_t> waves = 0;  // Under way, on any thread.
 };
 
 // Sets `value` and returns true, or returns false if the row cannot be read.
 using TryGetRow = std::function<bool(BytesView row_key, std::optional<Bytes>& value)>;
 
 // Snapshot::GetMany, for a snapshot of tables on a StoreFileSystem. Looks each row up in the
-// caches, and then reads those that need a file on several threads.
-FetchedRows GetManyFromTables(const TryGetRow& get, ReadHelpers& helpers,
+// caches, and fetches the small blocks that they lack in waves. The rest take a thread for each
+// read.
+FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
                               std::vector<Bytes> row_keys);
 
 }  // namespace harbor

@@ -1,7 +1,6 @@
 #include "rocks/table_files.h"
 
-#include <cstring>
-
+#include "rocks/cache_probe.h"
 #include "rocks/thread_role.h"
 
 namespace harbor {
@@ -34,18 +33,27 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
                 IODebugContext*) const override {
     *result = Slice(scratch, 0);
     if (offset >= size_ || size == 0) return IOStatus::OK();
-    const bool refused = thread_role == ThreadRole::kCacheProber ||
-                         (thread_role == ThreadRole::kPrefetcher && size > kMaxPrefetchBytes);
-    IOStatus status = refused ? IOStatus::IOError("not cached") : StatusOf([&] {
-      const Bytes bytes = ReadPatiently(offset, std::min(size, size_ - offset));
-      std::memcpy(scratch, bytes.data(), bytes.size());
-      *result = Slice(scratch, bytes.size());
-    });
+    size = std::min(size, size_ - offset);
+    IOStatus status = ReadInto(scratch, offset, size);
+    if (status.ok()) *result = Slice(scratch, size);
     if (!status.ok()) ++failed_table_reads;
     return status;
   }
 
  private:
+  IOStatus ReadInto(char* out, uint64_t offset, size_t size) const {
+    if (CacheProbe::current != nullptr) {
+      const Bytes* block = CacheProbe::current->Read({name_, offset, size});
+      if (block == nullptr) return IOStatus::IOError("not cached");
+      block->copy(out, size);
+      return IOStatus::OK();
+    }
+    if (thread_role == ThreadRole::kPrefetcher && size > kMaxPrefetchBytes) {
+      return IOStatus::IOError("too large to prefetch");
+    }
+    return StatusOf([&] { ReadPatiently(offset, size).copy(out, size); });
+  }
+
   Bytes ReadPatiently(uint64_t offset, size_t size) const {
     const Priority priority = PriorityOfThread(*bridge_);
     for (Duration pause = kFirstRetry;; pause *= 2) {
@@ -127,6 +135,7 @@ class TableWriter final : public rocksdb::FSWritableFile {
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(std::shared_ptr<FileBridge> bridge,
                                                             std::string name, uint64_t size) {
+  if (CacheProbe::current != nullptr) CacheProbe::current->NoteOpening();
   return std::make_unique<TableReader>(std::move(bridge), std::move(name), size);
 }
 

@@ -6,17 +6,9 @@
 namespace harbor {
 
 // What the thread that calls the file system is doing. RocksDB does not say.
-// A cache prober's reads fail at once, and so do a prefetcher's large ones.
+// A prefetcher's large reads fail at once.
 // The threads that RocksDB starts for a moment are unnamed, since no call tells us of them.
-enum class ThreadRole {
-  kUnnamed,
-  kReader,
-  kCacheProber,
-  kPrefetcher,
-  kOpener,
-  kFlusher,
-  kCompactor
-};
+enum class ThreadRole { kUnnamed, kReader, kPrefetcher, kOpener, kFlusher, kCompactor };
 
 inline thread_local ThreadRole thread_role = ThreadRole::kUnnamed;
 

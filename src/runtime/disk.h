@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/types.h"
@@ -18,6 +19,8 @@ class File {
     ReadOnto(bytes, offset, size);
     return bytes;
   }
+  // Fills `out` if the system has those bytes in memory. Never waits for them, and never throws.
+  virtual bool ReadCached(std::span<char> out, uint64_t offset) = 0;
   virtual uint64_t Size() = 0;
   virtual void Write(uint64_t offset, BytesView bytes) = 0;
   // Makes the contents durable, but not the name.

@@ -40,6 +40,12 @@ class Drive::OpenFile final : public File {
     if (offset < inode_->current.size()) out.append(inode_->current, offset, size);
   }
 
+  // A drive that is failing has nothing cached, so that reads meet its errors.
+  bool ReadCached(std::span<char> out, uint64_t offset) override {
+    if (drive_.error_chance > 0 || offset > inode_->current.size()) return false;
+    return inode_->current.copy(out.data(), out.size(), offset) == out.size();
+  }
+
   uint64_t Size() override { return inode_->current.size(); }
 
   void Write(uint64_t offset, BytesView bytes) override {

@@ -30,7 +30,7 @@ Task<> CheckTable(Site& site, const Extent& extent) {
   const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
   const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
   for (size_t i = 0; i < copies.size(); ++i) {
-    if (copies[i].size() != extent.length || !layout.Intact(i, 0, copies[i]) ||
+    if (copies[i].size() != extent.length || !layout.FormatOf(i).Intact(0, copies[i]) ||
         layout.CopyChecksum(copies[i]) != extent.checksums.at(i)) {
       Fail(Fault::kCorrupt, "copy {} of {} is damaged", i, NameOf(extent.id));
     }

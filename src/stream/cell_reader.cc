@@ -19,6 +19,16 @@ std::vector<std::span<const Part>> ByBlock(std::span<const Part> parts) {
   return blocks;
 }
 
+bool HasSeveralOfABlock(std::span<const Part> parts) {
+  return std::ranges::adjacent_find(parts, {}, &Part::block) != parts.end();
+}
+
+void FinishDecoded(const TableLayout& layout, Part part, size_t first_row, std::span<char> cells) {
+  if (!layout.Finish(part.block, layout.OffsetOf(part, first_row), cells)) {
+    Fail(Fault::kCorrupt, "a decoded cell fails its writer's checksum");
+  }
+}
+
 }  // namespace
 
 CellReader::CellReader(Cluster& cluster, Extent extent, Priority priority, BlockSet lost,
@@ -81,10 +91,17 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   const Duration delay = HedgeDelay(priority_, std::max(wanted_bytes, bytes_in_all_));
   Awaited awaited;
   Fetched fetched;
-  std::string problem;
   Gather<Fetched> reads;
+  // Sums serve one recipe only, so they are no way to race a slow holder.
+  bool may_sum = intake_ == nullptr && wanted.parts.size() == 1;
 
   while (const auto recipe = Plan(wanted, standing)) {
+    may_sum = may_sum && !std::ranges::count(standing, Standing::kSlow);
+    if (may_sum && HasSeveralOfABlock(recipe->inputs())) {
+      std::vector<Bytes> cells = co_await ReadSums(wanted, *recipe, Now() + delay, standing);
+      if (!cells.empty()) co_return cells;
+      continue;
+    }
     Cells to_ask{{}, wanted.first_row, wanted.rows};
     bool complete = true;
     for (const Part part : recipe->inputs()) {
@@ -100,17 +117,68 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
       MarkSlow(awaited, delay, standing);
     } else if (!answer->result.ok()) {
       standing[answer->tag] = Standing::kFailed;
-      problem = answer->result.error().what();
-      if (!answer->result.Is(Fault::kCorrupt)) continue;
-      met_damage_ = true;
-      if (report_) report_(extent_.id, extent_.holders[answer->tag]);
+      NoteFailure(answer->tag, answer->result.error());
     } else {
       if (standing[answer->tag] != Standing::kFailed) standing[answer->tag] = Standing::kGood;
       std::erase_if(awaited, [&](const auto& one) { return answer->result->contains(one.first); });
       fetched.merge(*answer->result);
     }
   }
-  FailUnreadable(extent_, problem);
+  FailUnreadable(extent_, last_problem_);
+}
+
+// Each holder adds up its own parts, so that it sends one and not up to four. Yields nothing only
+// after it has found a holder slow or failed.
+Task<std::vector<Bytes>> CellReader::ReadSums(const Cells& wanted, const Recipe& recipe,
+                                              Instant deadline, std::span<Standing> standing) {
+  Gather<Bytes> sums;
+  std::map<size_t, Standing> shortfalls;
+  auto factor = recipe.factors().begin();
+  for (const std::span<const Part> parts : ByBlock(recipe.inputs())) {
+    const size_t block = parts[0].block;
+    CellSum sum{layout_.FormatOf(block), {factor, factor + std::ssize(parts)}};
+    factor += std::ssize(parts);
+    sums.Add(block, ReadFromHolder(cluster_, extent_.holders[block], RangesOf(parts, wanted),
+                                   priority_, std::move(sum)));
+    shortfalls[block] = Standing::kSlow;
+  }
+
+  Bytes cells(wanted.rows * layout_.cell_bytes(), '\0');
+  while (auto answer = co_await sums.Next(deadline)) {
+    if (answer->result.ok()) {
+      AddScaled(cells, *answer->result, 1);
+      shortfalls.erase(answer->tag);
+    } else {
+      NoteFailure(answer->tag, answer->result.error());
+      shortfalls[answer->tag] = Standing::kFailed;
+    }
+  }
+  for (const auto& [block, shortfall] : shortfalls) {
+    standing[block] = shortfall;
+  }
+  std::vector<Bytes> decoded;
+  if (shortfalls.empty()) {
+    FinishDecoded(layout_, wanted.parts[0], wanted.first_row, cells);
+    decoded.push_back(std::move(cells));
+  }
+  co_return decoded;
+}
+
+void CellReader::NoteFailure(size_t block, const Error& error) {
+  last_problem_ = error.what();
+  if (error.fault() != Fault::kCorrupt) return;
+  met_damage_ = true;
+  if (report_) report_(extent_.id, extent_.holders[block]);
+}
+
+// Where `parts`, of one block, have the rows of `cells`.
+std::vector<ByteRange> CellReader::RangesOf(std::span<const Part> parts, const Cells& cells) const {
+  std::vector<ByteRange> ranges;
+  ranges.reserve(parts.size());
+  for (const Part part : parts) {
+    ranges.push_back({layout_.OffsetOf(part, cells.first_row), cells.rows * layout_.cell_bytes()});
+  }
+  return ranges;
 }
 
 // A reader asks each holder once. A rebuild asks each in turn, for a part or two.
@@ -152,6 +220,15 @@ void CellReader::MarkSlow(const Awaited& awaited, Duration delay, std::span<Stan
 std::shared_ptr<const Recipe> CellReader::Plan(const Cells& wanted,
                                                std::span<const Standing> standing) const {
   BlockSet usable;
+  for (const Part part : wanted.parts) {
+    usable.set(part.block);
+  }
+  // Nearly all reads end here, and so share a few plans whatever else is lost.
+  const auto is_good = [&](Part part) { return standing[part.block] == Standing::kGood; };
+  if (extent_.code.k > 1 && std::ranges::all_of(wanted.parts, is_good)) {
+    return layout_.coder().Plan(usable, wanted.parts);
+  }
+  usable.reset();
   for (const Standing level : {Standing::kGood, Standing::kDoubtful, Standing::kSlow}) {
     for (const size_t block : order_) {
       if (standing[block] != level) continue;
@@ -168,16 +245,14 @@ Task<CellReader::Fetched> CellReader::Fetch(Cells cells, Instant* asked) {
   const size_t block = cells.parts[0].block;
   const Holder& holder = extent_.holders[block];
   const size_t size = cells.rows * layout_.cell_bytes();
-  std::vector<ByteRange> ranges;
-  for (const Part part : cells.parts) {
-    ranges.push_back({layout_.OffsetOf(part, cells.first_row), size});
-  }
+  const std::vector<ByteRange> ranges = RangesOf(cells.parts, cells);
   Task<Bytes> read = intake_ ? intake_->Read(holder, ranges, asked)
                              : ReadFromHolder(cluster_, holder, ranges, priority_);
   const auto reply = std::make_shared<Bytes>(co_await read);
   Fetched fetched;
   for (size_t i = 0; i < ranges.size(); ++i) {
-    if (!layout_.Intact(block, ranges[i].offset, BytesView(*reply).substr(i * size, size))) {
+    if (!layout_.FormatOf(block).Intact(ranges[i].offset,
+                                        BytesView(*reply).substr(i * size, size))) {
       Fail(Fault::kCorrupt, "{}: a cell is damaged", cluster_.NameOf(holder.node));
     }
     fetched[cells.parts[i]] = {reply, i * size};
@@ -247,10 +322,7 @@ std::vector<Bytes> CellReader::Decode(const TableLayout& layout, const Cells& wa
   }
   recipe.Run(in, out, size);
   for (size_t i = 0; i < out.size(); ++i) {
-    const Part part = wanted.parts[i];
-    if (!layout.Finish(part.block, layout.OffsetOf(part, wanted.first_row), {out[i], size})) {
-      Fail(Fault::kCorrupt, "a decoded cell fails its writer's checksum");
-    }
+    FinishDecoded(layout, wanted.parts[i], wanted.first_row, {out[i], size});
   }
   return decoded;
 }

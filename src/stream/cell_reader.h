@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blocks/messages.h"
 #include "stream/extent_reader.h"
 
 namespace harbor {
@@ -39,6 +40,10 @@ class CellReader {
 
   Task<std::vector<Bytes>> ReadWithout(const Cells& wanted, std::optional<size_t> banned);
   Task<std::vector<Bytes>> ReadInHalves(const Cells& wanted);
+  Task<std::vector<Bytes>> ReadSums(const Cells& wanted, const Recipe& recipe, Instant deadline,
+                                    std::span<Standing> standing);
+  void NoteFailure(size_t block, const Error& error);
+  std::vector<ByteRange> RangesOf(std::span<const Part> parts, const Cells& cells) const;
   std::shared_ptr<const Recipe> Plan(const Cells& wanted, std::span<const Standing> standing) const;
   void Ask(const Cells& cells, Awaited& awaited, Gather<Fetched>& reads);
   static Instant NextHedge(const Awaited& awaited, Duration delay,
@@ -62,6 +67,7 @@ class CellReader {
   std::vector<size_t> order_;
   size_t bytes_in_all_ = 0;
   bool met_damage_ = false;
+  std::string last_problem_;
 };
 
 }  // namespace harbor

@@ -35,20 +35,21 @@ size_t TotalSize(std::span<const ByteRange> ranges) {
 }
 
 Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,
-                           Priority priority) {
+                           Priority priority, std::optional<CellSum> sum) {
   const size_t total = TotalSize(ranges);
+  const size_t expected = sum ? ranges.at(0).size : total;
   // A node that is marked down is still asked, since the view may be stale, but only briefly.
   const Member* member = cluster.view().Find(holder.node);
   const Duration patience = !member || !member->up ? 1s : priority <= Priority::kRead ? 5s : 30s;
   const CallOptions options{priority, patience + static_cast<int64_t>(total / kMiB) * 500ms};
-  auto bytes =
-      co_await Try(cluster.Call(holder.node, ReadRanges{holder.copy, ranges, priority}, options));
+  const ReadRanges request{holder.copy, std::move(ranges), priority, std::move(sum)};
+  auto bytes = co_await Try(cluster.Call(holder.node, request, options));
 
   if (bytes.Is(Fault::kNotFound) || bytes.Is(Fault::kIo)) {
     Fail(Fault::kCorrupt, "{}: {}", cluster.NameOf(holder.node), bytes.error().what());
   }
   if (bytes.Is(Fault::kUnreachable) || bytes.Is(Fault::kTimeout)) cluster.Suspect(holder.node);
-  if (bytes->size() != total) {
+  if (bytes->size() != expected) {
     Fail(Fault::kCorrupt, "{}: a copy is too short", cluster.NameOf(holder.node));
   }
   co_return std::move(*bytes);

@@ -16,10 +16,10 @@ Duration HedgeDelay(Priority priority, size_t bytes);
 
 size_t TotalSize(std::span<const ByteRange> ranges);
 
-// Reads from one copy, one range after another. Throws kCorrupt if the copy is missing, short or
-// unreadable.
+// Reads from one copy, one range after another, or else their `sum`. Throws kCorrupt if the copy is
+// missing, short or unreadable.
 Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,
-                           Priority priority);
+                           Priority priority, std::optional<CellSum> sum = {});
 
 CopySource SourceAt(Cluster& cluster, const Holder& holder, Priority priority);
 CopySource SourceAt(Intake& intake, const Holder& holder);

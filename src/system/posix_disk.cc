@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -49,6 +50,11 @@ class PosixFile final : public File {
       if (count > 0) done += count;
     }
     out.resize(start + done);
+  }
+
+  bool ReadCached(std::span<char> out, uint64_t offset) override {
+    const iovec room{out.data(), out.size()};
+    return preadv2(descriptor_, &room, 1, offset, RWF_NOWAIT) == std::ssize(out);
   }
 
   uint64_t Size() override {
