@@ -70,6 +70,49 @@ TEST(BlockStore, AppendsInOrderAndIgnoresRepeats) {
   EXPECT_EQ(*rig.Ask(ReadRanges{Id(1), {{4, 9}, {0, 1}, {UINT64_MAX, 9}}}), "efa");
 }
 
+TEST(BlockStore, ReadsThatArriveTogetherEachGetTheirOwnAnswer) {
+  Rig rig;
+  const Bytes stored = RandomBytes(rig.world.rng(), 1000);
+  *rig.Append(TableId(1), 0, stored);
+  *rig.Append(TableId(2), 0, stored);
+  rig.node.disk()->Remove(PathOf(TableId(2)));
+  std::vector<Task<Bytes>> reads;
+  for (uint64_t i = 0; i < 300; ++i) {
+    reads.push_back(rig.Send(ReadRanges{TableId(i == 150 ? 2 : 1), {{i, 5}, {2 * i, 3}}}));
+  }
+  for (uint64_t i = 0; i < reads.size(); ++i) {
+    Result<Bytes> read = rig.world.Attempt(std::move(reads[i]));
+    if (i == 150) {
+      EXPECT_TRUE(read.Is(Fault::kNotFound));
+    } else {
+      EXPECT_EQ(*read, stored.substr(i, 5) + stored.substr(2 * i, 3));
+    }
+  }
+}
+
+TEST(BlockStore, SumsOnlyWholeCellsThatAreIntact) {
+  Rig rig;
+  const TableLayout layout(TableId(1), {10, 4}, Layout::kLayeredCells, 4000);
+  const Bytes copy = layout.Encode(RandomBytes(rig.world.rng(), 4000))[3];
+  *rig.Append(TableId(1), 0, copy);
+  const uint64_t size = layout.cell_bytes();
+  const auto sum = [&](std::vector<ByteRange> ranges, CellFormat format) {
+    return rig.Ask(ReadRanges{TableId(1), std::move(ranges), Priority::kRead, {{format, {1, 2}}}});
+  };
+  Bytes expected = copy.substr(0, size);
+  AddScaled(expected, copy.substr(size, size), 2);
+  const CellFormat format = layout.FormatOf(3);
+  EXPECT_EQ(*sum({{0, size}, {size, size}}, format), expected);
+
+  EXPECT_TRUE(sum({}, format).Is(Fault::kInvalid));
+  EXPECT_TRUE(sum({{0, size}}, format).Is(Fault::kInvalid));
+  EXPECT_TRUE(sum({{0, size}, {size, 3 * size}}, format).Is(Fault::kIo));
+  EXPECT_TRUE(sum({{0, size}, {4 * size, size}}, format).Is(Fault::kIo));
+  EXPECT_TRUE(sum({{0, size}, {1, size}}, format).Is(Fault::kIo));
+  EXPECT_TRUE(sum({{0, size}, {size, size}}, layout.FormatOf(4)).Is(Fault::kIo));
+  EXPECT_TRUE(sum({{0, size}, {size, size}}, CellFormat{}).Is(Fault::kIo));
+}
+
 TEST(BlockStore, ARestartedNodeNeverExtendsACopy) {
   Rig rig;
   *rig.Append(Id(1), 0, "abc");

@@ -43,18 +43,11 @@ std::vector<Bytes> ReadWhileCached(Disk& disk, std::span<const ReadRanges> reque
 }  // namespace
 
 bool CachedReads::Takes(size_t bytes) const {
-  static const bool off = getenv("NOCACHED");
-  if (off) return false;
   return bytes <= kMaxReadBytes && waiting_.size() < kMaxWaiting && Now() >= paused_until_;
 }
 
 Task<std::optional<Bytes>> CachedReads::Read(ReadRanges request) {
   const Future<std::optional<Bytes>> reply;
-  static const bool on_loop = getenv("INLINE");
-  if (on_loop) {
-    reply.Set(ReadIfCached(*disk_, request));
-    return reply.Get();
-  }
   waiting_.push_back({std::move(request), reply});
   if (!reading_) scope_.Spawn(ReadGroups());
   return reply.Get();

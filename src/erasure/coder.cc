@@ -7,6 +7,7 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <optional>
 
 #include "erasure/cauchy_generator.h"
 #include "erasure/layered_generator.h"
@@ -20,24 +21,40 @@ constexpr size_t kMaxParts = kMaxWidth * kPiggybackParts;
 constexpr size_t kMaxCachedRecipes = 512;
 
 // Writes each wanted part as a sum of candidates, by Gaussian elimination. Null if one cannot be.
-std::shared_ptr<const Recipe> Solve(const Generator& generator, std::span<const Part> candidates,
+std::shared_ptr<const Recipe> Solve(const Generator& generator, size_t parts,
+                                    std::span<const Part> candidates,
                                     std::span<const Part> wanted) {
   // Each row is followed by the multiples of the candidates that have been added to it.
   const size_t columns = generator.RowOf({}).size();
+  // Most candidates are data parts. Each clears just its own column, which is left for the end.
+  std::vector<std::optional<size_t>> candidate_of(columns);
+  std::vector<size_t> parity;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const size_t column = candidates[i].block * parts + candidates[i].number;
+    if (column < columns) {
+      candidate_of[column] = i;
+    } else {
+      parity.push_back(i);
+    }
+  }
+
   std::vector<std::pair<size_t, Row>> pivots;
   const auto reduce = [&](Part part) {
     Row row = generator.RowOf(part);
-    row.resize(columns + candidates.size());
+    row.resize(std::max(kVectorBytes, columns + candidates.size()));
     for (const auto& [column, pivot] : pivots) {
       AddScaled(row, pivot, row[column]);
     }
-    const auto lead = std::ranges::find_if(row, [](uint8_t value) { return value != 0; });
-    return std::pair(static_cast<size_t>(lead - row.begin()), std::move(row));
+    size_t lead = 0;
+    while (lead < columns && (row[lead] == 0 || candidate_of[lead])) {
+      ++lead;
+    }
+    return std::pair(lead, std::move(row));
   };
 
-  for (size_t i = 0; i < candidates.size(); ++i) {
+  for (const size_t i : parity) {
     auto [lead, row] = reduce(candidates[i]);
-    if (lead >= columns) continue;
+    if (lead == columns) continue;
     row[columns + i] = 1;
     Row pivot(row.size());
     AddScaled(pivot, row, gf_inv(row[lead]));
@@ -48,7 +65,10 @@ std::shared_ptr<const Recipe> Solve(const Generator& generator, std::span<const 
   for (const Part part : wanted) {
     const auto [lead, row] = reduce(part);
     if (lead < columns) return nullptr;
-    sums.emplace_back(row.begin() + static_cast<ptrdiff_t>(columns), row.end());
+    Row& sum = sums.emplace_back(row.begin() + static_cast<ptrdiff_t>(columns), row.end());
+    for (size_t column = 0; column < columns; ++column) {
+      if (candidate_of[column]) sum[*candidate_of[column]] = row[column];
+    }
   }
   return std::make_shared<Recipe>(candidates, wanted, sums);
 }
@@ -193,7 +213,7 @@ std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Par
   std::shared_ptr<const Recipe> best;
   const auto consider = [&](std::vector<Part> candidates) {
     std::erase_if(candidates, [&](Part part) { return !usable[part.block]; });
-    auto recipe = Solve(*generator, candidates, wanted);
+    auto recipe = Solve(*generator, parts_, candidates, wanted);
     if (recipe && (!best || recipe->inputs().size() < best->inputs().size())) best = recipe;
   };
 

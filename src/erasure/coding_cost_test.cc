@@ -36,7 +36,7 @@ size_t Decode(const TableLayout& layout, const std::vector<Bytes>& copies, Block
   for (const Part part : recipe->inputs()) {
     const uint64_t offset = layout.OffsetOf(part, 0);
     in.push_back(copies[part.block].data() + offset);
-    EXPECT_TRUE(layout.Intact(part.block, offset, {in.back(), size}));
+    EXPECT_TRUE(layout.FormatOf(part.block).Intact(offset, {in.back(), size}));
   }
   std::vector<Bytes> decoded(wanted.size(), Bytes(size, '\0'));
   std::vector<char*> out;

@@ -14,12 +14,11 @@ namespace {
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
 constexpr int kMaxHelpers = 16;
 constexpr size_t kMinLoneReadsPerThread = 2;
-size_t Env(const char* n, size_t d) { return getenv(n) ? atoi(getenv(n)) : d; }
 // Waves use several threads only to unpack their blocks, while others are on the way.
-const size_t kMaxWaveThreads = Env("WT", 4);
-const size_t kMinWaveKeysPerThread = Env("WK", 32);
+constexpr size_t kMaxWaveThreads = 4;
+constexpr size_t kMinWaveKeysPerThread = 32;
 // A node's waves share this. More would queue on the disks until they seemed slow.
-const size_t kNodeReadsInFlight = Env("WN", 128);
+constexpr size_t kNodeReadsInFlight = 128;
 // A lookup may lack a filter, an index and a block, in more than one table.
 constexpr int kMaxRounds = 6;
 

@@ -19,10 +19,6 @@ std::vector<std::span<const Part>> ByBlock(std::span<const Part> parts) {
   return blocks;
 }
 
-bool HasSeveralOfABlock(std::span<const Part> parts) {
-  return std::ranges::adjacent_find(parts, {}, &Part::block) != parts.end();
-}
-
 void FinishDecoded(const TableLayout& layout, Part part, size_t first_row, std::span<char> cells) {
   if (!layout.Finish(part.block, layout.OffsetOf(part, first_row), cells)) {
     Fail(Fault::kCorrupt, "a decoded cell fails its writer's checksum");
@@ -97,7 +93,7 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
 
   while (const auto recipe = Plan(wanted, standing)) {
     may_sum = may_sum && !std::ranges::count(standing, Standing::kSlow);
-    if (may_sum && HasSeveralOfABlock(recipe->inputs())) {
+    if (may_sum && recipe->inputs().size() > extent_.code.k) {
       std::vector<Bytes> cells = co_await ReadSums(wanted, *recipe, Now() + delay, standing);
       if (!cells.empty()) co_return cells;
       continue;
@@ -131,15 +127,22 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
 // after it has found a holder slow or failed.
 Task<std::vector<Bytes>> CellReader::ReadSums(const Cells& wanted, const Recipe& recipe,
                                               Instant deadline, std::span<Standing> standing) {
+  struct Share {
+    std::vector<Part> parts;
+    std::vector<uint8_t> factors;
+  };
+  std::map<size_t, Share> shares;
+  for (size_t i = 0; i < recipe.inputs().size(); ++i) {
+    Share& share = shares[recipe.inputs()[i].block];
+    share.parts.push_back(recipe.inputs()[i]);
+    share.factors.push_back(recipe.factors()[i]);
+  }
   Gather<Bytes> sums;
   std::map<size_t, Standing> shortfalls;
-  auto factor = recipe.factors().begin();
-  for (const std::span<const Part> parts : ByBlock(recipe.inputs())) {
-    const size_t block = parts[0].block;
-    CellSum sum{layout_.FormatOf(block), {factor, factor + std::ssize(parts)}};
-    factor += std::ssize(parts);
-    sums.Add(block, ReadFromHolder(cluster_, extent_.holders[block], RangesOf(parts, wanted),
-                                   priority_, std::move(sum)));
+  for (auto& [block, share] : shares) {
+    sums.Add(block,
+             ReadFromHolder(cluster_, extent_.holders[block], RangesOf(share.parts, wanted),
+                            priority_, CellSum{layout_.FormatOf(block), std::move(share.factors)}));
     shortfalls[block] = Standing::kSlow;
   }
 

@@ -20,6 +20,16 @@ TEST_F(PosixDiskTest, ReadsWhatWasWrittenAndIsShortAtTheEnd) {
   EXPECT_EQ(file->Read(50, 1), "");
 }
 
+TEST_F(PosixDiskTest, ACachedReadIsWholeOrRefused) {
+  const auto file = disk_.Open("file", true);
+  file->Write(0, "abcde");
+  Bytes out(3, '-');
+  // Some file systems refuse them all.
+  if (file->ReadCached(out, 1)) EXPECT_EQ(out, "bcd");
+  EXPECT_FALSE(file->ReadCached(out, 3));
+  EXPECT_FALSE(file->ReadCached(out, UINT64_MAX - 1));
+}
+
 TEST_F(PosixDiskTest, ListsRenamesAndRemoves) {
   disk_.MakeFolder("blocks/7");
   disk_.MakeFolder("blocks");
