@@ -20,6 +20,13 @@ Task<Chunk> ChunkToStore(RunPtr run) {
   co_return co_await Blocking([run] { return CompressedChunk(*run); });
 }
 
+Instant NextHeartbeat(const Tenure& tenure) {
+  static const int ticks = getenv("TICKS") ? atoi(getenv("TICKS")) : 1;
+  const Duration interval = tenure.options.heartbeat_interval;
+  const Duration phase = interval * (Raw(tenure.ids.log()) % ticks) / ticks;
+  return Now() + interval - (1ms * WallNow() + phase) % interval;
+}
+
 bool IsLarge(const Job& job) { return job.input_bytes() > kFullCommitBytes; }
 
 }  // namespace
@@ -201,7 +208,7 @@ Task<> Executor::RunBatch() {
   batch->byte_limit = tenure_.options.commit_bytes;
   batch->sweep = Now() >= next_heartbeat_;
   batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
-  if (batch->sweep) next_heartbeat_ = Now() + tenure_.options.heartbeat_interval;
+  if (batch->sweep) next_heartbeat_ = NextHeartbeat(tenure_);
   for (const Waiting& waiting : waiting_) {
     if (!large_turn_ && IsLarge(*waiting.job)) break;
     batch->jobs.push_back(waiting.job);
