@@ -6,6 +6,7 @@
 
 #include "mirror/filtering.h"
 #include "mirror/seeder.h"
+#include "runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -332,7 +333,7 @@ Task<> Shipper::WatchForStall() {
     return Now() - std::max(progress_at_, in_flight_.front().sent_at);
   };
   while (true) {
-    co_await Sleep(kStallCheckInterval);
+    co_await SleepUntil(NextTick(kStallCheckInterval));
     if (stalled_for() < 2 * kStallCheckInterval) continue;
     const bool peer_answers = co_await CheckSinkStays();
     if (stalled_for() < patience_) continue;

@@ -1,6 +1,7 @@
 #include "partition/directory.h"
 
 #include "cluster/placement.h"
+#include "runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -110,7 +111,7 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
 
 Task<> Directory::WatchHolders() {
   while (true) {
-    co_await Sleep(250ms);
+    co_await SleepUntil(NextTick(250ms));
     const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
     const bool too_long = edit_bytes > std::max(tenure_.options.directory_bytes,
                                                 snapshot_bytes_ / kSnapshotBytesPerEditByte);

@@ -20,10 +20,12 @@ Task<Chunk> ChunkToStore(RunPtr run) {
   co_return co_await Blocking([run] { return CompressedChunk(*run); });
 }
 
+// Heartbeats fall on ticks of the wall clock, so that the holders on every site share their syncs.
+// With a single tick, the burst would delay other logs' writes.
 Instant NextHeartbeat(const Tenure& tenure) {
-  static const int ticks = getenv("TICKS") ? atoi(getenv("TICKS")) : 1;
+  constexpr int kTicks = 4;
   const Duration interval = tenure.options.heartbeat_interval;
-  const Duration phase = interval * (Raw(tenure.ids.log()) % ticks) / ticks;
+  const Duration phase = interval * (Raw(tenure.ids.log()) % kTicks) / kTicks;
   return Now() + interval - (1ms * WallNow() + phase) % interval;
 }
 

@@ -1,5 +1,7 @@
 #include "partition/log_writer.h"
 
+#include "runtime/ticks.h"
+
 namespace harbor {
 namespace {
 
@@ -103,7 +105,7 @@ Task<> LogWriter::KeepSpare() {
       }
     }
     if (!spare_ && !waiting) continue;
-    co_await spare_changed_.WaitFor(kHolderCheckInterval);
+    co_await spare_changed_.Wait(NextTick(kHolderCheckInterval));
   }
 }
 
@@ -128,7 +130,7 @@ Task<> LogWriter::RecordNewSpare() {
 // Lets repair reach the entries of a quiet log.
 Task<> LogWriter::MoveWhenIdle() {
   while (true) {
-    co_await Sleep(kHolderCheckInterval);
+    co_await SleepUntil(NextTick(kHolderCheckInterval));
     if (!appending_.locked() && WantsToMove() && SpareReady()) MoveToSpare();
   }
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -66,7 +67,7 @@ Task<> Ledger::Watch() {
     while (!deferred_.empty() && deferred_.begin()->first <= Now()) {
       Reassess(CopyId(deferred_.begin()->second));
     }
-    co_await cluster_.changed().WaitFor(kTick);
+    co_await cluster_.changed().Wait(NextTick(kTick));
   }
 }
 

@@ -55,6 +55,30 @@ TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
   scenario.Finish();
 }
 
+TEST(Pacing, IdleLogsBeatOnceAnIntervalOnFourTicks) {
+  Plan plan = QuietSite({1, 2}, 3);
+  plan.logs = 8;
+  plan.options.partition.heartbeat_interval = 1s;
+  Scenario scenario(plan);
+  scenario.Write();
+  scenario.RunFor(5s);
+  std::map<LogId, size_t> appends;
+  size_t off_the_ticks = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (!AppendsEntries(message)) return Fate{};
+    ++appends[Unpack<AppendBlocks>(message.request).copy.log];
+    if (WallNow() % 250 > 10) ++off_the_ticks;
+    return Fate{};
+  };
+  scenario.RunFor(10s);
+  ASSERT_EQ(appends.size(), plan.logs);
+  for (const auto& [log, count] : appends) {
+    EXPECT_NEAR(count, 3 * 10, 3);
+  }
+  EXPECT_EQ(off_the_ticks, 0);
+  scenario.Finish();
+}
+
 TEST(Pacing, LoneClientIsNotHeldBack) {
   Plan plan = QuietSite({1, 2}, 3);
   plan.options.partition.commit_interval = 1s;
