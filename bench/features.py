@@ -82,23 +82,31 @@ def flood(flags: tuple[object, ...], rig: Rig, seconds: int) -> Figures:
 
 
 def mixed(size: int, rig: Rig, seconds: int) -> Figures:
-    """Payments on three logs, alone and then beside 32 MiB/s of large values on the first."""
+    """Payments on three logs: alone, and beside a stream and a flood of values on the first."""
     owners = [log["owner"] for log in rig.status("primary")["logs"]]
     places = {"same log": 0,
               "same node": owners.index(owners[0], 1),
               "other node": next(log for log, name in enumerate(owners) if name != owners[0])}
+    # A rate is that of all logs, of which each client takes one.
+    payment_rate = ("--rate", 5000 * len(owners))
+    blob_rates = {"alone": (),
+                  "32 MiB/s": ("--rate", 32 * MIB / size * len(owners)),
+                  "flood": ("--connections", 8, *ONE_AT_A_TIME)}
 
-    def load(log: int, rate: float, *flags: object) -> Json:
+    def load(log: int, *flags: object) -> Json:
         only_log = ("--clients", len(owners), "--client", log, "--start-at", time.time() + 1)
-        return rig.write(*only_log, "--seconds", seconds, "--rate", rate * len(owners), *flags)[0]
+        return rig.write(*only_log, "--seconds", seconds, *flags)[0]
 
-    for name in ("alone", "mixed"):
+    rig.link("--mbit", 0)
+    for name, rate in blob_rates.items():
         with ThreadPoolExecutor() as pool:
-            payments = {place: pool.submit(load, log, 5000) for place, log in places.items()}
-            if name == "mixed":
-                large = load(0, 32 * MIB / size, "--workload", "blobs", "--value-bytes", size,
+            payments = {place: pool.submit(load, log, *payment_rate)
+                        for place, log in places.items()}
+            if rate:
+                large = load(0, *rate, "--workload", "blobs", "--value-bytes", size,
                              "--hot-percent", 0)
-                yield from latency("large write", large)
+                yield f"{name}, large, MiB/s", large["acknowledged_per_second"] * size / MIB
+                yield from latency(f"{name}, large", large)
         for place, future in payments.items():
             yield from latency(f"{name}, {place}", future.result())
             yield f"{name}, {place}, lag p99 ms", future.result()["worst_lag_ms"]["p99"]

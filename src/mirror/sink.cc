@@ -17,7 +17,10 @@ constexpr Duration kLongestProbeWait = 1s;
 
 }  // namespace
 
-Sink::Sink(Partition& partition) : partition_(partition), scope_(partition.tenure.CloseOnError()) {
+Sink::Sink(Partition& partition)
+    : partition_(partition),
+      large_turn_(partition.tenure, partition.applier, work_),
+      scope_(partition.tenure.CloseOnError()) {
   scope_.Spawn(Run());
 }
 
@@ -148,20 +151,17 @@ Task<> Sink::Run() {
       co_await work_.Wait();
     }
     co_await partition_.applier.CatchUpTo(kMaxUnappliedBytes);
-    std::optional<Counted> large_turn;
-    if (waiting_.front().large_place) {
-      large_turn.emplace(co_await partition_.tenure.node->large_commits.Await());
-    }
-    co_await CommitGroup(large_turn.has_value());
-    if (large_turn) co_await partition_.applier.AbsorbLargeCommit();
+    if (waiting_.front().large_place) co_await large_turn_.Take();
+    co_await CommitGroup();
+    if (large_turn_.held()) co_await large_turn_.End();
   }
 }
 
-Task<> Sink::CommitGroup(bool may_be_large) {
+Task<> Sink::CommitGroup() {
   const auto turn = co_await partition_.turn.Lock();
   Group group{.end = partition_.log.end()};
   while (!waiting_.empty() && group.bytes < partition_.tenure.options.commit_bytes) {
-    if (waiting_.front().large_place && !may_be_large) break;
+    if (waiting_.front().large_place && !large_turn_.held()) break;
     Waiting next = std::move(waiting_.front());
     waiting_.pop_front();
     waiting_bytes_ -= next.batch.chunk.bytes.size() + sizeof(Waiting);

@@ -38,7 +38,7 @@ class Sink {
 
   Task<SinkState> Describe(Probe probe);
   Task<> Run();
-  Task<> CommitGroup(bool may_be_large);
+  Task<> CommitGroup();
   Task<> Admit(Batch batch, Group& group);
   bool StartsTerm(const Batch& batch, Position end) const;
   void CheckTakesEntries() const;
@@ -65,6 +65,7 @@ class Sink {
   uint64_t taken_ = 0;  // Batches.
   uint64_t answered_ = 0;
   Signal work_;
+  LargeTurn large_turn_;
   Signal answers_;
   Address heir_;
   Scope scope_;

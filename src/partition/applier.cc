@@ -117,8 +117,9 @@ Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position) {
   co_return engine_->TakeSnapshot();
 }
 
-Task<> Applier::CatchUpTo(uint64_t bytes) {
+Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
   while (log_.BytesAfter(applied()) > bytes) {
+    if (!engine_ && if_closed) if_closed();
     hurry_.Notify();
     co_await progressed_.Wait();
   }

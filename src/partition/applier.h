@@ -20,8 +20,10 @@ class Applier {
 
   // A snapshot that covers `position`. Throws kUnavailable if the engine fails first.
   Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position);
-  // Waits until at most `bytes` of this owner's commits are still to be applied.
-  Task<> CatchUpTo(uint64_t bytes);
+  // Waits until at most `bytes` of this owner's commits are still to be applied. Calls
+  // `if_closed` when that means waiting for the engine to open.
+  Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
+  bool HasRoomForLargeRun() const { return !engine_ || engine_->HasRoomForLargeRun(); }
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
   // a snapshot of all, or null if the engine is not open.
   Task<std::shared_ptr<const Snapshot>> AbsorbLargeCommit();

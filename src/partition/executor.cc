@@ -1,6 +1,7 @@
 #include "partition/executor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/placement.h"
 #include "partition/takeover.h"
@@ -87,6 +88,7 @@ Executor::Executor(Tenure& tenure, Directory& directory, Log& log, Applier& appl
       applier_(applier),
       proof_(proof),
       turn_(turn),
+      large_turn_(tenure, applier, work_),
       scope_(tenure.CloseOnError()) {
   scope_.Spawn(Run());
 }
@@ -118,6 +120,7 @@ void Executor::FailWaiting(const Error& error) {
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     waiting.done.Set(error);
   }
+  large_turn_.Drop();
 }
 
 WallMs Executor::Tick() {
@@ -131,18 +134,37 @@ Task<> Executor::WaitForWork() {
   // A job that came during the last commit is a sign of more, which can share the next one's syncs.
   // A lone client that awaits each reply is never held back.
   if (!waiting_.empty() && Now() < next_commit_) co_await SleepUntil(next_commit_);
-  while (waiting_.empty() && needed_time_ms_ <= log_.end().time_ms && Now() < next_heartbeat_) {
+  while (!HasJobToRun() && needed_time_ms_ <= log_.end().time_ms && Now() < next_heartbeat_) {
     co_await work_.Wait(next_heartbeat_);
   }
+}
+
+bool Executor::HasJobToRun() {
+  const auto is_large = [](const Waiting& waiting) { return IsLarge(*waiting.job); };
+  if (WhyNotWritable() || std::ranges::none_of(waiting_, is_large)) return !waiting_.empty();
+  // Nobody passes once the turn has come, so a large job is not starved.
+  if (!large_turn_.held()) LetSmallJobsPass();
+  large_turn_.Ask();
+  return large_turn_.held() || !is_large(waiting_.front());
+}
+
+void Executor::LetSmallJobsPass() {
+  std::set<const void*> held_senders;
+  std::deque<Waiting> held;
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    const void* sender = waiting.job->sender();
+    if (IsLarge(*waiting.job)) held_senders.insert(sender);
+    (held_senders.contains(sender) ? held : waiting_).push_back(std::move(waiting));
+  }
+  std::ranges::move(held, std::back_inserter(waiting_));
 }
 
 Task<> Executor::Run() {
   while (true) {
     co_await WaitForWork();
     // The workspace remembers what is not applied yet, so this bounds it.
-    if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.TailBytes() / 2);
-    if (!WhyNotWritable() && !waiting_.empty() && IsLarge(*waiting_.front().job)) {
-      large_turn_.emplace(co_await tenure_.node->large_commits.Await());
+    if (!WhyNotWritable()) {
+      co_await applier_.CatchUpTo(tenure_.TailBytes() / 2, [this] { large_turn_.Drop(); });
     }
     Mutex::Guard turn = co_await turn_.Lock();
     std::optional<Error> refusal = WhyNotWritable();
@@ -166,23 +188,22 @@ Task<> Executor::Run() {
     }
     batch_ended_.Notify();
     turn.reset();
-    if (large_turn_) co_await EndLargeTurn();
+    if (std::exchange(large_batch_, false)) co_await EndLargeTurn();
   }
 }
 
 Task<> Executor::EndLargeTurn() {
-  const auto snapshot = co_await applier_.AbsorbLargeCommit();
+  const auto snapshot = co_await large_turn_.End();
   if (snapshot && workspace_ && workspace_end_ == log_.last()) {
     // An empty batch makes the workspace let go of the entries too.
     workspace_->Begin(snapshot, clock_ms_);
     workspace_->Finish(/*heartbeat=*/false);
     seen_applied_ = workspace_end_;
   }
-  large_turn_.reset();
 }
 
 Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
-  batch->blind = !batch->sweep && !large_turn_ && workspace_->SetsAreBlind() &&
+  batch->blind = !batch->sweep && !large_batch_ && workspace_->SetsAreBlind() &&
                  std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
   if (batch->blind) {
     batch->Execute();
@@ -211,8 +232,9 @@ Task<> Executor::RunBatch() {
   batch->sweep = Now() >= next_heartbeat_;
   batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
   if (batch->sweep) next_heartbeat_ = NextHeartbeat(tenure_);
+  large_batch_ = large_turn_.held() && !waiting_.empty() && IsLarge(*waiting_.front().job);
   for (const Waiting& waiting : waiting_) {
-    if (!large_turn_ && IsLarge(*waiting.job)) break;
+    if (!large_batch_ && IsLarge(*waiting.job)) break;
     batch->jobs.push_back(waiting.job);
   }
   in_batch_ = true;
@@ -228,8 +250,9 @@ Task<> Executor::RunBatch() {
   Result<> certain = Done{};
   if (batch->run) {
     // A short command can write much too, such as EXPIRE of a large value.
-    if (!large_turn_ && batch->run->entries.size() > kFullCommitBytes) {
-      large_turn_.emplace(co_await tenure_.node->large_commits.Await());
+    if (batch->run->entries.size() > kFullCommitBytes) {
+      co_await large_turn_.Take();
+      large_batch_ = true;
     }
     std::vector<Chunk> chunks;
     chunks.push_back(co_await ChunkToStore(batch->run));

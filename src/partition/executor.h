@@ -1,14 +1,15 @@
 #pragma once
 
-#include "partition/applier.h"
+#include "partition/large_turn.h"
 #include "partition/ownership_proof.h"
 #include "state/job.h"
 #include "state/workspace.h"
 
 namespace harbor {
 
-// Runs clients' jobs. Those that write run in order, a batch at a time, and each batch is one
-// commit. Those that only read run beside them, on snapshots.
+// Runs clients' jobs. Those that write run a batch at a time, and each batch is one commit. They
+// keep their order, except that small ones pass other senders' large ones that have to wait. Those
+// that only read run beside them, on snapshots.
 class Executor {
  public:
   // `turn` is held by whoever is adding to the log or changing who may.
@@ -34,6 +35,8 @@ class Executor {
   std::optional<Error> WhyNotWritable() const;
   Task<> Run();
   Task<> WaitForWork();
+  bool HasJobToRun();
+  void LetSmallJobsPass();
   Task<> RunBatch();
   Task<> EndLargeTurn();
   Task<> Execute(std::shared_ptr<Batch> batch);
@@ -52,9 +55,9 @@ class Executor {
   Position workspace_end_ = 0;
   Position seen_applied_ = 0;  // By the last batch.
   std::deque<Waiting> waiting_;
-  std::optional<Counted> large_turn_;
-  WallMs clock_ms_ = 0;    // No later entry is older.
-  bool in_batch_ = false;  // The clock stands still until the batch is committed.
+  bool large_batch_ = false;  // The present batch has used `large_turn_`.
+  WallMs clock_ms_ = 0;       // No later entry is older.
+  bool in_batch_ = false;     // The clock stands still until the batch is committed.
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
   Instant next_commit_{};
@@ -62,6 +65,7 @@ class Executor {
   std::optional<uint64_t> deposed_era_;
   bool stopped_ = false;
   Signal work_;
+  LargeTurn large_turn_;
   Signal batch_ended_;
   size_t reads_ = 0;
   Mutex read_line_;

@@ -10,10 +10,7 @@ class NodeShare {
  public:
   size_t logs = 1;
   FlushPace quiet_flushes;
-
-  // A commit above kFullCommitBytes holds several copies of its entries. Its turn lasts until they
-  // are applied, so a slow engine holds back the writers.
-  Turns large_commits{2};
+  Turns large_commits{2};  // See LargeTurn.
 
   // A place for a large batch from a peer to wait for its turn, unless all are taken.
   std::optional<Counted> TakePlaceForLargeBatch() {

@@ -43,6 +43,7 @@ class BatchJob final : public Job, private Reply::Bound {
   void Run(Transaction& transaction) override;
   bool blind() const override { return plan_.batch->blind(); }
   size_t input_bytes() const override { return plan_.batch->bytes(); }
+  const void* sender() const override { return halt_.get(); }
   void Foresee(std::vector<ReadHint>& hints) const override;
 
   // These may be used once its future has succeeded.

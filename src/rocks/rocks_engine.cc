@@ -87,6 +87,10 @@ class RocksEngine final : public Engine {
     }
   }
 
+  bool HasRoomForLargeRun() const override {
+    return node_->frozen_bytes < NodeRoom() && !IsFull(/*after_bytes=*/kMaxValueBytes + kMiB);
+  }
+
   Task<> Load(Rows rows, Applied at) override {
     co_await AwaitTurn();
     size_t bytes = 0;
@@ -151,8 +155,8 @@ class RocksEngine final : public Engine {
   size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
 
   // An engine that cannot write has no frozen buffer, and holds all that it replays.
-  bool IsFull() const {
-    return !frozen_.empty() && frozen_bytes_ + active_->bytes() >= MemoryShare();
+  bool IsFull(size_t after_bytes = 0) const {
+    return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
   }
 
   Task<> AwaitTurn() {
@@ -163,9 +167,13 @@ class RocksEngine final : public Engine {
     }
   }
 
-  // A large write can exceed a log's whole share, so it waits for the flushes of the node.
+  // A large write can exceed a log's whole share, so it waits while the node's frozen buffers hold
+  // this much.
+  size_t NodeRoom() const { return node_->all_buffers_bytes / 4 + BufferLimit(); }
+
+  // A commit has found room beforehand, but another log may have frozen a buffer since.
   Task<> AwaitNodeRoom() {
-    while (node_->frozen_bytes >= node_->all_buffers_bytes / 4 + BufferLimit()) {
+    while (node_->frozen_bytes >= NodeRoom() + BufferLimit()) {
       co_await node_->thawed.Wait();
       bridge_->Check();
     }

@@ -344,7 +344,9 @@ TEST_F(RocksTest, ALargeWriteWaitsWhileOtherLogsFlushesFillTheNode) {
   const auto engine = Open();
   stalled_store.mishap = FakeFileStore::Mishap::kWait;
   const auto large = Set("a", kFullCommitBytes);
+  EXPECT_TRUE(engine->HasRoomForLargeRun());
   loop_.Run(stalled->Apply({large}));
+  EXPECT_FALSE(engine->HasRoomForLargeRun());
 
   Scope scope;
   scope.Spawn(engine->Apply({large}));
@@ -354,6 +356,7 @@ TEST_F(RocksTest, ALargeWriteWaitsWhileOtherLogsFlushesFillTheNode) {
   stalled_store.mishap = FakeFileStore::Mishap::kFailAfter;
   stalled_store.released.Notify();
   RunUntil([&] { return engine->applied().position == 1; });
+  RunUntil([&] { return engine->HasRoomForLargeRun(); });
 }
 
 TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {

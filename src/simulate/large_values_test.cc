@@ -72,6 +72,65 @@ TEST(LargeValues, AStalledDiskHoldsAtMostFourOfANodesCommits) {
   scenario.Finish();
 }
 
+// Claims a size, and only notes that it ran.
+class NamedJob final : public Job {
+ public:
+  NamedJob(std::string name, const void* sender, size_t bytes, std::vector<std::string>& ran)
+      : name_(std::move(name)), sender_(sender), bytes_(bytes), ran_(ran) {}
+
+  void Run(Transaction&) override { ran_.push_back(name_); }
+  size_t input_bytes() const override { return bytes_; }
+  const void* sender() const override { return sender_; }
+
+ private:
+  const std::string name_;
+  const void* const sender_;
+  const size_t bytes_;
+  std::vector<std::string>& ran_;
+};
+
+Task<Position> Submit(std::shared_ptr<ServedLog> log, std::shared_ptr<Job> job) {
+  co_return co_await log->Submit(std::move(job)).Get();
+}
+
+TEST(LargeValues, ASmallJobPassesOnlyOtherSendersLargeOnes) {
+  Scenario scenario(CrowdedNodes());
+  Site& site = scenario.primary();
+  scenario.Await("owners", [&] {
+    return std::ranges::all_of(scenario.logs(), [&](LogId log) { return site.Owner(log); });
+  });
+  scenario.RunFor(3s);
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.delay = AppendsEntries(message) && IsLargeRequest(message) ? kStall : 0s};
+  };
+  Scope scope;
+  std::vector<Future<Position>> jobs;
+  for (uint32_t log = 1; log <= 4; ++log) {
+    jobs.push_back(Start(scope, scenario.clients().Send(site, LogId{log}, Request::kBlindWrite)));
+  }
+  scenario.RunFor(3s);
+
+  // Those logs now have all of the node's turns.
+  Node& owner = *site.Owner(LogId{0});
+  std::vector<std::string> ran;
+  const auto submit = [&](std::string name, const void* sender, size_t bytes) {
+    auto job = std::make_shared<NamedJob>(std::move(name), sender, bytes, ran);
+    jobs.push_back(Start(scope, owner.machine.Call(Submit(owner.Find(LogId{0}), std::move(job)))));
+    scenario.RunFor(100ms);
+  };
+  const std::array<char, 3> senders{};
+  submit("large 0", &senders[0], kMaxValueBytes);
+  submit("small 0", &senders[0], 1);
+  submit("large 1", &senders[1], kMaxValueBytes);
+  submit("small 2", &senders[2], 1);
+  EXPECT_EQ(ran, std::vector<std::string>{"small 2"});
+
+  scenario.intercept = nullptr;
+  AwaitAll(scenario, jobs, Scenario::kPatience);
+  EXPECT_EQ(ran, (std::vector<std::string>{"small 2", "large 0", "small 0", "large 1"}));
+  scenario.Finish();
+}
+
 TEST(LargeValues, AStalledLinkHoldsAtMostSixOfANodesBatchesAndNoWrite) {
   Scenario scenario(CrowdedNodes());
   size_t batches = 0;

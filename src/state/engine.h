@@ -83,6 +83,9 @@ class Engine {
   // Applies committed runs that follow on from applied(). One call at a time; waits when memory is
   // full. Cancelling it, or Load, leaves the engine unusable.
   virtual Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) = 0;
+  // Whether a run with one value of the largest size, and small ones after it, are likely to be
+  // applied without waiting. It becomes true as flushes end.
+  virtual bool HasRoomForLargeRun() const { return true; }
   // Stores a seed's rows, and says that the state stands at `at`. Takes turns with Apply.
   virtual Task<> Load(Rows rows, Applied at) = 0;
 

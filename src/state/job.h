@@ -19,6 +19,9 @@ class Job {
   // The size of its arguments, which is about the most that it usually writes.
   virtual size_t input_bytes() const { return 0; }
 
+  // Tells one client's jobs from another's. Only those of one client must run in order.
+  virtual const void* sender() const { return nullptr; }
+
   // Adds the keys that Run is likely to use. Called just before it, on the same thread.
   virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}
 };

@@ -1,0 +1,44 @@
+#include "partition/large_turn.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kRoomCheckInterval = 5ms;
+
+}  // namespace
+
+void LargeTurn::Ask() {
+  if (!held() && in_line_.size() == 0) in_line_.Spawn(StandInLine());
+}
+
+Task<> LargeTurn::StandInLine() {
+  Counted turn = co_await tenure_.node->large_commits.Await();
+  // Waiting for room after the commit would hold up the log's small writes too. But those may take
+  // all room that appears, so the wait ends once the earlier ones are flushed.
+  const Position earlier = applier_.applied();
+  while (!applier_.HasRoomForLargeRun() && applier_.flushed() <= earlier) {
+    co_await Sleep(kRoomCheckInterval);
+  }
+  turn_.emplace(std::move(turn));
+  granted_.Notify();
+}
+
+Task<> LargeTurn::Take() {
+  Ask();
+  while (!held()) {
+    co_await granted_.Wait();
+  }
+}
+
+Task<std::shared_ptr<const Snapshot>> LargeTurn::End() {
+  auto snapshot = co_await applier_.AbsorbLargeCommit();
+  Drop();
+  co_return snapshot;
+}
+
+void LargeTurn::Drop() {
+  in_line_.Cancel();
+  turn_.reset();
+}
+
+}  // namespace harbor
