@@ -43,9 +43,13 @@ class Cluster {
   template <class Request>
   Task<typename Request::Reply> Call(NodeId node, const Request& request,
                                      CallOptions options = {}) {
+    return CallPacked<Request>(node, Pack(request), options);
+  }
+  template <class Request>
+  Task<typename Request::Reply> CallPacked(NodeId node, Bytes request, CallOptions options) {
     const Member* member = view_.Find(node);
     if (member == nullptr) return NoSuchNode<typename Request::Reply>(node);
-    return network_.Call(member->address, request, options);
+    return network_.CallPacked<Request>(member->address, std::move(request), options);
   }
 
   std::string NameOf(NodeId node) const;

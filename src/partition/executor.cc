@@ -17,8 +17,7 @@ constexpr size_t kFewReplies = 16;
 
 // Compressing costs about what it saves in sending and writing, and a backlog takes less disk.
 Task<Chunk> ChunkToStore(RunPtr run) {
-  if (run->entries.size() <= kInlineBytes) co_return CompressedChunk(*run);
-  co_return co_await Blocking([run] { return CompressedChunk(*run); });
+  return BlockingIf(run->entries.size() > kInlineBytes, [run] { return CompressedChunk(*run); });
 }
 
 // Heartbeats fall on ticks of the wall clock, so that the holders on every site share their syncs.

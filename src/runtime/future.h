@@ -75,6 +75,13 @@ Task<ValueOf<T>> Blocking(Work work) {
   return future.Get();
 }
 
+// For work that is usually too short to be worth another thread.
+template <class Work>
+Task<std::invoke_result_t<Work&>> BlockingIf(bool is_long, Work work) {
+  if (!is_long) co_return work();
+  co_return co_await Blocking(std::move(work));
+}
+
 // Runs tasks side by side and hands over their outcomes as they finish. Cancels the rest when
 // destroyed.
 template <class T = void>

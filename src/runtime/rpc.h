@@ -64,7 +64,12 @@ class Network {
   template <class Request>
   Task<typename Request::Reply> Call(const Address& to, const Request& request,
                                      CallOptions options = {}) {
-    return UnpackReply<typename Request::Reply>(Send(to, Request::kMethod, Pack(request), options));
+    return CallPacked<Request>(to, Pack(request), options);
+  }
+  template <class Request>
+  Task<typename Request::Reply> CallPacked(const Address& to, Bytes request, CallOptions options) {
+    return UnpackReply<typename Request::Reply>(
+        Send(to, Request::kMethod, std::move(request), options));
   }
 
  private:

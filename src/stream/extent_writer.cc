@@ -59,6 +59,16 @@ std::vector<NodeId> NodesAt(const Extent& extent, const std::set<size_t>& places
   return nodes;
 }
 
+std::vector<Bytes> PackAppends(const std::vector<Holder>& holders, uint64_t offset,
+                               Priority priority, std::vector<Bytes> blocks) {
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    const Holder& holder = holders[i];
+    blocks[i] =
+        Pack(AppendBlocks{holder.copy, holder.incarnation, offset, priority, std::move(blocks[i])});
+  }
+  return blocks;
+}
+
 [[noreturn]] void Leave(Cluster& cluster, const Holder& holder, std::string_view why) {
   // A node that has restarted since is not to blame.
   if (StillHolds(cluster, holder)) cluster.Suspect(holder.node);
@@ -80,19 +90,24 @@ DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
                        std::vector<Bytes> blocks, Priority priority, Duration slow_holder,
                        WouldMove would_move) {
-  const Instant start = Now();
   const size_t width = extent.holders.size();
   const size_t block_bytes = blocks.at(0).size();
+  const bool large =
+      priority == Priority::kCommit && block_bytes * extent.code.k > kFullCommitBytes;
+  std::vector<Bytes> requests = co_await BlockingIf(
+      large, [holders = extent.holders, offset, priority, blocks = std::move(blocks)]() mutable {
+        return PackAppends(holders, offset, priority, std::move(blocks));
+      });
+
+  const Instant start = Now();
   // Other logs' commits would queue behind a huge block, and take its holder to be slow.
   const Priority on_wire = block_bytes > kFullCommitBytes ? Priority::kFlush : priority;
   const CallOptions options{on_wire, AppendTimeout(priority, block_bytes)};
   Gather<Empty> appends;
   std::set<size_t> waiting;
   for (size_t i = 0; i < width; ++i) {
-    const Holder& holder = extent.holders[i];
-    const AppendBlocks request{holder.copy, holder.incarnation, offset, priority,
-                               std::move(blocks[i])};
-    appends.Add(i, cluster.Call(holder.node, request, options));
+    appends.Add(i, cluster.CallPacked<AppendBlocks>(extent.holders[i].node, std::move(requests[i]),
+                                                    options));
     waiting.insert(i);
   }
 
@@ -144,10 +159,15 @@ std::vector<NodeId> ExtentWriter::nodes() const {
   return nodes;
 }
 
-Task<bool> ExtentWriter::Append(BytesView payload, WouldMove would_move) {
+Task<bool> ExtentWriter::Append(Bytes payload, WouldMove would_move) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
-  std::vector<Bytes> blocks = EncodeStripe(extent.code, {extent.id, extent.length}, payload);
+  const size_t payload_bytes = payload.size();
+  // Copying a large value for each holder would stop the node's other logs for tens of ms.
+  std::vector<Bytes> blocks = co_await BlockingIf(
+      payload_bytes > kFullCommitBytes,
+      [code = extent.code, stripe = StripeId{extent.id, extent.length},
+       payload = std::move(payload)] { return EncodeStripe(code, stripe, payload); });
   const size_t block_bytes = blocks[0].size();
   try {
     co_await AppendToHolders(cluster_, extent, extent.length, std::move(blocks), Priority::kCommit,
@@ -159,7 +179,7 @@ Task<bool> ExtentWriter::Append(BytesView payload, WouldMove would_move) {
     co_return false;
   }
   extent.length += block_bytes;
-  extent.payload_bytes += payload.size();
+  extent.payload_bytes += payload_bytes;
   ++extent.stripes;
   co_return true;
 }

@@ -36,7 +36,7 @@ class ExtentWriter {
   std::vector<NodeId> nodes() const;
 
   // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
-  Task<bool> Append(BytesView payload, WouldMove would_move = {});
+  Task<bool> Append(Bytes payload, WouldMove would_move = {});
   bool failed() const { return failed_; }
   // Whether it is worth writing on: no holder is down, restarted, leaving, or needlessly full or
   // slow.
