@@ -31,6 +31,24 @@ def test_many_clients_read_the_largest_values_from_tables_at_once(start_pair):
         assert set(pool.map(read_and_close, connections)) == {True}
 
 
+def test_a_small_write_never_passes_its_own_connections_large_one(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2)
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    # Large enough to wait for a turn, and small enough to leave room in the pipeline.
+    large = os.urandom(1024) * (5 << 10)
+
+    def overwrite(key):
+        with Connection(owner["client"], timeout=120) as connection:
+            for turn in range(4):
+                small = b"%d" % turn
+                connection.send(("SET", key, large), ("SET", key, small))
+                assert [connection.read(), connection.read()] == ["OK", "OK"]
+                assert connection.call("GET", key) == small
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(overwrite, "abcdefgh"))
+
+
 def peak_mib(process):
     if "jemalloc" not in Path(f"/proc/{process['pid']}/maps").read_text():
         pytest.skip("a sanitizer's own memory would count")
