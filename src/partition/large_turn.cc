@@ -12,14 +12,13 @@ void LargeTurn::Ask() {
 }
 
 Task<> LargeTurn::StandInLine() {
-  Counted turn = co_await tenure_.node->large_commits.Await();
   // Waiting for room after the commit would hold up the log's small writes too. But those may take
   // all room that appears, so the wait ends once the earlier ones are flushed.
   const Position earlier = applier_.applied();
   while (!applier_.HasRoomForLargeRun() && applier_.flushed() <= earlier) {
     co_await Sleep(kRoomCheckInterval);
   }
-  turn_.emplace(std::move(turn));
+  turn_.emplace(co_await tenure_.node->large_commits.Await());
   granted_.Notify();
 }
 
