@@ -52,8 +52,8 @@ class Store final : public BlockStore {
   }
 
   Usage usage() const override {
-    return {space_.used(),      space_.free(),          space_.full(),    space_.spent(),
-            space_.exhausted(), bytes_read_for_repair_, scheduler_.busy()};
+    return {space_.used(), space_.free(), space_.fullness(), bytes_read_for_repair_,
+            scheduler_.busy()};
   }
 
   std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }

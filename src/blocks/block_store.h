@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fullness.h"
 #include "blocks/messages.h"
 #include "runtime/disk.h"
 #include "runtime/rpc.h"
@@ -23,9 +24,7 @@ class BlockStore {
   struct Usage {
     uint64_t disk_bytes = 0;
     uint64_t free_bytes = 0;
-    bool full = false;       // Only the reserve is left.
-    bool spent = false;      // Too little of it is left for compaction.
-    bool exhausted = false;  // Or even for deletes.
+    Fullness fullness = Fullness::kRoomy;
     uint64_t bytes_read_for_repair = 0;
     bool busy = false;  // Log commits and reads have lately been more than a trickle.
   };

@@ -322,9 +322,9 @@ TEST(DiskSpace, CompactionsThatTakeAllTheyMayLeaveRoomForDeletesAndThenForAFlush
   while (space.Admits(Priority::kCompaction, kKiB)) {
     space.Take(kKiB);
   }
-  EXPECT_TRUE(space.spent());
+  EXPECT_EQ(space.fullness(), Fullness::kSpent);
   uint64_t deletes = 0;
-  for (; !space.exhausted(); deletes += kKiB) {
+  for (; space.fullness() < Fullness::kExhausted; deletes += kKiB) {
     space.Take(kKiB);
   }
   EXPECT_EQ(deletes, 4 * kMiB);
@@ -351,20 +351,19 @@ TEST(BlockStore, TheReserveIsNotForRepairAndItsLastPartOnlyForCommits) {
   rig.options.disk_limit = 2 * kMiB;
   rig.Start();
   *rig.Append(Id(1), 0, Bytes(900 * kKiB, 'a'), Priority::kRepair);
-  EXPECT_FALSE(rig.store->usage().full);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kRoomy);
   const Bytes more(400 * kKiB, 'b');
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kRepair).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kCompaction).ok());
-  EXPECT_TRUE(rig.store->usage().full);
-  EXPECT_FALSE(rig.store->usage().spent);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kFull);
   const Bytes nearly_all(rig.store->usage().free_bytes - 50 * kKiB, 'c');
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kFlush).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kCompaction).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all).ok());
-  EXPECT_TRUE(rig.store->usage().spent);
+  EXPECT_GE(rig.store->usage().fullness, Fullness::kSpent);
   EXPECT_TRUE(rig.Append(Id(4), 0, more).Is(Fault::kNoSpace));
   *rig.Ask(DeleteCopies{kEpoch, {Id(1), Id(2)}});
-  EXPECT_FALSE(rig.store->usage().full);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kRoomy);
   EXPECT_TRUE(rig.Append(Id(4), 0, more).ok());
 }
 
@@ -374,12 +373,12 @@ TEST(BlockStore, AFullDeviceCanBeRestartedReadAndEmptied) {
   *rig.Append(Id(2), 0, "kept");
   rig.node.drive().capacity = rig.node.drive().UsedBytes();
   EXPECT_TRUE(rig.Append(Id(2), 4, "lost").Is(Fault::kNoSpace));
-  EXPECT_TRUE(rig.store->usage().full);
+  EXPECT_GE(rig.store->usage().fullness, Fullness::kFull);
   rig.Start();
   EXPECT_TRUE(rig.Read(Id(2))->starts_with("kept"));
   *rig.Ask(DeleteCopies{kEpoch, {Id(1)}});
   rig.world.RunFor(2s);
-  EXPECT_FALSE(rig.store->usage().full);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kRoomy);
   EXPECT_TRUE(rig.Append(Id(3), 0, "again").ok());
   EXPECT_TRUE(rig.Ask(FenceLog{kEpoch, Id(2)}).ok());
 }

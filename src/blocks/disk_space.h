@@ -28,9 +28,11 @@ class DiskSpace {
   //    4  spent      a compaction's next extent, and at 3 the one under way
   //    2  exhausted  deletes, which a compaction must never shut out
   //    1             flushes, which free the log that deletes wrote
-  bool full() const { return free() <= reserve(); }
-  bool spent() const { return free() <= Sixteenths(4); }
-  bool exhausted() const { return free() <= Sixteenths(2); }
+  Fullness fullness() const {
+    if (free() <= Sixteenths(2)) return Fullness::kExhausted;
+    if (free() <= Sixteenths(4)) return Fullness::kSpent;
+    return free() <= reserve() ? Fullness::kFull : Fullness::kRoomy;
+  }
 
   // The last of the reserve is for commits alone, since a takeover needs those. They are left to
   // find out from the device itself whether they fit there.

@@ -42,8 +42,9 @@ Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> a
                   bool avoid_slow) {
   if (!cluster.Healthy(node)) return Fitness::kSuspect;
   const Member& member = *cluster.view().Find(node);
-  if (member.exhausted) return Fitness::kExhausted;
-  if (member.full) return member.spent ? Fitness::kSpent : Fitness::kFull;
+  if (member.fullness == Fullness::kExhausted) return Fitness::kExhausted;
+  if (member.fullness == Fullness::kSpent) return Fitness::kSpent;
+  if (member.fullness == Fullness::kFull) return Fitness::kFull;
   if (member.slow && avoid_slow) return Fitness::kSlow;
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
 }
@@ -141,15 +142,16 @@ const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
   return patterns[number];
 }
 
-bool CanPlaceWithout(const Cluster& cluster, bool Member::* lacks_space) {
+bool CanPlaceBelow(const Cluster& cluster, Fullness limit) {
   const Code code = cluster.settings().code;
   std::map<std::string_view, size_t> in_domain;
   size_t usable = 0;
   bool any_lacks_space = false;
   for (const auto& [id, member] : cluster.view().members) {
     if (!member.TakesWork()) continue;
-    any_lacks_space |= member.*lacks_space;
-    if (!(member.*lacks_space) && ++in_domain[member.domain] <= code.m) ++usable;
+    const bool lacks_space = member.fullness >= limit;
+    any_lacks_space |= lacks_space;
+    if (!lacks_space && ++in_domain[member.domain] <= code.m) ++usable;
     if (usable == code.width()) return true;
   }
   // A shortage of nodes alone is not one of space.
@@ -213,12 +215,12 @@ bool MayAvoidAnotherSlowNode(const View& view) {
   return CountSlowNodes(view) < MostSlowNodes(view);
 }
 
-bool HasRoom(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::full); }
+bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
 
-bool HasReserve(const Cluster& cluster) { return CanPlaceWithout(cluster, &Member::spent); }
+bool HasReserve(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kSpent); }
 
 bool HasRoomForDeletes(const Cluster& cluster) {
-  return CanPlaceWithout(cluster, &Member::exhausted);
+  return CanPlaceBelow(cluster, Fullness::kExhausted);
 }
 
 }  // namespace harbor

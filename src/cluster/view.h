@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/fullness.h"
 #include "cluster/meta_store.h"
 #include "erasure/stripe.h"
 #include "runtime/rpc.h"
@@ -70,18 +71,17 @@ struct Member {
   bool up = false;
   WallMs since_ms = 0;    // When `up` last changed.
   bool stopping = false;  // Handing its logs over before it exits.
-  bool full = false;      // Only its disk's reserve is left.
+  Fullness fullness = Fullness::kRoomy;
   Duty duty = Duty::kServing;
-  bool spent = false;      // Too little of the reserve is left for compaction.
-  bool exhausted = false;  // Or even for deletes.
-  bool slow = false;       // Its disk keeps commits waiting much longer than others' do.
+  bool slow = false;  // Its disk keeps commits waiting much longer than others' do.
 
   NodeId id() const;
+  bool Full() const { return fullness >= Fullness::kFull; }
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
   MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                 since_ms, stopping, full, duty, spent, slow, exhausted);
+                 since_ms, stopping, fullness, duty, slow);
 };
 
 struct Owner {

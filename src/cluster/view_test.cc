@@ -23,9 +23,19 @@ TEST(EtcdRecords, GoldenBytes) {
   const Settings settings{3, ClusterId{4}, "p", {10, 4}, 400, 5, Role::kPrimary, 6, {peer}, 8};
   EXPECT_EQ(Hex(PackMeta(settings)),
             "019b0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30800");
-  const Member member{
-      "n", "r", "a", "l", "c", "h", Incarnation{9}, true, 5, false, true, Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "019fa16ea172a161a16ca163a16809c305c2c302c2c2c2");
+  const Member member{"n",
+                      "r",
+                      "a",
+                      "l",
+                      "c",
+                      "h",
+                      Incarnation{9},
+                      true,
+                      5,
+                      false,
+                      Fullness::kSpent,
+                      Duty::kDraining};
+  EXPECT_EQ(Hex(PackMeta(member)), "019da16ea172a161a16ca163a16809c305c20202c2");
   EXPECT_EQ(Hex(PackMeta(Owner{NodeId{300}, Epoch{2}})), "0192cd012c02");
   EXPECT_EQ(Hex(PackMeta(WallMs{300})), "01cd012c");
 }

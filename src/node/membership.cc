@@ -3,15 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace harbor {
-namespace {
-
-void NoteSpace(Member& record, const BlockStore::Usage& usage) {
-  record.full = usage.full;
-  record.spent = usage.spent;
-  record.exhausted = usage.exhausted;
-}
-
-}  // namespace
 
 Task<> Membership::Load() {
   identity_ = co_await LoadIdentity(disk_);
@@ -105,7 +96,7 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
   Member record = self_;
   record.up = true;
   record.since_ms = WallNow();
-  NoteSpace(record, store_.usage());
+  record.fullness = store_.usage().fullness;
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
@@ -139,7 +130,7 @@ Task<> Membership::KeepRecord(const DiskWatch& watch) {
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
     const Bytes before = PackMeta(record);
-    NoteSpace(record, store_.usage());
+    record.fullness = store_.usage().fullness;
     record.slow = watch.slow();
     if (PackMeta(record) == before || record.incarnation != self_.incarnation) continue;
     const auto published =

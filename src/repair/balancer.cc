@@ -169,7 +169,7 @@ Task<Balancer::ByNode> Balancer::SetGoals(const Shares& shares) {
   }
   std::erase_if(goals, [this](const auto& goal) {
     const Member* member = cluster_.view().Find(goal.first);
-    return member == nullptr || !member->TakesWork() || member->full || member->slow;
+    return member == nullptr || !member->TakesWork() || member->Full() || member->slow;
   });
   co_return goals;
 }

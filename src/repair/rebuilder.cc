@@ -75,7 +75,7 @@ Task<> Rebuilder::Dispatch() {
 // Rebuilding in place keeps groups whole and disks level, but one node does all the writing.
 bool Rebuilder::MayRefill(NodeId node) const {
   const Member* member = cluster_.view().Find(node);
-  return cluster_.Healthy(node) && member->TakesWork() && !member->full && !member->slow &&
+  return cluster_.Healthy(node) && member->TakesWork() && !member->Full() && !member->slow &&
          ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
 }
 
@@ -108,7 +108,7 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
       const NodeId chosen = job.move_to ? *job.move_to : refill ? present : ChooseTarget(others);
       const Member& target = *cluster_.view().Find(chosen);
       if (!target.TakesWork()) continue;
-      if (target.full) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
+      if (target.Full()) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(
           {index, {target.id(), *plan.drafts.back(), target.incarnation}});

@@ -65,10 +65,10 @@ std::string Deployment::Describe() {
     const View view = site.view();
     for (Node& node : site.nodes()) {
       const Member* member = view.Find(node.id());
-      if (node.core == nullptr || member == nullptr || !member->TakesWork() || member->full) {
+      if (node.core == nullptr || member == nullptr || !member->TakesWork() || member->Full()) {
         fmt::format_to(out, "  {}: gone={} running={} takes_work={} full={}\n", node.name(),
                        node.gone, node.core != nullptr, member && member->TakesWork(),
-                       member && member->full);
+                       member && member->Full());
       }
       if (node.core == nullptr) continue;
       const auto entered = node.machine.Enter();

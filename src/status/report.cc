@@ -57,7 +57,7 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
                   .domain = member.domain,
                   .state = StateOf(survey, id, member),
                   .duty = member.duty,
-                  .full = member.full,
+                  .full = member.Full(),
                   .slow = member.slow && member.up};
   if (!member.up) node.down_for_ms = std::max<int64_t>(0, survey.time_ms - member.since_ms);
   if (survey.failures.contains(id)) node.problem = survey.failures.at(id).what();

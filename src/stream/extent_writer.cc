@@ -191,7 +191,7 @@ bool ExtentWriter::Sound() const {
     // A directory is dear to move, and no write waits for it.
     if (extent().id.kind == StreamKind::kLog && IsAvoidedAsSlow(cluster_, holder.node))
       return false;
-    return member.TakesWork() && !(member.full && HasRoom(cluster_));
+    return member.TakesWork() && !(member.Full() && HasRoom(cluster_));
   };
   return !failed_ && std::ranges::all_of(extent().holders, fit);
 }

@@ -71,7 +71,7 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   const Member* self = figures.view.Find(NodeIdOf(status.name));
   node.Gauge("harbor_disk_used_bytes", status.disk_bytes, "Disk space taken by blocks.");
   node.Gauge("harbor_disk_free_bytes", status.free_bytes, "Disk space left for blocks.");
-  node.Gauge("harbor_disk_full", self != nullptr && self->full,
+  node.Gauge("harbor_disk_full", self != nullptr && self->Full(),
              "Whether only the reserve is left.");
   node.Gauge("harbor_disk_slow", self != nullptr && self->slow,
              "Whether new data avoids this disk, since it kept commits waiting.");
