@@ -25,7 +25,7 @@ class Admin {
   Network& network() { return *network_; }
   MetaStore& meta() { return *meta_; }
 
-  // Empty before the first Refresh. CallOwner, CallLogs and CallNodes refresh it as they need.
+  // Empty before the first Refresh. CallOwner and CallLogs refresh it as they need.
   const View& view() const { return site_.view(); }
   Task<> Refresh() { return site_.Refresh(); }
   Site& site() { return site_; }
@@ -54,27 +54,6 @@ class Admin {
       return CallOwner(request, options, patience);
     };
     co_return co_await ForEach<typename Request::Reply>(label, view().settings.logs, call);
-  }
-
-  // Calls every member that is not evicted, once. Yields the outcomes by node name.
-  template <class Request>
-  Task<std::map<std::string, Result<typename Request::Reply>>> CallNodes(std::string label,
-                                                                         Request request,
-                                                                         CallOptions options = {}) {
-    co_await Refresh();
-    std::vector<Member> members;
-    for (const auto& [id, member] : view().members) {
-      if (member.duty != Duty::kEvicted) members.push_back(member);
-    }
-    const auto call = [&](size_t i) {
-      return network_->Call(members[i].address, request, options);
-    };
-    auto outcomes = co_await ForEach<typename Request::Reply>(label, members.size(), call);
-    std::map<std::string, Result<typename Request::Reply>> by_name;
-    for (size_t i = 0; i < members.size(); ++i) {
-      by_name.emplace(members[i].name, std::move(outcomes[i]));
-    }
-    co_return by_name;
   }
 
   // Runs start(0) to start(count - 1), `parallel` at a time, showing progress under `label` unless

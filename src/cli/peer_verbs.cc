@@ -59,14 +59,12 @@ Task<> WaitForSeed(Admin& admin, std::string name) {
     std::set<LogId> mirrored;
     uint64_t sent = 0;
     std::string problem;
-    for (auto& [node, status] : co_await admin.CallNodes("", GetNodeStatus{})) {
-      for (const LogStatus& log : status.ok() ? status->logs : std::vector<LogStatus>()) {
-        const auto peer = log.peers.find(name);
-        if (peer == log.peers.end()) continue;
-        if (peer->second.watermark) mirrored.insert(log.id);
-        if (!peer->second.problem.empty()) problem = "; " + peer->second.problem;
-        sent += peer->second.bytes_sent;
-      }
+    for (const LogStatus& log : co_await admin.site().HeldLogs()) {
+      const auto peer = log.peers.find(name);
+      if (peer == log.peers.end()) continue;
+      if (peer->second.watermark) mirrored.insert(log.id);
+      if (!peer->second.problem.empty()) problem = "; " + peer->second.problem;
+      sent += peer->second.bytes_sent;
     }
     const uint32_t logs = admin.view().settings.logs;
     if (mirrored.size() == logs) co_return;

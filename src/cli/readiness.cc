@@ -62,24 +62,21 @@ std::string MissingForMirroring(const Settings& settings, const LogStatus& log) 
 
 Task<Missing> Survey(Admin& admin) {
   const std::string& cluster = admin.config().name();
-  auto statuses = co_await Try(admin.CallNodes("", GetNodeStatus{}));
-  if (!statuses.ok()) co_return Missing{fmt::format("{} ({})", cluster, statuses.error().what())};
+  auto held = co_await Try(admin.site().HeldLogs());
+  if (!held.ok()) co_return Missing{fmt::format("{} ({})", cluster, held.error().what())};
 
   const Settings& settings = admin.view().settings;
   Missing missing;
   std::set<LogId> open;
   std::string problem;
-  for (auto& [name, status] : *statuses) {
-    if (!status.ok()) continue;
-    for (const LogStatus& log : status->logs) {
-      if (!log.problem.empty()) problem = fmt::format(" ({})", log.problem);
-      if (!log.open || admin.view().OwnerOf(log.id).epoch != log.epoch) continue;
-      open.insert(log.id);
-      if (settings.role == Role::kPrimary && !log.writable) {
-        missing.for_mirroring = fmt::format("log {} to take writes{}", Raw(log.id), problem);
-      }
-      if (missing.for_mirroring.empty()) missing.for_mirroring = MissingForMirroring(settings, log);
+  for (const LogStatus& log : *held) {
+    if (!log.problem.empty()) problem = fmt::format(" ({})", log.problem);
+    if (!log.open || admin.view().OwnerOf(log.id).epoch != log.epoch) continue;
+    open.insert(log.id);
+    if (settings.role == Role::kPrimary && !log.writable) {
+      missing.for_mirroring = fmt::format("log {} to take writes{}", Raw(log.id), problem);
     }
+    if (missing.for_mirroring.empty()) missing.for_mirroring = MissingForMirroring(settings, log);
   }
   if (open.size() < settings.logs) {
     missing.for_serving =

@@ -45,19 +45,10 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
   }
 }
 
-template <class Request>
-Task<std::vector<Result<typename Request::Reply>>> CallAll(Site& site,
-                                                           const std::vector<Member>& nodes,
-                                                           Request request) {
-  co_return co_await ForEach<typename Request::Reply>(nodes.size(), Site::kParallel, [&](size_t i) {
-    return site.network().Call(nodes[i].address, request);
-  });
-}
-
 // Nodes that came back empty may have founded a new cluster in the empty etcd.
 Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& nodes,
                                 std::vector<Result<NodeIdentity>>& identities) {
-  auto copies = co_await CallAll(site, nodes, ListCopies{LogId{0}});
+  auto copies = co_await site.CallEach(nodes, ListCopies{LogId{0}});
   std::map<ClusterId, uint64_t> bytes;
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (!identities[i].ok() || !copies[i].ok() || identities[i]->cluster == ClusterId{}) continue;
@@ -115,7 +106,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   const View before = co_await ReadView(site.meta());
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
-  auto identities = co_await CallAll(site, live, GetIdentity{});
+  auto identities = co_await site.CallEach(live, GetIdentity{});
   KeepAnswering(live, identities, missing);
   CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = co_await ClusterWithData(site, nodes, identities);
@@ -133,7 +124,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
   generation = std::max(generation, before.settings.generation) + 1;
-  KeepAnswering(live, co_await CallAll(site, live, RaiseGeneration{cluster, generation}), missing);
+  KeepAnswering(live, co_await site.CallEach(live, RaiseGeneration{cluster, generation}), missing);
   CheckFewMissing(missing, emptied, initial.code);
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
   const auto find = [&](size_t log) {

@@ -83,6 +83,19 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
   }
 }
 
+Task<std::vector<LogStatus>> Site::HeldLogs() {
+  co_await Refresh();
+  std::vector<Member> nodes;
+  for (const auto& [id, member] : view_.members) {
+    if (member.duty != Duty::kEvicted) nodes.push_back(member);
+  }
+  std::vector<LogStatus> logs;
+  for (auto& status : co_await CallEach(nodes, GetNodeStatus{})) {
+    if (status.ok()) std::ranges::move(status->logs, std::back_inserter(logs));
+  }
+  co_return logs;
+}
+
 Task<std::vector<LogDescription>> Site::DescribeLogs(Duration patience) {
   return ForEachLog<LogDescription>([this, patience, version = settings().version](LogId log) {
     return CallOwner(DescribeLog{log, version}, {}, patience);

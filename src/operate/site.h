@@ -36,6 +36,17 @@ class Site {
     co_return Unpack<typename Request::Reply>(reply);
   }
 
+  // Calls each of `nodes` once, and yields the outcomes in the same order.
+  template <class Request, class Reply = typename Request::Reply>
+  Task<std::vector<Result<Reply>>> CallEach(const std::vector<Member>& nodes, Request request) {
+    const auto call = [&](size_t i) { return network_.Call(nodes[i].address, request); };
+    co_return co_await ForEach<Reply>(nodes.size(), kParallel, call);
+  }
+
+  // Refreshes the view, and yields the logs that nodes hold, open or not. Leaves out nodes
+  // that are evicted or do not answer.
+  Task<std::vector<LogStatus>> HeldLogs();
+
   // Runs `work` for every log, and yields the values by log number, or throws the first error.
   template <class T>
   Task<std::vector<ValueOf<T>>> ForEachLog(std::function<Task<T>(LogId)> work,

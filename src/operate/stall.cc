@@ -7,31 +7,38 @@
 namespace harbor {
 namespace {
 
-// Long enough for nodes that were started together to join.
 constexpr Duration kLookInterval = 5s;
 
-Task<Stall> FindStall(Site& site) {
+// A node is marked down until it has joined, which may take long, so each is asked as well.
+Task<std::set<NodeId>> RunningNodes(Site& site) {
   co_await site.Refresh();
-  std::vector<Address> live;
+  std::set<NodeId> running;
+  std::vector<Member> marked_down;
   for (const auto& [id, member] : site.view().members) {
-    if (member.Alive()) live.push_back(member.address);
+    if (member.duty == Duty::kEvicted) continue;
+    if (member.up) {
+      running.insert(id);
+    } else {
+      marked_down.push_back(member);
+    }
   }
-  const auto ask = [&](size_t i) { return site.network().Call(live[i], GetNodeStatus{}); };
-  const auto is_down = [&site](NodeId node) {
-    const Member* member = site.view().Find(node);
-    return member == nullptr || !member->Alive();
-  };
+  for (auto& identity : co_await site.CallEach(marked_down, GetIdentity{})) {
+    if (identity.ok()) running.insert(identity->member.id());
+  }
+  co_return running;
+}
+
+Task<Stall> FindStall(Site& site) {
+  const std::set<NodeId> running = co_await RunningNodes(site);
+  const auto runs = [&running](NodeId node) { return running.contains(node); };
   Stall stall;
-  for (auto& status : co_await ForEach<NodeStatus>(live.size(), Site::kParallel, ask)) {
-    if (!status.ok()) continue;
-    for (const LogStatus& log : status->logs) {
-      if (!std::ranges::all_of(log.awaited, is_down)) continue;
-      for (const NodeId node : log.awaited) {
-        const Member* member = site.view().Find(node);
-        if (member != nullptr && member->duty == Duty::kEvicted) continue;
-        stall.logs.insert(log.id);
-        stall.nodes.insert(member != nullptr ? member->name : "(a node not in the config file)");
-      }
+  for (const LogStatus& log : co_await site.HeldLogs()) {
+    if (std::ranges::any_of(log.awaited, runs)) continue;
+    for (const NodeId node : log.awaited) {
+      const Member* member = site.view().Find(node);
+      if (member != nullptr && member->duty == Duty::kEvicted) continue;
+      stall.logs.insert(log.id);
+      stall.nodes.insert(member != nullptr ? member->name : "(a node not in the config file)");
     }
   }
   co_return stall;

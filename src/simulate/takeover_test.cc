@@ -140,6 +140,27 @@ TEST(Takeover, ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff) {
   scenario.Finish();
 }
 
+// The operator is told to evict the nodes that a stall names.
+TEST(Takeover, AStallNamesNoNodeThatRunsButIsSlowToJoinAndToFence) {
+  Scenario scenario(QuietSite(kWide, 18));
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  // With five silent, the log cannot open.
+  const std::set<std::string> slow = NamesOf(std::span(holders).last(kWide.m + 1));
+  site.etcd().cut_off = slow;
+  scenario.intercept = [&](const Message& message) {
+    const bool fences = message.method == FenceLog::kMethod && message.reply == nullptr;
+    const bool by_a_node = message.from.name != site.admin().name();
+    return Fate{.lost = fences && by_a_node && site.etcd().cut_off.contains(message.to.name)};
+  };
+  scenario.world().After(20s, [&] { site.etcd().cut_off.clear(); });
+
+  EXPECT_EQ(RecoverWithout(scenario, site, {}).nodes, std::set<std::string>{});
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
 TEST(Takeover, SurvivesTheHeirDyingAtEveryMessage) {
   for (size_t fatal = 0;; ++fatal) {
     SCOPED_TRACE(fatal);
