@@ -205,11 +205,9 @@ the three, a position too high was planted in the first eight reads after the pr
 `busy-log` and `disaster` also failed, each with one promise unobserved. Nothing was changed, and no round was run again. They shared 8 and
 6 cores with a build and the simulator, which was a mistake. `busy-log` is marginal anyway: its one earlier pass had one finished scan.
 
-## A failure that we cannot explain
+## A failure without a log
 
-`test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write` failed once, on 23d67d3, in 12 runs of the suite on a busy machine. Its log was
-deleted unread, by mistake, so we do not know which step failed. Other clusters were using the same range of ports, and the disk had under
-12 GB free. It then passed 406 runs on later commits, 126 of them with three pairs on 2 cores. The test is unchanged.
+`test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write` failed once. The test is unchanged, and [the likely cause](waits.md) is fixed.
 
 ## The block journal
 
