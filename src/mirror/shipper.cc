@@ -189,16 +189,33 @@ Task<> Shipper::Seed(SinkState sink) {
   const size_t most_bytes = std::min(options_.window_bytes / 2, kFullCommitBytes);
   const size_t least_bytes = std::min(most_bytes, kLeastPieceBytes);
   size_t piece_bytes = least_bytes;
+  struct Sent {
+    Instant at;
+    Task<Empty> receipt;
+  };
+  std::deque<Sent> sent;
+  const auto take_receipt = [&]() -> Task<> {
+    co_await sent.front().receipt;
+    progress_at_ = Now();
+    const bool quick = progress_at_ - sent.front().at < kQuickPiece;
+    piece_bytes = std::clamp(quick ? 2 * piece_bytes : piece_bytes / 2, least_bytes, most_bytes);
+    sent.pop_front();
+  };
+  static const size_t depth = atoi(getenv("DEPTH"));
   while (!seeder.finished()) {
+    // The next piece is read while the last crosses the link.
     const SeedRows piece = co_await seeder.NextPiece(piece_bytes);
+    while (sent.size() >= (piece_bytes == most_bytes ? depth : 1)) {
+      co_await take_receipt();
+    }
     co_await link_.Spend(peer_.bytes_per_second, piece.rows.size());
     bytes_sent_ += piece.rows.size();
-    const Instant sent_at = Now();
     const Duration timeout = 30s + piece.rows.size() / kLeastPieceBytes * 500ms;
-    co_await cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, timeout});
-    progress_at_ = Now();
-    const bool quick = progress_at_ - sent_at < kQuickPiece;
-    piece_bytes = std::clamp(quick ? 2 * piece_bytes : piece_bytes / 2, least_bytes, most_bytes);
+    sent.push_back(
+        {Now(), cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, timeout})});
+  }
+  while (!sent.empty()) {
+    co_await take_receipt();
   }
 }
 

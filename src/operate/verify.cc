@@ -52,9 +52,15 @@ Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
       ours.pinned.filter.Covers(theirs.pinned.filter) ? theirs.pinned.filter : ours.pinned.filter;
   LogComparison comparison{.position = ours.pinned.position};
   Bytes from;
+  Gather<std::vector<RangeHash>> ours_next;
+  const auto ask_ours = [&](const Bytes& start) {
+    ours_next.Add(0, site.CallOwner(HashRanges{log, ours.pinned.pin, filter, start}, kHashCall));
+  };
+  ask_ours(from);
   do {
-    const auto our_ranges =
-        co_await site.CallOwner(HashRanges{log, ours.pinned.pin, filter, from}, kHashCall);
+    const std::vector<RangeHash> our_ranges = *(co_await ours_next.Next())->result;
+    // We choose the ranges, so we hash the next ones while the peer hashes these.
+    if (!our_ranges.back().end.empty()) ask_ours(our_ranges.back().end);
     HashRanges same{log, theirs.pinned.pin, filter, from};
     for (const RangeHash& range : our_ranges) {
       same.ends.push_back(range.end);
