@@ -285,6 +285,37 @@ def reads(keys: int, rig: Rig, _: int) -> Figures:
     rig.check("dr", record)
 
 
+def misses(rig: Rig, _: int) -> Figures:
+    """Each owner holds five times its cache, so most reads go to the holders."""
+    def measure(site: str, name: str) -> Figures:
+        rig.bench(site, "--read", record, "--seconds", 1, "--rate", 0)
+        yield from latency(f"{name}, one at a time",
+                           rig.bench(site, "--read", record, "--seconds", 2, *ONE_AT_A_TIME))
+        before = rig.cpu_seconds()
+        report = rig.bench(site, "--read", record, "--seconds", 4, "--rate", 0)
+        used = rig.cpu_seconds() - before
+        yield f"{name}, pipelined, a second", report["acknowledged_per_second"]
+        yield f"{name}, CPU of all servers, us a read", 1e6 * used / report["acknowledged"]
+
+    def verify() -> float:
+        return timed(lambda: rig.verb("primary", "verify", "--peer", "dr"))
+
+    record = fill(rig, 16_000_000)[1]
+    for site in ("primary", "dr"):
+        rig.verb(site, "checkpoint")
+    rig.restart()
+    yield from measure("primary", "primary")
+    yield from measure("dr", "dr")
+    yield "verify, s", verify()
+    owners = rig.owners("dr")
+    others = [node for node in rig.nodes("dr") if node not in owners]
+    for name, dead in (("dr, 1 node down", others[:1]), ("dr, 4 nodes down", others[1:4])):
+        rig.kill(dead)
+        yield from measure("dr", name)
+    yield "verify, 4 nodes down, s", verify()
+    yield from peaks(rig)
+
+
 def pause_of_switchover(rig: Rig, source: str, target: str) -> float:
     """The longest that a log takes no write on either site. Checks that none is lost."""
     clients = {key: [rig.client_for(site, key) for site in (source, target)] for key in PROBES}
@@ -392,6 +423,7 @@ CASES = {
     "link-cut": Case(link_cut),
     "reads-10k": Case(partial(reads, 10_000)),
     "reads-4m": Case(partial(reads, 4_000_000)),
+    "misses": Case(misses, settings=["storage.memory=256MiB", "log.retention=0"]),
     "operations-10k": Case(partial(operations, 10_000)),
     "operations-4m": Case(partial(operations, 4_000_000)),
     "tenfold": Case(partial(tenfold, 128), settings=["storage.memory=128MiB", "log.retention=0"]),

@@ -105,11 +105,15 @@ class Rig(Harbor):
     def restart(self) -> float:
         """Kills every process, which also empties the nodes' caches. Returns the time to start."""
         self.harbor("down", "--dir", self.folder)
-        return timed(lambda: self.harbor("up", "--dir", self.folder))
+        took = timed(lambda: self.harbor("up", "--dir", self.folder))
+        listed = json.loads((self.folder / "processes.json").read_text())
+        self.pids = [one["pid"] for one in listed if one["kind"] != "link"]
+        return took
 
     def kill(self, nodes: list[Json]) -> None:
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
+            self.pids.remove(node["pid"])
 
     def peak_mib(self, site: str) -> float:
         """The largest peak of resident memory among the running nodes."""
