@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "mirror/filtering.h"
+#include "mirror/seed_window.h"
 #include "mirror/seeder.h"
 #include "runtime/ticks.h"
 
@@ -21,9 +22,6 @@ constexpr Duration kStallCheckInterval = 250ms;
 constexpr Duration kProbeInterval = 100ms;
 // For a sink that has gone to get an heir. Asking sooner would name the old one, and waste a trip.
 constexpr Duration kMoveWait = 150ms;
-// A seed's pieces grow only while they are quick, since one that times out crosses the link twice.
-constexpr size_t kLeastPieceBytes = 64 * kKiB;
-constexpr Duration kQuickPiece = 3s;
 constexpr Duration kQuickLargeBatch = 1s;
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
@@ -186,36 +184,23 @@ void Shipper::Refuse(Obstacle obstacle, const std::string& why) {
 
 Task<> Shipper::Seed(SinkState sink) {
   Seeder seeder = co_await Seeder::For(partition_, route_, std::move(sink), filter_);
-  const size_t most_bytes = std::min(options_.window_bytes / 2, kFullCommitBytes);
-  const size_t least_bytes = std::min(most_bytes, kLeastPieceBytes);
-  size_t piece_bytes = least_bytes;
-  struct Sent {
-    Instant at;
-    Task<Empty> receipt;
-  };
-  std::deque<Sent> sent;
-  const auto take_receipt = [&]() -> Task<> {
-    co_await sent.front().receipt;
-    progress_at_ = Now();
-    const bool quick = progress_at_ - sent.front().at < kQuickPiece;
-    piece_bytes = std::clamp(quick ? 2 * piece_bytes : piece_bytes / 2, least_bytes, most_bytes);
-    sent.pop_front();
-  };
-  static const size_t depth = atoi(getenv("DEPTH"));
+  SeedWindow window(std::min(options_.window_bytes / 2, kFullCommitBytes));
   while (!seeder.finished()) {
-    // The next piece is read while the last crosses the link.
-    const SeedRows piece = co_await seeder.NextPiece(piece_bytes);
-    while (sent.size() >= (piece_bytes == most_bytes ? depth : 1)) {
-      co_await take_receipt();
+    // It is read while earlier ones cross the link.
+    const SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
+    const size_t bytes = piece.rows.size();
+    while (!window.HasRoomFor(bytes)) {
+      co_await window.AwaitOldest();
+      progress_at_ = Now();
     }
-    co_await link_.Spend(peer_.bytes_per_second, piece.rows.size());
-    bytes_sent_ += piece.rows.size();
-    const Duration timeout = 30s + piece.rows.size() / kLeastPieceBytes * 500ms;
-    sent.push_back(
-        {Now(), cluster_.network().Call(sink_->owner, piece, {Priority::kRepair, timeout})});
+    co_await link_.Spend(peer_.bytes_per_second, bytes);
+    bytes_sent_ += bytes;
+    const CallOptions call{Priority::kRepair, window.TimeoutFor(bytes)};
+    window.Add(bytes, cluster_.network().Call(sink_->owner, piece, call));
   }
-  while (!sent.empty()) {
-    co_await take_receipt();
+  while (!window.empty()) {
+    co_await window.AwaitOldest();
+    progress_at_ = Now();
   }
 }
 

@@ -232,6 +232,35 @@ TEST(Seeding, SendsPiecesThatASlowLinkCarriesBeforeTheyTimeOut) {
   scenario.Finish();
 }
 
+TEST(Seeding, OverlapsPiecesAndGoesOnWhenOneOvertakesAnother) {
+  Plan plan = Unconnected();
+  plan.options.mirror.window_bytes = 32 * kKiB;
+  plan.every_value_bytes = 1000;
+  plan.compressible = true;
+  Scenario scenario(plan);
+  scenario.Write(1000);
+  AwaitTrimmed(scenario, scenario.primary());
+  size_t sent = 0;
+  size_t answered = 0;
+  size_t refused = 0;
+  size_t most_in_flight = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method != SeedRows::kMethod) return Fate{};
+    ++(message.reply == nullptr ? sent : answered);
+    if (message.reply != nullptr && !message.reply->ok()) ++refused;
+    most_in_flight = std::max(most_in_flight, sent - answered);
+    return Fate{.delay = message.reply == nullptr && sent % 3 == 1 ? 200ms : 0ms};
+  };
+  Operator user(scenario);
+  ASSERT_TRUE(
+      scenario.Attempt(user.AddPeer(scenario.primary(), scenario.primary().PeerFor("dr"))).ok());
+  scenario.Await("the seed's end", [&] { return scenario.Watermark().has_value(); }, 10min);
+  EXPECT_GE(most_in_flight, 2);
+  EXPECT_GT(refused, 0);
+  EXPECT_TRUE(scenario.Attempt(user.Verify(scenario.primary(), scenario.dr())).ok());
+  scenario.Finish();
+}
+
 TEST(Seeding, ReadThatBeganBeforeItNeverSeesHalfOfIt) {
   Scenario scenario(Unconnected());
   Operator user(scenario);
