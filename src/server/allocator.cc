@@ -16,9 +16,9 @@ const char* malloc_conf = "narenas:1";
 namespace harbor {
 namespace {
 
-// How long freed pages are kept for reuse.
-constexpr ssize_t kKeepSmallMs = 1000;
-constexpr ssize_t kKeepLargeMs = 3000;
+// Freed pages are kept for reuse from one flush to the next. On fresh pages the faults cost more
+// than a copy does, and commits wait behind them.
+constexpr ssize_t kKeepMs = 30'000;
 
 template <class T>
 void Set(const std::string& name, T value) {
@@ -48,17 +48,14 @@ unsigned LargeArena() {
 
 bool TuneAllocator() {
   if (mallctl == nullptr) return false;
-  Set("arena.0.dirty_decay_ms", kKeepSmallMs);
-  // Otherwise free buffers are given back at once whenever they add up to 8 MiB.
-  Set("arena.0.oversize_threshold", size_t{SIZE_MAX});
+  for (const unsigned arena : {0U, LargeArena()}) {
+    Set(fmt::format("arena.{}.dirty_decay_ms", arena), kKeepMs);
+    // Otherwise free buffers are given back at once whenever they add up to 8 MiB.
+    Set(fmt::format("arena.{}.oversize_threshold", arena), size_t{SIZE_MAX});
+  }
   // By itself an arena gives pages back only while it is in use.
   Set("max_background_threads", size_t{1});
   Set("background_thread", true);
-
-  // A large value is copied many times. On fresh pages, the faults cost more than the copies.
-  const unsigned large = LargeArena();
-  Set(fmt::format("arena.{}.oversize_threshold", large), size_t{SIZE_MAX});
-  Set(fmt::format("arena.{}.dirty_decay_ms", large), kKeepLargeMs);
   return true;
 }
 

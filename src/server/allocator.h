@@ -4,7 +4,7 @@
 
 namespace harbor {
 
-// Makes jemalloc keep freed blocks for a moment, and give back what lies unused.
+// Makes jemalloc keep freed blocks for a while, and give back what lies unused.
 // False, doing nothing, in a program without jemalloc.
 bool TuneAllocator();
 

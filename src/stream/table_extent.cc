@@ -8,31 +8,29 @@
 #include "cluster/placement.h"
 #include "stream/cell_reader.h"
 #include "stream/extent_writer.h"
+#include "stream/paced_steps.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kSlowHolder = 2s;
-constexpr Duration kPaceStep = 100ms;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;
 
 // Appends one string to each holder's copy.
 Task<> AppendPaced(Cluster& cluster, Extent& extent, std::vector<Bytes> cells, Priority priority,
-                   const WritePace& pace, Instant& next_step) {
+                   const WritePace& pace, PacedSteps& steps) {
   const size_t total = cells[0].size();
   for (size_t done = 0; done < total;) {
-    if (Now() < next_step) co_await SleepUntil(next_step);
-    const size_t paced_step = pace ? pace() / (1s / kPaceStep) / extent.code.k : 0;
-    const size_t step = paced_step > 0 ? paced_step : kMaxBulkAppendBytes;
-    const size_t size = std::min({step, kMaxBulkAppendBytes, total - done});
-    if (paced_step > 0) next_step = Now() + kPaceStep * size / step;
+    if (Now() < steps.next()) co_await SleepUntil(steps.next());
+    const size_t size = steps.Begin(pace ? pace() / extent.code.k : 0, total - done);
     std::vector<Bytes> pieces;
     for (Bytes& copy : cells) {
       pieces.push_back(size == total ? std::move(copy) : copy.substr(done, size));
     }
     co_await AppendToHolders(cluster, extent, extent.length, std::move(pieces), priority,
                              kSlowHolder);
+    steps.End();
     extent.length += size;
     done += size;
   }
@@ -43,7 +41,7 @@ Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payl
              Priority priority, const WritePace& pace) {
   const TableLayout layout(extent.id, extent.code, extent.layout, payload->size());
   std::vector<uint32_t> checksums(extent.holders.size());
-  Instant next_step{};
+  PacedSteps steps;
   while (extent.length < layout.copy_bytes()) {
     std::vector<Bytes> cells = co_await Blocking([layout, payload, offset = extent.length] {
       return layout.Encode(*payload, offset, kMaxBulkAppendBytes);
@@ -51,7 +49,7 @@ Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payl
     for (size_t block = 0; block < cells.size(); ++block) {
       checksums[block] = layout.CopyChecksum(cells[block], checksums[block]);
     }
-    co_await AppendPaced(cluster, extent, std::move(cells), priority, pace, next_step);
+    co_await AppendPaced(cluster, extent, std::move(cells), priority, pace, steps);
   }
   extent.payload_bytes = payload->size();
   extent.stripes = layout.rows() * layout.coder().parts();
