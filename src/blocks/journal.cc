@@ -67,9 +67,11 @@ Task<> Journal::WriteGroups() {
   co_await turn.Get();
 
   while (!waiting_.empty()) {
+const Instant t0 = Now();
     co_await AwaitTurnToSync();
     if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > Room()) EndLap();
     if (lap_ || co_await StartLap()) {
+if (Now() - t0 > 3ms) dprintf(2, "SLOW lap %ld %ld\n", WallNow(), (Now() - t0) / 1ms);
       co_await WriteGroup();
       continue;
     }
@@ -134,6 +136,8 @@ Task<> Journal::WriteGroup() {
   const Instant start = Now();
   auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
   if (Now() - start > kStallIntervals * sync_interval_) spaced_until_ = Now() + kSpacingTime;
+  const Instant t0 = start;
+if (Now() - t0 > 6ms) dprintf(2, "SLOW journal %ld %ld\n", WallNow(), (Now() - t0) / 1ms);
   if (!errors.ok()) EndLap();
   for (size_t i = 0; i < group.size(); ++i) {
     if (errors.ok() && !errors->contains(i)) {

@@ -131,7 +131,9 @@ Task<> Executor::Run() {
   while (true) {
     co_await WaitForWork();
     // The workspace remembers what is not applied yet, so this bounds it.
+const Instant t0 = Now();
     if (!WhyNotWritable()) co_await applier_.CatchUpTo(tenure_.TailBytes() / 2);
+if (Now() - t0 > 3ms) dprintf(2, "SLOW catchup %ld %ld\n", WallNow(), (Now() - t0) / 1ms);
     if (!WhyNotWritable() && !waiting_.empty() && IsLarge(*waiting_.front().job)) {
       large_turn_.emplace(co_await tenure_.node->large_commits.Await());
     }
@@ -208,7 +210,9 @@ Task<> Executor::RunBatch() {
   }
   in_batch_ = true;
   next_commit_ = Now() + tenure_.options.commit_interval;
+{const Instant t0 = Now();
   co_await Execute(batch);
+if (Now() - t0 > 4ms) dprintf(2, "SLOW execute %ld %ld\n", WallNow(), (Now() - t0) / 1ms);}
 
   std::deque<Waiting> started;
   for (size_t i = 0; i < batch->outcomes.size(); ++i) {

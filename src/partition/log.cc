@@ -32,7 +32,9 @@ Task<> Log::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
     if (!ships || !FitToShip(chunks[i], *runs[i])) continue;
     frames[i] = std::make_shared<const Bytes>(chunks[i].bytes);
   }
+  const Instant t0 = Now();
   co_await writer_.Append(std::move(chunks));
+if (Now() - t0 > 6ms) dprintf(2, "SLOW append %ld %ld\n", WallNow(), (Now() - t0) / 1ms);
   for (size_t i = 0; i < runs.size(); ++i) {
     RunPtr& run = runs[i];
     const size_t bytes = run->entries.size() + kRunOverheadBytes;

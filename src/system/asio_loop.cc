@@ -1,5 +1,7 @@
 #include "system/asio_loop.h"
 
+#include <execinfo.h>
+#include <signal.h>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
@@ -40,7 +42,38 @@ void AsioLoop::RunToEnd(Task<> task) {
 void AsioLoop::RunWhile(const std::function<bool()>& condition) {
   context_.restart();
   const auto keep_running = boost::asio::make_work_guard(context_);
+  static std::once_flag once;
+  std::call_once(once, [] {
+    void* warm[4];
+    backtrace(warm, 4);
+    struct sigaction action{};
+    action.sa_flags = SA_RESTART;
+    action.sa_handler = [](int) {
+      void* frames[24];
+      const int n = backtrace(frames, 24);
+      dprintf(2, "STUCK %ld\n", std::chrono::system_clock::now().time_since_epoch() / 1ms);
+      backtrace_symbols_fd(frames + 2, n - 2, 2);
+    };
+    sigaction(SIGRTMIN, &action, nullptr);
+  });
+  timer_t timer;
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL | SIGEV_THREAD_ID;
+  event.sigev_signo = SIGRTMIN;
+  event._sigev_un._tid = gettid();
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  const bool traced = getenv("HB_TRACE") != nullptr;
   while (condition()) {
+    if (traced) {
+      itimerspec on{{0, 0}, {0, 4000000}};
+      itimerspec off{};
+      const Instant start = Now();
+      timer_settime(timer, 0, &on, nullptr);
+      const size_t ran = context_.poll_one();
+      timer_settime(timer, 0, &off, nullptr);
+      if (Now() - start > 4ms) dprintf(2, "SLOW loop %ld %ld\n", WallNow(), (Now() - start) / 1ms);
+      if (ran) continue;
+    }
     HARBOR_CHECK(context_.run_one() == 1);
   }
 }
