@@ -9,14 +9,16 @@
 // Programs without jemalloc, such as those with a sanitizer, leave it null.
 #pragma weak mallctl
 
+// Threads share one arena, so that each reuses what the others have freed. With one for each, a
+// node holds the sum of their peaks. Small blocks still come from each thread's own cache.
+const char* malloc_conf = "narenas:1";
+
 namespace harbor {
 namespace {
 
 // How long freed pages are kept for reuse.
 constexpr ssize_t kKeepSmallMs = 1000;
 constexpr ssize_t kKeepLargeMs = 3000;
-// A smaller node can free more between two looks at its size than it has to spare.
-constexpr size_t kLeastLimitToKeep = 256 * kMiB;
 
 template <class T>
 void Set(const std::string& name, T value) {
@@ -30,7 +32,7 @@ size_t Get(const std::string& name) {
   return value;
 }
 
-// The one that all threads share for large blocks.
+// Blocks of 8 MiB or more have an arena of their own.
 unsigned LargeArena() {
   Bytes large;
   large.reserve(kMaxValueBytes);
@@ -44,21 +46,19 @@ unsigned LargeArena() {
 
 }  // namespace
 
-bool TuneAllocator(size_t limit) {
+bool TuneAllocator() {
   if (mallctl == nullptr) return false;
-  const bool keeps = limit >= kLeastLimitToKeep;
-  // Each thread has an arena, and by itself one gives pages back only while it is in use.
-  Set("arenas.dirty_decay_ms", keeps ? kKeepSmallMs : 0);
-  Set("arena.0.dirty_decay_ms", keeps ? kKeepSmallMs : 0);
-  // Otherwise the loop's free buffers are given back at once whenever they add up to 8 MiB.
+  Set("arena.0.dirty_decay_ms", kKeepSmallMs);
+  // Otherwise free buffers are given back at once whenever they add up to 8 MiB.
   Set("arena.0.oversize_threshold", size_t{SIZE_MAX});
+  // By itself an arena gives pages back only while it is in use.
   Set("max_background_threads", size_t{1});
   Set("background_thread", true);
 
   // A large value is copied many times. On fresh pages, the faults cost more than the copies.
   const unsigned large = LargeArena();
   Set(fmt::format("arena.{}.oversize_threshold", large), size_t{SIZE_MAX});
-  Set(fmt::format("arena.{}.dirty_decay_ms", large), keeps ? kKeepLargeMs : 0);
+  Set(fmt::format("arena.{}.dirty_decay_ms", large), kKeepLargeMs);
   return true;
 }
 

@@ -4,9 +4,9 @@
 
 namespace harbor {
 
-// Makes jemalloc keep freed blocks for a moment if `limit` allows, and give back what lies unused.
+// Makes jemalloc keep freed blocks for a moment, and give back what lies unused.
 // False, doing nothing, in a program without jemalloc.
-bool TuneAllocator(size_t limit);
+bool TuneAllocator();
 
 // These two are for use after TuneAllocator has said true, and take up to milliseconds.
 // Freed pages that are kept for reuse.

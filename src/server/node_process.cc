@@ -73,7 +73,7 @@ class NodeProcess {
 
   Task<> Run() {
     // A sanitizer replaces the allocator, and its own memory would count.
-    if (TuneAllocator(config_.memory_bytes)) {
+    if (TuneAllocator()) {
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
     }
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
