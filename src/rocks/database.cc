@@ -8,6 +8,8 @@
 #include "rocks/tuning.h"
 #include "state/large_rows.h"
 
+#include "base/trial.h"
+
 namespace harbor {
 namespace {
 
@@ -77,6 +79,7 @@ class Database::Listener final : public rocksdb::EventListener {
   // The pool's threads do nothing else, so the role stays.
   void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
     thread_role = ThreadRole::kCompactor;
+    TrialSchedule(true);
   }
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     bridge_.Break(Error(Fault::kUnavailable, "a compaction failed: " + status->ToString()));
@@ -223,6 +226,8 @@ Applied Database::ReadApplied() {
 void Database::Store(const WriteBuffer::View& changes, Applied applied, FlushGates& gates,
                      size_t largest_value) {
   const ScopedRole role(ThreadRole::kFlusher);
+  TrialSchedule(true);
+  const std::shared_ptr<void> back(nullptr, [](void*) { TrialSchedule(false); });
   const auto open = Use();
   compaction_backlog_ = Compacting() ? compaction_backlog_ + 1 : 0;
   AwaitCompaction();

@@ -13,6 +13,8 @@
 // node holds the sum of their peaks. Small blocks still come from each thread's own cache.
 const char* malloc_conf = "narenas:1";
 
+#include "base/trial.h"
+
 namespace harbor {
 namespace {
 
@@ -47,8 +49,9 @@ unsigned LargeArena() {
 }  // namespace
 
 bool TuneAllocator() {
+  TrialSchedule(false);
   if (mallctl == nullptr) return false;
-  Set("arena.0.dirty_decay_ms", kKeepSmallMs);
+  Set("arena.0.dirty_decay_ms", TRIAL("HB_KEEP", kKeepSmallMs));
   // Otherwise free buffers are given back at once whenever they add up to 8 MiB.
   Set("arena.0.oversize_threshold", size_t{SIZE_MAX});
   // By itself an arena gives pages back only while it is in use.
@@ -58,7 +61,7 @@ bool TuneAllocator() {
   // A large value is copied many times. On fresh pages, the faults cost more than the copies.
   const unsigned large = LargeArena();
   Set(fmt::format("arena.{}.oversize_threshold", large), size_t{SIZE_MAX});
-  Set(fmt::format("arena.{}.dirty_decay_ms", large), kKeepLargeMs);
+  Set(fmt::format("arena.{}.dirty_decay_ms", large), TRIAL("HB_KEEP", kKeepLargeMs));
   return true;
 }
 

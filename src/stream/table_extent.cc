@@ -9,6 +9,8 @@
 #include "stream/cell_reader.h"
 #include "stream/extent_writer.h"
 
+#include "base/trial.h"
+
 namespace harbor {
 namespace {
 
@@ -25,7 +27,8 @@ Task<> AppendPaced(Cluster& cluster, Extent& extent, std::vector<Bytes> cells, P
     if (Now() < next_step) co_await SleepUntil(next_step);
     const size_t paced_step = pace ? pace() / (1s / kPaceStep) / extent.code.k : 0;
     const size_t step = paced_step > 0 ? paced_step : kMaxBulkAppendBytes;
-    const size_t size = std::min({step, kMaxBulkAppendBytes, total - done});
+    const size_t size = std::min({step, kMaxBulkAppendBytes, total - done,
+        std::max<size_t>(step / TRIAL("HB_PARTS", 1), paced_step > 0 ? 160 * kKiB : step)});
     if (paced_step > 0) next_step = Now() + kPaceStep * size / step;
     std::vector<Bytes> pieces;
     for (Bytes& copy : cells) {

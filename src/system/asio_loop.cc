@@ -5,6 +5,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "base/trial.h"
+
 namespace harbor {
 namespace {
 
@@ -51,7 +53,7 @@ void AsioLoop::RunWhile(const std::function<bool()>& condition) {
     action.sa_handler = [](int) {
       void* frames[24];
       const int n = backtrace(frames, 24);
-      dprintf(2, "STUCK %ld\n", std::chrono::system_clock::now().time_since_epoch() / 1ms);
+      (void)!write(2, "STUCK\n", 6);
       backtrace_symbols_fd(frames + 2, n - 2, 2);
     };
     sigaction(SIGRTMIN, &action, nullptr);
@@ -62,7 +64,7 @@ void AsioLoop::RunWhile(const std::function<bool()>& condition) {
   event.sigev_signo = SIGRTMIN;
   event._sigev_un._tid = gettid();
   timer_create(CLOCK_MONOTONIC, &event, &timer);
-  const bool traced = getenv("HB_TRACE") != nullptr;
+  const bool traced = TRIAL("HB_TRACE", 0);
   while (condition()) {
     if (traced) {
       itimerspec on{{0, 0}, {0, 4000000}};
