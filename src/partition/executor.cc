@@ -1,7 +1,6 @@
 #include "partition/executor.h"
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/placement.h"
 #include "partition/takeover.h"
@@ -28,8 +27,6 @@ Instant NextHeartbeat(const Tenure& tenure) {
   const Duration phase = interval * (Raw(tenure.ids.log()) % kTicks) / kTicks;
   return Now() + interval - (1ms * WallNow() + phase) % interval;
 }
-
-bool IsLarge(const Job& job) { return job.input_bytes() > kFullCommitBytes; }
 
 }  // namespace
 
@@ -105,9 +102,8 @@ std::optional<Error> Executor::WhyNotWritable() const {
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
-  waiting_.push_back({std::move(job), {}});
   work_.Notify();
-  return waiting_.back().done.future();
+  return waiting_.Add(std::move(job));
 }
 
 void Executor::Stop() {
@@ -116,9 +112,7 @@ void Executor::Stop() {
 }
 
 void Executor::FailWaiting(const Error& error) {
-  for (Waiting& waiting : std::exchange(waiting_, {})) {
-    waiting.done.Set(error);
-  }
+  waiting_.FailAll(error);
   large_turn_.Drop();
 }
 
@@ -139,23 +133,11 @@ Task<> Executor::WaitForWork() {
 }
 
 bool Executor::HasJobToRun() {
-  const auto is_large = [](const Waiting& waiting) { return IsLarge(*waiting.job); };
-  if (WhyNotWritable() || std::ranges::none_of(waiting_, is_large)) return !waiting_.empty();
+  if (WhyNotWritable() || !waiting_.HasLarge()) return !waiting_.empty();
   // Nobody passes once the turn has come, so a large job is not starved.
-  if (!large_turn_.held()) LetSmallJobsPass();
+  if (!large_turn_.held()) waiting_.PassLargeJobs();
   large_turn_.Ask();
-  return large_turn_.held() || !is_large(waiting_.front());
-}
-
-void Executor::LetSmallJobsPass() {
-  std::set<const void*> held_senders;
-  std::deque<Waiting> held;
-  for (Waiting& waiting : std::exchange(waiting_, {})) {
-    const void* sender = waiting.job->sender();
-    if (IsLarge(*waiting.job)) held_senders.insert(sender);
-    (held_senders.contains(sender) ? held : waiting_).push_back(std::move(waiting));
-  }
-  std::ranges::move(held, std::back_inserter(waiting_));
+  return large_turn_.held() || !waiting_.StartsLarge();
 }
 
 Task<> Executor::Run() {
@@ -231,21 +213,14 @@ Task<> Executor::RunBatch() {
   batch->sweep = Now() >= next_heartbeat_;
   batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
   if (batch->sweep) next_heartbeat_ = NextHeartbeat(tenure_);
-  large_batch_ = large_turn_.held() && !waiting_.empty() && IsLarge(*waiting_.front().job);
-  for (const Waiting& waiting : waiting_) {
-    if (!large_batch_ && IsLarge(*waiting.job)) break;
-    batch->jobs.push_back(waiting.job);
-  }
+  large_batch_ = large_turn_.held() && waiting_.StartsLarge();
+  if (!large_turn_.held()) waiting_.PassBacklog(batch->byte_limit);
+  batch->jobs = waiting_.First(large_batch_);
   in_batch_ = true;
   next_commit_ = Now() + tenure_.options.commit_interval;
   co_await Execute(batch);
 
-  std::deque<Waiting> started;
-  for (size_t i = 0; i < batch->outcomes.size(); ++i) {
-    started.push_back(std::move(waiting_.front()));
-    started.back().done.MayTakeEffect();
-    waiting_.pop_front();
-  }
+  std::vector<Promise<Position>> started = waiting_.TakeStarted(batch->outcomes.size());
   Result<> certain = Done{};
   if (batch->run) {
     // A short command can write much too, such as EXPIRE of a large value.
@@ -264,7 +239,7 @@ Task<> Executor::RunBatch() {
   in_batch_ = false;
   few_replies_due_ = started.size() <= kFewReplies;
   for (size_t i = 0; i < started.size(); ++i) {
-    started[i].done.Set(certain.ok() ? std::move(batch->outcomes[i]) : certain.error());
+    started[i].Set(certain.ok() ? std::move(batch->outcomes[i]) : certain.error());
   }
 }
 

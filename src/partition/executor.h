@@ -1,15 +1,14 @@
 #pragma once
 
+#include "partition/job_line.h"
 #include "partition/large_turn.h"
 #include "partition/ownership_proof.h"
-#include "state/job.h"
 #include "state/workspace.h"
 
 namespace harbor {
 
-// Runs clients' jobs. Those that write run a batch at a time, and each batch is one commit. They
-// keep their order, except that small ones pass other senders' large ones that have to wait. Those
-// that only read run beside them, on snapshots.
+// Runs clients' jobs. Those that write run a batch at a time, and each batch is one commit.
+// Those that only read run beside them, on snapshots.
 class Executor {
  public:
   // `turn` is held by whoever is adding to the log or changing who may.
@@ -26,17 +25,12 @@ class Executor {
   bool stopped() const { return stopped_; }
 
  private:
-  struct Waiting {
-    std::shared_ptr<Job> job;
-    Promise<Position> done;
-  };
   struct Batch;
 
   std::optional<Error> WhyNotWritable() const;
   Task<> Run();
   Task<> WaitForWork();
   bool HasJobToRun();
-  void LetSmallJobsPass();
   Task<> RunBatch();
   Task<> EndLargeTurn();
   Task<> Execute(std::shared_ptr<Batch> batch);
@@ -54,7 +48,7 @@ class Executor {
   std::shared_ptr<Workspace> workspace_;
   Position workspace_end_ = 0;
   Position seen_applied_ = 0;  // By the last batch.
-  std::deque<Waiting> waiting_;
+  JobLine waiting_;
   bool large_batch_ = false;  // The present batch has used `large_turn_`.
   WallMs clock_ms_ = 0;       // No later entry is older.
   bool in_batch_ = false;     // The clock stands still until the batch is committed.
