@@ -93,7 +93,7 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
   const size_t width = extent.holders.size();
   const size_t block_bytes = blocks.at(0).size();
   const bool large =
-      priority == Priority::kCommit && block_bytes * extent.code.k > kFullCommitBytes;
+      priority == Priority::kCommit && block_bytes * extent.code.k > kMiB;
   std::vector<Bytes> requests = co_await BlockingIf(
       large, [holders = extent.holders, offset, priority, blocks = std::move(blocks)]() mutable {
         return PackAppends(holders, offset, priority, std::move(blocks));
@@ -101,7 +101,7 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
 
   const Instant start = Now();
   // Other logs' commits would queue behind a huge block, and take its holder to be slow.
-  const Priority on_wire = block_bytes > kFullCommitBytes ? Priority::kFlush : priority;
+  const Priority on_wire = block_bytes > kFullCommitBytes ? Priority::kFlush : block_bytes > kMiB ? std::max(priority, Priority::kRead) : priority;
   const CallOptions options{on_wire, AppendTimeout(priority, block_bytes)};
   Gather<Empty> appends;
   std::set<size_t> waiting;
@@ -165,7 +165,7 @@ Task<bool> ExtentWriter::Append(Bytes payload, WouldMove would_move) {
   const size_t payload_bytes = payload.size();
   // Copying a large value for each holder would stop the node's other logs for tens of ms.
   std::vector<Bytes> blocks = co_await BlockingIf(
-      payload_bytes > kFullCommitBytes,
+      payload_bytes > kMiB,
       [code = extent.code, stripe = StripeId{extent.id, extent.length},
        payload = std::move(payload)] { return EncodeStripe(code, stripe, payload); });
   const size_t block_bytes = blocks[0].size();
