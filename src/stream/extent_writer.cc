@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kViewCheckInterval = 200ms;
 constexpr int kSuspectPatienceDivisor = 10;
 constexpr int kMostDoublings = 4;
+// A longer commit would hold up the node's other logs, on its loop and on its connections.
+constexpr size_t kLongStripeBytes = 3 * kMiB / 2;
 
 Duration AppendTimeout(Priority priority, size_t block_bytes) {
   const Duration base = priority == Priority::kCommit ? 5s : 30s;
@@ -93,15 +95,16 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
   const size_t width = extent.holders.size();
   const size_t block_bytes = blocks.at(0).size();
   const bool large =
-      priority == Priority::kCommit && block_bytes * extent.code.k > kMiB;
+      priority == Priority::kCommit && block_bytes * extent.code.k > kLongStripeBytes;
   std::vector<Bytes> requests = co_await BlockingIf(
       large, [holders = extent.holders, offset, priority, blocks = std::move(blocks)]() mutable {
         return PackAppends(holders, offset, priority, std::move(blocks));
       });
 
   const Instant start = Now();
-  // Other logs' commits would queue behind a huge block, and take its holder to be slow.
-  const Priority on_wire = block_bytes > kFullCommitBytes ? Priority::kFlush : block_bytes > kMiB ? std::max(priority, Priority::kRead) : priority;
+  // Other logs' commits would queue behind a long block, and might take its holder to be slow.
+  const Priority on_wire =
+      block_bytes > kLongStripeBytes ? std::max(priority, Priority::kFlush) : priority;
   const CallOptions options{on_wire, AppendTimeout(priority, block_bytes)};
   Gather<Empty> appends;
   std::set<size_t> waiting;
@@ -163,9 +166,8 @@ Task<bool> ExtentWriter::Append(Bytes payload, WouldMove would_move) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
   const size_t payload_bytes = payload.size();
-  // Copying a large value for each holder would stop the node's other logs for tens of ms.
   std::vector<Bytes> blocks = co_await BlockingIf(
-      payload_bytes > kMiB,
+      payload_bytes > kLongStripeBytes,
       [code = extent.code, stripe = StripeId{extent.id, extent.length},
        payload = std::move(payload)] { return EncodeStripe(code, stripe, payload); });
   const size_t block_bytes = blocks[0].size();
