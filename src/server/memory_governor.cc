@@ -16,14 +16,11 @@ constexpr Duration kCalmPeriod = 100ms;
 constexpr Duration kWarningInterval = 10min;
 constexpr double kEasingPerStep = 0.004;
 constexpr int kStepsPerOpening = 50;
-// Even a small node can grow by about this much between two looks.
-constexpr size_t kLeastHeadroomBytes = 32 * kMiB;
 
 // Freed pages are kept while there is room, since a copy to fresh ones takes several times as long.
 // They do not count as used, or they would push out the cache.
 size_t TrimAndMeasure(size_t limit) {
-  const size_t headroom = std::max(limit / 100 * 15, kLeastHeadroomBytes);
-  if (ResidentBytes() + headroom > limit) ReturnFreedPages();
+  if (ResidentBytes() > limit / 100 * 85) ReturnFreedPages();
   const size_t resident = ResidentBytes();
   return resident - std::min(resident, KeptBytes());
 }
