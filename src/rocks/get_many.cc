@@ -17,8 +17,6 @@ constexpr size_t kMinLoneReadsPerThread = 2;
 // Waves use several threads only to unpack their blocks, while others are on the way.
 constexpr size_t kMaxWaveThreads = 4;
 constexpr size_t kMinWaveKeysPerThread = 32;
-// A node's waves share this. More would queue on the disks until they seemed slow.
-constexpr size_t kNodeReadsInFlight = 128;
 // A lookup may lack a filter, an index and a block, in more than one table.
 constexpr int kMaxRounds = 6;
 
@@ -88,14 +86,17 @@ class Fetch {
 
   // Returns how many of the rows it has tried again.
   size_t ReadWave(std::span<Cold> rows, std::vector<Cold>& still_cold) {
-    const size_t most = std::max<size_t>(1, kNodeReadsInFlight / helpers_.waves);
+    const size_t most = std::max<size_t>(1, helpers_.window.blocks() / helpers_.waves);
     std::set<FileRange> wanted;
     size_t count = 0;
     for (; count < rows.size(); ++count) {
       if (wanted.size() == most && !wanted.contains(rows[count].block)) break;
       wanted.insert(rows[count].block);
     }
+    const auto start = std::chrono::steady_clock::now();
     const FileBlocks blocks = bridge_.ReadTogether({wanted.begin(), wanted.end()});
+    helpers_.window.NoteWave(
+        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
     for (Cold& row : rows.first(count)) {
       Probe(std::move(row.key), blocks, still_cold);
     }

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "rocks/file_bridge.h"
+#include "rocks/wave_window.h"
 #include "system/thread_pool.h"
 
 namespace harbor {
@@ -12,6 +13,7 @@ struct ReadHelpers {
   ThreadPool threads;
   std::atomic<int> busy = 0;
   std::atomic<size_t> waves = 0;  // Under way, on any thread.
+  WaveWindow window;
 };
 
 // Sets `value` and returns true, or returns false if the row cannot be read.

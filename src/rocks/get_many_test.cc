@@ -1,5 +1,6 @@
 #include "rocks/engine_fixture.h"
 #include "rocks/rocks_engine.h"
+#include "rocks/wave_window.h"
 
 namespace harbor {
 namespace {
@@ -77,6 +78,19 @@ TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
   const FetchedRows rows = loop_.Run(std::move(getting));
   EXPECT_LE(rows.size(), 1);
   ExpectRight(rows);
+}
+
+TEST(WaveWindow, NarrowsQuicklyWhenWavesAreSlowAndWidensSlowly) {
+  WaveWindow window;
+  const auto note = [&window](int waves, Duration took) {
+    for (; waves > 0; --waves) {
+      window.NoteWave(took);
+    }
+    return window.blocks();
+  };
+  EXPECT_EQ(note(1000, 1ms), WaveWindow::kMost);
+  EXPECT_EQ(note(8, 50ms), WaveWindow::kLeast);
+  EXPECT_LT(note(8, 1ms), 2 * WaveWindow::kLeast);
 }
 
 }  // namespace
