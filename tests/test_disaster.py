@@ -194,3 +194,17 @@ def test_a_primary_rebuilt_on_empty_disks_rejoins_with_a_seed(pair):
     assert exported_keys(pair.dir / "lost.jsonl") == sorted(stray)
     pair.wait_mirrored("dr", "primary")
     pair.assert_holds("primary", {**values, **dict.fromkeys(stray)})
+
+
+def test_a_site_that_is_gone_does_not_flood_the_logs(pair):
+    pair.kill(*pair.names("dr"))
+    problems = set()
+
+    def tried_many_nodes():
+        problems.add(pair.status("primary")["logs"][0]["peers"]["dr"]["problem"])
+        return len(problems) > 5
+
+    wait_until(tried_many_nodes)
+    lines = sum(pair.log_of(name).count("log 0 to dr:") for name in pair.names("primary"))
+    # One a minute, and the wait lasts two at most.
+    assert 1 <= lines <= 3

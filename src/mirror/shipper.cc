@@ -23,6 +23,7 @@ constexpr Duration kProbeInterval = 100ms;
 // For a sink that has gone to get an heir. Asking sooner would name the old one, and waste a trip.
 constexpr Duration kMoveWait = 150ms;
 constexpr Duration kQuickLargeBatch = 1s;
+constexpr Duration kLogInterval = 1min;
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 
@@ -57,10 +58,7 @@ Task<> Shipper::Run() {
       continue;
     }
     if (progress_at_ > began) pause = {};
-    if (pause >= 200ms && problem_.text != ended.error().what()) {
-      problem_ = {ended.error().what(), ended_by_};
-      spdlog::info("log {} to {}: {}", Raw(partition_.id()), peer_.name, problem_.text);
-    }
+    if (pause >= 200ms) NoteProblem({ended.error().what(), ended_by_});
     // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
     locate.past = sink_ ? sink_->epoch : Epoch{};
     const bool sink_left = ended.Is(Fault::kNotOwner) || ended.Is(Fault::kUnreachable);
@@ -69,6 +67,16 @@ Task<> Shipper::Run() {
     // A sink that is changing hands is back soon; one that refuses needs an operator.
     pause = std::min<Duration>(pause * 3 / 2 + 10ms, ended.Is(Fault::kRefused) ? 500ms : 200ms);
   }
+}
+
+// Each try at a site that is gone names another node, so a new text alone is no news.
+void Shipper::NoteProblem(Problem problem) {
+  problem_ = std::move(problem);
+  const bool is_news = progress_at_ > logged_at_ || problem_.obstacle != logged_obstacle_;
+  if (!is_news && Now() < logged_at_ + kLogInterval) return;
+  logged_at_ = Now();
+  logged_obstacle_ = problem_.obstacle;
+  spdlog::info("log {} to {}: {}", Raw(partition_.id()), peer_.name, problem_.text);
 }
 
 Task<> Shipper::Converse(Locate locate) {

@@ -35,6 +35,7 @@ class Shipper {
   };
 
   Task<> Run();
+  void NoteProblem(Problem problem);
   Task<> Converse(Locate locate);
   Task<> Ask(Position last, SinkState& answer);
   Task<> UntilSinkMoves();
@@ -84,6 +85,8 @@ class Shipper {
   bool seeding_ = false;
   uint64_t bytes_sent_ = 0;
   Problem problem_;
+  Instant logged_at_ = Instant::min();
+  Obstacle logged_obstacle_ = Obstacle::kOther;
   Scope scope_;
 };
 
