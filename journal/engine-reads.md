@@ -23,6 +23,8 @@ On a real cluster with 64 MiB of memory a node and 2.5 million keys, random read
 **Wrong guess:** I expected starting a thread to be cheap beside a remote read. On a real cluster it halved the rate of cold
 reads.
 
+Small blocks were later [fetched in waves](cold-reads.md), with no thread for each.
+
 RocksDB's `MultiGet` was not built: in 7.8.3 it goes through the tables one after another unless `async_io` is on, which
 can corrupt memory after an error. Misses are found by making the file system refuse the read.
 

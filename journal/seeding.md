@@ -23,3 +23,21 @@ filter and remembers where it widened, and a more complete cluster may not follo
 
 **Verify** needs no checkpoint either. The peer pins a snapshot, and the source rolls its own forward to that position
 in memory, from the log.
+
+## Pieces in flight
+
+**Problem.** Seeding 4 million keys took 8 s, over a link that could carry them in 2. The source read a piece, sent it, and waited until the sink had loaded it, so each stage mostly idled.
+
+Three runs each, in turns, on 7 cores of a shared machine (41c1aa4):
+
+| Option | Seconds |
+| --- | --- |
+| One stage at a time | 7.5, 8.5, 8.0 |
+| Read the next piece meanwhile | 5.9, 6.5, 6.0 |
+| The same, with two in flight | 5.6, in one run |
+| **The same, with three** | 4.7, 5.3, 4.9 |
+
+Pieces overlap only once they have reached full size, which shows that the link is quick, and only up to 4 MiB as sent. So a slow link, or values that do not compress, get the second row.
+The sink still refuses a piece that comes out of order, and the source then asks where to go on. We think that the sink's flush, for which it stops every 32 MiB, is the next limit.
+
+`verify` had the same flaw: the peer hashed a stretch only after the source had. The source now works one stretch ahead. With 16 million keys that took 5.6 s in place of 8.3, and 8.0 in place of 11.1 with 4 nodes down (one run each).

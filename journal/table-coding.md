@@ -18,7 +18,8 @@ With one block lost, which is nearly always the case, a small read costs the sam
 
 There is no decoder for each case. A generator says what each stored part is, and one Gaussian elimination finds
 the way from whatever is in reach to whatever is wanted. So the fallback to plain decoding is not a second path.
-Plans are cached; with many different losses the cache misses, and that is most of a small read's 74 to 81 µs.
+Plans are cached; with many different losses the cache misses, and that was most of a small read's 74 to 81 µs.
+[Later work](cold-reads.md) made such reads cheaper.
 
 ### Layered piggybacks
 
