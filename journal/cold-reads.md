@@ -65,6 +65,23 @@ So this case gained little. The holders still make up to 30 reads of their disks
 A plan is solved for each pattern of loss, and 512 are kept. Our data had too few extents to overflow that, but a real log has thousands. Data parts now stay out of the elimination, and rows are
 added with ISA-L. With every plan new, the CPU of a 16 KB read with 2 or 4 lost fell from 246 and 196 µs, as measured earlier, to 52. A read of a healthy block no longer needs a plan of its own for each pattern.
 
+## The result
+
+The builds took turns, three runs each with new data, at a load average of 50 to 100. The new one has other changes too, among them the allocator's settings.
+
+| Pipelined reads, thousands a second | Before (861077b) | After (0d883a8) |
+| --- | --- | --- |
+| `misses`: primary | 30, 37, 33 | 52, 56, 59 |
+| DR | 20, 22, 19 | 30, 36, 39 |
+| DR, 1 down | 14, 17, 15 | 26, 44, 35 |
+| DR, 4 down | 10.0, 9.5, 10.3 | 18, 25, 22 |
+| `reads-4m`: DR, cold | 20, 21, 22 | 100, 87, 80 |
+| DR, cold, 4 down | 8.1, 7.0, 9.1 | 27, 31, 33 |
+| DR, cached | 247, 238, 239 | 234, 226, 261 |
+
+In `misses` a DR node peaked at 132 to 139 MiB, against 136 to 137. Rebuilds of 40 to 50 MB read 4.6 to 4.9 bytes for each, against 4.5 to 4.7; the plans are the same, and so small a node has a chance mix of blocks.
+They made 21 to 23 MB a CPU-second, against 18 to 24. In one run with a rebuild of all four nodes under way, reads ran at about 13,000 a second.
+
 ## Left alone
 
 - **A lone read** gained nothing. On DR most of its cost is asking 14 holders whether the owner still is one. A successor may have fenced just one, so fewer will not do.
