@@ -16,6 +16,7 @@ Task<> LargeTurn::StandInLine() {
   // all room that appears, so the wait ends once the earlier ones are flushed.
   const Position earlier = applier_.applied();
   while (!applier_.HasRoomForLargeRun() && applier_.flushed() <= earlier) {
+    const Counted waiting = tenure_.node->NoteWaitForRoom();
     co_await Sleep(kRoomCheckInterval);
   }
   turn_.emplace(co_await tenure_.node->large_commits.Await());

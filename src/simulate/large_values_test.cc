@@ -131,6 +131,41 @@ TEST(LargeValues, ASmallJobPassesOnlyOtherSendersLargeOnes) {
   scenario.Finish();
 }
 
+TEST(LargeValues, AFlushIsNotPacedWhileAWriteWaitsForRoom) {
+  Plan plan = QuietSite({1, 0}, 1);
+  plan.every_value_bytes = 128 * kKiB;
+  plan.engine = {.buffer_bytes = 16 * kMiB, .part_bytes = 2 * kMiB};
+  plan.options.partition = {};
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  Node& owner = scenario.Owner(site);
+  size_t table_bytes = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method == AppendBlocks::kMethod && message.reply == nullptr) {
+      const auto append = Unpack<AppendBlocks>(message.request);
+      if (append.copy.kind == StreamKind::kTable) table_bytes += append.bytes.size();
+    }
+    return Fate{};
+  };
+  // At this rate the table is paced to take 4 s.
+  while (table_bytes == 0) {
+    scenario.Write();
+    scenario.RunFor(300ms);
+  }
+  ASSERT_LT(table_bytes, 4 * kMiB);
+
+  site.engines_have_room = false;
+  Scope scope;
+  std::vector<std::string> ran;
+  const auto job = std::make_shared<NamedJob>("large", nullptr, kMaxValueBytes, ran);
+  const auto done = Start(scope, owner.machine.Call(Submit(owner.Find(LogId{0}), job)));
+  scenario.RunFor(300ms);
+  EXPECT_GT(table_bytes, 15 * kMiB);
+  site.engines_have_room = true;
+  AwaitAll(scenario, {done}, 100ms);
+  scenario.Finish();
+}
+
 TEST(LargeValues, AStalledLinkHoldsAtMostSixOfANodesBatchesAndNoWrite) {
   Scenario scenario(CrowdedNodes());
   size_t batches = 0;

@@ -37,6 +37,7 @@ class Site {
 
   // Changes entries on their way into this site's engines, as a bug there would.
   std::function<void(Run&)> tamper;
+  bool engines_have_room = true;  // For a large run.
 
   // What etcd holds now.
   View view();

@@ -31,6 +31,7 @@ class WatchedEngine final : public Engine {
     co_await engine_->Apply(std::move(runs));
   }
 
+  bool HasRoomForLargeRun() const override { return site_.engines_have_room; }
   Task<> Load(Rows rows, Applied at) override { return engine_->Load(std::move(rows), at); }
   Applied applied() const override { return engine_->applied(); }
   Applied flushed() const override { return engine_->flushed(); }
