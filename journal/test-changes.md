@@ -209,6 +209,19 @@ the three, a position too high was planted in the first eight reads after the pr
 
 `test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write` failed once. The test is unchanged, and [the likely cause](waits.md) is fixed.
 
+## From 861077b to 0d883a8
+
+A model that wrote none of these changes read each one. No limit, timing, workload or seed changed, and no checker. One test lost a little.
+
+| Change | Verdict |
+| --- | --- |
+| The golden bytes of a member, with one level of fullness (089ab43) | **Slightly weaker, and restored.** The format changed with its page. But the level and the duty beside it were both 2, so swapping them would pass. The level is now 3. |
+| The golden bytes of settings, in etcd and in a directory (b9f7d55) | As strict. One field at the end, and the lengths that follow from it. |
+| The block store's tests compare a level, not three flags (089ab43) | As strict, and stricter in one place: *spent* now also means not *exhausted*. |
+| `Intact` moved to a block's format, in tests, the fuzzer and the simulator's audit (1b356a9) | The same blocks, offsets and verdicts. |
+| `RandomBytes` is shared in the engine's tests | The same draws. |
+| `WAIT`'s promise names two exceptions (b9f7d55) | The words are narrower, but the server is not: it never counted a standby's reads, and always used its last note of a log that had left. |
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost

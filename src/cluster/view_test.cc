@@ -33,9 +33,9 @@ TEST(EtcdRecords, GoldenBytes) {
                       true,
                       5,
                       false,
-                      Fullness::kSpent,
+                      Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "019da16ea172a161a16ca163a16809c305c20202c2");
+  EXPECT_EQ(Hex(PackMeta(member)), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(Hex(PackMeta(Owner{NodeId{300}, Epoch{2}})), "0192cd012c02");
   EXPECT_EQ(Hex(PackMeta(WallMs{300})), "01cd012c");
 }

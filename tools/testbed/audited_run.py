@@ -15,6 +15,8 @@ from .testbed import Testbed
 AUDIT = [sys.executable, "-m", "tools.audit"]
 BALLAST = [sys.executable, "-m", "tools.testbed.ballast"]
 CHURN = [sys.executable, "-m", "tools.testbed.churn"]
+PIPELINES = [sys.executable, "-m", "tools.testbed.pipelines"]
+WAITERS = [sys.executable, "-m", "tools.testbed.waiters"]
 WAITING = "waiting for "  # How a log's problem begins when it names nodes.
 
 
@@ -42,11 +44,14 @@ class AuditedRun:
         self.primary.init("--role=primary", "--peer", self.dr.file, *options)
         self.start(self.dr.hosts + self.primary.hosts)
         self.pair.await_current()
-        self.spawn("load", self.primary.command(
-            "bench", *self.primary.login, "--rate", rate, *workload, "--seconds=3600", "--json",
-            "--record", self.load_record))
+        self.start_load(self.primary, rate, workload)
         self.spawn("record", self.audit("record", "--seconds=3600", "--lanes", max(2 * logs, 4)))
         wait_for(self.record.exists, "the recorder")
+
+    def start_load(self, site: Site, rate: int, workload: list[str]) -> None:
+        self.spawn("load", site.command(
+            "bench", *site.login, "--rate", rate, *workload, "--seconds=3600", "--json",
+            "--record", self.load_record))
 
     def spawn(self, name: str, command: list[str]) -> None:
         with (self.out / f"{name}.txt").open("w") as file:
@@ -71,6 +76,14 @@ class AuditedRun:
 
     def churn(self, verb: str) -> list[str]:
         return self.testbed.on(self.primary.operator, *CHURN, verb, self.out / "churn.json",
+                               *self.client_options(self.primary), *self.client_options(self.dr))
+
+    def pipelines(self) -> list[str]:
+        return self.testbed.on(self.primary.operator, *PIPELINES, self.out / "churn.json",
+                               *self.client_options(self.primary))
+
+    def waiters(self, verb: str) -> list[str]:
+        return self.testbed.on(self.primary.operator, *WAITERS, verb, self.out / "waiters.json",
                                *self.client_options(self.primary), *self.client_options(self.dr))
 
     def status(self, site: Site) -> Json:
@@ -216,6 +229,15 @@ class AuditedRun:
 
         wait_for(is_whole, f"every stripe of {site.name}", poll_seconds=0.5)
         self.note(f"{site.name} is whole")
+
+    def await_scan(self) -> None:
+        """Until the recorder finishes one more."""
+
+        def scans() -> int:
+            return self.record.read_bytes().count(b'"kind": "Scan"')
+
+        before = scans()
+        wait_for(lambda: scans() > before, "a scan", poll_seconds=2)
 
     def end_client(self, name: str) -> None:
         client = self.clients.pop(name)

@@ -19,6 +19,7 @@ from .testbed import Testbed
 SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
 COMPACTION_THREADS = 2
 MOST_BLACKOUTS = 10
+REFILL_RATE = 8000  # Soon takes the positions of the writes that a promotion dropped.
 CUT_OFF = "cut-off.jsonl"  # What `promote --consistent` exports.
 
 
@@ -177,6 +178,9 @@ def busy_log(run: AuditedRun) -> None:
             wait_for(lambda: rocksdb_threads(run, owner) > COMPACTION_THREADS,
                      "a shared compaction", poll_seconds=0.01)
             outage(run, fault, [owner], 1)
+    # A scan reads the whole log, which takes longer than the time between two faults.
+    run.end_client("load")
+    run.await_scan()
 
 
 def switchover(run: AuditedRun) -> None:
@@ -223,6 +227,39 @@ def disaster(run: AuditedRun, *promote_options: object) -> None:
 
 def consistent_disaster(run: AuditedRun) -> None:
     disaster(run, "--consistent", "--export", run.out / CUT_OFF)
+
+
+def take_over(run: AuditedRun, old: Site, new: Site, cut_seconds: float, export: Path) -> None:
+    """The old primary runs throughout, so its clients keep their connections."""
+    if cut_seconds:
+        run.partition(old.hosts, new.hosts)
+        sleep(cut_seconds)
+    run.operate(new, "promote", "--yes")
+    run.end_client("load")
+    run.check_load(new)
+    run.load_record = export.with_suffix(".rec")
+    run.start_load(new, REFILL_RATE, ["--workload=payments", f"--peer={old.name}"])
+    run.heal()
+    sleep(5)
+    run.operate(old, "rejoin", "--from", new.name, "--export", export)
+    run.pair.await_current()
+
+
+def promote_back(run: AuditedRun) -> None:
+    run.spawn("waiters", run.waiters("wait"))
+    sleep(5)
+    old, new = run.primary, run.dr
+    take_over(run, old, new, 15, run.export)
+    run.end_client("record")  # It knows one forced promotion. Its read-back comes after them all.
+    for turn, cut_seconds in enumerate((0, 5, 5, 0)):
+        old, new = new, old
+        outage(run, run.lose_power, [run.owner(old)], 1)
+        sleep(5)
+        run.pair.await_current()
+        take_over(run, old, new, cut_seconds, run.out / f"export-{turn}.jsonl")
+    run.end_client("waiters")
+    run.pair.await_current()
+    run.note(run_program(*run.waiters("check")))
 
 
 def black_out_until_a_log_waits(run: AuditedRun, also: list[str]) -> list[str]:
@@ -324,6 +361,46 @@ def large_values(run: AuditedRun) -> None:
     check_churn(run)
 
 
+def mixed_pipelines(run: AuditedRun) -> None:
+    run.spawn("pipelines", run.pipelines())
+    for fault in (run.kill, run.lose_power, run.stop) * 2:
+        sleep(5)
+        outage(run, fault, [random.choice(run.owners(run.primary))], 1)
+    outage(run, run.lose_power, [run.owner(run.dr)], 1)
+    run.end_client("pipelines")
+    check_churn(run)
+
+
+def cold_reads(run: AuditedRun) -> None:
+    """DR has just k+m hosts, so every stripe lacks four blocks, and none can be rebuilt."""
+    fill = run.out / "fill.rec"
+    run.spawn("churn", run.churn("write"))
+    run.operate(run.primary, "bench", *run.primary.login, "--workload=blobs", "--hot-percent=0",
+                "--value-bytes=1024", "--rate=10000", "--seconds=20", "--drain-seconds=120",
+                "--record", fill)
+    run.end_client("churn")
+    check_churn(run)
+    run.operate(run.dr, "checkpoint")
+    for during_the_reads in (False, True):
+        outage(run, run.lose_power, run.dr.hosts)  # Empties the caches.
+        run.pair.await_current()
+        down = four_dr_hosts(run)
+        run.lose_power(down[:2] if during_the_reads else down)
+        with ThreadPoolExecutor() as pool:
+            large = pool.submit(run_program, *run.churn("check"))
+            small = pool.submit(run.operate, run.dr, "bench", *run.dr.login, "--check", fill)
+            if during_the_reads:
+                sleep(1)
+                run.pause(down[2:], 3)
+                run.lose_power(down[2:])
+            sleep(15)
+            run.note(large.result())
+            small.result()
+        run.note(f"stripes: {run.status(run.dr)['stripes']}")
+        run.start(down)
+        run.pair.await_current()
+
+
 @dataclass
 class Round:
     faults: Callable[[AuditedRun], None]
@@ -351,12 +428,15 @@ ROUNDS = {
     "disaster": Round(disaster, "--promoted"),
     # The old primary has to go back below its watermarks, and so needs the log from there.
     "consistent": Round(consistent_disaster, f"--consistent {{out}}/{CUT_OFF}", retention="1min"),
+    "promote-back": Round(promote_back, "--promoted", logs=4, rate=2000),
     "blackout": Round(blackout, "--promoted --untested never-waits", rate=8000),
     # The default reserve leaves about 200 MB of such a disk.
     "full-disks": Round(full_disks, "--untested promotion export", logs=4, rate=2000,
                         disk_gib=0.75),
     # Each log has two of the churn's four hash tags.
     "large-values": Round(large_values, logs=2, rate=2000),
+    "mixed-pipelines": Round(mixed_pipelines, logs=1, rate=4000),
+    "cold-reads": Round(cold_reads, "--untested promotion export", dr=14, logs=2, rate=2000),
 }
 
 
