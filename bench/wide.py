@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times each feature as users call it, on small and large inputs, and checks the answers.
 
-  bench/wide.py                        every case, in about fifteen minutes
+  bench/wide.py                        every case, in about twenty minutes
   bench/wide.py blobs-16m hash-1m      some of them
 """
 

@@ -78,7 +78,32 @@ call `WaitForIngestFile`, so one could be planned across a table that is being a
 | Files of our own for values, with pointers in the tables | It would also help overwrites and mixed keys, but needs a new row format and its own garbage collection. |
 
 **What is left.** The owner's loop spends about 170 ms on a value, mostly encrypting, sending and copying, so one log cannot fill the link.
-Compression was a wrong guess: it takes about 12 ms. Adoption reads a neighbouring row to rule out an overlap. We still have not measured small and large rows mixed.
+Compression was a wrong guess: it takes about 12 ms. Adoption reads a neighbouring row to rule out an overlap. Small and large rows mixed were [measured later](mixed-writes.md).
+
+## One key, overwritten
+
+`OverwrittenLargeKey.*` writes one 8 MiB key 48 times while compaction is stalled, alone and between small rows. It found no fault:
+ answers were exact, at most 2 values were unflushed, and
+the files held 9 to 13 copies at most. Once settled they hold one or two.
+
+**Left as it is.** `LoneRows` still learns of large rows through a thread-local that the expiry filter sets. RocksDB shows a partitioner only keys, and
+passes nothing between it and the filter. A set shared by both would need a lock for each row, and a rule for forgetting keys.
+
+## Is the line fair?
+
+One long flood had a slowest write of 33 s, where short ones had a median of 6 to 8 s. We suspected that newcomers passed those who waited for room.
+Those figures were of different runs. Within one, 64 connections at 5 to 6 writes a second must wait about 12 s on average, and they do.
+With the disks in memory, an uncapped link and 7 busy cores of a shared machine:
+
+| Build | Seconds | Writes | Median / slowest, s | Peak of a primary node, MiB |
+| --- | ---: | ---: | ---: | ---: |
+| 861077b | 45 | 302 | 12.1 / 20.8 | 940 |
+| 861077b | 90 | 438 | 15.3 / 28.7 | 940 |
+| 16ea372, twice | 40 | 277, 275 | 12.1 / 19.8, 12.1 / 19.6 | 880, 875 |
+| 2fa21e5 | 90 | 507 | 12.2 / 23.0 | 919 |
+
+So the slowest write takes under twice the median, and we changed nothing in the line. Timers at each stage showed that turns mostly wait for flushes,
+and that no single wait passed 10 s. The cores were full: a value costs 1.2 to 1.5 s of CPU over both sites, a fifth of it in copies.
 
 ## False alarms
 

@@ -106,3 +106,4 @@ One run each, on 6 shared cores:
 
 **The price.** In three alternating unpaced runs of 4 KiB values, such a node's site took 6,600 to 7,400 writes a second, against 9,000 to 9,200.
 `tenfold` offers more than either, so its write p99 went from 1.9 to 26 s, in two runs under unlike load from other work. Nodes of 512 MiB or more are not affected.
+[One arena](one-arena.md) later removed that price.
