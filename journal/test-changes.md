@@ -209,7 +209,7 @@ the three, a position too high was planted in the first eight reads after the pr
 
 `test_a_wait_that_spans_a_rejoin_never_confirms_a_dropped_write` failed once. The test is unchanged, and [the likely cause](waits.md) is fixed.
 
-## From 861077b to 0d883a8
+## From 861077b to e4d9b6e
 
 A model that wrote none of these changes read each one. No limit, timing, workload or seed changed, and no checker. One test lost a little.
 
@@ -219,8 +219,19 @@ A model that wrote none of these changes read each one. No limit, timing, worklo
 | The golden bytes of settings, in etcd and in a directory (b9f7d55) | As strict. One field at the end, and the lengths that follow from it. |
 | The block store's tests compare a level, not three flags (089ab43) | As strict, and stricter in one place: *spent* now also means not *exhausted*. |
 | `Intact` moved to a block's format, in tests, the fuzzer and the simulator's audit (1b356a9) | The same blocks, offsets and verdicts. |
+| `Site` in the simulator can deny room for a large run (e4d9b6e) | There is room by default, so the seeds are as before. |
 | `RandomBytes` is shared in the engine's tests | The same draws. |
 | `WAIT`'s promise names two exceptions (b9f7d55) | The words are narrower, but the server is not: it never counted a standby's reads, and always used its last note of a log that had left. |
+
+### Three new rounds, and two failures
+
+The model that made these changes wrote this, so the verdicts are not independent.
+
+| Round | What happened |
+| --- | --- |
+| `cold-reads`, new | On 0d883a8 two large writes went unanswered for 15 s, with no fault. One took effect after the check had found its key absent on the primary, so DR seemed wrong; both sites then held the same value. The stall was the server's: a large write waits for a flush before it is in the log, where the pace of tables could not see it. The round is unchanged, and passed once on e4d9b6e. That fixed only part of the stall, which the round catches only by chance. |
+| `busy-log` | It failed again with `scan` unobserved, on 8 cores. The round was wrong: a scan reads the whole log, which takes longer than the time between faults. After the last fault it now stops the load and waits for a scan. The faults, seed and checks are the same. It ran once so, on 14 cores, and passed. |
+| `promote-back`, new | Its first try stopped at the second promotion, since `harbor bench` on DR needs `--peer`. After its first pass, the last reads were spread over threads. A build from before b9f7d55 fails it: `WAITAOF` confirms a dropped write. |
 
 ## The block journal
 
