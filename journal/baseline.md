@@ -4,6 +4,22 @@ Commit 7516622 is the version that later ones are measured against. Each compari
 machine that [performance](../docs/performance.md) describes. Both take their load from the later `harbor bench`, and every write is
 read back: `bench/compare.py --systems harbor --harbor BUILD --client NEW --pipelines 8000`. All runs are shown, in order.
 
+## Against 0d883a8
+
+| | 7516622 | 0d883a8 |
+| --- | --- | --- |
+| **Unpaced, 32 s:** thousand writes a second, second half | 355, 365, 344 | 490, 483, 446 |
+| The same, last quarter | 296, 318, 268 | 483, 474, 458 |
+| CPU µs per write | 16.1, 14.7, 14.6 | 13.2, 12.9, 12.9 |
+| **50,000 a second, 64 s:** CPU µs per write | 49.0, 47.7, 47.6 | 49.8, 50.9, 48.9 |
+| Worst log's lag: p99; max ms | 56, 56, 55; 79, 75, 68 | 50, 50, 50; 65, 65, 59 |
+| **5,000 a second, 12 s:** CPU µs per write | 427, 419, 427 | 310, 319, 339 |
+| Write p99 ms | 3.10, 2.94, 2.98 | 2.82, **5.70, 3.30** |
+| Worst log's lag, p99 ms | 48, 48, 48 | 57, 57, 58 |
+
+**Worse:** CPU at 50,000 a second by 4%, a quiet log's lag by 9 ms, and write p99 in two runs. We did not find why those two were slow.
+Fifteen other runs, [beside 861077b](fresh-pages.md#the-result), gave 2.46 to 2.9.
+
 ## Against 2d61f3a
 
 | | 7516622 | 2d61f3a |

@@ -30,4 +30,6 @@ In the first [full run](full-size.md) all 400 logs compacted together for 110 s,
 Both went in together, so their shares are not known. In the next two full runs write p99 was 29 to 41 ms in each part after the first minute, where the first had reached 150.
 The price was [a table that stays unfinished for a minute](unfinished-tables.md).
 
+The steps [later became shorter](fresh-pages.md).
+
 **Wrong guess.** I expected repair to be the first thing to hurt lag. It was the system's own flushes.

@@ -67,6 +67,9 @@ The result, in alternating runs; c5c346c has other changes too. The host was bus
 **The price** is 4 to 8% more CPU at this rate, for up to a quarter more commits on the primary, where disks are fast. On [capped disks](sync-spacing.md), 600 µs and 1 ms gave a p99
 of 5.2 to 6.0 and of 5.0 to 8.6 ms, with the same operations a second.
 
+**Not built: two commits in flight.** It would shorten the second row. But a holder's journal has one sync in flight, so a write would still wait for two,
+and only the trips between nodes would overlap: about 0.5 ms, by the table above. Takeover's rule that any block proves the stripe before it would have to go.
+
 ## A quiet log's lag
 
 It is [8 ms above the baseline's](baseline.md). Of its 57 ms, 40 are the link and 15 are `mirror.batch_interval`, so there is no waste to remove.
