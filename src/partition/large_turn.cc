@@ -13,9 +13,9 @@ void LargeTurn::Ask() {
 
 Task<> LargeTurn::StandInLine() {
   // Waiting for room after the commit would hold up the log's small writes too. But those may take
-  // all room that appears, so the wait ends once the earlier ones are flushed.
-  const Position earlier = applier_.applied();
-  while (!applier_.HasRoomForLargeRun() && applier_.flushed() <= earlier) {
+  // all room that appears, so the wait ends with the log's next flush.
+  const Position flushed = applier_.flushed();
+  while (!applier_.HasRoomForLargeRun() && applier_.flushed() == flushed) {
     const Counted waiting = tenure_.node->NoteWaitForRoom();
     co_await Sleep(kRoomCheckInterval);
   }
