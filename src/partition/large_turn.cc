@@ -4,6 +4,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kRoomCheckInterval = 5ms;
+constexpr Duration kLongestWaitForRoom = 500ms;
 
 }  // namespace
 
@@ -13,9 +14,9 @@ void LargeTurn::Ask() {
 
 Task<> LargeTurn::StandInLine() {
   // Waiting for room after the commit would hold up the log's small writes too. But those may take
-  // all room that appears, so the wait ends with the log's next flush.
-  const Position flushed = applier_.flushed();
-  while (!applier_.HasRoomForLargeRun() && applier_.flushed() == flushed) {
+  // all room that appears, so the wait is short. After it, applying holds back all writers alike.
+  const Instant give_up = Now() + kLongestWaitForRoom;
+  while (!applier_.HasRoomForLargeRun() && Now() < give_up) {
     const Counted waiting = tenure_.node->NoteWaitForRoom();
     co_await Sleep(kRoomCheckInterval);
   }

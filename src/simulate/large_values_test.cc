@@ -166,6 +166,18 @@ TEST(LargeValues, AFlushIsNotPacedWhileAWriteWaitsForRoom) {
   scenario.Finish();
 }
 
+TEST(LargeValues, AWriteGoesOnThoughRoomNeverAppears) {
+  Scenario scenario(QuietSite({1, 0}, 1));
+  scenario.Write();
+  Node& owner = scenario.Owner(scenario.primary());
+  scenario.primary().engines_have_room = false;
+  Scope scope;
+  std::vector<std::string> ran;
+  const auto job = std::make_shared<NamedJob>("large", nullptr, kMaxValueBytes, ran);
+  AwaitAll(scenario, {Start(scope, owner.machine.Call(Submit(owner.Find(LogId{0}), job)))}, 1s);
+  scenario.Finish();
+}
+
 TEST(LargeValues, AStalledLinkHoldsAtMostSixOfANodesBatchesAndNoWrite) {
   Scenario scenario(CrowdedNodes());
   size_t batches = 0;
