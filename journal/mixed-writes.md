@@ -54,10 +54,26 @@ sizes, and we did not find the cause.
 
 ## What failed
 
-A large value now waits for room in the write buffers before its commit. Waiting after it would stop the small writes too. That went wrong twice.
+A large value now waits for room in the write buffers before its commit. Waiting after it would stop the small writes too. That went wrong three times.
 
 - **It first waited while holding its turn.** The node took that for a standstill, gave out four turns, and they began together: a flood on 16 logs peaked
   at 967 MiB. Waiting before the turn (16ea372) gave 875 and 880.
 - **The flush that it waited for was still paced.** The pace ends when a log falls behind, and no log did any more. After a burst a table crawled
   at 4 MiB/s, and a write took 14 to 20 s against 3 before. The audit found it; our floods never ended in a quiet spell. Now no table of the node
   is paced during such a wait (e4d9b6e), and `LargeValues.AFlushIsNotPacedWhileAWriteWaitsForRoom` fails without that.
+- **That was not the whole cause.** We had pushed it without running the audit's case, which still took 7 to 10 s. Timers showed the small writes taking
+  all the room that each flush made, so a large value waited for up to four flushes.
+
+The audit's case has four clients with 16 MiB values and a 10 s burst of 4 KiB values at 60 MB/s, on one log. The flood is `blobs-flood-16`'s, for 40 s, once each.
+Both had the disks in memory.
+
+| The wait for room ends | Slowest large write in the audit's case, s | In the flood, s |
+| --- | --- | ---: |
+| No passing, and no such wait (861077b) | 2.4, 2.6, 2.5, 2.4 | 21, in 45 s |
+| When the log's earlier writes are flushed (e4d9b6e) | 8.9, 6.7, 10.2 | 20, on 16ea372 |
+| With the log's next flush (f857c25) | 4.9, 5.4, 6.9 | 37: we think that logs with no flush under way starved |
+| **After 500 ms** (ff90df6) | 6.3, 8.4, 6.4, 5.3, 5.0 | 20 |
+
+The first row does less work. In the one run of each where we looked, it had acknowledged 33,000 of the 150,000 small writes when their client gave up, with a p99 of 17 s.
+The last row acknowledged all, with a p99 of 7.8 s. Their tables then need a compaction of 6 s, and flushes wait for half of it. On ff90df6, one run of `mixed-16m`'s
+flood gave the same log a p99 of 598 ms, but took 32 MiB/s of large values where the runs above took 48.
