@@ -52,8 +52,8 @@ BUGS: dict[str, list[Edit]] = {
     "unverified-rebuild": [
         Edit(
             "stream/cell_reader.cc",
-            "if (!layout_.Intact(",
-            "if (priority_ != Priority::kRepair && !layout_.Intact(",
+            "if (!layout_.FormatOf(block).Intact(",
+            "if (priority_ != Priority::kRepair && !layout_.FormatOf(block).Intact(",
         ),
         Edit("stream/cell_reader.cc", 'Fail(Fault::kCorrupt, "a decoded cell', '(void)("'),
         Edit("stream/cell_reader.cc", 'Fail(Fault::kCorrupt, "a whole copy', '(void)("'),
