@@ -233,6 +233,15 @@ The model that made these changes wrote this, so the verdicts are not independen
 | `busy-log` | It failed again with `scan` unobserved, on 8 cores. The round was wrong: a scan reads the whole log, which takes longer than the time between faults. After the last fault it now stops the load and waits for a scan. The faults, seed and checks are the same. It ran once so, on 14 cores, and passed. |
 | `promote-back`, new | Its first try stopped at the second promotion, since `harbor bench` on DR needs `--peer`. After its first pass, the last reads were spread over threads. A build from before b9f7d55 fails it: `WAITAOF` confirms a dropped write. |
 
+## A put that lands late
+
+`ThreeMembers.CallsAndWatchesLeaveAPausedOrDeadMember` failed once on b177fd4: a watcher did not show the value just put, in 60 s. The test put 0, 1 and 2
+to one key without conditions, and retried each. A try that timed out at a paused member still lands when that resumes: it did in 18 of 96 pauses. So an
+old value can overwrite the awaited one. Each round now has its own key, with the same faults and limits. The server's puts are conditional.
+
+That is the likely cause, not a proven one: 229 runs that would have printed etcd's value did not fail in that way. Eight more, with 60 running at once, failed
+differently: a put got no answer for 60 s. We suspect that a member lost its port to another run, and did not check.
+
 ## The block journal
 
 dc69577 made replay skip a damaged group, but took the lap from the first group unchecked. Any of those 64 bits still cost

@@ -217,8 +217,10 @@ TEST_F(ThreeMembers, CallsAndWatchesLeaveAPausedOrDeadMember) {
   const Follower follower(other, "p/");
   for (size_t member = 0; member < 3; ++member) {
     etcd_.Pause(member);
-    Put("p/paused", std::to_string(member));
-    AwaitSeen(follower, "p/paused", std::to_string(member));
+    // A try that timed out may land after later puts, so each round has its own key.
+    const std::string key = fmt::format("p/paused-{}", member);
+    Put(key, std::to_string(member));
+    AwaitSeen(follower, key, std::to_string(member));
     etcd_.Resume(member);
   }
   etcd_.Kill(0);
