@@ -238,6 +238,8 @@ The model that made these changes wrote this, so the verdicts are not independen
 `ThreeMembers.CallsAndWatchesLeaveAPausedOrDeadMember` failed once on b177fd4: a watcher did not show the value just put, in 60 s. The test put 0, 1 and 2
 to one key without conditions, and retried each. A try that timed out at a paused member still lands when that resumes: it did in 18 of 96 pauses. So an
 old value can overwrite the awaited one. Each round now has its own key, with the same faults and limits. The server's puts are conditional.
+A model that did not write the change found it weaker in one way: it no longer updated an existing key. So each key is now made first. It also noted that
+a late put can set the complete time back, which only makes logs keep more.
 
 That is the likely cause, not a proven one: 229 runs that would have printed etcd's value did not fail in that way. Eight more, with 60 running at once, failed
 differently: a put got no answer for 60 s. We suspect that a member lost its port to another run, and did not check.

@@ -216,9 +216,10 @@ TEST_F(ThreeMembers, CallsAndWatchesLeaveAPausedOrDeadMember) {
   EtcdStore other(loop_, credentials_, etcd_.endpoints());
   const Follower follower(other, "p/");
   for (size_t member = 0; member < 3; ++member) {
-    etcd_.Pause(member);
-    // A try that timed out may land after later puts, so each round has its own key.
+    // A try that timed out may land after later puts, so each round updates its own key.
     const std::string key = fmt::format("p/paused-{}", member);
+    loop_.Run(Insist({.expect = {{key, 0}}, .put = {{key, "before"}}}));
+    etcd_.Pause(member);
     Put(key, std::to_string(member));
     AwaitSeen(follower, key, std::to_string(member));
     etcd_.Resume(member);
