@@ -1,6 +1,6 @@
 #pragma once
 
-// Records and messages are MessagePack arrays: a struct lists its fields with MSGPACK_DEFINE.
+// Records and messages are MessagePack arrays: a struct lists its fields with HARBOR_FIELDS.
 // Fields may be added at the end only; a reader leaves missing ones at their defaults.
 
 #include <msgpack.hpp>
@@ -32,11 +32,38 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
 }
 }  // namespace msgpack
 
+// The library's own macro does the same, but is expanded for every struct in every file that sees
+// it, which slows the build.
+#define HARBOR_FIELDS(...)                                          \
+  template <class Packer>                                           \
+  void msgpack_pack(Packer& packer) const {                         \
+    ::harbor::PackFields(packer __VA_OPT__(, ) __VA_ARGS__);        \
+  }                                                                 \
+  template <class Object = msgpack::object>                         \
+  void msgpack_unpack(const std::type_identity_t<Object>& packed) { \
+    ::harbor::UnpackFields(packed __VA_OPT__(, ) __VA_ARGS__);      \
+  }                                                                 \
+  static_assert(true)
+
 namespace harbor {
+
+template <class Packer, class... Fields>
+void PackFields(Packer& packer, const Fields&... fields) {
+  packer.pack_array(sizeof...(fields));
+  (packer.pack(fields), ...);
+}
+
+template <class... Fields>
+void UnpackFields(const msgpack::object& packed, Fields&... fields) {
+  if (packed.type != msgpack::type::ARRAY) throw msgpack::type_error();
+  const msgpack::object_array& found = packed.via.array;
+  [[maybe_unused]] uint32_t next = 0;
+  ((next < found.size ? void(found.ptr[next++].convert(fields)) : void()), ...);
+}
 
 // A message with no fields.
 struct Empty {
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 template <class T>

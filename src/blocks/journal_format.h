@@ -15,7 +15,7 @@ struct JournalRecord {
   uint64_t offset = 0;
   Bytes bytes;
   bool deletes = false;  // The copy is gone, and replay must not bring it back.
-  MSGPACK_DEFINE(copy, offset, bytes, deletes);
+  HARBOR_FIELDS(copy, offset, bytes, deletes);
 };
 
 // No group is larger than its records' bytes plus this much for each.

@@ -23,7 +23,7 @@ struct AppendBlocks {
   uint64_t offset = 0;
   Priority priority = Priority::kCommit;
   Bytes bytes;
-  MSGPACK_DEFINE(copy, incarnation, offset, priority, bytes);
+  HARBOR_FIELDS(copy, incarnation, offset, priority, bytes);
 };
 
 // Short at the end of the copy. kNotFound if there is no such copy. kInvalid if the answer would
@@ -36,20 +36,20 @@ struct ReadBlocks {
   uint64_t offset = 0;
   uint64_t size = 0;
   Priority priority = Priority::kRead;
-  MSGPACK_DEFINE(copy, offset, size, priority);
+  HARBOR_FIELDS(copy, offset, size, priority);
 };
 
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t size = 0;
-  MSGPACK_DEFINE(offset, size);
+  HARBOR_FIELDS(offset, size);
 };
 
 // A holder's share in decoding lost cells.
 struct CellSum {
   CellFormat format;
   std::vector<uint8_t> factors;  // One for each range.
-  MSGPACK_DEFINE(format, factors);
+  HARBOR_FIELDS(format, factors);
 };
 
 // As ReadBlocks, for several ranges of one copy. The reply has one after another.
@@ -63,13 +63,13 @@ struct ReadRanges {
   std::vector<ByteRange> ranges;
   Priority priority = Priority::kRead;
   std::optional<CellSum> sum;
-  MSGPACK_DEFINE(copy, ranges, priority, sum);
+  HARBOR_FIELDS(copy, ranges, priority, sum);
 };
 
 struct FenceReply {
   Incarnation incarnation{};
   std::optional<uint64_t> length;  // Of all that was ever accepted. Empty if the copy is unknown.
-  MSGPACK_DEFINE(incarnation, length);
+  HARBOR_FIELDS(incarnation, length);
 };
 
 // Refuses the log's appends from earlier epochs until this node restarts, waits for those already
@@ -80,7 +80,7 @@ struct FenceLog {
 
   Epoch epoch{};
   CopyId copy;
-  MSGPACK_DEFINE(epoch, copy);
+  HARBOR_FIELDS(epoch, copy);
 };
 
 // Succeeds if an append by this epoch would still pass; fails as AppendBlocks does. Uses no disk.
@@ -91,7 +91,7 @@ struct VouchForOwner {
   LogId log{};
   Epoch epoch{};
   Incarnation incarnation{};
-  MSGPACK_DEFINE(log, epoch, incarnation);
+  HARBOR_FIELDS(log, epoch, incarnation);
 };
 
 // Answers once the space is free. Ignores unknown copies, and those of an epoch after `epoch`.
@@ -102,20 +102,20 @@ struct DeleteCopies {
 
   Epoch epoch{};
   std::vector<CopyId> copies;
-  MSGPACK_DEFINE(epoch, copies);
+  HARBOR_FIELDS(epoch, copies);
 };
 
 struct StoredCopy {
   CopyId id;
   uint64_t length = 0;
-  MSGPACK_DEFINE(id, length);
+  HARBOR_FIELDS(id, length);
 };
 
 struct CopyList {
   Incarnation incarnation{};
   std::vector<StoredCopy> copies;
   uint64_t table_bytes = 0;  // Of all logs.
-  MSGPACK_DEFINE(incarnation, copies, table_bytes);
+  HARBOR_FIELDS(incarnation, copies, table_bytes);
 };
 
 // What is on the disk now, in order of id.
@@ -124,7 +124,7 @@ struct ListCopies {
   using Reply = CopyList;
 
   LogId log{};
-  MSGPACK_DEFINE(log);
+  HARBOR_FIELDS(log);
 };
 
 }  // namespace harbor

@@ -12,7 +12,7 @@ struct Ping {
 
   // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
   uint32_t hold_ms = 0;
-  MSGPACK_DEFINE(hold_ms);
+  HARBOR_FIELDS(hold_ms);
 };
 
 Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping);

@@ -20,7 +20,7 @@ class MetaStore {
     std::string key;
     Bytes value;
     Revision revision = 0;  // Of its last change. 0 if the key does not exist.
-    MSGPACK_DEFINE(key, value, revision);
+    HARBOR_FIELDS(key, value, revision);
   };
 
   struct Transaction {
@@ -38,7 +38,7 @@ class MetaStore {
   struct Changes {
     Revision through = 0;
     std::vector<Record> records;
-    MSGPACK_DEFINE(through, records);
+    HARBOR_FIELDS(through, records);
   };
 
   virtual ~MetaStore() = default;

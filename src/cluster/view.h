@@ -25,7 +25,7 @@ struct Filter {
   // Whether this keeps every key that `other` does.
   bool Covers(const Filter& other) const;
   bool operator==(const Filter&) const = default;
-  MSGPACK_DEFINE(prefixes);
+  HARBOR_FIELDS(prefixes);
 };
 
 // A cluster that this one ships to.
@@ -37,7 +37,7 @@ struct Peer {
   bool paused = false;
 
   bool operator==(const Peer&) const = default;
-  MSGPACK_DEFINE(name, addresses, filter, bytes_per_second, paused);
+  HARBOR_FIELDS(name, addresses, filter, bytes_per_second, paused);
 };
 
 // Binds a log once that log has committed it to its directory.
@@ -55,7 +55,7 @@ struct Settings {
   uint64_t demotions = 0;  // How often it has become a standby, which does not change the era.
 
   const Peer* FindPeer(std::string_view peer_name) const;
-  MSGPACK_DEFINE(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions);
+  HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
@@ -80,14 +80,14 @@ struct Member {
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it should be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
-  MSGPACK_DEFINE(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                 since_ms, stopping, fullness, duty, slow);
+  HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
+                since_ms, stopping, fullness, duty, slow);
 };
 
 struct Owner {
   NodeId node{};  // 0 before the first claim.
   Epoch epoch{};
-  MSGPACK_DEFINE(node, epoch);
+  HARBOR_FIELDS(node, epoch);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -11,7 +11,7 @@ struct GetViewChanges {
 
   uint32_t generation = 0;
   MetaStore::Revision since = 0;
-  MSGPACK_DEFINE(generation, since);
+  HARBOR_FIELDS(generation, since);
 };
 
 // Keeps the view current. A few nodes watch etcd and relay to the rest, so that etcd's work for a

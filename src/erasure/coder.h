@@ -20,7 +20,7 @@ struct Code {
 
   size_t width() const { return k + m; }
   bool operator==(const Code&) const = default;
-  MSGPACK_DEFINE(k, m);
+  HARBOR_FIELDS(k, m);
 };
 
 using BlockSet = std::bitset<kMaxWidth>;

@@ -21,7 +21,7 @@ struct CopyId {
   StreamKind kind{};
 
   auto operator<=>(const CopyId&) const = default;
-  MSGPACK_DEFINE(log, epoch, serial, kind);
+  HARBOR_FIELDS(log, epoch, serial, kind);
 };
 
 // The blocks of a stripe have one size, so they start at one offset in every copy.

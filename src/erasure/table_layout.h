@@ -22,7 +22,7 @@ struct CellFormat {
 
   // Whether `cells`, read at `offset`, are whole and intact.
   bool Intact(uint64_t offset, BytesView cells) const;
-  MSGPACK_DEFINE(extent, block, cell_bytes);
+  HARBOR_FIELDS(extent, block, cell_bytes);
 };
 
 // Thread-safe.

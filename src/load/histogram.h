@@ -16,7 +16,7 @@ class Histogram {
   Duration max() const { return Duration(max_us_); }
   Duration Percentile(double percent) const;
 
-  MSGPACK_DEFINE(counts_, max_us_);
+  HARBOR_FIELDS(counts_, max_us_);
 
  private:
   std::vector<uint64_t> counts_;

@@ -22,7 +22,7 @@ struct Plan {
   uint32_t lanes = 0;
 
   bool operator==(const Plan&) const = default;
-  MSGPACK_DEFINE(seed, workload, value_bytes, hot_percent, hot_keys, lanes);
+  HARBOR_FIELDS(seed, workload, value_bytes, hot_percent, hot_keys, lanes);
 };
 
 // A set of sequence numbers, added in rising order.
@@ -33,7 +33,7 @@ class Ranges {
   uint64_t CountBelow(uint64_t end) const;
   bool empty() const { return bounds_.empty(); }
 
-  MSGPACK_DEFINE(bounds_);
+  HARBOR_FIELDS(bounds_);
 
  private:
   std::vector<uint64_t> bounds_;  // First, end, first, end, ...
@@ -53,7 +53,7 @@ struct LaneRecord {
   bool Acknowledged(uint64_t sequence) const;
   uint64_t AcknowledgedBelow(uint64_t end) const;
 
-  MSGPACK_DEFINE(id, first_slot, end_slot, offered, sent, covered, unknown, refused);
+  HARBOR_FIELDS(id, first_slot, end_slot, offered, sent, covered, unknown, refused);
 };
 
 // Counts of events, with a description of the first few kinds.
@@ -64,7 +64,7 @@ struct Complaints {
   void Add(const std::string& text, uint64_t times = 1);
   void Merge(const Complaints& other);
 
-  MSGPACK_DEFINE(count, examples);
+  HARBOR_FIELDS(count, examples);
 };
 
 constexpr Duration kLagTick = 10ms;
@@ -74,7 +74,7 @@ struct Measurements {
   struct Second {
     Histogram latency;  // Of the requests acknowledged in this second.
     Histogram lag;      // Likewise.
-    MSGPACK_DEFINE(latency, lag);
+    HARBOR_FIELDS(latency, lag);
   };
 
   std::vector<Second> seconds;
@@ -86,7 +86,7 @@ struct Measurements {
   void RaiseWorstLag(size_t tick, Duration lag);
   void Merge(const Measurements& other);
 
-  MSGPACK_DEFINE(seconds, worst_lag_us, wrong, errors);
+  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors);
 };
 
 struct Record {
@@ -103,7 +103,7 @@ struct Record {
     return lag_measured ? lane.covered : lane.sent;
   }
 
-  MSGPACK_DEFINE(plan, reads, lag_measured, start_unix_us, load_us, lanes, measured);
+  HARBOR_FIELDS(plan, reads, lag_measured, start_unix_us, load_us, lanes, measured);
 };
 
 void SaveRecord(const Record& record, const std::string& path);

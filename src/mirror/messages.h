@@ -14,7 +14,7 @@ struct Location {
   Address owner;  // Empty if the log has no live owner.
   Epoch epoch{};
   std::vector<Address> others;  // More nodes to ask next time.
-  MSGPACK_DEFINE(name, id, logs, owner, epoch, others);
+  HARBOR_FIELDS(name, id, logs, owner, epoch, others);
 };
 
 // Any node answers.
@@ -26,14 +26,14 @@ struct Locate {
   // The answer waits up to `wait_ms` for an owner of a later epoch than `past`.
   Epoch past{};
   uint16_t wait_ms = 0;
-  MSGPACK_DEFINE(log, past, wait_ms);
+  HARBOR_FIELDS(log, past, wait_ms);
 };
 
 struct Route {
   LogId log{};
   ClusterId from{};
   ClusterId to{};
-  MSGPACK_DEFINE(log, from, to);
+  HARBOR_FIELDS(log, from, to);
 };
 
 struct SinkState {
@@ -45,7 +45,7 @@ struct SinkState {
   Filter filter;
   Seed seed;                 // With the row that it wants next.
   bool may_go_back = false;  // It is deposed, so its position is no promise.
-  MSGPACK_DEFINE(takes_entries, last, last_term, has_source_last, era, filter, seed, may_go_back);
+  HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, era, filter, seed, may_go_back);
 };
 
 // Asks, linearizably, where the sink stands.
@@ -58,7 +58,7 @@ struct Probe {
   TermId last_term{};
   std::string source_name;
   std::vector<Address> source_addresses;
-  MSGPACK_DEFINE(route, last, last_term, source_name, source_addresses);
+  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses);
 };
 
 struct BatchReceipt {
@@ -66,7 +66,7 @@ struct BatchReceipt {
   TermId last_term{};
   int64_t pace_us = 0;  // How far apart the sink would like batches to be.
   Address heir;         // Where the log is about to move, if it is.
-  MSGPACK_DEFINE(last, last_term, pace_us, heir);
+  HARBOR_FIELDS(last, last_term, pace_us, heir);
 };
 
 // Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.
@@ -80,7 +80,7 @@ struct Batch {
   Filter filter;         // What the entries were reduced to.
   int64_t lag_ms = 0;    // As the source sees it, to steer the sink's repair.
   Chunk chunk;
-  MSGPACK_DEFINE(route, term_before, term, filter, lag_ms, chunk);
+  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.
@@ -98,7 +98,7 @@ struct SeedRows {
   Bytes next_row;  // Empty after the last piece.
   Bytes rows;      // Packed Rows, compressed.
   Applied newest;  // No row sent so far is from after this entry.
-  MSGPACK_DEFINE(route, era, start, term, filter, row_format, from_row, next_row, rows, newest);
+  HARBOR_FIELDS(route, era, start, term, filter, row_format, from_row, next_row, rows, newest);
 };
 
 }  // namespace harbor

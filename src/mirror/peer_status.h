@@ -16,7 +16,7 @@ struct PeerStatus {
   uint64_t bytes_sent = 0;
   std::string problem;  // Why shipping is not moving, or empty.
   Obstacle obstacle = Obstacle::kOther;
-  MSGPACK_DEFINE(watermark, lag_ms, seeding, bytes_sent, problem, obstacle);
+  HARBOR_FIELDS(watermark, lag_ms, seeding, bytes_sent, problem, obstacle);
 };
 
 }  // namespace harbor

@@ -11,7 +11,7 @@ struct PinnedState {
   Position position = 0;
   TermId term{};
   Filter filter;  // The keys that this copy holds.
-  MSGPACK_DEFINE(pin, position, term, filter);
+  HARBOR_FIELDS(pin, position, term, filter);
 };
 
 // Pins the state at `position` or later. With `pin`, rolls that state forward to exactly there.
@@ -22,14 +22,14 @@ struct PinState {
   LogId log{};
   uint64_t pin = 0;
   Position position = 0;
-  MSGPACK_DEFINE(log, pin, position);
+  HARBOR_FIELDS(log, pin, position);
 };
 
 struct RangeHash {
   Bytes end;  // The first row key after the range. Empty at the end of the rows.
   uint64_t hash = 0;
   uint64_t rows = 0;
-  MSGPACK_DEFINE(end, hash, rows);
+  HARBOR_FIELDS(end, hash, rows);
 };
 
 // Hashes consecutive ranges from `from`: those that `ends` gives, or else some of its own choice.
@@ -43,7 +43,7 @@ struct HashRanges {
   Filter filter;
   Bytes from;
   std::vector<Bytes> ends;
-  MSGPACK_DEFINE(log, pin, filter, from, ends);
+  HARBOR_FIELDS(log, pin, filter, from, ends);
 };
 
 struct RowHash {
@@ -51,7 +51,7 @@ struct RowHash {
   uint64_t hash = 0;
 
   auto operator<=>(const RowHash&) const = default;
-  MSGPACK_DEFINE(key, hash);
+  HARBOR_FIELDS(key, hash);
 };
 
 // A hash for each row in a range, or for its first few MiB.
@@ -64,7 +64,7 @@ struct HashRows {
   Filter filter;
   Bytes from;
   Bytes end;
-  MSGPACK_DEFINE(log, pin, filter, from, end);
+  HARBOR_FIELDS(log, pin, filter, from, end);
 };
 
 class Comparisons {

@@ -15,14 +15,14 @@ struct GetCommitWait {
 
   uint32_t count = 0;
   uint32_t latest = 0;
-  MSGPACK_DEFINE(count, latest);
+  HARBOR_FIELDS(count, latest);
 };
 
 // Yields ProbeDisk's time in microseconds.
 struct GetProbeTime {
   static constexpr std::string_view kMethod = "node.probe";
   using Reply = int64_t;
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 // Decides whether this node's disk is slow. It is judged against other nodes' disks, so that an

@@ -15,7 +15,7 @@ constexpr const char* kNewFile = "identity.new";
 struct Checked {
   Bytes record;
   uint32_t checksum = 0;
-  MSGPACK_DEFINE(record, checksum);
+  HARBOR_FIELDS(record, checksum);
 };
 
 Identity Parse(BytesView bytes) {

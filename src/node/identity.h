@@ -14,7 +14,7 @@ struct Identity {
   std::string node;
   uint32_t generation = 0;  // It refuses epochs of earlier ones.
   bool blank = false;       // It took this from a recovery, and has not joined since.
-  MSGPACK_DEFINE(cluster, node, generation, blank);
+  HARBOR_FIELDS(cluster, node, generation, blank);
 };
 
 // Empty for a new disk.

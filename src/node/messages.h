@@ -32,9 +32,9 @@ struct LogStatus {
   StripeHealth health;
   uint64_t bytes_received = 0;  // From sources, by this owner.
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
-  MSGPACK_DEFINE(id, epoch, open, writable, problem, role, settings_version, era, first, last,
-                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                 bytes_received, awaited);
+  HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
+                applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
+                bytes_received, awaited);
 };
 
 struct NodeStatus {
@@ -43,13 +43,13 @@ struct NodeStatus {
   uint64_t free_bytes = 0;
   RepairCounters repair;
   std::vector<LogStatus> logs;
-  MSGPACK_DEFINE(name, disk_bytes, free_bytes, repair, logs);
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs);
 };
 
 struct GetNodeStatus {
   static constexpr std::string_view kMethod = "node.status";
   using Reply = NodeStatus;
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 // Has a log's heir connect to the nodes that it will need, while the owner still serves.
@@ -59,7 +59,7 @@ struct PrepareToInherit {
 
   LogId log{};
   std::vector<NodeId> holders;
-  MSGPACK_DEFINE(log, holders);
+  HARBOR_FIELDS(log, holders);
 };
 
 // Flushes the log's state, trims all that no peer needs, and waits until the space is free.
@@ -68,7 +68,7 @@ struct CheckpointLog {
   using Reply = Empty;
 
   LogId log{};
-  MSGPACK_DEFINE(log);
+  HARBOR_FIELDS(log);
 };
 
 struct ScrubLog {
@@ -76,13 +76,13 @@ struct ScrubLog {
   using Reply = ScrubReport;
 
   LogId log{};
-  MSGPACK_DEFINE(log);
+  HARBOR_FIELDS(log);
 };
 
 struct LogEntries {
   Position first = 0;
   Bytes entries;  // Empty at the end of the log.
-  MSGPACK_DEFINE(first, entries);
+  HARBOR_FIELDS(first, entries);
 };
 
 // From 0 means from the first retained entry. kNotFound below that.
@@ -92,7 +92,7 @@ struct ReadLogEntries {
 
   LogId log{};
   Position from = 0;
-  MSGPACK_DEFINE(log, from);
+  HARBOR_FIELDS(log, from);
 };
 
 struct LogDescription {
@@ -105,7 +105,7 @@ struct LogDescription {
   bool writable = false;
   Position earliest_rewind = 0;
   std::optional<Widening> widening;
-  MSGPACK_DEFINE(settings, history, origin, first, end, whole, writable, earliest_rewind, widening);
+  HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.
@@ -115,7 +115,7 @@ struct DescribeLog {
 
   LogId log{};
   uint64_t settings_version = 0;
-  MSGPACK_DEFINE(log, settings_version);
+  HARBOR_FIELDS(log, settings_version);
 };
 
 // The last position whose entry is older than this time. kNotFound if that is trimmed.
@@ -125,7 +125,7 @@ struct FindPositionBefore {
 
   LogId log{};
   WallMs time_ms = 0;
-  MSGPACK_DEFINE(log, time_ms);
+  HARBOR_FIELDS(log, time_ms);
 };
 
 // Drops the entries after `last`; 0 empties the log. Only while the log has bound exactly this
@@ -137,7 +137,7 @@ struct RewindLog {
   LogId log{};
   uint64_t settings_version = 0;
   Position last = 0;
-  MSGPACK_DEFINE(log, settings_version, last);
+  HARBOR_FIELDS(log, settings_version, last);
 };
 
 // Drops a peer's watermark, before that peer drops its entries.
@@ -147,7 +147,7 @@ struct ForgetWatermark {
 
   LogId log{};
   std::string peer;
-  MSGPACK_DEFINE(log, peer);
+  HARBOR_FIELDS(log, peer);
 };
 
 struct NodeIdentity {
@@ -155,14 +155,14 @@ struct NodeIdentity {
   ClusterId cluster{};  // 0 if it has never joined one.
   uint32_t generation = 0;
   bool blank = false;  // It knows the cluster only from a recovery.
-  MSGPACK_DEFINE(member, cluster, generation, blank);
+  HARBOR_FIELDS(member, cluster, generation, blank);
 };
 
 // This and RaiseGeneration are answered even by a node that cannot join.
 struct GetIdentity {
   static constexpr std::string_view kMethod = "node.identity";
   using Reply = NodeIdentity;
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 // Makes the node refuse earlier generations for good, close its logs, and join again once etcd has
@@ -173,7 +173,7 @@ struct RaiseGeneration {
 
   ClusterId cluster{};
   uint32_t generation = 0;
-  MSGPACK_DEFINE(cluster, generation);
+  HARBOR_FIELDS(cluster, generation);
 };
 
 }  // namespace harbor

@@ -20,7 +20,7 @@ struct Chunk {
   WallMs last_time_ms = 0;
   bool compressed = false;
   Bytes bytes;
-  MSGPACK_DEFINE(first, last, first_time_ms, last_time_ms, compressed, bytes);
+  HARBOR_FIELDS(first, last, first_time_ms, last_time_ms, compressed, bytes);
 };
 
 // Up to this size, compressing or checking a chunk is quicker than handing it to another thread.

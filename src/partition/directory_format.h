@@ -12,7 +12,7 @@ struct DirectoryStripe {
   Bytes part;
   bool more = false;           // The record goes on in the next stripe.
   std::optional<Extent> self;  // In stripe 0.
-  MSGPACK_DEFINE(part, more, self);
+  HARBOR_FIELDS(part, more, self);
 };
 
 // The payload of the stripe that holds the next `limit` bytes of a record.

@@ -20,7 +20,7 @@ struct Segment {
   WallMs last_time_ms = 0;
 
   bool empty() const { return last < first; }
-  MSGPACK_DEFINE(extent, first, last, first_time_ms, last_time_ms);
+  HARBOR_FIELDS(extent, first, last, first_time_ms, last_time_ms);
 };
 
 // One of the engine's files: either small, and held here, or a table, held in extents.
@@ -28,7 +28,7 @@ struct StoredFile {
   Bytes small;
   std::vector<CopyId> extents;
   uint64_t size = 0;
-  MSGPACK_DEFINE(small, extents, size);
+  HARBOR_FIELDS(small, extents, size);
 };
 
 using StoredFiles = std::map<std::string, StoredFile>;
@@ -42,7 +42,7 @@ struct Checkpoint {
   // The files that differ in the next checkpoint, or in the present, as they were in this one.
   // Empty for one that did not exist.
   std::map<std::string, std::optional<StoredFile>> differences;
-  MSGPACK_DEFINE(low, high, taken_ms, differences);
+  HARBOR_FIELDS(low, high, taken_ms, differences);
 };
 
 // A copy that began from another cluster's rows instead of from the first entry.
@@ -52,7 +52,7 @@ struct Seed {
   uint64_t source_era = 0;
   Bytes next_row;         // The rows before this one are in files.
   Position ready_at = 0;  // The rows are of mixed ages until the log reaches this position.
-  MSGPACK_DEFINE(copying, source, source_era, next_row, ready_at);
+  HARBOR_FIELDS(copying, source, source_era, next_row, ready_at);
 };
 
 // What a standby knows about where its entries come from.
@@ -60,14 +60,14 @@ struct Origin {
   std::string name;
   std::vector<Address> addresses;  // So that shipping can be reversed after a promotion.
   Filter filter;                   // The keys that this copy holds.
-  MSGPACK_DEFINE(name, addresses, filter);
+  HARBOR_FIELDS(name, addresses, filter);
 };
 
 // A filtered copy that is promoted takes any key from then on, but lacks older ones.
 struct Widening {
   Filter before;
   Position at = 0;  // The first entry that is not filtered.
-  MSGPACK_DEFINE(before, at);
+  HARBOR_FIELDS(before, at);
 };
 
 // Any of its parts may be set. They apply together.
@@ -78,33 +78,33 @@ struct Edit {
     Segment segment;
     Extent open;
     Extent spare;
-    MSGPACK_DEFINE(sealed, segment, open, spare);
+    HARBOR_FIELDS(sealed, segment, open, spare);
   };
   struct WriteFile {
     std::string name;
     Bytes small;
     bool append = false;
     std::vector<Extent> extents;
-    MSGPACK_DEFINE(name, small, append, extents);
+    HARBOR_FIELDS(name, small, append, extents);
   };
   // With no `to`, removes the file.
   struct MoveFile {
     std::string from;
     std::optional<std::string> to;
-    MSGPACK_DEFINE(from, to);
+    HARBOR_FIELDS(from, to);
   };
   struct ReplaceHolder {
     CopyId extent;
     uint32_t index = 0;
     Holder holder;
-    MSGPACK_DEFINE(extent, index, holder);
+    HARBOR_FIELDS(extent, index, holder);
   };
   // Void if the settings have changed since it was decided.
   struct Trim {
     uint64_t settings_version = 0;
     uint32_t checkpoints = 0;  // How many of the oldest to drop.
     Position through = 0;
-    MSGPACK_DEFINE(settings_version, checkpoints, through);
+    HARBOR_FIELDS(settings_version, checkpoints, through);
   };
 
   std::optional<Settings> settings;
@@ -119,8 +119,8 @@ struct Edit {
   std::optional<Applied> start_after;  // Makes an empty log begin after this entry, for a seed.
   std::optional<Seed> seed;
   std::optional<Position> rewind_to;
-  MSGPACK_DEFINE(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                 origin, start_after, seed, rewind_to);
+  HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
+                origin, start_after, seed, rewind_to);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -162,8 +162,8 @@ struct DirectoryState {
   Applied SealedEnd() const;
 
   // The extents are stored apart, in a denser form.
-  MSGPACK_DEFINE(settings, history, origin, seed, trimmed, segments, open, spare, files,
-                 checkpoints, rewind_to, widening);
+  HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
+                rewind_to, widening);
 };
 
 }  // namespace harbor

@@ -16,12 +16,12 @@ struct LogStripe {
     uint64_t length = 0;
     uint64_t payload_bytes = 0;
     uint64_t stripes = 0;
-    MSGPACK_DEFINE(segment, length, payload_bytes, stripes);
+    HARBOR_FIELDS(segment, length, payload_bytes, stripes);
   };
 
   std::vector<Chunk> chunks;
   std::optional<Predecessor> predecessor;
-  MSGPACK_DEFINE(chunks, predecessor);
+  HARBOR_FIELDS(chunks, predecessor);
 };
 
 struct Pointer {
@@ -30,19 +30,19 @@ struct Pointer {
     // The last stripe may be on only k holders, so a small one is kept here too.
     uint64_t last_offset = 0;
     std::optional<Bytes> last_payload;
-    MSGPACK_DEFINE(length, last_offset, last_payload);
+    HARBOR_FIELDS(length, last_offset, last_payload);
   };
   // Where a takeover below full width found the extents to end. Later takeovers obey it.
   struct Ends {
     End directory;
     End open;
     End spare;
-    MSGPACK_DEFINE(directory, open, spare);
+    HARBOR_FIELDS(directory, open, spare);
   };
 
   Extent directory;
   std::optional<Ends> ends;
-  MSGPACK_DEFINE(directory, ends);
+  HARBOR_FIELDS(directory, ends);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

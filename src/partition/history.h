@@ -11,7 +11,7 @@ struct Term {
   ClusterId founder{};  // The cluster that wrote the log's first entry.
   uint64_t era = 0;
   std::vector<ClusterId> tags;  // The clusters that its entries passed through to get here.
-  MSGPACK_DEFINE(first, id, founder, era, tags);
+  HARBOR_FIELDS(first, id, founder, era, tags);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.
@@ -32,7 +32,7 @@ struct History {
   // Forgets the oldest terms that ended before `position`, once there are many.
   void ForgetBefore(Position position);
 
-  MSGPACK_DEFINE(terms);
+  HARBOR_FIELDS(terms);
 };
 
 // The last position at which two logs are known to agree, or 0.

@@ -9,7 +9,7 @@ namespace harbor {
 struct NewCopy {
   uint32_t index = 0;
   Holder holder;
-  MSGPACK_DEFINE(index, holder);
+  HARBOR_FIELDS(index, holder);
 };
 
 // What an owner paces its rebuilds by.
@@ -17,14 +17,14 @@ struct NodeLoad {
   int64_t lag_ms = 0;    // The worst of the node's logs.
   bool busy = false;     // As in BlockStore::Usage.
   uint64_t backlog = 0;  // The bytes that its own logs have to rebuild.
-  MSGPACK_DEFINE(lag_ms, busy, backlog);
+  HARBOR_FIELDS(lag_ms, busy, backlog);
 };
 
 struct RebuildReply {
   std::string problem;          // Empty if every new copy is whole and synced.
   std::vector<Holder> damaged;  // Found on the way.
   NodeLoad load;                // Of the node that did the work.
-  MSGPACK_DEFINE(problem, damaged, load);
+  HARBOR_FIELDS(problem, damaged, load);
 };
 
 // Makes new copies of a sealed extent from one set of reads, and stores them on their holders.
@@ -44,7 +44,7 @@ struct RebuildCopies {
     }
     return wanted;
   }
-  MSGPACK_DEFINE(extent, lost, copies, bytes_per_second);
+  HARBOR_FIELDS(extent, lost, copies, bytes_per_second);
 };
 
 // Whether this node's copy is whole and intact through the extent's length.
@@ -54,7 +54,7 @@ struct CheckCopy {
 
   Extent extent;
   uint32_t index = 0;
-  MSGPACK_DEFINE(extent, index);
+  HARBOR_FIELDS(extent, index);
 };
 
 }  // namespace harbor

@@ -18,13 +18,13 @@ struct StripeHealth {
   uint64_t bytes_to_rebuild = 0;
   uint64_t data_bytes = 0;  // Payload of all extents.
   bool surveyed = false;    // False until every live holder has said what it has.
-  MSGPACK_DEFINE(stripes_by_lost, bytes_to_rebuild, data_bytes, surveyed);
+  HARBOR_FIELDS(stripes_by_lost, bytes_to_rebuild, data_bytes, surveyed);
 };
 
 struct RepairCounters {
   uint64_t bytes_read = 0;  // Counted at this node as a helper.
   uint64_t bytes_rebuilt = 0;
-  MSGPACK_DEFINE(bytes_read, bytes_rebuilt);
+  HARBOR_FIELDS(bytes_read, bytes_rebuilt);
 };
 
 struct ScrubReport {
@@ -33,8 +33,8 @@ struct ScrubReport {
   uint64_t extents_unreadable = 0;
   uint64_t copies_unrepaired = 0;  // Of those damaged.
   uint64_t copies_unchecked = 0;   // Their holders did not answer.
-  MSGPACK_DEFINE(bytes_checked, copies_damaged, extents_unreadable, copies_unrepaired,
-                 copies_unchecked);
+  HARBOR_FIELDS(bytes_checked, copies_damaged, extents_unreadable, copies_unrepaired,
+                copies_unchecked);
 };
 
 // Looks after one log's extents for as long as it exists: rebuilds, drains, scrubs, and deletes

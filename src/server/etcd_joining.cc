@@ -26,7 +26,7 @@ struct IsWaiting {
   static constexpr std::string_view kMethod = "etcd.waiting";
   using Reply = Empty;
   std::string asker;
-  MSGPACK_DEFINE(asker);
+  HARBOR_FIELDS(asker);
 };
 
 enum class Memory {

@@ -10,7 +10,7 @@ struct Echo {
   using Reply = int;
   int number = 0;
   int sleep_ms = 0;
-  MSGPACK_DEFINE(number, sleep_ms);
+  HARBOR_FIELDS(number, sleep_ms);
 };
 
 Task<int> AnswerEcho(Echo echo, std::vector<int>* seen) {

@@ -14,7 +14,7 @@ namespace harbor {
 struct Applied {
   Position position = 0;
   WallMs time_ms = 0;
-  MSGPACK_DEFINE(position, time_ms);
+  HARBOR_FIELDS(position, time_ms);
 };
 
 struct BytesHash : std::hash<BytesView> {

@@ -15,7 +15,7 @@ struct Manifest {
   Applied applied;
   std::vector<std::string> tables;  // Oldest first.
   uint64_t tables_made = 0;
-  MSGPACK_DEFINE(applied, tables, tables_made);
+  HARBOR_FIELDS(applied, tables, tables_made);
 };
 
 class MemoryEngine final : public Engine {

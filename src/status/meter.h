@@ -19,7 +19,7 @@ struct RebuildSpell {
   uint64_t bytes = 0;  // The most that was waiting.
   WallMs began_ms = 0;
   WallMs last_seen_ms = 0;
-  MSGPACK_DEFINE(bytes, began_ms, last_seen_ms);
+  HARBOR_FIELDS(bytes, began_ms, last_seen_ms);
 };
 
 // For each second, over the recent past.
@@ -28,7 +28,7 @@ struct Rates {
   double bytes_received = 0;
   std::map<std::string, double> bytes_sent;
   double bytes_rebuilt = 0;
-  MSGPACK_DEFINE(entries, bytes_received, bytes_sent, bytes_rebuilt);
+  HARBOR_FIELDS(entries, bytes_received, bytes_sent, bytes_rebuilt);
 };
 
 // Turns a node's statuses into totals and rates. Each node measures its own, so that one round of

@@ -11,20 +11,20 @@ struct NodeReading {
   std::optional<Rates> rates;
   std::optional<double> fill_rate;
   RebuildSpell rebuild;
-  MSGPACK_DEFINE(status, time_ms, rates, fill_rate, rebuild);
+  HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild);
 };
 
 struct GetNodeReading {
   static constexpr std::string_view kMethod = "status.reading";
   using Reply = NodeReading;
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 // The node's copy of the view, for when etcd is down.
 struct GetNodeView {
   static constexpr std::string_view kMethod = "status.view";
   using Reply = std::vector<MetaStore::Record>;
-  MSGPACK_DEFINE();
+  HARBOR_FIELDS();
 };
 
 }  // namespace harbor

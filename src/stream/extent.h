@@ -11,7 +11,7 @@ struct Holder {
   Incarnation incarnation{};  // In which it took the copy. Matters only while the extent is open.
 
   bool operator==(const Holder&) const = default;
-  MSGPACK_DEFINE(node, copy, incarnation);
+  HARBOR_FIELDS(node, copy, incarnation);
 };
 
 // A run of stripes on one set of k+m nodes. One writer, append-only, sealed once.
@@ -24,7 +24,7 @@ struct Extent {
   uint64_t stripes = 0;
   Layout layout = Layout::kBlocks;
   std::vector<uint32_t> checksums;  // Of a table extent: the writer's, of each whole copy.
-  MSGPACK_DEFINE(id, code, holders, length, payload_bytes, stripes, layout, checksums);
+  HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums);
 };
 
 }  // namespace harbor

@@ -15,7 +15,7 @@ struct Store {
   using Reply = Empty;
   static constexpr std::string_view kMethod = "bench.store";
   Bytes payload;
-  MSGPACK_DEFINE(payload);
+  HARBOR_FIELDS(payload);
 };
 
 Task<Empty> Discard(Store /*request*/) { co_return Empty{}; }

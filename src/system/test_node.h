@@ -12,7 +12,7 @@ struct Echo {
   using Reply = Bytes;
   static constexpr std::string_view kMethod = "test.echo";
   Bytes text;
-  MSGPACK_DEFINE(text);
+  HARBOR_FIELDS(text);
 };
 
 struct MirrorEcho : Echo {
