@@ -2,6 +2,11 @@
 
 namespace harbor {
 
+uint64_t& PartlyReadStructs() {
+  thread_local uint64_t count = 0;
+  return count;
+}
+
 msgpack::object_handle ParsePacked(BytesView bytes) {
   constexpr size_t kMaxDepth = 16;
   // Every element takes a byte, so a longer count is a lie that must not be allocated.

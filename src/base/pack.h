@@ -1,7 +1,9 @@
 #pragma once
 
 // Records and messages are MessagePack arrays: a struct lists its fields with HARBOR_FIELDS.
-// Fields may be added at the end only; a reader leaves missing ones at their defaults.
+// Fields may be added at the end only; a reader leaves missing ones at their defaults. It skips
+// unknown ones in a message, but refuses a stored record that has any, lest it write it back
+// without.
 
 #include <msgpack.hpp>
 
@@ -53,10 +55,14 @@ void PackFields(Packer& packer, const Fields&... fields) {
   (packer.pack(fields), ...);
 }
 
+// Counts the structs that this thread has unpacked without knowing all their fields.
+uint64_t& PartlyReadStructs();
+
 template <class... Fields>
 void UnpackFields(const msgpack::object& packed, Fields&... fields) {
   if (packed.type != msgpack::type::ARRAY) throw msgpack::type_error();
   const msgpack::object_array& found = packed.via.array;
+  if (found.size > sizeof...(fields)) ++PartlyReadStructs();
   [[maybe_unused]] uint32_t next = 0;
   ((next < found.size ? void(found.ptr[next++].convert(fields)) : void()), ...);
 }
@@ -102,6 +108,17 @@ T Unpack(BytesView bytes) {
   }
 }
 
+// For stored records. Throws kRefused, naming `what`, if there is an unknown field at any depth.
+template <class T>
+T UnpackWhole(std::string_view what, BytesView bytes) {
+  const uint64_t before = PartlyReadStructs();
+  T value = Unpack<T>(bytes);
+  if (PartlyReadStructs() != before) {
+    Fail(Fault::kRefused, "{} has fields that this build does not know; run a later one", what);
+  }
+  return value;
+}
+
 // For stored records: one version byte, then the record.
 template <class T>
 Bytes PackVersioned(uint8_t version, const T& value) {
@@ -110,7 +127,7 @@ Bytes PackVersioned(uint8_t version, const T& value) {
   return out;
 }
 
-// Throws kRefused, naming `what`, for any other version.
+// Throws kRefused, naming `what`, for any other version or an unknown field.
 template <class T>
 T UnpackVersioned(uint8_t version, std::string_view what, BytesView bytes) {
   if (bytes.empty()) Fail(Fault::kCorrupt, "{} is empty", what);
@@ -119,7 +136,7 @@ T UnpackVersioned(uint8_t version, std::string_view what, BytesView bytes) {
     Fail(Fault::kRefused, "{} has format version {}; this build reads version {}", what, found,
          version);
   }
-  return Unpack<T>(bytes.substr(1));
+  return UnpackWhole<T>(what, bytes.substr(1));
 }
 
 }  // namespace harbor

@@ -16,10 +16,18 @@ class MetaStore {
   // Of keys, values and framing. A larger one fails with kInvalid.
   static constexpr size_t kMaxTransactionBytes = 9 * kMiB;
 
+  // What became of a record's checksum.
+  enum class Check : uint8_t {
+    kPassed,
+    kAbsent,  // Release 0.1.0 wrote it.
+    kFailed,  // On every member that answered. The value is withheld, and does not unpack.
+  };
+
   struct Record {
     std::string key;
     Bytes value;
     Revision revision = 0;  // Of its last change. 0 if the key does not exist.
+    Check check = Check::kPassed;
     HARBOR_FIELDS(key, value, revision);
   };
 
@@ -49,6 +57,14 @@ class MetaStore {
   // The records under `prefix` changed after `since`, perhaps with older ones. With `since` 0, all
   // of them, at once and linearizably. Otherwise waits some seconds for a change, then yields none.
   virtual Task<Changes> Watch(std::string prefix, Revision since) = 0;
+
+  // Turns to another of etcd's members, since this one's answer made no sense.
+  virtual void SwitchMember() {}
+
+  // What each member that answers has under `prefix`, damaged or not.
+  virtual Task<std::vector<Changes>> ReadEachMember(std::string prefix) {
+    co_return std::vector{co_await Watch(std::move(prefix), 0)};
+  }
 };
 
 }  // namespace harbor

@@ -6,7 +6,8 @@ namespace harbor {
 namespace {
 
 DirectoryState UnpackSnapshot(BytesView bytes) {
-  auto state = Unpack<DirectoryState>(TakeSized(bytes, SIZE_MAX, "a snapshot's length"));
+  auto state =
+      UnpackWhole<DirectoryState>("a directory", TakeSized(bytes, SIZE_MAX, "a snapshot's length"));
   state.extents = ExtentTable::Parse(bytes);
   state.Recount();
   return state;
@@ -45,7 +46,7 @@ void DirectoryReplay::Add(const Stripe& stripe) {
     directory_.state = UnpackSnapshot(record);
     return;
   }
-  for (const Edit& edit : Unpack<std::vector<Edit>>(record)) {
+  for (const Edit& edit : UnpackWhole<std::vector<Edit>>("a directory", record)) {
     directory_.state.Apply(edit);
   }
 }
