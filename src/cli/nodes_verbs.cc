@@ -1,6 +1,7 @@
 #include "blocks/messages.h"
 #include "cli/admin.h"
 #include "cli/verb.h"
+#include "cluster/eviction.h"
 #include "cluster/placement.h"
 
 namespace harbor {
@@ -113,14 +114,10 @@ class Evict : public NodeVerb {
 
  private:
   Task<> Act(Admin& admin) override {
-    // Eviction cannot be undone, so one wrong name stops them all.
     for (const std::string& name : names_)
       co_await AwaitDown(admin, name);
+    co_await EvictTogether(admin.meta(), names_);
     for (const std::string& name : names_) {
-      co_await UpdateMember(admin.meta(), name, [](Member& member) {
-        CheckDown(member);
-        member.duty = Duty::kEvicted;
-      });
       fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
     }
   }
@@ -132,12 +129,6 @@ class Evict : public NodeVerb {
       co_await Sleep(kPollInterval);
       member = co_await FindMember(admin, name);
     }
-    CheckDown(member);
-  }
-
-  static void CheckDown(const Member& member) {
-    if (!member.Alive()) return;
-    Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
   }
 
   std::vector<std::string> names_;
