@@ -98,7 +98,12 @@ struct SeedRows {
   Bytes next_row;  // Empty after the last piece.
   Bytes rows;      // Packed Rows, compressed.
   Applied newest;  // No row sent so far is from after this entry.
-  HARBOR_FIELDS(route, era, start, term, filter, row_format, from_row, next_row, rows, newest);
+  TermId newest_term{};
+  // The entry that the sink knows as the newest so far, which the source's log holds too.
+  Position follows = 0;
+  TermId follows_term{};
+  HARBOR_FIELDS(route, era, start, term, filter, row_format, from_row, next_row, rows, newest,
+                newest_term, follows, follows_term);
 };
 
 }  // namespace harbor

@@ -5,11 +5,16 @@
 
 namespace harbor {
 
+// False if the sink's unfinished seed has rows from entries that this log lacks. Throws
+// kUnavailable while a standby may yet receive those.
+bool CanFinishSeed(const Partition& partition, const SinkState& sink);
+
 // Reads a log's rows piece by piece for a sink that starts after the first entry. Each piece is
 // from a fresh snapshot, so nothing is pinned, and either side can resume after a handoff.
 class Seeder {
  public:
-  // Starts a seed for an empty sink, or goes on with the one that it is in. Throws kRefused.
+  // Starts a seed for an empty sink, or goes on with the one that it is in, if CanFinishSeed.
+  // Throws kRefused.
   static Task<Seeder> For(Partition& partition, Route route, SinkState sink, Filter filter);
 
   bool finished() const { return finished_; }

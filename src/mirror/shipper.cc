@@ -102,7 +102,7 @@ Task<> Shipper::Converse(Locate locate) {
     if (shared < held) problem_ = {"the peer is not a standby"};
     co_return;
   }
-  if (needs_seed && sink.last > 0) {
+  if ((needs_seed && sink.last > 0) || !CanFinishSeed(partition_, sink)) {
     Refuse(Obstacle::kNeedsSeed,
            "the peer cannot follow on from what it holds, and needs a new seed");
   }

@@ -88,7 +88,12 @@ void Sink::CheckFollows(const Batch& batch, Position end) const {
   if (batch.term.first == 0 || batch.term.first > chunk.first || chunk.first > chunk.last) {
     Fail(Fault::kInvalid, "a batch lies outside its own term");
   }
-  if (state.seed.copying) Fail(Fault::kRefused, "the peer is being seeded");
+  const Seed& seed = state.seed;
+  if (seed.copying) Fail(Fault::kRefused, "the peer is being seeded");
+  const bool ends_seed = end < seed.ready_at && seed.ready_at <= chunk.last;
+  if (ends_seed && !seed.EndsIn(batch.term.id, batch.route.from, batch.term.era)) {
+    Fail(Fault::kRefused, "the peer's seed has rows from a fork of this log");
+  }
   if (end > 0 && batch.filter != state.origin.filter) {
     Fail(Fault::kRefused, "the peer's copy has another filter");
   }

@@ -46,8 +46,12 @@ class Source {
     }
     const Applied start{Near(std::max<Position>(end().position, 1)), static_cast<WallMs>(Near(5))};
     const Applied newest{Near(start.position), static_cast<WallMs>(Near(5))};
-    return Damaged(SeedRows{Way(), Near(1), start, TermAt(start.position), Keys(),
-                            kRowFormatVersion, Text(), Text(), Compress(Pack(rows)), newest});
+    const Term term = TermAt(start.position);
+    const Seed& seed = partition_.state().seed;
+    return Damaged(SeedRows{Way(), Near(1), start, term, Keys(), kRowFormatVersion, Text(), Text(),
+                            Compress(Pack(rows)), newest, TermAt(newest.position).id,
+                            seed.copying ? seed.ready_at : start.position,
+                            seed.copying ? seed.ready_term : term.id});
   }
 
  private:

@@ -42,7 +42,11 @@ Task<> Sink::BeginSeed(const SeedRows& piece) {
   Edit edit{.term = piece.term,
             .origin = OriginOf(piece.route.from, piece.filter),
             .start_after = piece.start,
-            .seed = Seed{.copying = true, .source = piece.route.from, .source_era = piece.era}};
+            .seed = Seed{.copying = true,
+                         .source = piece.route.from,
+                         .source_era = piece.era,
+                         .ready_at = piece.start.position,
+                         .ready_term = piece.term.id}};
   co_await partition_.directory->Commit(std::move(edit)).Get();
   partition_.writer->StartAfter(piece.start);
 }
@@ -58,7 +62,6 @@ Task<Empty> Sink::Load(SeedRows piece) {
   if (partition_.log.last() == 0) co_await BeginSeed(piece);
   Seed seed = partition_.state().seed;
   const bool same_seed = seed.copying && seed.source == piece.route.from &&
-                         seed.source_era == piece.era &&
                          partition_.log.last() == piece.start.position &&
                          partition_.state().origin.filter == piece.filter;
   if (!same_seed) Fail(Fault::kRefused, "the peer holds other data");
@@ -68,10 +71,20 @@ Task<Empty> Sink::Load(SeedRows piece) {
   for (const auto& [key, value] : rows) {
     bytes += key.size() + value.size();
   }
-  if (piece.from_row != WantedRow()) Fail(Fault::kRefused, "a seed's rows are out of order");
+  const bool follows = piece.follows == seed.ready_at && piece.follows_term == seed.ready_term &&
+                       piece.newest.position >= seed.ready_at;
+  if (!follows || piece.from_row != WantedRow()) {
+    Fail(Fault::kRefused, "a seed's rows are out of order");
+  }
+  // The engine may put rows into files at any time, so their age is recorded first.
+  if (piece.newest.position != seed.ready_at || piece.newest_term != seed.ready_term) {
+    seed.ready_at = piece.newest.position;
+    seed.ready_term = piece.newest_term;
+    co_await partition_.directory->Commit({.seed = seed}).Get();
+  }
   const bool finished = piece.next_row.empty();
   const bool flush = finished || loaded_.unflushed_bytes + bytes >= kFlushBytes;
-  const uint64_t engine_failures = partition_.applier.failures();
+  const uint64_t engine_failures = *loaded_.engine_failures;
   co_await partition_.applier.Load(std::move(rows));
   if (flush) co_await partition_.applier.Flush();
   if (engine_failures != partition_.applier.failures()) {
@@ -80,7 +93,6 @@ Task<Empty> Sink::Load(SeedRows piece) {
   if (flush) {
     seed.copying = !finished;
     seed.next_row = piece.next_row;
-    seed.ready_at = piece.newest.position;
     Edit edit{.seed = std::move(seed)};
     if (finished) edit.checkpoint = Checkpoint{piece.start.position, piece.newest, WallNow()};
     co_await partition_.directory->Commit(std::move(edit)).Get();

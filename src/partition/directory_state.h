@@ -52,7 +52,14 @@ struct Seed {
   uint64_t source_era = 0;
   Bytes next_row;         // The rows before this one are in files.
   Position ready_at = 0;  // The rows are of mixed ages until the log reaches this position.
-  HARBOR_FIELDS(copying, source, source_era, next_row, ready_at);
+  TermId ready_term{};    // Of the entry there. Release 0.1.0 did not record it.
+
+  // Whether a cluster in `era`, whose log has `term` at `ready_at`, has every entry that the rows
+  // came from. Replaying any other log would leave rows that it never had.
+  bool EndsIn(TermId term, ClusterId cluster, uint64_t era) const {
+    return ready_term != TermId{} ? term == ready_term : cluster == source && era <= source_era;
+  }
+  HARBOR_FIELDS(copying, source, source_era, next_row, ready_at, ready_term);
 };
 
 // What a standby knows about where its entries come from.
