@@ -2,6 +2,7 @@
 
 #include "cli/admin.h"
 #include "cli/verb.h"
+#include "node/completeness.h"
 #include "node/messages.h"
 
 namespace harbor {
@@ -9,6 +10,28 @@ namespace {
 
 // A checkpoint may compact all that a log holds.
 constexpr CallOptions kLongCall = {.timeout = 6h};
+constexpr Duration kPublishInterval = 250ms;
+
+// A standby's log trims only once all the others have passed it, which nodes publish too seldom.
+Task<> KeepPublishingCompleteness(Admin& admin) {
+  while (true) {
+    co_await Sleep(kPublishInterval);
+    const bool refreshed = (co_await Try(admin.Refresh())).ok();
+    if (!refreshed || admin.view().settings.role != Role::kStandby) continue;
+    Cluster cluster(admin.network(), admin.meta(), {}, admin.view());
+    // After a failure logs merely keep more.
+    std::ignore = co_await Try(PublishCompletenessOnce(cluster));
+  }
+}
+
+Task<std::vector<Result<Empty>>> CheckpointLogs(Admin& admin) {
+  co_await admin.Refresh();
+  Scope publisher;
+  if (admin.view().settings.role == Role::kStandby) {
+    publisher.Spawn(KeepPublishingCompleteness(admin));
+  }
+  co_return co_await admin.CallLogs("checkpoint", CheckpointLog{}, kLongCall);
+}
 
 class Checkpoint : public Verb {
  public:
@@ -19,7 +42,7 @@ class Checkpoint : public Verb {
 
   int Run() override {
     Admin admin(path_);
-    const auto outcomes = admin.Run(admin.CallLogs("checkpoint", CheckpointLog{}, kLongCall));
+    const auto outcomes = admin.Run(CheckpointLogs(admin));
     std::vector<std::string> errors;
     for (const auto& outcome : outcomes) {
       if (!outcome.ok()) errors.emplace_back(outcome.error().what());
@@ -46,7 +69,7 @@ class Checkpoint : public Verb {
 
 const RegisterVerb<Checkpoint> kCheckpoint(
     {.name = "checkpoint",
-     .summary = "Flush every log, trim all that no peer needs, and wait until the space is free",
+     .summary = "Flush every log, trim all that no peer or promotion needs, and free the space",
      .example = "harbor checkpoint -c demo/dr.toml"});
 
 }  // namespace

@@ -5,9 +5,8 @@
 #include "node/messages.h"
 
 namespace harbor {
-namespace {
 
-Task<> PublishOnce(Cluster& cluster) {
+Task<> PublishCompletenessOnce(Cluster& cluster) {
   const uint32_t logs = cluster.settings().logs;
   std::set<NodeId> owners;
   for (uint32_t log = 0; log < logs; ++log) {
@@ -33,15 +32,13 @@ Task<> PublishOnce(Cluster& cluster) {
                            .put = {{CompleteKey(), PackMeta(complete_ms)}}});
 }
 
-}  // namespace
-
 Task<> PublishCompleteness(Cluster& cluster, Duration interval) {
   while (true) {
     co_await Sleep(interval);
     const bool mine = cluster.view().OwnerOf(LogId{0}).node == cluster.self();
     // After a failure the old time stands, and logs merely keep more.
     if (mine && cluster.settings().role == Role::kStandby) {
-      const auto published = co_await Try(PublishOnce(cluster));
+      const auto published = co_await Try(PublishCompletenessOnce(cluster));
     }
   }
 }

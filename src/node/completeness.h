@@ -8,4 +8,7 @@ namespace harbor {
 // keep a checkpoint from before it, so that a consistent promotion can go back there. Never ends.
 Task<> PublishCompleteness(Cluster& cluster, Duration interval);
 
+// The same, once and from anywhere. Does nothing unless every log is open.
+Task<> PublishCompletenessOnce(Cluster& cluster);
+
 }  // namespace harbor

@@ -10,7 +10,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kTidyInterval = 1s;
-// How long a requested checkpoint waits for peers to pass it.
+// How long a requested checkpoint waits for peers, and a standby's other logs, to pass it.
 constexpr Duration kPeerWait = 3s;
 // Between tries to free space in a log that has only had heartbeats since the last.
 constexpr Duration kLongestRest = 10min;
@@ -57,7 +57,7 @@ Task<> Trimmer::Run() {
 Task<> Trimmer::Tidy() {
   // When disks are full, only what a peer needs is worth keeping.
   const bool room = HasRoom(tenure_.cluster);
-  co_await Trim(room);
+  co_await Trim(room ? Keep::kForRetention : Keep::kForPeers);
   const auto& checkpoints = directory_.state().checkpoints;
   const WallMs age_ms = WallNow() - checkpoints.back().taken_ms;
   const bool due =
@@ -130,18 +130,20 @@ Task<> Trimmer::TakeCheckpoint() {
   co_await directory_.Commit({.checkpoint = Checkpoint{low, log_.end(), WallNow()}}).Get();
 }
 
-Task<> Trimmer::Trim(bool retain) {
+bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
+  return directory_.state().settings.role != Role::kStandby ||
+         checkpoint.high.time_ms < tenure_.cluster.view().complete_ms;
+}
+
+Task<> Trimmer::Trim(Keep keep) {
   const DirectoryState& state = directory_.state();
   // It takes no entries, and an operator may be about to take it back to what it holds now.
   if (state.settings.role == Role::kDeposed) co_return;
   const WallMs keep_from_ms = WallNow() - Milliseconds(tenure_.options.retention);
   const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
     if (checkpoint.high.position > LowestWatermark()) return false;
-    if (!retain) return true;
-    // A standby must be able to go back to the time through which all of its logs are complete.
-    const bool complete = state.settings.role != Role::kStandby ||
-                          checkpoint.high.time_ms < tenure_.cluster.view().complete_ms;
-    return complete && checkpoint.taken_ms <= keep_from_ms;
+    if (keep >= Keep::kForPromotion && !PrecedesCut(checkpoint)) return false;
+    return keep < Keep::kForRetention || checkpoint.taken_ms <= keep_from_ms;
   };
   uint32_t drop = state.checkpoints.size() - 1;
   while (drop > 0 && !may_be_oldest(state.checkpoints[drop])) {
@@ -162,12 +164,15 @@ Task<> Trimmer::CheckpointNow() {
   co_await applier_.Settle();
   const auto turn = co_await turn_.Lock();
   if (!IsWhole(directory_.state(), log_.last())) Fail(Fault::kRefused, "a seed has just begun");
-  const Position high = log_.last();
   co_await TakeCheckpoint();
-  for (const Instant give_up = Now() + kPeerWait; LowestWatermark() < high && Now() < give_up;) {
+  const auto passed = [this] {
+    const Checkpoint& taken = directory_.state().checkpoints.back();
+    return taken.high.position <= LowestWatermark() && PrecedesCut(taken);
+  };
+  for (const Instant give_up = Now() + kPeerWait; !passed() && Now() < give_up;) {
     co_await Sleep(20ms);
   }
-  co_await Trim(false);
+  co_await Trim(Keep::kForPromotion);
 }
 
 }  // namespace harbor

@@ -21,12 +21,16 @@ class Trimmer {
   Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& log, Applier& applier,
           DirectoryCatalog& catalog, const Watermarks& watermarks);
 
-  // Flushes, and trims all that no peer needs, whatever the retention time.
+  // Flushes, and trims all that neither a peer nor a consistent promotion needs, whatever the
+  // retention time.
   Task<> CheckpointNow();
   // While it is held, the checkpoints stay as they are.
   Mutex& turn() { return turn_; }
 
  private:
+  // What a trim leaves. Each keeps all that the one before it does.
+  enum class Keep : uint8_t { kForPeers, kForPromotion, kForRetention };
+
   Task<> Run();
   Task<> Tidy();
   Task<> FlushNowAndThen();
@@ -35,7 +39,10 @@ class Trimmer {
   Position LowestWatermark() const;
   bool FilesMovedOn() const;
   Task<> TakeCheckpoint();
-  Task<> Trim(bool retain);
+  // Whether a standby that has this checkpoint can go back to the time through which all of its
+  // logs are complete. Other roles never do.
+  bool PrecedesCut(const Checkpoint& checkpoint) const;
+  Task<> Trim(Keep keep);
 
   Tenure& tenure_;
   Directory& directory_;
