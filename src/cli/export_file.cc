@@ -1,6 +1,7 @@
 #include "cli/export_file.h"
 
 #include <fcntl.h>
+#include <openssl/sha.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -14,6 +15,12 @@ constexpr std::string_view kLineStart = R"({"log":)";
 
 [[noreturn]] void FailToWrite(Fault fault, const std::filesystem::path& path) {
   Fail(fault, "cannot write {}: {}", path.string(), std::generic_category().message(errno));
+}
+
+nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) {
+  nlohmann::ordered_json line{{"log", Raw(log)}};
+  line.update(EntryToJson(position, entry));
+  return line;
 }
 
 }  // namespace
@@ -45,8 +52,7 @@ void ExportFile::ReadEarlierLines() {
       break;
     }
     try {
-      const auto entry = nlohmann::json::parse(line);
-      lines_.emplace(entry.at("log"), entry.at("position"), entry.at("time_ms"));
+      Remember(nlohmann::ordered_json::parse(line));
     } catch (const nlohmann::json::exception&) {
       Fail(Fault::kInvalid, "{}:{} is not an exported entry; name a new file", path_.string(),
            number);
@@ -57,12 +63,36 @@ void ExportFile::ReadEarlierLines() {
   if (!again.flush()) FailToWrite(Fault::kIo, path_);
 }
 
+bool ExportFile::Remember(const nlohmann::ordered_json& line) {
+  // Whether a row is certain can change between runs, as the primary goes on writing.
+  const bool is_row = line.contains("row");
+  const std::string text =
+      fmt::format("{} {} {} {} {}", is_row, line.at("log").dump(), line.at("position").dump(),
+                  line.at("time_ms").dump(), line.at("effects").dump());
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  const bool is_new = lines_.insert(digest).second;
+  if (is_new && is_row) ++rows_;
+  return is_new;
+}
+
+void ExportFile::Write(const nlohmann::ordered_json& line) {
+  if (!Remember(line)) return;
+  const std::string text = line.dump() + "\n";
+  if (std::fwrite(text.data(), text.size(), 1, file_) != 1) FailToWrite(Fault::kIo, path_);
+}
+
 void ExportFile::Add(LogId log, Position position, const Entry& entry) {
-  if (!lines_.emplace(Raw(log), position, entry.time_ms).second) return;
-  nlohmann::ordered_json object{{"log", Raw(log)}};
-  object.update(EntryToJson(position, entry));
-  const std::string line = object.dump() + "\n";
-  if (std::fwrite(line.data(), line.size(), 1, file_) != 1) FailToWrite(Fault::kIo, path_);
+  Write(LineOf(log, position, entry));
+}
+
+void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certain) {
+  Bytes effects;
+  AppendEffect(effects, effect);
+  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects});
+  line["row"] = true;
+  line["certain"] = certain;
+  Write(line);
 }
 
 void ExportFile::Sync() {

@@ -16,6 +16,8 @@ namespace {
 class NoExport final : public Export {
  public:
   void Add(LogId /*log*/, Position /*position*/, const Entry& /*entry*/) override {}
+  void AddRow(LogId /*log*/, Applied /*end*/, const Effect& /*effect*/, bool /*certain*/) override {
+  }
   void Sync() override {}
 };
 
@@ -175,7 +177,7 @@ class RejoinVerb : public Verb {
       rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
     }
     if (json_) {
-      nlohmann::ordered_json report{{"exported", rejoined.exported}};
+      nlohmann::ordered_json report{{"exported", rejoined.exported}, {"rows", rejoined.rows}};
       for (size_t id = 0; id < rejoined.logs.size(); ++id) {
         const Rejoined::Log& log = rejoined.logs[id];
         report["logs"].push_back({{"id", id}, {"last", log.last}, {"fork", log.fork}});
@@ -185,6 +187,12 @@ class RejoinVerb : public Verb {
     }
     fmt::print("{} holds {} that {} never got.\n", export_path_,
                CountText(out.size(), "write", "writes"), from_.name());
+    if (out.rows() > 0) {
+      fmt::print(
+          "Where the log no longer held the writes, it has the {} instead.\n"
+          "Those with \"certain\":false may just be older than {}'s.\n",
+          CountText(out.rows(), "row that differs", "rows that differ"), from_.name());
+    }
     fmt::print("{} is a standby of {}, and is catching up.\n", admin.config().name(), from_.name());
     return kExitSuccess;
   }

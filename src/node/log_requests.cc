@@ -2,6 +2,7 @@
 
 #include "cluster/detector.h"
 #include "cluster/placement.h"
+#include "node/row_listing.h"
 
 namespace harbor {
 namespace {
@@ -100,7 +101,8 @@ Task<LogDescription> Describe(Partition& partition, DescribeLog request) {
                            .whole = whole,
                            .writable = partition.tenure.writable,
                            .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
-                           .widening = state.widening};
+                           .widening = state.widening,
+                           .seed = state.seed};
 }
 
 Task<Position> FindPosition(Partition& partition, FindPositionBefore request) {
@@ -152,6 +154,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);
   HandleInLog(server, host, Rewind);
+  HandleInLog(server, host, ListRowsOf);
   HandleComparison<PinState>(server, host);
   HandleComparison<HashRanges>(server, host);
   HandleComparison<HashRows>(server, host);

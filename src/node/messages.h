@@ -105,7 +105,9 @@ struct LogDescription {
   bool writable = false;
   Position earliest_rewind = 0;
   std::optional<Widening> widening;
-  HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening);
+  Seed seed;
+  HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
+                seed);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

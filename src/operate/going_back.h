@@ -1,17 +1,9 @@
 #pragma once
 
+#include "operate/export.h"
 #include "operate/site.h"
 
 namespace harbor {
-
-// Where entries go before they are dropped. A second run may offer the same ones again.
-class Export {
- public:
-  virtual ~Export() = default;
-  virtual void Add(LogId log, Position position, const Entry& entry) = 0;
-  // Makes all that was added durable.
-  virtual void Sync() = 0;
-};
 
 struct Cut {
   Position export_after = 0;

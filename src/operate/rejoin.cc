@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "operate/peers.h"
+#include "operate/row_export.h"
 
 namespace harbor {
 namespace {
+
+// Each remembers the keys that both clusters have written since the fork.
+constexpr size_t kLogsComparedAtOnce = 4;
 
 // Going back drops data, so a mix-up of the two clusters must stop here.
 Task<> CheckMayYield(Site& site, Site& primary, bool reseed) {
@@ -49,7 +53,12 @@ Task<> CheckMayYield(Site& site, Site& primary, bool reseed) {
   }
 }
 
-Cut CutAtFork(size_t log, const LogDescription& ours, const LogDescription& theirs, Position fork) {
+Cut CutAtFork(const ForkedLog& forked) {
+  const auto& [id, ours, theirs, fork] = forked;
+  const uint32_t log = Raw(id);
+  if (!forked.SeedIsTheirs() || (ours.seed.copying && ours.seed.source != theirs.settings.id)) {
+    Fail(Fault::kRefused, "the primary cannot finish the seed of log {}; add --reseed", log);
+  }
   const bool goes_back = fork < ours.end.position;
   if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
     Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", log);
@@ -73,14 +82,21 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
   Rejoined rejoined;
+  std::vector<ForkedLog> forked;
   std::vector<Cut> cuts;
   for (size_t log = 0; log < ours.size(); ++log) {
     const Position last = ours[log].end.position;
     const Position fork =
         CommonPrefix(ours[log].history, last, theirs[log].history, theirs[log].end.position);
     rejoined.logs.push_back({last, fork});
-    cuts.push_back(reseed ? Cut{std::max(fork, ours[log].first - 1), 0}
-                          : CutAtFork(log, ours[log], theirs[log], fork));
+    forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork});
+    cuts.push_back(reseed ? Cut{std::max(fork, ours[log].first - 1), 0} : CutAtFork(forked.back()));
+  }
+  const auto export_rows = [&](LogId log) {
+    return ExportDifferingRows(site, primary, forked[Raw(log)], out);
+  };
+  for (const uint64_t rows : co_await site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce)) {
+    rejoined.rows += rows;
   }
   if (reseed) {
     // Being deposed, this cluster makes no new claim until it has been emptied.
@@ -89,6 +105,8 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
         [&](LogId log) { return primary.CallOwner(ForgetWatermark{log, name}); });
   }
   rejoined.exported = co_await GoBack(site, std::move(cuts), out);
+  // Its logs may now end before the time through which they were once complete.
+  co_await site.meta().Commit({.put = {{CompleteKey(), PackMeta(WallMs{0})}}});
 
   co_await site.Update([](Settings& settings) {
     if (settings.role == Role::kPrimary) Fail(Fault::kRefused, "the role changed meanwhile");

@@ -12,6 +12,7 @@ struct Rejoined {
 
   std::vector<Log> logs;
   uint64_t exported = 0;
+  uint64_t rows = 0;  // Exported as well, where a log no longer held the writes.
 };
 
 // Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to

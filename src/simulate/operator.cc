@@ -31,6 +31,9 @@ class Operator::Exporter final : public Export {
       if (IsReceipt(effect->key)) unsynced_.emplace(log, effect->key);
     }
   }
+  void AddRow(LogId log, Applied /*end*/, const Effect& effect, bool /*certain*/) override {
+    if (IsReceipt(effect.key) && HasValue(effect.kind)) unsynced_.emplace(log, effect.key);
+  }
   void Sync() override { owner_.exported_.merge(unsynced_); }
 
  private:

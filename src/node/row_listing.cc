@@ -1,0 +1,43 @@
+#include "node/row_listing.h"
+
+#include <isa-l/crc64.h>
+
+#include "state/rows.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kPageBytes = kMiB;
+
+RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
+  RowPage page{.applied = snapshot.applied()};
+  size_t scanned = 0;
+  snapshot.Scan(request.from, {}, [&](BytesView key, BytesView value) {
+    if (scanned >= kPageBytes) {
+      page.next = key;
+      return false;
+    }
+    scanned += key.size() + value.size();
+    if (IsDroppable(key, value, page.applied.time_ms)) return true;
+    if (!request.filter.Keeps(ParseRow(key, value).key)) return true;
+    const uint64_t hash =
+        crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(value.data()), value.size());
+    page.rows.push_back({Bytes(key), hash, request.values ? Bytes(value) : Bytes()});
+    return true;
+  });
+  return page;
+}
+
+}  // namespace
+
+Task<RowPage> ListRowsOf(Partition& partition, ListRows request) {
+  const Position last = co_await partition.ConfirmLast();
+  // A seed's first rows may not have come yet, and then the state has no position.
+  auto snapshot =
+      co_await partition.applier.SnapshotFrom(partition.state().seed.copying ? 0 : last);
+  co_return co_await Blocking([snapshot = std::move(snapshot), request = std::move(request)] {
+    return PageOf(*snapshot, request);
+  });
+}
+
+}  // namespace harbor
