@@ -84,11 +84,18 @@ Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> chang
   co_await site.DescribeLogs();
 }
 
+void EndPause(Settings& settings, const std::string& name) {
+  if (settings.FindPeer(name) != nullptr) Named(settings, name).paused = false;
+}
+
+void ShipTo(Settings& settings, const Peer& peer) {
+  if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
+  EndPause(settings, peer.name);
+}
+
 Task<> EnsurePeer(Site& source, Site& sink) {
   const Peer peer{sink.settings().name, SomeLinkAddresses(sink.view(), NodeId{})};
-  co_await source.Update([&peer](Settings& settings) {
-    if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
-  });
+  co_await source.Update([&peer](Settings& settings) { ShipTo(settings, peer); });
 }
 
 }  // namespace harbor

@@ -11,7 +11,11 @@ Task<> AddPeer(Site& site, Peer peer);
 Task<> RemovePeer(Site& site, std::string name);
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change);
 
-// Makes `source` ship to `sink`, unless it already names it as a peer.
+// For a change of roles, which outdates any pause of shipping to the other cluster.
+void EndPause(Settings& settings, const std::string& name);
+// Adds the peer if it is new, and ends any pause.
+void ShipTo(Settings& settings, const Peer& peer);
+// Makes `source` ship to `sink`, in the same way.
 Task<> EnsurePeer(Site& source, Site& sink);
 
 }  // namespace harbor
