@@ -6,6 +6,7 @@
 
 #include "base/fullness.h"
 #include "cluster/meta_store.h"
+#include "cluster/reign.h"
 #include "erasure/stripe.h"
 #include "runtime/rpc.h"
 
@@ -53,9 +54,15 @@ struct Settings {
   std::vector<Peer> peers;
   WallMs cut_ms = 0;       // Set while a consistent promotion is going back to this time.
   uint64_t demotions = 0;  // How often it has become a standby, which does not change the era.
+  // The history of all its logs, and the latest promotion in it that this cluster has joined, made
+  // or yielded to. Empty until the first of those.
+  Reign followed;
 
+  // Of the history in which a primary begins an empty log.
+  ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
-  HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions);
+  HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
+                followed);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

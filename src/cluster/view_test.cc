@@ -20,9 +20,11 @@ TEST(EtcdRecords, GoldenKeys) {
 
 TEST(EtcdRecords, GoldenBytes) {
   const Peer peer{"dr", {"h:1"}, {{"k"}}, 7, true};
-  const Settings settings{3, ClusterId{4}, "p", {10, 4}, 400, 5, Role::kPrimary, 6, {peer}, 8};
+  const Settings settings{3, ClusterId{4},          "p", {10, 4}, 400,
+                          5, Role::kPrimary,        6,   {peer},  8,
+                          9, {ClusterId{10}, 6, 11}};
   EXPECT_EQ(Hex(PackMeta(settings)),
-            "019b0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30800");
+            "019c0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b");
   const Member member{"n",
                       "r",
                       "a",

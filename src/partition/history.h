@@ -11,7 +11,8 @@ struct Term {
   ClusterId founder{};  // The cluster that wrote the log's first entry.
   uint64_t era = 0;
   std::vector<ClusterId> tags;  // The clusters that its entries passed through to get here.
-  HARBOR_FIELDS(first, id, founder, era, tags);
+  uint64_t stamp = 0;           // Of its writer's Reign.
+  HARBOR_FIELDS(first, id, founder, era, tags, stamp);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.
