@@ -106,6 +106,13 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   return waiting_.Add(std::move(job));
 }
 
+bool Executor::Beat() {
+  if (WhyNotWritable()) return false;
+  next_heartbeat_ = Now();
+  work_.Notify();
+  return true;
+}
+
 void Executor::Stop() {
   stopped_ = true;
   work_.Notify();

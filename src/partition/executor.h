@@ -17,6 +17,8 @@ class Executor {
 
   Future<Position> Submit(std::shared_ptr<Job> job);
   Task<Position> Read(std::shared_ptr<Job> job);
+  // Brings the next heartbeat forward to now. False if the log takes no writes.
+  bool Beat();
 
   // Refuses writes in this era, since a peer has a later one.
   void Depose() { deposed_era_ = directory_.state().settings.era; }

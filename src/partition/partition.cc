@@ -10,6 +10,7 @@ class Partition::Served final : public ServedLog {
     last_settings_ = partition_->state().settings;
     last_position_ = partition_->log.last();
     last_watermarks_ = partition_->watermarks;
+    last_filters_ = partition_->peer_filters;
     partition_ = nullptr;
     watermark_moved_.Notify();
   }
@@ -39,6 +40,14 @@ class Partition::Served final : public ServedLog {
     return WatermarkOf(closed() ? last_watermarks_ : partition_->watermarks, peer);
   }
 
+  const Filter& FilterAt(const Peer& peer) const override {
+    const auto& told = closed() ? last_filters_ : partition_->peer_filters;
+    const auto found = told.find(peer.name);
+    return found == told.end() ? peer.filter : found->second;
+  }
+
+  bool Beat() override { return !closed() && partition_->executor.Beat(); }
+
   const Settings& settings() const override {
     return closed() ? last_settings_ : partition_->state().settings;
   }
@@ -61,6 +70,7 @@ class Partition::Served final : public ServedLog {
   Settings last_settings_;
   Position last_position_ = 0;
   Watermarks last_watermarks_;
+  std::map<std::string, Filter> last_filters_;
   Signal watermark_moved_;
 };
 

@@ -38,6 +38,7 @@ class Partition {
   Log log;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Watermarks watermarks;
+  std::map<std::string, Filter> peer_filters;  // Of each peer's copy, as it last told them.
   DirectoryCatalog catalog;
   const std::unique_ptr<LogRepair> repair;
   Applier applier;

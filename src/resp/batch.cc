@@ -8,6 +8,18 @@ bool Batch::Request::writes() const {
   return command != nullptr && command->writes();
 }
 
+void Batch::Request::Refuse(std::string_view error, Reply& reply) const {
+  // On these two errors a library sends a transaction again, but not the WATCH that guarded it.
+  const bool watched = multi && !multi->watches.empty();
+  if (watched && error.starts_with("MOVED ")) {
+    reply.NilArray();
+  } else if (watched && error.starts_with("CLUSTERDOWN ")) {
+    reply.Error(fmt::format("EXECABORT Transaction discarded because of: {}", error));
+  } else {
+    reply.Error(error);
+  }
+}
+
 void Batch::Add(const Command* command, Args args, uint16_t slot, Protocol protocol) {
   const uint32_t first_arg = arg_bounds_.size() - 1;
   for (const BytesView arg : args) {

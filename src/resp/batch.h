@@ -20,6 +20,8 @@ class Batch {
     Protocol protocol;
 
     bool writes() const;
+    // Answers that it did nothing.
+    void Refuse(std::string_view error, Reply& reply) const;
   };
 
   void Add(const Command* command, Args args, uint16_t slot, Protocol protocol);

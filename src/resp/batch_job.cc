@@ -58,7 +58,7 @@ void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
   };
   try {
     if (writes && !plan_.refusal.empty()) {
-      reply.Error(plan_.refusal);
+      request.Refuse(plan_.refusal, reply);
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.batch, request, transaction, reply);
@@ -67,7 +67,7 @@ void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
     }
   } catch (const Error& error) {
     undo();
-    reply.Error(ErrorText(error));
+    request.Refuse(ErrorText(error), reply);
   } catch (const Starved&) {
     undo();
     starved_ = true;

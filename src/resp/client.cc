@@ -13,15 +13,43 @@ void Client::Reset() {
   watching = {};
 }
 
-uint16_t SlotOfKeys(const Command& command, Args args) {
+uint16_t Client::UseKeys(const Command& command, Args args) {
   std::optional<uint16_t> slot;
   command.ForEachKey(args, [&](BytesView key) {
     if (key.size() > kMaxKeyBytes) Reject("ERR key exceeds the limit of 64 KiB");
     const uint16_t own = SlotOf(key);
     if (slot && slot != own) RejectCrossSlot();
     slot = own;
+    used_keys.Add(key, node.view().settings.peers);
   });
   return *slot;
+}
+
+std::string Client::Redirect(uint16_t slot, const Member& owner) {
+  if (!Watches(node.LogOf(slot))) return node.Moved(slot, owner);
+  // A library would follow MOVED unseen, and then send the transaction where nothing is watched.
+  watching = {.failed = true};
+  return "ERR a watched key has moved to another node; start the transaction again from WATCH";
+}
+
+Task<> Client::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work) {
+  const LogId log = node.LogOf(slot);
+  Instant give_up = kNever;
+  while (true) {
+    if (const Route route = node.RouteOf(log); route.elsewhere) {
+      throw Rejection(Redirect(slot, *route.elsewhere));
+    } else if (route.here) {
+      Result<> result = co_await Try(work(route.here));
+      if (result.ok()) co_return;
+      if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome)) {
+        throw Error(result.error());
+      }
+      if (route.here->closed()) continue;
+    }
+    give_up = std::min(give_up, Now() + node.options.handoff_hold);
+    if (Now() >= give_up) throw Rejection(node.NoOwner(log));
+    co_await node.router.changed().WaitFor(Node::kRetryPause);
+  }
 }
 
 }  // namespace harbor::resp

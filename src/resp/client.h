@@ -1,6 +1,7 @@
 #pragma once
 
 #include "resp/pipeline.h"
+#include "resp/used_keys.h"
 
 namespace harbor::resp {
 
@@ -17,7 +18,7 @@ struct OpenMulti {
 // What WATCH has set up for the next EXEC.
 struct Watching {
   std::optional<uint16_t> slot;
-  // A key could not be watched, so it counts as changed.
+  // A key could not be watched, or its log has moved, so it counts as changed.
   bool failed = false;
   size_t bytes = 0;
   std::vector<std::shared_ptr<KeyWatch>> watches;
@@ -41,15 +42,22 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
+  UsedKeys used_keys;
   // Take no more requests, and close after the replies so far.
   bool quitting = false;
 
   // Returns it to the state of a new connection.
   void Reset();
+  // The slot of a request's keys, which it notes as used. Throws a Rejection if they are in
+  // several, or one is too long.
+  uint16_t UseKeys(const Command& command, Args args);
+  bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }
+  // The error for a request whose log is elsewhere.
+  std::string Redirect(uint16_t slot, const Member& owner);
+  // Runs `work`, which must be safe to repeat, on the slot's log, holding it through a handoff.
+  // Throws a Rejection if the log is elsewhere.
+  Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
 };
-
-// The slot of a request's keys. Throws a Rejection if they are in several, or one is too long.
-uint16_t SlotOfKeys(const Command& command, Args args);
 
 // Adds a request to the client's open transaction. Throws a Rejection if it cannot be part of one.
 void QueueInMulti(Client& client, const Command& command, Args args);

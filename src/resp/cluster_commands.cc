@@ -99,9 +99,10 @@ void RenderShards(const Node& node, Reply& reply) {
     }
     reply.Bulk("nodes");
     reply.Array(1);
-    reply.Map(7);
+    reply.Map(node.options.tls ? 8 : 7);
     reply.Pair("id", ClusterNodeId(node.view(), id));
     reply.Pair("port", address.port);
+    if (node.options.tls) reply.Pair("tls-port", address.port);
     reply.Pair("ip", address.host);
     reply.Pair("endpoint", address.host);
     reply.Pair("role", "master");

@@ -15,6 +15,10 @@ using testing::StartsWith;
 
 class CommandsTest : public SessionTest {
  protected:
+  // WAIT covers all of a node's logs, so the peer has answered for the one that most cases leave
+  // idle.
+  CommandsTest() { router.log(1).SetWatermark("dr", 0); }
+
   FakeLog& log() { return router.log(0); }
 
   // Returns the next cursor, and adds the page's items to `found`.
@@ -77,6 +81,7 @@ TEST_F(CommandsTest, WaitNeedsOnePeerToCoverEveryLogWrittenTo) {
   router.log(1).SetWatermark("dr", 1);
   EXPECT_EQ(caller.Replies(), ":1 +PONG");
   caller.Send("WAITAOF 0 2 100");
+  log().SetWatermark("dr", 2);
   world.RunFor(100ms);
   EXPECT_EQ(caller.Replies(), "*2 :1 :1");
 }
@@ -96,7 +101,9 @@ TEST_F(CommandsTest, WaitRemembersWhatWasCoveredBeforeALogMoved) {
   uncovered.Ask("SET b 2;WAIT 1 0");
   router.Close(0);
   router.SetOwner(0, "there");
-  EXPECT_EQ(caller.Ask("WAIT 1 0"), ":1");
+  EXPECT_EQ(caller.Ask("WAIT 1 0"), "");
+  router.log(1).SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Replies(), ":1");
   EXPECT_THAT(uncovered.Replies(), StartsWith("-UNBLOCKED log 0 moved"));
   EXPECT_THAT(uncovered.Ask("WAIT 1 0"), StartsWith("-UNBLOCKED"));
 }
@@ -168,11 +175,13 @@ TEST_F(CommandsTest, WaitDoesNotTrustAWatermarkFromBeforeARewindOnAnotherNode) {
 }
 
 TEST_F(CommandsTest, WaitDoesNotCountAPeerThatWasEmptiedForANewSeed) {
-  caller.Ask("SET b 1");
+  caller.Ask("SET b 1;WAIT 1 0");
   log().SetWatermark("dr", 1);
-  EXPECT_EQ(caller.Ask("WAIT 1 0"), ":1");
+  EXPECT_EQ(caller.Replies(), ":1");
   log().ForgetWatermark("dr");
-  EXPECT_EQ(caller.Ask("WAIT 1 0"), "");
+  caller.Ask("SET a 1;WAIT 1 0");
+  router.log(1).SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Replies(), "");
 }
 
 TEST_F(CommandsTest, SmallCommandsOnALargeValueDoNotOverfillACommit) {
@@ -220,6 +229,7 @@ TEST_F(CommandsTest, HarborLogGivesEntriesInOrderAndNeverSkips) {
 }
 
 TEST_F(CommandsTest, ScanFindsEachKeyOnceOverManyConnectionsWhileTypesChange) {
+  router.SetDuty("there", Duty::kDraining);
   std::multiset<std::string> keys;
   for (int i = 0; i < 100; ++i) {
     keys.insert(fmt::format("k{}", i));
@@ -241,6 +251,7 @@ TEST_F(CommandsTest, ScanFindsEachKeyOnceOverManyConnectionsWhileTypesChange) {
 }
 
 TEST_F(CommandsTest, ScanSaysSoRatherThanSkip) {
+  router.SetDuty("there", Duty::kDraining);
   caller.Ask("MSET {b}1 v {b}2 v {b}3 v;SET a v");
   std::multiset<std::string> found;
   const std::string cursor = Page("SCAN 0 COUNT 1", found);

@@ -167,8 +167,8 @@ bool Connection::TimedOut(Instant now) const {
 
 // While others wait for the memory that a client holds, a trickle does not count as progress.
 bool Connection::Dawdles(Instant now) {
-  const bool in_the_way =
-      session_ && session_->in_the_way() && (!output_.empty() || AwaitsRequest());
+  const bool in_the_way = session_ && session_->in_the_way() &&
+                          (!output_.empty() || AwaitsRequest() || session_->awaits_peer());
   if (!in_the_way || paced_bytes_ >= kLeastPaceBytes) {
     paced_since_ = now;
     paced_bytes_ = 0;

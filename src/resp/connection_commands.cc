@@ -50,6 +50,7 @@ Task<> LogIn(Client& client, BytesView name, BytesView password) {
   const std::optional<User> user = co_await authenticator.Check(name, password);
   if (!user) {
     ++client.node.counters.failed_logins;
+    client.node.login_log.NoteFailure(client.address, FindUser(authenticator.users(), name));
     Reject("WRONGPASS invalid username-password pair or user is disabled.");
   }
   client.user = user->name;

@@ -122,7 +122,18 @@ class FakeLog final : public ServedLog {
 
   std::optional<Position> Watermark(std::string_view peer) const override {
     const auto found = watermarks_.find(peer);
-    return closed_ || found == watermarks_.end() ? std::nullopt : std::optional(found->second);
+    return found == watermarks_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  const Filter& FilterAt(const Peer& peer) const override {
+    return copy_filter ? *copy_filter : peer.filter;
+  }
+
+  bool Beat() override {
+    if (closed_ || settings_.role != Role::kPrimary) return false;
+    workspace_->Begin(store_.rows, WallNow());
+    Finish(/*heartbeat=*/true);
+    return true;
   }
 
   const Settings& settings() const override { return settings_; }
@@ -134,6 +145,8 @@ class FakeLog final : public ServedLog {
   bool manual = false;
   // Fails every Submit.
   std::optional<Fault> refusal;
+  // What every peer says that it keeps, if that is not what the settings ask.
+  std::optional<Filter> copy_filter;
   std::deque<Pending> pending;
   size_t jobs = 0;
 
@@ -158,7 +171,11 @@ class FakeLog final : public ServedLog {
 
   void Commit(Job& job) {
     job.Run(workspace_->Begin(store_.rows, WallNow()));
-    if (const auto run = workspace_->Finish(/*heartbeat=*/false)) {
+    Finish(/*heartbeat=*/false);
+  }
+
+  void Finish(bool heartbeat) {
+    if (const auto run = workspace_->Finish(heartbeat)) {
       store_.rows->Apply(*run);
       store_.runs.push_back(run);
     }
@@ -207,6 +224,11 @@ class FakeRouter final : public LogRouter {
 
   void SetUp(std::string_view name, bool up) {
     view_.members.at(NodeIdOf(name)).up = up;
+    changed_.Notify();
+  }
+
+  void SetDuty(std::string_view name, Duty duty) {
+    view_.members.at(NodeIdOf(name)).duty = duty;
     changed_.Notify();
   }
 

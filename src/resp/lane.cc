@@ -25,6 +25,7 @@ bool Lane::Flight::may_have_written() const {
 }
 
 Batch& Lane::OpenBatch() {
+  ++added_;
   if (waiting_.empty() || !waiting_.back().open ||
       waiting_.back().batch->bytes() >= kFullBatchBytes) {
     waiting_.push_back({std::make_shared<Batch>(), Now()});
@@ -95,24 +96,39 @@ void Lane::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
   flight.work.first += answers.ends.size();
   flight.work.starved = flight.job->starved();
-  node_.counters.errors += answers.errors;
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
   const Settings& settings = served_->settings();
   if (answers.writes > 0 || settings.role != Role::kStandby) {
     seen_ = **flight.outcome;
-    if (!first_reign_) first_reign_ = {settings.era, settings.demotions};
+    if (!first_reign_) first_reign_.emplace(settings);
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
-  if (!answers.ends.empty()) answers_.push_back(std::move(answers));
+  Keep(std::move(answers));
 }
 
 void Lane::AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error) {
-  Answers& answers = answers_.emplace_back();
+  Answers answers;
   for (const Batch::Request& request : std::span(work.batch->requests()).subspan(work.first)) {
-    Reply(answers.text, request.protocol).Error(error(request.slot));
+    Reply reply(answers.text, request.protocol);
+    request.Refuse(error(request.slot), reply);
+    answers.errors += reply.errors();
     answers.ends.push_back(answers.text.size());
   }
-  node_.counters.errors += answers.ends.size();
+  Keep(std::move(answers));
+}
+
+void Lane::Keep(Answers answers) {
+  if (answers.ends.empty()) return;
+  node_.counters.errors += answers.errors;
+  answered_ += answers.ends.size();
+  answers_.push_back(std::move(answers));
+  answered_more_.Notify();
+}
+
+Task<> Lane::AwaitAnswered(uint64_t count) {
+  while (answered_ < count) {
+    co_await answered_more_.Wait();
+  }
 }
 
 void Lane::Launch() {
@@ -153,7 +169,7 @@ bool Lane::FindLog() {
   const Work& work = waiting_.front();
   Route route = node_.RouteOf(log_);
   if (route.elsewhere) {
-    AnswerAll(work, [&](uint16_t slot) { return node_.Moved(slot, *route.elsewhere); });
+    AnswerAll(work, [&](uint16_t slot) { return redirect_(slot, *route.elsewhere); });
   } else if (work.give_up != kNever && Now() >= work.give_up) {
     AnswerAll(work, [&](uint16_t) { return node_.NoOwner(log_); });
   } else if (route.here) {
@@ -202,10 +218,7 @@ size_t Lane::TakeReplies(size_t count, Bytes& out) {
 }
 
 bool Lane::UsedInFormerRole() const {
-  if (!first_reign_) return false;
-  const Settings& now = node_.view().settings;
-  return now.role == Role::kStandby || now.era != first_reign_->era ||
-         now.demotions != first_reign_->demotions;
+  return first_reign_ && first_reign_->EndedBy(node_.view().settings);
 }
 
 size_t Lane::request_bytes() const {

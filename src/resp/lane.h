@@ -6,6 +6,9 @@
 
 namespace harbor::resp {
 
+// Gives the error for a request whose log is elsewhere.
+using Redirector = std::function<std::string(uint16_t slot, const Member& owner)>;
+
 // One connection's requests for one log. They take effect, and are answered, in the order added.
 //
 // In flight there is either one Read or any number of Submits, all on one ServedLog. So a read
@@ -14,8 +17,9 @@ namespace harbor::resp {
 class Lane {
  public:
   // `wake` asks for Land and Launch to be called soon.
-  Lane(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake)
-      : node_(node), log_(log), account_(account), wake_(wake) {}
+  Lane(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
+       const Redirector& redirect)
+      : node_(node), log_(log), account_(account), wake_(wake), redirect_(redirect) {}
 
   // The batch to which the next request must be added.
   Batch& OpenBatch();
@@ -25,6 +29,11 @@ class Lane {
   void Launch();
   // Appends the next replies, at most `count`, and returns how many.
   size_t TakeReplies(size_t count, Bytes& out);
+
+  // How many requests have been added so far.
+  uint64_t added() const { return added_; }
+  // Returns once that many have their replies, whether or not those have been taken.
+  Task<> AwaitAnswered(uint64_t count);
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // A write's outcome is unknown. It, and all behind it, will never be answered.
@@ -61,12 +70,6 @@ class Lane {
     bool may_have_written() const;
   };
 
-  // While both stay the same, no position of the log is used for a second entry.
-  struct Reign {
-    uint64_t era;
-    uint64_t demotions;
-  };
-
   bool LaunchFirst();
   bool FindLog();
   void Hold();
@@ -75,12 +78,14 @@ class Lane {
   void Recover();
   bool SettleFailure(Flight& flight, bool may_retry);
   void Accept(Flight& flight);
+  void Keep(Answers answers);
   void AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error);
 
   Node& node_;
   const LogId log_;
   Budget::Account& account_;
   const std::function<void()>& wake_;
+  const Redirector& redirect_;
 
   std::deque<Work> waiting_;
   std::deque<Flight> flying_;
@@ -88,6 +93,9 @@ class Lane {
   std::shared_ptr<std::atomic<bool>> halt_;  // Shared by the jobs in flight.
   std::deque<Answers> answers_;
   size_t answers_taken_ = 0;  // From the first Answers.
+  uint64_t added_ = 0;
+  uint64_t answered_ = 0;
+  Signal answered_more_;
   Position seen_ = 0;
   std::optional<Reign> first_reign_;
   bool recovering_ = false;

@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "base/slots.h"
-#include "resp/client.h"
+#include "resp/peer_wait.h"
 
 namespace harbor::resp {
 namespace {
 
 using Log = std::shared_ptr<ServedLog>;
-using Written = std::map<LogId, Position>;
 
 constexpr size_t kLogPageBytes = kMiB;
 // Longer timeouts are for ever, which keeps the arithmetic from overflowing.
@@ -35,60 +34,6 @@ std::string PeerArg(const Node& node, BytesView name) {
     Reject("ERR no peer is named '{}'; see 'harbor peer list'", Quotable(name));
   }
   return std::string(name);
-}
-
-int64_t CountPeersHolding(const Node& node, const Written& written) {
-  return std::ranges::count_if(node.view().settings.peers, [&](const Peer& peer) {
-    return std::ranges::all_of(written, [&](const auto& write) {
-      return node.KnownWatermark(write.first, peer.name) >= write.second;
-    });
-  });
-}
-
-// Throws if a log has left this node before enough peers were known to hold its writes.
-void CheckStillKnowable(const Node& node, const Written& written, int64_t wanted) {
-  const int64_t peers = node.view().settings.peers.size();
-  for (const auto& [log, position] : written) {
-    if (node.RouteOf(log).elsewhere == nullptr) continue;
-    if (CountPeersHolding(node, {{log, position}}) >= std::min(wanted, peers)) continue;
-    Reject(
-        "UNBLOCKED log {} moved to another node before peers held this connection's writes; "
-        "use HARBOR.WAIT, or reconnect",
-        Raw(log));
-  }
-}
-
-// Going back drops writes and uses their positions again. As in Redis, the connection ends.
-[[noreturn]] void RejectAfterRoleChange(Client& client) {
-  client.quitting = true;
-  Reject("UNBLOCKED the cluster's role has changed, and writes from before may have been dropped");
-}
-
-Task<> Relay(Signal& from, Signal& to) {
-  co_await from.Wait();
-  to.Notify();
-}
-
-Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
-  Node& node = client.node;
-  const Written written = client.pipeline.Seen();
-  while (true) {
-    if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
-    const int64_t holding = CountPeersHolding(node, written);
-    if (holding >= wanted || Now() >= deadline) co_return holding;
-    CheckStillKnowable(node, written, wanted);
-    std::vector<Log> logs;
-    Signal news;
-    Scope relays;
-    relays.Spawn(Relay(node.router.changed(), news));
-    for (const auto& write : written) {
-      if (Log log = node.router.Find(write.first)) {
-        relays.Spawn(Relay(log->watermark_moved(), news));
-        logs.push_back(std::move(log));
-      }
-    }
-    co_await news.Wait(deadline);
-  }
 }
 
 // The last two arguments of WAIT and WAITAOF.
@@ -122,16 +67,6 @@ void WaitInMulti(Client& client, Args args, Reply& reply) {
   ReplyWait(args, 0, reply);
 }
 
-// Throws kNotOwner if the log closes first.
-Task<bool> AwaitWatermark(ServedLog& log, std::string peer, Position position, Instant deadline) {
-  while (log.Watermark(peer).value_or(0) < position) {
-    if (log.closed()) Fail(Fault::kNotOwner, "the log has closed");
-    if (Now() >= deadline) co_return false;
-    co_await log.watermark_moved().Wait(deadline);
-  }
-  co_return true;
-}
-
 Task<> ReplyPosition(Log log, LogId id, Reply& reply) {
   const Position last = co_await log->ConfirmLast();
   reply.Array(2);
@@ -142,30 +77,20 @@ Task<> ReplyPosition(Log log, LogId id, Reply& reply) {
 Task<> HarborPosition(Client& client, Args args, Reply& reply) {
   const uint16_t slot = SlotOf(args[1]);
   const LogId id = client.node.LogOf(slot);
-  co_await client.node.WithLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
-}
-
-Task<> ReplyCovered(Client& client, Log log, std::string peer, Instant deadline, Reply& reply) {
-  const Position last = co_await log->ConfirmLast();
-  if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
-  // Such a log may have gone back to before the write that the caller means.
-  if (log->settings().role != Role::kPrimary) {
-    Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
-  }
-  reply.Integer(co_await AwaitWatermark(*log, peer, last, deadline));
+  co_await client.WithLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
 }
 
 Task<> HarborWait(Client& client, Args args, Reply& reply) {
-  const std::string peer = PeerArg(client.node, args[2]);
-  const Instant deadline = DeadlineArg(args[3]);
-  co_await client.node.WithLog(
-      SlotOf(args[1]), [&](Log log) { return ReplyCovered(client, log, peer, deadline, reply); });
+  if (args.size() > 4) RejectArity("harbor.wait");
+  std::optional<std::string> peer;
+  if (args.size() == 4) peer = PeerArg(client.node, args[2]);
+  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, DeadlineArg(args.back())));
 }
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
   const Position last = log->committed();
-  co_await AwaitWatermark(*log, peer, wanted, deadline);
+  co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);
   reply.Integer(Raw(id));
@@ -181,7 +106,8 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
   const Instant deadline = waits ? DeadlineArg(args[4]) : kNever;
   const uint16_t slot = SlotOf(args[1]);
   const LogId id = client.node.LogOf(slot);
-  co_await client.node.WithLog(
+  co_await client.pipeline.AwaitEarlier(id);
+  co_await client.WithLog(
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
@@ -250,11 +176,15 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
   const Position from = CountArg(args[2]);
   if (from == 0) Reject("ERR positions start at 1");
   const uint64_t count = CountArg(args[3]);
-  co_await client.node.WithLog(FirstSlot(id, logs),
-                               [&](Log log) { return ReplyEntries(log, from, count, reply); });
+  co_await client.WithLog(FirstSlot(id, logs),
+                          [&](Log log) { return ReplyEntries(log, from, count, reply); });
 }
 
 }  // namespace
+
+bool WaitsForPeer(const Command& command) {
+  return command.alone == Wait || command.alone == HarborWait || command.alone == HarborWatermark;
+}
 
 Commands LogCommands() {
   using enum Access;
@@ -262,7 +192,7 @@ Commands LogCommands() {
       {"wait", "peers milliseconds", 3, kReadOnly, {}, nullptr, WaitInMulti, Wait},
       {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait},
       Alone("harbor.position", "key", 2, kReadOnly, HarborPosition, kOneKey),
-      Alone("harbor.wait", "key peer milliseconds", 4, kReadOnly, HarborWait, kOneKey),
+      Alone("harbor.wait", "key [peer] milliseconds", -3, kReadOnly, HarborWait, kOneKey),
       Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly, HarborWatermark,
             kOneKey),
       // The log holds values that have since been deleted.

@@ -34,19 +34,19 @@ Task<> Watch(Client& client, Args args, Reply& reply) {
   if (client.multi) Reject("ERR WATCH inside MULTI is not allowed");
   Node& node = client.node;
   Watching& watching = client.watching;
-  const uint16_t slot = SlotOfKeys(ResolveCommand(args), args);
+  const uint16_t slot = client.UseKeys(ResolveCommand(args), args);
   if (const Member* owner = node.RouteOf(node.LogOf(slot)).elsewhere) {
-    throw Rejection(node.Moved(slot, *owner));
+    throw Rejection(client.Redirect(slot, *owner));
   }
   // An EXEC may already be on its way. If this fails, that must not run unguarded.
   const bool failed_before = std::exchange(watching.failed, true);
-  if (watching.slot && node.LogOf(*watching.slot) != node.LogOf(slot)) RejectCrossSlot();
+  if (watching.slot && !client.Watches(node.LogOf(slot))) RejectCrossSlot();
   const Args keys = args.subspan(1);
   for (const BytesView key : keys) {
     watching.bytes += key.size() + kBytesPerWatch;
   }
   if (watching.bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
-  co_await node.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
+  co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
   watching.slot = slot;
   watching.failed = failed_before;
   reply.Ok();
@@ -99,14 +99,20 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.slot && client.node.LogOf(*watching.slot) != client.node.LogOf(*slot)) {
     RejectCrossSlot();
   }
+  if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
+    return reply.NilArray();
+  }
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   client.pipeline.Extend(*slot).Add(std::move(multi), *slot, client.protocol);
 }
 
 void QueueOnKeys(Client& client, const Command& command, Args args) {
-  const uint16_t slot = SlotOfKeys(command, args);
-  const Route route = client.node.RouteOf(client.node.LogOf(slot));
-  if (route.elsewhere) throw Rejection(client.node.Moved(slot, *route.elsewhere));
+  const uint16_t slot = client.UseKeys(command, args);
+  const LogId log = client.node.LogOf(slot);
+  const Route route = client.node.RouteOf(log);
+  // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.
+  const bool guarded = client.watching.failed || client.Watches(log);
+  if (route.elsewhere && !guarded) throw Rejection(client.node.Moved(slot, *route.elsewhere));
   if (command.writes() && route.here && route.here->settings().role != Role::kPrimary) {
     throw Rejection(ErrorText(Error(Fault::kReadOnly, "")));
   }

@@ -47,26 +47,6 @@ std::string Node::NoOwner(LogId log) const {
   return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
 }
 
-Task<> Node::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work) {
-  const LogId log = LogOf(slot);
-  Instant give_up = kNever;
-  while (true) {
-    if (const Route route = RouteOf(log); route.elsewhere) {
-      throw Rejection(Moved(slot, *route.elsewhere));
-    } else if (route.here) {
-      Result<> result = co_await Try(work(route.here));
-      if (result.ok()) co_return;
-      if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome)) {
-        throw Error(result.error());
-      }
-      if (route.here->closed()) continue;
-    }
-    give_up = std::min(give_up, Now() + options.handoff_hold);
-    if (Now() >= give_up) throw Rejection(NoOwner(log));
-    co_await router.changed().WaitFor(kRetryPause);
-  }
-}
-
 void Node::SetUsers(const std::vector<User>& users) {
   const std::vector<User> before = authenticator.users();
   authenticator.SetUsers(users);
@@ -78,13 +58,10 @@ void Node::SetUsers(const std::vector<User>& users) {
   }
 }
 
-Position Node::KnownWatermark(LogId log, const std::string& peer) const {
-  if (const std::shared_ptr<ServedLog> served = router.Find(log)) {
-    return served->Watermark(peer).value_or(0);
-  }
-  const auto notes = noted_watermarks_.find(log);
-  if (notes == noted_watermarks_.end() || !notes->second.contains(peer)) return 0;
-  return notes->second.at(peer);
+std::shared_ptr<ServedLog> Node::LastServed(LogId log) const {
+  if (std::shared_ptr<ServedLog> served = router.Find(log)) return served;
+  const auto last = last_served_.find(log);
+  return last == last_served_.end() ? nullptr : last->second;
 }
 
 void Node::CountWrites(uint32_t writes, Duration latency) {
@@ -97,29 +74,25 @@ void Node::CountWrites(uint32_t writes, Duration latency) {
 Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
-    for (uint32_t log = 0; log < view().settings.logs; ++log) {
-      std::shared_ptr<ServedLog> served = router.Find(LogId{log});
-      if (served && !served->closed() && followed_.insert(served.get()).second) {
-        scope_.Spawn(NoteWatermarks(LogId{log}, std::move(served)));
+    own_logs_.clear();
+    for (uint32_t number = 0; number < view().settings.logs; ++number) {
+      const LogId log{number};
+      const std::shared_ptr<ServedLog> served = router.Find(log);
+      if (served || view().OwnerOf(log).node == router.self()) own_logs_.push_back(log);
+      if (served && std::exchange(last_served_[log], served) != served) {
+        scope_.Spawn(FollowWatermarks(served));
       }
     }
+    news.Notify();
     co_await router.changed().Wait();
   }
 }
 
-// Without these notes, one old write to a log that has since left would fail every later WAIT on
-// its connection.
-Task<> Node::NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served) {
+Task<> Node::FollowWatermarks(std::shared_ptr<ServedLog> served) {
   while (!served->closed()) {
-    // Older notes go, since the log may have been rewound meanwhile, or a peer emptied.
-    auto& notes = noted_watermarks_[log];
-    notes.clear();
-    for (const Peer& peer : served->settings().peers) {
-      notes[peer.name] = served->Watermark(peer.name).value_or(0);
-    }
     co_await served->watermark_moved().Wait();
+    news.Notify();
   }
-  followed_.erase(served.get());
 }
 
 }  // namespace harbor::resp

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <set>
-
 #include "partition/served_log.h"
 #include "resp/authenticator.h"
 #include "resp/batch_job.h"
 #include "resp/counters.h"
+#include "resp/login_log.h"
 #include "resp/options.h"
 
 namespace harbor::resp {
@@ -16,6 +15,20 @@ constexpr std::string_view kRedisVersion = "7.0.0";
 struct Route {
   std::shared_ptr<ServedLog> here;
   const Member* elsewhere = nullptr;
+};
+
+// While it lasts, no position of a log is used for a second entry.
+class Reign {
+ public:
+  explicit Reign(const Settings& settings) : era_(settings.era), demotions_(settings.demotions) {}
+
+  bool EndedBy(const Settings& now) const {
+    return now.role == Role::kStandby || now.era != era_ || now.demotions != demotions_;
+  }
+
+ private:
+  uint64_t era_;
+  uint64_t demotions_;
 };
 
 // What a node's connections share.
@@ -36,15 +49,13 @@ class Node {
   std::string Moved(uint16_t slot, const Member& owner);
   std::string NoOwner(LogId log) const;
 
-  // Runs `work`, which must be safe to repeat, on the slot's log, holding it through a handoff.
-  // Throws a Rejection if the log is elsewhere.
-  Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
-
   // Closes each connection whose user is not in `users`, with the same password and access.
   void SetUsers(const std::vector<User>& users);
 
-  // The watermark now, or else as it was when the log last left this node; 0 if none.
-  Position KnownWatermark(LogId log, const std::string& peer) const;
+  // The log as it is served now, or else as it was when it last left this node; null if neither.
+  std::shared_ptr<ServedLog> LastServed(LogId log) const;
+  // The logs that it serves, or is about to.
+  const std::vector<LogId>& own_logs() const { return own_logs_; }
   void CountWrites(uint32_t writes, Duration latency);
 
   LogRouter& router;
@@ -52,7 +63,10 @@ class Node {
   const std::shared_ptr<JobContext> jobs;
   const Instant started = Now();
   Authenticator authenticator;
+  LoginLog login_log;
   RespCounters counters;
+  // Notified when the view changes, a log opens or closes here, or a watermark moves.
+  Signal news;
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;
   // Encoded replies that depend only on the view. Emptied when it changes.
@@ -60,10 +74,12 @@ class Node {
 
  private:
   Task<> FollowChanges();
-  Task<> NoteWatermarks(LogId log, std::shared_ptr<ServedLog> served);
+  Task<> FollowWatermarks(std::shared_ptr<ServedLog> served);
 
-  std::set<const ServedLog*> followed_;
-  std::map<LogId, std::map<std::string, Position>> noted_watermarks_;
+  std::vector<LogId> own_logs_;
+  // Without these, one old write to a log that has since left would fail every later WAIT on its
+  // connection.
+  std::map<LogId, std::shared_ptr<ServedLog>> last_served_;
   Scope scope_;
 };
 

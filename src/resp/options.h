@@ -11,6 +11,8 @@ struct RespOptions {
   // "default".
   std::vector<User> users;
 
+  bool tls = false;  // Set by the server, from how it listens.
+
   size_t max_clients = 10000;
   // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections
   // take no new work until some is released.

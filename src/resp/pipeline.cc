@@ -9,9 +9,9 @@ Batch& Pipeline::Extend(uint16_t slot) {
   auto found = lanes_.find(log);
   if (found == lanes_.end()) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
-      throw Rejection(node_.Moved(slot, *owner));
+      throw Rejection(redirect_(slot, *owner));
     }
-    found = lanes_.try_emplace(log, node_, log, account_, wake_).first;
+    found = lanes_.try_emplace(log, node_, log, account_, wake_, redirect_).first;
   }
   Expect(&found->second, 1);
   return found->second.OpenBatch();
@@ -23,8 +23,31 @@ void Pipeline::AddReply(BytesView reply) {
   Expect(nullptr, reply.size());
 }
 
+std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
+  order_.push_back({nullptr, 0});
+  late_bytes_ += bytes;
+  return late_.emplace_back(bytes).reply;
+}
+
+Task<> Pipeline::AwaitEarlier(LogId log) {
+  const auto found = lanes_.find(log);
+  if (found != lanes_.end()) co_await found->second.AwaitAnswered(found->second.added());
+}
+
+Task<> Pipeline::AwaitEarlier() {
+  std::vector<std::pair<Lane*, uint64_t>> busy;
+  for (auto& [log, lane] : lanes_) {
+    if (!lane.idle()) busy.emplace_back(&lane, lane.added());
+  }
+  for (const auto& [lane, added] : busy) {
+    co_await lane->AwaitAnswered(added);
+  }
+}
+
 void Pipeline::Expect(Lane* lane, size_t count) {
-  if (order_.empty() || order_.back().lane != lane) order_.push_back({lane, 0});
+  if (order_.empty() || order_.back().lane != lane || order_.back().count == 0) {
+    order_.push_back({lane, 0});
+  }
   order_.back().count += count;
 }
 
@@ -46,7 +69,12 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
 void Pipeline::Emit(Bytes& out) {
   while (!order_.empty()) {
     Stretch& next = order_.front();
-    if (next.lane == nullptr) {
+    if (next.count == 0) {
+      if (!late_.front().reply) break;
+      out += *late_.front().reply;
+      late_bytes_ -= late_.front().bytes;
+      late_.pop_front();
+    } else if (next.lane == nullptr) {
       out.append(ready_, ready_taken_, next.count);
       ready_taken_ += next.count;
     } else {
@@ -58,6 +86,10 @@ void Pipeline::Emit(Bytes& out) {
   if (2 * ready_taken_ > ready_.size()) {
     Bytes(ready_, std::exchange(ready_taken_, 0)).swap(ready_);
   }
+}
+
+bool Pipeline::lanes_idle() const {
+  return std::ranges::all_of(lanes_, [](const auto& entry) { return entry.second.idle(); });
 }
 
 bool Pipeline::broken() const {
@@ -82,7 +114,7 @@ bool Pipeline::UsedInFormerRole() const {
 }
 
 size_t Pipeline::bytes() const {
-  size_t bytes = ready_.size() + order_.size() * sizeof(Stretch);
+  size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
   for (const auto& [log, lane] : lanes_) {
     bytes += lane.request_bytes() + lane.reply_bytes();
   }

@@ -8,19 +8,29 @@ namespace harbor::resp {
 class Pipeline {
  public:
   // `wake` asks for Advance to be called soon.
-  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake)
-      : node_(node), account_(account), wake_(std::move(wake)) {}
+  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect)
+      : node_(node), account_(account), wake_(std::move(wake)), redirect_(std::move(redirect)) {}
 
   // The batch to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
   Batch& Extend(uint16_t slot);
   // A request that is already answered.
   void AddReply(BytesView reply);
+  // A request that the caller will answer later, by filling the result. Until it is sent, it counts
+  // as `bytes`.
+  std::optional<Bytes>& AddLateReply(size_t bytes);
+
+  // These return once the requests added before the call have run: one log's, or all.
+  Task<> AwaitEarlier(LogId log);
+  Task<> AwaitEarlier();
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
 
   bool empty() const { return order_.empty(); }
+  // Every request for a log has run, though its reply may be behind a late one.
+  bool lanes_idle() const;
+  bool has_late_replies() const { return !late_.empty(); }
   // A write's outcome is unknown, so nothing more should be added.
   bool broken() const;
   // That write's reply is the next one due.
@@ -33,10 +43,16 @@ class Pipeline {
   size_t bytes() const;
 
  private:
-  // Consecutive replies from one lane, or with no lane, bytes of `ready_`.
+  // Consecutive replies from one lane, or with no lane, bytes of `ready_`. With no count either,
+  // the first of `late_`.
   struct Stretch {
     Lane* lane;
     size_t count;
+  };
+
+  struct Late {
+    size_t bytes;
+    std::optional<Bytes> reply;
   };
 
   void Expect(Lane* lane, size_t count);
@@ -45,10 +61,13 @@ class Pipeline {
   Node& node_;
   Budget::Account& account_;
   const std::function<void()> wake_;
+  const Redirector redirect_;
   std::map<LogId, Lane> lanes_;
   std::deque<Stretch> order_;
   Bytes ready_;
   size_t ready_taken_ = 0;
+  std::deque<Late> late_;
+  size_t late_bytes_ = 0;
 };
 
 }  // namespace harbor::resp

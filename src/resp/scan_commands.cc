@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 
 #include "base/slots.h"
+#include "cluster/ownership.h"
 #include "resp/client.h"
 #include "resp/values.h"
 
@@ -48,7 +50,8 @@ ScanOptions ParseOptions(Args words, bool takes_type) {
   return options;
 }
 
-void ReplyPage(Reply& reply, uint64_t cursor, const std::vector<Bytes>& items) {
+template <class Cursor>
+void ReplyPage(Reply& reply, const Cursor& cursor, const std::vector<Bytes>& items) {
   reply.Array(2);
   reply.Bulk(fmt::to_string(cursor));
   reply.Array(items.size());
@@ -131,8 +134,18 @@ class KeyPage final : public Job {
   const Bytes from_;
 };
 
-Task<> ReadPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
+Task<> RunPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
   co_await log->Read(std::move(page)).Get();
+}
+
+Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
+                                        const Bytes& from) {
+  std::shared_ptr<KeyPage> page;
+  co_await client.WithLog(slot, [&](auto served) {
+    page = std::make_shared<KeyPage>(options, from);
+    return RunPage(served, page);
+  });
+  co_return page;
 }
 
 std::vector<uint32_t> ShownLogs(const Node& node) {
@@ -148,6 +161,18 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
   Reject("ERR invalid cursor: this node's slots have changed; start again from 0 on every node");
 }
 
+// A log could go from a node that the client has yet to scan to one that it has finished. The error
+// is none that libraries retry, since they would go on with this node alone.
+void CheckLogsStay(const Node& node) {
+  // A node that has just started gets logs once it is marked up.
+  const Member* self = node.view().Find(node.router.self());
+  const bool joined = self != nullptr && self->up && !self->stopping;
+  if (joined && PlanMoves(node.view(), /*balance=*/true).empty()) return;
+  Reject(
+      "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
+      "node, or use HARBOR.SCAN");
+}
+
 Task<> Scan(Client& client, Args args, Reply& reply) {
   Node& node = client.node;
   Cursors& cursors = node.jobs->cursors;
@@ -157,6 +182,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
   if (place.subject != subject) RejectMovedLogs();
+  CheckLogsStay(node);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.
@@ -164,10 +190,8 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
     const LogId log{logs[place.part]};
     std::shared_ptr<KeyPage> page;
     try {
-      co_await node.WithLog(FirstSlot(Raw(log), node.view().settings.logs), [&](auto served) {
-        page = std::make_shared<KeyPage>(options, place.from);
-        return ReadPage(served, page);
-      });
+      const uint16_t slot = FirstSlot(Raw(log), node.view().settings.logs);
+      page = co_await ReadPage(client, slot, options, place.from);
     } catch (const Rejection&) {
       // A client that followed MOVED would take another node's keys for this one's.
       if (node.RouteOf(log).elsewhere) RejectMovedLogs();
@@ -181,6 +205,40 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   ReplyPage(reply, place.part == logs.size() ? 0 : cursors.Save(place, cursor), keys);
 }
 
+// A cursor of HARBOR.SCAN is "{tag}from": a hash tag that leads clients to a log's owner as a key
+// would, and in hex the first key of the page. So no node has anything to remember.
+Bytes ClusterCursor(const Node& node, uint32_t log, const Bytes& from) {
+  if (log == node.view().settings.logs) return "0";
+  uint32_t tag = 0;
+  while (node.LogOf(SlotOf(fmt::to_string(tag))) != LogId{log}) {
+    ++tag;
+  }
+  return fmt::format("{{{}}}{}", tag, boost::algorithm::hex_lower(from));
+}
+
+Bytes FirstKeyOf(BytesView cursor) {
+  const size_t tag_end = cursor.find_first_not_of("0123456789", 1);
+  const bool tagged =
+      cursor.starts_with('{') && tag_end > 1 && tag_end < cursor.size() && cursor[tag_end] == '}';
+  if (!tagged) Reject("ERR invalid cursor");
+  try {
+    return boost::algorithm::unhex(Bytes(cursor.substr(tag_end + 1)));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    Reject("ERR invalid cursor");
+  }
+}
+
+Task<> ScanCluster(Client& client, Args args, Reply& reply) {
+  const Node& node = client.node;
+  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  if (args[1] == "0") co_return ReplyPage(reply, ClusterCursor(node, 0, ""), {});
+  const Bytes from = FirstKeyOf(args[1]);
+  const uint16_t slot = SlotOf(args[1]);
+  const auto page = co_await ReadPage(client, slot, options, from);
+  const uint32_t next_log = Raw(node.LogOf(slot)) + (page->next ? 0 : 1);
+  ReplyPage(reply, ClusterCursor(node, next_log, page->next.value_or("")), page->keys);
+}
+
 }  // namespace
 
 Commands ScanCommands() {
@@ -188,6 +246,8 @@ Commands ScanCommands() {
       {"hscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey, HScan},
       Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly,
             Scan),
+      Alone("harbor.scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2,
+            Access::kReadOnly, ScanCluster, kOneKey),
   };
 }
 

@@ -139,6 +139,7 @@ std::unique_ptr<RespServer> RespServer::Listen(asio::io_context& io, const Addre
                                                TlsSource tls) {
   tcp::acceptor acceptor =
       OpenUserPort(io, address, "client", /*secured=*/tls && !options.users.empty());
+  options.tls = bool(tls);
   return std::make_unique<Server>(std::move(acceptor), logs, std::move(options), std::move(tls));
 }
 

@@ -1,5 +1,7 @@
 #include "resp/session.h"
 
+#include "resp/peer_wait.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr size_t kReadAheadBytes = 16 * kKiB;
 // Large, since many clients send a whole pipeline before they read any reply.
 constexpr size_t kOutputBytes = 64 * kMiB;
 constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
+// About what a pending wait holds besides its arguments: coroutine frames and a timer.
+constexpr size_t kBytesPerWait = 2 * kKiB;
 
 // A web page can make a browser post to a loopback port, with commands in the body.
 bool LooksLikeHttp(BytesView word) { return Is(word, "post") || Is(word, "host:"); }
@@ -29,7 +33,9 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
     : node_(node),
       wake_(std::move(wake)),
       account_(node.jobs->budget, wake_),
-      pipeline_(node, account_, wake_),
+      pipeline_(
+          node, account_, wake_,
+          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); }),
       client_{node, pipeline_, ++node.last_client_id, std::move(address), [this] {
                 killed_ = true;
                 wake_();
@@ -57,7 +63,7 @@ void Session::Step() {
     TakeRequests();
     Advance();
   }
-  if (lone_ && !lone_->started && pipeline_.empty()) StartLone();
+  if (lone_ && !lone_->started && pipeline_.lanes_idle()) StartLone();
 }
 
 void Session::Advance() {
@@ -72,7 +78,7 @@ void Session::UpdateAccount() {
       client_.quitting
           ? 0
           : parser_.buffered_bytes() + (parser_.has_room() ? parser_.awaited_bytes() : 0);
-  const size_t lone_bytes = blocked() ? PrepaidBytes() : 0;
+  const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
   account_.Hold(input_bytes + multi_bytes + lone_bytes + pipeline_bytes_ + output_.size() +
                 sending_bytes_);
 }
@@ -85,6 +91,7 @@ size_t Session::OutputRoom() const {
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
+  if (awaits_peer()) return account_.MayHoldForLong();
   // Taking a request only moves its bytes, but its reply may be much larger.
   return (pipeline_.empty() && output_.empty() && sending_bytes_ == 0) || account_.MayGrow(0);
 }
@@ -135,7 +142,7 @@ void Session::TakeRequests() {
     }
     node_.counters.errors += reply.errors();
     pipeline_.AddReply(text);
-    reply_bytes += text.size();
+    reply_bytes += text.size() + (awaits_peer() ? kBytesPerWait : 0);
     if (lone_ || client_.quitting) return;
   }
   wake_();
@@ -153,8 +160,10 @@ void Session::Dispatch(Args args, Reply& reply) {
       QueueInMulti(client_, command, args);
       reply.Status("QUEUED");
     } else if (command.on_keys) {
-      const uint16_t slot = SlotOfKeys(command, args);
+      const uint16_t slot = client_.UseKeys(command, args);
       pipeline_.Extend(slot).Add(&command, args, slot, client_.protocol);
+    } else if (WaitsForPeer(command)) {
+      StartWait(command, args);
     } else if (command.alone) {
       lone_ = Lone{&command, {args.begin(), args.end()}};
     } else {
@@ -182,11 +191,31 @@ void Session::StartLone() {
 }
 
 Task<> Session::RunLone() {
-  const std::vector<BytesView> args(lone_->args.begin(), lone_->args.end());
+  pipeline_.AddReply(co_await Answer(*lone_->command, lone_->args));
+  lone_.reset();
+  wake_();
+}
+
+void Session::StartWait(const Command& command, Args args) {
+  size_t bytes = kBytesPerWait;
+  for (const BytesView arg : args) {
+    bytes += sizeof(Bytes) + arg.size();
+  }
+  scope_.Spawn(RunWait(command, {args.begin(), args.end()}, pipeline_.AddLateReply(bytes)));
+}
+
+Task<> Session::RunWait(const Command& command, std::vector<Bytes> args,
+                        std::optional<Bytes>& late_reply) {
+  late_reply = co_await Answer(command, args);
+  wake_();
+}
+
+Task<Bytes> Session::Answer(const Command& command, const std::vector<Bytes>& words) {
+  const std::vector<BytesView> args(words.begin(), words.end());
   Bytes text;
   Reply reply(text, client_.protocol);
   try {
-    co_await lone_->command->alone(client_, args, reply);
+    co_await command.alone(client_, args, reply);
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
   } catch (const Error& error) {
@@ -194,9 +223,7 @@ Task<> Session::RunLone() {
     reply.Error(ErrorText(error));
   }
   node_.counters.errors += reply.errors();
-  pipeline_.AddReply(text);
-  lone_.reset();
-  wake_();
+  co_return text;
 }
 
 }  // namespace harbor::resp

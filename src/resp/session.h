@@ -33,10 +33,12 @@ class Session {
   // It has nothing to do until the client sends more.
   bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_; }
   // A command that may wait for ever is running.
-  bool blocked() const { return lone_ && lone_->started; }
+  bool blocked() const { return lone_running() || pipeline_.has_late_replies(); }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
   bool in_the_way() const { return account_.in_the_way(); }
+  // Replies are held up behind a wait for a peer, which may be cut off for hours.
+  bool awaits_peer() const { return pipeline_.has_late_replies(); }
 
  private:
   // A command that runs by itself.
@@ -46,6 +48,7 @@ class Session {
     bool started = false;
   };
 
+  bool lone_running() const { return lone_ && lone_->started; }
   bool MayTakeRequests();
   void TakeRequests();
   void Dispatch(Args args, Reply& reply);
@@ -53,6 +56,9 @@ class Session {
   size_t PrepaidBytes() const;
   void StartLone();
   Task<> RunLone();
+  void StartWait(const Command& command, Args args);
+  Task<> RunWait(const Command& command, std::vector<Bytes> args, std::optional<Bytes>& late_reply);
+  Task<Bytes> Answer(const Command& command, const std::vector<Bytes>& words);
   void Advance();
   void UpdateAccount();
   size_t OutputRoom() const;
