@@ -95,6 +95,7 @@ Task<> Shipper::Converse(Locate locate) {
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
   const bool claims = !seeding_ && !sink.may_go_back;
+  partition_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
   partition_.SetWatermark(peer_.name, claims ? std::optional(shared) : std::nullopt);
   problem_ = {peer_.paused ? "shipping is paused" : ""};
   if (peer_.paused) co_return;
@@ -106,7 +107,7 @@ Task<> Shipper::Converse(Locate locate) {
     Refuse(Obstacle::kNeedsSeed,
            "the peer cannot follow on from what it holds, and needs a new seed");
   }
-  filter_ = ChooseFilter(sink);
+  partition_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   next_ = shared + 1;
