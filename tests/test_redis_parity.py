@@ -14,6 +14,7 @@ FAR = {"EX": [10**6, 10**7], "PX": [10**9, 10**10],
 BAD_TIMES = [0, -5, "soon", "1.5", 2**63 - 1, 2**63]
 NUMBERS = [0, 1, -1, 2, 7, -3, 100, -100, 2**63 - 1, -2**63, 2**63, "01", "+1", " 1", "-0", "", "x"]
 VALUES = NUMBERS + ["hello world", b"\x00\xff\r\n", "v" * 60]
+FLOATS = [0.1, -0.1, "1e3", "2.5e-3", "-0.0", "0x10", "1e4932", "1e5000", "inf", "nan", "1 ", 3]
 FIELDS = ["f", "g", "field", "", b"\x00", "f*"]
 PATTERNS = ["*", "f*", "?", "[e-g]", "[^f]*", "f\\*", "*d", "[", "nothing"]
 UNORDERED = {"HKEYS", "HVALS"}
@@ -132,6 +133,12 @@ class Generator:
             [pick(["GET", "get", "GETDEL", "STRLEN", "INCR", "DECR"]), key],
             [pick(["INCRBY", "DECRBY"]), key, number],
             ["GETRANGE", key, number, pick(NUMBERS)],
+            ["GETEX", key, *pick([[], ["PERSIST"], ["PERSIST", "EX", 5], self.set_option()])],
+            ["SETRANGE", key, pick([0, 1, 5, 70, -1, "x"]), value],
+            ["INCRBYFLOAT", key, pick(FLOATS + NUMBERS)],
+            # Redis 7.0 leaves an empty hash behind when it refuses "inf".
+            ["HINCRBYFLOAT", key, field, pick([x for x in FLOATS + NUMBERS if x != "inf"])],
+            [pick(["RENAME", "RENAMENX"]), key, pick(self.keys)],
             [pick(["MSET", "MSETNX"]), *self.some(lambda: [pick(self.keys), pick(VALUES)])],
             [pick(["MGET", "EXISTS"]), *keys],
             [pick(["DEL", "UNLINK"]), *keys],
@@ -140,7 +147,7 @@ class Generator:
             ["HSET", key, field, value],
             ["HSETNX", key, field, value],
             ["HINCRBY", key, field, number],
-            [pick(["HGET", "HEXISTS"]), key, field],
+            [pick(["HGET", "HEXISTS", "HSTRLEN"]), key, field],
             [pick(["HMGET", "HDEL"]), key, *self.some(lambda: [pick(FIELDS)])],
             [pick(["HGETALL", "HLEN", "HKEYS", "HVALS"]), key],
             ["HSCAN", key, pick([0, 0, 0, "x"]),

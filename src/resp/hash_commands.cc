@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "resp/values.h"
 
 namespace harbor::resp {
@@ -60,6 +62,10 @@ void HGet(const Call& call) { call.reply.BulkOrNil(Hash(call).Get(call.args[2]))
 void HExists(const Call& call) { call.reply.Integer(Hash(call).Get(call.args[2]).has_value()); }
 void HLen(const Call& call) { call.reply.Integer(Hash(call).size()); }
 
+void HStrLen(const Call& call) {
+  call.reply.Integer(Hash(call).Get(call.args[2]).value_or("").size());
+}
+
 void HMGet(const Call& call) {
   const Hash hash(call);
   call.reply.Array(call.args.size() - 2);
@@ -84,6 +90,16 @@ void HIncrBy(const Call& call) {
   const int64_t sum = AddOrReject(*old, increment);
   call.data.SetField(call.args[1], NewField(call.args[2]), fmt::to_string(sum));
   call.reply.Integer(sum);
+}
+
+void HIncrByFloat(const Call& call) {
+  const long double increment = FloatArg(call.args[3]);
+  if (std::isinf(increment)) Reject("ERR value is NaN or Infinity");
+  const std::optional<long double> old = ParseFloat(Hash(call).Get(call.args[2]).value_or("0"));
+  if (!old) Reject("ERR hash value is not a float");
+  const Bytes sum = AddFloats(*old, increment);
+  call.data.SetField(call.args[1], NewField(call.args[2]), sum);
+  call.reply.Bulk(sum);
 }
 
 void ReplyAll(const Call& call, bool fields, bool values) {
@@ -113,6 +129,7 @@ Commands HashCommands() {
       {"hget", "key field", 3, kReadOnly, kOneKey, HGet},
       {"hmget", "key field [field ...]", -3, kReadOnly, kOneKey, HMGet},
       {"hexists", "key field", 3, kReadOnly, kOneKey, HExists},
+      {"hstrlen", "key field", 3, kReadOnly, kOneKey, HStrLen},
       {"hlen", "key", 2, kReadOnly, kOneKey, HLen},
       {"hgetall", "key", 2, kReadOnly, kOneKey, HGetAll},
       {"hkeys", "key", 2, kReadOnly, kOneKey, HKeys},
@@ -122,6 +139,7 @@ Commands HashCommands() {
       {"hsetnx", "key field value", 4, kReadWrite, kOneKey, HSetNx},
       {"hdel", "key field [field ...]", -3, kReadWrite, kOneKey, HDel},
       {"hincrby", "key field amount", 4, kReadWrite, kOneKey, HIncrBy},
+      {"hincrbyfloat", "key field amount", 4, kReadWrite, kOneKey, HIncrByFloat},
   };
 }
 

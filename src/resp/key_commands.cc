@@ -20,6 +20,42 @@ void Exists(const Call& call) {
 
 void Type(const Call& call) { call.reply.Status(TypeName(call.data.Get(call.args[1]).type)); }
 
+// An entry can be applied without reads, so it must hold every field again.
+void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms) {
+  std::vector<std::pair<Bytes, Bytes>> fields;
+  size_t bytes = 0;
+  call.data.ScanFields(from, "", [&](BytesView field, BytesView value) {
+    bytes += sizeof(fields[0]) + to.size() + field.size() + value.size();
+    fields.emplace_back(field, value);
+    return bytes <= kMaxEntryBytes;
+  });
+  if (bytes > kMaxEntryBytes) Reject("ERR hash exceeds the limit of 32 MiB for an entry");
+  call.data.Delete(to);
+  for (const auto& [field, value] : fields) {
+    call.data.SetField(to, field, value);
+  }
+  if (expires_ms != 0) call.data.SetExpiry(to, expires_ms);
+}
+
+// Returns false, having changed nothing, if `only_new` and the new name is taken.
+bool Move(const Call& call, bool only_new) {
+  const BytesView from = call.args[1];
+  const BytesView to = call.args[2];
+  const Key key = call.data.Get(from);
+  if (key.type == kNone) Reject("ERR no such key");
+  if (from == to || (only_new && call.data.Get(to).type != kNone)) return false;
+  key.type == kHash ? CopyHash(call, from, to, key.expires_ms)
+                    : call.data.SetString(to, key.value, key.expires_ms);
+  return call.data.Delete(from);
+}
+
+void Rename(const Call& call) {
+  Move(call, /*only_new=*/false);
+  call.reply.Ok();
+}
+
+void RenameNx(const Call& call) { call.reply.Integer(Move(call, /*only_new=*/true)); }
+
 struct ExpiryCondition {
   bool without = false;
   bool with = false;
@@ -99,6 +135,8 @@ Commands KeyCommands() {
       {"pexpiretime", "key", 2, kReadOnly, kOneKey, Ttl<kAtMillisecond>},
       {"del", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
       {"unlink", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
+      {"rename", "key newkey", 3, kReadWrite, {1, 2, 1}, Rename},
+      {"renamenx", "key newkey", 3, kReadWrite, {1, 2, 1}, RenameNx},
       {"expire", kSeconds, -3, kReadWrite, kOneKey, Expire<kInSeconds>},
       {"pexpire", kMilliseconds, -3, kReadWrite, kOneKey, Expire<kInMilliseconds>},
       {"expireat", kSeconds, -3, kReadWrite, kOneKey, Expire<kAtSecond>},

@@ -19,41 +19,69 @@ WallMs PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
   return ExpiryTime(call, amount, unit);
 }
 
+// The expiry among a command's options.
+class ExpiryOption {
+ public:
+  // Takes the option at `i`, and moves on to its amount. Throws a Rejection if it is not one.
+  void Take(Args args, size_t& i) {
+    static constexpr Unit kUnits[] = {
+        {"ex", kInSeconds}, {"px", kInMilliseconds}, {"exat", kAtSecond}, {"pxat", kAtMillisecond}};
+    const Unit* named = std::ranges::find_if(kUnits, [&](auto& u) { return Is(args[i], u.first); });
+    if (named == std::end(kUnits) || (unit_ && unit_ != named) || ++i == args.size())
+      RejectSyntax();
+    unit_ = named;
+    amount_ = args[i];
+  }
+
+  bool given() const { return unit_ != nullptr; }
+  // 0 if none was given.
+  WallMs Time(const Call& call) const {
+    return given() ? PositiveExpiry(call, amount_, unit_->second) : 0;
+  }
+
+ private:
+  using Unit = std::pair<std::string_view, TimeUnit>;
+
+  const Unit* unit_ = nullptr;
+  BytesView amount_;
+};
+
 struct SetOptions {
   bool only_new = false;
   bool only_existing = false;
+  std::optional<BytesView> only_equal;
   bool get = false;
   bool keep_expiry = false;
   WallMs expires_ms = 0;
+
+  bool Allow(const Key& old) const {
+    if (old.type == kNone) return !only_existing && !only_equal;
+    return !only_new && (!only_equal || old.value == only_equal);
+  }
 };
 
 SetOptions ParseSetOptions(const Call& call) {
-  static constexpr std::pair<std::string_view, TimeUnit> kUnits[] = {
-      {"ex", kInSeconds}, {"px", kInMilliseconds}, {"exat", kAtSecond}, {"pxat", kAtMillisecond}};
   SetOptions options;
-  const std::pair<std::string_view, TimeUnit>* unit = nullptr;
-  BytesView amount;
+  ExpiryOption expiry;
   for (size_t i = 3; i < call.args.size(); ++i) {
     const BytesView word = call.args[i];
     if (Is(word, "nx")) {
       options.only_new = true;
     } else if (Is(word, "xx")) {
       options.only_existing = true;
+    } else if (Is(word, "ifeq") && !options.only_equal && i + 1 < call.args.size()) {
+      options.only_equal = call.args[++i];
     } else if (Is(word, "get")) {
       options.get = true;
     } else if (Is(word, "keepttl")) {
       options.keep_expiry = true;
     } else {
-      const auto* named = std::ranges::find_if(kUnits, [&](auto& u) { return Is(word, u.first); });
-      if (named == std::end(kUnits) || (unit && unit != named) || ++i == call.args.size()) {
-        RejectSyntax();
-      }
-      unit = named;
-      amount = call.args[i];
+      expiry.Take(call.args, i);
     }
   }
-  if ((options.only_new && options.only_existing) || (options.keep_expiry && unit)) RejectSyntax();
-  if (unit) options.expires_ms = PositiveExpiry(call, amount, unit->second);
+  const int conditions = options.only_new + options.only_existing + options.only_equal.has_value();
+  if (conditions > 1 || (options.keep_expiry && expiry.given())) RejectSyntax();
+  options.expires_ms = expiry.Time(call);
   return options;
 }
 
@@ -61,12 +89,12 @@ void Set(const Call& call) {
   const BytesView key = call.args[1];
   const SetOptions options = ParseSetOptions(call);
   Key old;
-  if (options.get) {
+  if (options.get || options.only_equal) {
     old = call.Get(key, kString);
   } else if (options.only_new || options.only_existing || options.keep_expiry) {
     old = call.data.Get(key);
   }
-  const bool applies = old.type == kNone ? !options.only_existing : !options.only_new;
+  const bool applies = options.Allow(old);
   if (applies && options.expires_ms != 0 && options.expires_ms <= call.data.now_ms()) {
     call.data.Delete(key);
   } else if (applies) {
@@ -95,6 +123,34 @@ void Get(const Call& call) { ReplyValue(call.reply, call.Get(call.args[1], kStri
 void GetDel(const Call& call) {
   Get(call);
   call.data.Delete(call.args[1]);
+}
+
+void GetEx(const Call& call) {
+  bool persist = false;
+  ExpiryOption expiry;
+  for (size_t i = 2; i < call.args.size(); ++i) {
+    if (Is(call.args[i], "persist")) {
+      persist = true;
+    } else {
+      expiry.Take(call.args, i);
+    }
+  }
+  if (persist && expiry.given()) RejectSyntax();
+  const Key key = call.Get(call.args[1], kString);
+  if (key.type == kNone) return call.reply.Nil();
+  const WallMs when = expiry.Time(call);
+  if (expiry.given() && when <= call.data.now_ms()) {
+    call.data.Delete(call.args[1]);
+  } else if (expiry.given() || (persist && key.expires_ms != 0)) {
+    call.data.SetExpiry(call.args[1], when);
+  }
+  call.reply.Bulk(key.value);
+}
+
+void DelIfEq(const Call& call) {
+  const Key key = call.Get(call.args[1], kString);
+  call.reply.Integer(key.type == kString && key.value == call.args[2] &&
+                     call.data.Delete(call.args[1]));
 }
 
 void GetSet(const Call& call) {
@@ -128,14 +184,29 @@ void MSet(const Call& call) {
 
 void SetNew(const Call& call) { call.reply.Integer(SetPairs(call, /*only_new=*/true)); }
 
-void Append(const Call& call) {
-  Key key = call.Get(call.args[1], kString);
-  if (key.value.size() + call.args[2].size() > kMaxValueBytes) {
+// Writes `part` at `offset`, padding with zeros, and answers the new length.
+void Overwrite(const Call& call, Key key, size_t offset, BytesView part) {
+  if (offset + part.size() > kMaxValueBytes) {
     Reject("ERR string would exceed the limit of 16 MiB for a value");
   }
-  key.value.append(call.args[2]);
+  if (key.value.size() < offset) key.value.resize(offset);
+  key.value.replace(offset, part.size(), part);
   call.data.SetString(call.args[1], key.value, key.expires_ms);
   call.reply.Integer(key.value.size());
+}
+
+void Append(const Call& call) {
+  Key key = call.Get(call.args[1], kString);
+  const size_t end = key.value.size();
+  Overwrite(call, std::move(key), end, call.args[2]);
+}
+
+void SetRange(const Call& call) {
+  const int64_t offset = IntegerArg(call.args[2]);
+  if (offset < 0) Reject("ERR offset is out of range");
+  Key key = call.Get(call.args[1], kString);
+  if (call.args[3].empty()) return call.reply.Integer(key.value.size());
+  Overwrite(call, std::move(key), offset, call.args[3]);
 }
 
 void StrLen(const Call& call) { call.reply.Integer(call.Get(call.args[1], kString).value.size()); }
@@ -169,6 +240,13 @@ void DecrBy(const Call& call) {
   Add(call, -amount);
 }
 
+void IncrByFloat(const Call& call) {
+  const Key key = call.Get(call.args[1], kString);
+  const Bytes sum = AddFloats(key.type == kNone ? 0 : FloatArg(key.value), FloatArg(call.args[2]));
+  call.data.SetString(call.args[1], sum, key.expires_ms);
+  call.reply.Bulk(sum);
+}
+
 Command Blind(Command command, bool (*when)(Args)) {
   command.blind = when;
   return command;
@@ -180,7 +258,7 @@ Commands StringCommands() {
   using enum Access;
   constexpr Command::Keys kPairs = {1, -1, 2};
   constexpr std::string_view kSetUsage =
-      "key value [NX|XX] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]";
+      "key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]";
   return {
       {"get", "key", 2, kReadOnly, kOneKey, Get},
       {"mget", "key [key ...]", -2, kReadOnly, kAllKeys, MGet},
@@ -193,12 +271,16 @@ Commands StringCommands() {
       {"setnx", "key value", 3, kReadWrite, kOneKey, SetNew},
       {"msetnx", "key value [key value ...]", -3, kReadWrite, kPairs, SetNew},
       {"getdel", "key", 2, kReadWrite, kOneKey, GetDel},
+      {"getex", "key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", -2, kReadWrite, kOneKey, GetEx},
+      {"delifeq", "key value", 3, kReadWrite, kOneKey, DelIfEq},
+      {"setrange", "key offset value", 4, kReadWrite, kOneKey, SetRange},
       {"getset", "key value", 3, kReadWrite, kOneKey, GetSet},
       {"append", "key value", 3, kReadWrite, kOneKey, Append},
       {"incr", "key", 2, kReadWrite, kOneKey, Incr},
       {"decr", "key", 2, kReadWrite, kOneKey, Decr},
       {"incrby", "key amount", 3, kReadWrite, kOneKey, IncrBy},
       {"decrby", "key amount", 3, kReadWrite, kOneKey, DecrBy},
+      {"incrbyfloat", "key amount", 3, kReadWrite, kOneKey, IncrByFloat},
   };
 }
 

@@ -19,6 +19,15 @@ inline int64_t AddOrReject(int64_t value, int64_t increment) {
   return sum;
 }
 
+// Nothing, unless all of the text is one number.
+std::optional<long double> ParseFloat(BytesView text);
+long double FloatArg(BytesView text);
+// The sum, as it is stored and shown.
+Bytes AddFloats(long double value, long double increment);
+
+// Answers TIME.
+void ReplyTime(WallMs now_ms, Reply& reply);
+
 // How a command states an expiry.
 struct TimeUnit {
   int64_t milliseconds;
