@@ -61,6 +61,19 @@ void PendingLog::RetractHeader(BytesView key) {
   index_.effects_bytes = std::min(index_.effects_bytes, effects_.size());
 }
 
+PendingLog::Mark PendingLog::SetMark() {
+  // Nothing before the mark may be retracted.
+  last_effect_offset_ = effects_.size();
+  return {effects_.size(), spoiled_.has_value()};
+}
+
+void PendingLog::ReturnTo(Mark mark) {
+  if (effects_.size() != mark.effects_bytes) index_ = {};
+  effects_.resize(mark.effects_bytes);
+  last_effect_offset_ = effects_.size();
+  if (!mark.spoiled) spoiled_.reset();
+}
+
 void PendingLog::EndEntry(WallMs time_ms) {
   HARBOR_CHECK(!spoiled_ && time_ms >= end_.time_ms);
   end_ = {end_.position + 1, time_ms};

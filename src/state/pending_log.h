@@ -13,6 +13,12 @@ namespace harbor {
 // something reads, and only by one thread at a time.
 class PendingLog final : public Snapshot {
  public:
+  // A point in the open entry.
+  struct Mark {
+    size_t effects_bytes;
+    bool spoiled;
+  };
+
   explicit PendingLog(Applied end) : end_(end) {}
 
   // Opens a batch, and forgets those that `base` has. `base` never goes back.
@@ -27,6 +33,9 @@ class PendingLog final : public Snapshot {
   // Makes the open entry one that cannot be ended. The first reason counts.
   void Spoil(const Error& why) { spoiled_ = spoiled_.value_or(why); }
   const std::optional<Error>& spoiled() const { return spoiled_; }
+  Mark SetMark();
+  // Drops what was added since.
+  void ReturnTo(Mark mark);
   void EndEntry(WallMs time_ms);
   void AbandonEntry();
   size_t batch_bytes() const { return batch_.entries.size(); }

@@ -26,6 +26,7 @@ class SnapshotReading final : public Reading, private KeyReader {
   bool SetExpiry(BytesView, WallMs) override { Refuse(); }
   bool SetField(BytesView, BytesView, BytesView) override { Refuse(); }
   bool DeleteField(BytesView, BytesView) override { Refuse(); }
+  void Attempt(const std::function<void()>& work) override { work(); }
   void EndEntry() override {}
   void AbandonEntry() override {}
   std::shared_ptr<KeyWatch> Watch(BytesView) override { Refuse(); }

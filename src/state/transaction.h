@@ -55,6 +55,9 @@ class Transaction {
   virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
   virtual bool DeleteField(BytesView key, BytesView field) = 0;
 
+  // Calls `work`. If that throws, its changes are dropped, and the entry's earlier ones are kept.
+  virtual void Attempt(const std::function<void()>& work) = 0;
+
   // Makes the changes since the last call one entry, if there are any. Past kMaxEntryBytes it drops
   // them and throws kInvalid. While disks are full, it drops them and throws kNoSpace if they set a
   // string or a field.

@@ -127,6 +127,17 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return true;
   }
 
+  void Attempt(const std::function<void()>& work) override {
+    const PendingLog::Mark mark = log_.SetMark();
+    try {
+      work();
+    } catch (...) {
+      ForgetLastHash();
+      log_.ReturnTo(mark);
+      throw;
+    }
+  }
+
   void EndEntry() override {
     if (const std::optional<Error> why = log_.spoiled()) {
       AbandonEntry();
