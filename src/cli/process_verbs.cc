@@ -5,6 +5,8 @@
 
 #include "cli/admin.h"
 #include "cli/verb.h"
+#include "local/clock_skew.h"
+#include "local/process.h"
 #include "server/etcd_member.h"
 #include "server/node_process.h"
 
@@ -16,18 +18,26 @@ class NodeVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("name,--name", name_, "One of the file's [[nodes]]")->required();
+    app.add_option("--clock-skew-file", skew_file_,
+                   "For fault tests: see the clock as wrong by the milliseconds in this file");
   }
 
   int Run() override {
     spdlog::set_level(spdlog::level::info);
     spdlog::cfg::load_env_levels();
-    RunNode(MainLoop(), LoadConfig(path_), name_);
+    Config config = LoadConfig(path_);
+    config.core.boot = BootId();
+    AsioLoop& loop = MainLoop();
+    std::optional<ClockSkew> skew;
+    if (!skew_file_.empty()) skew.emplace(loop, skew_file_);
+    RunNode(loop, config, name_);
     return kExitSuccess;
   }
 
  private:
   std::string path_;
   std::string name_;
+  std::string skew_file_;
 };
 
 class EtcdVerb : public Verb {

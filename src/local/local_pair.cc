@@ -8,6 +8,7 @@
 
 #include "config/print.h"
 #include "config/tls_folder.h"
+#include "local/clock_skew.h"
 #include "server/etcd_member.h"
 #include "server/listeners.h"
 #include "system/host_port.h"
@@ -230,6 +231,9 @@ std::vector<std::string> LocalPair::Arguments(const Process& process) const {
                                         process.name};
   if (process.kind == Kind::kEtcd && std::ranges::none_of(process.cluster->etcd, HasEtcdData)) {
     arguments.emplace_back("--new");
+  }
+  if (process.kind == Kind::kNode) {
+    arguments.insert(arguments.end(), {"--clock-skew-file", ClockSkewFile(folder_, process.name)});
   }
   return arguments;
 }

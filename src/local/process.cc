@@ -36,8 +36,7 @@ std::vector<std::string> StatFields(pid_t pid) {
 }
 
 std::string Birth(const std::vector<std::string>& fields) {
-  static const std::string kBoot = FirstLine("/proc/sys/kernel/random/boot_id");
-  return fields.size() > kStartTimeField ? kBoot + "+" + fields[kStartTimeField] : "";
+  return fields.size() > kStartTimeField ? BootId() + "+" + fields[kStartTimeField] : "";
 }
 
 bool WasKilled(pid_t pid) {
@@ -52,6 +51,11 @@ bool WasKilled(pid_t pid) {
 }
 
 }  // namespace
+
+const std::string& BootId() {
+  static const std::string kBoot = FirstLine("/proc/sys/kernel/random/boot_id");
+  return kBoot;
+}
 
 ProcessId::State ProcessId::state() const {
   const std::vector<std::string> fields = StatFields(pid);

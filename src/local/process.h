@@ -8,6 +8,9 @@
 
 namespace harbor {
 
+// Differs after each start of the machine.
+const std::string& BootId();
+
 // Names one process for good: a pid alone may come to mean another.
 struct ProcessId {
   pid_t pid = 0;

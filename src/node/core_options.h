@@ -13,6 +13,7 @@ struct CoreOptions {
   // Name, code, logs, role and peers. Used only by the node that creates the cluster.
   Settings initial;
   size_t listed_nodes = 0;  // In the config file.
+  std::string boot;         // Differs after each start of the machine.
 
   BlockStoreOptions blocks;
   DetectorOptions detector;

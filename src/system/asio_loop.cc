@@ -49,7 +49,9 @@ Instant AsioLoop::Now() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
-WallMs AsioLoop::WallNow() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+WallMs AsioLoop::WallNow() {
+  return (std::chrono::system_clock::now() + wall_skew_).time_since_epoch() / 1ms;
+}
 
 void AsioLoop::Post(Callback callback) {
   posted_.push_back(std::move(callback));

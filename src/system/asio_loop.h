@@ -41,6 +41,9 @@ class AsioLoop final : public Loop {
   // next waits. Lets a socket send all that one turn produced in one write.
   void AtEndOfTurn(Callback callback);
 
+  // Makes the machine's clock seem wrong to this process, for fault tests.
+  void set_wall_skew(Duration skew) { wall_skew_ = skew; }
+
   Instant Now() override;
   WallMs WallNow() override;
   uint64_t Random() override { return random_(); }
@@ -67,6 +70,7 @@ class AsioLoop final : public Loop {
 
   Loop* const outer_loop_ = current;
   std::mt19937_64 random_;
+  Duration wall_skew_{};
   std::vector<Callback> posted_;
   std::vector<Callback> at_end_of_turn_;
   std::vector<Callback> running_;
