@@ -65,6 +65,12 @@ Task<> Operator::Promote(Site& site, bool consistent) {
   co_await harbor::Promote(console, {.consistent = consistent ? &exporter : nullptr});
 }
 
+Task<> Operator::PlanOneMoment(Site& site) {
+  Console console(site);
+  Exporter unused(*this);
+  co_await harbor::Promote(console, {.dry_run = true, .consistent = &unused});
+}
+
 Task<> Operator::Switchover(Site& from, Site& to) {
   Console old_primary(from);
   Console new_primary(to);

@@ -17,6 +17,8 @@ class Operator {
 
   // Only for either site of a pair, or the middle of a chain or ring.
   Task<> Promote(Site& site, bool consistent);
+  // The dry run of a consistent promotion.
+  Task<> PlanOneMoment(Site& site);
   Task<> Switchover(Site& from, Site& to);
   Task<> Rejoin(Site& site, Site& primary, bool reseed);
   Task<> AddPeer(Site& site, Peer peer);

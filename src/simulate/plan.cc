@@ -88,6 +88,10 @@ Plan DrawPlan(sim::Rng& rng) {
     if (rng.Chance(0.25)) plan.sites.front().ships_to.clear();
     if (rng.Chance(0.3)) last.filter = {{"a"}};
   }
+  // The last of a fan-out is left for a seed whose source changes.
+  if (plan.sites.size() == 3 && plan.sites[0].ships_to.size() == 2 && rng.Chance(0.5)) {
+    plan.sites[0].ships_to.pop_back();
+  }
   plan.logs = rng.OneOf({1, 1, 1, 2, 3});
   if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);

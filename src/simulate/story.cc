@@ -23,6 +23,10 @@ Story::Story(Deployment& deployment)
       primary_(&deployment.sites().front()) {}
 
 void Story::Tell() {
+  std::deque<Site>& sites = deployment_.sites();
+  if (sites.size() == 3 && sites[0].plan().ships_to.size() + sites[1].plan().ships_to.size() == 1) {
+    return ChangeSourceOfSeed(sites[1], sites[2]);
+  }
   if (deployment_.sites().size() == 2 && primary_->plan().ships_to.empty()) {
     Seed(deployment_.sites().back());
     if (!rng_.Chance(0.3)) return;
@@ -135,6 +139,9 @@ void Story::PromoteAndRejoin(Site& standby) {
   const bool consistent = deployment_.sites().size() == 2 && rng_.Chance(0.4);
   spdlog::info("EPISODE: promotion of {}{}", standby.name(), consistent ? ", consistent" : "");
   Site& old = *std::exchange(primary_, &standby);
+  if (consistent && rng_.Chance(0.5)) CheckpointWithoutSource(standby, old);
+  const bool given_up = deployment_.sites().size() == 2 && rng_.Chance(0.25);
+  if (given_up) GiveUpOnPeer(old, standby);
   Faults faults(deployment_);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 1s));
@@ -144,13 +151,13 @@ void Story::PromoteAndRejoin(Site& standby) {
   }
   Promote(standby, faults, consistent);
 
-  if (rng_.Chance(0.5)) {
+  if (!given_up && rng_.Chance(0.5)) {
     deployment_.world().fabric().Heal();
     deployment_.Await("the old primary's stepping down",
                       [&] { return old.view().settings.role == Role::kDeposed; });
   }
   // Going back below a watermark may go back past all of the old primary's checkpoints.
-  Rejoin(old, faults, /*may_need_seed=*/consistent);
+  Rejoin(old, faults, /*may_need_seed=*/consistent || given_up);
   Settle(deployment_, standby);
   operator_.AuditExports(standby);
 }

@@ -29,6 +29,10 @@ class Story {
   void PromoteAndRejoin(Site& standby);
   void Promote(Site& standby, Faults& faults, bool consistent);
   void Rejoin(Site& old, Faults& faults, bool may_need_seed);
+  void CheckpointWithoutSource(Site& standby, Site& source);
+  void GiveUpOnPeer(Site& site, Site& peer);
+  void ChangeSourceOfSeed(Site& standby, Site& empty);
+  void BeginSeedAheadOf(Site& standby, Site& empty);
   void DropAndReseed(Site& standby);
   void LoseEtcd(Site& site);
   void LoseEtcdAfterUnseenLosses(Site& site);
