@@ -31,10 +31,6 @@ CLI::Option* AddTime(CLI::App& app, const std::string& name, Duration& time, Dur
       ->default_str(fmt::format("{:g}", double(time.count()) / unit.count()));
 }
 
-CLI::Validator Between(double least, double most) {
-  return CLI::Range(least, most).description("");
-}
-
 class Bench : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -67,35 +63,36 @@ class Bench : public Verb {
     app.add_option("--user", user_, "The user for AUTH");
     app.add_option("--password-file", password_file_, "Its first line; else $HARBOR_PASSWORD");
     AddTime(app, "--timeout-seconds", options_.timeout, 1s, "Give a silent server up after this")
-        ->check(Between(0.1, 3600));
+        ->check(InRange<double>(0.1, 3600));
   }
 
   void DeclareLoad(CLI::App& app) {
     app.option_defaults()->group("Load");
     load::Plan& plan = options_.plan;
     app.add_option("--rate", options_.rate, "Requests a second, over all clients; 0 is unpaced")
-        ->check(Between(0, 1e9));
+        ->check(InRange<double>(0, 1e9));
     AddTime(app, "--seconds", options_.length, 1s, "How long to offer load")
-        ->check(Between(0.01, 1e6));
+        ->check(InRange<double>(0.01, 1e6));
     app.add_option("--workload", workload_, "What to write")->check(CLI::IsMember(kWorkloads));
     app.add_option("--read", read_, "Write nothing; read keys at random from these records")
         ->default_str("");
     app.add_option("--value-bytes", plan.value_bytes, "The size of an incompressible blob")
-        ->check(CLI::Range(size_t{8}, kMaxValueBytes).description(""));
+        ->check(InRange(size_t{8}, kMaxValueBytes));
     app.add_option("--hot-percent", plan.hot_percent, "Writes that go to hot keys, not new ones")
-        ->check(CLI::Range(0, 100).description(""));
+        ->check(InRange(0, 100));
     app.add_option("--hot-keys", plan.hot_keys, "How many keys those spread over, by Zipf's law")
-        ->check(CLI::Range(1, 1'000'000'000).description(""));
+        ->check(InRange(1, 1'000'000'000));
     app.add_option("--skew", options_.skew, "Log 0 gets this many times another log's paced rate")
-        ->check(Between(0.001, 1e6));
+        ->check(InRange<double>(0.001, 1e6));
     app.add_option("--seed", seed_, "Fixes all keys and values; by default they are fresh");
     app.add_option("--connections", options_.connections, "Connections for each log")
-        ->check(CLI::Range(1, 1024).description(""));
+        ->check(InRange(1, 1024));
     app.add_option("--pipeline", options_.pipeline,
-                   "Requests in flight on each; 0 is 20,000 if paced, else 1,000 a log");
-    app.add_option("--threads", options_.threads, "0 picks by the rate");
+                   "Requests in flight on each; 0 is 20,000 if paced, else 1,000 a log")
+        ->check(InRange(0, 10'000'000));
+    app.add_option("--threads", options_.threads, "0 picks by the rate")->check(InRange(0, 1024));
     AddTime(app, "--burst-ms", options_.burst, 1ms, "Requests fall due together, this often")
-        ->check(Between(0.02, 100));
+        ->check(InRange<double>(0.02, 100));
   }
 
   void DeclareLag(CLI::App& app) {
@@ -104,10 +101,10 @@ class Bench : public Verb {
         ->check(CLI::IsMember(kProbes));
     app.add_option("--peer", peer_, "Harbor's peer; by default the file's first, or dr");
     AddTime(app, "--probe-ms", options_.probe.interval, 1ms, "The longest time between probes")
-        ->check(Between(1, 1000));
+        ->check(InRange<double>(1, 1000));
     AddTime(app, "--drain-seconds", options_.drain, 1s,
             "How long to wait after the load for replies and watermarks")
-        ->check(Between(0, 1e6));
+        ->check(InRange<double>(0, 1e6));
   }
 
   void DeclareRecords(CLI::App& app) {
@@ -128,10 +125,11 @@ class Bench : public Verb {
                  "Add each second, and each 10 ms of the worst lag, to --json");
 
     app.option_defaults()->group("Many machines");
-    app.add_option("--clients", options_.share.count, "How many clients divide the logs");
+    app.add_option("--clients", options_.share.count, "How many clients divide the logs")
+        ->check(InRange(1, 1'000'000));
     app.add_option("--client", options_.share.index, "Which of them this is, from 0");
     app.add_option("--start-at", start_at_, "Their common start, in seconds since 1970")
-        ->check(Between(0, 1e11));
+        ->check(InRange<double>(0, 1e11));
   }
 
   std::string Password() const {

@@ -1,5 +1,6 @@
 #include "load/chaos/chaos.h"
 
+#include "base/slots.h"
 #include "cli/load_support.h"
 #include "cli/verb.h"
 #include "load/report.h"
@@ -20,7 +21,7 @@ class Chaos : public Verb {
         ->required();
     app.add_option("--seed", seed_, "Fixes the choice of faults; by default a fresh one");
     app.add_option("--seconds", seconds_, "Cause faults for at least this long")
-        ->check(CLI::Range(0.0, 1e6).description(""));
+        ->check(InRange(0.0, 1e6));
     app.add_option("--handoffs", options_.handoffs,
                    "Go on until logs have changed owner this often");
     app.add_option("--faults", faults_, "The kinds to use; by default all")
@@ -28,18 +29,20 @@ class Chaos : public Verb {
         ->default_str("")
         ->check(CLI::IsMember(load::MishapsByName()));
     app.add_option("--round-seconds", round_seconds_, "Heal and check this often")
-        ->check(CLI::Range(1.0, 600.0).description(""));
+        ->check(InRange(1.0, 600.0));
     app.add_option("--patience-seconds", patience_seconds_, "The wait for progress after healing")
-        ->check(CLI::Range(1.0, 1e6).description(""));
+        ->check(InRange(1.0, 1e6));
     app.add_option("--users", options_.users, "Clients whose every call is recorded")
-        ->check(CLI::Range(1, 1000).description(""));
+        ->check(InRange(1, 1000));
     app.add_option("--rate", options_.rate, "Writes a second of the bench beside them")
-        ->check(CLI::Range(0.0, 1e9).description(""));
-    app.add_option("--logs", logs_, "For a new folder; more logs give more handoffs");
+        ->check(InRange(0.0, 1e9));
+    app.add_option("--logs", logs_, "For a new folder; more logs give more handoffs")
+        ->check(InRange(1U, kSlots));
     app.add_option("--set", settings_, "A setting, as for 'harbor up'; repeatable")
         ->default_str("")
         ->type_name("KEY=VALUE");
-    app.add_option("--base-port", base_port_, "For a new folder: the first client port");
+    app.add_option("--base-port", base_port_, "For a new folder: the first client port")
+        ->check(InRange(1, 65535));
     AddJsonFlag(app, json_);
   }
 

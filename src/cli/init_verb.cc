@@ -93,7 +93,7 @@ class Init : public Verb {
     config.tls_dir = config.path.parent_path() / (initial.name + "-tls");
     config.client_tls = secure_ || !local;
     AddEtcdMembers(config, etcd_hosts_.empty() ? ChooseEtcdHosts(machines) : etcd_hosts_,
-                   placement_.base_port());
+                   placement_.BasePortFor(config));
     placement_.AddTo(config, local ? initial.code.width() + initial.code.m : 0);
 
     initial.logs = peers.empty() ? config.nodes.size() : peers.front().core.initial.logs;

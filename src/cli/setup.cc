@@ -11,9 +11,10 @@ void NodePlacement::Declare(CLI::App& app) {
       ->check(InRange(1, 10'000));
   app.add_flag("--domain-per-node", domain_per_node_,
                "For tests: count each node as a failure domain, even if it shares a machine");
-  app.add_option("--base-port", base_port_, "Each machine's ports start here")
-      ->check(InRange(1, 65535))
-      ->capture_default_str();
+  app.add_option("--base-port", base_port_,
+                 fmt::format("Each machine's ports start here; by default as in the file, or at {}",
+                             kDefaultBasePort))
+      ->check(InRange(1, 65535));
 }
 
 std::vector<Machine> NodePlacement::Machines() const {
@@ -27,7 +28,7 @@ std::vector<Machine> NodePlacement::Machines() const {
 
 void NodePlacement::AddTo(Config& config, size_t default_count) const {
   const size_t count = nodes_ != 0 ? nodes_ : std::max(default_count, hosts_.size());
-  AddNodes(config, Machines(), count, base_port_);
+  AddNodes(config, Machines(), count, BasePortFor(config));
 }
 
 std::string NewPassword() {

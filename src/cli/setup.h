@@ -2,6 +2,8 @@
 
 // What the verbs that write a cluster's file share.
 
+#include <optional>
+
 #include "cli/verb.h"
 #include "config/machines.h"
 
@@ -14,13 +16,15 @@ class NodePlacement {
   std::vector<Machine> Machines() const;
   // Adds `default_count` nodes if no number was given, or one for each machine if that is more.
   void AddTo(Config& config, size_t default_count) const;
-  uint16_t base_port() const { return base_port_; }
+  uint16_t BasePortFor(const Config& config) const {
+    return base_port_.value_or(BasePortOf(config));
+  }
 
  private:
   std::vector<std::string> hosts_ = {"127.0.0.1"};
   size_t nodes_ = 0;
   bool domain_per_node_ = false;
-  uint16_t base_port_ = kDefaultBasePort;
+  std::optional<uint16_t> base_port_;
 };
 
 // 256 random bits, as text.

@@ -91,7 +91,7 @@ class UserSet : public UserVerb {
     User user = Existing(LoadConfig(path_).clients.users);
     if (!access_.empty()) user.access = ParseAccess(access_);
     if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
-    return Save(ReplaceUser(ReadWholeFile(path_), name_, UserText(user)), "Changed");
+    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, UserText(user)), "Changed");
   }
 
  private:
@@ -110,7 +110,7 @@ class UserRemove : public UserVerb {
            "password; add another first",
            name_);
     }
-    return Save(ReplaceUser(ReadWholeFile(path_), name_, ""), "Removed");
+    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, ""), "Removed");
   }
 };
 

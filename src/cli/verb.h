@@ -53,10 +53,13 @@ void AddConfigOption(CLI::App& app, std::string& path);
 // The `--json` flag of verbs that report.
 void AddJsonFlag(CLI::App& app, bool& json);
 
+// Refuses NaN, which no comparison with a limit would, and infinities.
+CLI::Validator Finite();
+
 // A check for a number, which leaves --help uncluttered.
 template <class T>
 CLI::Validator InRange(T least, T most) {
-  return CLI::Range(least, most).description("");
+  return (Finite() & CLI::Range(least, most)).description("");
 }
 
 }  // namespace harbor

@@ -18,7 +18,8 @@ class FreePorts {
       taken_.insert({member.address(), member.peer_address()});
     }
     for (const NodeConfig& node : config.nodes) {
-      taken_.insert({node.address(), node.client_address(), node.http_address()});
+      taken_.insert(
+          {node.address(), node.client_address(), node.http_address(), node.link_address});
     }
   }
 
@@ -51,6 +52,12 @@ Machine ParseMachine(std::string_view text) {
 
 bool NamesLoopback(std::string_view host) {
   return host == "localhost" || host == "::1" || host.starts_with("127.");
+}
+
+uint16_t BasePortOf(const Config& config) {
+  if (config.nodes.empty()) return kDefaultBasePort;
+  const uint32_t lowest = std::ranges::min(config.nodes, {}, &NodeConfig::client_port).client_port;
+  return std::max(lowest, kNodePortOffset) - kNodePortOffset;
 }
 
 void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port) {

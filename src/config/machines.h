@@ -22,6 +22,9 @@ Machine ParseMachine(std::string_view text);
 // Whether a host is written as a loopback address. Looks nothing up.
 bool NamesLoopback(std::string_view host);
 
+// The base that the file's nodes were laid out from, or the default if it has none.
+uint16_t BasePortOf(const Config& config);
+
 // Deals `count` more nodes out to the machines in turn, on ports that `config` does not use yet.
 void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port);
 

@@ -2,6 +2,7 @@
 
 #include "base/slots.h"
 #include "config/config.h"
+#include "config/key_depth.h"
 #include "config/table_reader.h"
 #include "config/tunables.h"
 #include "config/units.h"
@@ -220,6 +221,7 @@ class Parser {
 }  // namespace
 
 Config ParseConfig(std::string_view text, const fs::path& path) {
+  CheckKeyDepth(text, path);
   try {
     return Parser(path).Parse(toml::parse(text, path.string()));
   } catch (const toml::parse_error& error) {

@@ -136,21 +136,22 @@ std::string UserText(const User& user) {
                      user.name, AccessText(user.access), user.password_hash);
 }
 
-std::string ReplaceUser(std::string_view text, std::string_view name, std::string_view entry) {
+std::string ReplaceEntry(std::string_view text, std::string_view list, std::string_view name,
+                         std::string_view entry) {
   const toml::table document = toml::parse(text);
-  for (const toml::node& node : *document["users"].as_array()) {
-    const toml::table& user = *node.as_table();
-    if (user["name"] != name || user.is_inline()) continue;
+  for (const toml::node& node : *document[list].as_array()) {
+    const toml::table& table = *node.as_table();
+    if (table["name"] != name || table.is_inline()) continue;
     size_t last_line = 0;
-    for (const auto& [key, value] : user) {
+    for (const auto& [key, value] : table) {
       last_line = std::max<size_t>(last_line, value.source().end.line);
     }
-    std::string_view before = text.substr(0, StartOfLine(text, user.source().begin.line));
+    std::string_view before = text.substr(0, StartOfLine(text, table.source().begin.line));
     // An entry brings its own blank line.
     if (before.ends_with("\n\n")) before.remove_suffix(1);
     return fmt::format("{}{}{}", before, entry, text.substr(StartOfLine(text, last_line + 1)));
   }
-  Fail(Fault::kRefused, "the user '{}' has no [[users]] entry of its own; edit the file", name);
+  Fail(Fault::kRefused, "'{}' has no [[{}]] entry of its own; edit the file", name, list);
 }
 
 std::string ConfigText(const Config& config) {
