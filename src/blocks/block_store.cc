@@ -370,7 +370,7 @@ class Store final : public BlockStore {
     co_return turn;
   }
 
-  Task<CopyList> List(LogId id) {
+  Task<CopyList> List(LogId id) override {
     KnownLog& log = logs_[id];
     CopyList list{.incarnation = incarnation_, .table_bytes = resting_.TableBytes()};
     if (loaded_ && log.copies.empty() && !resting_.MayHaveAny(id)) co_return list;

@@ -40,6 +40,7 @@ class BlockStore {
   // What the handlers do, for callers on this node.
   virtual Task<Empty> Append(AppendBlocks request) = 0;
   virtual Task<Bytes> Read(ReadBlocks request) = 0;
+  virtual Task<CopyList> List(LogId log) = 0;
   // From now on, refuses appends, fences, vouching and deletes by epochs of earlier generations.
   virtual void RequireGeneration(uint32_t generation) = 0;
 };

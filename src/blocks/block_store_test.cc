@@ -35,7 +35,7 @@ struct Rig {
 
   template <class Request>
   Task<typename Request::Reply> Send(const Request& request) {
-    return world.network().Call(node.address(), request, {.timeout = 30s});
+    return world.network().Call(AnyoneAt(node.address()), request, {.timeout = 30s});
   }
   template <class Request>
   Result<typename Request::Reply> Ask(const Request& request) {

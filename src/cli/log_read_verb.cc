@@ -51,7 +51,8 @@ class LogRead : public Verb {
     co_await admin.Refresh();
     const Member* owner = admin.view().Find(admin.view().OwnerOf(LogId{log_}).node);
     if (owner == nullptr) co_return UINT64_MAX;
-    auto status = co_await Try(admin.network().Call(owner->address, GetNodeStatus{}));
+    auto status =
+        co_await Try(admin.network().Call(CalleeFor(admin.view(), *owner), GetNodeStatus{}));
     if (!status.ok()) co_return UINT64_MAX;
     const auto log = std::ranges::find(status->logs, LogId{log_}, &LogStatus::id);
     co_return log != status->logs.end() && log->open ? log->last : UINT64_MAX;

@@ -82,8 +82,8 @@ class Drain : public NodeVerb {
       if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
       CheckUp(member);
       const auto list = [&](size_t log) {
-        return admin.network().Call(member.address, ListCopies{static_cast<LogId>(log)},
-                                    {.timeout = 30s});
+        return admin.network().Call(CalleeFor(admin.view(), member),
+                                    ListCopies{static_cast<LogId>(log)}, {.timeout = 30s});
       };
       auto lists = co_await Admin::ForEach<CopyList>("", admin.view().settings.logs, list, 8);
       size_t logs = 0;

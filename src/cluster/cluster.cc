@@ -12,11 +12,27 @@ constexpr Duration kRelapseAfter = 1s;
 }  // namespace
 
 void Cluster::Learn(const MetaStore::Record& record) {
-  if (view_.Merge(record)) changed_.Notify();
+  const std::string prefix = MemberKey("");
+  const Member* member = record.key.starts_with(prefix)
+                             ? view_.Find(NodeIdOf(record.key.substr(prefix.size())))
+                             : nullptr;
+  const Incarnation before = member != nullptr ? member->incarnation : Incarnation{};
+  if (!view_.Merge(record)) return;
+  // A recovery clears the incarnations of processes that run on.
+  if (member != nullptr && member->incarnation != before && member->incarnation != Incarnation{}) {
+    superseded_[member->id()] = before;
+  }
+  changed_.Notify();
+}
+
+bool Cluster::Superseded(const Party& party) const {
+  const auto found = superseded_.find(party.node);
+  return found != superseded_.end() && found->second == party.incarnation;
 }
 
 void Cluster::Reset(View view) {
   view_ = std::move(view);
+  superseded_.clear();
   changed_.Notify();
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/view.h"
+#include "cluster/callee.h"
 
 namespace harbor {
 
@@ -33,6 +33,8 @@ class Cluster {
   bool Healthy(NodeId node) const;
   // Alive in the view, and not restarted since that incarnation.
   bool StillRuns(NodeId node, Incarnation incarnation) const;
+  // Whether this node saw a later process take that one's place.
+  bool Superseded(const Party& party) const;
   // Whether it says that its disk is slow.
   bool Slow(NodeId node) const;
   // When the node stops being a suspect, if it is one.
@@ -49,7 +51,8 @@ class Cluster {
   Task<typename Request::Reply> CallPacked(NodeId node, Bytes request, CallOptions options) {
     const Member* member = view_.Find(node);
     if (member == nullptr) return NoSuchNode<typename Request::Reply>(node);
-    return network_.CallPacked<Request>(member->address, std::move(request), options);
+    const Callee callee{member->address, {settings().id, node, member->incarnation}};
+    return network_.CallPacked<Request>(callee, std::move(request), options);
   }
 
   std::string NameOf(NodeId node) const;
@@ -81,6 +84,7 @@ class Cluster {
   Signal changed_;
   std::map<NodeId, Suspicion> suspects_;
   std::deque<Alarm> alarms_;
+  std::map<NodeId, Incarnation> superseded_;  // The last of each node.
 };
 
 }  // namespace harbor

@@ -42,12 +42,14 @@ class RunningCore final : public Core {
   Task<> Open() {
     store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
                                        options_.blocks);
-    membership_.emplace(cluster_, surroundings_.disk, *store_, options_.self, options_.initial);
+    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, options_.self,
+                        options_.initial);
     co_await membership_->Load();
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
     server_.Handle<Ping>([this](Ping ping) { return AnswerPing(cluster_, ping); });
+    server_.RefuseSuperseded([this](const Party& caller) { return cluster_.Superseded(caller); });
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 
@@ -59,8 +61,7 @@ class RunningCore final : public Core {
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     ServeLogRequests(server_, cluster_, *host_);
-    scope_.Spawn(Run());
-    scope_.Spawn(membership_->KeepIdentity());
+    scope_.Spawn(RunUntilDismissed());
   }
 
   LogRouter& logs() override { return *host_; }
@@ -78,7 +79,16 @@ class RunningCore final : public Core {
     if (!left.ok()) spdlog::warn("stopping without a handover: {}", left.error().what());
   }
 
+  Task<> UntilDismissed() override { co_await dismissed_.Get(); }
+
  private:
+  Task<> RunUntilDismissed() {
+    Result<> ended =
+        co_await Try(FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(), Run()));
+    surroundings_.network.Serve(nullptr);
+    dismissed_.Set(std::move(ended));
+  }
+
   // One round for each generation of etcd's contents.
   Task<> Run() {
     const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
@@ -117,6 +127,7 @@ class RunningCore final : public Core {
   std::optional<DiskWatch> disk_watch_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
+  Future<> dismissed_;
   Scope scope_;
 };
 

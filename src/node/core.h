@@ -29,6 +29,8 @@ class Core {
 
   // Hands this node's logs to others before a clean stop. Gives up after some seconds.
   virtual Task<> Leave() = 0;
+  // Throws, saying why, once this process may no longer be the node, and has stopped serving.
+  virtual Task<> UntilDismissed() = 0;
 };
 
 }  // namespace harbor

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/checksum.h"
+#include "blocks/copy_files.h"
 #include "runtime/future.h"
 
 namespace harbor {
@@ -11,6 +14,7 @@ namespace {
 constexpr uint8_t kIdentityVersion = 1;
 constexpr const char* kFile = "identity";
 constexpr const char* kNewFile = "identity.new";
+constexpr const char* kSupersededFile = "superseded";
 
 struct Checked {
   Bytes record;
@@ -26,6 +30,30 @@ Identity Parse(BytesView bytes) {
 
 Task<Identity> Read(const std::shared_ptr<Disk>& disk) {
   return Blocking([disk] { return Parse(disk->Open(kFile, /*create=*/false)->Read(0, 4 * kKiB)); });
+}
+
+std::string NameOf(const BlocksLabel& label) {
+  return fmt::format("of-{:016x}-{:08x}", Raw(label.cluster), Raw(label.node));
+}
+
+std::string PathOf(const BlocksLabel& label) {
+  return fmt::format("{}/{}", kBlocksFolder, NameOf(label));
+}
+
+uint64_t HexAfter(std::string_view text, size_t dash) {
+  uint64_t number = 0;
+  std::from_chars(text.data() + (dash + 1), text.data() + text.size(), number, 16);
+  return number;
+}
+
+std::vector<BlocksLabel> ListLabels(Disk& disk) {
+  std::vector<BlocksLabel> labels;
+  for (const auto& [name, size] : disk.List(kBlocksFolder)) {
+    const BlocksLabel label{ClusterId{HexAfter(name, name.find('-'))},
+                            static_cast<NodeId>(HexAfter(name, name.rfind('-')))};
+    if (NameOf(label) == name) labels.push_back(label);
+  }
+  return labels;
 }
 
 }  // namespace
@@ -53,6 +81,41 @@ Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity) {
     file->Write(0, bytes);
     file->Sync();
     disk->Rename(kNewFile, kFile);
+    disk->SyncFolder(".");
+  });
+}
+
+Task<std::vector<BlocksLabel>> ReadLabels(std::shared_ptr<Disk> disk) {
+  co_return co_await Blocking([disk] { return ListLabels(*disk); });
+}
+
+Task<> SetLabel(std::shared_ptr<Disk> disk, std::optional<BlocksLabel> label) {
+  co_await Blocking([disk, label] {
+    disk->MakeFolder(kBlocksFolder);
+    for (const BlocksLabel& old : ListLabels(*disk)) {
+      if (old != label) disk->Remove(PathOf(old));
+    }
+    disk->SyncFolder(kBlocksFolder);
+    if (!label) return;
+    disk->Open(PathOf(*label), /*create=*/true);
+    disk->SyncFolder(kBlocksFolder);
+  });
+}
+
+Task<bool> WasSuperseded(std::shared_ptr<Disk> disk) {
+  auto file = co_await Try(Blocking([disk] { disk->Open(kSupersededFile, /*create=*/false); }));
+  if (file.Is(Fault::kNotFound)) co_return false;
+  *file;
+  co_return true;
+}
+
+Task<> NoteSuperseded(std::shared_ptr<Disk> disk, bool superseded) {
+  co_await Blocking([disk, superseded] {
+    if (superseded) {
+      disk->Open(kSupersededFile, /*create=*/true);
+    } else {
+      disk->Remove(kSupersededFile);
+    }
     disk->SyncFolder(".");
   });
 }

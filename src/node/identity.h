@@ -8,7 +8,7 @@
 
 namespace harbor {
 
-// Whose disk this is. The one thing that a node stores besides blocks.
+// Whose disk this is.
 struct Identity {
   ClusterId cluster{};
   std::string node;
@@ -21,5 +21,23 @@ struct Identity {
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk);
 Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk);
 Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity);
+
+// Whose blocks these are. It is the name of an empty file among them, so it goes where they go,
+// takes no space, and cannot rot. Folders of the first release get one when they are opened.
+struct BlocksLabel {
+  ClusterId cluster{};
+  NodeId node{};
+
+  bool operator==(const BlocksLabel&) const = default;
+};
+
+// More than one, if folders were merged.
+Task<std::vector<BlocksLabel>> ReadLabels(std::shared_ptr<Disk> disk);
+// Removes all others.
+Task<> SetLabel(std::shared_ptr<Disk> disk, std::optional<BlocksLabel> label);
+
+// Whether another process took this node's place when it last ran from this folder.
+Task<bool> WasSuperseded(std::shared_ptr<Disk> disk);
+Task<> NoteSuperseded(std::shared_ptr<Disk> disk, bool superseded);
 
 }  // namespace harbor

@@ -6,12 +6,30 @@ namespace harbor {
 
 Task<> Membership::Load() {
   identity_ = co_await LoadIdentity(disk_);
-  if (!identity_) co_return;
-  if (identity_->node != self_.name) {
+  if (identity_ && identity_->node != self_.name) {
     Fail(Fault::kRefused, "the data folder belongs to node {}, not {}", identity_->node,
          self_.name);
   }
-  store_.RequireGeneration(identity_->generation);
+  co_await HeedLabels();
+  was_superseded_ = co_await WasSuperseded(disk_);
+  const Identity identity = identity_.value_or(Identity{});
+  store_.RequireGeneration(identity.generation);
+  server_.Identify(CalleeFor(identity.cluster, self_).party);
+}
+
+// Where the label on the blocks and the identity file disagree, the label is right.
+Task<> Membership::HeedLabels() {
+  const std::vector<BlocksLabel> labels = co_await ReadLabels(disk_);
+  const BlocksLabel own{identity_ ? identity_->cluster : ClusterId{}, self_.id()};
+  if (labels.empty() || labels == std::vector{own}) co_return;
+  if (!co_await HoldsBlocks()) co_return co_await SetLabel(disk_, std::nullopt);
+  if (labels.size() > 1) {
+    Fail(Fault::kRefused, "blocks/ is a mix of several nodes' or clusters' folders");
+  }
+  if (labels[0].node != self_.id()) {
+    Fail(Fault::kRefused, "blocks/ belongs to another node, not to {}", self_.name);
+  }
+  identity_ = Identity{labels[0].cluster, self_.name, /*generation=*/0, /*blank=*/true};
 }
 
 Task<> Membership::Join() {
@@ -40,7 +58,13 @@ Task<> Membership::TryToJoin() {
     Fail(Fault::kUnavailable,
          "this node has data, but etcd does not know it; run `harbor recover`");
   }
+  if (was_superseded_) co_await YieldToSuccessor(view);
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
+  {
+    // Once it has registered, others may call it before it has heard back.
+    const auto turn = co_await saving_.Lock();
+    co_await AnswerFor(view.settings.id);
+  }
   co_await Register(view, disk_is_new);
   co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false);
   const std::string lineage = LineageKey(view.settings);
@@ -49,6 +73,40 @@ Task<> Membership::TryToJoin() {
     Fail(Fault::kUnavailable, "etcd lost this node's record");
   }
   cluster_.Reset(std::move(view));
+}
+
+// Otherwise two twins whose supervisors restart them would displace each other for ever.
+Task<> Membership::YieldToSuccessor(const View& view) {
+  const Member* successor = view.Find(self_.id());
+  if (successor != nullptr && successor->Alive()) {
+    const auto answer =
+        co_await Try(cluster_.network().Call(CalleeFor(view, *successor), GetIdentity{}));
+    Fail(answer.ok() ? Fault::kRefused : Fault::kUnavailable,
+         "this folder was superseded by the {} at {}; stop that one first", self_.name,
+         successor->address);
+  }
+  co_await NoteSuperseded(disk_, false);
+  was_superseded_ = false;
+}
+
+Task<> Membership::UntilSuperseded() {
+  while (true) {
+    // A recovery leaves records with no incarnation.
+    const Member record = *cluster_.view().Find(self_.id());
+    if (record.incarnation != self_.incarnation && record.incarnation != Incarnation{}) {
+      std::ignore = co_await Try(NoteSuperseded(disk_, true));
+      Fail(Fault::kRefused, "superseded: another process has joined as {}, at {}; this one stops",
+           self_.name, record.address);
+    }
+    co_await cluster_.changed().Wait();
+  }
+}
+
+// The label comes first, so that no block is ever stored without it.
+Task<> Membership::AnswerFor(ClusterId cluster) {
+  if (server_.self().cluster == cluster) co_return;
+  co_await SetLabel(disk_, BlocksLabel{cluster, self_.id()});
+  server_.Identify(CalleeFor(cluster, self_).party);
 }
 
 Task<> Membership::Create() {
@@ -79,14 +137,20 @@ Task<> Membership::CheckSettings(const Settings& settings) {
   // Empty nodes may have founded a cluster in a lost etcd, and may leave it once that is rebuilt.
   const bool foreign =
       identity_->cluster != settings.id && (settings.generation == 0 || co_await HoldsBlocks());
-  if (foreign || identity_->generation > settings.generation) {
+  if (foreign) {
+    Fail(Fault::kUnavailable,
+         "this node's data is of cluster {:016x}, and etcd holds {:016x}. Put the right disk "
+         "back, or empty this one; if it is etcd that was lost, run `harbor recover`",
+         Raw(identity_->cluster), Raw(settings.id));
+  }
+  if (identity_->generation > settings.generation) {
     Fail(Fault::kUnavailable, "etcd does not match this node's data; run `harbor recover`");
   }
 }
 
 Task<bool> Membership::HoldsBlocks() {
   for (uint32_t log = 0; log < initial_.logs; ++log) {
-    const CopyList list = co_await cluster_.network().Call(self_.address, ListCopies{LogId{log}});
+    const CopyList list = co_await store_.List(LogId{log});
     if (!list.copies.empty()) co_return true;
   }
   co_return false;
@@ -114,6 +178,7 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
 
 Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
   const auto turn = co_await saving_.Lock();
+  co_await AnswerFor(cluster);
   if (identity_ && identity_->cluster == cluster) {
     if (identity_->generation >= generation && identity_->blank == blank) co_return;
     generation = std::max(generation, identity_->generation);
@@ -140,8 +205,20 @@ Task<> Membership::KeepRecord(const DiskWatch& watch) {
   }
 }
 
+Task<> Membership::KeepLabel() {
+  const auto turn = co_await saving_.Lock();
+  const BlocksLabel own{server_.self().cluster, self_.id()};
+  const std::vector<BlocksLabel> labels = co_await ReadLabels(disk_);
+  if (labels.empty()) co_return co_await SetLabel(disk_, own);
+  if (labels != std::vector{own}) {
+    Fail(Fault::kRefused, "blocks/ now has another node's or cluster's data; this node stops");
+  }
+}
+
 Task<> Membership::KeepIdentity() {
   while (true) {
+    // A disk that is full or failing is tried again.
+    if (auto kept = co_await Try(KeepLabel()); kept.Is(Fault::kRefused)) *kept;
     co_await Sleep(5s);
     if (!co_await IdentityIsDamaged(disk_)) continue;
     const auto turn = co_await saving_.Lock();

@@ -10,30 +10,38 @@ namespace harbor {
 // This node's standing in its cluster: joining it, and keeping its own record true.
 class Membership {
  public:
-  Membership(Cluster& cluster, std::shared_ptr<Disk> disk, BlockStore& store, Member self,
-             Settings initial)
+  Membership(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, BlockStore& store,
+             Member self, Settings initial)
       : cluster_(cluster),
+        server_(server),
         disk_(std::move(disk)),
         store_(store),
         self_(std::move(self)),
         initial_(std::move(initial)) {}
 
-  // Reads the identity file. Throws if the disk is another node's.
+  // Finds out whose the disk is, and tells the server. Throws if it is another node's.
   Task<> Load();
   // Creates the cluster if there is none, registers, and fills the view. Waits while etcd is down
   // or holds something else than this node's cluster. Throws kRefused if the node must not join.
   Task<> Join();
   // Publishes whether the disk is full or slow. Ends once this node is told of a later generation.
   Task<> KeepRecord(const DiskWatch& watch);
-  // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Never ends.
+  // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Throws
+  // kRefused if someone else's blocks appear in the folder.
   Task<> KeepIdentity();
+  // Throws kRefused once another process has joined under this node's name.
+  Task<> UntilSuperseded();
   Task<> AnnounceStop();
 
   NodeIdentity Describe() const;
   Task<Empty> Raise(RaiseGeneration request);
 
  private:
+  Task<> HeedLabels();
+  Task<> KeepLabel();
   Task<> TryToJoin();
+  Task<> YieldToSuccessor(const View& view);
+  Task<> AnswerFor(ClusterId cluster);
   Task<> Create();
   Task<> CheckSettings(const Settings& settings);
   Task<bool> HoldsBlocks();
@@ -41,11 +49,13 @@ class Membership {
   Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank);
 
   Cluster& cluster_;
+  RpcServer& server_;
   std::shared_ptr<Disk> disk_;
   BlockStore& store_;
   Member self_;
   Settings initial_;
   std::optional<Identity> identity_;
+  bool was_superseded_ = false;
   Mutex saving_;
 };
 

@@ -9,14 +9,14 @@ namespace {
 
 constexpr size_t kParallel = 32;
 
-Task<CopyList> FenceAndList(Network& network, Address node, LogId log, Epoch epoch) {
+Task<CopyList> FenceAndList(Network& network, Callee node, LogId log, Epoch epoch) {
   // The fence also waits for appends that were accepted before the generation rose.
   const CopyId none{log, epoch, 0, StreamKind::kDirectory};
   co_await network.Call(node, FenceLog{epoch, none});
   co_return co_await network.Call(node, ListCopies{log});
 }
 
-Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Address>& holders, Code code,
+Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Callee>& holders, Code code,
                                  CopyId extent) {
   auto copies = co_await ForEach<Bytes>(holders.size(), kParallel, [&](size_t i) {
     return ReadWholeCopy(network, holders[i], extent);
@@ -49,17 +49,17 @@ Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Address>& h
 
 }  // namespace
 
-Task<std::optional<DirectorySnapshot>> FindDirectory(Network& network, std::vector<Member> nodes,
+Task<std::optional<DirectorySnapshot>> FindDirectory(Network& network, std::vector<Callee> nodes,
                                                      Code code, LogId log, Epoch epoch) {
   auto lists = co_await ForEach<CopyList>(nodes.size(), kParallel, [&](size_t i) {
-    return FenceAndList(network, nodes[i].address, log, epoch);
+    return FenceAndList(network, nodes[i], log, epoch);
   });
-  std::map<CopyId, std::vector<Address>, std::greater<>> candidates;
+  std::map<CopyId, std::vector<Callee>, std::greater<>> candidates;
   bool any_copies = false;
   for (size_t i = 0; i < nodes.size(); ++i) {
     for (const StoredCopy& copy : lists[i]->copies) {
       any_copies = true;
-      if (copy.id.kind == StreamKind::kDirectory) candidates[copy.id].push_back(nodes[i].address);
+      if (copy.id.kind == StreamKind::kDirectory) candidates[copy.id].push_back(nodes[i]);
     }
   }
   for (const auto& [extent, holders] : candidates) {

@@ -7,6 +7,7 @@
 namespace harbor {
 namespace {
 
+constexpr ClusterId kAnyCluster{};
 constexpr size_t kLogsAtOnce = 16;
 constexpr size_t kPointersAtOnce = 1024;  // Each has at most 2 KiB.
 
@@ -36,7 +37,7 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
          code.m, fmt::join(names, ", "));
   }
   for (const Member& node : emptied) {
-    if (++in_domain[node.domain] <= code.m) ++blocks;
+    if (!std::ranges::count(names, node.name) && ++in_domain[node.domain] <= code.m) ++blocks;
   }
   if (blocks > code.m && !missing.empty()) {
     Fail(Fault::kUnavailable,
@@ -45,19 +46,23 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
   }
 }
 
-// Nodes that came back empty may have founded a new cluster in the empty etcd.
+// Nodes that came back empty may have founded a new cluster in the empty etcd, and a disk of an
+// earlier cluster may hold the most. So it is the one that has data, and the most nodes.
 Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& nodes,
                                 std::vector<Result<NodeIdentity>>& identities) {
-  auto copies = co_await site.CallEach(nodes, ListCopies{LogId{0}});
+  auto copies = co_await site.CallEach(nodes, ListCopies{LogId{0}}, kAnyCluster);
   std::map<ClusterId, uint64_t> bytes;
+  std::map<ClusterId, size_t> members;
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (!identities[i].ok() || !copies[i].ok() || identities[i]->cluster == ClusterId{}) continue;
+    ++members[identities[i]->cluster];
     for (const StoredCopy& copy : copies[i]->copies) {
       bytes[identities[i]->cluster] += copy.length;
     }
   }
   if (bytes.empty()) Fail(Fault::kNotFound, "no node that answers holds any blocks of log 0");
-  co_return std::ranges::max_element(bytes, {}, [](const auto& one) { return one.second; })->first;
+  const auto weight = [&](const auto& one) { return std::pair(members.at(one.first), one.second); };
+  co_return std::ranges::max_element(bytes, {}, weight)->first;
 }
 
 Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction transaction) {
@@ -106,7 +111,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   const View before = co_await ReadView(site.meta());
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
-  auto identities = co_await site.CallEach(live, GetIdentity{});
+  auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
   KeepAnswering(live, identities, missing);
   CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = co_await ClusterWithData(site, nodes, identities);
@@ -124,11 +129,17 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
   generation = std::max(generation, before.settings.generation) + 1;
-  KeepAnswering(live, co_await site.CallEach(live, RaiseGeneration{cluster, generation}), missing);
+  KeepAnswering(live,
+                co_await site.CallEach(live, RaiseGeneration{cluster, generation}, kAnyCluster),
+                missing);
   CheckFewMissing(missing, emptied, initial.code);
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
+  std::vector<Callee> callees;
+  for (const Member& node : live) {
+    callees.push_back(CalleeFor(cluster, node));
+  }
   const auto find = [&](size_t log) {
-    return FindDirectory(site.network(), live, initial.code, static_cast<LogId>(log), epoch);
+    return FindDirectory(site.network(), callees, initial.code, static_cast<LogId>(log), epoch);
   };
   Recovery recovery{.generation = generation};
   Settings settings;

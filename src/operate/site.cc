@@ -65,8 +65,9 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
     const Instant sent_at = Now();
     const Owner owner = view_.OwnerOf(log);
     if (const Member* member = view_.Find(owner.node)) {
-      co_await FirstOf(Receive(network_.Send(member->address, method, body, options), reply),
-                       UntilOwnerChanges(log, owner.epoch));
+      co_await FirstOf(
+          Receive(network_.Send(CalleeFor(view_, *member), method, body, options), reply),
+          UntilOwnerChanges(log, owner.epoch));
     }
     if (reply.ok()) co_return std::move(*reply);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/callee.h"
 #include "node/messages.h"
 #include "runtime/for_each.h"
 
@@ -36,10 +37,14 @@ class Site {
     co_return Unpack<typename Request::Reply>(reply);
   }
 
-  // Calls each of `nodes` once, and yields the outcomes in the same order.
+  // Calls each of `nodes` once, and yields the outcomes in the same order. They must be of
+  // `cluster`, which by default is the view's, and if 0 is any.
   template <class Request, class Reply = typename Request::Reply>
-  Task<std::vector<Result<Reply>>> CallEach(const std::vector<Member>& nodes, Request request) {
-    const auto call = [&](size_t i) { return network_.Call(nodes[i].address, request); };
+  Task<std::vector<Result<Reply>>> CallEach(const std::vector<Member>& nodes, Request request,
+                                            std::optional<ClusterId> cluster = {}) {
+    const auto call = [&](size_t i) {
+      return network_.Call(CalleeFor(cluster.value_or(settings().id), nodes[i]), request);
+    };
     co_return co_await ForEach<Reply>(nodes.size(), kParallel, call);
   }
 

@@ -19,7 +19,7 @@ Task<std::set<NodeId>> RunningNodes(Site& site) {
     if (member.up) {
       running.insert(id);
     } else {
-      marked_down.push_back(member);
+      marked_down.emplace_back(member).incarnation = {};
     }
   }
   for (auto& identity : co_await site.CallEach(marked_down, GetIdentity{})) {

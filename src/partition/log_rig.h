@@ -12,10 +12,10 @@ class LogRig : public StoreRig {
  public:
   LogRig(Code code, size_t count, Role role = Role::kStandby) : StoreRig(code, count) {
     Settings settings = cluster.settings();
-    settings.id = ClusterId{1};
     settings.role = role;
     // Until etcd's revision passes that of the dictated view.
-    while (cluster.settings().id != settings.id) {
+    const MetaStore::Revision dictated = cluster.view().RevisionOf(SettingsKey());
+    while (cluster.view().RevisionOf(SettingsKey()) == dictated) {
       world.Run(
           cluster.Commit({.put = {{SettingsKey(), PackMeta(settings)}}, .get = {SettingsKey()}}));
     }

@@ -9,11 +9,12 @@
 
 #include "base/pack.h"
 #include "runtime/future.h"
+#include "runtime/party.h"
 
 namespace harbor {
 
-// "host:port".
-using Address = std::string;
+// Whether callers from another cluster may use the method.
+constexpr bool CrossesClusters(std::string_view method) { return method.starts_with("mirror."); }
 
 // The methods of one node.
 class RpcServer {
@@ -26,10 +27,19 @@ class RpcServer {
     };
   }
 
-  // Callers from another cluster may use only the methods named "mirror.*".
-  Task<Bytes> Dispatch(std::string method, Bytes body, bool from_own_cluster);
+  // Who this process is, to its callers and to those it calls.
+  const Party& self() const { return self_; }
+  void Identify(Party self) { self_ = self; }
+  void RefuseSuperseded(std::function<bool(const Party&)> is_superseded) {
+    is_superseded_ = std::move(is_superseded);
+  }
+
+  // A request that is meant for another party fails with kUnreachable, as if nobody were here.
+  Task<Bytes> Dispatch(Envelope envelope, std::string method, Bytes body, bool from_own_cluster);
 
  private:
+  void CheckEnvelope(const Envelope& envelope, std::string_view method) const;
+
   template <class Reply>
   static Task<Bytes> PackReply(Task<Reply> reply) {
     if constexpr (std::is_same_v<Reply, Bytes>) {
@@ -39,6 +49,8 @@ class RpcServer {
     }
   }
 
+  Party self_;
+  std::function<bool(const Party&)> is_superseded_;
   std::map<std::string, std::function<Task<Bytes>(BytesView)>, std::less<>> methods_;
 };
 
@@ -54,7 +66,7 @@ class Network {
 
   // Sends at once. Calls to one address at one priority normally start in the order sent, and bulk
   // priorities never hold up urgent ones. Fails with the handler's Error, kUnreachable or kTimeout.
-  virtual Future<Bytes> Send(const Address& to, std::string_view method, Bytes body,
+  virtual Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                              CallOptions options) = 0;
 
   // Starts serving `server`; null stops, and cancels the handlers that are running.
@@ -62,12 +74,19 @@ class Network {
 
   // Sends at once, even if the result is never awaited.
   template <class Request>
-  Task<typename Request::Reply> Call(const Address& to, const Request& request,
+  Task<typename Request::Reply> Call(const Callee& to, const Request& request,
                                      CallOptions options = {}) {
     return CallPacked<Request>(to, Pack(request), options);
   }
+  // Any node of a peer may answer. The request's Route names the cluster, or else the reply does.
   template <class Request>
-  Task<typename Request::Reply> CallPacked(const Address& to, Bytes request, CallOptions options) {
+    requires(CrossesClusters(Request::kMethod))
+  Task<typename Request::Reply> Call(const Address& to, const Request& request,
+                                     CallOptions options = {}) {
+    return Call(AnyoneAt(to), request, options);
+  }
+  template <class Request>
+  Task<typename Request::Reply> CallPacked(const Callee& to, Bytes request, CallOptions options) {
     return UnpackReply<typename Request::Reply>(
         Send(to, Request::kMethod, std::move(request), options));
   }

@@ -113,7 +113,7 @@ class Joiner {
     auto members = co_await Try(ListMembers(other));
     if (!members.ok()) {
       const IsWaiting question{self_.name};
-      co_await network.Call(other.peer_address(), question, {.timeout = kAnswerLimit});
+      co_await network.Call(AnyoneAt(other.peer_address()), question, {.timeout = kAnswerLimit});
       found_empty_.insert(other.name);
       co_return Memory::kNone;
     }

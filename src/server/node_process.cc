@@ -9,6 +9,7 @@
 #include "node/core.h"
 #include "resp/server.h"
 #include "rocks/rocks_engine.h"
+#include "runtime/promise.h"
 #include "server/allocator.h"
 #include "server/listeners.h"
 #include "server/memory_governor.h"
@@ -89,7 +90,7 @@ class NodeProcess {
     web_->Attach(*core_, clients_->counters());
     spdlog::info("{} serves clients on {}", node_.name, node_.client_address());
 
-    co_await stop_.Wait();
+    co_await FirstOf(UntilSignal(), core_->UntilDismissed());
     spdlog::info("{} is handing its logs over", node_.name);
     co_await core_->Leave();
     co_await clients_->Drain();
@@ -97,6 +98,8 @@ class NodeProcess {
   }
 
  private:
+  Task<> UntilSignal() { co_await stop_.Wait(); }
+
   void Share(MemoryShares shares) {
     engines_.ScaleMemory(shares.cache, shares.write_buffers);
     if (clients_) clients_->ScaleBuffers(shares.clients, shares.takes_large_values);

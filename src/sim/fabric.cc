@@ -17,12 +17,20 @@ void Fabric::Heal() {
 Host& Fabric::AddHost(std::string name, std::string site) {
   const auto [place, added] = hosts_.emplace(name, Host{name, std::move(site), hosts_.size()});
   HARBOR_CHECK(added);
+  by_ip_[name] = &place->second;
   return place->second;
 }
 
 Host* Fabric::Find(std::string_view address) {
-  const auto found = hosts_.find(address.substr(0, address.find(':')));
-  return found == hosts_.end() ? nullptr : &found->second;
+  const auto found = by_ip_.find(address.substr(0, address.find(':')));
+  return found == by_ip_.end() ? nullptr : found->second;
+}
+
+void Fabric::SwapAddresses(std::string_view one, std::string_view other) {
+  Host& first = *Find(one);
+  Host& second = *Find(other);
+  std::swap(by_ip_.at(first.ip), by_ip_.at(second.ip));
+  std::swap(first.ip, second.ip);
 }
 
 bool Fabric::IsCut(const Host& from, const Host& to) const {

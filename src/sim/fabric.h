@@ -19,6 +19,7 @@ struct Host {
   bool powered = true;    // If not, it is silent.
   bool isolated = false;  // Cut off from all other machines and from etcd.
   SimNetwork* network = nullptr;
+  std::string ip = name;  // Where it is reached now.
 };
 
 struct LinkConditions {
@@ -65,6 +66,7 @@ class Fabric {
   Host& AddHost(std::string name, std::string site);
   // Ignores the port. Null if there is no such machine.
   Host* Find(std::string_view address);
+  void SwapAddresses(std::string_view one, std::string_view other);
   // Runs `arrive` when the message arrives: perhaps never, perhaps twice.
   void Carry(const Message& message, Priority priority, Loop::Callback arrive);
 
@@ -75,6 +77,7 @@ class Fabric {
   Scheduler& scheduler_;
   SimLoop& loop_;
   std::map<std::string, Host, std::less<>> hosts_;
+  std::map<std::string, Host*, std::less<>> by_ip_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::map<std::tuple<size_t, size_t, Priority>, Instant> last_arrival_;
   std::map<std::pair<std::string, std::string>, Instant> link_busy_until_;

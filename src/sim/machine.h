@@ -16,7 +16,7 @@ class Machine {
   const std::string& name() const { return host_.name; }
   const std::string& site() const { return host_.site; }
   // Any other port reaches it too.
-  Address address() const { return host_.name + ":1"; }
+  Address address(int port = 1) const { return fmt::format("{}:{}", host_.ip, port); }
   Drive& drive() { return drive_; }
 
   // The latest process's. They stay valid after it ends, but do nothing.

@@ -7,6 +7,7 @@ struct SimNetwork::Exchange {
   Host& from;
   Host& to;
   Loop& caller;
+  Envelope envelope;
   std::string method;
   Bytes body;
   Priority priority;
@@ -14,18 +15,20 @@ struct SimNetwork::Exchange {
   Loop::TimerId timeout{};
 };
 
-Future<Bytes> SimNetwork::Send(const Address& to, std::string_view method, Bytes body,
+Future<Bytes> SimNetwork::Send(const Callee& to, std::string_view method, Bytes body,
                                CallOptions options) {
   const Future<Bytes> reply;
-  Host* host = fabric_.Find(to);
+  Host* host = fabric_.Find(to.address);
   if (host == nullptr || loop_.stopped()) {
-    reply.Set(Error(Fault::kUnreachable, "no route to " + to));
+    reply.Set(Error(Fault::kUnreachable, "no route to " + to.address));
     return reply;
   }
   HARBOR_CHECK(body.size() <= kMaxMessageBytes);
   Loop& caller = *Loop::current;
-  const auto call = std::make_shared<Exchange>(fabric_, host_, *host, caller, std::string(method),
-                                               std::move(body), options.priority, reply);
+  const Envelope envelope{server_ != nullptr ? server_->self() : Party{}, to.party};
+  const auto call =
+      std::make_shared<Exchange>(fabric_, host_, *host, caller, envelope, std::string(method),
+                                 std::move(body), options.priority, reply);
   call->timeout = caller.At(caller.Now() + options.timeout, [call] {
     call->reply.Set(Error(Fault::kTimeout, call->to.name + " did not answer " + call->method));
   });
@@ -60,7 +63,8 @@ void SimNetwork::Accept(const std::shared_ptr<Exchange>& call) {
 Task<> SimNetwork::Handle(uint64_t number) {
   const std::shared_ptr<Exchange> call = unanswered_.at(number);
   const bool from_own_cluster = call->from.site == host_.site;
-  auto reply = co_await Try(server_->Dispatch(call->method, call->body, from_own_cluster));
+  auto reply =
+      co_await Try(server_->Dispatch(call->envelope, call->method, call->body, from_own_cluster));
   if (loop_.stopped()) co_return;
   unanswered_.erase(number);
   Reply(call, std::move(reply));

@@ -10,7 +10,7 @@ class SimNetwork final : public Network {
   SimNetwork(Fabric& fabric, Host& host, SimLoop& loop)
       : fabric_(fabric), host_(host), loop_(loop) {}
 
-  Future<Bytes> Send(const Address& to, std::string_view method, Bytes body,
+  Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override;
   void Serve(RpcServer* server) override;
 

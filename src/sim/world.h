@@ -7,7 +7,7 @@
 //   RpcServer& server = node.Own(std::make_unique<RpcServer>());
 //   node.Own(world.Run(node.Call(BlockStore::Open(node.disk(), server, ...))));
 //   node.network().Serve(&server);
-//   Bytes bytes = world.Run(world.network().Call(node.address(), ReadBlocks{...}));
+//   Bytes bytes = world.Run(world.network().Call(AnyoneAt(node.address()), ReadBlocks{...}));
 //   node.LosePower();
 //   node.Start();
 //

@@ -26,7 +26,7 @@ struct Pair {
     server.Handle<Echo>([this](Echo echo) { return AnswerEcho(echo, &seen); });
     node.network().Serve(&server);
   }
-  Task<int> Send(Echo echo) { return world.network().Call(node.address(), echo); }
+  Task<int> Send(Echo echo) { return world.network().Call(AnyoneAt(node.address()), echo); }
   Result<int> Call(Echo echo = {}) { return world.Attempt(Send(echo)); }
 
   std::vector<int> seen;

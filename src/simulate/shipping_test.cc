@@ -210,7 +210,8 @@ TEST(Shipping, ReplayingEveryOldBatchChangesNothing) {
   scenario.rng().Shuffle(sent);
   const Address sink = scenario.Owner(scenario.dr()).machine.address();
   for (const auto& [method, body] : sent) {
-    (void)scenario.Attempt(scenario.primary().admin().network().Send(sink, method, body, {}).Get());
+    (void)scenario.Attempt(
+        scenario.primary().admin().network().Send(AnyoneAt(sink), method, body, {}).Get());
   }
   EXPECT_EQ(scenario.ReadAll(scenario.dr()), last);
   scenario.Finish();

@@ -66,7 +66,8 @@ class Site {
   Task<typename Request::Reply> CallOwner(LogId log, Request request) {
     const Node* owner = Owner(log);
     if (owner == nullptr) Fail(Fault::kNotOwner, "log {} is not served", Raw(log));
-    co_return co_await admin_.network().Call(owner->machine.address(), request, {.timeout = 60s});
+    co_return co_await admin_.network().Call(AnyoneAt(owner->machine.address()), request,
+                                             {.timeout = 60s});
   }
 
  private:

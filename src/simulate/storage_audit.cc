@@ -20,7 +20,7 @@ Task<std::vector<Bytes>> ReadCopies(Site& site, const Extent& extent) {
     if (member.duty != Duty::kServing || !nodes.insert(holder.node).second) {
       Fail(Fault::kUnavailable, "{} should not hold {}", node.name(), NameOf(holder.copy));
     }
-    copies.push_back(co_await site.admin().network().Call(node.machine.address(),
+    copies.push_back(co_await site.admin().network().Call(AnyoneAt(node.machine.address()),
                                                           ReadBlocks{holder.copy, 0, kWholeCopy}));
   }
   co_return copies;
@@ -69,7 +69,8 @@ Task<Copies> ListAll(Site& site, LogId log) {
   Copies copies;
   for (const Node& node : site.nodes()) {
     if (node.gone) continue;
-    const auto list = co_await site.admin().network().Call(node.machine.address(), ListCopies{log});
+    const auto list =
+        co_await site.admin().network().Call(AnyoneAt(node.machine.address()), ListCopies{log});
     for (const StoredCopy& copy : list.copies) {
       copies.emplace(node.id(), copy.id);
     }

@@ -61,13 +61,16 @@ class FakeCore final : public Core {
  public:
   FakeCore(Network& network, MetaStore& meta, const Survey& survey, size_t node)
       : status(survey.readings.at(Node(node)).status),
-        cluster_(network, meta, Node(node), survey.view) {}
+        cluster_(network, meta, Node(node), survey.view) {
+    server_.Identify({.node = Node(node)});
+  }
 
   LogRouter& logs() override { std::abort(); }
   Cluster& cluster() override { return cluster_; }
   RpcServer& server() override { return server_; }
   NodeStatus Status() override { return status; }
   Task<> Leave() override { co_return; }
+  Task<> UntilDismissed() override { std::abort(); }
 
   NodeStatus status;
 

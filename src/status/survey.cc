@@ -1,5 +1,7 @@
 #include "status/survey.h"
 
+#include "cluster/callee.h"
+
 namespace harbor {
 namespace {
 
@@ -27,7 +29,8 @@ Task<> AskMembers(Network& network, Survey& survey) {
   size_t expected = 0;
   for (const auto& [id, member] : survey.view.members) {
     if (member.duty == Duty::kEvicted) continue;
-    asking.Add(Raw(id), network.Call(member.address, GetNodeReading{}, {.timeout = patience}));
+    asking.Add(Raw(id), network.Call(CalleeFor(survey.view, member), GetNodeReading{},
+                                     {.timeout = patience}));
     survey.failures.emplace(id, Error(Fault::kTimeout, "no answer in time"));
     if (member.up) ++expected;
   }
@@ -46,6 +49,21 @@ Task<> AskMembers(Network& network, Survey& survey) {
   survey.time_ms = WallNow();
 }
 
+// Revisions compare only within one cluster and generation.
+void MergeView(View& view, std::span<const MetaStore::Record> records) {
+  View heard;
+  for (const MetaStore::Record& record : records) {
+    heard.Merge(record);
+  }
+  if (LineageKey(heard.settings) == LineageKey(view.settings)) {
+    for (const MetaStore::Record& record : records) {
+      view.Merge(record);
+    }
+  } else if (view.settings.version == 0 || heard.settings.generation > view.settings.generation) {
+    view = std::move(heard);
+  }
+}
+
 // Merges the views of the first nodes to answer, since one alone may be stale.
 Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
   View view;
@@ -54,14 +72,13 @@ Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
   size_t asked = 0;
   while (true) {
     while (deadline == kNever && asked < addresses.size() && asking.pending() < kViewsAtOnce) {
-      asking.Add(0, network.Call(addresses[asked++], GetNodeView{}, {.timeout = kNodePatience}));
+      asking.Add(
+          0, network.Call(AnyoneAt(addresses[asked++]), GetNodeView{}, {.timeout = kNodePatience}));
     }
     auto answer = co_await asking.Next(deadline);
     if (!answer) co_return view;
     if (!answer->result.ok()) continue;
-    for (const MetaStore::Record& record : *answer->result) {
-      view.Merge(record);
-    }
+    MergeView(view, *answer->result);
     deadline = std::min(deadline, Now() + kDownNodeGrace);
   }
 }

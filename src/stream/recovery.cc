@@ -21,8 +21,10 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
       co_await cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options);
   Answer answer{.restarted = fenced.incarnation != holder.incarnation, .length = fenced.length};
   if (answer.length) {
-    const Address address = cluster.view().Find(holder.node)->address;
-    answer.copy = co_await ReadWholeCopy(cluster.network(), address, holder.copy);
+    // Only the process that was fenced speaks for the copy.
+    Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(holder.node));
+    callee.party.incarnation = fenced.incarnation;
+    answer.copy = co_await ReadWholeCopy(cluster.network(), callee, holder.copy);
   }
   co_return answer;
 }
@@ -116,7 +118,7 @@ class Judge {
 
 }  // namespace
 
-Task<Bytes> ReadWholeCopy(Network& network, Address node, CopyId copy) {
+Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
   Bytes bytes;
   while (true) {
     auto piece = co_await Try(network.Call(node, ReadBlocks{copy, bytes.size(), kReadBytes}));

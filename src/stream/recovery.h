@@ -19,7 +19,7 @@ Task<std::vector<Stripe>> RecoverExtent(Cluster& cluster, Epoch epoch, Extent ex
                                         WaitReport waiting);
 
 // All that a node has of a copy, which may be nothing.
-Task<Bytes> ReadWholeCopy(Network& network, Address node, CopyId copy);
+Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy);
 
 // Makes `extent` end after these stripes, which start at its beginning.
 void EndExtentAfter(Extent& extent, std::span<const Stripe> stripes);

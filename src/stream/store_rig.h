@@ -35,7 +35,8 @@ class StoreRig {
 
   StoreRig(Code code, size_t count, uint64_t seed = 1)
       : world(seed), cluster(world.network(), world.meta(), NodeIdOf("tester"), {}) {
-    const Settings settings{.version = 1, .code = code, .logs = static_cast<uint32_t>(count)};
+    const Settings settings{
+        .version = 1, .id = ClusterId{1}, .code = code, .logs = static_cast<uint32_t>(count)};
     Publish(SettingsKey(), PackMeta(settings));
     for (size_t i = 0; i < count; ++i) {
       sim::Machine& machine = world.AddMachine(fmt::format("n{}", i));
@@ -49,6 +50,7 @@ class StoreRig {
     machine.Start();
     node.member.incarnation = Incarnation{++revision_};
     node.server = &machine.Own(std::make_unique<RpcServer>());
+    node.server->Identify(CalleeFor(cluster.view(), node.member).party);
     const BlockStoreOptions options{.disk_reserve = kMiB, .journal_bytes = 16 * kKiB};
     node.store = &machine.Own(world.Run(machine.Call(
         BlockStore::Open(machine.disk(), *node.server, node.member.incarnation, options))));

@@ -16,6 +16,33 @@ void AppendHeader(Bytes& out, const FrameHeader& header) {
   out.append(reinterpret_cast<const char*>(&header), sizeof header);
 }
 
+void AppendEnvelope(Bytes& out, const Envelope& envelope) {
+  AppendHeader(out, {.kind = FrameKind::kEnvelope});
+  for (const Party& party : {envelope.from, envelope.to}) {
+    const WireParty wire{Raw(party.cluster), Raw(party.node), Raw(party.incarnation)};
+    out.append(reinterpret_cast<const char*>(&wire), sizeof wire);
+  }
+}
+
+Party ParseParty(const char* bytes) {
+  WireParty wire{};
+  std::memcpy(&wire, bytes, sizeof wire);
+  return {ClusterId{wire.cluster.value()}, NodeId{wire.node.value()},
+          Incarnation{wire.incarnation.value()}};
+}
+
+std::string Describe(WireVersions versions) {
+  if (versions.oldest == versions.newest) return fmt::format("version {}", versions.newest);
+  return fmt::format("versions {} to {}", versions.oldest, versions.newest);
+}
+
+void RequireSharedVersion(WireVersions theirs) {
+  if (theirs.oldest <= kWireVersions.newest && theirs.newest >= kWireVersions.oldest) return;
+  Fail(Fault::kRefused, "the other side speaks wire {}; this build speaks {}; upgrade {}",
+       Describe(theirs), Describe(kWireVersions),
+       theirs.newest < kWireVersions.oldest ? "the other side" : "this side");
+}
+
 // Moves bytes from `input` until `out` has `size`. Returns whether it has.
 bool FillTo(Bytes& out, size_t size, BytesView& input) {
   const BytesView taken = input.substr(0, size - out.size());
@@ -32,7 +59,9 @@ bool IsSignal(FrameKind kind) { return kind == FrameKind::kPing || kind == Frame
 
 }  // namespace
 
-FrameWriter::FrameWriter() : preface_(Bytes(kMagic) + static_cast<char>(kWireVersion)) {}
+FrameWriter::FrameWriter()
+    : preface_(Bytes(kMagic) + static_cast<char>(kWireVersions.newest) +
+               static_cast<char>(kWireVersions.oldest)) {}
 
 void FrameWriter::Push(WireMessage message) {
   bytes_ += MemoryOf(message);
@@ -72,6 +101,9 @@ bool FrameWriter::Fill(Bytes& out, size_t limit) {
 void FrameWriter::AppendFrame(Queue& queue, Bytes& out, size_t room) {
   const WireMessage& message = queue.messages.front();
   const bool first = queue.sent == 0;
+  if (first && std::exchange(envelope_, message.envelope) != message.envelope) {
+    AppendEnvelope(out, envelope_);
+  }
   const BytesView method = first ? BytesView(message.method) : BytesView();
   // A few bytes too many would cost another TLS record, and another packet.
   const size_t head = sizeof(FrameHeader) + method.size();
@@ -94,18 +126,18 @@ void FrameWriter::AppendFrame(Queue& queue, Bytes& out, size_t room) {
 }
 
 std::optional<WireMessage> FrameReader::Next(BytesView& input) {
-  if (expecting_ == Expecting::kPreface) {
-    if (!FillTo(head_, kMagic.size() + 1, input)) return std::nullopt;
-    CheckPreface();
-    head_.clear();
-    expecting_ = Expecting::kHeader;
-  }
+  if (expecting_ == Expecting::kPreface && !ReadPreface(input)) return std::nullopt;
   while (true) {
+    if (expecting_ == Expecting::kEnvelope && !ReadEnvelope(input)) return std::nullopt;
     if (expecting_ == Expecting::kHeader) {
       if (!FillTo(head_, sizeof frame_, input)) return std::nullopt;
       std::memcpy(&frame_, head_.data(), sizeof frame_);
       head_.clear();
       if (IsSignal(frame_.kind)) return WireMessage{.kind = frame_.kind};
+      if (frame_.kind == FrameKind::kEnvelope) {
+        expecting_ = Expecting::kEnvelope;
+        continue;
+      }
       BeginFrame();
       expecting_ = Expecting::kPayload;
     }
@@ -122,15 +154,28 @@ std::optional<WireMessage> FrameReader::Next(BytesView& input) {
   }
 }
 
-void FrameReader::CheckPreface() {
+bool FrameReader::ReadPreface(BytesView& input) {
+  const bool whole = FillTo(head_, kMagic.size() + sizeof(WireVersions), input);
+  if (head_.size() <= kMagic.size()) return false;
   if (!head_.starts_with(kMagic)) {
     Fail(Fault::kUnreachable, "the other side does not speak Harbor's node protocol");
   }
-  const auto version = static_cast<uint8_t>(head_.back());
-  if (version != kWireVersion) {
-    Fail(Fault::kRefused, "the other side speaks wire version {}; this build speaks version {}",
-         version, kWireVersion);
-  }
+  const auto newest = static_cast<uint8_t>(head_[kMagic.size()]);
+  // Version 1 sends no second number.
+  if (newest == 1) RequireSharedVersion({.newest = 1, .oldest = 1});
+  if (!whole) return false;
+  RequireSharedVersion({.newest = newest, .oldest = static_cast<uint8_t>(head_.back())});
+  head_.clear();
+  expecting_ = Expecting::kHeader;
+  return true;
+}
+
+bool FrameReader::ReadEnvelope(BytesView& input) {
+  if (!FillTo(head_, 2 * sizeof(WireParty), input)) return false;
+  envelope_ = {ParseParty(head_.data()), ParseParty(head_.data() + sizeof(WireParty))};
+  head_.clear();
+  expecting_ = Expecting::kHeader;
+  return true;
 }
 
 void FrameReader::BeginFrame() {
@@ -143,6 +188,7 @@ void FrameReader::BeginFrame() {
   } else {
     RequireFormat(!unfinished);
     unfinished = {{frame_.kind, frame_.priority, frame_.fault, frame_.call}, frame_.body_bytes};
+    unfinished->message.envelope = envelope_;
     unfinished->message.body.reserve(frame_.body_bytes);
   }
   method_end_ = unfinished->message.method.size() + frame_.method_bytes;

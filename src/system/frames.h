@@ -1,7 +1,7 @@
 #pragma once
 
-// The wire format inside TLS. Each side first sends "HRBR" and a version byte, then frames. A long
-// message is cut into frames, between which more urgent messages may pass.
+// The wire format inside TLS. Each side first sends "HRBR" and the versions it speaks, then frames.
+// A long message is cut into frames, between which more urgent messages may pass.
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
@@ -10,11 +10,18 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/types.h"
+#include "runtime/party.h"
 
 namespace harbor {
 
-constexpr uint8_t kWireVersion = 1;
+// A connection uses the newest version that both sides speak. A build that speaks several must
+// hear the other side's before it sends a frame.
+struct WireVersions {
+  uint8_t newest;
+  uint8_t oldest;
+};
+constexpr WireVersions kWireVersions{.newest = 2, .oldest = 2};
+
 constexpr size_t kPriorities = Raw(Priority::kScrub) + 1;
 constexpr size_t kMaxMethodBytes = 255;
 
@@ -25,6 +32,7 @@ enum class FrameKind : uint8_t {
   kMore = 4,     // Continues the unfinished message of its priority.
   kPing = 5,     // Asks for a kPong.
   kPong = 6,
+  kEnvelope = 7,  // Two WireParty, from and to. They hold for all requests that start after it.
 };
 
 // Followed by the method's name, and then by this frame's part of the body.
@@ -39,6 +47,13 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 20);
 
+struct WireParty {
+  boost::endian::little_uint64_t cluster;
+  boost::endian::little_uint32_t node;
+  boost::endian::little_uint64_t incarnation;
+};
+static_assert(sizeof(WireParty) == 20);
+
 struct WireMessage {
   FrameKind kind{};
   Priority priority{};
@@ -46,6 +61,7 @@ struct WireMessage {
   uint64_t call = 0;
   std::string method;
   Bytes body;
+  Envelope envelope;  // Of a request.
 };
 
 // Queues messages and turns them into bytes, most urgent first.
@@ -73,6 +89,7 @@ class FrameWriter {
   void AppendFrame(Queue& queue, Bytes& out, size_t room);
 
   Bytes preface_;
+  Envelope envelope_;  // The last one sent.
   std::vector<FrameKind> signals_;
   std::array<Queue, kPriorities> queues_;
   size_t bytes_ = 0;
@@ -81,22 +98,24 @@ class FrameWriter {
 // Turns bytes back into messages and signals.
 class FrameReader {
  public:
-  // Consumes `input` up to the end of the next message. Throws kRefused for another wire version,
-  // and kUnreachable for bytes that break the format.
+  // Consumes `input` up to the end of the next message. Throws kRefused if no wire version is
+  // shared, and kUnreachable for bytes that break the format.
   std::optional<WireMessage> Next(BytesView& input);
 
  private:
-  enum class Expecting { kPreface, kHeader, kPayload };
+  enum class Expecting { kPreface, kHeader, kEnvelope, kPayload };
   struct Unfinished {
     WireMessage message;
     size_t body_bytes = 0;
   };
 
-  void CheckPreface();
+  bool ReadPreface(BytesView& input);
+  bool ReadEnvelope(BytesView& input);
   void BeginFrame();
 
   Expecting expecting_ = Expecting::kPreface;
-  Bytes head_;  // As much as has arrived of the preface or of a header.
+  Bytes head_;  // As much as has arrived of the preface, a header or an envelope.
+  Envelope envelope_;
   FrameHeader frame_{};
   size_t method_end_ = 0;  // The sizes of the method and the body at the end of this frame.
   size_t body_end_ = 0;

@@ -9,8 +9,15 @@
 namespace harbor {
 namespace {
 
+// Runs of three calls share one.
+Envelope EnvelopeOf(uint64_t call) {
+  return {{ClusterId{1}, NodeId{2}, Incarnation{3}},
+          {ClusterId{4}, NodeId{5}, Incarnation{call / 3}}};
+}
+
 WireMessage Request(uint64_t call, Priority priority, Bytes body) {
-  return {FrameKind::kRequest, priority, {}, call, fmt::format("method.{}", call), std::move(body)};
+  return {FrameKind::kRequest, priority,        {}, call, fmt::format("method.{}", call),
+          std::move(body),     EnvelopeOf(call)};
 }
 
 Bytes Drain(FrameWriter& writer) {
@@ -50,10 +57,21 @@ TEST(Frames, MessagesSurviveAnyInterleavingAndAnyCuts) {
     while (const auto message = reader.Next(piece)) {
       EXPECT_EQ(message->method, fmt::format("method.{}", message->call));
       EXPECT_TRUE(message->body == sent.at(message->call));
+      EXPECT_TRUE(message->envelope == EnvelopeOf(message->call));
       sent.erase(message->call);
     }
   }
   EXPECT_TRUE(sent.empty());
+}
+
+TEST(Frames, TheSidesNeedOneVersionInCommon) {
+  const auto greet = [](BytesView preface) { return Attempt([&] { CallsIn(preface); }); };
+  EXPECT_TRUE(greet("HRBR\2\2").ok());
+  EXPECT_TRUE(greet("HRBR\7\2").ok());
+  EXPECT_TRUE(FailedWith(greet("HRBR\7\3"), Fault::kRefused,
+                         "speaks wire versions 3 to 7; this build speaks version 2; upgrade this"));
+  EXPECT_TRUE(FailedWith(greet("HRBR\1"), Fault::kRefused,
+                         "speaks wire version 1; this build speaks version 2; upgrade the other"));
 }
 
 TEST(Frames, AnUrgentMessagePassesOneThatIsHalfSent) {
@@ -81,7 +99,9 @@ TEST(Frames, OnlyAnUnsentRequestIsWithdrawn) {
 TEST(Frames, DamagedBytesGiveAnErrorOrBoundedMessages) {
   FrameWriter writer;
   for (uint64_t call = 1; call <= 5; ++call) {
-    writer.Push(Request(call, Priority::kRead, "body"));
+    WireMessage request = Request(call, Priority::kRead, "body");
+    request.envelope = {};
+    writer.Push(std::move(request));
   }
   const Bytes wire = Drain(writer);
   std::mt19937 random(1);

@@ -62,12 +62,12 @@ class Meter {
 };
 
 Task<> CallOnce(Network& network, const Address& to, const Store& request, Priority priority) {
-  co_await network.Call(to, request, {priority});
+  co_await network.Call(AnyoneAt(to), request, {priority});
 }
 
 Task<> ConnectAndCall(AsioLoop& loop, TlsCredentials& credentials, const Address& to) {
   TlsNetwork network(loop, credentials);
-  co_await network.Call(to, Store{});
+  co_await network.Call(AnyoneAt(to), Store{});
 }
 
 Task<> WakeOnce() {

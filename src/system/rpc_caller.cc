@@ -34,7 +34,7 @@ class RpcCaller::Connection final : public RpcConnection {
   }
 
   void Start(WireMessage request, Duration timeout, Future<Bytes> reply) {
-    const bool for_peers_too = request.method.starts_with("mirror.");
+    const bool for_peers_too = CrossesClusters(request.method);
     if (trust_ == Trust::kPeerCluster && !for_peers_too) return reply.Set(ForeignServerError());
     if (!HasRoomFor(request.body.size())) {
       return reply.Set(Describe(Fault::kUnavailable, "too many bytes are waiting to be sent"));

@@ -63,8 +63,8 @@ Task<> RpcHandlers::Run(WireMessage request, bool from_own_cluster, bool wait_fi
 
   if (wait_first) co_await soon_.Wait();
   try {
-    Bytes reply = co_await server_->Dispatch(std::move(request.method), std::move(request.body),
-                                             from_own_cluster);
+    Bytes reply = co_await server_->Dispatch(request.envelope, std::move(request.method),
+                                             std::move(request.body), from_own_cluster);
     if (reply.size() > kMaxMessageBytes) {
       Fail(Fault::kInvalid, "a reply of {} bytes is over the limit of {}", reply.size(),
            kMaxMessageBytes);

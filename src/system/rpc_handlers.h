@@ -13,6 +13,7 @@ class RpcHandlers {
 
   // Null cancels the handlers that are running.
   void Serve(RpcServer* server);
+  Party self() const { return server_ != nullptr ? server_->self() : Party{}; }
   // Runs the handler at once, until it first waits.
   void Start(WireMessage request, bool from_own_cluster, Respond respond);
   // For a node's calls to itself: starts the handler from the loop, not within the caller.

@@ -22,7 +22,7 @@ uint16_t TlsNetwork::Listen(const Address& bind, const Address& own_address) {
   return listener_->port();
 }
 
-Future<Bytes> TlsNetwork::Send(const Address& to, std::string_view method, Bytes body,
+Future<Bytes> TlsNetwork::Send(const Callee& to, std::string_view method, Bytes body,
                                CallOptions options) {
   HARBOR_CHECK(method.size() <= kMaxMethodBytes);
   Future<Bytes> reply;
@@ -34,11 +34,12 @@ Future<Bytes> TlsNetwork::Send(const Address& to, std::string_view method, Bytes
   WireMessage request{.kind = FrameKind::kRequest,
                       .priority = options.priority,
                       .method = std::string(method),
-                      .body = std::move(body)};
-  if (listener_ && to == own_address_) {
+                      .body = std::move(body),
+                      .envelope = {handlers_->self(), to.party}};
+  if (listener_ && to.address == own_address_) {
     CallSelf(std::move(request), options.timeout, reply);
   } else {
-    caller_->Send(to, std::move(request), options.timeout, reply);
+    caller_->Send(to.address, std::move(request), options.timeout, reply);
   }
   return reply;
 }

@@ -15,10 +15,10 @@ struct WireMessage;
 
 // The real network: calls multiplexed over mutual TLS.
 //
-// kUnreachable means that a connection was refused or broke; mere silence is always kTimeout.
-// Besides those, a call fails with kInvalid if it is over kMaxMessageBytes, with kUnavailable if
-// too many bytes are queued for its address, and with kRefused if the other side has another
-// wire version, or is of a peer cluster and the method is not "mirror.*".
+// kUnreachable means that a connection was refused or broke, or led to another party; mere silence
+// is always kTimeout. Besides those, a call fails with kInvalid if it is over kMaxMessageBytes,
+// with kUnavailable if too many bytes are queued for its address, and with kRefused if the other
+// side has another wire version, or is of a peer cluster and the method is not "mirror.*".
 class TlsNetwork final : public Network {
  public:
   // Both must outlive the network. It can make calls without ever listening.
@@ -29,7 +29,7 @@ class TlsNetwork final : public Network {
   // Calls to `own_address`, by default the bound one, skip the socket. Throws kIo, naming the port.
   uint16_t Listen(const Address& bind, const Address& own_address = "");
 
-  Future<Bytes> Send(const Address& to, std::string_view method, Bytes body,
+  Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override;
   void Serve(RpcServer* server) override;
 

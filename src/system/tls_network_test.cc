@@ -62,7 +62,7 @@ class TlsNetworkTest : public testing::Test {
  protected:
   template <class Request>
   Result<Bytes> Call(const Address& to, const Request& request, CallOptions options = kPatient) {
-    return loop_.Run(Try(client_.Call(to, request, options)));
+    return loop_.Run(Try(client_.Call(AnyoneAt(to), request, options)));
   }
   void AwaitStarted(size_t count) {
     loop_.Run(Until([&] { return node_->started.size() == count; }));
@@ -79,9 +79,38 @@ class TlsNetworkTest : public testing::Test {
 TEST_F(TlsNetworkTest, CarriesRepliesAndErrors) {
   EXPECT_EQ(*Call(address_, Echo{"hello"}), "hello");
   EXPECT_TRUE(FailedWith(Call(address_, Echo{"fail"}), Fault::kFenced, "as asked"));
-  EXPECT_TRUE(FailedWith(loop_.Run(client_.Send(address_, "test.echo", "\xc1", kPatient).Outcome()),
-                         Fault::kCorrupt));
+  EXPECT_TRUE(FailedWith(
+      loop_.Run(client_.Send(AnyoneAt(address_), "test.echo", "\xc1", kPatient).Outcome()),
+      Fault::kCorrupt));
   EXPECT_EQ(client_.connections(), 1);
+}
+
+TEST_F(TlsNetworkTest, OnlyThePartyThatIsMeantAnswers) {
+  const Party self{ClusterId{1}, NodeId{2}, Incarnation{3}};
+  node_->server.Identify(self);
+  for (Network* network : {&client_, &node_->network}) {
+    const auto call = [&](Party meant) {
+      return loop_.Run(Try(network->Call(Callee{address_, meant}, Echo{"x"}, kPatient)));
+    };
+    EXPECT_TRUE(call(self).ok());
+    EXPECT_TRUE(FailedWith(call({.cluster = ClusterId{9}}), Fault::kUnreachable, "cluster"));
+    EXPECT_TRUE(FailedWith(call({.node = NodeId{9}}), Fault::kUnreachable, "another node"));
+    EXPECT_TRUE(FailedWith(call({.incarnation = Incarnation{9}}), Fault::kUnreachable, "restart"));
+  }
+  EXPECT_EQ(node_->started.size(), 2);
+}
+
+TEST_F(TlsNetworkTest, ACallerOfAnotherClusterOrOneThatIsSupersededIsRefused) {
+  node_->server.Identify({ClusterId{1}, NodeId{2}, Incarnation{3}});
+  node_->server.RefuseSuperseded([](const Party& from) { return Raw(from.incarnation) == 5; });
+  TestNode caller(loop_, authority_.Issue("caller"));
+  const auto call_as = [&](ClusterId cluster, Incarnation incarnation) {
+    caller.server.Identify({cluster, NodeId{4}, incarnation});
+    return loop_.Run(Try(caller.network.Call(AnyoneAt(address_), Echo{}, kPatient)));
+  };
+  EXPECT_TRUE(call_as(ClusterId{1}, Incarnation{6}).ok());
+  EXPECT_TRUE(FailedWith(call_as(ClusterId{1}, Incarnation{5}), Fault::kUnreachable, "later"));
+  EXPECT_TRUE(FailedWith(call_as(ClusterId{9}, Incarnation{6}), Fault::kUnreachable, "cluster"));
 }
 
 TEST_F(TlsNetworkTest, ALongLivedConnectionChangesItsKeysBothWays) {
@@ -107,12 +136,12 @@ TEST_F(TlsNetworkTest, ResolvesNamesAndRefusesBadAddresses) {
 }
 
 TEST_F(TlsNetworkTest, CallsStartInOrderAndASlowOneHoldsUpNoOther) {
-  Task<Bytes> held = client_.Call(address_, Hold{"held"}, kPatient);
+  Task<Bytes> held = client_.Call(AnyoneAt(address_), Hold{"held"}, kPatient);
   std::vector<Bytes> sent{"held"};
   std::vector<Task<Bytes>> calls;
   for (int index = 0; index < 2000; ++index) {
     sent.push_back(std::to_string(index));
-    calls.push_back(client_.Call(address_, Echo{sent.back()}, kPatient));
+    calls.push_back(client_.Call(AnyoneAt(address_), Echo{sent.back()}, kPatient));
   }
   for (size_t index = 0; index < calls.size(); ++index) {
     EXPECT_EQ(loop_.Run(std::move(calls[index])), sent[index + 1]);
@@ -131,7 +160,8 @@ TEST_F(TlsNetworkTest, CarriesTheLargestMessageAndNoLarger) {
 }
 
 TEST_F(TlsNetworkTest, UrgentCallsPassBulkOnes) {
-  Task<Bytes> scrub = client_.Call(address_, Echo{Bytes(32 * kMiB, 's')}, {Priority::kScrub, 60s});
+  Task<Bytes> scrub =
+      client_.Call(AnyoneAt(address_), Echo{Bytes(32 * kMiB, 's')}, {Priority::kScrub, 60s});
   EXPECT_EQ(*Call(address_, Echo{"commit"}, {Priority::kCommit, 60s}), "commit");
   EXPECT_EQ(*Call(address_, Echo{"flush"}, {Priority::kFlush, 60s}), "flush");
   EXPECT_EQ(node_->started, (std::vector<Bytes>{"commit", "flush"}));
@@ -141,7 +171,8 @@ TEST_F(TlsNetworkTest, UrgentCallsPassBulkOnes) {
 
 TEST_F(TlsNetworkTest, AFullQueueRefusesCallsButNotThoseOfOtherLanes) {
   const auto send = [&] {
-    return client_.Send(address_, "none", Bytes(kMaxMessageBytes, 'x'), {Priority::kRepair, 60s});
+    return client_.Send(AnyoneAt(address_), "none", Bytes(kMaxMessageBytes, 'x'),
+                        {Priority::kRepair, 60s});
   };
   EXPECT_FALSE(send().ready());
   EXPECT_FALSE(send().ready());
@@ -150,16 +181,17 @@ TEST_F(TlsNetworkTest, AFullQueueRefusesCallsButNotThoseOfOtherLanes) {
 }
 
 TEST_F(TlsNetworkTest, CallsToItselfSkipTheSocket) {
-  Task<Bytes> call = node_->network.Call(address_, Echo{"me"}, kPatient);
+  Task<Bytes> call = node_->network.Call(AnyoneAt(address_), Echo{"me"}, kPatient);
   EXPECT_TRUE(node_->started.empty());
   EXPECT_EQ(loop_.Run(std::move(call)), "me");
-  EXPECT_TRUE(FailedWith(loop_.Run(Try(node_->network.Call(address_, Hold{}, {.timeout = 1ms}))),
-                         Fault::kTimeout));
+  EXPECT_TRUE(
+      FailedWith(loop_.Run(Try(node_->network.Call(AnyoneAt(address_), Hold{}, {.timeout = 1ms}))),
+                 Fault::kTimeout));
   EXPECT_EQ(node_->network.connections(), 0);
 }
 
 TEST_F(TlsNetworkTest, ADeadNodeFailsCallsAtOnceAndARestartedOneServesTheNext) {
-  Task<Bytes> held = client_.Call(address_, Hold{}, kPatient);
+  Task<Bytes> held = client_.Call(AnyoneAt(address_), Hold{}, kPatient);
   AwaitStarted(1);
   node_.reset();
   EXPECT_TRUE(FailedWith(loop_.Run(Try(std::move(held))), Fault::kUnreachable, address_));
@@ -171,7 +203,7 @@ TEST_F(TlsNetworkTest, ADeadNodeFailsCallsAtOnceAndARestartedOneServesTheNext) {
 TEST_F(TlsNetworkTest, AHandlerOutlivesItsConnection) {
   {
     TlsNetwork brief(loop_, admin_);
-    brief.Send(address_, Hold::kMethod, Pack(Hold{}), kPatient);
+    brief.Send(AnyoneAt(address_), Hold::kMethod, Pack(Hold{}), kPatient);
     AwaitStarted(1);
   }
   loop_.Run(Until([&] { return node_->network.connections() == 0; }));
@@ -180,7 +212,7 @@ TEST_F(TlsNetworkTest, AHandlerOutlivesItsConnection) {
 }
 
 TEST_F(TlsNetworkTest, StoppingCancelsHandlersAndTellsTheirCallers) {
-  Task<Bytes> held = client_.Call(address_, Hold{}, kPatient);
+  Task<Bytes> held = client_.Call(AnyoneAt(address_), Hold{}, kPatient);
   AwaitStarted(1);
   node_->network.Serve(nullptr);
   node_->release.Notify();
@@ -193,14 +225,14 @@ TEST_F(TlsNetworkTest, ASilentConnectionIsReplacedAndNeverCalledUnreachable) {
   Relay relay(loop_, node_->port);
   EXPECT_EQ(*Call(relay.address(), Echo{"before"}), "before");
   relay.LoseConnections();
-  Task<Bytes> patient = client_.Call(relay.address(), Echo{}, kPatient);
+  Task<Bytes> patient = client_.Call(AnyoneAt(relay.address()), Echo{}, kPatient);
   EXPECT_TRUE(FailedWith(Call(relay.address(), Echo{}, {.timeout = 20ms}), Fault::kTimeout));
   EXPECT_TRUE(FailedWith(loop_.Run(Try(std::move(patient))), Fault::kTimeout, "fell silent"));
   EXPECT_EQ(*Call(relay.address(), Echo{"after"}), "after");
 }
 
 TEST_F(TlsNetworkTest, ASlowHandlerDoesNotCostTheConnection) {
-  Task<Bytes> patient = client_.Call(address_, Hold{"kept"}, kPatient);
+  Task<Bytes> patient = client_.Call(AnyoneAt(address_), Hold{"kept"}, kPatient);
   AwaitStarted(1);
   EXPECT_TRUE(FailedWith(Call(address_, Hold{}, {.timeout = 20ms}), Fault::kTimeout));
   loop_.At(Now() + 1500ms, [&] { node_->release.Notify(); });
@@ -210,7 +242,8 @@ TEST_F(TlsNetworkTest, ASlowHandlerDoesNotCostTheConnection) {
 TEST_F(TlsNetworkTest, ASlowLinkDoesNotCostTheConnection) {
   Relay relay(loop_, node_->port);
   EXPECT_EQ(*Call(relay.address(), Echo{"before"}), "before");
-  const auto large = client_.Send(relay.address(), "none", Bytes(2 * kMiB, 'x'), kPatient);
+  const auto large =
+      client_.Send(AnyoneAt(relay.address()), "none", Bytes(2 * kMiB, 'x'), kPatient);
   EXPECT_TRUE(FailedWith(Call(relay.address(), Echo{}, {.timeout = 1ms}), Fault::kTimeout));
   EXPECT_TRUE(FailedWith(loop_.Run(large.Outcome()), Fault::kUnavailable, "does not serve"));
   EXPECT_EQ(relay.accepted(), 1);

@@ -30,7 +30,7 @@ class TlsTrustTest : public testing::Test {
  protected:
   template <class Request>
   Result<Bytes> Call(TestNode& from, const TestNode& to, const Request& request) {
-    return loop_.Run(Try(from.network.Call(to.address, request, kPatient)));
+    return loop_.Run(Try(from.network.Call(AnyoneAt(to.address), request, kPatient)));
   }
 
   tcp::socket Dial() {
@@ -101,7 +101,7 @@ TEST_F(TlsTrustTest, TheAuthorityIsReplacedWithoutAFailedCall) {
   const auto check_old_and_new_connections = [&] {
     EXPECT_EQ(*Call(sibling_, node_, Echo{"old"}), "old");
     TlsNetwork fresh(loop_, sibling_.credentials);
-    EXPECT_EQ(loop_.Run(fresh.Call(node_.address, Echo{"new"}, kPatient)), "new");
+    EXPECT_EQ(loop_.Run(fresh.Call(AnyoneAt(node_.address), Echo{"new"}, kPatient)), "new");
   };
   const TestAuthority next;
   const auto bundle = ours_.files().certificate;
@@ -117,7 +117,7 @@ TEST_F(TlsTrustTest, TheAuthorityIsReplacedWithoutAFailedCall) {
   }
 
   // A call made under the old authority is still running when that is withdrawn.
-  Task<Bytes> held = sibling_.network.Call(node_.address, Hold{"held"}, kPatient);
+  Task<Bytes> held = sibling_.network.Call(AnyoneAt(node_.address), Hold{"held"}, kPatient);
   loop_.Run(Until([&] { return node_.started.back() == "held"; }));
   WriteWholeFile(bundle, next_root);
   loop_.At(Now() + 1500ms, [&] { node_.release.Notify(); });
@@ -142,8 +142,8 @@ TEST_F(TlsTrustTest, GarbageEndsOnlyItsOwnConnection) {
   loop_.Run(Blocking([&] { return Exchange(plain, "GET / HTTP/1.1\r\n\r\n"); }));
   EXPECT_EQ(node_.network.connections(), 1);  // So it was not left to time out with the silent one.
   const auto trusted = sibling_.credentials.MutualContext();
-  for (const Bytes& text : {Bytes("hello"), "HRBR\1" + Bytes(100, '\xff'), Bytes("HRBR\2")}) {
-    EXPECT_TRUE(ExchangeOverTls(*trusted, text).starts_with("HRBR\1"));
+  for (const Bytes& text : {Bytes("hello"), "HRBR\2\2" + Bytes(100, '\xff'), Bytes("HRBR\1")}) {
+    EXPECT_TRUE(ExchangeOverTls(*trusted, text).starts_with("HRBR\2\2"));
   }
   EXPECT_EQ(*Call(sibling_, node_, Echo{"fine"}), "fine");
 }
@@ -169,10 +169,10 @@ TEST_F(TlsTrustTest, AServerOfAnotherVersionIsRefusedByNumber) {
   Task<Bytes> served = Blocking([&, context = node_.credentials.MutualContext()] {
     Stream stream(acceptor.accept(), *context);
     stream.handshake(Stream::server);
-    return Exchange(stream, "HRBR\x09");
+    return Exchange(stream, "HRBR\x09\x09");
   });
-  EXPECT_TRUE(FailedWith(loop_.Run(Try(sibling_.network.Call(address, Echo{}, kPatient))),
-                         Fault::kRefused, "speaks wire version 9; this build speaks version 1"));
+  EXPECT_TRUE(FailedWith(loop_.Run(Try(sibling_.network.Call(AnyoneAt(address), Echo{}, kPatient))),
+                         Fault::kRefused, "speaks wire version 9; this build speaks version 2"));
   loop_.Run(std::move(served));
 }
 
