@@ -57,12 +57,13 @@ struct Settings {
   // The history of all its logs, and the latest promotion in it that this cluster has joined, made
   // or yielded to. Empty until the first of those.
   Reign followed;
+  int64_t clock_steps_ms = 0;  // The date less the cluster's steady time. See ClusterClock.
 
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
   HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
-                followed);
+                followed, clock_steps_ms);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

@@ -24,7 +24,7 @@ TEST(EtcdRecords, GoldenBytes) {
                           5, Role::kPrimary,        6,   {peer},  8,
                           9, {ClusterId{10}, 6, 11}};
   EXPECT_EQ(Hex(PackMeta(settings)),
-            "019c0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b");
+            "019d0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b00");
   const Member member{"n",
                       "r",
                       "a",

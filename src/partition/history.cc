@@ -15,6 +15,12 @@ const Term* History::At(Position position) const {
   return after == terms.begin() ? nullptr : &*std::prev(after);
 }
 
+const Term& History::TimesAt(Position position) const {
+  static const Term kNone;
+  const Term* term = At(position);
+  return term != nullptr ? *term : kNone;
+}
+
 TermId History::IdAt(Position position) const {
   const Term* term = At(position);
   return term != nullptr ? term->id : TermId{};

@@ -115,8 +115,8 @@ void Ttl(const Call& call) {
   const Key key = call.data.Get(call.args[1]);
   if (key.type == kNone) return call.reply.Integer(-2);
   if (key.expires_ms == 0) return call.reply.Integer(-1);
-  const uint64_t ms =
-      std::max<WallMs>(key.expires_ms - (kUnit.from_now ? call.data.now_ms() : 0), 0);
+  const WallMs origin = kUnit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms;
+  const uint64_t ms = key.expires_ms > origin ? static_cast<uint64_t>(key.expires_ms) - origin : 0;
   call.reply.Integer((ms + kUnit.milliseconds / 2) / kUnit.milliseconds);
 }
 

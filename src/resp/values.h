@@ -46,10 +46,12 @@ constexpr TimeUnit kAtMillisecond = {1, false};
 inline WallMs ExpiryTime(const Call& call, int64_t amount, TimeUnit unit) {
   WallMs when = 0;
   if (__builtin_mul_overflow(amount, unit.milliseconds, &when) ||
-      __builtin_add_overflow(when, unit.from_now ? call.data.now_ms() : 0, &when)) {
+      __builtin_add_overflow(when, unit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms,
+                             &when)) {
     RejectExpiry(call);
   }
-  return when;
+  // 0 would mean never.
+  return std::max<WallMs>(when, 1);
 }
 
 }  // namespace harbor::resp

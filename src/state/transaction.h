@@ -33,7 +33,10 @@ class Transaction {
 
   virtual ~Transaction() = default;
 
+  // Deadlines are in the log's time, as this is. Clients' dates are `ahead_of_date_ms` less.
   virtual WallMs now_ms() const = 0;
+  int64_t ahead_of_date_ms = 0;
+
   virtual Key Get(BytesView key) = 0;
   // `key` must be a hash, here and in ScanFields.
   virtual std::optional<Bytes> GetField(BytesView key, BytesView field) = 0;
