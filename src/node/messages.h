@@ -32,9 +32,10 @@ struct LogStatus {
   StripeHealth health;
   uint64_t bytes_received = 0;  // From sources, by this owner.
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
+  int64_t stalled_ms = 0;       // For how long it has been unable to commit, if that is long.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited);
+                bytes_received, awaited, stalled_ms);
 };
 
 struct NodeStatus {
@@ -43,7 +44,8 @@ struct NodeStatus {
   uint64_t free_bytes = 0;
   RepairCounters repair;
   std::vector<LogStatus> logs;
-  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs);
+  std::string disk_problem;  // Why its disk takes no writes, or empty.
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem);
 };
 
 struct GetNodeStatus {
