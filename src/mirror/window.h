@@ -1,40 +1,101 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
-#include "base/types.h"
+#include "runtime/loop.h"
 
 namespace harbor {
 
 // How many bytes one log may have in flight. While receipts are slow, it settles where each log
 // keeps the same small amount queued, so that logs share a full link evenly and a backlog does not
 // stand in network buffers, where it would time out and be sent again.
+//
+// Slow receipts may also mean that the link has become longer. Only an empty queue tells which, so
+// all logs with a backlog and slow receipts let it drain together, on a tick of the wall clock, and
+// then time the link afresh.
 class Window {
  public:
   explicit Window(size_t most_bytes) : most_(static_cast<double>(most_bytes)) { Restart(); }
 
   // After a break, every log may have a backlog at once.
-  void Restart() { bytes_ = std::min(most_, 4 * kQueuedBytes); }
-  size_t bytes() const { return static_cast<size_t>(bytes_); }
+  void Restart() {
+    bytes_ = std::min(most_, 4 * kQueuedBytes);
+    drain_.reset();
+  }
+  size_t bytes() const {
+    return static_cast<size_t>(drain_ ? std::min(bytes_, kDrainingBytes) : bytes_);
+  }
 
-  void OnReceipt(size_t batch_bytes, Duration round_trip) {
-    shortest_ = std::min(shortest_, round_trip);
-    const std::chrono::duration<double> unloaded = shortest_ + kSlack;
+  void OnReceipt(size_t batch_bytes, Duration round_trip, Instant now = Now(),
+                 WallMs wall_ms = WallNow()) {
+    unloaded_ = std::min(unloaded_, round_trip);
+    if (drain_) return GoOnDraining(round_trip, now);
+    Observe(batch_bytes, round_trip, now);
+    const Instant tick = now - 1ms * wall_ms % kDrainInterval;
+    if (now - round_trip < tick && in_use_ && last_at_best_ + kLeastSlowSpell < now) {
+      drain_ = {.shortest = round_trip, .empty_at = tick + round_trip};
+      return;
+    }
+    // The first batches after a drain find the queue empty, whatever the window's size.
+    if (now - round_trip < refilled_at_) return;
+    const std::chrono::duration<double> quick = unloaded_ + kSlack;
     const double target =
-        round_trip <= unloaded ? 2 * bytes_ : bytes_ * (unloaded / round_trip) + kQueuedBytes;
+        round_trip <= quick ? 2 * bytes_ : bytes_ * (quick / round_trip) + kQueuedBytes;
     // A whole window's receipts move it all the way.
     const double weight = std::min(static_cast<double>(batch_bytes) / bytes_, 1.0);
     bytes_ = std::min(most_, bytes_ + weight * (target - bytes_));
   }
 
  private:
+  struct Drain {
+    Duration shortest;
+    Instant empty_at;  // When the queue should be.
+  };
+
+  void Observe(size_t batch_bytes, Duration round_trip, Instant now) {
+    best_ = std::min(best_, round_trip);
+    if (round_trip <= best_ + kSlack) last_at_best_ = now;
+    round_bytes_ += static_cast<double>(batch_bytes);
+    if (now - round_trip < round_began_) return;
+    in_use_ = std::exchange(round_bytes_, 0) >= bytes_ / 2;
+    round_began_ = now;
+  }
+
+  void GoOnDraining(Duration round_trip, Instant now) {
+    const bool still_falls = round_trip + kSlack < drain_->shortest;
+    drain_->shortest = std::min(drain_->shortest, round_trip);
+    if (still_falls || now - round_trip < drain_->empty_at) return;
+    if (drain_->shortest < kLongestLink) unloaded_ = drain_->shortest;
+    round_began_ = refilled_at_ = now + kSlack;
+    drain_.reset();
+  }
+
   static constexpr double kQueuedBytes = 128 * kKiB;
+  static constexpr double kDrainingBytes = 4 * kKiB;
   // The sink's commits vary by this much with no queue on the link.
   static constexpr Duration kSlack = 40ms;
+  // A drain leaves a full link idle for about two round trips.
+  static constexpr Duration kDrainInterval = 4s;
+  // More than this is a queue that is too long to drain between two ticks.
+  static constexpr Duration kLongestLink = 1s;
+  // So that a hiccup starts none.
+  static constexpr Duration kLeastSlowSpell = 1s;
 
   double most_;
   double bytes_ = 0;
-  Duration shortest_ = 1h;
+  Duration unloaded_ = 1h;  // The shortest round trip since the last drain.
+  std::optional<Drain> drain_;
+  Instant refilled_at_{};
+  // Drains go by the shortest ever. A log that has taken a queue for distance finds its receipts
+  // quick, and must drain all the same.
+  Duration best_ = 1h;
+  Instant last_at_best_{};
+  // Whether the last round trip used much of the window. If not, a drain would only add lag.
+  bool in_use_ = false;
+  Instant round_began_{};
+  double round_bytes_ = 0;
 };
 
 }  // namespace harbor

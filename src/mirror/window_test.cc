@@ -2,49 +2,115 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <vector>
 
 namespace harbor {
 namespace {
 
-constexpr Duration kRoundTrip = 40ms;
+// Logs with endless backlogs, behind one queue.
+class SharedLink {
+ public:
+  struct Outcome {
+    double share_used = 0;  // Of the link's rate.
+    Duration longest_trip{};
+  };
 
-// Runs logs with endless backlogs over one link, a round trip at a time. Yields the last one.
-Duration ShareLink(std::vector<Window>& windows, double bytes_per_second, int rounds) {
-  Duration round_trip{};
-  for (int round = 0; round < rounds; ++round) {
-    double in_flight = 0;
-    for (const Window& window : windows) {
-      in_flight += static_cast<double>(window.bytes());
-    }
-    const Duration queued(static_cast<int64_t>(in_flight / bytes_per_second * 1e6));
-    round_trip = std::max(kRoundTrip, queued);
+  SharedLink(size_t logs, double bytes_per_second)
+      : windows(logs, Window(8 * kMiB)), in_flight_(logs), rate_(bytes_per_second) {
+    // Each has seen the link idle.
     for (Window& window : windows) {
-      window.OnReceipt(window.bytes(), round_trip);
+      window.OnReceipt(1, round_trip, {}, 0);
     }
   }
-  return round_trip;
-}
+
+  Outcome RunFor(Duration time) {
+    Outcome outcome;
+    for (size_t log = 0; log < windows.size(); ++log) {
+      Fill(log);
+    }
+    for (const Instant end = now_ + time; now_ < end;) {
+      const Sent sent = sent_.front();
+      sent_.pop_front();
+      now_ = std::max(now_, sent.receipt_at);
+      in_flight_[sent.log] -= sent.bytes;
+      windows[sent.log].OnReceipt(sent.bytes, now_ - sent.at, now_, now_.time_since_epoch() / 1ms);
+      outcome.share_used += static_cast<double>(sent.bytes) / rate_ / (time / 1.0s);
+      outcome.longest_trip = std::max(outcome.longest_trip, now_ - sent.at);
+      Fill(sent.log);
+    }
+    return outcome;
+  }
+
+  std::vector<Window> windows;
+  Duration round_trip = 40ms;
+
+ private:
+  struct Sent {
+    size_t log;
+    size_t bytes;
+    Instant at;
+    Instant receipt_at;
+  };
+
+  void Fill(size_t log) {
+    while (in_flight_[log] < windows[log].bytes()) {
+      const size_t bytes = std::min(64 * kKiB, windows[log].bytes() / 2 + 1);
+      const Duration wire(static_cast<int64_t>(static_cast<double>(bytes) / rate_ * 1e6));
+      free_at_ = std::max(free_at_, now_) + wire;
+      sent_.push_back({log, bytes, now_, free_at_ + round_trip});
+      in_flight_[log] += bytes;
+    }
+  }
+
+  std::vector<size_t> in_flight_;
+  double rate_;
+  Instant now_{};
+  Instant free_at_{};
+  std::deque<Sent> sent_;
+};
 
 TEST(Window, OpensFullyOnAFreeLink) {
-  std::vector<Window> windows(1, Window(8 * kMiB));
-  ShareLink(windows, 1e9, 5);
-  EXPECT_EQ(windows[0].bytes(), 8 * kMiB);
+  SharedLink link(1, 1e9);
+  link.RunFor(400ms);
+  EXPECT_EQ(link.windows[0].bytes(), 8 * kMiB);
 }
 
 TEST(Window, ManyLogsFillALinkEvenlyWithAShortQueue) {
-  std::vector<Window> windows(400, Window(8 * kMiB));
-  for (Window& window : windows) {
-    window.OnReceipt(1, kRoundTrip);
-  }
+  SharedLink link(400, 870e6);
   // One starts far ahead of the others.
   for (int i = 0; i < 5; ++i) {
-    windows[0].OnReceipt(windows[0].bytes(), kRoundTrip);
+    link.windows[0].OnReceipt(link.windows[0].bytes(), link.round_trip, {}, 0);
   }
-  const Duration round_trip = ShareLink(windows, 870e6, 50);
-  EXPECT_GT(round_trip, kRoundTrip);
-  EXPECT_LT(round_trip, 200ms);
-  EXPECT_LT(windows[0].bytes(), windows[1].bytes() * 11 / 10);
+  link.RunFor(6s);
+  // Long enough to show a queue that is taken for distance, and grows with each drain.
+  const SharedLink::Outcome outcome = link.RunFor(120s);
+  EXPECT_GT(outcome.share_used, 0.96);
+  EXPECT_LT(outcome.longest_trip, 200ms);
+  EXPECT_LT(link.windows[0].bytes(), link.windows[1].bytes() * 11 / 10);
+}
+
+TEST(Window, ALongQueueIsNotTakenForDistance) {
+  SharedLink link(40, 5e6);
+  link.RunFor(30s);
+  const SharedLink::Outcome outcome = link.RunFor(300s);
+  EXPECT_GT(outcome.share_used, 0.95);
+  EXPECT_LT(outcome.longest_trip, 2s);
+}
+
+TEST(Window, FollowsLastingChangesOfTheDelay) {
+  for (const size_t logs : {1, 8, 100}) {
+    SharedLink link(logs, 10e6 * static_cast<double>(logs));
+    link.RunFor(5s);
+    for (const Duration round_trip : {190ms, 300ms, 20ms, 120ms}) {
+      link.round_trip = round_trip;
+      link.RunFor(12s);
+      const SharedLink::Outcome outcome = link.RunFor(20s);
+      SCOPED_TRACE(testing::Message() << logs << " logs at " << round_trip / 1ms << " ms");
+      EXPECT_GT(outcome.share_used, 0.75);
+      EXPECT_LT(outcome.longest_trip, 3 * round_trip + 100ms);
+    }
+  }
 }
 
 }  // namespace

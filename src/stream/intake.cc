@@ -34,8 +34,10 @@ Task<Bytes> Intake::ReadPiece(Holder holder, std::vector<ByteRange> ranges, Inst
   if (asked != nullptr) *asked = start;
   Bytes bytes = co_await ReadFromHolder(cluster_, holder, std::move(ranges), Priority::kRepair);
   const Duration time = Now() - start;
-  if (time > std::max(kLeastSlowTime, kSlowFactor * usual_time_)) NoteSlow(holder.node);
-  if (!IsSlow(holder.node)) usual_time_ += (time - usual_time_) / 8;
+  const Duration limit = std::max(kLeastSlowTime, kSlowFactor * usual_time_);
+  // The piece that makes a node slow counts too, or nothing would once all have become slower.
+  if (!IsSlow(holder.node)) usual_time_ += (std::min(time, limit) - usual_time_) / 8;
+  if (time > limit) NoteSlow(holder.node);
   co_return bytes;
 }
 
