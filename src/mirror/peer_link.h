@@ -2,6 +2,7 @@
 
 #include "cluster/cluster.h"
 #include "mirror/messages.h"
+#include "mirror/peer_addresses.h"
 #include "partition/turns.h"
 
 namespace harbor {
@@ -41,13 +42,16 @@ class PeerLink {
 // This server's links, each made when it is first needed.
 class PeerLinks {
  public:
-  explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {}
+  explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {
+    scope_.Spawn(KeepPeerAddresses(cluster));
+  }
 
   PeerLink& To(const Peer& peer) { return links_.try_emplace(peer.name, cluster_).first->second; }
 
  private:
   Cluster& cluster_;
   std::map<std::string, PeerLink> links_;
+  Scope scope_;
 };
 
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/peer_addresses.h"
 #include "mirror/peer_link.h"
 
 namespace harbor {
@@ -90,6 +91,9 @@ void EndPause(Settings& settings, const std::string& name) {
 
 void ShipTo(Settings& settings, const Peer& peer) {
   if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
+  // It may have been rebuilt on other machines since the entry was made.
+  std::vector<Address>& known = Named(settings, peer.name).addresses;
+  known = RefreshedAddresses(known, peer.addresses);
   EndPause(settings, peer.name);
 }
 

@@ -1,0 +1,92 @@
+#include "mirror/peer_addresses.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "mirror/peer_link.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kCheckInterval = 2s;
+constexpr CallOptions kAskOptions{.timeout = 3s};
+// Half of them may go before the entry changes, which restarts its shippers.
+constexpr size_t kMostAddresses = 12;
+constexpr size_t kEnoughLive = 6;
+
+bool Has(const std::vector<Address>& addresses, const Address& address) {
+  return std::ranges::find(addresses, address) != addresses.end();
+}
+
+// Those of the entry that answer as the peer, and the live nodes that they name.
+Task<std::vector<Address>> FindLive(Cluster& cluster, Peer peer) {
+  Gather<Location> answers;
+  for (size_t i = 0; i < peer.addresses.size(); ++i) {
+    answers.Add(i, cluster.network().Call(peer.addresses[i], Locate{}, kAskOptions));
+  }
+  std::vector<Address> live;
+  while (auto answer = co_await answers.Next()) {
+    if (!answer->result.ok()) continue;
+    try {
+      CheckPeerIdentity(cluster.settings(), peer, *answer->result);
+    } catch (const Error&) {
+      continue;  // Another cluster has that address now.
+    }
+    std::vector<Address> named = std::move(answer->result->others);
+    named.push_back(peer.addresses[answer->tag]);
+    for (Address& address : named) {
+      if (!Has(live, address)) live.push_back(std::move(address));
+    }
+  }
+  co_return live;
+}
+
+Task<> Refresh(Cluster& cluster, Peer peer) {
+  const ClusterId own = cluster.settings().id;
+  const std::vector<Address> live = co_await FindLive(cluster, peer);
+  const std::vector<Address> fresh = RefreshedAddresses(peer.addresses, live);
+  if (fresh == peer.addresses) co_return;
+  co_await UpdateSettings(cluster.meta(), [own, peer, fresh](Settings& settings) {
+    // A deposed cluster may be going back, which needs its settings to stay as they are.
+    if (settings.id != own || settings.role == Role::kDeposed) return;
+    for (Peer& entry : settings.peers) {
+      if (entry.name == peer.name && entry.addresses == peer.addresses) entry.addresses = fresh;
+    }
+  });
+  spdlog::info("peer {} has other nodes than its entry named; the entry now follows", peer.name);
+}
+
+}  // namespace
+
+std::vector<Address> RefreshedAddresses(const std::vector<Address>& known,
+                                        const std::vector<Address>& live) {
+  std::vector<Address> fresh = known;
+  std::erase_if(fresh, [&](const Address& address) { return !Has(live, address); });
+  if (fresh.size() >= std::min(kEnoughLive, live.size())) return known;
+  for (const std::vector<Address>* more : {&live, &known}) {
+    for (const Address& address : *more) {
+      if (fresh.size() < kMostAddresses && !Has(fresh, address)) fresh.push_back(address);
+    }
+  }
+  return fresh;
+}
+
+Task<> KeepPeerAddresses(Cluster& cluster) {
+  while (true) {
+    co_await Sleep(kCheckInterval);
+    const View& view = cluster.view();
+    if (view.OwnerOf(LogId{}).node != cluster.self() || view.settings.role == Role::kDeposed) {
+      continue;
+    }
+    Gather<> peers;
+    for (const Peer& peer : view.settings.peers) {
+      peers.Add(0, Refresh(cluster, peer));
+    }
+    // What fails is tried again in the next round.
+    while (co_await peers.Next()) {
+    }
+  }
+}
+
+}  // namespace harbor
