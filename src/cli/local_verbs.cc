@@ -69,7 +69,8 @@ class Link : public Verb {
     actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
         ->check(InRange(0.0, 1e6));
     actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")->check(InRange(0, 10'000));
-    actions.add_flag("--stats", stats_, "Print the bytes carried each way, as JSON");
+    actions.add_flag("--stats", stats_,
+                     "Print the bytes carried each way and the round trip, as JSON");
     actions.add_flag("--serve", serve_, "Be the link; 'harbor up' runs this");
     app.add_flag("--json")->description("Accepted for --stats, which is always JSON");
   }
@@ -83,9 +84,9 @@ class Link : public Verb {
 
     if (serve_) Serve(pair, *link);
     if (stats_) {
-      fmt::print("{{\"bytes_to_dr\": {}, \"bytes_to_primary\": {}}}\n",
+      fmt::print("{{\"bytes_to_dr\": {}, \"bytes_to_primary\": {}, \"rtt_ms\": {}}}\n",
                  link->bytes_delivered[LinkState::kToDr].load(),
-                 link->bytes_delivered[LinkState::kToPrimary].load());
+                 link->bytes_delivered[LinkState::kToPrimary].load(), link->round_trip_us / 1000);
     } else {
       fmt::print("{}\n", link->Describe());
     }

@@ -162,6 +162,7 @@ void Drive::Admit(const SimLoop& loop) {
 void Drive::AdmitChange(const SimLoop& loop) {
   if (trip_ && !loop.stopped() && changes_to_trip_-- == 0) std::exchange(trip_, nullptr)();
   Admit(loop);
+  if (read_only) Fail(Fault::kIo, "the simulated disk is read-only");
 }
 
 void Drive::ChangeNames(Names change) {

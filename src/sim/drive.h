@@ -31,6 +31,7 @@ class Drive {
   uint64_t capacity = kCapacity;
   Duration sync_time = kSyncTime;
   double error_chance = 0;  // Of kIo, for each call.
+  bool read_only = false;   // Every change fails.
 
   // Calls `trip` just before the change (write, sync, create, rename or remove) that follows
   // `changes` more. If it stops the process, that change and the rest of the work never happen.

@@ -64,6 +64,7 @@ class Faults {
   void SplitSite(Site& site, Node& node);
   void CutLink(Site& site, Node& node);
   void DegradeNetwork(Site& site, Node& node);
+  void RerouteLink(Site& site, Node& node);
   void Straggle(Site& site, Node& node);
   void StopEtcd(Site& site, Node& node);
   void DegradeEtcd(Site& site, Node& node);
@@ -71,6 +72,7 @@ class Faults {
   void SlowDisk(Site& site, Node& node);
   void FillDisks(Site& site, Node& node);
   void FailDisk(Site& site, Node& node);
+  void FreezeDisk(Site& site, Node& node);
   void Rot(Site& site, Node& node);
   void Wipe(Site& site, Node& node);
   void RollBack(Site& site, Node& node);

@@ -117,6 +117,12 @@ void Faults::DegradeNetwork(Site& /*site*/, Node& /*node*/) {
   UndoLater([&link] { link = {.latency = link.latency, .jitter = link.jitter}; });
 }
 
+// For good: healing does not undo it.
+void Faults::RerouteLink(Site& /*site*/, Node& /*node*/) {
+  deployment_.world().fabric().between_sites.latency =
+      rng_.OneOf<Duration>({2ms, 20ms, 95ms, 250ms});
+}
+
 void Faults::Straggle(Site& /*site*/, Node& node) {
   stragglers_.insert(node.name());
   UndoLater([this, &node] { stragglers_.erase(node.name()); });
@@ -185,6 +191,14 @@ void Faults::FailDisk(Site& site, Node& node) {
   });
 }
 
+void Faults::FreezeDisk(Site& site, Node& node) {
+  node.machine.drive().read_only = true;
+  UndoLater([&site, &node] {
+    node.machine.drive().read_only = false;
+    if (!node.gone) site.Boot(node);
+  });
+}
+
 void Faults::Rot(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   bool in_journal = false;
@@ -221,8 +235,6 @@ void Faults::RollBack(Site& site, Node& node) {
 }
 
 void Faults::ReplaceMachine(Site& site, Node& node) {
-  // The peers know only the first nodes' addresses, so one of those must stay.
-  if (&node == &site.nodes().front()) return;
   if (site.nodes().size() >= site.plan().nodes + kMostExtraNodes) return;
   if (!MayLoseData(site, node)) return;
   site.Destroy(node);

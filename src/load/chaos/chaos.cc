@@ -49,6 +49,7 @@ class Chaos {
   }
 
   Findings Run() {
+    const Duration round_trip = testbed_.RoundTrip();
     do {
       Recorder recorder(fmt::format("chaos:{}", SinceUnixEpoch().count()), source_->site,
                         standby_->site);
@@ -61,6 +62,7 @@ class Chaos {
                                 findings_.violations.count));
     } while (findings_.violations.count == 0 && !Enough(fault_time_));
 
+    testbed_.SetRoundTrip(round_trip);
     // Later faults must not have harmed what earlier rounds wrote.
     for (size_t i = 0; i + 1 < written_.size() && findings_.violations.count == 0; ++i) {
       ReadBackOnBothSites(written_[i]);

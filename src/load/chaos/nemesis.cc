@@ -48,7 +48,8 @@ const std::map<std::string, Mishap>& MishapsByName() {
       {"rollback", kRollback}, {"rot", kRot},
       {"etcd", kEtcd},         {"checkpoint", kCheckpoint},
       {"link", kLink},         {"switchover", kSwitchover},
-      {"promote", kPromote}};
+      {"promote", kPromote},   {"unwritable", kUnwritable},
+      {"delay", kDelay}};
   return kNames;
 }
 
@@ -89,6 +90,8 @@ Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
   if (mishap == Mishap::kRot) Rot();
   if (mishap == Mishap::kEtcd) BreakEtcd();
   if (mishap == Mishap::kCheckpoint) Checkpoint();
+  if (mishap == Mishap::kUnwritable) FreezeDisks();
+  if (mishap == Mishap::kDelay) RerouteLink();
   Hold(0s, 1s);
   return mishap;
 }
@@ -217,6 +220,21 @@ void Nemesis::BreakEtcd() {
 void Nemesis::Checkpoint() {
   Note("checkpoint", {});
   Retry(patience_, [&] { testbed_.OnCluster(cluster_, {"checkpoint"}); });
+}
+
+void Nemesis::FreezeDisks() {
+  const Names victims = PickVictims();
+  Note("refuse the writes of", victims);
+  testbed_.ForbidWrites(victims);
+  Hold(500ms, 5s);
+  Restart(victims, SIGKILL);
+}
+
+// It lasts until the next change.
+void Nemesis::RerouteLink() {
+  const Duration round_trip = dice_.Between(2ms, 300ms);
+  testbed_.Note(fmt::format("give the link a round trip of {} ms", round_trip / 1ms));
+  testbed_.SetRoundTrip(round_trip);
 }
 
 }  // namespace harbor::load

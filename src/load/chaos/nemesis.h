@@ -17,6 +17,8 @@ enum class Mishap {
   kRot,
   kEtcd,
   kCheckpoint,
+  kUnwritable,
+  kDelay,
   kLink,
   // These end a round.
   kSwitchover,
@@ -55,6 +57,8 @@ class Nemesis {
   void Rot();
   void BreakEtcd();
   void Checkpoint();
+  void FreezeDisks();
+  void RerouteLink();
 
   Testbed& testbed_;
   const std::string cluster_;

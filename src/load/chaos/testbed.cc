@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -214,6 +215,26 @@ void Testbed::Start(const std::vector<std::string>& names) {
   start.insert(start.end(), names.begin(), names.end());
   OnFolder(start);
   ReadProcesses();
+}
+
+void Testbed::ForbidWrites(const std::vector<std::string>& names) {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    const Process& process = processes_.at(name);
+    const rlimit none{};
+    // The id of one that has ended may be another's by now.
+    if (EndsWithin(process.handle, 0s) || prlimit(process.pid, RLIMIT_FSIZE, &none, nullptr) != 0) {
+      Fail(Fault::kUnavailable, "cannot limit the writes of {}", name);
+    }
+  }
+}
+
+Duration Testbed::RoundTrip() {
+  return 1ms * nlohmann::json::parse(OnFolder({"link", "--stats"}))["rtt_ms"].get<int64_t>();
+}
+
+void Testbed::SetRoundTrip(Duration round_trip) {
+  OnFolder({"link", "--rtt-ms", std::to_string(round_trip / 1ms)});
 }
 
 void Testbed::Revive() {

@@ -36,6 +36,10 @@ class Testbed {
   // Signals them, and waits until they are gone.
   void End(const std::vector<std::string>& names, int signal);
   void Start(const std::vector<std::string>& names);
+  // Makes their writes to any file fail, until they restart.
+  void ForbidWrites(const std::vector<std::string>& names);
+  Duration RoundTrip();
+  void SetRoundTrip(Duration round_trip);
   // Wakes and starts every process, and heals the link.
   void Revive();
 
