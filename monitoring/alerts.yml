@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: "{{ $value }} logs of {{ $labels.cluster }} have no owner that serves them."
 
+      - alert: HarborLogsStalled
+        expr: count by (cluster) (max by (cluster, log) (harbor_log_stalled_seconds) > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs of {{ $labels.cluster }} cannot commit."
+
       - alert: HarborDeposed
         expr: max by (cluster) (harbor_cluster_deposed) == 1
         for: 1m
@@ -138,6 +144,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
+
+      - alert: HarborDiskUnwritable
+        expr: harbor_disk_unwritable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} fails to write."
 
       - alert: HarborDiskSlow
         expr: avg_over_time(harbor_disk_slow[30m]) > 0.5

@@ -194,6 +194,32 @@ tests:
           - exp_labels: {severity: warning, cluster: dr, node: relapsing}
             exp_annotations: {summary: "The disk of relapsing is slow."}
 
+  - name: a disk that keeps failing to write pages, and one error does not
+    interval: 15s
+    input_series:
+      - {series: 'harbor_disk_unwritable{cluster="dr",node="once"}', values: 0 1 0x10}
+      - {series: 'harbor_disk_unwritable{cluster="dr",node="broken"}', values: 0 1x11}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HarborDiskUnwritable
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: dr, node: broken}
+            exp_annotations: {summary: "The disk of broken fails to write."}
+
+  - name: logs that cannot commit page
+    interval: 1m
+    input_series:
+      - {series: 'harbor_log_stalled_seconds{cluster="p",node="a",log="0"}', values: 0 0 20}
+      - {series: 'harbor_log_stalled_seconds{cluster="p",node="b",log="1"}', values: 0 0 15}
+      - {series: 'harbor_log_stalled_seconds{cluster="p",node="b",log="2"}', values: 0 0 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborLogsStalled}
+      - eval_time: 2m
+        alertname: HarborLogsStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p}
+            exp_annotations: {summary: "2 logs of p cannot commit."}
+
   - name: the first certificate to expire warns 30 days ahead
     interval: 1m
     input_series:

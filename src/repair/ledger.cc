@@ -203,6 +203,7 @@ void Ledger::Enter(const Extent& extent, Wound& wound) {
   const size_t lost = wound.lost.count();
   health_.stripes_by_lost.at(lost) += wound.stripes;
   health_.bytes_to_rebuild += (wound.lost | wound.due).count() * wound.length;
+  health_.bytes_waiting += (wound.lost & ~wound.due).count() * wound.length;
   if (wound.due.none() || wound.running) return;
   if (!catalog_.sealed().contains(id)) return catalog_.Abandon(id);
 
@@ -225,6 +226,7 @@ void Ledger::Enter(const Extent& extent, Wound& wound) {
 void Ledger::Withdraw(const CopyId& id, Wound& wound) {
   health_.stripes_by_lost[wound.lost.count()] -= wound.stripes;
   health_.bytes_to_rebuild -= (wound.lost | wound.due).count() * wound.length;
+  health_.bytes_waiting -= (wound.lost & ~wound.due).count() * wound.length;
   if (wound.rank) ready_.erase(*wound.rank);
   if (wound.deferred_until) deferred_.erase({*wound.deferred_until, id});
 }

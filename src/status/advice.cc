@@ -112,6 +112,22 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
   }
 }
 
+void AdviseOnStalls(const Report& report, AdviceList& advice) {
+  LogGroup stalled;
+  int64_t longest_ms = 0;
+  for (const LogReport& log : report.logs) {
+    if (log.stalled_ms.value_or(0) == 0) continue;
+    stalled.Add(log, log.problem.value_or(fmt::format("a commit on {} does not end", *log.owner)));
+    longest_ms = std::max(longest_ms, *log.stalled_ms);
+  }
+  if (stalled.empty()) return;
+  advice.push_back({Severity::kCritical, "stalled",
+                    fmt::format("Nothing could be written to {} for up to {}: {}.", stalled.Names(),
+                                SpanText(longest_ms), stalled.Reason()),
+                    "Mend the nodes and disks that are named here. If none is, read the owner's "
+                    "log; restarting it moves its logs to other nodes."});
+}
+
 void AdviseOnLaggingPeer(const Report& report, const std::string& name, const LogGroup& stuck,
                          AdviceList& advice) {
   const PeerReport& peer = report.peers.at(name);
@@ -169,7 +185,8 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
 
 bool CannotStore(const AdviceList& advice) {
   return std::ranges::any_of(advice, [](const Advice& one) {
-    return one.topic == "too-few-nodes" || one.topic == "disk-full" || one.topic == "log";
+    return one.topic == "too-few-nodes" || one.topic == "disk-full" || one.topic == "log" ||
+           one.topic == "stalled";
   });
 }
 
@@ -283,6 +300,37 @@ void AdviseOnSlowDisks(const Report& report, AdviceList& advice) {
        "run `harbor nodes drain` and replace it."});
 }
 
+void AdviseOnUnwritableDisks(const Report& report, AdviceList& advice) {
+  const auto unwritable = [](const NodeReport& node) { return node.unwritable == true; };
+  const auto names = NodesWhere(report, unwritable);
+  if (names.empty()) return;
+  advice.push_back(
+      {Severity::kCritical, "unwritable",
+       fmt::format("{} to write: {} ({}).", CountText(names.size(), "disk fails", "disks fail"),
+                   ListText(names), *std::ranges::find_if(report.nodes, unwritable)->problem),
+       "New data goes to other nodes if there are enough. Mend the file system and "
+       "restart the node, or run `harbor nodes drain` and replace it."});
+}
+
+void AdviseOnCertificates(const Report& report, AdviceList& advice) {
+  WallMs first_ms = report.time_ms + kCertificateWarningMs;
+  std::vector<std::string> names;
+  for (const NodeReport& node : report.nodes) {
+    const std::optional<WallMs> expiry_ms = node.certificate_expiry_ms;
+    if (!expiry_ms || *expiry_ms >= report.time_ms + kCertificateWarningMs) continue;
+    names.push_back(node.name);
+    first_ms = std::min(first_ms, *expiry_ms);
+  }
+  if (names.empty()) return;
+  const bool urgent = first_ms < report.time_ms + kCertificateCriticalMs;
+  advice.push_back({urgent ? Severity::kCritical : Severity::kWarning, "certificate",
+                    fmt::format("{} about to expire, the first at {}: {}.",
+                                CountText(names.size(), "certificate is", "certificates are"),
+                                TimeText(first_ms), ListText(names)),
+                    "No connection to such a node can be made after that. Renew them with `harbor "
+                    "certs issue`, and those of etcd and the operator too."});
+}
+
 }  // namespace
 
 std::vector<Advice> Advise(const Report& report) {
@@ -290,12 +338,15 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnRole(report, advice);
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
+  AdviseOnUnwritableDisks(report, advice);
   AdviseOnLogs(report, advice);
+  AdviseOnStalls(report, advice);
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }
   AdviseOnDisks(report, advice);
   AdviseOnSlowDisks(report, advice);
+  AdviseOnCertificates(report, advice);
   if (report.source) AdviseOnSource(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
   return {advice.begin(), advice.end()};

@@ -54,7 +54,8 @@ Json ToJson(const NodeReport& node) {
           FIELD(node, down_for_ms),    FIELD(node, problem),
           FIELD(node, logs),           FIELD(node, disk_bytes),
           FIELD(node, free_bytes),     FIELD(node, full),
-          FIELD(node, slow),           FIELD(node, seconds_until_full)};
+          FIELD(node, slow),           FIELD(node, seconds_until_full),
+          FIELD(node, unwritable),     FIELD(node, certificate_expiry_ms)};
 }
 
 Json ToJson(const LogPeerReport& peer) {
@@ -62,11 +63,12 @@ Json ToJson(const LogPeerReport& peer) {
 }
 
 Json ToJson(const LogReport& log) {
-  return {
-      FIELD(log, id),        FIELD(log, owner),  FIELD(log, epoch),        FIELD(log, open),
-      FIELD(log, problem),   FIELD(log, role),   FIELD(log, writable),     FIELD(log, seeding),
-      FIELD(log, first),     FIELD(log, last),   FIELD(log, applied),      FIELD(log, last_time_ms),
-      FIELD(log, log_bytes), FIELD(log, source), FIELD(log, staleness_ms), FIELD(log, peers)};
+  return {FIELD(log, id),         FIELD(log, owner),   FIELD(log, epoch),
+          FIELD(log, open),       FIELD(log, problem), FIELD(log, role),
+          FIELD(log, writable),   FIELD(log, seeding), FIELD(log, first),
+          FIELD(log, last),       FIELD(log, applied), FIELD(log, last_time_ms),
+          FIELD(log, log_bytes),  FIELD(log, source),  FIELD(log, staleness_ms),
+          FIELD(log, stalled_ms), FIELD(log, peers)};
 }
 
 Json WithLag(const Lag& lag, const Json& rest) {
@@ -103,9 +105,10 @@ Json ToJson(const StripeReport& stripes) {
 }
 
 Json ToJson(const RepairReport& repair) {
-  return {FIELD(repair, bytes_read), FIELD(repair, bytes_rebuilt),
-          FIELD(repair, bytes_left), FIELD(repair, bytes_per_second),
-          FIELD(repair, progress),   FIELD(repair, seconds_left)};
+  return {FIELD(repair, bytes_read),   FIELD(repair, bytes_rebuilt),
+          FIELD(repair, bytes_left),   FIELD(repair, bytes_per_second),
+          FIELD(repair, progress),     FIELD(repair, seconds_left),
+          FIELD(repair, bytes_waiting)};
 }
 
 Json ToJson(const StorageReport& storage) {

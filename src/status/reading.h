@@ -11,7 +11,8 @@ struct NodeReading {
   std::optional<Rates> rates;
   std::optional<double> fill_rate;
   RebuildSpell rebuild;
-  HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild);
+  std::optional<WallMs> certificate_expiry_ms;
+  HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild, certificate_expiry_ms);
 };
 
 struct GetNodeReading {

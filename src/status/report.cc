@@ -67,6 +67,9 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
   node.logs = reading.status.logs.size();
   node.disk_bytes = reading.status.disk_bytes;
   node.free_bytes = reading.status.free_bytes;
+  node.problem = UnlessEmpty(reading.status.disk_problem);
+  node.unwritable = node.problem.has_value();
+  node.certificate_expiry_ms = reading.certificate_expiry_ms;
   if (reading.fill_rate >= 1) {
     node.seconds_until_full = std::llround(reading.status.free_bytes / *reading.fill_rate);
   }
@@ -98,6 +101,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Claim claim) {
   report.open = true;
   report.role = log.role;
   report.writable = log.writable;
+  report.stalled_ms = log.stalled_ms;
   report.seeding = log.seeding;
   report.first = log.first;
   report.last = log.last;
@@ -234,15 +238,21 @@ RepairReport ReportRepair(const Survey& survey, const std::vector<Claim>& claims
     Add(repair.bytes_rebuilt, reading.status.repair.bytes_rebuilt);
   }
   uint64_t left = 0;
+  uint64_t waiting = 0;
   for (const Claim& claim : claims) {
-    if (claim.open()) left += claim.log->health.bytes_to_rebuild;
+    if (!claim.open()) continue;
+    left += claim.log->health.bytes_to_rebuild;
+    waiting += claim.log->health.bytes_waiting;
   }
   repair.bytes_left = LowerBound(left, surveyed);
+  repair.bytes_waiting = LowerBound(waiting, surveyed);
   repair.bytes_per_second = SumRate(survey, &Rates::bytes_rebuilt);
   if (repair.bytes_left == 0u) repair.seconds_left = 0;
   if (left == 0) return repair;
   repair.progress = 1 - static_cast<double>(left) / std::max(left, RebuildSize(survey));
-  if (repair.bytes_per_second > 0) repair.seconds_left = std::ceil(left / *repair.bytes_per_second);
+  if (left > waiting && repair.bytes_per_second > 0) {
+    repair.seconds_left = std::ceil((left - waiting) / *repair.bytes_per_second);
+  }
   return repair;
 }
 

@@ -9,6 +9,9 @@ namespace harbor {
 
 // DR is current while no log is further behind than this: the time to notice a silent node.
 constexpr int64_t kCurrentWithinMs = 3000;
+// Before a certificate expires.
+constexpr int64_t kCertificateWarningMs = 30 * 24h / 1ms;
+constexpr int64_t kCertificateCriticalMs = 7 * 24h / 1ms;
 
 enum class NodeState : uint8_t {
   kUp,
@@ -31,6 +34,8 @@ struct NodeReport {
   std::optional<uint64_t> disk_bytes;
   std::optional<uint64_t> free_bytes;
   std::optional<int64_t> seconds_until_full;  // Empty too if its disk is not filling.
+  std::optional<bool> unwritable;             // If so, `problem` has the error.
+  std::optional<WallMs> certificate_expiry_ms;
 };
 
 struct LogPeerReport {
@@ -49,6 +54,7 @@ struct LogReport {
   std::optional<Epoch> epoch;
   std::optional<Role> role;
   std::optional<bool> writable;
+  std::optional<int64_t> stalled_ms;
   std::optional<bool> seeding;
   std::optional<Position> first;
   std::optional<Position> last;
@@ -99,9 +105,10 @@ struct RepairReport {
   std::optional<uint64_t> bytes_read;
   std::optional<uint64_t> bytes_rebuilt;
   std::optional<uint64_t> bytes_left;
+  std::optional<uint64_t> bytes_waiting;  // Of those left: their nodes may yet return.
   std::optional<double> bytes_per_second;
-  std::optional<double> progress;  // From 0 to 1, while there is something left.
-  std::optional<int64_t> seconds_left;
+  std::optional<double> progress;       // From 0 to 1, while there is something left.
+  std::optional<int64_t> seconds_left;  // For what is not waiting. Empty if all is.
 };
 
 struct StorageReport {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "status/complaints.h"
 #include "status/fakes.h"
 #include "status/json.h"
 #include "status/screen.h"
@@ -155,6 +156,48 @@ TEST_F(ReportTest, RepairProgressCountsNodesThatFinishedButNotOldRepairs) {
   Reading(6).rates->bytes_rebuilt = 30;
   EXPECT_EQ(Status()["repair"]["progress"], 0.75);
   EXPECT_EQ(Status()["repair"]["seconds_left"], 10);
+}
+
+TEST_F(ReportTest, RepairHasNoTimeLeftForWhatWaitsOutTheDelay) {
+  Log(0).health.bytes_to_rebuild = Log(0).health.bytes_waiting = 500;
+  Reading(5).rates->bytes_rebuilt = 20;
+  EXPECT_TRUE(Status()["repair"]["seconds_left"].is_null());
+  Log(1).health.bytes_to_rebuild = 100;
+  EXPECT_EQ(Status()["repair"]["seconds_left"], 5);
+  EXPECT_EQ(Status()["repair"]["bytes_waiting"], 500);
+}
+
+TEST_F(ReportTest, NamesUnwritableDisksAndStalledLogs) {
+  Reading(3).status.disk_problem = "Read-only file system";
+  Log(4).stalled_ms = 20'000;
+  EXPECT_EQ(Status()["nodes"][3]["unwritable"], true);
+  EXPECT_EQ(Status()["nodes"][4]["unwritable"], false);
+  EXPECT_HAS(AdviceOn("unwritable"), "n3 (Read-only file system)");
+  EXPECT_HAS(AdviceOn("stalled"), "log 4 for up to 20");
+}
+
+TEST_F(ReportTest, CertificateWarnsAMonthAheadAndIsCriticalInItsLastWeek) {
+  Reading(2).certificate_expiry_ms = kNow + 31 * 24h / 1ms;
+  EXPECT_EQ(AdviceOn("certificate"), "");
+  Reading(3).certificate_expiry_ms = kNow + 29 * 24h / 1ms;
+  EXPECT_HAS(AdviceOn("certificate"), ": n3.");
+  EXPECT_EQ(Status()["advice"][0]["severity"], "warning");
+  Reading(4).certificate_expiry_ms = kNow + 6 * 24h / 1ms;
+  EXPECT_EQ(Status()["advice"][0]["severity"], "critical");
+}
+
+TEST_F(ReportTest, UnreadableStripesAreLoggedOnceAMinuteIfTheyLast) {
+  Complaints complaints;
+  std::vector<int> logged_at;
+  for (int second = 0; second < 150; ++second) {
+    const bool lost = second == 2 || second >= 10;
+    Log(0).health.stripes_by_lost = {10, 0, 0, lost ? 7U : 0U};
+    for (const auto& line : complaints.Review(Reading(0), {1, 2}, Instant{} + 1s * second)) {
+      EXPECT_HAS(line, "7 stripes are unreadable");
+      logged_at.push_back(second);
+    }
+  }
+  EXPECT_EQ(logged_at, std::vector({13, 73, 133}));
 }
 
 TEST_F(ReportTest, FillingDiskNamesThePeerThatPinsTheLog) {

@@ -1,8 +1,11 @@
 #include "status/reporter.h"
 
+#include <spdlog/spdlog.h>
+
 namespace harbor {
 
-Reporter::Reporter(Core& core) : core_(core) {
+Reporter::Reporter(Core& core, std::function<WallMs()> certificate_expiry)
+    : core_(core), certificate_expiry_(std::move(certificate_expiry)) {
   core.server().Handle<GetNodeReading>(
       [self = std::weak_ptr(self_)](GetNodeReading) { return AnswerReading(self); });
   core.server().Handle<GetNodeView>([&core](GetNodeView) { return AnswerView(core); });
@@ -14,7 +17,9 @@ NodeReading Reporter::Read() {
           .time_ms = WallNow(),
           .rates = meter_.rates(),
           .fill_rate = meter_.fill_rate(),
-          .rebuild = meter_.rebuild()};
+          .rebuild = meter_.rebuild(),
+          .certificate_expiry_ms =
+              certificate_expiry_ ? std::optional(certificate_expiry_()) : std::nullopt};
 }
 
 Task<NodeReading> Reporter::AnswerReading(std::weak_ptr<Reporter*> reporter) {
@@ -32,7 +37,12 @@ Task<GetNodeView::Reply> Reporter::AnswerView(Core& core) {
 
 Task<> Reporter::Sample() {
   while (true) {
-    meter_.Record(core_.Status(), Now(), WallNow());
+    const NodeReading reading = Read();
+    meter_.Record(reading.status, Now(), reading.time_ms);
+    const Code code = core_.cluster().settings().code;
+    for (const std::string& line : complaints_.Review(reading, code, Now())) {
+      spdlog::error("{}", line);
+    }
     co_await Sleep(1s);
   }
 }

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "node/core.h"
-#include "status/reading.h"
+#include "status/complaints.h"
 
 namespace harbor {
 
-// Samples one node each second, and serves status/reading.h. Destroyed before its Core.
+// Samples one node each second, logs its troubles, and serves status/reading.h. Destroyed before
+// its Core.
 class Reporter {
  public:
-  explicit Reporter(Core& core);
+  explicit Reporter(Core& core, std::function<WallMs()> certificate_expiry = {});
 
   NodeReading Read();
   const Totals& totals() const { return meter_.totals(); }
@@ -19,7 +20,9 @@ class Reporter {
   Task<> Sample();
 
   Core& core_;
+  std::function<WallMs()> certificate_expiry_;
   Meter meter_;
+  Complaints complaints_;
   // Handlers stay registered for as long as the Core lives, so they hold this weakly.
   std::shared_ptr<Reporter*> self_ = std::make_shared<Reporter*>(this);
   Scope scope_;

@@ -162,8 +162,13 @@ std::string RepairText(const Report& report) {
     return report.stripes.degraded > 0u ? "not started" : "nothing to do";
   const std::string left = SizeText(*repair.bytes_left);
   if (!repair.seconds_left) return left + " to rebuild, waiting to start";
-  return fmt::format("{:.0f}% done, {} to rebuild at {}/s, {} left", *repair.progress * 100, left,
-                     SizeText(*repair.bytes_per_second), SpanText(*repair.seconds_left * 1000));
+  const uint64_t waiting = repair.bytes_waiting.value_or(0);
+  std::string text =
+      fmt::format("{:.0f}% done, {} to rebuild at {}/s, {} left", *repair.progress * 100,
+                  SizeText(*repair.bytes_left - waiting), SizeText(*repair.bytes_per_second),
+                  SpanText(*repair.seconds_left * 1000));
+  if (waiting > 0) text += fmt::format("; {} more waiting", SizeText(waiting));
+  return text;
 }
 
 std::string DiskText(const StorageReport& storage) {

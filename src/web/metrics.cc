@@ -75,7 +75,10 @@ void AddNode(const Series& node, const NodeFigures& figures) {
              "Whether only the reserve is left.");
   node.Gauge("harbor_disk_slow", self != nullptr && self->slow,
              "Whether new data avoids this disk, since it kept commits waiting.");
-  node.Gauge("harbor_certificate_expiry_timestamp_seconds", Seconds(figures.certificate_expiry_ms),
+  node.Gauge("harbor_disk_unwritable", !status.disk_problem.empty(),
+             "Whether a write to this disk has lately failed, or hangs.");
+  node.Gauge("harbor_certificate_expiry_timestamp_seconds",
+             Seconds(figures.reading.certificate_expiry_ms),
              "When this node's certificate expires.");
   node.Counter("harbor_repair_read_bytes_total", status.repair.bytes_read,
                "Bytes read here for rebuilds.");
@@ -103,6 +106,8 @@ void AddLog(const Series& series, const LogStatus& log) {
   series.Gauge("harbor_log_applied_position", log.applied, "The last entry applied to the state.");
   series.Gauge("harbor_log_retained_bytes", log.log_bytes, "Bytes of log kept, before coding.");
   series.Gauge("harbor_log_seeding", log.seeding, "Whether this copy is still being seeded.");
+  series.Gauge("harbor_log_stalled_seconds", Seconds(std::optional(log.stalled_ms)),
+               "For how long the log has been unable to commit, or 0 if that is under 10 s.");
   series.Gauge("harbor_log_staleness_seconds", Seconds(log.staleness_ms),
                "On a standby, the age of the last entry. Idle logs write heartbeats.");
   for (const auto& [name, peer] : log.peers) {

@@ -12,7 +12,6 @@ struct NodeFigures {
   const Totals& totals;
   const RespCounters& clients;
   ProcessUsage process;
-  std::optional<WallMs> certificate_expiry_ms;
 };
 
 // Prometheus's text format. It covers this node and its logs only, so that scraping every node is

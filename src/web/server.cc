@@ -54,17 +54,20 @@ class Server final : public WebServer {
         certificate_expiry_(options.certificate_expiry),
         port_(io, address, options, std::move(tls), std::bind_front(&Server::Answer, this)) {}
 
-  void Attach(Core& core, const RespCounters& clients) override { node_.emplace(core, clients); }
+  void Attach(Core& core, const RespCounters& clients) override {
+    node_.emplace(core, clients, certificate_expiry_);
+  }
   void SetUsers(const std::vector<User>& users) override { authenticator_.SetUsers(users); }
   uint16_t port() const override { return port_.port(); }
 
  private:
   struct Node {
-    Node(Core& core, const RespCounters& clients) : core(core), clients(clients) {}
+    Node(Core& core, const RespCounters& clients, std::function<WallMs()> certificate_expiry)
+        : core(core), clients(clients), reporter(core, std::move(certificate_expiry)) {}
 
     Core& core;
     const RespCounters& clients;
-    Reporter reporter{core};
+    Reporter reporter;
     SharedReport report{core.cluster()};
   };
 
@@ -106,14 +109,11 @@ class Server final : public WebServer {
     Node& shown = node();
     const Mutex::Guard turn = co_await scraping_.Lock();
     const ProcessUsage process = co_await Blocking(&ReadProcessUsage);
-    std::optional<WallMs> expiry_ms;
-    if (certificate_expiry_) expiry_ms = certificate_expiry_();
     std::string text = MetricsText({.view = shown.core.cluster().view(),
                                     .reading = shown.reporter.Read(),
                                     .totals = shown.reporter.totals(),
                                     .clients = shown.clients,
-                                    .process = process,
-                                    .certificate_expiry_ms = expiry_ms});
+                                    .process = process});
     co_return HttpReply{.content_type = "text/plain; version=0.0.4; charset=utf-8",
                         .body = std::make_shared<std::string>(std::move(text))};
   }

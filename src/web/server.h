@@ -18,7 +18,7 @@ namespace harbor {
 
 struct WebOptions {
   std::vector<User> users;                     // Any of them may look. With none, everyone may.
-  std::function<WallMs()> certificate_expiry;  // Of the node's own, for /metrics.
+  std::function<WallMs()> certificate_expiry;  // Of this node's own.
   size_t max_connections = 256;
   Duration request_timeout = 10s;  // To send a request, and again to take its answer.
 };

@@ -17,6 +17,7 @@ function nodeTip(node) {
     node.disk_bytes !== null && `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`,
     node.full && "its disk is full",
     node.slow && "its disk is slow",
+    node.unwritable && "its disk fails to write",
   ];
 }
 
@@ -24,10 +25,11 @@ const nodeDot = (node) => withTip(html("i", `dot ${lookOf(node)}`), () => nodeTi
 
 // A node that is a failure domain of its own.
 function nodeTile(node) {
-  const state = node.full ? "full" : lookOf(node);
+  const fault = node.unwritable ? "unwritable" : node.full && "full";
+  const state = fault || lookOf(node);
   const away = node.down_for_ms === null ? "no answer" : `for ${span(node.down_for_ms)}`;
   const facts = node.logs === null ? [away] : [counted(node.logs, "log"), html("span", "", size(node.disk_bytes))];
-  const tile = html("div", `domain tile ${node.full ? "down" : state} ${state === "up" ? "" : "hurt"}`,
+  const tile = html("div", `domain tile ${fault ? "down" : state} ${state === "up" ? "" : "hurt"}`,
     html("p", "", html("b", "", node.name), html("span", "", state)),
     html("p", "", ...facts));
   return withTip(tile, () => nodeTip(node));
@@ -80,9 +82,10 @@ function repairWords({ repair, stripes }) {
   if (repair.bytes_left === 0) return ["nothing to do", `${size(repair.bytes_rebuilt)} rebuilt since the nodes started.`];
   const left = `${size(repair.bytes_left)} to rebuild`;
   if (repair.seconds_left === null) return ["waiting to start", `${left}. A short outage starts no rebuild.`];
+  const more = repair.bytes_waiting ? ` ${size(repair.bytes_waiting)} of it waits for nodes that may return.` : "";
   return [
     `${span(1000 * repair.seconds_left)} left`,
-    `${Math.floor(100 * repair.progress)}% done; ${left} at ${size(repair.bytes_per_second)}/s.`,
+    `${Math.floor(100 * repair.progress)}% done; ${left} at ${size(repair.bytes_per_second)}/s.${more}`,
   ];
 }
 
@@ -105,7 +108,7 @@ export function showLogs(report, copy) {
   const room = Math.floor(byId("log-room").clientHeight / LOG_ROW_HEIGHT) - 1;
   const rows = report.logs.toSorted((a, b) => rank(b) - rank(a)).slice(0, room).map((log) => {
     const cells = [String(log.id), log.owner ?? "none", count(log.last), span(lagOf(log))];
-    const problem = copy?.problemOf(log);
+    const problem = log.stalled_ms ? `unable to commit for ${span(log.stalled_ms)}` : copy?.problemOf(log);
     const row = html("tr", problem ? "critical" : "", ...cells.map((text) => html("td", "", text)));
     return withTip(row, () => problem && [`Log ${log.id}`, problem]);
   });
