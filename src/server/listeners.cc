@@ -1,5 +1,6 @@
 #include "server/listeners.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -72,6 +73,26 @@ void RaiseFileLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes) {
+  // The journal's open copies, the disk's threads, etcd, and clients that are being refused.
+  constexpr size_t kFixed = 448;
+  // Three connections each way, and those of a peer cluster of twice the size.
+  constexpr size_t kPerNode = 12;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const size_t files = limit.rlim_cur;
+  const size_t own = kFixed + kPerNode * nodes;
+  // A node seldom needs all of its own at once, so even too low a limit leaves users a little.
+  const size_t left = std::max(files - std::min(files, own), files / 16);
+  const size_t http = std::min(wanted.http, left / 8);
+  const ConnectionLimits fitted{.clients = std::min(wanted.clients, left - http), .http = http};
+  if (fitted.clients < wanted.clients) {
+    spdlog::warn("a limit of {} open files leaves room for {} clients; {} need `ulimit -n {}`",
+                 files, fitted.clients, wanted.clients, own + wanted.http + wanted.clients);
+  }
+  return fitted;
 }
 
 }  // namespace harbor

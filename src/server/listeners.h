@@ -21,4 +21,14 @@ bool IsListening(const Address& address);
 // A large cluster needs more connections than the usual soft limit allows.
 void RaiseFileLimit();
 
+// How many connections the client port and the HTTP port may have.
+struct ConnectionLimits {
+  size_t clients = 0;
+  size_t http = 0;
+};
+
+// Lowers `wanted` until a node of a cluster of this size keeps the descriptors that it needs for
+// its disk and for other nodes, whatever its users do.
+ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes);
+
 }  // namespace harbor
