@@ -1,5 +1,6 @@
 """Sends the same seeded random commands to Harbor and to redis-server, and compares the replies."""
 
+import hashlib
 import random
 import socket
 import subprocess
@@ -40,7 +41,7 @@ class Server:
         line = self._file.readline()
         assert line.endswith(b"\r\n"), "the connection closed"
         kind, rest = chr(line[0]), line[1:-2]
-        if kind in "+-:_" or rest == b"-1":
+        if kind in "+-:_,#" or rest == b"-1":
             return kind, rest
         if kind in "$=":
             return kind, self._file.read(int(rest) + 2)[:-2]
@@ -153,6 +154,9 @@ class Generator:
             ["HSCAN", key, pick([0, 0, 0, "x"]),
              *pick([[], ["MATCH", pick(PATTERNS)], ["COUNT", number], ["TYPE", "hash"]])],
             self.expire(key),
+            [pick(["EVAL", "EVAL_RO"]), "return {redis.pcall(unpack(ARGV))}", 1, key,
+             *pick([["GET", key], ["INCRBY", key, number], ["HMGET", key, field, "g"],
+                    ["SET", key, value, "NX"], ["HSET", key, field, value], ["TYPE", key]])],
             [pick(["TYPE", "PERSIST", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"]), key],
             pick([["PING"], ["PING", value], ["ECHO", value], ["SELECT", number], ["UNWATCH"],
                   ["CLUSTER", "KEYSLOT", value], ["MGET", key, "elsewhere"]]),
@@ -228,6 +232,61 @@ def test_connection_commands_get_the_same_replies(harbor_address, redis_address,
         "COMMAND,GETKEYS,nope,a", "COMMAND,GETKEYS,ping,a", "COMMAND,GETKEYS,get,a,b", "SCAN,x",
         "SCAN,0,COUNT,0", "SCAN,0,MATCH", "WAIT,0,x", "WAIT,0,-1", "WAIT,x,0", "MULTI", "WAIT,1,0",
         "EXEC", "MULTI", "SET,a,1", "SET,b,1", "EXEC", "MULTI", "RESET", "GET,missing", "QUIT")])
+
+
+SCRIPTS = """
+return
+return {1, 2.9, -2.9, 'a', true, false, {{}, {ok = 'fine'}, {err = 'BAD thing'}}, nil, 'cut'}
+return {KEYS, ARGV, #ARGV, _VERSION, _G.KEYS[1]}
+return {{double = 1.5}, {map = {a = 1}}, {set = {a = true}}, 2^63, type}
+redis.setresp(3) return {true, false, redis.call('GET', KEYS[1]) == nil}
+redis.setresp(3) redis.call('HSET', '{s}h', 'f', 1) return redis.call('HGETALL', '{s}h')
+redis.call('SET', '{s}n', 2^53 - 1) return redis.call('INCRBYFLOAT', '{s}n', 0.25)
+return {redis.call('PING'), #redis.call('TIME'), redis.sha1hex(''), redis.replicate_commands()}
+redis.log(redis.LOG_DEBUG, 'hello') return redis.status_reply('FINE')
+return redis.error_reply('DECLINED no funds')
+return redis.error_reply('declined')
+return {err = 'declined'}
+error('no')
+error({err = 'CODE no'})
+return redis.call('INCR', '{s}h')
+return {pcall(redis.call, 'INCR', '{s}h')}
+return {xpcall(function() return 1, 2 end, error)}
+return {xpcall(function() error('a') end, function(e) return e .. '!' end)}
+return redis.pcall('NOPE')
+return redis.pcall('GET')
+return redis.pcall('GET', {})
+return redis.pcall()
+return redis.pcall('MULTI')
+leak = 1
+redis.call = nil
+return missing
+return (
+return cjson.encode(cjson.decode('[1, 2.5, null, {"a": "\\\\u00e9/"}, 1e100]'))
+return cjson.decode('null') == cjson.null
+return {string.format('%5.2f %s', 1 / 3, ('a b'):gsub('%s', '_')), math.random(3, 3)}
+local t = {3, 1, 2} table.sort(t) table.insert(t, 1, table.remove(t)) return table.concat(t)
+#!lua flags=no-writes,allow-stale\treturn redis.pcall('SET', KEYS[1], 1)
+#!lua flags=nope\treturn 1
+#!perl\treturn 1
+""".strip().split("\n")
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_scripts_get_the_same_replies(harbor_address, redis_address, protocol):
+    both = Comparison(harbor_address, redis_address, protocol)
+    for script in (line.replace("\t", "\n") for line in SCRIPTS):
+        sha = hashlib.sha1(script.encode()).hexdigest()
+        words = [1, "{s}", "x", ""]
+        both.check([["SCRIPT", "FLUSH"], ["EVALSHA", sha, *words]])
+        both.check([["EVAL", script, *words]])
+        both.check([["EVALSHA", sha.upper(), *words], ["EVALSHA_RO", sha, *words],
+                    ["SCRIPT", "FLUSH", "ASYNC"], ["SCRIPT", "LOAD", script],
+                    ["SCRIPT", "EXISTS", sha, "0"]])
+    both.check([line.split(",") for line in (
+        "EVAL,return 1,0", "EVAL,return 1,2,a", "EVAL,return 1,-1", "EVAL,return 1,x", "EVAL,a",
+        "EVAL,return 1,2,a,b", "COMMAND,GETKEYS,eval,return 1,2,a,b,c", "SCRIPT,FLUSH,now",
+        "MULTI", "SCRIPT,LOAD,return 2", "EVAL,return 1,0", "EXEC")])
 
 
 @pytest.mark.parametrize("request_bytes", [

@@ -1,1 +1,1 @@
-harbor_layer(resp USES cluster state system OpenSSL::SSL Boost::boost TEST_USES sim)
+harbor_layer(resp USES cluster sandbox state system OpenSSL::SSL Boost::boost TEST_USES sim)

@@ -7,6 +7,8 @@ namespace {
 
 // Replies up to this size need nothing from the node's budget.
 constexpr size_t kFreeBytes = 16 * kKiB;
+// Once its scripts have taken so long, a job lets other clients have a turn.
+constexpr Duration kScriptTurn = 20ms;
 
 void AddHints(const Batch& batch, size_t first, std::vector<ReadHint>& hints) {
   std::vector<BytesView> scratch;
@@ -34,9 +36,11 @@ void BatchJob::Run(Transaction& transaction) {
   if (*halt_) return;
   const auto requests = std::span(plan_.batch->requests()).subspan(plan_.first);
   answers_.ends.reserve(requests.size());
+  Duration in_scripts{};
   for (const Batch::Request& request : requests) {
     Answer(request, transaction);
-    if (starved_ || answers_.text.size() >= kFullBytes ||
+    in_scripts += std::exchange(script_time_, {});
+    if (starved_ || answers_.text.size() >= kFullBytes || in_scripts >= kScriptTurn ||
         (transaction.CommitIsFull() && !complete())) {
       *halt_ = true;
       return;
@@ -91,7 +95,8 @@ void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
   const Args args = batch.ArgsOf(request, args_);
   if (request.command == nullptr) return reply.Encoded(args[0]);
   try {
-    request.command->on_keys({transaction, args, reply, context_->cursors});
+    request.command->on_keys(
+        {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
   }

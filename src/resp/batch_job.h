@@ -3,6 +3,7 @@
 #include "resp/batch.h"
 #include "resp/budget.h"
 #include "resp/cursors.h"
+#include "resp/scripts.h"
 #include "state/job.h"
 
 namespace harbor::resp {
@@ -12,6 +13,7 @@ struct JobContext {
   const size_t max_reply_bytes;
   Budget budget;
   Cursors cursors;
+  Scripts scripts;
 };
 
 // The replies to consecutive requests.
@@ -22,8 +24,9 @@ struct Answers {
   uint32_t writes = 0;
 };
 
-// One attempt at a batch. It stops early rather than hold too many reply bytes or overfill a
-// commit, and then so do the jobs behind it, so that the rest can be tried again in order.
+// One attempt at a batch. It stops early rather than hold too many reply bytes, overfill a commit
+// or keep the log for slow scripts, and then so do the jobs behind it, so that the rest can be
+// tried again in order.
 class BatchJob final : public Job, private Reply::Bound {
  public:
   // After this many reply bytes a job starts no further request.
@@ -68,6 +71,7 @@ class BatchJob final : public Job, private Reply::Bound {
   std::vector<BytesView> args_;
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
+  Duration script_time_{};  // Of the present request.
   bool starved_ = false;
 };
 

@@ -13,16 +13,29 @@ void Client::Reset() {
   watching = {};
 }
 
-uint16_t Client::UseKeys(const Command& command, Args args) {
+std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
   std::optional<uint16_t> slot;
   command.ForEachKey(args, [&](BytesView key) {
     if (key.size() > kMaxKeyBytes) Reject("ERR key exceeds the limit of 64 KiB");
     const uint16_t own = SlotOf(key);
     if (slot && slot != own) RejectCrossSlot();
     slot = own;
-    used_keys.Add(key, node.view().settings.peers);
   });
-  return *slot;
+  return slot;
+}
+
+uint16_t Client::UseKeys(const Command& command, Args args) {
+  const std::optional<uint16_t> slot = SlotOfKeys(command, args);
+  command.ForEachKey(args, [&](BytesView key) { used_keys.Add(key, node.view().settings.peers); });
+  return slot ? *slot : NearestSlot();
+}
+
+uint16_t Client::NearestSlot() const {
+  const uint32_t logs = node.view().settings.logs;
+  for (uint32_t log = 0; log < logs; ++log) {
+    if (node.RouteOf(LogId{log}).here) return FirstSlot(log, logs);
+  }
+  return 0;
 }
 
 std::string Client::Redirect(uint16_t slot, const Member& owner) {

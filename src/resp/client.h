@@ -10,6 +10,8 @@ struct OpenMulti {
   // Of the latest keys, if there are any.
   std::optional<uint16_t> slot;
   bool crosses_slots = false;
+  // It must run in some log, even if it has no keys.
+  bool has_script = false;
   // A command was refused, so EXEC will be.
   bool spoiled = false;
   Batch commands;
@@ -48,9 +50,10 @@ struct Client {
 
   // Returns it to the state of a new connection.
   void Reset();
-  // The slot of a request's keys, which it notes as used. Throws a Rejection if they are in
-  // several, or one is too long.
+  // The slot in which a request runs. Notes its keys as used, and throws as SlotOfKeys does.
   uint16_t UseKeys(const Command& command, Args args);
+  // Where a script without keys runs: in a log of this node, if it has one.
+  uint16_t NearestSlot() const;
   bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }
   // The error for a request whose log is elsewhere.
   std::string Redirect(uint16_t slot, const Member& owner);
@@ -58,6 +61,10 @@ struct Client {
   // Throws a Rejection if the log is elsewhere.
   Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
 };
+
+// The slot of a request's keys, if it has any. Throws a Rejection if they are in several, or one is
+// too long.
+std::optional<uint16_t> SlotOfKeys(const Command& command, Args args);
 
 // Adds a request to the client's open transaction. Throws a Rejection if it cannot be part of one.
 void QueueInMulti(Client& client, const Command& command, Args args);

@@ -9,15 +9,12 @@ namespace {
 constexpr size_t kMaxNameBytes = 32;
 
 Commands BuildTable() {
-  const std::pair<std::string_view, Commands> groups[] = {{"string", StringCommands()},
-                                                          {"hash", HashCommands()},
-                                                          {"generic", KeyCommands()},
-                                                          {"generic", ScanCommands()},
-                                                          {"transactions", MultiCommands()},
-                                                          {"generic", LogCommands()},
-                                                          {"connection", ConnectionCommands()},
-                                                          {"cluster", ClusterCommands()},
-                                                          {"server", InfoCommands()}};
+  const std::pair<std::string_view, Commands> groups[] = {
+      {"string", StringCommands()},      {"hash", HashCommands()},
+      {"generic", KeyCommands()},        {"generic", ScanCommands()},
+      {"transactions", MultiCommands()}, {"scripting", ScriptCommands()},
+      {"generic", LogCommands()},        {"connection", ConnectionCommands()},
+      {"cluster", ClusterCommands()},    {"server", InfoCommands()}};
   Commands table;
   for (const auto& [group, commands] : groups) {
     for (Command command : commands) {
@@ -56,6 +53,14 @@ Transaction::Key Call::Get(BytesView key, Transaction::Type type) const {
     Reject("WRONGTYPE Operation against a key holding the wrong kind of value");
   }
   return found;
+}
+
+Args CountedKeys(Args args) {
+  const int64_t count = IntegerArg(args[2]);
+  if (count < 0) Reject("ERR Number of keys can't be negative");
+  if (count > std::ssize(args) - 3)
+    Reject("ERR Number of keys can't be greater than number of args");
+  return args.subspan(3, count);
 }
 
 const Commands& CommandTable() {

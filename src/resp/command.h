@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "resp/arguments.h"
@@ -11,6 +12,7 @@ namespace harbor::resp {
 
 struct Client;
 class Cursors;
+class Scripts;
 
 // A command on one log's keys. It may run on any thread.
 struct Call {
@@ -18,10 +20,16 @@ struct Call {
   Args args;
   Reply& reply;
   Cursors& cursors;
+  Scripts& scripts;
+  // What the request's scripts have taken so far. Those of a transaction share one limit.
+  Duration& script_time;
 
   // Throws a Rejection if the key exists with another type.
   Transaction::Key Get(BytesView key, Transaction::Type type) const;
 };
+
+// The keys of EVAL and the like, which follow their count. Throws a Rejection if that is wrong.
+Args CountedKeys(Args args);
 
 // A row of the command table. A handler that throws a Rejection has changed nothing and written no
 // reply.
@@ -31,6 +39,7 @@ struct Command {
     int first = 0;
     int last = 0;
     int step = 0;
+    bool counted = false;  // See CountedKeys.
   };
 
   std::string_view name;  // In lower case. A subcommand is "group|name".
@@ -46,6 +55,9 @@ struct Command {
   // Runs on the loop after the connection's earlier requests, and holds up the later ones. Within
   // MULTI, `at_once` stands in for it.
   Task<> (*alone)(Client&, Args, Reply&) = nullptr;
+
+  // Runs on the loop, as soon as it is parsed, and gives the command to run in its place.
+  const Command& (*choose)(Client&, Args) = nullptr;
 
   // Whether these arguments need no reads.
   bool (*blind)(Args) = nullptr;
@@ -63,6 +75,7 @@ struct Command {
 
   template <class Visit>
   void ForEachKey(Args args, Visit visit) const {
+    if (keys.counted) std::ranges::for_each(CountedKeys(args), visit);
     if (keys.first == 0) return;
     const int last = keys.last < 0 ? args.size() + keys.last : keys.last;
     for (int i = keys.first; i <= last; i += keys.step) {
@@ -103,6 +116,7 @@ Commands HashCommands();
 Commands KeyCommands();
 Commands ScanCommands();
 Commands MultiCommands();
+Commands ScriptCommands();
 Commands LogCommands();
 Commands ConnectionCommands();
 Commands ClusterCommands();

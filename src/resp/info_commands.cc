@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "resp/client.h"
+#include "resp/values.h"
 
 namespace harbor::resp {
 namespace {
@@ -80,14 +81,10 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
   }
 }
 
-void Time(Client& /*client*/, Args /*args*/, Reply& reply) {
-  const WallMs now = WallNow();
-  reply.Array(2);
-  reply.Bulk(fmt::to_string(now / 1000));
-  reply.Bulk(fmt::to_string(now % 1000 * 1000));
-}
+void Time(Client& /*client*/, Args /*args*/, Reply& reply) { ReplyTime(WallNow(), reply); }
 
 std::string_view FlagOf(const Command& command) {
+  if (command.keys.counted) return "movablekeys";
   if (command.on_keys) return command.writes() ? "write" : "readonly";
   if (command.access == Access::kNone) return "no_auth";
   return command.access == Access::kAdmin ? "admin" : "stale";
@@ -161,7 +158,8 @@ void CommandGetKeys(Client& /*client*/, Args args, Reply& reply) {
   const Args request = args.subspan(2);
   const Command* command = FindCommand(request[0]);
   if (command == nullptr) Reject("ERR Invalid command specified");
-  if (command->keys.first == 0) Reject("ERR The command has no key arguments");
+  if (command->keys.first == 0 && !command->keys.counted)
+    Reject("ERR The command has no key arguments");
   if (!command->Takes(request.size())) {
     Reject("ERR Invalid number of arguments specified for command");
   }

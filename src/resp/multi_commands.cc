@@ -94,7 +94,8 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (open.crosses_slots) RejectCrossSlot();
   if (open.spoiled) Reject("EXECABORT Transaction discarded because of previous errors.");
   if (watching.failed) return reply.NilArray();
-  const std::optional<uint16_t> slot = open.slot ? open.slot : watching.slot;
+  std::optional<uint16_t> slot = open.slot ? open.slot : watching.slot;
+  if (!slot && open.has_script) slot = client.NearestSlot();
   if (!slot) return ReplyWithoutKeys(open.commands, reply);
   if (watching.slot && client.node.LogOf(*watching.slot) != client.node.LogOf(*slot)) {
     RejectCrossSlot();
@@ -138,7 +139,10 @@ void QueueReply(Client& client, const Command& command, Args args) {
 }  // namespace
 
 void QueueInMulti(Client& client, const Command& command, Args args) {
-  if (command.on_keys) {
+  if (command.keys.counted && CountedKeys(args).empty()) {
+    client.multi->has_script = true;
+    client.multi->commands.Add(&command, args, 0, client.protocol);
+  } else if (command.on_keys) {
     QueueOnKeys(client, command, args);
   } else if (command.at_once) {
     QueueReply(client, command, args);

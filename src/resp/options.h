@@ -28,6 +28,8 @@ struct RespOptions {
   Duration stall_timeout = 30s;
   // How long a request waits for its log to find an owner.
   Duration handoff_hold = 10s;
+  // How long the scripts of one command or transaction may run. Their log waits meanwhile.
+  Duration script_timeout = 1s;
 };
 
 }  // namespace harbor

@@ -55,6 +55,10 @@ class Reply {
   void NilArray() { out_.append(resp3() ? "_\r\n" : "*-1\r\n"); }
   // One or more replies that are already encoded.
   void Encoded(BytesView replies);
+  // Asks the bound for room, as if so much were about to be written.
+  void Reserve(size_t bytes) {
+    if (bound_ != nullptr) bound_->Allow(out_.size() + bytes);
+  }
 
   // The elements follow.
   void Array(size_t size) { Header('*', size); }

@@ -22,6 +22,7 @@ struct ScanOptions {
   size_t count = 10;
   Bytes pattern = "*";
   std::optional<std::string> type;
+  bool values = true;
 };
 
 uint64_t CursorArg(BytesView text) {
@@ -33,7 +34,13 @@ uint64_t CursorArg(BytesView text) {
 
 ScanOptions ParseOptions(Args words, bool takes_type) {
   ScanOptions options;
-  for (; !words.empty(); words = words.subspan(2)) {
+  for (size_t taken = 0; !words.empty(); words = words.subspan(taken)) {
+    taken = Is(words[0], "novalues") ? 1 : 2;
+    if (taken == 1) {
+      if (takes_type) Reject("ERR NOVALUES option can only be used in HSCAN");
+      options.values = false;
+      continue;
+    }
     if (words.size() < 2) RejectSyntax();
     if (Is(words[0], "count")) {
       const int64_t count = IntegerArg(words[1]);
@@ -96,8 +103,9 @@ void HScan(const Call& call) {
       next = call.cursors.Save({subject, 0, Bytes(field)}, cursor);
       return false;
     }
-    if (GlobMatches(options.pattern, field))
-      items.insert(items.end(), {Bytes(field), Bytes(value)});
+    if (!GlobMatches(options.pattern, field)) return true;
+    items.emplace_back(field);
+    if (options.values) items.emplace_back(value);
     return true;
   });
   ReplyPage(call.reply, next, items);
@@ -243,7 +251,8 @@ Task<> ScanCluster(Client& client, Args args, Reply& reply) {
 
 Commands ScanCommands() {
   return {
-      {"hscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey, HScan},
+      {"hscan", "key cursor [MATCH pattern] [COUNT count] [NOVALUES]", -3, Access::kReadOnly,
+       kOneKey, HScan},
       Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly,
             Scan),
       Alone("harbor.scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2,

@@ -154,8 +154,9 @@ void Session::Dispatch(Args args, Reply& reply) {
     return reply.Error("ERR this port speaks the Redis protocol, not HTTP");
   }
   try {
-    const Command& command = ResolveCommand(args);
-    CheckAccess(client_, command);
+    const Command& named = ResolveCommand(args);
+    CheckAccess(client_, named);
+    const Command& command = named.choose ? named.choose(client_, args) : named;
     if (client_.multi && !command.steers_multi) {
       QueueInMulti(client_, command, args);
       reply.Status("QUEUED");
