@@ -1,0 +1,55 @@
+// Each current client library, connected to a cluster with its default settings, behind the few
+// calls that the tests make. `run` uses the library's own way to load and run the script.
+const glide = require("@valkey/valkey-glide");
+const ioredis = require("ioredis-6");
+const nodeRedis = require("redis-6");
+
+const connectors = {
+  async ioredis(addresses, source) {
+    const client = new ioredis.Cluster(addresses.map((address) => `redis://${address}`));
+    client.defineCommand("script1", { lua: source });
+    client.on("error", () => {});
+    return {
+      client,
+      send: (key, words) => client.call(...words),
+      run: (keys, args) => client.script1(keys.length, ...keys, ...args),
+    };
+  },
+
+  async "node-redis"(addresses, source) {
+    const script1 = nodeRedis.defineScript({
+      SCRIPT: source,
+      parseCommand(parser, keys, args) {
+        parser.pushKeysLength(keys);
+        parser.push(...args);
+      },
+      transformReply: (reply) => reply,
+    });
+    const rootNodes = addresses.map((address) => ({ url: `redis://${address}` }));
+    const client = nodeRedis.createCluster({ rootNodes, scripts: { script1 } });
+    client.on("error", () => {});
+    await client.connect();
+    return {
+      client,
+      send: (key, words) => client.sendCommand(key, false, words),
+      run: (keys, args) => client.script1(keys, args),
+    };
+  },
+
+  async glide(addresses, source) {
+    const client = await glide.GlideClusterClient.createClient({
+      addresses: addresses.map((address) => address.split(":"))
+                     .map(([host, port]) => ({ host, port: Number(port) })),
+    });
+    const script = new glide.Script(source);
+    return {
+      client,
+      send: (key, words) => client.customCommand(words, { route: { type: "primarySlotKey", key } }),
+      run: (keys, args) => client.invokeScript(script, { keys, args }),
+    };
+  },
+};
+
+// `addresses` is "HOST:PORT,...".
+exports.connect = (library, addresses, source = "return 0") =>
+    connectors[library](addresses.split(","), source);
