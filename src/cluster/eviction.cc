@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/record_upkeep.h"
+
 namespace harbor {
 
 Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
@@ -21,6 +23,7 @@ Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
       eviction.expect.emplace_back(MemberKey(name), view.RevisionOf(MemberKey(name)));
       eviction.put.emplace_back(MemberKey(name), PackMeta(member));
     }
+    RequireUpgraded(view);
     if ((co_await meta.Commit(std::move(eviction))).applied) co_return;
   }
 }

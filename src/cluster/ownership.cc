@@ -1,6 +1,10 @@
 #include "cluster/ownership.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
+
+#include "cluster/record_check.h"
 
 namespace harbor {
 
@@ -10,17 +14,39 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
   Claim claim(cluster, log, Epoch{std::max(Raw(view.OwnerOf(log).epoch), generation_start) + 1});
   const std::string key = OwnerKey(log);
   // Expecting the settings too means that a new owner never starts from stale ones.
-  const auto outcome = co_await cluster.Commit(
-      {.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
-       .put = {{key, PackMeta(Owner{cluster.self(), claim.epoch_})}},
-       .get = {PointerKey(log), key, SettingsKey()}});
+  MetaStore::Transaction win{
+      .expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
+      .put = {{key, PackMeta(Owner{cluster.self(), claim.epoch_})}},
+      .get = {PointerKey(log), key, SettingsKey()}};
+  // The two records begin together, so that a lost one cannot make the log look new.
+  if (view.RevisionOf(key) == 0) {
+    win.expect.emplace_back(PointerKey(log), 0);
+    win.put.emplace_back(PointerKey(log), "");
+  }
+  const auto outcome = co_await cluster.Commit(std::move(win));
+  claim.pointer_ = outcome.got.at(0);
+  const bool has_owner = outcome.got.at(1).revision != 0;
+  if (has_owner != (claim.pointer_.revision != 0)) cluster.meta().SwitchMember();
+  if (!has_owner && claim.pointer_.revision != 0) {
+    spdlog::error("{}", DescribeDamage(key));
+    throw Error(Fault::kCorrupt, DescribeDamage(key));
+  }
   if (!outcome.applied) Fail(Fault::kRefused, "log {} changed before it was claimed", Raw(log));
   claim.owner_revision_ = outcome.revision;
-  claim.pointer_ = outcome.got.at(0);
   co_return claim;
 }
 
+const Bytes& Claim::pointer() const {
+  if (pointer_.revision == 0 || pointer_.check == MetaStore::Check::kFailed) {
+    throw Error(Fault::kRefused, DescribeDamage(PointerKey(log_)));
+  }
+  return pointer_.value;
+}
+
 void Claim::CheckOwner(const MetaStore::Record& owner) const {
+  if (owner.check == MetaStore::Check::kFailed) {
+    throw Error(Fault::kCorrupt, DescribeDamage(owner.key));
+  }
   if (owner.revision != owner_revision_ || UnpackMeta<Owner>(owner.value).epoch != epoch_) {
     Fail(Fault::kFenced, "log {} has a later owner", Raw(log_));
   }

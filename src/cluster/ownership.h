@@ -13,8 +13,8 @@ class Claim {
 
   LogId log() const { return log_; }
   Epoch epoch() const { return epoch_; }
-  // Empty for a log that was never written.
-  const Bytes& pointer() const { return pointer_.value; }
+  // Empty for a log that was never written. Throws kRefused if it is damaged or lost.
+  const Bytes& pointer() const;
 
   // Tries until etcd answers. Throws kFenced.
   Task<> MovePointer(Bytes pointer);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "cluster/record_check.h"
+#include "cluster/record_upkeep.h"
 
 namespace harbor {
 namespace {
@@ -16,7 +18,9 @@ Task<T> Update(MetaStore& meta, std::string key, std::string missing,
   MetaStore::Outcome outcome = co_await meta.Commit({.get = {key}});
   while (true) {
     const MetaStore::Record found = outcome.got.at(0);
-    if (found.revision == 0) throw Error(Fault::kNotFound, missing);
+    if (found.value.empty()) throw Error(Fault::kNotFound, missing);
+    if (found.check == MetaStore::Check::kFailed) throw Error(Fault::kCorrupt, DescribeDamage(key));
+    if (found.check == MetaStore::Check::kAbsent) RequireUpgraded(co_await ReadView(meta));
     auto value = UnpackMeta<T>(found.value);
     change(value);
     if (PackMeta(value) == found.value) co_return value;
@@ -59,7 +63,12 @@ bool View::Merge(const MetaStore::Record& record) {
   if (!record.key.starts_with(kViewPrefix) || record.revision <= RevisionOf(record.key)) {
     return false;
   }
-  if (record.key == SettingsKey()) {
+  if (record.check == MetaStore::Check::kFailed) {
+    throw Error(Fault::kCorrupt, DescribeDamage(record.key));
+  }
+  if (record.value.empty()) {
+    // Only its revision counts: it is a lineage, or `recover` has blanked it.
+  } else if (record.key == SettingsKey()) {
     settings = UnpackMeta<Settings>(record.value);
   } else if (record.key == CompleteKey()) {
     complete_ms = UnpackMeta<WallMs>(record.value);

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "cluster/record_upkeep.h"
+#include "runtime/promise.h"
+
 namespace harbor {
 namespace {
 
@@ -25,7 +28,9 @@ std::optional<NodeId> ViewFollower::PickRelay(size_t failures) const {
   return relays[(Raw(cluster_.self()) + failures) % kRelays];
 }
 
-Task<> ViewFollower::Run() {
+Task<> ViewFollower::Run() { return FirstOf(Follow(), KeepRecordsWhole(cluster_)); }
+
+Task<> ViewFollower::Follow() {
   // The view was read whole, so it has everything up to its newest record.
   through_ = 0;
   watching_etcd_ = false;
@@ -47,7 +52,10 @@ Task<> ViewFollower::Run() {
       co_await Sleep(relay ? 20ms : 300ms);
       continue;
     }
-    if (!relay && changes->through < through_) co_return co_await WaitForRebuild();
+    if (!relay && changes->through < through_) {
+      if (co_await AwaitRebuildOrReturn()) co_return;
+      continue;
+    }
     if (!relay) failures = 0;
     for (const auto& record : changes->records) {
       cluster_.Learn(record);
@@ -57,16 +65,36 @@ Task<> ViewFollower::Run() {
   }
 }
 
-Task<> ViewFollower::WaitForRebuild() {
-  spdlog::error("etcd has lost its contents; logs run on, but cannot move until `harbor recover`");
+Task<bool> ViewFollower::AwaitRebuildOrReturn() {
   watching_etcd_ = false;
+  bool reported = false;
   while (true) {
+    cluster_.meta().SwitchMember();
     co_await Sleep(1s);
     auto read = co_await Try(cluster_.meta().Commit({.get = {SettingsKey()}}));
-    if (!read.ok() || read->got.at(0).revision == 0) continue;
-    const auto settings = UnpackMeta<Settings>(read->got[0].value);
-    if (settings.generation > cluster_.settings().generation) co_return;
+    if (!read.ok()) continue;
+    View found;
+    if (read->got.at(0).check != MetaStore::Check::kFailed) found.Merge(read->got[0]);
+    if (found.settings.generation > cluster_.settings().generation) co_return true;
+    if (read->revision >= through_ && found.settings.id == cluster_.settings().id) {
+      auto all = co_await Try(cluster_.meta().Watch(std::string(kViewPrefix), 0));
+      if (all.ok() && IsContinuedBy(*all)) co_return false;
+    }
+    if (std::exchange(reported, true)) continue;
+    spdlog::error(
+        "etcd has lost its contents; logs run on, but cannot move until `harbor recover`");
   }
+}
+
+bool ViewFollower::IsContinuedBy(const MetaStore::Changes& all) const {
+  const auto& known = cluster_.view().records();
+  const size_t continued = std::ranges::count_if(all.records, [&](const MetaStore::Record& now) {
+    const auto was = known.find(now.key);
+    if (was == known.end()) return false;
+    return now.revision > was->second.revision ||
+           (now.revision == was->second.revision && now.value == was->second.value);
+  });
+  return all.through >= through_ && continued == known.size();
 }
 
 Task<MetaStore::Changes> ViewFollower::Relay(GetViewChanges request) {

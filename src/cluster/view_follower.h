@@ -20,13 +20,17 @@ class ViewFollower {
  public:
   explicit ViewFollower(Cluster& cluster) : cluster_(cluster) {}
 
+  // Also takes its turn at mending etcd's records.
   // Ends when etcd's contents have been rebuilt, which makes the view meaningless.
   Task<> Run();
   Task<MetaStore::Changes> Relay(GetViewChanges request);
 
  private:
   std::optional<NodeId> PickRelay(size_t failures) const;
-  Task<> WaitForRebuild();
+  Task<> Follow();
+  // Waits while etcd lacks what the view has. Yields whether it was rebuilt, or has it after all.
+  Task<bool> AwaitRebuildOrReturn();
+  bool IsContinuedBy(const MetaStore::Changes& all) const;
 
   Cluster& cluster_;
   MetaStore::Revision through_ = 0;

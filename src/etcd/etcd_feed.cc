@@ -1,5 +1,7 @@
 #include "etcd/etcd_feed.h"
 
+#include <algorithm>
+
 #include "etcd/etcd_json.h"
 
 namespace harbor {
@@ -64,6 +66,11 @@ Task<> EtcdFeed::Stream(size_t member) {
     }
     last_heard_ = Now();
     if (message.kind == Kind::kProgress) through_ = std::max(through_, message.revision);
+    // A change out of its order is a replay, is damaged, or was passed by a report of progress.
+    const auto is_misplaced = [&](const MetaStore::Record& record) {
+      return record.revision <= through_ || record.revision > message.revision;
+    };
+    if (std::ranges::any_of(message.records, is_misplaced)) co_return;
     // One message has all the changes of a revision.
     for (MetaStore::Record& record : message.records) {
       last_change_ = record.revision;

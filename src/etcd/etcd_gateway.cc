@@ -101,11 +101,13 @@ std::unique_ptr<HttpConnection> EtcdGateway::Connect(size_t member) {
   return std::make_unique<HttpConnection>(loop_, credentials_, addresses_[member]);
 }
 
+void EtcdGateway::UseNextMember() {
+  member_ = (member_ + 1) % members();
+  idle_.clear();
+}
+
 Error EtcdGateway::GiveUpOn(size_t member, const Error& error) {
-  if (member == member_) {
-    member_ = (member_ + 1) % members();
-    idle_.clear();
-  }
+  if (member == member_) UseNextMember();
   return Error(error.fault(), fmt::format("etcd at {}: {}", addresses_[member], error.what()));
 }
 

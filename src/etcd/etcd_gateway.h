@@ -21,6 +21,8 @@ class EtcdGateway {
   // The member in use.
   size_t member() const { return member_; }
   size_t members() const { return addresses_.size(); }
+  const std::vector<std::string>& addresses() const { return addresses_; }
+  void UseNextMember();
   std::unique_ptr<HttpConnection> Connect(size_t member);
   // Stops using `member`, and returns `error` with the member's address added.
   Error GiveUpOn(size_t member, const Error& error);

@@ -103,7 +103,11 @@ MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, Bytes
   });
 }
 
-std::string RangeRequest(const std::string& prefix) { return KeysUnder(prefix).dump(); }
+std::string RangeRequest(const std::string& prefix, MetaStore::Revision at) {
+  json range = KeysUnder(prefix);
+  range["revision"] = std::to_string(at);
+  return range.dump();
+}
 
 MetaStore::Changes ParseRange(BytesView response) {
   return Parse(response, [](const json& parsed) {

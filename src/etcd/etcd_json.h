@@ -9,7 +9,8 @@ namespace harbor::etcd_json {
 std::string TransactionRequest(const MetaStore::Transaction& transaction);
 MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response);
 
-std::string RangeRequest(const std::string& prefix);
+// As of revision `at`, or of the present if that is 0.
+std::string RangeRequest(const std::string& prefix, MetaStore::Revision at = 0);
 MetaStore::Changes ParseRange(BytesView response);
 
 struct WatchMessage {

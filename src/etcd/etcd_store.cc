@@ -9,18 +9,22 @@ using Kind = EtcdGateway::Kind;
 
 EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
                      std::vector<std::string> endpoints)
-    : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))) {}
+    : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))) {
+  for (const std::string& address : gateway_->addresses()) {
+    members_.push_back(std::make_unique<EtcdGateway>(loop, credentials, std::vector{address}));
+  }
+}
 
 EtcdStore::~EtcdStore() = default;
 
-Task<MetaStore::Outcome> EtcdStore::Commit(Transaction transaction) {
+Task<MetaStore::Outcome> EtcdStore::CommitStored(Transaction transaction) {
   const Kind kind = transaction.put.empty() ? Kind::kRead : Kind::kWrite;
   const Bytes response =
       co_await gateway_->Post(kind, "/v3/kv/txn", etcd_json::TransactionRequest(transaction));
   co_return etcd_json::ParseOutcome(transaction, response);
 }
 
-Task<MetaStore::Changes> EtcdStore::Watch(std::string prefix, Revision since) {
+Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision since) {
   if (since != 0) {
     std::shared_ptr<EtcdFeed>& current = feeds_[prefix];
     if (!current || !current->Covers(since)) {
@@ -35,6 +39,19 @@ Task<MetaStore::Changes> EtcdStore::Watch(std::string prefix, Revision since) {
     co_return all;
   }
   co_return co_await ReadAll(prefix);
+}
+
+void EtcdStore::SwitchMember() { gateway_->UseNextMember(); }
+
+std::vector<std::string> EtcdStore::MemberNames() const { return gateway_->addresses(); }
+
+Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::string prefix,
+                                                           Revision at) {
+  const Bytes response = co_await members_.at(member)->Post(Kind::kLargeRead, "/v3/kv/range",
+                                                            etcd_json::RangeRequest(prefix, at));
+  Changes read = etcd_json::ParseRange(response);
+  if (read.through < at) Fail(Fault::kUnreachable, "etcd answered from the past");
+  co_return std::move(read.records);
 }
 
 Task<MetaStore::Changes> EtcdStore::ReadAll(std::string prefix) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "cluster/meta_store.h"
+#include "cluster/checked_store.h"
 #include "system/tls_credentials.h"
 
 namespace harbor {
@@ -12,22 +12,25 @@ class AsioLoop;
 class EtcdGateway;
 class EtcdFeed;
 
-// The real etcd, version 3.4 or later, through its JSON gateway and mutual TLS.
-class EtcdStore final : public MetaStore {
+// The real etcd, through its JSON gateway and mutual TLS.
+class EtcdStore final : public CheckedStore {
  public:
   // Endpoints are "host:port" or "https://host:port", and each member's certificate must name its
   // host. `loop` and `credentials` must outlive the store. Connects when first used.
   EtcdStore(AsioLoop& loop, TlsCredentials& credentials, std::vector<std::string> endpoints);
   ~EtcdStore() override;
 
-  Task<Outcome> Commit(Transaction transaction) override;
-  // If etcd has lost its contents, this yields all records, and `through` may be below `since`.
-  Task<Changes> Watch(std::string prefix, Revision since) override;
+  void SwitchMember() override;
 
  private:
+  Task<Outcome> CommitStored(Transaction transaction) override;
+  Task<Changes> WatchStored(std::string prefix, Revision since) override;
+  Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) override;
+  std::vector<std::string> MemberNames() const override;
   Task<Changes> ReadAll(std::string prefix);
 
   std::unique_ptr<EtcdGateway> gateway_;
+  std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
   std::map<std::string, std::shared_ptr<EtcdFeed>> feeds_;
 };
 

@@ -6,7 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include "etcd/etcd_limits.h"
+#include "etcd/etcd_flags.h"
 #include "system/test_support.h"
 #include "system/tls_channel.h"
 
@@ -72,7 +72,8 @@ class TestEtcd {
     waitpid(members_[index].pid, nullptr, WUNTRACED);
   }
   void Resume(size_t index) { kill(members_[index].pid, SIGCONT); }
-  void Wipe(size_t index) { std::filesystem::remove_all(folder_ / std::to_string(index)); }
+  std::filesystem::path FolderOf(size_t index) const { return folder_ / std::to_string(index); }
+  void Wipe(size_t index) { std::filesystem::remove_all(FolderOf(index)); }
 
  private:
   struct Member {
@@ -89,13 +90,13 @@ class TestEtcd {
     const Member& member = members_[index];
     std::vector<std::string> words{"etcd",
                                    "--name=" + std::to_string(index),
-                                   "--data-dir=" + (folder_ / std::to_string(index)).string(),
+                                   "--data-dir=" + FolderOf(index).string(),
                                    fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
                                    "--listen-client-urls=https://" + member.client,
                                    "--advertise-client-urls=https://" + member.client,
                                    "--listen-peer-urls=" + member.peer_url,
                                    "--initial-advertise-peer-urls=" + member.peer_url};
-    std::ranges::move(EtcdLimitFlags(), std::back_inserter(words));
+    std::ranges::move(EtcdFlagsFor("etcd"), std::back_inserter(words));
     for (const std::string side : {"--", "--peer-"}) {
       words.push_back(side + "client-cert-auth");
       words.push_back(side + "cert-file=" + files_.certificate.string());

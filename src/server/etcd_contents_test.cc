@@ -1,3 +1,4 @@
+#include "base/slots.h"
 #include "etcd/etcd_store.h"
 #include "etcd/test_etcd.h"
 #include "operate/recover.h"

@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "config/tls_folder.h"
-#include "etcd/etcd_limits.h"
+#include "etcd/etcd_flags.h"
 #include "server/etcd_joining.h"
 #include "server/listeners.h"
 #include "system/asio_loop.h"
@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> EtcdFlags(const Config& config, const EtcdMember& self, bool rejoining) {
+std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& self, bool rejoining) {
   std::vector<std::string> members;
   for (const EtcdMember& member : config.etcd) {
     members.push_back(member.name + "=" + EtcdUrl(member.peer_address()));
@@ -31,16 +31,10 @@ std::vector<std::string> EtcdFlags(const Config& config, const EtcdMember& self,
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       "--initial-cluster-token=harbor-" + config.name(),
       fmt::format("--initial-cluster-state={}", rejoining ? "existing" : "new"),
-      "--pre-vote",
-      // A member with several addresses may call from one that its certificate does not name.
-      "--experimental-peer-skip-client-san-verification",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10m",
-      "--snapshot-count=10000",
-      "--logger=zap",
       "--log-level=warn",
   };
-  std::ranges::move(EtcdLimitFlags(), std::back_inserter(flags));
   const TlsFiles tls = MemberTlsFiles(config, self.name);
   for (const std::string side : {"--", "--peer-"}) {
     flags.push_back(side + "client-cert-auth");
@@ -64,13 +58,14 @@ bool HasEtcdData(const EtcdMember& member) { return fs::exists(member.data_dir /
 void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name, bool all_new) {
   const EtcdMember& self = config.Etcd(name);
   RequireFreePorts(config, self);
+  std::string program = EtcdProgram();
+  std::vector<std::string> flags = EtcdFlagsFor(program);
   const bool rejoining = !all_new && !HasEtcdData(self) &&
                          loop.Run(PrepareToJoinEtcd(loop, config, self)) == EtcdEntry::kReplacement;
 
   fs::create_directories(self.data_dir);
   fs::permissions(self.data_dir, fs::perms::owner_all);
-  std::string program = EtcdProgram();
-  std::vector<std::string> flags = EtcdFlags(config, self, rejoining);
+  std::ranges::move(MemberFlags(config, self, rejoining), std::back_inserter(flags));
   std::vector<char*> argv = {program.data()};
   for (std::string& flag : flags) {
     argv.push_back(flag.data());
@@ -78,7 +73,7 @@ void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name
   argv.push_back(nullptr);
   closefrom(STDERR_FILENO + 1);  // Asio leaves its sockets open across exec.
   execvp(argv[0], argv.data());
-  Fail(Fault::kIo, "cannot run etcd (Debian's package is etcd-server): {}", std::strerror(errno));
+  Fail(Fault::kIo, "cannot run {}: {}", program, std::strerror(errno));
 }
 
 }  // namespace harbor

@@ -1,1 +1,1 @@
-harbor_layer(sim USES runtime)
+harbor_layer(sim USES cluster)
