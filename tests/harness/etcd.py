@@ -1,0 +1,46 @@
+import json
+import ssl
+from base64 import b64decode, b64encode
+from pathlib import Path
+from urllib.request import urlopen
+
+
+class Etcd:
+    """One member of a cluster's etcd, with its records as they are stored."""
+
+    def __init__(self, process, tls_dir):
+        self._process = process
+        self._tls = ssl.create_default_context(cafile=tls_dir / "ca.crt")
+        self._tls.load_cert_chain(tls_dir / "admin.crt", tls_dir / "admin.key")
+
+    def _post(self, path, **request):
+        body = json.dumps({name: b64encode(word).decode() for name, word in request.items()})
+        url = f"https://{self._process['client']}/v3/kv/{path}"
+        with urlopen(url, body.encode(), 60, context=self._tls) as reply:
+            return json.load(reply)
+
+    def answers(self):
+        try:
+            return bool(self._post("range", key=b"?"))
+        except OSError:
+            return False
+
+    def records(self):
+        found = self._post("range", key=b"harbor/", range_end=b"harbor0").get("kvs", [])
+        return {b64decode(pair["key"]).decode(): b64decode(pair.get("value", "")) for pair in found}
+
+    def put(self, key, value):
+        self._post("put", key=key.encode(), value=value)
+
+    def flip_bit(self, value, offset, bit):
+        """Damages `value` wherever this member's database has it. Returns how often that is."""
+        path = Path(self._process["data_dir"]) / "member/snap/db"
+        stored = path.read_bytes()
+        count = 0
+        with path.open("r+b") as file:
+            place = -1
+            while (place := stored.find(value, place + 1)) >= 0:
+                file.seek(place + offset)
+                file.write(bytes([value[offset] ^ 1 << bit]))
+                count += 1
+        return count
