@@ -41,6 +41,8 @@ class PeerCount {
       }
     }
     CheckRole();
+    // A deposed cluster's logs may have gone back to before the write that the caller means.
+    if (!has_seen && node_.view().settings.role != Role::kPrimary) co_return co_await CountNobody();
     // Watermarks from before the call say nothing of a peer that has since been cut off.
     const bool is_stale = goal_.empty() || CountHolding(goal_) > 0;
     if (is_stale && !AddNewEntryToGoal() && !has_seen) co_return co_await CountNobody();

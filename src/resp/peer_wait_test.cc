@@ -63,6 +63,13 @@ TEST_F(WaitTest, ANodeWithoutLogsCountsNobody) {
   EXPECT_THAT(caller.Replies(), StartsWith(":0 :0 -UNBLOCKED"));
 }
 
+TEST_F(WaitTest, ADeposedPrimaryVouchesOnlyForWhatTheConnectionSaw) {
+  Connect().Ask("SET b 1");
+  router.settings().role = Role::kDeposed;
+  EXPECT_EQ(AskWithPeer(Connect(), "WAIT 1 50", "dr"), ":0");
+  EXPECT_EQ(AskWithPeer(Connect(), "GET b;WAIT 1 50", "dr"), "$1 1 :1");
+}
+
 TEST_F(WaitTest, AlsoCoversALogThatIsStillOpening) {
   Connect().Ask("SET a 1");
   CatchUp("dr");

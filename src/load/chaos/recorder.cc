@@ -106,6 +106,11 @@ void Recorder::AddCover(uint32_t log, Span span) {
   logs_[log].covers.push_back(span);
 }
 
+void Recorder::AddCheck(const std::string& kind) {
+  const std::lock_guard lock(mutex_);
+  ++checks_[kind];
+}
+
 void Recorder::AddError(const std::string& text) {
   const std::lock_guard lock(mutex_);
   errors_.Add(text);
@@ -120,6 +125,9 @@ void Recorder::Check(Findings& findings, std::ostream& evidence) {
   const std::lock_guard lock(mutex_);
   findings.errors.Merge(errors_);
   findings.violations.Merge(violations_);
+  for (const auto& [kind, count] : checks_) {
+    findings.counts[kind] += count;
+  }
   for (uint32_t log = 0; log < logs_.size(); ++log) {
     const LogHistory& history = logs_[log];
     findings.counts["waits"] += history.covers.size();

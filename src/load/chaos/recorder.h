@@ -71,6 +71,8 @@ class Recorder {
   void Add(uint32_t log, Reading reading);
   void Add(uint32_t log, SeenEntry entry);
   void AddCover(uint32_t log, Span span);
+  // Counts a check that needs no history.
+  void AddCheck(const std::string& kind);
   void AddError(const std::string& text);
   void AddViolation(const std::string& text);
 
@@ -85,6 +87,7 @@ class Recorder {
   std::mutex mutex_;
   std::vector<LogHistory> logs_;
   std::vector<uint32_t> operation_counts_;
+  std::map<std::string, uint64_t> checks_;
   Complaints errors_;
   Complaints violations_;
 };

@@ -20,17 +20,33 @@ Traffic::Traffic(Recorder& recorder, uint64_t seed, uint32_t users, const BenchO
       }
     });
   }
-  inspector_ = std::jthread([&recorder, seed](std::stop_token stop) {
-    User user(recorder, Dice(seed, 0), true);
-    for (uint32_t turn = 0; !stop.stop_requested(); ++turn) {
-      user.Inspect(turn % recorder.source().logs());
-      std::this_thread::sleep_for(kThinkTime);
-    }
-  });
+  using Inspection = void (*)(User&, uint32_t log, const std::stop_token&);
+  constexpr Inspection kInspections[] = {
+      [](User& user, uint32_t log, const std::stop_token&) { user.Inspect(log); },
+      [](User& user, uint32_t log, const std::stop_token&) { user.WatchSlowly(log); },
+      [](User& user, uint32_t log, const std::stop_token&) { user.WaitWithoutWriting(log); },
+      [](User& user, uint32_t, const std::stop_token& stop) { user.Scan(stop); }};
+  for (const Inspection inspect : kInspections) {
+    const uint32_t stream = inspectors_.empty() ? 0 : users_.size() + inspectors_.size();
+    inspectors_.emplace_back([&recorder, seed, stream, inspect](std::stop_token stop) {
+      User user(recorder, Dice(seed, stream), true);
+      for (uint32_t turn = 0; !stop.stop_requested(); ++turn) {
+        inspect(user, turn % recorder.source().logs(), stop);
+        std::this_thread::sleep_for(kThinkTime);
+      }
+    });
+  }
   if (bench.rate == 0) return;
   bench_ = std::async(std::launch::async, [this, &recorder, bench] {
     return RunBench(recorder.source().router(), bench, bench_control_);
   });
+}
+
+void Traffic::StopInspecting() {
+  for (std::jthread& inspector : inspectors_) {
+    inspector.request_stop();
+  }
+  inspectors_.clear();
 }
 
 std::optional<Record> Traffic::Stop() {

@@ -7,21 +7,21 @@
 
 namespace harbor::load {
 
-// The load of one round: recorded users, an inspector of positions, and a bench.
+// The load of one round: recorded users, inspectors of positions and replies, and a bench.
 class Traffic {
  public:
   // A bench with a rate of 0 does not run.
   Traffic(Recorder& recorder, uint64_t seed, uint32_t users, const BenchOptions& bench);
   ~Traffic() { bench_control_.stop = true; }
 
-  // Positions obey other rules once the roles change.
-  void StopInspecting() { inspector_ = {}; }
+  // Positions, waits and scans obey other rules once the roles change.
+  void StopInspecting();
   // Returns the bench's record.
   std::optional<Record> Stop();
 
  private:
   std::vector<std::jthread> users_;
-  std::jthread inspector_;
+  std::vector<std::jthread> inspectors_;
   Control bench_control_;
   std::future<Record> bench_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "load/chaos/dice.h"
 #include "load/chaos/recorder.h"
 
@@ -26,6 +28,14 @@ class User {
   bool WaitForStandby(uint32_t log);
   // Reads positions, the watermark and the entries above it from both sites.
   void Inspect(uint32_t log);
+
+  // These do what client libraries do, and check that no reply would mislead one.
+  // Leaves time for the log to move between WATCH and MULTI.
+  void WatchSlowly(uint32_t log);
+  // Sends WAIT on a connection that did not write, behind a wait for any peer.
+  void WaitWithoutWriting(uint32_t log);
+  // Scans the whole source, trying each page until it is answered.
+  void Scan(const std::stop_token& stop);
 
   // Why the last action failed.
   const std::string& problem() const { return problem_; }

@@ -1,0 +1,58 @@
+"""examples/pay_once.py, with TLS, a login and one command line, through a disaster."""
+
+import json
+import ssl
+import subprocess
+import sys
+
+from harness import ROOT, wait_until
+
+
+def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
+    shape = ["--nodes", 3, "--code", "3x", "--logs", 2, "--secure"]
+    dr = init_site("dr", "--role", "standby", *shape)
+    east = init_site("east", "--role", "primary", *shape, "--peer", dr.config)
+    password, authorities = tmp_path / "pay.password", tmp_path / "authorities.crt"
+    password.write_text("secret\n")
+    authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in (dr, east)))
+    for site in (dr, east):
+        site.run("user", "add", "pay", "--access", "read-write", "--password-file", password)
+        site.start_all()
+    servers = ",".join(site.processes("node")[0]["client"] for site in (dr, east))
+
+    def pay(key, timeout=120):
+        return subprocess.Popen(
+            [sys.executable, ROOT / "examples/pay_once.py", servers, "alice", key, "100",
+             "--ca", authorities, "--user", "pay", "--password-file", password,
+             "--timeout", str(timeout)], stdout=subprocess.PIPE, text=True)
+
+    def balance_after(process):
+        output = process.communicate(timeout=180)[0]
+        return json.loads(output)["balance"] if process.returncode == 0 else None
+
+    def read(site, key):
+        tls = ssl.create_default_context(cafile=authorities)
+        return site.client(tls=tls, auth=("pay", "secret")).call("GET", "{alice}:" + key)
+
+    assert balance_after(pay("confirmed")) == -100
+    east.run("peer", "pause", "dr")
+    wait_until(lambda: all("is paused" in json.dumps(log) for log in east.status()["logs"]))
+    stranded = pay("stranded")
+    try:
+        wait_until(lambda: read(east, "receipt:stranded"), "the payment that DR will lack")
+        for name in list(east.running):
+            east.kill(name)
+        dr.run("promote", "--yes")
+
+        # The payment is made again at DR, but nothing is confirmed while it is the only site.
+        wait_until(lambda: read(dr, "receipt:stranded"), "the payment to be made again")
+        assert balance_after(pay("alone", timeout=1)) is None
+        assert stranded.poll() is None
+
+        east.start_all().run("rejoin", "--from", "dr", "--export", tmp_path / "lost.jsonl")
+        assert balance_after(stranded) == -200
+    finally:
+        stranded.kill()
+    keys = ("confirmed", "alone", "later")
+    assert [balance_after(pay(key)) for key in keys] == [-100, -300, -400]
+    assert read(east, "balance") == read(dr, "balance") == b"-400"
