@@ -252,3 +252,16 @@ journal, and tear it at every byte over an older lap.
 
 Left: a wholly unreadable first header still costs the lap, and a copy is replayed only up to its first missing append.
 Both need a power cut before the copies are synced, and count as one of the m losses.
+
+## Waits that ask for more, and scans that refuse
+
+`WAIT` now covers all of a node's logs and needs a receipt from after the call, and `SCAN` refuses while a move is due ([why](client-replies.md)).
+
+| Test | Change |
+| --- | --- |
+| `CommandsTest`, its fixture | The peer has answered for the idle log. Otherwise no `WAIT` could succeed, and the cases that expect none would prove nothing. |
+| `WaitNeedsOnePeerToCoverEveryLogWrittenTo` | The peer also takes the other connection's write before `WAITAOF` counts it. |
+| `WaitRemembersWhatWasCoveredBeforeALogMoved`, `WaitDoesNotCountAPeerThatWasEmptiedForANewSeed` | A receipt arrives after the call. The expected answers are the same. |
+| The two `CommandsTest.Scan...` cases | The fake cluster's second node, which owns nothing, is drained, so that no move is due. |
+| `FakeLog` | A closed log keeps its watermarks, as a real one does. |
+| `test_clients.py` | Its scans start again on that one refusal, since the fixture restarts nodes just before. They expect the same keys. |
