@@ -17,6 +17,13 @@ def test_promises_hold_through_faults_and_changes_of_role(tmp_path, ports):
         assert report[kind] > 0, kind
 
 
+def test_writes_that_a_source_trimmed_after_removing_its_peer_are_exported(tmp_path, ports):
+    done = harbor("chaos", "--dir", tmp_path / "pair", "--base-port", ports.base, "--seed", 1,
+                  "--logs", 4, "--seconds", 2, "--faults", "abandon", *LIGHT, "--json")
+    report = json.loads(done.stdout)
+    assert report["ok"] and report["fault_abandon"] == 1
+
+
 def test_a_write_from_outside_the_history_is_caught(start_pair):
     pair = start_pair(dr=14, logs=1)
     command = [HARBOR, "chaos", "--dir", pair.dir, "--faults", "link", "--seconds", 600, *LIGHT]

@@ -33,6 +33,10 @@ struct Written {
   bool lossless;
 };
 
+bool Promotes(std::optional<Mishap> ending) {
+  return ending == Mishap::kPromote || ending == Mishap::kAbandon;
+}
+
 class Chaos {
  public:
   Chaos(Testbed& testbed, const ChaosOptions& options, Control& control)
@@ -126,16 +130,19 @@ class Chaos {
     const size_t turn = round % (endings_.size() + 1);
     const std::optional<Mishap> ending =
         turn < endings_.size() ? std::optional(endings_[turn]) : std::nullopt;
+    std::vector<Bytes> abandoned;
     if (ending) {
       traffic.StopInspecting();
-      ending == Mishap::kPromote ? Promote() : SwitchOver();
+      if (ending == Mishap::kSwitchover) SwitchOver();
+      if (ending == Mishap::kPromote) Promote();
+      if (ending == Mishap::kAbandon) abandoned = AbandonAndPromote();
       std::swap(source_, standby_);
       Count(*ending);
     }
     const std::optional<Record> record = traffic.Stop();
-    if (ending == Mishap::kPromote) Rejoin();
+    if (Promotes(ending)) Rejoin(abandoned);
     ReadEverything(recorder, ending);
-    if (record) CheckBench({*record, ending != Mishap::kPromote});
+    if (record) CheckBench({*record, !Promotes(ending)});
     Retry(options_.patience,
           [&] { testbed_.OnCluster(source_->name(), {"verify", "--peer", standby_->name()}); });
   }
@@ -216,13 +223,48 @@ class Chaos {
     testbed_.OnCluster(standby_->name(), {"promote", "--yes"});
   }
 
-  void Rejoin() {
+  // Both sites trim all that they may behind a cut link. Returns keys that only the source has.
+  std::vector<Bytes> AbandonAndPromote() {
+    testbed_.Note("cut the link, remove the peer and trim");
+    testbed_.OnFolder({"link", "--cut"});
+    Recorder last(fmt::format("chaos:abandoned:{}", SinceUnixEpoch().count()), source_->site,
+                  standby_->site);
+    ForEachLog(last, [&](User& user, uint32_t log) {
+      Insist(user, log, "write", [&] { return user.Write(log, 0, kCounter); });
+    });
+    testbed_.OnCluster(source_->name(), {"peer", "remove", standby_->name()});
+    for (const Side* side : {source_.get(), standby_.get()}) {
+      Retry(options_.patience, [&] { testbed_.OnCluster(side->name(), {"checkpoint"}); });
+    }
+    testbed_.Note("promote " + standby_->name());
+    testbed_.OnCluster(standby_->name(), {"promote", "--consistent", "--dry-run"});
+    testbed_.OnCluster(standby_->name(), {"promote", "--yes"});
+    std::vector<Bytes> keys;
+    for (uint32_t log = 0; log < source_->site.logs(); ++log) {
+      keys.push_back(last.Key(log, 0, kObjectNames[kCounter]));
+    }
+    return keys;
+  }
+
+  // Writes that were `abandoned` are trimmed from the log, and take a reseed.
+  void Rejoin(const std::vector<Bytes>& abandoned) {
     testbed_.Note("rejoin " + standby_->name());
     testbed_.Revive();
     const std::filesystem::path exported = testbed_.folder() / "chaos-export.jsonl";
     std::filesystem::remove(exported);
-    testbed_.OnCluster(standby_->name(),
-                       {"rejoin", "--from", source_->name(), "--export", exported});
+    std::vector<std::string> rejoin = {"rejoin", "--from", source_->name(), "--export", exported};
+    if (!abandoned.empty()) rejoin.emplace_back("--reseed");
+    testbed_.OnCluster(standby_->name(), rejoin);
+
+    std::set<Bytes> missing(abandoned.begin(), abandoned.end());
+    std::ifstream file(exported);
+    for (std::string text; !missing.empty() && std::getline(file, text);) {
+      const nlohmann::json line = nlohmann::json::parse(text);
+      for (const nlohmann::json& effect : line.at("effects")) {
+        missing.erase(effect.value("key", ""));
+      }
+    }
+    if (!missing.empty()) Violation(*missing.begin() + " was dropped without being exported");
   }
 
   // A promotion may lose what was not covered, so then both sites only have to hold a prefix.
@@ -235,7 +277,7 @@ class Chaos {
       for (uint32_t group = 0; group < groups; ++group) {
         Insist(user, log, "read",
                [&] { return user.ReadSnapshot(recorder.standby(), log, group); });
-        if (ending == Mishap::kPromote) continue;
+        if (Promotes(ending)) continue;
         for (const Object object : {kCounter, kList, kLedger, kRegister}) {
           Insist(user, log, "read", [&] { return user.Read(log, group, object); });
         }

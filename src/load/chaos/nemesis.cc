@@ -42,14 +42,20 @@ size_t FlipBits(const fs::path& folder, Dice& dice) {
 
 const std::map<std::string, Mishap>& MishapsByName() {
   using enum Mishap;
-  static const std::map<std::string, Mishap> kNames = {
-      {"kill", kKill},         {"stop", kStop},
-      {"pause", kPause},       {"wipe", kWipe},
-      {"rollback", kRollback}, {"rot", kRot},
-      {"etcd", kEtcd},         {"checkpoint", kCheckpoint},
-      {"link", kLink},         {"switchover", kSwitchover},
-      {"promote", kPromote},   {"unwritable", kUnwritable},
-      {"delay", kDelay}};
+  static const std::map<std::string, Mishap> kNames = {{"kill", kKill},
+                                                       {"stop", kStop},
+                                                       {"pause", kPause},
+                                                       {"wipe", kWipe},
+                                                       {"rollback", kRollback},
+                                                       {"rot", kRot},
+                                                       {"etcd", kEtcd},
+                                                       {"checkpoint", kCheckpoint},
+                                                       {"link", kLink},
+                                                       {"switchover", kSwitchover},
+                                                       {"promote", kPromote},
+                                                       {"abandon", kAbandon},
+                                                       {"unwritable", kUnwritable},
+                                                       {"delay", kDelay}};
   return kNames;
 }
 

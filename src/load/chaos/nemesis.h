@@ -23,6 +23,7 @@ enum class Mishap {
   // These end a round.
   kSwitchover,
   kPromote,
+  kAbandon,
 };
 
 const std::map<std::string, Mishap>& MishapsByName();
