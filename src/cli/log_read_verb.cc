@@ -15,7 +15,7 @@ class LogRead : public Verb {
     AddConfigOption(app, path_);
     app.add_option("--log", log_, "The log's number")->required();
     app.add_option("--from", from_, "The first position; by default the oldest that is kept")
-        ->check(CLI::PositiveNumber);
+        ->check(InRange<int64_t>(1, INT64_MAX));
     app.add_flag("--follow", follow_, "Keep printing entries as they are committed");
     app.add_flag("--json")->description("Accepted; the output is always JSON Lines");
   }

@@ -72,6 +72,8 @@ int Main(int argc, char** argv) {
     commands.push_back(&command);
   }
 
+  RefuseFalseNumbers(app);
+
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

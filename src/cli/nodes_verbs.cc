@@ -1,8 +1,12 @@
+#include <set>
+
 #include "blocks/messages.h"
 #include "cli/admin.h"
 #include "cli/verb.h"
 #include "cluster/eviction.h"
 #include "cluster/placement.h"
+#include "config/print.h"
+#include "system/posix_disk.h"
 
 namespace harbor {
 namespace {
@@ -120,6 +124,7 @@ class Evict : public NodeVerb {
     for (const std::string& name : names_) {
       fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
     }
+    fmt::print("'harbor nodes remove' takes evicted nodes out of the file.\n");
   }
 
   // A node that has only just died is still listed as up.
@@ -134,6 +139,35 @@ class Evict : public NodeVerb {
   std::vector<std::string> names_;
 };
 
+class Remove : public NodeVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_option("names", names_, "The nodes")->required();
+  }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    const Config& config = admin.config();
+    const std::set<std::string> names(names_.begin(), names_.end());
+    std::string text = ReadWholeFile(config.path);
+    for (const std::string& name : names) {
+      text = ReplaceEntry(text, "nodes", config.Node(name).name, "");
+    }
+    co_await admin.Refresh();
+    // `harbor recover` looks for blocks only on the nodes in the file.
+    for (const std::string& name : names) {
+      const Member* member = admin.view().Find(NodeIdOf(name));
+      if (member == nullptr || member->duty == Duty::kEvicted) continue;
+      Fail(Fault::kRefused, "{} is still a member; drain it, stop it and evict it first", name);
+    }
+    SaveConfig(config.path, text);
+    fmt::print("Removed {} from {}.\n", fmt::join(names, ", "), config.path.string());
+  }
+
+  std::vector<std::string> names_;
+};
+
 const RegisterVerb<Drain> kDrain(
     {.name = "nodes drain",
      .summary = "Move a live node's logs and blocks to others, and wait",
@@ -142,6 +176,10 @@ const RegisterVerb<Evict> kEvict(
     {.name = "nodes evict",
      .summary = "Declare stopped nodes' disks gone for good, and rebuild them now",
      .example = "harbor nodes evict -c demo/dr.toml dr-3"});
+const RegisterVerb<Remove> kRemove(
+    {.name = "nodes remove",
+     .summary = "Take evicted nodes, or ones that never joined, out of a cluster's file",
+     .example = "harbor nodes remove -c demo/dr.toml dr-3"});
 
 }  // namespace
 }  // namespace harbor

@@ -53,13 +53,14 @@ void AddConfigOption(CLI::App& app, std::string& path);
 // The `--json` flag of verbs that report.
 void AddJsonFlag(CLI::App& app, bool& json);
 
-// Refuses NaN, which no comparison with a limit would, and infinities.
-CLI::Validator Finite();
+// Has every numeric option refuse what the parser would let through: NaN, which passes any range,
+// and unsigned numbers that are negative or too large, which it wraps or clamps.
+void RefuseFalseNumbers(CLI::App& app);
 
 // A check for a number, which leaves --help uncluttered.
 template <class T>
 CLI::Validator InRange(T least, T most) {
-  return (Finite() & CLI::Range(least, most)).description("");
+  return CLI::Range(least, most).description("");
 }
 
 }  // namespace harbor
