@@ -106,6 +106,10 @@ Effect EffectThatDeletes(BytesView row_key) {
   return {is_hash ? EffectKind::kDeleteHash : EffectKind::kDeleteString, row_key.substr(1)};
 }
 
+bool WasSent(const LogDescription& copy, BytesView key) {
+  return !copy.seed.copying && (!copy.widening || copy.widening->before.Keeps(key));
+}
+
 }  // namespace
 
 bool ForkedLog::SeedIsTheirs() const {
@@ -142,10 +146,10 @@ Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Exp
     const ListedRow* their = theirs.row();
     if (our == nullptr && (their == nullptr || log.ours.seed.copying)) co_return exported;
     if (our == nullptr || (their != nullptr && their->key < our->key)) {
-      // We deleted it, unless it is one of the primary's own later writes, or is still to be
-      // copied.
-      if (!theirs.written().Has(their->key) && !log.ours.seed.copying) {
-        offer(their->key, EffectThatDeletes(their->key));
+      // We deleted it, unless the primary wrote it later or we were never sent it.
+      const Effect deletion = EffectThatDeletes(their->key);
+      if (!theirs.written().Has(their->key) && WasSent(log.ours, deletion.key)) {
+        offer(their->key, deletion);
       }
       theirs.Advance();
       continue;
