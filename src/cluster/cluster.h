@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/callee.h"
+#include "cluster/clock.h"
 
 namespace harbor {
 
@@ -17,6 +18,7 @@ class Cluster {
   NodeId self() const { return self_; }
   const View& view() const { return view_; }
   const Settings& settings() const { return view_.settings; }
+  ClusterClock& clock() { return clock_; }
   // Notified when the view changes, and when a node becomes a suspect.
   Signal& changed() { return changed_; }
 
@@ -81,6 +83,7 @@ class Cluster {
   MetaStore& meta_;
   NodeId self_;
   View view_;
+  ClusterClock clock_{view_.settings};
   Signal changed_;
   std::map<NodeId, Suspicion> suspects_;
   std::deque<Alarm> alarms_;

@@ -71,7 +71,7 @@ Task<> Detector::MarkDown(Member member, MetaStore::Revision revision) {
   const std::string key = MemberKey(member.name);
   const std::string own_key = MemberKey(Self().name);
   member.up = false;
-  member.since_ms = WallNow();
+  member.since_ms = cluster_.clock().Civil();
   // A node that is itself marked down has no say.
   const auto outcome = co_await cluster_.Commit(
       {.expect = {{key, revision}, {own_key, cluster_.view().RevisionOf(own_key)}},
@@ -95,7 +95,7 @@ Task<> Detector::DisputeBeingDown() {
     Member self = Self();
     if (self.up || self.duty == Duty::kEvicted || self.incarnation != incarnation) continue;
     self.up = true;
-    self.since_ms = WallNow();
+    self.since_ms = cluster_.clock().Civil();
     const std::string key = MemberKey(self.name);
     auto outcome = co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},
                                                  .put = {{key, PackMeta(self)}},

@@ -7,6 +7,7 @@
 #include "cluster/detector.h"
 #include "cluster/placement.h"
 #include "cluster/view_follower.h"
+#include "node/clock_keeper.h"
 #include "node/completeness.h"
 #include "node/log_requests.h"
 #include "node/membership.h"
@@ -53,6 +54,7 @@ class RunningCore final : public Core {
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 
+    clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
     disk_watch_.emplace(cluster_, *store_, surroundings_.disk, options_.blocks.slow_disk);
     disk_watch_->Start(server_);
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
@@ -124,6 +126,7 @@ class RunningCore final : public Core {
   Detector detector_;
   std::unique_ptr<BlockStore> store_;
   std::optional<Membership> membership_;
+  std::optional<ClockKeeper> clock_keeper_;
   std::optional<DiskWatch> disk_watch_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;

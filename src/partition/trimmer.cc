@@ -15,10 +15,6 @@ constexpr Duration kPeerWait = 3s;
 // Between tries to free space in a log that has only had heartbeats since the last.
 constexpr Duration kLongestRest = 10min;
 
-WallMs Milliseconds(Duration time) {
-  return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
-}
-
 }  // namespace
 
 Trimmer::Trimmer(Tenure& tenure, Directory& directory, LogWriter& writer, Log& log,
@@ -54,15 +50,19 @@ Task<> Trimmer::Run() {
   }
 }
 
+Duration Trimmer::AgeOf(const Checkpoint& checkpoint) const {
+  return AgeOfStamp(checkpoint.taken_ms, tenure_.cluster.clock().Steady(), started_at_);
+}
+
 Task<> Trimmer::Tidy() {
   // When disks are full, only what a peer needs is worth keeping.
   const bool room = HasRoom(tenure_.cluster);
   co_await Trim(room ? Keep::kForRetention : Keep::kForPeers);
   const auto& checkpoints = directory_.state().checkpoints;
-  const WallMs age_ms = WallNow() - checkpoints.back().taken_ms;
+  const Duration age = AgeOf(checkpoints.back());
   const bool due =
       checkpoints.size() == 1 || (checkpoints.size() < DirectoryState::kMaxCheckpoints &&
-                                  2 * age_ms >= Milliseconds(tenure_.options.retention) &&
+                                  2 * age >= tenure_.options.retention &&
                                   checkpoints.back().high.position <= LowestWatermark());
   if (due && FilesMovedOn()) co_await TakeCheckpoint();
   catalog_.ExpectTrimThrough(std::min(LowestWatermark(), checkpoints.back().low));
@@ -127,23 +127,24 @@ bool Trimmer::FilesMovedOn() const {
 Task<> Trimmer::TakeCheckpoint() {
   // Files never go back, and any that the edit will see were made from entries committed by now.
   const Position low = std::max(applier_.flushed(), directory_.state().checkpoints.back().low);
-  co_await directory_.Commit({.checkpoint = Checkpoint{low, log_.end(), WallNow()}}).Get();
+  const WallMs now_ms = tenure_.cluster.clock().Steady();
+  co_await directory_.Commit({.checkpoint = Checkpoint{low, log_.end(), now_ms}}).Get();
 }
 
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
   return directory_.state().settings.role != Role::kStandby ||
-         checkpoint.high.time_ms < tenure_.cluster.view().complete_ms;
+         checkpoint.high.time_ms < tenure_.cluster.view().complete_ms +
+                                       directory_.state().history.TimesAt(log_.last()).lead_ms;
 }
 
 Task<> Trimmer::Trim(Keep keep) {
   const DirectoryState& state = directory_.state();
   // It takes no entries, and an operator may be about to take it back to what it holds now.
   if (state.settings.role == Role::kDeposed) co_return;
-  const WallMs keep_from_ms = WallNow() - Milliseconds(tenure_.options.retention);
   const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
     if (checkpoint.high.position > LowestWatermark()) return false;
     if (keep >= Keep::kForPromotion && !PrecedesCut(checkpoint)) return false;
-    return keep < Keep::kForRetention || checkpoint.taken_ms <= keep_from_ms;
+    return keep < Keep::kForRetention || AgeOf(checkpoint) >= tenure_.options.retention;
   };
   uint32_t drop = state.checkpoints.size() - 1;
   while (drop > 0 && !may_be_oldest(state.checkpoints[drop])) {

@@ -33,6 +33,7 @@ class Trimmer {
 
   Task<> Run();
   Task<> Tidy();
+  Duration AgeOf(const Checkpoint& checkpoint) const;
   Task<> FlushNowAndThen();
   Task<> FreeSpaceWhileFull();
   Task<> FreeSpace();
@@ -52,6 +53,7 @@ class Trimmer {
   DirectoryCatalog& catalog_;
   const Watermarks& watermarks_;
   Mutex turn_;
+  const Instant started_at_ = Now();
   Scope scope_;
 };
 

@@ -1,0 +1,219 @@
+#include "node/clock_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+using Basis = ClockReading::Basis;
+
+constexpr Duration kRound = 1s;
+constexpr int64_t kSlewPerRoundMs = 10;
+constexpr Duration kRetry = 50ms;
+// A slower answer says too little about the time.
+constexpr Duration kAnswerLimit = 800ms;
+constexpr size_t kVotes = 5;
+constexpr size_t kAskedAtStart = 8;
+// How long a step must last: if another site has that date already, and otherwise.
+constexpr Duration kWitnessedStepWait = 2s;
+constexpr Duration kStepWait = 30s;
+
+constexpr const char* kFile = "clock";
+constexpr uint8_t kAnchorVersion = 1;
+constexpr int64_t kAnchorSlackMs = 100;
+
+struct Anchor {
+  std::string boot;
+  ClusterId cluster{};
+  int64_t over_monotonic_ms = 0;
+  uint32_t checksum = 0;
+
+  uint32_t Checksum() const { return Crc32c(Pack(Anchor{boot, cluster, over_monotonic_ms})); }
+  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum);
+};
+
+// Of two in the middle, the nearer to `present`: half of the votes move nothing.
+int64_t Median(std::vector<int64_t> votes, int64_t present) {
+  std::ranges::sort(votes);
+  return std::clamp(present, votes[(votes.size() - 1) / 2], votes[votes.size() / 2]);
+}
+
+std::vector<int64_t> SteadyVotes(const std::vector<ClockReading>& poll, Basis basis) {
+  std::vector<int64_t> votes;
+  for (const ClockReading& reading : poll) {
+    if (reading.basis == basis) votes.push_back(reading.steady_ms);
+  }
+  return votes;
+}
+
+std::vector<int64_t> MachineVotes(const std::vector<ClockReading>& poll) {
+  std::vector<int64_t> votes;
+  std::ranges::transform(poll, std::back_inserter(votes), &ClockReading::machine_ms);
+  return votes;
+}
+
+}  // namespace
+
+ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk,
+                         std::string boot)
+    : cluster_(cluster), clock_(cluster.clock()), disk_(std::move(disk)), boot_(std::move(boot)) {
+  Move(0, Basis::kMachine);
+  scope_.Spawn(Run(server));
+}
+
+void ClockKeeper::Move(int64_t ms, Basis basis) {
+  basis_ = basis;
+  clock_.Set(clock_.Steady() + ms, basis == Basis::kAgreement);
+}
+
+Task<> ClockKeeper::Run(RpcServer& server) {
+  // Without the file, the node merely knows less.
+  std::ignore = co_await Try(Recall());
+  server.Handle<ReadClock>([this](ReadClock) { return Answer(); });
+  while (true) {
+    Adopt(co_await AskOthers(kAskedAtStart));
+    if (clock_.agreed()) break;
+    co_await Sleep(kRetry);
+  }
+  while (true) {
+    scope_.Spawn(Remember());
+    co_await SleepUntil(NextTick(kRound));
+    Slew(co_await AskOthers(kVotes - 1));
+    std::ignore = co_await Try(ConsiderStep());
+  }
+}
+
+Task<> ClockKeeper::Recall() {
+  const Bytes bytes = co_await Blocking(
+      [disk = disk_] { return disk->Open(kFile, /*create=*/false)->Read(0, kKiB); });
+  const auto anchor = UnpackVersioned<Anchor>(kAnchorVersion, "the clock file", bytes);
+  if (anchor.checksum != anchor.Checksum() || anchor.boot != boot_ ||
+      anchor.cluster != cluster_.settings().id) {
+    co_return;
+  }
+  remembered_ms_ = anchor.over_monotonic_ms;
+  Move(MonotonicMs() + anchor.over_monotonic_ms - clock_.Steady(), Basis::kEarlierRun);
+}
+
+// The file is of no use after a loss of power, so it is not synced.
+Task<> ClockKeeper::Remember() {
+  Anchor anchor{boot_, cluster_.settings().id, clock_.Steady() - MonotonicMs()};
+  if (remembered_ms_ && std::abs(*remembered_ms_ - anchor.over_monotonic_ms) < kAnchorSlackMs) {
+    co_return;
+  }
+  remembered_ms_ = anchor.over_monotonic_ms;
+  anchor.checksum = anchor.Checksum();
+  const auto written =
+      co_await Try(Blocking([disk = disk_, bytes = PackVersioned(kAnchorVersion, anchor)] {
+        disk->Remove(kFile);
+        disk->Open(kFile, /*create=*/true)->Write(0, bytes);
+      }));
+  if (!written.ok()) remembered_ms_.reset();
+}
+
+Task<ClockReading> ClockKeeper::Answer() const {
+  co_return ClockReading{basis_, clock_.Steady(), WallNow()};
+}
+
+// The other node read its clocks at some moment of the call. If that allows them to be the same as
+// this node's, they are taken to be.
+Task<ClockReading> ClockKeeper::Ask(NodeId node) {
+  const WallMs sent = clock_.Steady();
+  const ClockReading read =
+      co_await cluster_.Call(node, ReadClock{}, {Priority::kCommit, kAnswerLimit});
+  const WallMs now = clock_.Steady();
+  if (now - sent > kAnswerLimit / 1ms) Fail(Fault::kTimeout, "this node was paused");
+  const auto nearest = [&](int64_t own, WallMs other) {
+    return std::clamp(own, other - std::max(now, sent), other - sent);
+  };
+  co_return ClockReading{read.basis, nearest(0, read.steady_ms),
+                         nearest(WallNow() - now, read.machine_ms)};
+}
+
+// Asks the next nodes in id order, as the detector does, so that few connections are added.
+Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count) {
+  Gather<ClockReading> asking;
+  const auto& members = cluster_.view().members;
+  auto next = members.upper_bound(cluster_.self());
+  for (size_t i = 0; i < members.size() && asking.pending() < count; ++i, ++next) {
+    if (next == members.end()) next = members.begin();
+    if (next->first != cluster_.self() && next->second.Alive()) asking.Add(0, Ask(next->first));
+  }
+  Poll poll;
+  Instant deadline = kNever;
+  while (auto answer = co_await asking.Next(deadline)) {
+    if (!answer->result.ok()) continue;
+    poll.push_back(*answer->result);
+    // A silent node must not hold up one that is starting.
+    if (!clock_.agreed() && poll.size() == 2) deadline = Now() + kRetry;
+  }
+  poll.push_back({basis_, 0, WallNow() - clock_.Steady()});
+  co_return poll;
+}
+
+void ClockKeeper::Adopt(const Poll& poll) {
+  // Fewer nodes than a stripe's width cannot write, so waiting for so many delays nothing.
+  const bool enough = poll.size() >= std::min<size_t>(cluster_.settings().code.width(), kVotes);
+  if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
+    Move(Median(running, 0), Basis::kAgreement);
+  } else if (const auto earlier = SteadyVotes(poll, Basis::kEarlierRun); !earlier.empty()) {
+    Move(Median(earlier, 0), enough ? Basis::kAgreement : Basis::kEarlierRun);
+  } else {
+    // In a tie, the earlier: a time that is too late would expire keys.
+    const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());
+    Move(machines - cluster_.settings().clock_steps_ms,
+         enough ? Basis::kAgreement : Basis::kMachine);
+  }
+}
+
+void ClockKeeper::Slew(const Poll& poll) {
+  const int64_t steps = cluster_.settings().clock_steps_ms;
+  const int64_t machines = Median(MachineVotes(poll), steps);
+  const int64_t others = Median(SteadyVotes(poll, Basis::kAgreement), 0);
+  int64_t move = std::clamp(ClocksAgree(machines, steps) ? machines - steps : others,
+                            -kSlewPerRoundMs, kSlewPerRoundMs);
+  if (!ClocksAgree(others, 0)) {
+    // As after the machine was suspended.
+    spdlog::warn("this node's time is {} ms from the cluster's, and jumps to it", others);
+    move = others;
+  }
+  if (move != 0) Move(move, Basis::kAgreement);
+  clock_.SetMachinesAhead(machines - move);
+}
+
+// One node decides for all, and tells them through the settings.
+Task<> ClockKeeper::ConsiderStep() {
+  const auto last_seen = std::exchange(step_, std::nullopt);
+  const View& view = cluster_.view();
+  if (const SiteTime own = clock_.Read(); ClocksAgree(own.machines_ms, own.civil_ms)) co_return;
+  // Going back needs the settings to stand still.
+  if (view.OwnerOf(LogId{0}).node != cluster_.self() || view.settings.role == Role::kDeposed) {
+    co_return;
+  }
+  const std::vector<int64_t> votes = MachineVotes(co_await AskOthers(view.members.size()));
+  const int64_t steps = Median(votes, view.settings.clock_steps_ms);
+  const auto in_favour = std::ranges::count_if(votes, std::bind_front(ClocksAgree, steps));
+  const auto voters = std::ranges::count_if(
+      view.members, [](const auto& member) { return member.second.duty != Duty::kEvicted; });
+  if (2 * in_favour <= voters || ClocksAgree(steps, view.settings.clock_steps_ms)) co_return;
+
+  const bool goes_on = last_seen && ClocksAgree(last_seen->first, steps);
+  step_ = {steps, goes_on ? last_seen->second : Now()};
+  const std::optional<SiteTime> peer = clock_.Peer();
+  if (peer && ClocksAgree(peer->machines_ms, clock_.Civil())) co_return;
+  const WallMs date = clock_.Steady() + steps;
+  const bool witnessed =
+      peer && ClocksAgree(peer->machines_ms, date) && ClocksAgree(peer->civil_ms, date);
+  if (Now() - step_->second < (witnessed ? kWitnessedStepWait : kStepWait)) co_return;
+  spdlog::warn("most machines' clocks have stepped by {} ms; the cluster's date follows them",
+               steps - view.settings.clock_steps_ms);
+  co_await UpdateSettings(cluster_.meta(),
+                          [steps](Settings& settings) { settings.clock_steps_ms = steps; });
+}
+
+}  // namespace harbor
