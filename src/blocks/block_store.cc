@@ -9,6 +9,7 @@
 #include "blocks/disk_space.h"
 #include "blocks/journal.h"
 #include "blocks/resting_tables.h"
+#include "blocks/write_watch.h"
 
 namespace harbor {
 namespace {
@@ -24,6 +25,7 @@ class Store final : public BlockStore {
  public:
   Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
       : files_(std::make_shared<CopyFiles>(disk)),
+        writes_(disk),
         cached_(std::move(disk)),
         incarnation_(incarnation),
         space_(options),
@@ -39,6 +41,7 @@ class Store final : public BlockStore {
     if (!counted_) co_await count_ended_.WaitFor(kCountPatience);
     co_await MeasureSpace();
     scope_.Spawn(Watch());
+    scope_.Spawn(writes_.Run());
   }
 
   void Serve(RpcServer& server) {
@@ -55,6 +58,8 @@ class Store final : public BlockStore {
     return {space_.used(), space_.free(), space_.fullness(), bytes_read_for_repair_,
             scheduler_.busy()};
   }
+
+  std::string write_problem() const override { return writes_.problem(); }
 
   std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }
 
@@ -181,6 +186,7 @@ class Store final : public BlockStore {
     Result<> result = Done{};
     if (!journaled && copy.appendable) {
       result = co_await Try(WriteOwnFile(copy, std::move(record), priority));
+      writes_.Note(result);
     }
     if (result.ok() && !copy.appendable) result = Error(Fault::kIo, "the copy has lost bytes");
 
@@ -431,6 +437,7 @@ class Store final : public BlockStore {
   }
 
   std::shared_ptr<CopyFiles> files_;
+  WriteWatch writes_;
   CachedReads cached_;
   Incarnation incarnation_;
   uint32_t generation_ = 0;

@@ -35,6 +35,8 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   virtual Usage usage() const = 0;
+  // As WriteWatch::problem.
+  virtual std::string write_problem() const = 0;
   // As CommitWaits::TakeLongest.
   virtual std::optional<Duration> TakeLongestCommitWait() = 0;
   // What the handlers do, for callers on this node.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "resp/connection.h"
+#include "resp/refusals.h"
 #include "system/user_port.h"
 
 namespace harbor {
@@ -14,6 +15,7 @@ using boost::system::error_code;
 using resp::Connection;
 
 constexpr Duration kSweepPeriod = 250ms;
+constexpr Duration kLongestRefusal = 2s;
 
 class Server final : public RespServer {
  public:
@@ -72,7 +74,7 @@ class Server final : public RespServer {
             accepting_ = false;
             return;
           }
-          MakeRoom() ? Admit(std::move(socket)) : Refuse(socket);
+          MakeRoom() ? Admit(std::move(socket)) : refusals_.Add(std::move(socket), Tls());
           Accept();
         });
   }
@@ -89,17 +91,12 @@ class Server final : public RespServer {
     return false;
   }
 
-  void Refuse(tcp::socket& socket) const {
-    if (tls_) return;
-    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-    error_code ignored;
-    socket.send(asio::buffer(kFull), MSG_DONTWAIT, ignored);
-  }
+  Connection::TlsContext Tls() const { return tls_ ? tls_() : nullptr; }
 
   void Admit(tcp::socket socket) {
     const uint64_t number = ++node_.counters.connections_accepted;
     const auto connection =
-        std::make_shared<Connection>(node_, std::move(socket), tls_ ? tls_() : nullptr, [=, this] {
+        std::make_shared<Connection>(node_, std::move(socket), Tls(), [=, this] {
           connections_.erase(number);
           node_.counters.connections = connections_.size();
           connection_closed_.Notify();
@@ -116,6 +113,7 @@ class Server final : public RespServer {
       for (const auto& connection : Connections()) {
         connection->CheckTimeouts(now);
       }
+      refusals_.CloseOlderThan(now - kLongestRefusal);
       node_.counters.buffered_bytes = node_.jobs->budget.used();
       co_await Sleep(kSweepPeriod);
     }
@@ -128,6 +126,7 @@ class Server final : public RespServer {
   const uint16_t port_;
   bool accepting_ = false;
   std::map<uint64_t, std::shared_ptr<Connection>> connections_;
+  resp::Refusals refusals_;
   Signal connection_closed_;
   Scope scope_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/signal_set.hpp>
+#include <csignal>
 
 #include "config/tls_folder.h"
 #include "etcd/etcd_store.h"
@@ -43,8 +44,9 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
   return options;
 }
 
-RespOptions ClientOptionsFor(const Config& config) {
+RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
   RespOptions options = config.clients;
+  options.max_clients = limits.clients;
   options.node_buffer_bytes = std::min(options.node_buffer_bytes, config.memory_bytes / 4);
   return options;
 }
@@ -64,6 +66,8 @@ class NodeProcess {
         config_(config),
         node_(node),
         ip_(std::move(ip)),
+        limits_(FitToFileLimit({config.clients.max_clients, WebOptions{}.max_connections},
+                               config.nodes.size())),
         users_(config.clients.users),
         signals_(io_, SIGTERM, SIGINT),
         credentials_(MemberTlsFiles(config, node.name)),
@@ -84,7 +88,7 @@ class NodeProcess {
     AwaitSignal();
     core_ = co_await Core::Start({network_, disk_, etcd_, engines_}, OptionsFor(config_, node_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
-                                  ClientOptionsFor(config_), ClientTls());
+                                  ClientOptionsFor(config_, limits_), ClientTls());
     // They may have changed while the node waited for etcd.
     clients_->SetUsers(users_);
     web_->Attach(*core_, clients_->counters());
@@ -113,7 +117,8 @@ class NodeProcess {
 
   WebOptions WebOptionsFor() {
     return {.users = config_.clients.users,
-            .certificate_expiry = [this] { return credentials_.Expiry(); }};
+            .certificate_expiry = [this] { return credentials_.Expiry(); },
+            .max_connections = limits_.http};
   }
 
   RespServer::TlsSource ClientTls() {
@@ -135,6 +140,7 @@ class NodeProcess {
   const Config& config_;
   const NodeConfig& node_;
   const std::string ip_;
+  const ConnectionLimits limits_;
   std::vector<User> users_;
   boost::asio::signal_set signals_;
   bool stopping_ = false;
@@ -160,6 +166,8 @@ void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
   RequireFreePorts(config, node);
   spdlog::info("{} of {} is starting, version {}, in {}", name, config.name(), HARBOR_VERSION,
                node.data_dir.string());
+  // A write past `ulimit -f` is then an error of the disk's like any other.
+  std::signal(SIGXFSZ, SIG_IGN);
   NodeProcess process(loop, config, node, ip);
   loop.Run(process.Run());
 }
