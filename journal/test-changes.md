@@ -265,3 +265,11 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 | The two `CommandsTest.Scan...` cases | The fake cluster's second node, which owns nothing, is drained, so that no move is due. |
 | `FakeLog` | A closed log keeps its watermarks, as a real one does. |
 | `test_clients.py` | Its scans start again on that one refusal, since the fixture restarts nodes just before. They expect the same keys. |
+
+## Connections, and the window's model
+
+- `test_a_full_node_drops_strangers_before_it_refuses_users` accepted any socket error for a TLS client over the limit.
+  That client is now told why, and the test demands the error's text.
+- The two `Window` tests ran in lockstep rounds, which cannot show a drain. They now run on a model with a clock and a queue.
+  The bounds on fairness and on the round trip (200 ms) are the same, and held for 120 s. "The round trip is above the link's own"
+  became "over 96% of the link is used".

@@ -205,7 +205,7 @@ def test_a_full_node_drops_strangers_before_it_refuses_users(port):
     for _ in range(2 * MAX_CONNECTIONS):
         port.connect_without_tls()
     users = [first] + [port.connect() for _ in range(MAX_CONNECTIONS - 1)]
-    with pytest.raises(OSError):
+    with pytest.raises(ReplyError, match="max number of clients reached"):
         port.connect()
     assert {user.call("PING") for user in users} == {"PONG"}
 

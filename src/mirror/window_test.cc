@@ -72,7 +72,7 @@ class SharedLink {
 
 TEST(Window, OpensFullyOnAFreeLink) {
   SharedLink link(1, 1e9);
-  link.RunFor(400ms);
+  link.RunFor(5 * link.round_trip);
   EXPECT_EQ(link.windows[0].bytes(), 8 * kMiB);
 }
 

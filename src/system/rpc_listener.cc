@@ -1,6 +1,7 @@
 #include "system/rpc_listener.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "system/rpc_connection.h"
 
@@ -11,9 +12,11 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kHandshakeLimit = 10s;
-constexpr size_t kMaxStrangers = 2048;
 // Failures may be queued past a connection's bound by this much, to say that it has been reached.
 constexpr size_t kRoomForFailures = 8 * kMiB;
+
+// They must not take the descriptors that the disk and trusted connections need.
+size_t MostStrangers() { return std::min<size_t>(2048, sysconf(_SC_OPEN_MAX) / 8); }
 
 }  // namespace
 
@@ -100,7 +103,7 @@ Task<> RpcListener::AcceptForever() {
       co_await Sleep(50ms);
       continue;
     }
-    if (strangers_.size() == kMaxStrangers) {
+    if (strangers_.size() >= MostStrangers()) {
       strangers_.front()->Drop(Error(Fault::kRefused, "too many handshakes are unfinished"));
     }
     const auto place = strangers_.insert(strangers_.end(), std::make_shared<Connection>(*this));
