@@ -36,10 +36,6 @@ std::string NameOf(const BlocksLabel& label) {
   return fmt::format("of-{:016x}-{:08x}", Raw(label.cluster), Raw(label.node));
 }
 
-std::string PathOf(const BlocksLabel& label) {
-  return fmt::format("{}/{}", kBlocksFolder, NameOf(label));
-}
-
 uint64_t HexAfter(std::string_view text, size_t dash) {
   uint64_t number = 0;
   std::from_chars(text.data() + (dash + 1), text.data() + text.size(), number, 16);
@@ -73,9 +69,13 @@ Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk) {
   co_return *identity;
 }
 
-Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity) {
+Bytes PackIdentity(const Identity& identity) {
   const Bytes record = PackVersioned(kIdentityVersion, identity);
-  co_await Blocking([disk, bytes = Pack(Checked{record, Crc32c(record)})] {
+  return Pack(Checked{record, Crc32c(record)});
+}
+
+Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity) {
+  co_await Blocking([disk, bytes = PackIdentity(identity)] {
     disk->Remove(kNewFile);
     const auto file = disk->Open(kNewFile, /*create=*/true);
     file->Write(0, bytes);
@@ -83,6 +83,10 @@ Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity) {
     disk->Rename(kNewFile, kFile);
     disk->SyncFolder(".");
   });
+}
+
+std::string PathOf(const BlocksLabel& label) {
+  return fmt::format("{}/{}", kBlocksFolder, NameOf(label));
 }
 
 Task<std::vector<BlocksLabel>> ReadLabels(std::shared_ptr<Disk> disk) {

@@ -17,6 +17,8 @@ struct Identity {
   HARBOR_FIELDS(cluster, node, generation, blank);
 };
 
+// The contents of the file.
+Bytes PackIdentity(const Identity& identity);
 // Empty for a new disk.
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk);
 Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk);
@@ -31,6 +33,7 @@ struct BlocksLabel {
   bool operator==(const BlocksLabel&) const = default;
 };
 
+std::string PathOf(const BlocksLabel& label);
 // More than one, if folders were merged.
 Task<std::vector<BlocksLabel>> ReadLabels(std::shared_ptr<Disk> disk);
 // Removes all others.

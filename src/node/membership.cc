@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/earlier_release.h"
+
 namespace harbor {
 
 Task<> Membership::Load() {
@@ -58,6 +60,7 @@ Task<> Membership::TryToJoin() {
     Fail(Fault::kUnavailable,
          "this node has data, but etcd does not know it; run `harbor recover`");
   }
+  co_await RequireNoEarlierRelease(cluster_.network(), view);
   if (was_superseded_) co_await YieldToSuccessor(view);
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
   {

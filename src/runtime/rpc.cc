@@ -1,5 +1,7 @@
 #include "runtime/rpc.h"
 
+#include "runtime/other_disk.h"
+
 namespace harbor {
 namespace {
 
@@ -14,7 +16,8 @@ void RpcServer::CheckEnvelope(const Envelope& envelope, std::string_view method)
   const auto& [from, to] = envelope;
   if (Mismatch(to.node, self_.node)) Fail(Fault::kUnreachable, "another node has its address");
   if (Mismatch(to.cluster, self_.cluster)) {
-    Fail(Fault::kUnreachable, "its data folder is not of this cluster");
+    if (self_.cluster == ClusterId{}) Fail(Fault::kUnreachable, "it has not joined yet");
+    Fail(Fault::kUnreachable, "{}", kOtherDisk);
   }
   if (Mismatch(to.incarnation, self_.incarnation)) Fail(Fault::kUnreachable, "it has restarted");
   if (CrossesClusters(method) || from.node == NodeId{} || from.node == self_.node) return;

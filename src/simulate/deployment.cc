@@ -30,6 +30,9 @@ Deployment::~Deployment() {
     for (Node& node : site.nodes()) {
       node.machine.Crash();
     }
+    for (Node& twin : site.twins()) {
+      twin.machine.Crash();
+    }
   }
 }
 

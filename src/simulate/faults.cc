@@ -41,6 +41,9 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"disaster", &Faults::Disaster},
             {"rollback", &Faults::RollBack},
             {"dead machine", &Faults::ReplaceMachine},
+            {"swapped addresses", &Faults::SwapAddresses},
+            {"foreign disk", &Faults::InsertForeignDisk},
+            {"twin", &Faults::StartTwin},
             {"drain", &Faults::Drain},
             {"checkpoint", &Faults::Checkpoint},
             {"paused peer", &Faults::PausePeer}};
@@ -92,6 +95,7 @@ void Faults::Heal() {
 }
 
 bool Faults::MayLoseData(Site& site, const Node& node) {
+  if (foreign_.contains(node.name())) return false;
   if (limits_ == Limits::kLostEtcd && !etcd_lost_) return false;
   const auto is_lossy = [this](const Node& other) { return lossy_.contains(other.name()); };
   const auto losses = std::ranges::count_if(site.nodes(), is_lossy);

@@ -78,6 +78,10 @@ class Faults {
   void RollBack(Site& site, Node& node);
   void ReplaceMachine(Site& site, Node& node);
 
+  void SwapAddresses(Site& site, Node& node);
+  void InsertForeignDisk(Site& site, Node& node);
+  void StartTwin(Site& site, Node& node);
+
   void Drain(Site& site, Node& node);
   void Checkpoint(Site& site, Node& node);
   void PausePeer(Site& site, Node& node);
@@ -89,6 +93,7 @@ class Faults {
   std::vector<std::pair<std::string_view, Strike>> kinds_;
   Duration mean_gap_;
   std::set<std::string> lossy_;
+  std::set<std::string> foreign_;  // Running on another cluster's disk.
   std::set<std::string, std::less<>> methods_seen_;
   std::optional<Ambush> ambush_;
   std::set<std::string> muted_;  // About to die, in the middle of sending.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/promise.h"
 #include "simulate/deployment.h"
 #include "simulate/watched_engines.h"
 
@@ -83,6 +84,15 @@ void Site::Boot(Node& node) {
   node.machine.Spawn(RunNode(node));
 }
 
+Node& Site::BootTwin(const Node& original) {
+  const std::string host = fmt::format("{}-twin-{}", name(), twins_.size());
+  Node& twin = twins_.emplace_back(deployment_.world().AddMachine(host, name()));
+  twin.original = &original;
+  twin.machine.drive().Restore(original.machine.drive().SyncedImage());
+  Boot(twin);
+  return twin;
+}
+
 void Site::BootStopped() {
   for (Node& node : nodes_) {
     if (!node.gone && !node.machine.running()) Boot(node);
@@ -144,7 +154,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
   options.self = {.name = node.name(),
                   .domain = node.name(),
                   .address = node.machine.address(),
-                  .link_address = node.name() + ":2"};
+                  .link_address = node.machine.address(2)};
   options.listed_nodes = plan_.nodes;
   options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};
   options.initial.role = name() == plan.sites.front().name ? Role::kPrimary : Role::kStandby;
@@ -155,20 +165,21 @@ CoreOptions Site::OptionsFor(const Node& node) const {
 }
 
 Task<> Site::RunNode(Node& node) {
+  const Result<> ended = co_await Try(ServeAs(node));
+  spdlog::warn("exits: {}", ended.error().what());
+  deployment_.world().After(0s, [&machine = node.machine, loop = &node.machine.loop()] {
+    if (&machine.loop() == loop) machine.Crash();
+  });
+}
+
+Task<> Site::ServeAs(Node& node) {
   sim::Machine& machine = node.machine;
   EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
-  auto core = co_await Try(
-      Core::Start({machine.network(), machine.disk(), machine.meta(), engines}, OptionsFor(node)));
-  if (!core.ok()) {
-    spdlog::warn("exits: {}", core.error().what());
-    deployment_.world().After(0s, [&machine, loop = &machine.loop()] {
-      if (&machine.loop() == loop) machine.Crash();
-    });
-    co_return;
-  }
-  node.core = &machine.Own(std::move(*core));
+  std::unique_ptr<Core> core = co_await Core::Start(
+      {machine.network(), machine.disk(), machine.meta(), engines}, OptionsFor(node));
+  node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });
-  co_await deployment_.monitor().WatchNode(*this, node);
+  co_await FirstOf(deployment_.monitor().WatchNode(*this, node), node.core->UntilDismissed());
 }
 
 }  // namespace harbor::simulate

@@ -12,10 +12,11 @@ class Deployment;
 // A machine that runs Core.
 struct Node {
   sim::Machine& machine;
-  Core* core = nullptr;  // Null until it has started, and once its process has ended.
-  bool gone = false;     // For good.
+  Core* core = nullptr;            // Null until it has started, and once its process has ended.
+  bool gone = false;               // For good.
+  const Node* original = nullptr;  // Of a twin.
 
-  const std::string& name() const { return machine.name(); }
+  const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }
   // Null unless it believes that it serves the log.
   std::shared_ptr<ServedLog> Find(LogId log) const;
@@ -29,6 +30,7 @@ class Site {
   const std::string& name() const { return plan_.name; }
   const SitePlan& plan() const { return plan_; }
   std::deque<Node>& nodes() { return nodes_; }
+  std::deque<Node>& twins() { return twins_; }
   Node& node(NodeId id);
   Ledger& ledger(LogId log) { return ledgers_.at(Raw(log)); }
   sim::Etcd& etcd();
@@ -48,6 +50,8 @@ class Site {
   Node& AddNode();
   // Starts the node's process afresh.
   void Boot(Node& node);
+  // Starts a copy of the node's disk under the same name, on another machine.
+  Node& BootTwin(const Node& original);
   // Boots every node that is stopped and not gone.
   void BootStopped();
   // The machine loses power and never returns.
@@ -72,11 +76,13 @@ class Site {
 
  private:
   Task<> RunNode(Node& node);
+  Task<> ServeAs(Node& node);
 
   Deployment& deployment_;
   SitePlan plan_;
   sim::Machine& admin_;
   std::deque<Node> nodes_;
+  std::deque<Node> twins_;
   std::deque<Ledger> ledgers_;
 };
 

@@ -226,6 +226,7 @@ void Faults::Disaster(Site& site, Node& node) {
 }
 
 void Faults::RollBack(Site& site, Node& node) {
+  if (foreign_.contains(node.name())) return;
   auto roll_back = [this, &site, &node, image = node.machine.drive().SyncedImage()] {
     if (node.gone || !MayLoseData(site, node)) return;
     LosePower(site, node);

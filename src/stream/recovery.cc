@@ -1,6 +1,7 @@
 #include "stream/recovery.h"
 
 #include "blocks/messages.h"
+#include "runtime/other_disk.h"
 
 namespace harbor {
 namespace {
@@ -17,8 +18,10 @@ struct Answer {
 
 Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
   const CallOptions fence_options{Priority::kCommit, 2s};
-  const FenceReply fenced =
-      co_await cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options);
+  auto reply = co_await Try(cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options));
+  // That is one lost disk, and says no more and no less than an empty one.
+  if (!reply.ok() && HasOtherDisk(reply.error())) co_return Answer{.restarted = true};
+  const FenceReply fenced = *reply;
   Answer answer{.restarted = fenced.incarnation != holder.incarnation, .length = fenced.length};
   if (answer.length) {
     // Only the process that was fenced speaks for the copy.

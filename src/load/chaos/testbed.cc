@@ -130,7 +130,8 @@ int Testbed::HandleOf(const std::string& name) const {
   return processes_.at(name).handle;
 }
 
-Testbed::Exit Testbed::Run(std::vector<std::string> arguments) {
+Testbed::Exit Testbed::Run(std::vector<std::string> arguments,
+                           const std::function<void()>& meanwhile) {
   arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
   std::vector<char*> words;
   for (std::string& argument : arguments) {
@@ -154,13 +155,36 @@ Testbed::Exit Testbed::Run(std::vector<std::string> arguments) {
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) Fail(Fault::kIo, "cannot run {}: {}", arguments[0], std::strerror(error));
 
+  std::exception_ptr thrown;
+  try {
+    if (meanwhile) meanwhile();
+  } catch (...) {
+    thrown = std::current_exception();
+  }
   const int handle = OpenProcess(pid);
-  const bool ended = EndsWithin(handle, kCommandLimit);
+  const bool ended = EndsWithin(handle, meanwhile ? 0s : kCommandLimit);
   close(handle);
   if (!ended) kill(pid, SIGKILL);
   int status = 0;
   waitpid(pid, &status, 0);
-  return {status == 0, TakeText(output), TakeText(errors) + (ended ? "" : " (timed out)")};
+  Exit exit{meanwhile ? !ended : status == 0, TakeText(output),
+            TakeText(errors) + (ended ? "" : " (timed out)")};
+  if (thrown) std::rethrow_exception(thrown);
+  return exit;
+}
+
+void Testbed::RunStrayNode(const fs::path& config, const std::string& name,
+                           const std::function<void()>& meanwhile) {
+  const Exit exit = Run({"node", "-c", config, name}, meanwhile);
+  if (!exit.success) Fail(Fault::kUnavailable, "the stray {} ended: {}", name, exit.errors);
+}
+
+void Testbed::AwaitExit(const std::string& name) {
+  if (!EndsWithin(HandleOf(name), kExitLimit)) {
+    Fail(Fault::kTimeout, "{} did not stop by itself in {} s", name, kExitLimit / 1s);
+  }
+  const std::lock_guard lock(mutex_);
+  processes_.at(name).expected = false;
 }
 
 std::string Testbed::Harbor(std::vector<std::string> arguments) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -40,6 +41,11 @@ class Testbed {
   void ForbidWrites(const std::vector<std::string>& names);
   Duration RoundTrip();
   void SetRoundTrip(Duration round_trip);
+  // Runs a node that the folder does not list until `meanwhile` returns. It must last that long.
+  void RunStrayNode(const std::filesystem::path& config, const std::string& name,
+                    const std::function<void()>& meanwhile);
+  // Waits for a process to end by itself.
+  void AwaitExit(const std::string& name);
   // Wakes and starts every process, and heals the link.
   void Revive();
 
@@ -64,7 +70,8 @@ class Testbed {
     std::string output, errors;
   };
 
-  Exit Run(std::vector<std::string> arguments);
+  // With `meanwhile`, the command is killed when that ends, and succeeds if it ran until then.
+  Exit Run(std::vector<std::string> arguments, const std::function<void()>& meanwhile = {});
   void ReadProcesses();
   int HandleOf(const std::string& name) const;
 

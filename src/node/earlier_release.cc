@@ -1,0 +1,24 @@
+#include "node/earlier_release.h"
+
+#include "cluster/callee.h"
+#include "node/messages.h"
+
+namespace harbor {
+
+Task<> RequireNoEarlierRelease(Network& network, const View& view) {
+  Gather<NodeIdentity> answers;
+  for (const auto& [id, member] : view.members) {
+    // Only that release writes records with no checksum.
+    if (view.records().at(MemberKey(member.name)).check != MetaStore::Check::kAbsent) continue;
+    if (member.duty == Duty::kEvicted) continue;
+    answers.Add(Raw(id), network.Call(CalleeFor(view, member), GetIdentity{}, {.timeout = 2s}));
+  }
+  while (const auto answer = co_await answers.Next()) {
+    if (!answer->result.Is(Fault::kRefused)) continue;
+    Fail(Fault::kRefused,
+         "stop all nodes of the earlier release before starting this one; {} at {}",
+         view.Find(static_cast<NodeId>(answer->tag))->name, answer->result.error().what());
+  }
+}
+
+}  // namespace harbor

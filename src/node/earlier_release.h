@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/view.h"
+
+namespace harbor {
+
+// Throws kRefused while a member runs the first release, which would close its logs on meeting a
+// record that this one wrote.
+Task<> RequireNoEarlierRelease(Network& network, const View& view);
+
+}  // namespace harbor
