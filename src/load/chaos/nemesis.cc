@@ -48,6 +48,9 @@ const std::map<std::string, Mishap>& MishapsByName() {
                                                        {"wipe", kWipe},
                                                        {"rollback", kRollback},
                                                        {"rot", kRot},
+                                                       {"swap", kSwap},
+                                                       {"foreign", kForeign},
+                                                       {"twin", kTwin},
                                                        {"etcd", kEtcd},
                                                        {"checkpoint", kCheckpoint},
                                                        {"link", kLink},
@@ -94,6 +97,9 @@ Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
   if (mishap == Mishap::kWipe) Wipe();
   if (mishap == Mishap::kRollback) Rollback();
   if (mishap == Mishap::kRot) Rot();
+  if (mishap == Mishap::kSwap) SwapAddresses();
+  if (mishap == Mishap::kForeign) InsertForeignDisk();
+  if (mishap == Mishap::kTwin) StartTwin();
   if (mishap == Mishap::kEtcd) BreakEtcd();
   if (mishap == Mishap::kCheckpoint) Checkpoint();
   if (mishap == Mishap::kUnwritable) FreezeDisks();

@@ -15,6 +15,9 @@ enum class Mishap {
   kWipe,
   kRollback,
   kRot,
+  kSwap,
+  kForeign,
+  kTwin,
   kEtcd,
   kCheckpoint,
   kUnwritable,
@@ -56,6 +59,9 @@ class Nemesis {
   void Wipe();
   void Rollback();
   void Rot();
+  void SwapAddresses();
+  void InsertForeignDisk();
+  void StartTwin();
   void BreakEtcd();
   void Checkpoint();
   void FreezeDisks();
