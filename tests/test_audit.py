@@ -303,7 +303,7 @@ def test_a_wait_during_the_promotion_back_never_confirms_a_dropped_write(start_p
         return None if "replica" in first_error(answer) else answer
 
     with ThreadPoolExecutor(1) as pool:
-        promotion = pool.submit(pair.run, "primary", "promote", "--yes")
+        promotion = pool.submit(pair.run, "primary", "promote", "--yes", "--force")
         answer = wait_until(answer_unless_standby, "the promotion", interval=0)
         promotion.result()
     assert first_error(answer).startswith("UNBLOCKED"), answer

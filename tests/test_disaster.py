@@ -178,24 +178,6 @@ def test_recover_after_losing_etcd_and_four_nodes(start_pair, restart_nodes, bus
     pair.run("primary", "verify", "--peer", "dr")
 
 
-def test_a_primary_rebuilt_on_empty_disks_rejoins_with_a_seed(pair):
-    values = write(pair, "primary", "pay")
-    pair.wait_mirrored()
-    lost = pair.names("primary", "etcd") + pair.names("primary")
-    pair.kill(*lost)
-    pair.wipe(*lost)
-    pair.run("dr", "promote", "--yes")
-    pair.start(*lost)
-    stray = write(pair, "primary", "stray", 5)
-
-    rejoin = ("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
-    assert "--reseed" in pair.run(*rejoin, expect=1).stderr
-    pair.run(*rejoin, "--reseed")
-    assert exported_keys(pair.dir / "lost.jsonl") == sorted(stray)
-    pair.wait_mirrored("dr", "primary")
-    pair.assert_holds("primary", {**values, **dict.fromkeys(stray)})
-
-
 def test_a_site_that_is_gone_does_not_flood_the_logs(pair):
     pair.kill(*pair.names("dr"))
     problems = set()

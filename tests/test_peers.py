@@ -106,7 +106,7 @@ def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, in
     pair.run("dr", *rejoin, "primary", "--reseed")
     wait_until(lambda: all(log["last"] and not log["seeding"] for log in pair.status("dr")["logs"]))
 
-    assert '"pay:"' in pair.run("dr", "promote", "--yes").stdout
+    assert '"pay:"' in pair.run("dr", "promote", "--yes", "--force").stdout
     for more in ([], ["--reseed"]):
         assert "only copy" in pair.run("primary", *rejoin, "dr", *more, expect=1).stderr
     pair.assert_holds("primary", pair.values)

@@ -36,6 +36,8 @@ class PromoteVerb : public Verb {
         ->needs(consistent);
     app.add_flag("--yes", yes_,
                  "Confirm: writes that have not reached this cluster are left behind");
+    app.add_flag("--force", force_,
+                 "Depose the primary even if it is healthy; `switchover` would lose nothing");
   }
 
   int Run() override {
@@ -56,17 +58,32 @@ class PromoteVerb : public Verb {
     {
       Progress progress("promote");
       progress.Show("waiting for every log");
-      promotion = admin.Run(Promote(admin.site(), {dry_run_, out.get()}));
+      promotion = admin.Run(Promote(admin.site(), {dry_run_, out.get(), force_}));
     }
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
+    FailForUnreadableLogs(promotion);
     return kExitSuccess;
   }
 
  private:
+  void FailForUnreadableLogs(const Promotion& promotion) const {
+    std::vector<std::string> problems;
+    for (const Promotion::Log& log : promotion.logs) {
+      if (!log.problem.empty()) problems.push_back(log.problem);
+    }
+    if (problems.empty()) return;
+    Fail(Fault::kUnavailable,
+         "the state of {} does not open, so those keys give errors; the others {}. Start every "
+         "node that has its disk, and run this again.\n  {}",
+         CountText(problems.size(), "log", "logs"), dry_run_ ? "can be promoted" : "are promoted",
+         fmt::join(problems, "\n  "));
+  }
+
   void PrintJson(const Promotion& promotion) const {
     nlohmann::ordered_json report{{"dry_run", dry_run_},
                                   {"was_primary", promotion.was_primary},
-                                  {"era", promotion.era},
+                                  {"primary_is_healthy", !promotion.live_primary.empty()},
+                                  {"era", promotion.reign.era},
                                   {"complete_through_ms", promotion.complete_ms},
                                   {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
@@ -75,7 +92,8 @@ class PromoteVerb : public Verb {
       report["logs"].push_back({{"id", id},
                                 {"last", log.end.position},
                                 {"time_ms", log.end.time_ms},
-                                {"kept", log.kept}});
+                                {"kept", log.kept},
+                                {"state_opens", log.problem.empty()}});
     }
     fmt::print("{}\n", report.dump());
   }
@@ -96,6 +114,10 @@ class PromoteVerb : public Verb {
     if (promotion.was_primary) {
       fmt::print("{} is already the primary.\n", name);
       return;
+    }
+    if (!promotion.live_primary.empty()) {
+      fmt::print("{} is healthy and shipping every log: use `harbor switchover`, or add --force.\n",
+                 promotion.live_primary);
     }
     if (dry_run_) {
       fmt::print("Nothing was changed.\n");
@@ -119,6 +141,7 @@ class PromoteVerb : public Verb {
   bool dry_run_ = false;
   bool consistent_ = false;
   bool yes_ = false;
+  bool force_ = false;
 };
 
 class SwitchoverVerb : public Verb {

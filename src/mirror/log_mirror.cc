@@ -43,6 +43,11 @@ std::map<std::string, PeerStatus> LogMirror::status() const {
   return peers;
 }
 
+bool LogMirror::IsShippingTo(const std::string& peer) const {
+  const auto found = shippers_.find(peer);
+  return found != shippers_.end() && found->second->shipping();
+}
+
 Duration LogMirror::active_lag() const {
   Duration worst = sink_.lag();
   for (const auto& [name, shipper] : shippers_) {

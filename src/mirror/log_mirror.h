@@ -14,6 +14,7 @@ class LogMirror {
   // Drops the peer's watermark, and any answers from it that are on their way.
   void Forget(const std::string& peer);
   std::map<std::string, PeerStatus> status() const;
+  bool IsShippingTo(const std::string& peer) const;
   // The worst lag that this log's traffic shows, in either direction.
   Duration active_lag() const;
 

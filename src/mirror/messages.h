@@ -41,11 +41,14 @@ struct SinkState {
   Position last = 0;
   Term last_term;
   bool has_source_last = false;  // Whether it holds the source's last entry, on the same history.
-  uint64_t era = 0;
+  Reign reign;                   // Of its log.
+  Reign followed;                // By its cluster.
+  std::string origin_name;
   Filter filter;
   Seed seed;                 // With the row that it wants next.
   bool may_go_back = false;  // It is deposed, so its position is no promise.
-  HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, era, filter, seed, may_go_back);
+  HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
+                filter, seed, may_go_back);
 };
 
 // Asks, linearizably, where the sink stands.
@@ -57,8 +60,9 @@ struct Probe {
   Position last = 0;
   TermId last_term{};
   std::string source_name;
-  std::vector<Address> source_addresses;
-  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses);
+  std::vector<Address> source_addresses;  // The sender's comes first.
+  Reign to_join;  // Set by a source that is about to ship, for the sink's cluster to follow.
+  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join);
 };
 
 struct BatchReceipt {
@@ -80,7 +84,8 @@ struct Batch {
   Filter filter;         // What the entries were reduced to.
   int64_t lag_ms = 0;    // As the source sees it, to steer the sink's repair.
   Chunk chunk;
-  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk);
+  Reign reign;  // Of the sender's log.
+  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.
@@ -102,8 +107,9 @@ struct SeedRows {
   // The entry that the sink knows as the newest so far, which the source's log holds too.
   Position follows = 0;
   TermId follows_term{};
+  Reign reign;  // Of the sender's log.
   HARBOR_FIELDS(route, era, start, term, filter, row_format, from_row, next_row, rows, newest,
-                newest_term, follows, follows_term);
+                newest_term, follows, follows_term, reign);
 };
 
 }  // namespace harbor

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "mirror/admission.h"
 #include "mirror/filtering.h"
+#include "mirror/following.h"
 #include "mirror/seed_window.h"
 #include "mirror/seeder.h"
 #include "runtime/ticks.h"
@@ -86,8 +88,8 @@ Task<> Shipper::Converse(Locate locate) {
   route_ = {partition_.id(), cluster_.settings().id, sink_->id};
   const Position held = partition_.log.last();
   SinkState sink;
-  co_await FirstOf(Ask(held, sink), UntilSinkMoves());
-  co_await NoticeLaterEra(sink);
+  co_await FirstOf(Ask(held, {}, sink), UntilSinkMoves());
+  co_await YieldIfOutranked(partition_, peer_.name, sink);
 
   const Position shared = SharedPosition(sink, held);
   const bool needs_seed = shared + 1 < FirstShippable(sink);
@@ -108,6 +110,7 @@ Task<> Shipper::Converse(Locate locate) {
            "the peer cannot follow on from what it holds, and needs a new seed");
   }
   partition_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
+  if (!co_await GetFollowed(sink)) co_return;
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   next_ = shared + 1;
@@ -116,9 +119,13 @@ Task<> Shipper::Converse(Locate locate) {
   co_await FirstOf(Send(held), CollectReceipts(), WatchForStall());
 }
 
-Task<> Shipper::Ask(Position last, SinkState& answer) {
-  const Probe probe{route_, last, partition_.state().history.IdAt(last), cluster_.settings().name,
-                    SomeLinkAddresses(cluster_.view(), cluster_.self())};
+Task<> Shipper::Ask(Position last, Reign to_join, SinkState& answer) {
+  const Probe probe{route_,
+                    last,
+                    partition_.state().history.IdAt(last),
+                    cluster_.settings().name,
+                    SomeLinkAddresses(cluster_.view(), cluster_.self()),
+                    to_join};
   // On the batches' own connection, so that a dead one is found out and replaced.
   answer = co_await cluster_.network().Call(sink_->owner, probe, {Priority::kCommit, patience_});
 }
@@ -140,17 +147,22 @@ Task<bool> Shipper::CheckSinkStays() {
   co_return found.ok();
 }
 
-Task<> Shipper::NoticeLaterEra(const SinkState& sink) {
-  const Settings& own = partition_.state().settings;
-  const Term* term = partition_.state().history.At(partition_.log.last());
-  // An unrelated cluster's eras mean nothing here.
-  const bool related = term != nullptr && term->founder == sink.last_term.founder;
-  if (own.role != Role::kPrimary || !related || sink.era <= own.era) co_return;
-  partition_.executor.Depose();
-  spdlog::warn("peer {} has seen a later promotion; this cluster stops taking writes", peer_.name);
-  co_await UpdateSettings(cluster_.meta(), [era = own.era](Settings& settings) {
-    if (settings.role == Role::kPrimary && settings.era == era) settings.role = Role::kDeposed;
-  });
+// Gives whether the sink's cluster follows this log's reign, after asking it to if it may.
+Task<bool> Shipper::GetFollowed(SinkState sink) {
+  const Reign reign = ReignOf(partition_);
+  // An empty relay has nothing to offer yet.
+  if (reign.empty()) co_return false;
+  if (StandingOf(reign, sink.followed, sink.reign) == Standing::kToBeJoined) {
+    co_await FirstOf(Ask(partition_.log.last(), reign, sink), UntilSinkMoves());
+  }
+  const Standing standing = StandingOf(reign, sink.followed, sink.reign);
+  if (standing == Standing::kFollowed) co_return true;
+  if (standing == Standing::kForeign) Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
+  // A relay that is catching up will have entries of the later reign soon.
+  if (partition_.state().settings.role != Role::kStandby) {
+    problem_ = {std::string(RefusalFor(standing))};
+  }
+  co_return false;
 }
 
 Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) {
@@ -196,7 +208,8 @@ Task<> Shipper::Seed(SinkState sink) {
   SeedWindow window(std::min(options_.window_bytes / 2, kFullCommitBytes));
   while (!seeder.finished()) {
     // It is read while earlier ones cross the link.
-    const SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
+    SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
+    piece.reign = ReignOf(partition_);
     const size_t bytes = piece.rows.size();
     while (!window.HasRoomFor(bytes)) {
       co_await window.AwaitOldest();
@@ -293,6 +306,7 @@ Task<> Shipper::Send(Position held_when_asked) {
     batch.chunk = co_await NextChunk(history.EndOfTerm(next_, log.last()), raw_bytes);
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
+    batch.reign = ReignOf(partition_);
     batch.lag_ms = LagMs().value_or(0);
     in_flight_.push_back({batch.chunk.last, batch.chunk.first_time_ms, raw_bytes, Now(),
                           cluster_.network().Call(sink_->owner, batch, kBatchCall),

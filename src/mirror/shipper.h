@@ -16,6 +16,8 @@ class Shipper {
 
   const Peer& peer() const { return peer_; }
   PeerStatus status() const;
+  // Whether the sink takes this log's entries, as far as is known.
+  bool shipping() const { return streaming_ || (problem_.text.empty() && status().watermark); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
 
@@ -37,10 +39,10 @@ class Shipper {
   Task<> Run();
   void NoteProblem(Problem problem);
   Task<> Converse(Locate locate);
-  Task<> Ask(Position last, SinkState& answer);
+  Task<> Ask(Position last, Reign to_join, SinkState& answer);
   Task<> UntilSinkMoves();
   Task<bool> CheckSinkStays();
-  Task<> NoticeLaterEra(const SinkState& sink);
+  Task<bool> GetFollowed(SinkState sink);
   Position SharedPosition(const SinkState& sink, Position asked_last);
   Position FirstShippable(const SinkState& sink) const;
   Filter ChooseFilter(const SinkState& sink);

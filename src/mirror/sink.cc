@@ -1,6 +1,8 @@
 #include "mirror/sink.h"
 
 #include "cluster/placement.h"
+#include "mirror/admission.h"
+#include "mirror/following.h"
 
 namespace harbor {
 namespace {
@@ -35,6 +37,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
   if (!probe.source_name.empty() && sources_.size() < kMaxSources) {
     sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
   }
+  if (!probe.to_join.empty()) co_await JoinReign(partition_, probe.to_join);
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
   for (const uint64_t ahead = taken_; answered_ < ahead && Now() < give_up;) {
@@ -50,7 +53,9 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .last = last,
       .last_term = term != nullptr ? *term : Term{},
       .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
-      .era = partition_.era(),
+      .reign = ReignOf(state.settings, state.history, last),
+      .followed = state.settings.followed,
+      .origin_name = state.origin.name,
       .filter = state.origin.filter,
       .seed = std::move(seed),
       .may_go_back = state.settings.role == Role::kDeposed};
@@ -72,37 +77,20 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
   return waiting_.back().receipt.future();
 }
 
-void Sink::CheckTakesEntries() const {
+void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   const Tenure& tenure = partition_.tenure;
   if (tenure.closed) Fail(Fault::kNotOwner, "the log is moving");
-  if (partition_.state().settings.role != Role::kStandby) {
-    Fail(Fault::kRefused, "the peer is not a standby");
-  }
+  CheckSource(partition_.state(), end, source);
   if (!tenure.writable) throw Error(Fault::kUnavailable, tenure.problem);
   if (!HasRoom(tenure.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
 }
 
-void Sink::CheckFollows(const Batch& batch, Position end) const {
-  const DirectoryState& state = partition_.state();
-  const Chunk& chunk = batch.chunk;
-  if (batch.term.first == 0 || batch.term.first > chunk.first || chunk.first > chunk.last) {
-    Fail(Fault::kInvalid, "a batch lies outside its own term");
+std::vector<Address> Sink::SourceOwners() const {
+  std::vector<Address> owners;
+  for (const auto& [id, source] : sources_) {
+    if (!source.addresses.empty()) owners.push_back(source.addresses.front());
   }
-  const Seed& seed = state.seed;
-  if (seed.copying) Fail(Fault::kRefused, "the peer is being seeded");
-  const bool ends_seed = end < seed.ready_at && seed.ready_at <= chunk.last;
-  if (ends_seed && !seed.EndsIn(batch.term.id, batch.route.from, batch.term.era)) {
-    Fail(Fault::kRefused, "the peer's seed has rows from a fork of this log");
-  }
-  if (end > 0 && batch.filter != state.origin.filter) {
-    Fail(Fault::kRefused, "the peer's copy has another filter");
-  }
-  const Position before = chunk.first - 1;
-  if (before > end) Fail(Fault::kRefused, "a batch would leave a gap after position {}", end);
-  const Position shared = std::min(end, chunk.last);
-  if (!state.history.Has(shared, shared == before ? batch.term_before : batch.term.id)) {
-    Fail(Fault::kRefused, "the peer's log is a fork of this one");
-  }
+  return owners;
 }
 
 bool Sink::StartsTerm(const Batch& batch, Position end) const {
@@ -118,8 +106,8 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
 
 Task<> Sink::Admit(Batch batch, Group& group) {
   const Position end = group.end.position;
-  CheckTakesEntries();
-  CheckFollows(batch, end);
+  CheckTakesEntries(batch.reign, end);
+  CheckFollows(partition_.state(), end, batch);
   if (batch.chunk.last <= end) co_return;
 
   RunPtr run;

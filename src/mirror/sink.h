@@ -20,6 +20,8 @@ class Sink {
   // The lag that a source reported a moment ago, or 0.
   Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
   uint64_t bytes_received() const { return bytes_received_; }
+  // For each source that has probed this sink, the node that did so last.
+  std::vector<Address> SourceOwners() const;
 
  private:
   struct Waiting {
@@ -41,8 +43,7 @@ class Sink {
   Task<> CommitGroup();
   Task<> Admit(Batch batch, Group& group);
   bool StartsTerm(const Batch& batch, Position end) const;
-  void CheckTakesEntries() const;
-  void CheckFollows(const Batch& batch, Position end) const;
+  void CheckTakesEntries(const Reign& source, Position end) const;
   Origin OriginOf(ClusterId source, const Filter& filter) const;
   Task<Empty> Load(SeedRows piece);
   Task<> BeginSeed(const SeedRows& piece);

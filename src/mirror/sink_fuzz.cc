@@ -12,13 +12,16 @@
 namespace harbor {
 namespace {
 
+constexpr Reign kReign{ClusterId{2}, 1};
+
 class Source {
  public:
   Source(FuzzedDataProvider& input, const Partition& partition)
       : input_(input), partition_(partition) {}
 
   Probe NextProbe() {
-    return Damaged(Probe{Way(), Near(end().position), TermAt(end().position).id, Text(), {Text()}});
+    return Damaged(
+        Probe{Way(), Near(end().position), TermAt(end().position).id, Text(), {Text()}, Offered()});
   }
 
   Batch NextBatch() {
@@ -34,7 +37,7 @@ class Source {
     }
     return Damaged(Batch{Way(), partition_.state().history.IdAt(first - 1), TermAt(first), Keys(),
                          static_cast<int64_t>(Near(0)),
-                         input_.ConsumeBool() ? CompressedChunk(run) : PlainChunk(run)});
+                         input_.ConsumeBool() ? CompressedChunk(run) : PlainChunk(run), Offered()});
   }
 
   SeedRows NextPiece() {
@@ -51,7 +54,7 @@ class Source {
     return Damaged(SeedRows{Way(), Near(1), start, term, Keys(), kRowFormatVersion, Text(), Text(),
                             Compress(Pack(rows)), newest, TermAt(newest.position).id,
                             seed.copying ? seed.ready_at : start.position,
-                            seed.copying ? seed.ready_term : term.id});
+                            seed.copying ? seed.ready_term : term.id, Offered()});
   }
 
  private:
@@ -59,6 +62,7 @@ class Source {
   bool Rarely() { return input_.ConsumeIntegral<uint8_t>() >= 224; }
   Bytes Text() { return input_.ConsumeBytesAsString(input_.ConsumeIntegralInRange(0, 3)); }
   Route Way() { return {LogRig::kLog, ClusterId{Near(2)}, ClusterId{1}}; }
+  Reign Offered() { return {ClusterId{Near(Raw(kReign.founder))}, Near(kReign.era), Near(0)}; }
   Filter Keys() { return Rarely() ? Filter{{Text()}} : Filter{}; }
 
   uint64_t Near(uint64_t right) {
@@ -102,6 +106,7 @@ class Source {
 
 void SendAll(FuzzedDataProvider& input, LogRig& rig, Partition& partition) {
   Sink sink(partition);
+  rig.world.Run(sink.Answer({.to_join = kReign}).Get());
   Source source(input, partition);
   while (input.remaining_bytes() > 0) {
     try {

@@ -58,7 +58,7 @@ Task<Empty> Sink::Load(SeedRows piece) {
          kRowFormatVersion);
   }
   const auto turn = co_await partition_.turn.Lock();
-  CheckTakesEntries();
+  CheckTakesEntries(piece.reign, partition_.log.last());
   if (partition_.log.last() == 0) co_await BeginSeed(piece);
   Seed seed = partition_.state().seed;
   const bool same_seed = seed.copying && seed.source == piece.route.from &&

@@ -149,6 +149,7 @@ Task<> LogHost::Hold(LogId log) {
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
+  co_await founding_.Pass(log);
   Claim claim = co_await Claim::Win(cluster_, log);
   Tenure& tenure = held.tenure.emplace(cluster_, options_.partition, std::move(claim));
   tenure.node = share_;

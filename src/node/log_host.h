@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mirror/following.h"
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
 #include "node/core_options.h"
@@ -62,6 +63,7 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
+  FoundingCheck founding_{cluster_, links_};
   std::map<LogId, Held> held_;
   Signal changed_;
 };

@@ -2,6 +2,7 @@
 
 #include "cluster/detector.h"
 #include "cluster/placement.h"
+#include "node/promotion_requests.h"
 #include "node/row_listing.h"
 
 namespace harbor {
@@ -155,6 +156,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, FindPosition);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
+  ServePromotionRequests(server, cluster, host);
   HandleComparison<PinState>(server, host);
   HandleComparison<HashRanges>(server, host);
   HandleComparison<HashRows>(server, host);

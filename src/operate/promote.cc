@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "mirror/admission.h"
+#include "node/promotion_requests.h"
+#include "operate/peers.h"
+#include "operate/reigns.h"
+
 namespace harbor {
 namespace {
 
 constexpr size_t kPeerAddresses = 12;
+// All that a disaster may lose to looking for a live primary.
+constexpr Duration kPrimaryWait = 1500ms;
+constexpr Duration kAskAgain = 100ms;
 
 // The cluster that these logs came from, unless they are too narrow ever to be shipped back.
 std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
@@ -22,8 +30,49 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
   return peer;
 }
 
+// A log that is changing hands has no shipper for a moment, so it is asked again if others have.
+Task<> AskForPrimary(Site& site, bool& ships_every_log) {
+  std::vector<LogId> unshipped;
+  for (uint32_t log = 0; log < site.settings().logs; ++log) {
+    unshipped.push_back(LogId{log});
+  }
+  for (;; co_await Sleep(kAskAgain)) {
+    const std::vector<LogId> asked = std::exchange(unshipped, {});
+    const auto ask = [&](size_t i) { return site.CallOwner(HasLivePrimary{asked[i]}); };
+    auto answers = co_await ForEach<bool>(asked.size(), asked.size(), ask);
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!answers[i].ok() || !*answers[i]) unshipped.push_back(asked[i]);
+    }
+    ships_every_log = unshipped.empty();
+    if (ships_every_log || unshipped.size() == site.settings().logs) co_return;
+  }
+}
+
+Task<bool> PrimaryShipsEveryLog(Site& site) {
+  bool ships = false;
+  if (site.settings().role != Role::kStandby) co_return ships;
+  co_await FirstOf(AskForPrimary(site, ships), Pause(kPrimaryWait));
+  co_return ships;
+}
+
+Task<Promotion> WithStatesChecked(Site& site, Promotion promotion) {
+  const auto await_state = [&site](size_t log) {
+    return site.CallOwner(AwaitState{static_cast<LogId>(log)}, {.timeout = Site::kPatience});
+  };
+  const size_t count = promotion.logs.size();
+  auto states = co_await ForEach<AwaitState::Reply>(count, count, await_state);
+  for (size_t log = 0; log < count; ++log) {
+    if (!states[log].ok()) {
+      promotion.logs[log].problem = states[log].error().what();
+    } else if (const std::optional<std::string>& problem = *states[log]) {
+      promotion.logs[log].problem = fmt::format("log {}: {}", log, *problem);
+    }
+  }
+  co_return promotion;
+}
+
 Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
-  Promotion plan{.era = LatestEra(logs) + 1,
+  Promotion plan{.reign = NextReign(logs),
                  .complete_ms = logs.front().end.time_ms,
                  .filter = logs.front().origin.filter};
   for (const LogDescription& log : logs) {
@@ -61,7 +110,15 @@ Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out)
 }  // namespace
 
 void CheckPromotable(std::span<const LogDescription> logs) {
+  const Reign latest = LatestReign(logs);
   for (size_t log = 0; log < logs.size(); ++log) {
+    if (latest.IsForeignTo(
+            ReignOf(logs[log].settings, logs[log].history, logs[log].end.position))) {
+      Fail(Fault::kRefused,
+           "log {} is from another primary than the logs before it; empty this cluster's nodes and "
+           "etcd, and let one primary seed it",
+           log);
+    }
     if (!logs[log].whole) Fail(Fault::kRefused, "log {} is still being seeded", log);
     if (logs[log].end.position == 0) {
       Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", log);
@@ -78,8 +135,8 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   if (site.settings().role == Role::kPrimary) {
     Promotion done = co_await Plan(site, logs, false);
     done.was_primary = true;
-    done.era = site.settings().era;
-    co_return done;
+    done.reign = LatestReign(logs);
+    co_return co_await WithStatesChecked(site, std::move(done));
   }
   const bool consistent = options.consistent != nullptr;
   if (site.settings().cut_ms == 0) {
@@ -88,7 +145,17 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
   }
   Promotion plan = co_await Plan(site, logs, consistent);
-  if (options.dry_run) co_return plan;
+  if (!options.force && co_await PrimaryShipsEveryLog(site)) {
+    plan.live_primary = logs.front().origin.name;
+    if (!options.dry_run) {
+      Fail(Fault::kRefused,
+           "{0} is a healthy primary, and is shipping every log here. To swap the roles and lose "
+           "nothing, run `harbor switchover --to {1}` on {0}. To depose it anyway, and leave its "
+           "newest writes behind, add --force",
+           plan.live_primary, site.name());
+    }
+  }
+  if (options.dry_run) co_return co_await WithStatesChecked(site, std::move(plan));
 
   // Closing the sinks first makes each log's end, and the era, final.
   co_await site.Update([](Settings& settings) {
@@ -102,13 +169,13 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   if (source) plan.former_source = source->name;
   co_await site.Update([&](Settings& settings) {
     if (settings.role == Role::kStandby) Fail(Fault::kRefused, "the role changed meanwhile");
-    settings.role = Role::kPrimary;
-    settings.era = std::max(settings.era, plan.era);
+    BeginReign(settings, plan.reign);
     settings.cut_ms = 0;
-    if (source && settings.FindPeer(source->name) == nullptr) settings.peers.push_back(*source);
+    if (source) ShipTo(settings, *source);
   });
+  plan.reign = site.settings().followed;
   co_await site.DescribeLogs();
-  co_return plan;
+  co_return co_await WithStatesChecked(site, std::move(plan));
 }
 
 }  // namespace harbor

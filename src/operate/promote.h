@@ -7,16 +7,20 @@ namespace harbor {
 struct PromoteOptions {
   bool dry_run = false;
   Export* consistent = nullptr;  // If set, first go back to one moment across all logs.
+  bool force = false;            // Even beside a healthy primary.
 };
 
 struct Promotion {
   struct Log {
-    Applied end;        // What it held of the old primary's log.
-    Position kept = 0;  // Less than that only in a consistent promotion.
+    Applied end;          // What it held of the old primary's log.
+    Position kept = 0;    // Less than that only in a consistent promotion.
+    std::string problem;  // Why its state does not open, or empty.
   };
 
   bool was_primary = false;
-  uint64_t era = 0;
+  // Of a dry run: the healthy primary for whose sake it would be refused. May be empty.
+  std::string live_primary;
+  Reign reign;
   WallMs complete_ms = 0;  // Every log holds all entries before this time.
   std::vector<Log> logs;
   Filter filter;  // The keys that it was sent.
@@ -25,10 +29,11 @@ struct Promotion {
 };
 
 // Makes a standby the primary, without the old one, and returns once every log has the role.
-// Safe to run again after a crash at any step.
+// Throws kRefused while a healthy primary ships every log. Safe to run again after a crash at any
+// step.
 Task<Promotion> Promote(Site& site, PromoteOptions options);
 
-// Throws kRefused unless every log is a whole copy that can take writes.
+// Throws kRefused unless every log is a whole copy, of one history, that can take writes.
 void CheckPromotable(std::span<const LogDescription> logs);
 
 }  // namespace harbor

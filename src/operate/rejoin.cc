@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "operate/peers.h"
+#include "operate/reigns.h"
 #include "operate/row_export.h"
 
 namespace harbor {
@@ -11,8 +12,9 @@ namespace {
 // Each remembers the keys that both clusters have written since the fork.
 constexpr size_t kLogsComparedAtOnce = 4;
 
-// Going back drops data, so a mix-up of the two clusters must stop here.
-Task<> CheckMayYield(Site& site, Site& primary, bool reseed) {
+// Going back drops data, so a mix-up of the two clusters must stop here. Yields the
+// reign to follow.
+Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
   if (site.settings().id == primary.settings().id) {
     Fail(Fault::kRefused, "these are the same cluster");
   }
@@ -47,10 +49,12 @@ Task<> CheckMayYield(Site& site, Site& primary, bool reseed) {
          "nodes and etcd, and use `harbor peer add`",
          primary.name(), site.name());
   }
-  if (LatestEra(ours) > primary.settings().era) {
+  const Reign reign = LatestReign(theirs);
+  if (LatestReign(ours).Supersedes(reign)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
          site.name(), primary.name());
   }
+  co_return reign;
 }
 
 Cut CutAtFork(const ForkedLog& forked) {
@@ -74,9 +78,13 @@ Cut CutAtFork(const ForkedLog& forked) {
 Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   co_await site.Refresh();
   co_await primary.Refresh();
-  co_await CheckMayYield(site, primary, reseed);
+  const Reign reign = co_await CheckMayYield(site, primary, reseed);
   co_await EnsurePeer(primary, site);
-  co_await site.Update([](Settings& settings) { settings.role = Role::kDeposed; });
+  co_await site.Update([&](Settings& settings) {
+    settings.role = Role::kDeposed;
+    settings.followed = reign;
+    EndPause(settings, primary.settings().name);
+  });
 
   // Ours first: they have stopped, so all that they got from the primary is in its answer.
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();

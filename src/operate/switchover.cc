@@ -2,6 +2,7 @@
 
 #include "operate/peers.h"
 #include "operate/promote.h"
+#include "operate/reigns.h"
 
 namespace harbor {
 namespace {
@@ -73,14 +74,23 @@ Task<> ChangeRole(Site& site, Role from, Role to) {
   });
 }
 
-// Yields the era that `to` may start.
-Task<uint64_t> PauseAndDrain(Site& from, Site& to) {
+// Yields the reign that `to` may begin.
+Task<Reign> PauseAndDrain(Site& from, Site& to) {
   const bool was_writing = from.settings().role == Role::kPrimary;
+  const Reign followed = from.settings().followed;
   co_await ChangeRole(from, Role::kPrimary, Role::kDeposed);
   auto held = co_await Try(CatchUp(from, to, was_writing ? kLongestPause : Site::kPatience));
   // After an interrupted run, that run's promotion of `to` may still be on its way.
-  if (!held.ok() && was_writing) co_await ChangeRole(from, Role::kDeposed, Role::kPrimary);
-  co_return std::max(LatestEra(*held), from.settings().era) + 1;
+  if (!held.ok() && was_writing) {
+    co_await from.Update([followed](Settings& settings) {
+      // It may have heard of a promotion meanwhile.
+      if (settings.role != Role::kDeposed || settings.followed != followed) return;
+      settings.role = Role::kPrimary;
+    });
+  }
+  Reign next = NextReign(*held);
+  next.era = std::max(next.era, from.settings().era + 1);
+  co_return next;
 }
 
 }  // namespace
@@ -98,11 +108,8 @@ Task<Duration> Switchover(Site& from, Site& to) {
     if (from_role == Role::kStandby) Fail(Fault::kRefused, "{} is not the primary", from.name());
     co_await Prepare(from, to);
     const Instant paused_at = Now();
-    const uint64_t era = co_await PauseAndDrain(from, to);
-    co_await to.Update([era](Settings& settings) {
-      settings.role = Role::kPrimary;
-      settings.era = std::max(settings.era, era);
-    });
+    const Reign reign = co_await PauseAndDrain(from, to);
+    co_await to.Update([reign](Settings& settings) { BeginReign(settings, reign); });
     co_await to.DescribeLogs();
     pause = Now() - paused_at;
   } else if (from_role == Role::kPrimary) {

@@ -269,6 +269,10 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
     if (awaits_source || !IsWhole(directory_.state(), position)) {
       Fail(Fault::kUnavailable, "the log is being seeded");
     }
+    const Term* term = directory_.state().history.At(position);
+    if (term != nullptr && directory_.state().settings.followed.IsForeignTo({term->founder})) {
+      Fail(Fault::kUnavailable, "the log lacks this cluster's data; run `harbor rejoin --reseed`");
+    }
   };
   check_whole(log_.last());
   // Every entry after `last` will be at least as new as `clock_ms`. A standby has only its entries.

@@ -62,7 +62,8 @@ Task<> Operator::Promote(Site& site, bool consistent) {
   }
   Console console(site);
   Exporter exporter(*this);
-  co_await harbor::Promote(console, {.consistent = consistent ? &exporter : nullptr});
+  co_await harbor::Promote(console,
+                           {.consistent = consistent ? &exporter : nullptr, .force = true});
 }
 
 Task<> Operator::PlanOneMoment(Site& site) {
@@ -168,7 +169,9 @@ void Operator::BranchOff(Site& site, const Change& change) {
     const auto kept = std::exchange(deployment_.monitor().Rewind(site, log), std::nullopt);
     if (change.promoting) {
       ledger.Fork(epoch, kept);
-      if (deployment_.sites().size() == 3) deployment_.site("far").ledger(log).Accompany(ledger);
+      if (deployment_.sites().size() == 3 && !far_is_apart_) {
+        deployment_.site("far").ledger(log).Accompany(ledger);
+      }
     } else {
       ledger.Follow(epoch, change.primary->ledger(log).timeline());
     }

@@ -15,7 +15,9 @@ class Operator {
   explicit Operator(Deployment& deployment);
   ~Operator();
 
-  // Only for either site of a pair, or the middle of a chain or ring.
+  // Of three sites, "far" is taken to hold a prefix of the one promoted, unless it is set apart.
+  void SetFarApart() { far_is_apart_ = true; }
+  // Even beside a healthy primary.
   Task<> Promote(Site& site, bool consistent);
   // The dry run of a consistent promotion.
   Task<> PlanOneMoment(Site& site);
@@ -63,6 +65,7 @@ class Operator {
   void RequireOneMoment(Site& site);
 
   Deployment& deployment_;
+  bool far_is_apart_ = false;
   std::map<std::string, Change> changes_;
   std::vector<Abandoned> abandoned_;
   std::set<std::pair<LogId, Bytes>> exported_;  // The receipts of exported writes.

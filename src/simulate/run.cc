@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "simulate/rivalry.h"
 #include "simulate/story.h"
 
 namespace harbor::simulate {
@@ -36,13 +37,21 @@ RunSummary RunSeed(uint64_t seed) {
   sim::Rng rng(~seed);
   Plan plan = DrawPlan(rng);
   if (seed % 4 == 0) plan.first_compaction_delay = 5s;
+  const bool loses_too_many = rng.Chance(0.05);
+  std::optional<Rivalry::Kind> rivalry;
+  if (!loses_too_many && rng.Chance(0.06)) {
+    using enum Rivalry::Kind;
+    rivalry = rng.OneOf({kSecondPrimary, kPromotedBack, kTwoPromoted, kDeposedOneShips});
+    plan = Rivalry::PlanFor(*rivalry, std::move(plan));
+  }
   Deployment deployment(seed, std::move(plan));
   LogPlan(deployment.plan());
-  Story story(deployment);
-  if (rng.Chance(0.05)) {
-    story.LoseTooManyDisks();
+  if (rivalry) {
+    Rivalry(deployment, /*with_faults=*/true).Tell(*rivalry);
+  } else if (loses_too_many) {
+    Story(deployment).LoseTooManyDisks();
   } else {
-    story.Tell();
+    Story(deployment).Tell();
   }
   sim::World& world = deployment.world();
   return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),

@@ -234,7 +234,7 @@ def take_over(run: AuditedRun, old: Site, new: Site, cut_seconds: float, export:
     if cut_seconds:
         run.partition(old.hosts, new.hosts)
         sleep(cut_seconds)
-    run.operate(new, "promote", "--yes")
+    run.operate(new, "promote", "--yes", *([] if cut_seconds else ["--force"]))
     run.end_client("load")
     run.check_load(new)
     run.load_record = export.with_suffix(".rec")

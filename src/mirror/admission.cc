@@ -1,0 +1,69 @@
+#include "mirror/admission.h"
+
+namespace harbor {
+
+Reign ReignOf(const Settings& settings, const History& history, Position last) {
+  const Term* term = history.At(last);
+  if (settings.role == Role::kPrimary) {
+    return {term != nullptr ? term->founder : settings.founder(), settings.era,
+            settings.followed.stamp};
+  }
+  return term != nullptr ? Reign{term->founder, term->era, term->stamp} : Reign{};
+}
+
+Reign LatestKnown(const Reign& followed, const Reign& own) {
+  return own.empty() || followed.Supersedes(own) ? followed : own;
+}
+
+Standing StandingOf(const Reign& source, const Reign& followed, const Reign& own) {
+  if (source.empty() || source.IsForeignTo(followed) || source.IsForeignTo(own)) {
+    return Standing::kForeign;
+  }
+  if (followed.Supersedes(source) || own.Supersedes(source)) return Standing::kSuperseded;
+  return source == followed ? Standing::kFollowed : Standing::kToBeJoined;
+}
+
+std::string_view RefusalFor(Standing standing) {
+  HARBOR_CHECK(standing != Standing::kFollowed);
+  if (standing == Standing::kForeign) return "the peer holds other data, from another primary";
+  if (standing == Standing::kSuperseded) return "the peer follows a later promotion";
+  return "the peer has yet to join this era";
+}
+
+void CheckSource(const DirectoryState& state, Position end, const Reign& source) {
+  const Settings& settings = state.settings;
+  if (settings.role != Role::kStandby) Fail(Fault::kRefused, "the peer is not a standby");
+  const Standing standing =
+      StandingOf(source, settings.followed, ReignOf(settings, state.history, end));
+  if (standing != Standing::kFollowed) Fail(Fault::kRefused, "{}", RefusalFor(standing));
+}
+
+void CheckFollows(const DirectoryState& state, Position end, const Batch& batch) {
+  const Chunk& chunk = batch.chunk;
+  if (batch.term.first == 0 || batch.term.first > chunk.first || chunk.first > chunk.last) {
+    Fail(Fault::kInvalid, "a batch lies outside its own term");
+  }
+  const Seed& seed = state.seed;
+  if (seed.copying) Fail(Fault::kRefused, "the peer is being seeded");
+  const bool ends_seed = end < seed.ready_at && seed.ready_at <= chunk.last;
+  if (ends_seed && !seed.EndsIn(batch.term.id, batch.route.from, batch.term.era)) {
+    Fail(Fault::kRefused, "the peer's seed has rows from a fork of this log");
+  }
+  if (end > 0 && batch.filter != state.origin.filter) {
+    Fail(Fault::kRefused, "the peer's copy has another filter");
+  }
+  const Position before = chunk.first - 1;
+  if (before > end) Fail(Fault::kRefused, "a batch would leave a gap after position {}", end);
+  const Position shared = std::min(end, chunk.last);
+  if (!state.history.Has(shared, shared == before ? batch.term_before : batch.term.id)) {
+    Fail(Fault::kRefused, "the peer's log is a fork of this one");
+  }
+}
+
+bool ReplacesSourceOf(const SinkState& sink, const Settings& own) {
+  // Only a primary that founded its history is in the first era.
+  const bool founder = own.role == Role::kPrimary && own.era == 1;
+  return founder && sink.origin_name == own.name && sink.reign.IsForeignTo({own.id});
+}
+
+}  // namespace harbor

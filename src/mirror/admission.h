@@ -1,0 +1,36 @@
+#pragma once
+
+// Whose entries a sink takes, and when a source must give way. No I/O.
+
+#include "mirror/messages.h"
+
+namespace harbor {
+
+// The reign that vouches for all of a log that ends at `last`: the cluster's own if it is the
+// primary, and otherwise that of the last entry. A relay's log may be a fork of what it follows.
+Reign ReignOf(const Settings& settings, const History& history, Position last);
+// The latest reign of a log's history that it or its cluster knows of.
+Reign LatestKnown(const Reign& followed, const Reign& own);
+
+enum class Standing : uint8_t {
+  kFollowed,
+  kToBeJoined,  // The sink's cluster would follow it, but has not recorded that yet.
+  kSuperseded,
+  kForeign,
+};
+
+// How a source's reign stands with a sink whose cluster has `followed`, and whose log is of `own`.
+Standing StandingOf(const Reign& source, const Reign& followed, const Reign& own);
+// Why a sink takes nothing from a source of any standing but kFollowed.
+std::string_view RefusalFor(Standing standing);
+
+// These throw kRefused, or kInvalid for nonsense. `end` is where the sink's log ends.
+// Role, history and era, which bind batches and seeds alike.
+void CheckSource(const DirectoryState& state, Position end, const Reign& source);
+// Filter, position and term.
+void CheckFollows(const DirectoryState& state, Position end, const Batch& batch);
+
+// Whether this cluster was set up anew, on empty disks, in the place of the sink's source.
+bool ReplacesSourceOf(const SinkState& sink, const Settings& own);
+
+}  // namespace harbor

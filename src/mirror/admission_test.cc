@@ -1,0 +1,51 @@
+#include "mirror/admission.h"
+
+#include <gtest/gtest.h>
+
+namespace harbor {
+namespace {
+
+constexpr ClusterId kOurs{1};
+constexpr Reign kFirst{kOurs, 1};
+constexpr Reign kSecond{kOurs, 2, 10};
+constexpr Reign kSecondAgain{kOurs, 2, 11};
+constexpr Reign kOther{ClusterId{2}, 9};
+
+TEST(Admission, AnEmptyLogIsBoundByItsCluster) {
+  EXPECT_EQ(StandingOf(kFirst, {}, {}), Standing::kToBeJoined);
+  EXPECT_EQ(StandingOf(kFirst, kFirst, {}), Standing::kFollowed);
+  EXPECT_EQ(StandingOf(kOther, kFirst, {}), Standing::kForeign);
+  EXPECT_EQ(StandingOf(kFirst, kSecond, {}), Standing::kSuperseded);
+  EXPECT_EQ(StandingOf({}, {}, {}), Standing::kForeign);
+}
+
+TEST(Admission, ALogBindsAClusterThatHasRecordedNothing) {
+  EXPECT_EQ(StandingOf(kSecond, {}, kSecond), Standing::kToBeJoined);
+  EXPECT_EQ(StandingOf(kOther, {}, kSecond), Standing::kForeign);
+  EXPECT_EQ(StandingOf(kFirst, {}, kSecond), Standing::kSuperseded);
+}
+
+TEST(Admission, StampsOrderOneEra) {
+  EXPECT_EQ(StandingOf(kSecondAgain, kSecond, kFirst), Standing::kToBeJoined);
+  EXPECT_EQ(StandingOf(kSecond, kSecondAgain, kFirst), Standing::kSuperseded);
+}
+
+TEST(Admission, ARelayVouchesForItsEntriesAndNotForWhatItFollows) {
+  const History history{{{.first = 1, .id = TermId{1}, .founder = kOurs, .era = 1}}};
+  EXPECT_EQ(ReignOf({.role = Role::kStandby, .followed = kSecond}, history, 5), kFirst);
+  EXPECT_EQ(ReignOf({.role = Role::kPrimary, .era = 2, .followed = kSecond}, history, 5), kSecond);
+}
+
+TEST(Admission, OnlyAFounderWithTheNameOfTheSinksSourceReplacesIt) {
+  const SinkState sink{.reign = kOther, .origin_name = "p"};
+  EXPECT_TRUE(ReplacesSourceOf(sink, {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 1}));
+  EXPECT_FALSE(
+      ReplacesSourceOf(sink, {.id = kOurs, .name = "q", .role = Role::kPrimary, .era = 1}));
+  EXPECT_FALSE(
+      ReplacesSourceOf(sink, {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 2}));
+  EXPECT_FALSE(ReplacesSourceOf({.reign = kFirst, .origin_name = "p"},
+                                {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 1}));
+}
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,38 @@
+#pragma once
+
+// Changes which reign a cluster follows. Its one record in etcd decides for all of its logs.
+
+#include "mirror/peer_link.h"
+#include "partition/partition.h"
+
+namespace harbor {
+
+Reign ReignOf(const Partition& partition);
+
+// Has a standby follow `source`, unless it follows another history or a later reign. Returns once
+// the log has bound the outcome, so that it survives a loss of etcd.
+Task<> JoinReign(Partition& partition, Reign source);
+
+// Deposes this cluster if the sink knows a later promotion, or holds the history of a cluster that
+// this one has replaced. One that is deposed already notes the promotion, to outrank it next time.
+Task<> YieldIfOutranked(Partition& partition, std::string peer, SinkState sink);
+
+// Keeps a primary that was set up again on empty disks from answering for data that it lacks.
+class FoundingCheck {
+ public:
+  FoundingCheck(Cluster& cluster, PeerLinks& links) : cluster_(cluster), links_(links) {}
+
+  // To be awaited before a log is claimed. If it is a primary's and does not exist yet, asks the
+  // peers for it, and makes this cluster a standby if one has it from a cluster of this name.
+  // Silent peers cost each node a few seconds, once.
+  Task<> Pass(LogId log);
+
+ private:
+  Task<> Ask(Peer peer, LogId log);
+
+  Cluster& cluster_;
+  PeerLinks& links_;
+  std::optional<Instant> give_up_;
+};
+
+}  // namespace harbor

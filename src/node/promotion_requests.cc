@@ -1,0 +1,71 @@
+#include "node/promotion_requests.h"
+
+#include "mirror/following.h"
+#include "runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+constexpr int kStateTries = 3;
+
+// A sink's question to its source: is it a primary that can take writes, and ships the log to it?
+struct IsLeading {
+  static constexpr std::string_view kMethod = "mirror.is_leading";
+  using Reply = bool;
+
+  LogId log{};
+  std::string peer;
+  Reign followed;
+  HARBOR_FIELDS(log, peer, followed);
+};
+
+Task<bool> OnIsLeading(LogHost& host, IsLeading request) {
+  LogHost::OpenLog& open = host.Get(request.log);
+  const Partition& partition = open.partition;
+  const bool takes_writes = partition.state().settings.role == Role::kPrimary &&
+                            partition.tenure.writable && partition.tenure.problem.empty();
+  const bool is_followed = ReignOf(partition) == request.followed;
+  co_return (takes_writes && is_followed && open.mirror.IsShippingTo(request.peer));
+}
+
+Task<bool> OnHasLivePrimary(Cluster& cluster, LogHost& host, HasLivePrimary request) {
+  const IsLeading question{request.log, cluster.settings().name, cluster.settings().followed};
+  Gather<bool> answers;
+  for (const Address& source : host.Get(request.log).mirror.sink().SourceOwners()) {
+    answers.Add(0, cluster.network().Call(source, question));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok() && *answer->result) co_return true;
+  }
+  co_return false;
+}
+
+Task<> UntilApplied(Partition& partition, AwaitState::Reply& problem) {
+  // The engine is opened again after a failure, which may have been a passing one.
+  for (int tries = 0; tries < kStateTries && problem; ++tries) {
+    const auto state = co_await Try(partition.applier.SnapshotFrom(partition.log.last()));
+    problem = state.ok() ? AwaitState::Reply{} : state.error().what();
+  }
+}
+
+Task<AwaitState::Reply> ProblemOfState(Partition& partition) {
+  AwaitState::Reply problem = "the state is still opening";
+  co_await FirstOf(UntilApplied(partition, problem), Pause(AwaitState::kLongestWait));
+  co_return problem;
+}
+
+}  // namespace
+
+void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
+  server.Handle<IsLeading>(
+      [&host](IsLeading request) { return OnIsLeading(host, std::move(request)); });
+  server.Handle<HasLivePrimary>([&cluster, &host](HasLivePrimary request) {
+    return OnHasLivePrimary(cluster, host, request);
+  });
+  server.Handle<AwaitState>([&host](AwaitState request) {
+    Partition& partition = host.Get(request.log).partition;
+    return Start(partition.scope, ProblemOfState(partition)).Get();
+  });
+}
+
+}  // namespace harbor

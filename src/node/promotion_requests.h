@@ -1,0 +1,30 @@
+#pragma once
+
+// What a promotion asks of a log's owner, besides its description.
+
+#include "node/log_host.h"
+
+namespace harbor {
+
+// Whether a primary that can take writes is shipping this log here. The owner asks its sources.
+struct HasLivePrimary {
+  static constexpr std::string_view kMethod = "log.has_live_primary";
+  using Reply = bool;
+
+  LogId log{};
+  HARBOR_FIELDS(log);
+};
+
+// Waits for the log's state to have all of its entries. Yields why it does not, or nothing.
+struct AwaitState {
+  static constexpr std::string_view kMethod = "log.await_state";
+  static constexpr Duration kLongestWait = 20s;
+  using Reply = std::optional<std::string>;
+
+  LogId log{};
+  HARBOR_FIELDS(log);
+};
+
+void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host);
+
+}  // namespace harbor

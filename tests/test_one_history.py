@@ -1,0 +1,71 @@
+"""A cluster follows one history: rebuilt primaries, and promotions beside a live one."""
+
+import json
+
+import pytest
+
+from harness import ReplyError, wait_until
+
+
+@pytest.fixture
+def paid_pair(start_pair):
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2)
+    pair.values = {f"pay:{i}": b"paid" for i in range(40)}
+    pair.client("primary").pipeline([("SET", *item) for item in pair.values.items()])
+    pair.wait_mirrored()
+    return pair
+
+
+def lose_primary(pair):
+    lost = pair.names("primary", "etcd") + pair.names("primary")
+    pair.kill(*lost)
+    pair.wipe(*lost)
+    return lost
+
+
+@pytest.mark.parametrize("promoted_first", [True, False])
+def test_a_primary_on_empty_disks_never_answers_for_what_its_peer_holds(paid_pair, promoted_first):
+    pair = paid_pair
+    lost = lose_primary(pair)
+    if promoted_first:
+        pair.run("dr", "promote", "--yes")
+    pair.start(*lost)
+    with pytest.raises(ReplyError, match="READONLY"):
+        pair.client("primary").call("SET", "pay:7", "paid twice", "NX")
+    assert pair.status("primary")["role"] == "standby"
+    pair.run("dr", "promote", "--yes")
+    pair.wait_mirrored("dr", "primary")
+    pair.assert_holds("primary", pair.values)
+
+
+def test_a_rebuilt_primary_that_was_cut_off_stops_once_it_meets_its_peer(paid_pair):
+    pair = paid_pair
+    lost = lose_primary(pair)
+    pair.run("dr", "promote", "--yes")
+    pair.link("--cut")
+    pair.start(*lost)
+    assert pair.client("primary").call("SET", "stray", "1") == "OK"
+    pair.link("--heal")
+    wait_until(lambda: {log["role"] for log in pair.status("primary")["logs"]} == {"deposed"})
+    with pytest.raises(ReplyError, match="rejoin"):
+        pair.client("primary").call("GET", "pay:7")
+
+    export = pair.dir / "lost.jsonl"
+    rejoin = ("primary", "rejoin", "--from", "dr", "--export", export)
+    assert "--reseed" in pair.run(*rejoin, expect=1).stderr
+    pair.run(*rejoin, "--reseed")
+    lines = [json.loads(line) for line in export.read_text().splitlines()]
+    assert [effect["key"] for line in lines for effect in line["effects"]] == ["stray"]
+    pair.wait_mirrored("dr", "primary")
+    pair.assert_holds("primary", {**pair.values, "stray": None})
+
+
+def test_promotion_beside_a_healthy_primary_needs_force(paid_pair):
+    pair = paid_pair
+    assert json.loads(pair.run("dr", "promote", "--dry-run", "--json").stdout)["primary_is_healthy"]
+    refusal = pair.run("dr", "promote", "--yes", expect=1).stderr
+    assert "switchover" in refusal and "--force" in refusal
+    assert pair.client("primary").call("SET", "still", "here") == "OK"
+    pair.wait_mirrored()
+    pair.run("dr", "promote", "--yes", "--force")
+    wait_until(lambda: pair.status("primary")["role"] == "deposed", "the old primary to yield")
