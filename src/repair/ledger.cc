@@ -32,7 +32,7 @@ Task<> VisitSealed(const Catalog& catalog, std::function<void(const Extent&)> vi
 }
 
 Ledger::Ledger(Cluster& cluster, Catalog& catalog, Duration delay)
-    : cluster_(cluster), catalog_(catalog), delay_(delay), start_ms_(WallNow()) {
+    : cluster_(cluster), catalog_(catalog), delay_(delay) {
   health_.stripes_by_lost.resize(cluster.settings().code.width() + 1);
   members_ = ReadMembers();
   scope_.Spawn(Watch());
@@ -72,16 +72,17 @@ Task<> Ledger::Watch() {
 }
 
 Ledger::Members Ledger::ReadMembers() const {
-  const auto absent_since = [this](WallMs since_ms) {
-    const Duration time = std::chrono::milliseconds(WallNow() - since_ms);
+  const auto absent_for = [this](Duration time) {
     if (time >= delay_) return Condition::kGone;
     return time >= delay_ / kNoMarginDivisor ? Condition::kDown : Condition::kJustDown;
   };
   Members members;
-  members[kStranger].first = absent_since(start_ms_);
+  members[kStranger].first = absent_for(Now() - started_at_);
   for (const auto& [id, member] : cluster_.view().members) {
     Condition condition = member.duty == Duty::kDraining ? Condition::kDraining : Condition::kUp;
-    if (!member.up) condition = absent_since(member.since_ms);
+    if (!member.up) {
+      condition = absent_for(AgeOfStamp(member.since_ms, cluster_.clock().Civil(), started_at_));
+    }
     if (member.duty == Duty::kEvicted) condition = Condition::kGone;
     members.emplace_hint(members.end(), id, std::pair(condition, member.incarnation));
   }

@@ -103,7 +103,7 @@ class Ledger {
   Cluster& cluster_;
   Catalog& catalog_;
   Duration delay_;
-  WallMs start_ms_;
+  const Instant started_at_ = Now();
   Members members_;
   uint64_t members_version_ = 0;
   bool reviewed_ = false;  // Since `members_` last changed.

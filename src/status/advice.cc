@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "status/clock_advice.h"
 #include "status/words.h"
 
 namespace harbor {
@@ -346,6 +347,7 @@ std::vector<Advice> Advise(const Report& report) {
   }
   AdviseOnDisks(report, advice);
   AdviseOnSlowDisks(report, advice);
+  advice.splice(advice.end(), AdviseOnClocks(report));
   AdviseOnCertificates(report, advice);
   if (report.source) AdviseOnSource(report, advice);
   advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });

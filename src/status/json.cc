@@ -49,13 +49,21 @@ Json ToJson(const std::map<Key, T>& items) {
 #define FIELD(object, member) {#member, ToJson((object).member)}
 
 Json ToJson(const NodeReport& node) {
-  return {FIELD(node, name),           {"state", NameOf(node.state)},
-          {"duty", NameOf(node.duty)}, FIELD(node, domain),
-          FIELD(node, down_for_ms),    FIELD(node, problem),
-          FIELD(node, logs),           FIELD(node, disk_bytes),
-          FIELD(node, free_bytes),     FIELD(node, full),
-          FIELD(node, slow),           FIELD(node, seconds_until_full),
-          FIELD(node, unwritable),     FIELD(node, certificate_expiry_ms)};
+  return {FIELD(node, name),
+          {"state", NameOf(node.state)},
+          {"duty", NameOf(node.duty)},
+          FIELD(node, domain),
+          FIELD(node, down_for_ms),
+          FIELD(node, problem),
+          FIELD(node, logs),
+          FIELD(node, disk_bytes),
+          FIELD(node, free_bytes),
+          FIELD(node, full),
+          FIELD(node, slow),
+          FIELD(node, seconds_until_full),
+          FIELD(node, clock_ahead_ms),
+          FIELD(node, unwritable),
+          FIELD(node, certificate_expiry_ms)};
 }
 
 Json ToJson(const LogPeerReport& peer) {

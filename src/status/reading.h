@@ -12,7 +12,11 @@ struct NodeReading {
   std::optional<double> fill_rate;
   RebuildSpell rebuild;
   std::optional<WallMs> certificate_expiry_ms;
-  HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild, certificate_expiry_ms);
+  // The machine's clock, and those of another site's machines, less the cluster's date.
+  std::optional<int64_t> clock_ahead_ms;
+  std::optional<int64_t> peer_ahead_ms;
+  HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild, certificate_expiry_ms, clock_ahead_ms,
+                peer_ahead_ms);
 };
 
 struct GetNodeReading {

@@ -64,6 +64,8 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
   if (!survey.readings.contains(id)) return node;
 
   const NodeReading& reading = survey.readings.at(id);
+  node.clock_ahead_ms = reading.clock_ahead_ms;
+  node.peer_ahead_ms = reading.peer_ahead_ms;
   node.logs = reading.status.logs.size();
   node.disk_bytes = reading.status.disk_bytes;
   node.free_bytes = reading.status.free_bytes;

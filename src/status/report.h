@@ -30,6 +30,8 @@ struct NodeReport {
   bool slow = false;
   std::optional<int64_t> down_for_ms;
   std::optional<std::string> problem;
+  std::optional<int64_t> clock_ahead_ms;  // Of the cluster's date.
+  std::optional<int64_t> peer_ahead_ms;   // The same, for the clocks of a site that it hears.
   std::optional<size_t> logs;
   std::optional<uint64_t> disk_bytes;
   std::optional<uint64_t> free_bytes;

@@ -217,6 +217,15 @@ TEST_F(ReportTest, SlowDiskIsNamed) {
   EXPECT_HAS(AdviceOn("disk-slow"), "1 disk is slow: n3");
 }
 
+TEST_F(ReportTest, NamesANodeWhoseClockIsOff) {
+  survey_.readings.at(Node(2)).clock_ahead_ms = 900;
+  survey_.readings.at(Node(3)).clock_ahead_ms = -3200;
+  survey_.readings.at(Node(3)).peer_ahead_ms = 3200;
+  EXPECT_EQ(Status()["nodes"][3]["clock_ahead_ms"], -3200);
+  EXPECT_HAS(AdviceOn("clock"), "1 clock is off the cluster's time: n3 (3.2 s behind)");
+  EXPECT_HAS(AdviceOn("peer-clock"), "3.2 s ahead");
+}
+
 TEST_F(ReportTest, AdviceCoversTakeoversForksAndDeposal) {
   Log(1) = {.id = LogId{1}, .epoch = Epoch{5}, .problem = "waiting for n4, n9"};
   Log(2).peers["dr"].problem = "the histories part after position 17";

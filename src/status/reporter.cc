@@ -13,13 +13,19 @@ Reporter::Reporter(Core& core, std::function<WallMs()> certificate_expiry)
 }
 
 NodeReading Reporter::Read() {
-  return {.status = core_.Status(),
-          .time_ms = WallNow(),
-          .rates = meter_.rates(),
-          .fill_rate = meter_.fill_rate(),
-          .rebuild = meter_.rebuild(),
-          .certificate_expiry_ms =
-              certificate_expiry_ ? std::optional(certificate_expiry_()) : std::nullopt};
+  const ClusterClock& clock = core_.cluster().clock();
+  NodeReading reading{.status = core_.Status(),
+                      .time_ms = clock.Civil(),
+                      .rates = meter_.rates(),
+                      .fill_rate = meter_.fill_rate(),
+                      .rebuild = meter_.rebuild(),
+                      .certificate_expiry_ms = certificate_expiry_
+                                                   ? std::optional(certificate_expiry_())
+                                                   : std::nullopt};
+  if (!clock.agreed()) return reading;
+  reading.clock_ahead_ms = WallNow() - clock.Civil();
+  if (const auto peer = clock.Peer()) reading.peer_ahead_ms = peer->machines_ms - clock.Civil();
+  return reading;
 }
 
 Task<NodeReading> Reporter::AnswerReading(std::weak_ptr<Reporter*> reporter) {
