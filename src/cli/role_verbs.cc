@@ -208,13 +208,15 @@ class RejoinVerb : public Verb {
       fmt::print("{}\n", report.dump());
       return kExitSuccess;
     }
-    fmt::print("{} holds {} that {} never got.\n", export_path_,
-               CountText(out.size(), "write", "writes"), from_.name());
-    if (out.rows() > 0) {
+    const std::string writes = CountText(out.size(), "write", "writes");
+    if (out.rows() == 0) {
+      fmt::print("{} holds {} that {} never got.\n", export_path_, writes, from_.name());
+    } else {
       fmt::print(
-          "Where the log no longer held the writes, it has the {} instead.\n"
-          "Those with \"certain\":false may just be older than {}'s.\n",
-          CountText(out.rows(), "row that differs", "rows that differ"), from_.name());
+          "{0} holds {1} from {2}'s, whose writes had left the log, and {3} from the log.\n"
+          "A row with \"certain\":false may just be older than {2}'s.\n",
+          export_path_, CountText(out.rows(), "row that differs", "rows that differ"), from_.name(),
+          writes);
     }
     fmt::print("{} is a standby of {}, and is catching up.\n", admin.config().name(), from_.name());
     return kExitSuccess;

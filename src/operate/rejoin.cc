@@ -54,15 +54,19 @@ Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
          site.name(), primary.name());
   }
+  for (size_t log = 0; log < ours.size() && !reseed; ++log) {
+    const Seed& seed = ours[log].seed;
+    const bool copies_another = seed.copying && seed.source != primary.settings().id;
+    if (copies_another || !HasEntriesOfSeed(theirs[log], ours[log])) {
+      Fail(Fault::kRefused, "the primary cannot finish the seed of log {}; add --reseed", log);
+    }
+  }
   co_return reign;
 }
 
 Cut CutAtFork(const ForkedLog& forked) {
   const auto& [id, ours, theirs, fork] = forked;
   const uint32_t log = Raw(id);
-  if (!forked.SeedIsTheirs() || (ours.seed.copying && ours.seed.source != theirs.settings.id)) {
-    Fail(Fault::kRefused, "the primary cannot finish the seed of log {}; add --reseed", log);
-  }
   const bool goes_back = fork < ours.end.position;
   if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
     Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", log);

@@ -112,14 +112,16 @@ bool WasSent(const LogDescription& copy, BytesView key) {
 
 }  // namespace
 
-bool ForkedLog::SeedIsTheirs() const {
+bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) {
   const Seed& seed = ours.seed;
   return ours.whole ||
          (theirs.end.position >= seed.ready_at &&
           seed.EndsIn(theirs.history.IdAt(seed.ready_at), theirs.settings.id, theirs.settings.era));
 }
 
-bool ForkedLog::EntriesTellAll() const { return fork + 1 >= ours.first && SeedIsTheirs(); }
+bool ForkedLog::EntriesTellAll() const {
+  return fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
+}
 
 Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Export& out) {
   if (log.EntriesTellAll()) co_return 0;

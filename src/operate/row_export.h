@@ -5,6 +5,9 @@
 
 namespace harbor {
 
+// Whether `theirs` has every entry that the rows of our unfinished seed came from, if there is one.
+bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours);
+
 // One log as two clusters hold it.
 struct ForkedLog {
   LogId id{};
@@ -15,8 +18,6 @@ struct ForkedLog {
   // Whether our entries after the fork are all that we hold and they may lack. Otherwise some are
   // trimmed, or an unfinished seed has rows from past the log's end.
   bool EntriesTellAll() const;
-  // Whether they have every entry that our unfinished seed's rows came from, if there is one.
-  bool SeedIsTheirs() const;
 };
 
 // Unless the entries tell all, exports the rows in which the deposed `site` differs from `primary`,

@@ -101,6 +101,7 @@ TEST_F(SeedThatLosesItsSource, IsRefusedByOneThatLacksThemAndExportsThem) {
   EXPECT_TRUE(scenario_.Status(far_).seeding);
   EXPECT_EQ(scenario_.Status(dr_).peers["far"].obstacle, Obstacle::kNeedsSeed);
   EXPECT_TRUE(scenario_.Attempt(user_.Rejoin(far_, dr_, false)).Is(Fault::kRefused));
+  EXPECT_EQ(far_.view().settings.role, Role::kStandby);
   ASSERT_TRUE(scenario_.Attempt(user_.Rejoin(far_, dr_, true)).ok());
   EXPECT_GT(user_.exported_writes(), 0);
   Finish();
