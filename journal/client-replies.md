@@ -27,7 +27,8 @@ The filter that counts is the one of the peer's copy. After `peer set --all-keys
 ## SCAN
 
 The refusal is a plain `ERR`. Holding the call, or `TRYAGAIN`, would let the client go on with that node after the log had gone to one that it had finished.
-No rule on one node can see a move that begins and ends between two calls. So `HARBOR.SCAN` goes by log, not by node, and its cursor holds the whole place.
+No rule on one node can see a move that begins and ends between two calls, or a client's stale list of nodes: a redis-py client that
+started again after the refusal, without knowing of the returned node, found 397 of 500 keys. So `HARBOR.SCAN` goes by log, not by node, and its cursor holds the whole place.
 The cursor begins with a hash tag, so that stock clients route it and no node forwards anything.
 
 ## Overlapping waits

@@ -264,7 +264,7 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 | `WaitRemembersWhatWasCoveredBeforeALogMoved`, `WaitDoesNotCountAPeerThatWasEmptiedForANewSeed` | A receipt arrives after the call. The expected answers are the same. |
 | The two `CommandsTest.Scan...` cases | The fake cluster's second node, which owns nothing, is drained, so that no move is due. |
 | `FakeLog` | A closed log keeps its watermarks, as a real one does. |
-| `test_clients.py` | Its scans start again on that one refusal, since the fixture restarts nodes just before. They expect the same keys. |
+| `test_clients.py` | Its scans start again with a new client on that one refusal, since the fixture restarts nodes just before. They expect the same keys. |
 
 ## Connections, and the window's model
 

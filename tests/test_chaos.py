@@ -13,6 +13,7 @@ def test_promises_hold_through_faults_and_changes_of_role(tmp_path, ports):
     report = json.loads(done.stdout)
     assert report["ok"] and report["handoffs"] >= 10
     for kind in ("writes", "reads", "standby_reads", "waits", "entries", "bench_writes",
+                 "slow_watches", "idle_waits", "scans",
                  "fault_switchover", "fault_promote"):
         assert report[kind] > 0, kind
 

@@ -183,6 +183,16 @@ def test_a_trickle_cannot_keep_the_buffer_from_others(port):
     assert other.call("EXISTS", "hog") == 0
 
 
+def test_replies_behind_a_wait_cannot_keep_the_buffer_from_others(port):
+    other, hog = port.connect(), port.connect()
+    other.call("SET", "hoard", b"v" * 12 * MIB)
+    # There is only one peer, so this wait never ends.
+    hog.send(("WAIT", 2, 0), ("MGET", *["hoard"] * 3))
+    wait_until(lambda: info(other, "client_buffer_bytes") > 32 * MIB, "a full buffer")
+    assert other.call("SET", "other", b"v" * 4 * MIB) == "OK"
+    assert_closed(hog)
+
+
 def test_silent_clients_are_dropped_but_a_waiting_one_is_not(port):
     waiting = port.connect()
     waiting.send(("WAIT", 2, 0))

@@ -55,11 +55,11 @@ def redis_py(address, **options):
     return RedisCluster(host=host, port=int(port), decode_responses=True, **options)
 
 
-def scan(client, pattern, count):
-    """Starts again while logs are due to move, as they are just after a node has returned."""
+def scan(address, pattern, count):
+    """Starts again, with a new slot map, while logs are due to move to a node that has returned."""
     def whole_scan():
         try:
-            return [list(client.scan_iter(pattern, count=count))]
+            return [list(redis_py(address).scan_iter(pattern, count=count))]
         except redis.ResponseError as error:
             assert "logs are moving" in str(error)
             return None
@@ -84,7 +84,7 @@ def test_redis_benchmark_counts_exactly_before_and_after_an_owner_dies(site):
 
     def counted():
         client = redis_py(address)
-        return sum(int(client.get(key)) for key in scan(client, "counter:*", 1000))
+        return sum(int(client.get(key)) for key in scan(address, "counter:*", 1000))
 
     def run():
         done = subprocess.run(
@@ -112,7 +112,7 @@ def test_redis_py_pipelines_scans_and_reads_the_standby(site):
     for key, value in values.items():
         pipeline.set(key, value)
     assert all(pipeline.execute())
-    assert sorted(scan(client, "py:*", 17)) == sorted(values)
+    assert sorted(scan(bystander(site, "py"), "py:*", 17)) == sorted(values)
     assert client.hset("py", mapping=values) == 500
     assert dict(client.hscan_iter("py", count=33)) == values
     assert client.execute_command("HARBOR.WAIT", "py", "dr", 60000) == 1

@@ -1,8 +1,11 @@
 """Replies that a stock client would take for more than they mean, on running clusters."""
 
+import base64
 import json
 import ssl
 import subprocess
+import urllib.error
+import urllib.request
 
 import pytest
 from redis.cluster import RedisCluster
@@ -147,6 +150,11 @@ def test_a_secure_port_names_its_tls_port_and_logs_a_few_failed_logins(init_site
     fields = [dict(zip(shard[3][0][::2], shard[3][0][1::2])) for shard in shards]
     assert {f"127.0.0.1:{shard[b'tls-port']}" for shard in fields} == set(addresses(site))
 
+    basic = "Basic " + base64.b64encode(b"admin:wrong guess").decode()
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(urllib.request.Request(
+            f"https://{node['http']}/metrics", headers={"Authorization": basic}), context=tls)
+
     log = (site.dir / f"{node['name']}.log").read_text()
-    assert log.count("failed login from 127.0.0.1:") == 10
+    assert log.count("failed login from 127.0.0.1:") == 10 + 1
     assert "user admin" in log and "misplaced" not in log and "guess" not in log

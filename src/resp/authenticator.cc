@@ -40,7 +40,14 @@ std::optional<User> Authenticator::Recall(BytesView name, BytesView password) co
   return *user;
 }
 
-Task<std::optional<User>> Authenticator::Check(BytesView name, BytesView password) {
+Task<std::optional<User>> Authenticator::Check(BytesView name, BytesView password,
+                                               std::string address) {
+  std::optional<User> user = co_await Prove(name, password);
+  if (!user) log_.NoteFailure(address, FindUser(users_, name));
+  co_return user;
+}
+
+Task<std::optional<User>> Authenticator::Prove(BytesView name, BytesView password) {
   if (auto user = Recall(name, password)) co_return user;
   Mutex::Guard turn = co_await hashing_.Lock();
   if (auto user = Recall(name, password); user || users_.empty()) co_return user;

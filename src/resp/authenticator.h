@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "resp/login_log.h"
 #include "resp/users.h"
 #include "runtime/future.h"
 
@@ -20,10 +21,11 @@ class Authenticator {
 
   const std::vector<User>& users() const { return users_; }
   bool required() const { return required_; }
-  // Empty for a wrong password or an unknown user.
-  Task<std::optional<User>> Check(BytesView name, BytesView password);
+  // Empty for a wrong password or an unknown user, which is logged with the caller's `address`.
+  Task<std::optional<User>> Check(BytesView name, BytesView password, std::string address);
 
  private:
+  Task<std::optional<User>> Prove(BytesView name, BytesView password);
   // The user, if it has passed with this password before.
   std::optional<User> Recall(BytesView name, BytesView password) const;
   static Task<> Hash(Mutex::Guard turn, Bytes password, std::string hash, Future<bool> matches);
@@ -32,6 +34,7 @@ class Authenticator {
   bool required_ = false;
   // For a stored hash, a quick hash of its password, once that has been seen.
   std::map<std::string, Bytes> proven_;
+  LoginLog log_;
   Mutex hashing_;
   Scope scope_;
 };

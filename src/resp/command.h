@@ -65,6 +65,9 @@ struct Command {
   bool steers_multi = false;
   // `alone` may make a large reply, so it starts only once the node has room for the largest.
   bool prepaid = false;
+  // `alone` waits for a peer. It starts as soon as it is parsed, awaits the earlier requests
+  // itself, and holds up only the replies of later ones.
+  bool overlaps = false;
 
   // Filled in by the table.
   std::string_view group;

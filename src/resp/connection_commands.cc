@@ -47,10 +47,9 @@ std::string LabelArg(BytesView text, std::string_view what) {
 Task<> LogIn(Client& client, BytesView name, BytesView password) {
   Authenticator& authenticator = client.node.authenticator;
   if (!authenticator.required() && name == "default") co_return;
-  const std::optional<User> user = co_await authenticator.Check(name, password);
+  const std::optional<User> user = co_await authenticator.Check(name, password, client.address);
   if (!user) {
     ++client.node.counters.failed_logins;
-    client.node.login_log.NoteFailure(client.address, FindUser(authenticator.users(), name));
     Reject("WRONGPASS invalid username-password pair or user is disabled.");
   }
   client.user = user->name;

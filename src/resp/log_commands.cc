@@ -180,21 +180,24 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
                           [&](Log log) { return ReplyEntries(log, from, count, reply); });
 }
 
-}  // namespace
-
-bool WaitsForPeer(const Command& command) {
-  return command.alone == Wait || command.alone == HarborWait || command.alone == HarborWatermark;
+Command Overlapping(Command command) {
+  command.overlaps = true;
+  return command;
 }
+
+}  // namespace
 
 Commands LogCommands() {
   using enum Access;
   return {
-      {"wait", "peers milliseconds", 3, kReadOnly, {}, nullptr, WaitInMulti, Wait},
-      {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait},
+      Overlapping({"wait", "peers milliseconds", 3, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
+      Overlapping(
+          {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
       Alone("harbor.position", "key", 2, kReadOnly, HarborPosition, kOneKey),
-      Alone("harbor.wait", "key [peer] milliseconds", -3, kReadOnly, HarborWait, kOneKey),
-      Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly, HarborWatermark,
-            kOneKey),
+      Overlapping(
+          Alone("harbor.wait", "key [peer] milliseconds", -3, kReadOnly, HarborWait, kOneKey)),
+      Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
+                        HarborWatermark, kOneKey)),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
        .usage = "log from count",

@@ -4,7 +4,6 @@
 #include "resp/authenticator.h"
 #include "resp/batch_job.h"
 #include "resp/counters.h"
-#include "resp/login_log.h"
 #include "resp/options.h"
 
 namespace harbor::resp {
@@ -63,7 +62,6 @@ class Node {
   const std::shared_ptr<JobContext> jobs;
   const Instant started = Now();
   Authenticator authenticator;
-  LoginLog login_log;
   RespCounters counters;
   // Notified when the view changes, a log opens or closes here, or a watermark moves.
   Signal news;

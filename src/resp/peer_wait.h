@@ -7,9 +7,6 @@
 
 namespace harbor::resp {
 
-// Whether the command is such a wait.
-bool WaitsForPeer(const Command& command);
-
 // For WAIT: how many peers hold all that the connection has seen and all that this node's logs
 // hold, once `wanted` do or at the deadline.
 Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);

@@ -1,7 +1,5 @@
 #include "resp/session.h"
 
-#include "resp/peer_wait.h"
-
 namespace harbor::resp {
 namespace {
 
@@ -163,7 +161,7 @@ void Session::Dispatch(Args args, Reply& reply) {
     } else if (command.on_keys) {
       const uint16_t slot = client_.UseKeys(command, args);
       pipeline_.Extend(slot).Add(&command, args, slot, client_.protocol);
-    } else if (WaitsForPeer(command)) {
+    } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {
       lone_ = Lone{&command, {args.begin(), args.end()}};

@@ -154,9 +154,12 @@ class HttpPort::StreamConnection final
   static Task<> Answer(std::shared_ptr<StreamConnection> self) {
     const auto& request = self->parser_->get();
     const auto target = request.target();
+    error_code ignored;
+    const auto caller = beast::get_lowest_layer(self->stream_).socket().remote_endpoint(ignored);
     Result<HttpReply> reply = co_await Try(self->listener_->handler(
         {.path = std::string(target.substr(0, target.find('?'))),
-         .authorization = std::string(request[http::field::authorization])}));
+         .authorization = std::string(request[http::field::authorization]),
+         .caller = fmt::format("{}:{}", caller.address().to_string(), caller.port())}));
     self->Write(reply.ok() ? *reply : TextReply(503, reply.error().what()), request.keep_alive());
   }
 

@@ -8,6 +8,7 @@ namespace harbor {
 struct HttpRequest {
   std::string path;           // Without the query.
   std::string authorization;  // The header, or empty.
+  std::string caller;         // Its address.
 };
 
 struct HttpReply {

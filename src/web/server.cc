@@ -74,7 +74,7 @@ class Server final : public WebServer {
   Task<HttpReply> Answer(HttpRequest request) {
     if (request.path == "/healthz") co_return TextReply(200, "alive");
     if (request.path == "/readyz") co_return Readiness();
-    if (!co_await Admits(request.authorization)) {
+    if (!co_await Admits(request)) {
       co_return TextReply(401, "give the name and password of one of the cluster's users");
     }
     if (request.path == "/metrics") co_return co_await Metrics();
@@ -82,13 +82,14 @@ class Server final : public WebServer {
     co_return HttpReply{.content_type = "application/json", .body = co_await node().report.Get()};
   }
 
-  Task<bool> Admits(std::string authorization) {
+  Task<bool> Admits(const HttpRequest& request) {
     if (!authenticator_.required()) co_return true;
-    const Bytes credentials = DecodeBasic(authorization);
+    const Bytes credentials = DecodeBasic(request.authorization);
     const size_t colon = credentials.find(':');
     if (colon == Bytes::npos) co_return false;
     const BytesView both = credentials;
-    const auto user = co_await authenticator_.Check(both.substr(0, colon), both.substr(colon + 1));
+    const auto user = co_await authenticator_.Check(both.substr(0, colon), both.substr(colon + 1),
+                                                    request.caller);
     co_return user && user->access != Access::kNone;
   }
 
