@@ -59,18 +59,23 @@ Task<Salvage> SalvageView(MetaStore& meta) {
   for (Record& record : all.records) {
     keys.insert(record.key);
     if (record.check == Check::kFailed) {
-      salvage.damaged.push_back(record.key);
+      salvage.damaged = true;
       record = {record.key, "", record.revision};
     }
     salvage.view.Merge(record);
   }
   for (uint32_t log = 0; log < salvage.view.settings.logs; ++log) {
-    const std::string owner = OwnerKey(LogId{log});
-    const std::string pointer = PointerKey(LogId{log});
-    if (keys.contains(owner) == keys.contains(pointer)) continue;
-    salvage.damaged.push_back(keys.contains(owner) ? pointer : owner);
+    salvage.damaged |= keys.contains(OwnerKey(LogId{log})) != keys.contains(PointerKey(LogId{log}));
   }
   co_return salvage;
+}
+
+Task<> BlankDamagedRecords(MetaStore& meta) {
+  const MetaStore::Changes all = co_await meta.Watch(std::string(kRecordPrefix), 0);
+  for (const Record& record : all.records) {
+    if (record.check != Check::kFailed) continue;
+    co_await meta.Commit({.expect = {{record.key, record.revision}}, .put = {{record.key, ""}}});
+  }
 }
 
 void RequireUpgraded(const View& view) {

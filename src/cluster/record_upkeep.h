@@ -14,9 +14,11 @@ Task<> KeepRecordsWhole(Cluster& cluster);
 // etcd's contents, as far as they can be read. A damaged record counts as an empty one.
 struct Salvage {
   View view;
-  std::vector<std::string> damaged;  // With the keys that must exist, and do not.
+  bool damaged = false;  // Or a record that must exist is missing.
 };
 Task<Salvage> SalvageView(MetaStore& meta);
+// Only for after a rebuild, which has written every record that is needed.
+Task<> BlankDamagedRecords(MetaStore& meta);
 
 // Throws kRefused if only release 0.1.0 has written this view. Its nodes may still be running, and
 // would close their logs at the first record with a checksum.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/record_upkeep.h"
 #include "operate/find_directory.h"
 
 namespace harbor {
@@ -108,7 +109,7 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
 }
 
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
-  const View before = co_await ReadView(site.meta());
+  const auto [before, damaged] = co_await SalvageView(site.meta());
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
   auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
@@ -122,7 +123,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     generation = std::max(generation, identity->generation);
     if (identity->cluster != cluster || identity->blank) emptied.push_back(identity->member);
   }
-  if (!force && before.settings.id == cluster && before.settings.generation >= generation) {
+  if (!force && !damaged && before.settings.id == cluster && before.settings.generation >= generation) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
   CheckFewMissing(missing, emptied, initial.code);
@@ -159,6 +160,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   settings.generation = generation;
 
   co_await ReplaceContents(site.meta(), before, settings, nodes, std::move(pointers));
+  if (damaged) co_await BlankDamagedRecords(site.meta());
   for (const Member& node : missing) {
     recovery.nodes_missing.push_back(node.name);
   }

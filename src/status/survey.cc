@@ -98,6 +98,7 @@ Task<Survey> SurveyFromNode(Network& network, MetaStore& meta, View view) {
 
 Task<Survey> SurveyFromOutside(Network& network, MetaStore& meta, std::vector<Address> addresses) {
   Result<View> stored = co_await Before(Now() + kEtcdPatience, ReadView(meta));
+  if (stored.Is(Fault::kCorrupt)) throw Error(stored.error());
   Survey survey{.etcd_answers = stored.ok()};
   if (stored.ok()) {
     survey.view = std::move(*stored);
