@@ -71,8 +71,8 @@ def test_damage_on_every_member_is_named_and_recover_mends_it(init_site, key, wo
 
     restart_nodes(site)
     wait_until(lambda: f"{key} is damaged" in logs_of(site), "the nodes to name the record")
-    status = site.run("status", expect=None)
-    assert status.returncode != 0 and f"{key} is damaged" in status.stdout + status.stderr
+    status = site.run("status", "--check", expect=1)
+    assert f"{key} is damaged" in status.stdout + status.stderr
     wait_until(lambda: "Rebuilt" in site.run("recover", expect=None).stdout, "a recovery")
     assert site.client().call("GET", "payment") == b"amount=1000"
     assert site.client().call("SET", "payment", "amount=0") == "OK"

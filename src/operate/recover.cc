@@ -123,7 +123,8 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     generation = std::max(generation, identity->generation);
     if (identity->cluster != cluster || identity->blank) emptied.push_back(identity->member);
   }
-  if (!force && !damaged && before.settings.id == cluster && before.settings.generation >= generation) {
+  if (!force && !damaged && before.settings.id == cluster &&
+      before.settings.generation >= generation) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
   CheckFewMissing(missing, emptied, initial.code);
