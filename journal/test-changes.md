@@ -273,3 +273,8 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 - The two `Window` tests ran in lockstep rounds, which cannot show a drain. They now run on a model with a clock and a queue.
   The bounds on fairness and on the round trip (200 ms) are the same, and held for 120 s. "The round trip is above the link's own"
   became "over 96% of the link is used".
+
+## Wire version 2
+
+`GarbageEndsOnlyItsOwnConnection` and `AServerOfAnotherVersionIsRefusedByNumber` spelled out version 1's preface. They now spell out version 2's, with the
+same cases, and version 1 as the one that is refused. No second model has checked this yet.
