@@ -31,8 +31,8 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "spare-is-ignored": [
         Edit(
-            "partition/takeover.cc",
-            "if (stripes.size() > 1) {\n    // The writer had moved on",
+            "partition/inheritance.cc",
+            "if (stripes.size() > 1) {\n      // The writer had moved on",
             "if (false) {\n    //",
         ),
     ],
@@ -65,11 +65,14 @@ BUGS: dict[str, list[Edit]] = {
     "restarted-holder-says-absent": [
         Edit("stream/recovery.cc", "!answer->restarted && ", ""),
     ],
+    "marks-are-ignored": [
+        Edit("partition/inheritance.cc", " && last >= known.committed", ""),
+    ],
     "no-tail-rewrite": [
         Edit("partition/takeover.cc", "(!found.last_stripes.empty())", "(false)"),
     ],
     "tail-not-kept-in-etcd": [
-        Edit("partition/takeover.cc", "end.last_payload = last.payload;", ""),
+        Edit("partition/inheritance.cc", "end.last_payload = last.payload;", ""),
     ],
     "no-ownership-proof": [
         Edit("partition/ownership_proof.cc", "co_await proof.Get();", "co_return;"),

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "mirror/recollection.h"
+
 namespace harbor {
 namespace {
 
@@ -162,7 +164,8 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
 Task<> LogHost::Serve(Held& held) {
   Tenure& tenure = *held.tenure;
   const Instant start = Now();
-  held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure), *this);
+  const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), tenure.claim.log());
+  held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure, ask_peers), *this);
   spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(tenure.claim.log()),
                held.open->partition.log.last(), Raw(tenure.claim.epoch()), (Now() - start) / 1ms,
                tenure.writable ? "" : ", for reads only");
@@ -226,6 +229,19 @@ LogHost::OpenLog& LogHost::Get(LogId log) {
   Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
 }
 
+Position LogHost::Accept(const AcceptLoss& request) {
+  const auto held = held_.find(request.log);
+  if (held != held_.end() && held->second.tenure && held->second.tenure->has_lost) {
+    Tenure& tenure = *held->second.tenure;
+    if (tenure.claim.epoch() != request.epoch)
+      Fail(Fault::kRefused, "it has moved; run this again");
+    if (tenure.accepted_loss >= request.loss) throw Error(Fault::kRefused, tenure.problem);
+    tenure.accepted_loss = request.loss;
+    tenure.has_lost = false;
+  }
+  return Get(request.log).partition.log.last();
+}
+
 Task<> LogHost::WaitIfOpening(LogId log) {
   const Instant give_up = Now() + 1s;
   while (Find(log) == nullptr && view().OwnerOf(log).node == self() && Now() < give_up) {
@@ -242,6 +258,7 @@ std::vector<LogStatus> LogHost::Status() const {
     status.epoch = held.tenure->claim.epoch();
     if (!held.tenure->problem.empty()) status.problem = held.tenure->problem;
     status.awaited = held.tenure->awaited;
+    status.has_lost = held.tenure->has_lost;
     logs.push_back(std::move(status));
   }
   return logs;

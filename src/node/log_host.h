@@ -34,6 +34,9 @@ class LogHost final : public LogRouter {
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
 
+  // Throws kNotOwner until the log is open, and kRefused if the request is not enough for that.
+  Position Accept(const AcceptLoss& request);
+
   // Ahead of inheriting the log. Returns soon even if a peer is silent.
   Task<> ConnectToSinks(LogId log);
 

@@ -2,6 +2,7 @@
 
 #include "cluster/detector.h"
 #include "cluster/placement.h"
+#include "mirror/recollection.h"
 #include "node/promotion_requests.h"
 #include "node/row_listing.h"
 
@@ -61,6 +62,14 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   host.Get(request.log).mirror.Forget(request.peer);
   co_return {};
 }
+
+Task<Position> OnRecall(LogHost& host, Recall request) {
+  SinkFor(host, request.route);
+  Partition& partition = host.Get(request.route.log).partition;
+  co_return co_await Start(partition.scope, AnswerRecall(partition, std::move(request))).Get();
+}
+
+Task<Position> OnAcceptLoss(LogHost& host, AcceptLoss request) { co_return host.Accept(request); }
 
 template <class Request>
 Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
@@ -149,6 +158,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });
   server.Handle<ForgetWatermark>(
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
+  server.Handle<Recall>([&host](Recall request) { return OnRecall(host, std::move(request)); });
+  server.Handle<AcceptLoss>([&host](AcceptLoss request) { return OnAcceptLoss(host, request); });
   HandleInLog(server, host, FlushAndTrim);
   HandleInLog(server, host, Scrub);
   HandleInLog(server, host, ReadEntries);

@@ -5,6 +5,7 @@
 
 #include "cluster/view.h"
 #include "mirror/peer_status.h"
+#include "partition/accepted_loss.h"
 #include "partition/directory_state.h"
 #include "repair/repairer.h"
 #include "state/entry.h"
@@ -33,9 +34,10 @@ struct LogStatus {
   uint64_t bytes_received = 0;  // From sources, by this owner.
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
   int64_t stalled_ms = 0;       // For how long it has been unable to commit, if that is long.
+  bool has_lost = false;        // It waits for committed data that no node has.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited, stalled_ms);
+                bytes_received, awaited, stalled_ms, has_lost);
 };
 
 struct NodeStatus {
@@ -142,6 +144,18 @@ struct RewindLog {
   uint64_t settings_version = 0;
   Position last = 0;
   HARBOR_FIELDS(log, settings_version, last);
+};
+
+// Lets a takeover that has found committed data lost go on without it. Yields the log's end once it
+// is open. The epoch keeps a delayed request from accepting a later loss.
+struct AcceptLoss {
+  static constexpr std::string_view kMethod = "log.accept_loss";
+  using Reply = Position;
+
+  LogId log{};
+  Epoch epoch{};
+  AcceptedLoss loss{};
+  HARBOR_FIELDS(log, epoch, loss);
 };
 
 // Drops a peer's watermark, before that peer drops its entries.

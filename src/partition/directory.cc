@@ -13,6 +13,11 @@ constexpr uint64_t kSnapshotBytesPerEditByte = 4;
 
 }  // namespace
 
+Duration MarkInterval(const Settings& settings) {
+  const Duration mean = std::max<Duration>(200ms, 20ms * settings.logs);
+  return mean * 3 / 4 + Duration(Random() % (mean / 2).count());
+}
+
 Directory::Directory(Tenure& tenure, DirectoryState state, std::optional<Extent> inherited)
     : tenure_(tenure),
       state_(std::make_shared<DirectoryState>(std::move(state))),
@@ -28,10 +33,22 @@ Task<> Directory::Establish() {
 
 Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
   if (!tenure_.writable) return Failed<Done>(Fault::kUnavailable, tenure_.problem);
+  edit.committed = tenure_.committed;
   queue_.push_back({std::move(edit), std::move(drafts), {}});
   queue_.back().committed.MayTakeEffect();
   work_.Notify();
   return queue_.back().committed.future();
+}
+
+Task<> Directory::RecordMark() {
+  const auto turn = co_await moving_pointer_.Lock();
+  // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
+  if (former_.empty()) co_await MovePointer();
+}
+
+Task<> Directory::MovePointer() {
+  const Pointer pointer{.directory = writer_->extent(), .committed = tenure_.committed};
+  co_await tenure_.claim.MovePointer(PackMeta(pointer));
 }
 
 std::vector<Extent> Directory::extents() const {
@@ -100,7 +117,10 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
     writer_ = std::move(fresh);
     if (!co_await AppendRecord(rest)) continue;
     snapshot_bytes_ = writer_->extent().payload_bytes;
-    co_await tenure_.claim.MovePointer(PackMeta(Pointer{writer_->extent()}));
+    {
+      const auto turn = co_await moving_pointer_.Lock();
+      co_await MovePointer();
+    }
     if (co_await AppendRecord(edits)) break;
   }
   abandoned_ = move_now_ = false;

@@ -6,6 +6,9 @@
 
 namespace harbor {
 
+// Between a busy log's marks. A cluster asks etcd for at most 50 a second, at scattered times.
+Duration MarkInterval(const Settings& settings);
+
 // A log's directory: one extent that starts with a snapshot and goes on with edits. When a holder
 // fails or the edits grow long, a new snapshot starts a new extent and etcd's pointer moves to it.
 class Directory {
@@ -24,6 +27,10 @@ class Directory {
   // Edits apply in the order given, and wait for as long as there are too few nodes. `drafts` are
   // held until then, even if the caller gives up.
   Future<> Commit(Edit edit, std::vector<Draft> drafts = {});
+
+  // Notes in etcd how far the directory and the log have come, so that disks which forget cannot
+  // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
+  Task<> RecordMark();
 
   // Its extents that may still be needed; the last is the one in use.
   std::vector<Extent> extents() const;
@@ -44,6 +51,7 @@ class Directory {
   Task<> MoveOnceThereAreNodes(BytesView edits);
   // Yields false if some stripe did not commit.
   Task<bool> AppendRecord(BytesView record);
+  Task<> MovePointer();
   size_t StripeBytes() const;
 
   Tenure& tenure_;
@@ -56,6 +64,7 @@ class Directory {
   std::deque<Pending> queue_;
   bool abandoned_ = false;
   bool move_now_ = false;
+  Mutex moving_pointer_;
   Signal work_;
   Signal changed_;
   Scope scope_;

@@ -152,6 +152,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.checkpoint) ApplyCheckpoint(*this, *edit.checkpoint, loose);
   if (edit.trim) ApplyTrim(*this, *edit.trim, loose);
   if (edit.rewind_to) rewind_to = edit.rewind_to;
+  committed = std::max(committed, edit.committed);
   return loose;
 }
 

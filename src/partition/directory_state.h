@@ -126,8 +126,9 @@ struct Edit {
   std::optional<Applied> start_after;  // Makes an empty log begin after this entry, for a seed.
   std::optional<Seed> seed;
   std::optional<Position> rewind_to;
+  Position committed = 0;  // How far the log had come. The directory fills it in.
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                origin, start_after, seed, rewind_to);
+                origin, start_after, seed, rewind_to, committed);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -147,6 +148,7 @@ struct DirectoryState {
   std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
   std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
   std::optional<Widening> widening;
+  Position committed = 0;  // The log may never be found to end before this.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -170,7 +172,7 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
-                rewind_to, widening);
+                rewind_to, widening, committed);
 };
 
 }  // namespace harbor

@@ -42,7 +42,8 @@ struct Pointer {
 
   Extent directory;
   std::optional<Ends> ends;
-  HARBOR_FIELDS(directory, ends);
+  Position committed = 0;  // The log may never be found to end before this.
+  HARBOR_FIELDS(directory, ends, committed);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

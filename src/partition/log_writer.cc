@@ -38,6 +38,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   for (const Chunk& chunk : stripe.chunks) {
     Extend(segment_, chunk);
   }
+  tenure_.committed = segment_.last;
 }
 
 void LogWriter::StartAfter(Applied start) {

@@ -90,6 +90,7 @@ Partition::Partition(Tenure& own_tenure, TakenOver taken, EngineFactory& engines
       served_(std::make_shared<Served>(*this)) {
   tenure.repair = repair.get();
   scope.Spawn(tenure.writable ? BindSettings() : CloseOnceWritable());
+  if (tenure.writable) scope.Spawn(KeepMark());
 }
 
 Partition::~Partition() {
@@ -138,6 +139,14 @@ Task<> Partition::BindSettings() {
       edit.term = NewTerm(*edit.settings, state().history, log.last());
     }
     co_await directory->Commit(std::move(edit)).Get();
+  }
+}
+
+Task<> Partition::KeepMark() {
+  for (Position marked = 0;;) {
+    co_await Sleep(MarkInterval(state().settings));
+    if (std::exchange(marked, log.last_change()) != log.last_change())
+      co_await directory->RecordMark();
   }
 }
 

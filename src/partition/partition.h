@@ -54,6 +54,7 @@ class Partition {
   class Served;
 
   Task<> BindSettings();
+  Task<> KeepMark();
   Task<> CloseOnceWritable();
 
   std::shared_ptr<Served> served_;

@@ -7,104 +7,6 @@ namespace {
 
 using Stripes = std::vector<Stripe>;
 
-constexpr size_t kMaxPayloadInEtcd = 256 * kKiB;
-
-// What the previous owner left, with every log extent sealed where it was found to end.
-struct Inheritance {
-  std::optional<Pointer> pointer;  // With the ends that were found.
-  DirectoryState state;
-  Stripes last_stripes;  // Of the last segment, if its final stripe is uncertain.
-};
-
-void NoteWait(Tenure& tenure, std::vector<NodeId> unheard) {
-  std::vector<std::string> names;
-  for (const NodeId node : unheard) {
-    names.push_back(tenure.cluster.NameOf(node));
-  }
-  tenure.problem = names.empty()
-                       ? "more blocks of a committed stripe are lost than the code can bear"
-                       : fmt::format("waiting for {}", fmt::join(names, ", "));
-  tenure.awaited = std::move(unheard);
-}
-
-Task<Stripes> Recover(Tenure& tenure, Extent extent, const Pointer::End* recorded) {
-  const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
-  if (recorded != nullptr) extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
-  Stripes stripes =
-      co_await RecoverExtent(tenure.cluster, tenure.claim.epoch(), std::move(extent),
-                             recorded != nullptr ? ExtentEnd::kRecorded : ExtentEnd::kUnknown,
-                             std::bind_front(NoteWait, std::ref(tenure)));
-  // An extent that is still waiting says so again.
-  tenure.awaited.clear();
-  if (last_in_etcd) {
-    stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
-  }
-  co_return stripes;
-}
-
-Pointer::End EndOf(const Stripes& stripes) {
-  const Stripe& last = stripes.back();
-  Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
-  if (stripes.size() > 1 && last.payload.size() <= kMaxPayloadInEtcd) {
-    end.last_payload = last.payload;
-  }
-  return end;
-}
-
-void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes) {
-  Segment segment = SegmentAfter(extent.id, state.SealedEnd());
-  for (const Stripe& stripe : stripes) {
-    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
-      Extend(segment, chunk);
-    }
-  }
-  EndExtentAfter(extent, stripes);
-  state.PushSegment(extent, segment);
-}
-
-Task<> RecoverLog(Tenure& tenure, Inheritance& found, std::optional<Pointer::Ends> recorded) {
-  DirectoryState& state = found.state;
-  Pointer::Ends& ends = *found.pointer->ends;
-  Extent open = *std::exchange(state.open, std::nullopt);
-  const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
-
-  Gather<Stripes> open_stripes;
-  open_stripes.Add(0, Recover(tenure, open, recorded ? &recorded->open : nullptr));
-  Stripes stripes;
-  if (spare) {
-    stripes = co_await Recover(tenure, *spare, recorded ? &recorded->spare : nullptr);
-    ends.spare = EndOf(stripes);
-  }
-  if (stripes.size() > 1) {
-    // The writer had moved on, and said where the open extent ends.
-    const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
-    HARBOR_CHECK(before && before->segment.extent == open.id);
-    open.length = before->length;
-    open.payload_bytes = before->payload_bytes;
-    open.stripes = before->stripes;
-    state.PushSegment(open, before->segment);
-    SealAfter(state, *spare, stripes);
-  } else {
-    stripes = std::move(*(co_await open_stripes.Next())->result);
-    ends.open = EndOf(stripes);
-    SealAfter(state, open, stripes);
-  }
-  if (stripes.size() > 1) found.last_stripes = std::move(stripes);
-}
-
-Task<Inheritance> Inherit(Tenure& tenure) {
-  Inheritance found;
-  if (tenure.claim.pointer().empty()) co_return found;
-  const auto pointer = UnpackMeta<Pointer>(tenure.claim.pointer());
-  const Pointer::End* recorded_end = pointer.ends ? &pointer.ends->directory : nullptr;
-  Stripes stripes = co_await Recover(tenure, pointer.directory, recorded_end);
-  found.pointer = {pointer.directory, Pointer::Ends{.directory = EndOf(stripes)}};
-  found.state =
-      co_await Blocking([stripes = std::move(stripes)] { return ReplayDirectory(stripes).state; });
-  co_await RecoverLog(tenure, found, pointer.ends);
-  co_return found;
-}
-
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
 std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
@@ -177,9 +79,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           .era = settings.era};
 }
 
-Task<TakenOver> TakeOver(Tenure& tenure) {
-  Inheritance found = co_await Inherit(tenure);
-  tenure.problem.clear();
+Task<TakenOver> TakeOver(Tenure& tenure, AskPeers ask_peers) {
+  Inheritance found = co_await Inherit(tenure, std::move(ask_peers));
   if (!tenure.FullWidth()) co_return co_await ServeReadsOnly(tenure, std::move(found));
 
   DirectoryState& state = found.state;
@@ -196,6 +97,7 @@ Task<TakenOver> TakeOver(Tenure& tenure) {
   auto open = co_await OpenWithTail(tenure, std::move(tail));
   segment.extent = open->extent().id;
   state.open = open->extent();
+  tenure.committed = state.committed = segment.last;
 
   state.DropTermsAfter(segment.last);
   const Settings& latest = tenure.cluster.settings();

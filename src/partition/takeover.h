@@ -1,5 +1,6 @@
 #pragma once
 
+#include "partition/inheritance.h"
 #include "partition/log_writer.h"
 
 namespace harbor {
@@ -12,8 +13,9 @@ struct TakenOver {
 // Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes
 // the uncertain tail again at full width, and records the end by moving the pointer. Below full
 // width it records the end in etcd instead, and clears `tenure.writable`. Creates a log that was
-// never written. Throws kFenced, and kUnavailable if nodes go away meanwhile.
-Task<TakenOver> TakeOver(Tenure& tenure);
+// never written. Waits, with `tenure.has_lost` set, rather than end the log before an entry that is
+// known to be committed. Throws kFenced, and kUnavailable if nodes go away meanwhile.
+Task<TakenOver> TakeOver(Tenure& tenure, AskPeers ask_peers = {});
 
 // The term that a primary starts after `last`.
 Term NewTerm(const Settings& settings, const History& history, Position last);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/ownership.h"
+#include "partition/accepted_loss.h"
 #include "partition/node_share.h"
 #include "partition/options.h"
 #include "partition/unfinished_extents.h"
@@ -47,6 +48,9 @@ struct Tenure {
   bool writable = true;         // False if it was taken over below full width.
   std::string problem;          // What it is waiting for, for operators.
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
+  bool has_lost = false;        // Its takeover waits for committed data that no node has.
+  AcceptedLoss accepted_loss = AcceptedLoss::kNone;
+  Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
   LogRepair* repair = nullptr;  // Set while the log is open.
   std::optional<Error> closed;
   Signal closing;

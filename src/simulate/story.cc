@@ -55,12 +55,35 @@ void Story::Tell() {
 }
 
 void Story::LoseTooManyDisks() {
+  if (rng_.Chance(0.3)) return RestoreBackup(rng_.Pick(deployment_.sites()));
   spdlog::info("EPISODE: more than m disks may be wiped");
   Faults faults(deployment_, Faults::Limits::kAnyNumberOfWipes);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(1s, 8s));
   faults.Heal();
   deployment_.RunFor(3s);
+}
+
+void Story::RestoreBackup(Site& site) {
+  spdlog::info("EPISODE: most disks of {} go back to a backup", site.name());
+  std::map<Node*, sim::Drive::Image> backup;
+  for (Node& node : site.nodes()) {
+    if (rng_.Chance(0.9)) backup[&node] = node.machine.drive().SyncedImage();
+  }
+  Settle(deployment_, *primary_);
+  deployment_.RunFor(2s);
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  for (Node& node : site.nodes()) {
+    if (!backup.contains(&node)) continue;
+    node.machine.drive().Restore(backup[&node]);
+    site.Boot(node);
+  }
+  deployment_.clients().Start(60ms);
+  deployment_.RunFor(5s);
+  site.BootStopped();
+  deployment_.RunFor(5s);
 }
 
 void Story::StartLoadAndFaults(Faults& faults) {

@@ -24,6 +24,7 @@ class Story {
   Site* PickWholePeer();
   bool CanPromote();
 
+  void RestoreBackup(Site& site);
   void RideOutFaults();
   void SwitchOver(Site& to);
   void PromoteAndRejoin(Site& standby);

@@ -1,5 +1,7 @@
 #include "stream/recovery.h"
 
+#include <algorithm>
+
 #include "blocks/messages.h"
 #include "runtime/other_disk.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 constexpr size_t kReadBytes = 4 * kMiB;
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kAskAgainInterval = 3s;
 
 // What one fenced holder has.
 struct Answer {
@@ -32,40 +36,63 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
   co_return answer;
 }
 
-Task<Answer> AskUntilAnswered(Cluster& cluster, Epoch epoch, Holder holder) {
-  while (true) {
-    auto answer = co_await Try(FenceAndRead(cluster, epoch, holder));
-    if (answer.ok() || answer.Is(Fault::kFenced)) co_return std::move(*answer);
-    co_await Sleep(kRetryInterval);
-  }
+Task<Answer> AskAfter(Duration pause, Cluster& cluster, Epoch epoch, Holder holder) {
+  if (pause > 0s) co_await Sleep(pause);
+  co_return co_await FenceAndRead(cluster, epoch, holder);
 }
 
 // Decides, from the answers so far, how far the extent goes.
 class Judge {
  public:
   Judge(const Cluster& cluster, const Extent& extent, ExtentEnd end)
-      : cluster_(cluster), extent_(extent), end_(end), answers_(extent.holders.size()) {}
+      : cluster_(cluster),
+        extent_(extent),
+        end_(end),
+        answers_(extent.holders.size()),
+        tried_(extent.holders.size()) {}
 
-  void Hear(size_t index, Answer answer) { answers_[index] = std::move(answer); }
+  void Hear(size_t index, std::optional<Answer> answer) {
+    tried_[index] = true;
+    if (answer) answers_[index] = std::move(answer);
+  }
 
+  //  The next stripe is below the recorded length, or a block follows it   committed: wait
+  //  A holder that has not restarted never took it                         drop
+  //  A holder that is up has not been heard, and may know better           wait
+  //  An earlier takeover dropped it                                        drop
+  //  m+1 lack it or are evicted, and one that lacks it knows the extent    drop
+  //  Otherwise                                                             wait
   bool Decided() {
     while (!AtRecordedEnd() && KeepNextStripe()) {
     }
-    return AtRecordedEnd() || (end_ == ExtentEnd::kUnknown && MayDropNextStripe());
+    if (offset_ < extent_.length || IsFollowed()) return false;
+    if (IsAbsent()) return true;
+    return TriedAllThatAreUp() && (AtRecordedEnd() || TooManyLackIt());
   }
 
-  std::vector<Stripe> TakeKept() { return std::move(kept_); }
+  RecoveredExtent TakeKept() { return {std::move(kept_), IsAbsent()}; }
 
-  std::vector<NodeId> Unheard() const {
-    std::vector<NodeId> nodes;
+  RecoveryWait Wait() const {
+    RecoveryWait wait{.hopeless = true};
     for (size_t i = 0; i < answers_.size(); ++i) {
-      if (!answers_[i]) nodes.push_back(extent_.holders[i].node);
+      if (answers_[i]) continue;
+      wait.unheard.push_back(extent_.holders[i].node);
+      wait.hopeless &= IsEvicted(i);
     }
-    return nodes;
+    return wait;
   }
 
  private:
-  bool AtRecordedEnd() const { return end_ == ExtentEnd::kRecorded && offset_ >= extent_.length; }
+  bool AtRecordedEnd() const { return end_.recorded && offset_ >= extent_.length; }
+  // Where the first stripe that does not count would start.
+  uint64_t Cut() const { return std::max(offset_, end_.recorded.value_or(0)); }
+
+  const Member* MemberAt(size_t index) const {
+    return cluster_.view().Find(extent_.holders[index].node);
+  }
+  bool IsEvicted(size_t index) const {
+    return MemberAt(index) != nullptr && MemberAt(index)->duty == Duty::kEvicted;
+  }
 
   std::optional<Block> NextBlock(size_t index) const {
     const std::optional<Answer>& answer = answers_[index];
@@ -80,41 +107,47 @@ class Judge {
     }
     if (blocks.size() < extent_.code.k) return false;
     const uint64_t next = offset_ + blocks[0].stored.size();
+    HARBOR_CHECK(next > offset_);
     kept_.push_back({offset_, next, DecodeStripe(extent_.code, {extent_.id, offset_}, blocks)});
     offset_ = next;
     return true;
   }
 
-  //  The stripe is below the recorded length, or a block follows it      committed: wait
-  //  A holder that has not restarted never took it                       drop
-  //  m+1 lack it or are evicted, and one that lacks it knows the extent  drop
-  //  Otherwise                                                           wait
-  bool MayDropNextStripe() const {
-    if (offset_ < extent_.length) return false;
-    bool absent = false;
+  bool IsFollowed() const {
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (answers_[i] && HasBlockAfter(answers_[i]->copy, extent_.id, i, Cut())) return true;
+    }
+    return false;
+  }
+
+  bool IsAbsent() const {
+    return std::ranges::any_of(answers_, [this](const std::optional<Answer>& answer) {
+      return answer && answer->length && !answer->restarted && *answer->length <= Cut();
+    });
+  }
+
+  bool TriedAllThatAreUp() const {
+    for (size_t i = 0; i < tried_.size(); ++i) {
+      if (!tried_[i] && MemberAt(i) != nullptr && MemberAt(i)->Alive()) return false;
+    }
+    return true;
+  }
+
+  bool TooManyLackIt() const {
     bool witness = false;
     size_t lacking = 0;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      const std::optional<Answer>& answer = answers_[i];
-      if (!answer) {
-        const Member* member = cluster_.view().Find(extent_.holders[i].node);
-        if (member != nullptr && member->duty == Duty::kEvicted) ++lacking;
-        continue;
-      }
-      if (HasBlockAfter(answer->copy, extent_.id, i, offset_)) return false;
-      if (NextBlock(i)) continue;
-      ++lacking;
-      if (!answer->length) continue;
-      witness = true;
-      absent |= !answer->restarted && *answer->length <= offset_;
+      if (answers_[i] ? !NextBlock(i) : IsEvicted(i)) ++lacking;
+      witness |= answers_[i] && answers_[i]->length && !NextBlock(i);
     }
-    return absent || (lacking > extent_.code.m && witness);
+    return lacking > extent_.code.m && witness;
   }
 
   const Cluster& cluster_;
   const Extent& extent_;
   ExtentEnd end_;
   std::vector<std::optional<Answer>> answers_;
+  std::vector<bool> tried_;
   std::vector<Stripe> kept_;
   uint64_t offset_ = 0;
 };
@@ -131,27 +164,29 @@ Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
   }
 }
 
-Task<std::vector<Stripe>> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
-                                        WaitReport waiting) {
+Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
+                                    WaitReport waiting) {
   Judge judge(cluster, extent, end);
   Gather<Answer> answers;
-  const auto ask_all = [&] {
-    for (size_t i = 0; i < extent.holders.size(); ++i) {
-      answers.Add(i, AskUntilAnswered(cluster, epoch, extent.holders[i]));
-    }
+  const auto ask = [&](size_t i, Duration pause) {
+    answers.Add(i, AskAfter(pause, cluster, epoch, extent.holders[i]));
   };
-  ask_all();
+  for (size_t i = 0; i < extent.holders.size(); ++i) {
+    ask(i, 0s);
+  }
+  Instant report_at = Now() + kReportInterval;
   while (!judge.Decided()) {
-    if (auto answer = co_await answers.Next(Now() + 1s)) {
-      judge.Hear(answer->tag, std::move(*answer->result));
-      continue;
+    if (auto answer = co_await answers.Next(report_at)) {
+      if (answer->result.Is(Fault::kFenced)) *answer->result;
+      const bool ok = answer->result.ok();
+      judge.Hear(answer->tag, ok ? std::optional(std::move(*answer->result)) : std::nullopt);
+      // A disk that comes back may have more than the one that answered.
+      ask(answer->tag, ok ? kAskAgainInterval : kRetryInterval);
+      if (Now() < report_at) continue;
     }
-    waiting(judge.Unheard());
-    if (answers.pending() == 0) {
-      // Only a disk that comes back can help.
-      co_await Sleep(2s);
-      ask_all();
-    }
+    const RecoveryWait wait = judge.Wait();
+    if (waiting(wait) && wait.hopeless) break;
+    report_at = Now() + kReportInterval;
   }
   co_return judge.TakeKept();
 }

@@ -4,19 +4,33 @@
 
 namespace harbor {
 
-// Told which holders a takeover is waiting for. With none, only a disk that comes back can help.
-using WaitReport = std::function<void(std::vector<NodeId>)>;
-
-enum class ExtentEnd : uint8_t {
-  kUnknown,   // Its recorded length is only a floor.
-  kRecorded,  // An earlier takeover ended it at its recorded length.
+// Why a recovery cannot end yet.
+struct RecoveryWait {
+  std::vector<NodeId> unheard;
+  bool hopeless = false;  // Those are all evicted, so only a disk that comes back can help.
 };
 
-// Fences an extent whose writer is gone, and yields the stripes that count. These include every
-// committed one; the last may be stored at less than full width. Waits for as long as it cannot
+// Yields true to give up a hopeless wait, and end the extent where it stops decoding.
+using WaitReport = std::function<bool(const RecoveryWait&)>;
+
+// The stripes below an extent's length must decode. That length is only a floor, unless an earlier
+// takeover has recorded where the extent ends. Then no stripe past the length is read.
+struct ExtentEnd {
+  std::optional<uint64_t> recorded;
+};
+
+struct RecoveredExtent {
+  // These include every committed one. The last may be stored at less than full width.
+  std::vector<Stripe> stripes;
+  // A holder that has run ever since the extent opened vouches for the end. Otherwise it is right
+  // only if at most m disks have lost data.
+  bool vouched = false;
+};
+
+// Fences an extent whose writer is gone, and finds where it ends. Waits for as long as it cannot
 // tell. Throws kFenced. model/takeover.pml checks the rule.
-Task<std::vector<Stripe>> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
-                                        WaitReport waiting);
+Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
+                                    WaitReport waiting);
 
 // All that a node has of a copy, which may be nothing.
 Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy);

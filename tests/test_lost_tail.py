@@ -1,0 +1,85 @@
+"""Past the tolerance, a log waits and says why, until the operator accepts the loss."""
+
+import shutil
+import time
+from pathlib import Path
+
+from harness import wait_until
+
+
+def problems(pair, cluster):
+    return [log["problem"] or "" for log in pair.status(cluster)["logs"]]
+
+
+def restore_backup_after_more_writes(pair, cluster):
+    """Yields the keys that the backup has, and those that it lacks."""
+    client = pair.client("primary")
+    old = {f"old{i}": b"paid" for i in range(20)}
+    new = {f"new{i}": b"paid" for i in range(20)}
+    names = pair.names(cluster)
+    folders = [Path(pair.process(name)["data_dir"]) for name in names]
+    client.pipeline([("SET", *item) for item in old.items()])
+    pair.wait_mirrored()
+    pair.pause(*names)
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.backup")
+    pair.resume(*names)
+    for item in new.items():
+        wait_until(lambda: client.call("SET", *item) == "OK")
+    pair.wait_mirrored()
+    time.sleep(1)
+    pair.kill(*names)
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.move(f"{folder}.backup", folder)
+    pair.start(*names)
+    wait_until(lambda: "accept-loss" in "".join(problems(pair, cluster)), "the loss to be named")
+    return old, new
+
+
+def accept_all_losses(pair, cluster):
+    def served():
+        pair.run(cluster, "accept-loss", "--yes")
+        return all(log["last"] is not None for log in pair.status(cluster)["logs"])
+
+    wait_until(served)
+
+
+def test_a_primary_serves_what_is_left_only_once_the_loss_is_accepted(start_pair):
+    pair = start_pair(logs=1)
+    old, new = restore_backup_after_more_writes(pair, "primary")
+    assert "--yes" in pair.run("primary", "accept-loss", expect=1).stderr
+    assert pair.status("primary")["logs"][0]["last"] is None
+
+    accept_all_losses(pair, "primary")
+    pair.assert_holds("primary", old | dict.fromkeys(new))
+    assert pair.client("primary").call("SET", "after", "1") == "OK"
+
+
+def test_a_standby_is_shipped_again_what_it_gave_up(start_pair):
+    pair = start_pair(logs=1)
+    old, new = restore_backup_after_more_writes(pair, "dr")
+    accept_all_losses(pair, "dr")
+    pair.client("primary").call("SET", "after", "1")
+    pair.wait_mirrored()
+    pair.assert_holds("dr", old | new)
+
+
+def test_a_log_with_no_blocks_left_can_only_be_emptied(start_pair):
+    pair = start_pair(logs=1)
+    pair.client("primary").call("SET", "k", "v")
+    names = pair.names("dr")
+    pair.kill(*names)
+    pair.wipe(*names)
+    pair.start(*names)
+    wait_until(lambda: "accept-loss" in "".join(problems(pair, "dr")), "the loss to be named")
+    assert "--empty" in pair.run("dr", "accept-loss", "--yes", expect=1).stderr
+
+    def emptied():
+        pair.run("dr", "accept-loss", "--empty", "--yes")
+        return pair.status("dr")["logs"][0]["last"] is not None
+
+    wait_until(emptied)
+    pair.client("primary").call("SET", "after", "1")
+    pair.wait_mirrored()
+    pair.assert_holds("dr", {"k": b"v", "after": b"1"})
