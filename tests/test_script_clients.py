@@ -123,11 +123,14 @@ def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_p
         tellers = [stack.enter_context(contextlib.closing(Teller(library, pair)))
                    for library in ("ioredis", "node-redis", "glide", "redis-py")]
         await_progress(tellers)
-        for end, name in [(pair.stop, name) for name in nodes] + [
-                (pair.kill, name) for name in nodes[:3]]:
-            end(name)
+        for name in nodes:
+            pair.stop(name)
             pair.start(name)
             await_progress(tellers)
+        for name in nodes[:3]:
+            pair.kill(name)
+            await_progress(tellers)
+            pair.start(name)
 
         # What the primary takes after the cut is lost, and must not have been confirmed.
         pair.link("--cut")

@@ -62,6 +62,7 @@ struct Executor::Batch {
         const bool wrote = workspace->last() != before;
         outcomes.emplace_back(Error(wrote ? Fault::kUnknownOutcome : error.fault(), error.what()));
       }
+      if (job->ran_long()) break;
     }
     if (sweep && workspace->batch_bytes() < byte_limit) SweepIfReadable(transaction);
     run = workspace->Finish(heartbeat || workspace->latest_expiry_seen() > log_end.time_ms);

@@ -36,17 +36,18 @@ void BatchJob::Run(Transaction& transaction) {
   if (*halt_) return;
   const auto requests = std::span(plan_.batch->requests()).subspan(plan_.first);
   answers_.ends.reserve(requests.size());
-  Duration in_scripts{};
   for (const Batch::Request& request : requests) {
     Answer(request, transaction);
-    in_scripts += std::exchange(script_time_, {});
-    if (starved_ || answers_.text.size() >= kFullBytes || in_scripts >= kScriptTurn ||
+    time_in_scripts_ += std::exchange(script_time_, {});
+    if (starved_ || answers_.text.size() >= kFullBytes || ran_long() ||
         (transaction.CommitIsFull() && !complete())) {
       *halt_ = true;
       return;
     }
   }
 }
+
+bool BatchJob::ran_long() const { return time_in_scripts_ >= kScriptTurn; }
 
 bool BatchJob::complete() const {
   return plan_.first + answers_.ends.size() == plan_.batch->requests().size();

@@ -45,6 +45,7 @@ class BatchJob final : public Job, private Reply::Bound {
 
   void Run(Transaction& transaction) override;
   bool blind() const override { return plan_.batch->blind(); }
+  bool ran_long() const override;
   size_t input_bytes() const override { return plan_.batch->bytes(); }
   const void* sender() const override { return halt_.get(); }
   void Foresee(std::vector<ReadHint>& hints) const override;
@@ -71,6 +72,7 @@ class BatchJob final : public Job, private Reply::Bound {
   std::vector<BytesView> args_;
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
+  Duration time_in_scripts_{};
   Duration script_time_{};  // Of the present request.
   bool starved_ = false;
 };

@@ -16,6 +16,9 @@ class Job {
   // True if Run only calls SetString and EndEntry, so that it need not leave the loop.
   virtual bool blind() const { return false; }
 
+  // Whether Run kept the log for so long that its batch should end.
+  virtual bool ran_long() const { return false; }
+
   // The size of its arguments, which is about the most that it usually writes.
   virtual size_t input_bytes() const { return 0; }
 
