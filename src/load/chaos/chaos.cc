@@ -48,7 +48,7 @@ class Chaos {
     }
     for (const Mishap mishap : options.mishaps) {
       if (mishap < Mishap::kLink) node_mishaps_.push_back(mishap);
-      if (mishap > Mishap::kLink) endings_.push_back(mishap);
+      if (mishap > Mishap::kLink && mishap < Mishap::kRival) endings_.push_back(mishap);
     }
   }
 
@@ -142,6 +142,7 @@ class Chaos {
     const std::optional<Record> record = traffic.Stop();
     if (Promotes(ending)) Rejoin(abandoned);
     ReadEverything(recorder, ending);
+    if (!ending && options_.mishaps.contains(Mishap::kRival)) PromoteBoth();
     if (record) CheckBench({*record, !Promotes(ending)});
     Retry(options_.patience,
           [&] { testbed_.OnCluster(source_->name(), {"verify", "--peer", standby_->name()}); });
@@ -265,6 +266,24 @@ class Chaos {
       }
     }
     if (!missing.empty()) Violation(*missing.begin() + " was dropped without being exported");
+  }
+
+  // Each site in turn is promoted behind a cut link. The other runs on, and must yield.
+  void PromoteBoth() {
+    for (const bool back : {false, true}) {
+      const std::string& rising = (back ? source_ : standby_)->name();
+      const std::string& yielding = (back ? standby_ : source_)->name();
+      testbed_.Note("cut the link, promote " + rising + ", and heal the link");
+      testbed_.OnFolder({"link", "--cut"});
+      testbed_.OnCluster(rising, {"promote", "--yes"});
+      testbed_.OnFolder({"link", "--heal"});
+      Retry(options_.patience, [&] {
+        if (testbed_.Status(yielding)["role"] == "deposed") return;
+        Fail(Fault::kRefused, "{} and {} are both primaries", rising, yielding);
+      });
+    }
+    Rejoin({});
+    Count(Mishap::kRival);
   }
 
   // A promotion may lose what was not covered, so then both sites only have to hold a prefix.

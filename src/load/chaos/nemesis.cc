@@ -56,6 +56,7 @@ const std::map<std::string, Mishap>& MishapsByName() {
                                                        {"link", kLink},
                                                        {"switchover", kSwitchover},
                                                        {"promote", kPromote},
+                                                       {"rival", kRival},
                                                        {"abandon", kAbandon},
                                                        {"unwritable", kUnwritable},
                                                        {"delay", kDelay}};

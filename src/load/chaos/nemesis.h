@@ -27,6 +27,8 @@ enum class Mishap {
   kSwitchover,
   kPromote,
   kAbandon,
+  // This follows a round that had none of those.
+  kRival,
 };
 
 const std::map<std::string, Mishap>& MishapsByName();
