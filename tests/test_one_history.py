@@ -1,6 +1,7 @@
 """A cluster follows one history: rebuilt primaries, and promotions beside a live one."""
 
 import json
+import re
 
 import pytest
 
@@ -34,6 +35,21 @@ def test_a_primary_on_empty_disks_never_answers_for_what_its_peer_holds(paid_pai
         pair.client("primary").call("SET", "pay:7", "paid twice", "NX")
     assert pair.status("primary")["role"] == "standby"
     pair.run("dr", "promote", "--yes")
+    pair.wait_mirrored("dr", "primary")
+    pair.assert_holds("primary", pair.values)
+
+
+def test_a_rebuilt_primary_whose_file_names_no_peer_is_told_by_its_successor(paid_pair):
+    pair = paid_pair
+    lost = lose_primary(pair)
+    pair.run("dr", "promote", "--yes")
+    file = pair.config("primary")
+    text, count = re.subn(r"^\[\[peers?\]\]\n(.+\n)*", "", file.read_text(), flags=re.M)
+    assert count == 1
+    file.write_text(text)
+    pair.start(*lost)
+    wait_until(lambda: pair.status("primary")["role"] != "primary", "the new cluster to give way")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "none.jsonl", "--reseed")
     pair.wait_mirrored("dr", "primary")
     pair.assert_holds("primary", pair.values)
 

@@ -60,10 +60,10 @@ void CheckFollows(const DirectoryState& state, Position end, const Batch& batch)
   }
 }
 
-bool ReplacesSourceOf(const SinkState& sink, const Settings& own) {
+bool Replaces(const Settings& own, const Predecessor& predecessor) {
   // Only a primary that founded its history is in the first era.
   const bool founder = own.role == Role::kPrimary && own.era == 1;
-  return founder && sink.origin_name == own.name && sink.reign.IsForeignTo({own.id});
+  return founder && predecessor.name == own.name && predecessor.reign.IsForeignTo({own.id});
 }
 
 }  // namespace harbor

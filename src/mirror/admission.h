@@ -30,7 +30,7 @@ void CheckSource(const DirectoryState& state, Position end, const Reign& source)
 // Filter, position and term.
 void CheckFollows(const DirectoryState& state, Position end, const Batch& batch);
 
-// Whether this cluster was set up anew, on empty disks, in the place of the sink's source.
-bool ReplacesSourceOf(const SinkState& sink, const Settings& own);
+// Whether this cluster was set up anew, on empty disks, in the place of that one.
+bool Replaces(const Settings& own, const Predecessor& predecessor);
 
 }  // namespace harbor

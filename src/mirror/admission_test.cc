@@ -36,15 +36,13 @@ TEST(Admission, ARelayVouchesForItsEntriesAndNotForWhatItFollows) {
   EXPECT_EQ(ReignOf({.role = Role::kPrimary, .era = 2, .followed = kSecond}, history, 5), kSecond);
 }
 
-TEST(Admission, OnlyAFounderWithTheNameOfTheSinksSourceReplacesIt) {
-  const SinkState sink{.reign = kOther, .origin_name = "p"};
-  EXPECT_TRUE(ReplacesSourceOf(sink, {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 1}));
-  EXPECT_FALSE(
-      ReplacesSourceOf(sink, {.id = kOurs, .name = "q", .role = Role::kPrimary, .era = 1}));
-  EXPECT_FALSE(
-      ReplacesSourceOf(sink, {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 2}));
-  EXPECT_FALSE(ReplacesSourceOf({.reign = kFirst, .origin_name = "p"},
-                                {.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 1}));
+TEST(Admission, OnlyAFounderOfTheSameNameReplacesACluster) {
+  Settings own{.id = kOurs, .name = "p", .role = Role::kPrimary, .era = 1};
+  EXPECT_TRUE(Replaces(own, {"dr", "p", kOther}));
+  EXPECT_FALSE(Replaces(own, {"dr", "q", kOther}));
+  EXPECT_FALSE(Replaces(own, {"dr", "p", kFirst}));
+  own.era = 2;
+  EXPECT_FALSE(Replaces(own, {"dr", "p", kOther}));
 }
 
 }  // namespace

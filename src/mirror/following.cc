@@ -23,20 +23,38 @@ Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change
   co_await cluster.Commit({.get = {SettingsKey()}});
 }
 
-Task<> GiveWayToPredecessor(Cluster& cluster, std::string peer, SinkState sink, Role role) {
-  spdlog::error("peer {} holds the data of an earlier cluster named {}, which this one lacks; {}",
-                peer, sink.origin_name,
-                role == Role::kStandby
-                    ? "this cluster is now a standby, and is seeded once that peer is the primary"
-                    : "this cluster serves nothing until `harbor rejoin --reseed`");
-  co_await ChangeOwnSettings(cluster, [sink, role](Settings& settings) {
-    if (!ReplacesSourceOf(sink, settings)) return;
-    settings.role = role;
-    settings.followed = sink.reign;
-  });
+bool HasLogs(const View& view) {
+  for (uint32_t log = 0; log < view.settings.logs; ++log) {
+    if (view.OwnerOf(LogId{log}).epoch != Epoch{}) return true;
+  }
+  return false;
 }
 
 }  // namespace
+
+Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor) {
+  if (!Replaces(cluster.settings(), predecessor)) co_return {};
+  // Logs that exist may have taken writes, which only an operator may drop.
+  const Role role = HasLogs(cluster.view()) ? Role::kDeposed : Role::kStandby;
+  spdlog::error("{} holds the data of an earlier cluster named {}, which this one lacks; {}",
+                predecessor.holder, predecessor.name,
+                role == Role::kStandby
+                    ? "this cluster is now a standby, and is seeded once that one is the primary"
+                    : "this cluster serves nothing until `harbor rejoin --reseed`");
+  co_await ChangeOwnSettings(cluster, [predecessor, role](Settings& settings) {
+    if (!Replaces(settings, predecessor)) return;
+    settings.role = role;
+    settings.followed = predecessor.reign;
+  });
+  co_return {};
+}
+
+Task<> NamePredecessor(Partition& partition, Location peer) {
+  if (partition.state().origin.name != peer.name || peer.others.empty()) co_return;
+  Cluster& cluster = partition.tenure.cluster;
+  const Predecessor predecessor{cluster.settings().name, peer.name, ReignOf(partition)};
+  co_await cluster.network().Call(peer.others.front(), predecessor);
+}
 
 Reign ReignOf(const Partition& partition) {
   return ReignOf(partition.state().settings, partition.state().history, partition.log.last());
@@ -61,9 +79,10 @@ Task<> JoinReign(Partition& partition, Reign source) {
 Task<> YieldIfOutranked(Partition& partition, std::string peer, SinkState sink) {
   Cluster& cluster = partition.tenure.cluster;
   const Settings bound = partition.state().settings;
-  if (ReplacesSourceOf(sink, bound)) {
+  if (const Predecessor earlier{peer, sink.origin_name, sink.reign}; Replaces(bound, earlier)) {
     partition.executor.Depose();
-    co_return co_await GiveWayToPredecessor(cluster, peer, sink, Role::kDeposed);
+    co_await GiveWayIfReplacing(cluster, earlier);
+    co_return;
   }
   const Reign later = LatestKnown(sink.followed, sink.reign);
   const Reign known = LatestKnown(bound.followed, ReignOf(partition));
@@ -102,10 +121,8 @@ Task<> FoundingCheck::Ask(Peer peer, LogId log) {
     const Probe probe{.route = {log, cluster_.settings().id, found->id}};
     auto sink = co_await Try(cluster_.network().Call(found->owner, probe));
     if (!sink.ok()) continue;
-    if (!ReplacesSourceOf(*sink, cluster_.settings())) co_return;
-    if ((co_await Try(GiveWayToPredecessor(cluster_, peer.name, *sink, Role::kStandby))).ok()) {
-      co_return;
-    }
+    const Predecessor earlier{peer.name, sink->origin_name, sink->reign};
+    if ((co_await Try(GiveWayIfReplacing(cluster_, earlier))).ok()) co_return;
   }
 }
 

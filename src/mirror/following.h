@@ -17,13 +17,20 @@ Task<> JoinReign(Partition& partition, Reign source);
 // this one has replaced. One that is deposed already notes the promotion, to outrank it next time.
 Task<> YieldIfOutranked(Partition& partition, std::string peer, SinkState sink);
 
+// A primary that has replaced that cluster becomes a standby, or is deposed if it has logs already.
+Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor);
+
+// If the log came from a cluster of that name, tells the peer so: one that was set up again on
+// empty disks may not know that this cluster exists.
+Task<> NamePredecessor(Partition& partition, Location peer);
+
 // Keeps a primary that was set up again on empty disks from answering for data that it lacks.
 class FoundingCheck {
  public:
   FoundingCheck(Cluster& cluster, PeerLinks& links) : cluster_(cluster), links_(links) {}
 
   // To be awaited before a log is claimed. If it is a primary's and does not exist yet, asks the
-  // peers for it, and makes this cluster a standby if one has it from a cluster of this name.
+  // peers for it, and gives way if one has it from a cluster of this name.
   // Silent peers cost each node a few seconds, once.
   Task<> Pass(LogId log);
 

@@ -65,6 +65,18 @@ struct Probe {
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join);
 };
 
+// Tells a peer that is new, or holds other data, that the sender has the history of an earlier
+// cluster of that peer's name. Any node answers.
+struct Predecessor {
+  static constexpr std::string_view kMethod = "mirror.predecessor";
+  using Reply = Empty;
+
+  std::string holder;  // The cluster that has the data.
+  std::string name;    // Of the cluster that it came from.
+  Reign reign;
+  HARBOR_FIELDS(holder, name, reign);
+};
+
 struct BatchReceipt {
   Position last = 0;  // Committed. At least the batch's last entry.
   TermId last_term{};

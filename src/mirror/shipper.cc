@@ -84,12 +84,14 @@ void Shipper::NoteProblem(Problem problem) {
 Task<> Shipper::Converse(Locate locate) {
   if (!partition_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
   if (!sink_) sink_ = co_await link_.Find(peer_, locate);
+  if (sink_->epoch == Epoch{}) co_await NamePredecessor(partition_, *sink_);
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   route_ = {partition_.id(), cluster_.settings().id, sink_->id};
   const Position held = partition_.log.last();
   SinkState sink;
   co_await FirstOf(Ask(held, {}, sink), UntilSinkMoves());
   co_await YieldIfOutranked(partition_, peer_.name, sink);
+  if (sink.reign.IsForeignTo(ReignOf(partition_))) co_await NamePredecessor(partition_, *sink_);
 
   const Position shared = SharedPosition(sink, held);
   const bool needs_seed = shared + 1 < FirstShippable(sink);

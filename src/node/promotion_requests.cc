@@ -57,6 +57,8 @@ Task<AwaitState::Reply> ProblemOfState(Partition& partition) {
 }  // namespace
 
 void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
+  server.Handle<Predecessor>(
+      [&cluster](Predecessor request) { return GiveWayIfReplacing(cluster, std::move(request)); });
   server.Handle<IsLeading>(
       [&host](IsLeading request) { return OnIsLeading(host, std::move(request)); });
   server.Handle<HasLivePrimary>([&cluster, &host](HasLivePrimary request) {

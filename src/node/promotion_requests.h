@@ -1,6 +1,6 @@
 #pragma once
 
-// What a promotion asks of a log's owner, besides its description.
+// What nodes are asked around a promotion.
 
 #include "node/log_host.h"
 

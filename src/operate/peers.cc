@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_link.h"
 
@@ -36,12 +37,11 @@ Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& 
     co_await Sleep(200ms);
     sink = co_await Try(ProbeOnce(site, peer, log));
   }
-  if (sink->last == 0) co_return;
-  const auto& terms = own.history.terms;
-  // An empty standby that is to relay has no history of its own to compare yet.
-  if (!terms.empty() && terms.back().founder != sink->last_term.founder) {
+  const Reign reign = ReignOf(own.settings, own.history, own.end.position);
+  if (reign.IsForeignTo(sink->reign) || reign.IsForeignTo(sink->followed)) {
     Fail(Fault::kRefused, "peer {} holds other data, which is never overwritten", peer.name);
   }
+  if (sink->last == 0) co_return;
   if (sink->takes_entries && !peer.filter.Covers(sink->filter)) {
     Fail(Fault::kRefused, "peer {} holds keys that this filter leaves out", peer.name);
   }

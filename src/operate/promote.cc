@@ -55,6 +55,21 @@ Task<bool> PrimaryShipsEveryLog(Site& site) {
   co_return ships;
 }
 
+// Unlike Site::DescribeLogs, it names every log that does not answer.
+Task<std::vector<LogDescription>> DescribeEach(Site& site) {
+  const auto describe = [&site, version = site.settings().version](size_t log) {
+    return site.CallOwner(DescribeLog{static_cast<LogId>(log), version});
+  };
+  const size_t count = site.settings().logs;
+  std::vector<LogDescription> logs;
+  std::vector<std::string> problems;
+  for (auto& log : co_await ForEach<LogDescription>(count, count, describe)) {
+    log.ok() ? logs.push_back(std::move(*log)) : problems.push_back(log.error().what());
+  }
+  if (!problems.empty()) Fail(Fault::kUnavailable, "{}", fmt::join(problems, "\n  "));
+  co_return logs;
+}
+
 Task<Promotion> WithStatesChecked(Site& site, Promotion promotion) {
   const auto await_state = [&site](size_t log) {
     return site.CallOwner(AwaitState{static_cast<LogId>(log)}, {.timeout = Site::kPatience});
@@ -131,7 +146,7 @@ void CheckPromotable(std::span<const LogDescription> logs) {
 
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await site.Refresh();
-  std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  std::vector<LogDescription> logs = co_await DescribeEach(site);
   if (site.settings().role == Role::kPrimary) {
     Promotion done = co_await Plan(site, logs, false);
     done.was_primary = true;
