@@ -278,3 +278,11 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 
 `GarbageEndsOnlyItsOwnConnection` and `AServerOfAnotherVersionIsRefusedByNumber` spelled out version 1's preface. They now spell out version 2's, with the
 same cases, and version 1 as the one that is refused. No second model has checked this yet.
+
+## One history
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_a_primary_rebuilt_on_empty_disks_rejoins_with_a_seed` | Became `test_a_rebuilt_primary_that_was_cut_off_stops_once_it_meets_its_peer`, with the link cut while it starts | It required that a rebuilt primary take writes beside its promoted DR, which was the fault. The checks of refusal, export and seed remain. |
+| `test_a_promoted_filtered_copy_never_replaces_a_complete_one`, `test_a_wait_during_the_promotion_back_never_confirms_a_dropped_write`, the uncut promotions of the round `promote-back`, the simulator's operator | Add `--force` | They promote beside a live primary on purpose. |
+| The golden bytes of `Settings` and `Term` | One more field each | The reign. |
