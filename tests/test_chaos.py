@@ -44,3 +44,11 @@ def test_a_write_from_outside_the_history_is_caught(start_pair):
     output = chaos.communicate(timeout=300)[0]
     assert chaos.returncode == 1 and "counter: version" in output, output
     assert "counter" in (pair.dir / "chaos-evidence.txt").read_text()
+
+
+def test_one_primary_is_left_after_both_sites_are_promoted(tmp_path, ports):
+    done = harbor("chaos", "--dir", tmp_path / "pair", "--base-port", ports.base, "--seed", 1,
+                  "--logs", 2, "--seconds", 2, "--round-seconds", 2, "--faults", "rival", *LIGHT,
+                  "--json", timeout=900)
+    report = json.loads(done.stdout)
+    assert report["ok"] and report["fault_rival"] > 0
