@@ -32,6 +32,8 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"straggler", &Faults::Straggle},
             {"etcd outage", &Faults::StopEtcd},
             {"bad etcd", &Faults::DegradeEtcd},
+            {"bit rot in etcd", &Faults::RotEtcd},
+            {"stale etcd", &Faults::AnswerFromThePast},
             {"slow disk", &Faults::SlowDisk},
             {"full disks", &Faults::FillDisks},
             {"I/O errors", &Faults::FailDisk},

@@ -68,6 +68,8 @@ class Faults {
   void Straggle(Site& site, Node& node);
   void StopEtcd(Site& site, Node& node);
   void DegradeEtcd(Site& site, Node& node);
+  void RotEtcd(Site& site, Node& node);
+  void AnswerFromThePast(Site& site, Node& node);
 
   void SlowDisk(Site& site, Node& node);
   void FillDisks(Site& site, Node& node);
