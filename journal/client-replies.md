@@ -27,6 +27,8 @@ The filter that counts is the one of the peer's copy. After `peer set --all-keys
 ## SCAN
 
 The refusal is a plain `ERR`. Holding the call, or `TRYAGAIN`, would let the client go on with that node after the log had gone to one that it had finished.
+Clients that started again with a new map still missed keys, when the move fell between reading the map and the first call. So a node also refuses for a second after it loses a log.
+With new redis-py clients scanning back to back through 8 restarts, each pausing 20 ms after reading its map, 8 of 286 finished scans missed keys without that second, and 0 of 148 with it.
 No rule on one node can see a move that begins and ends between two calls, or a client's stale list of nodes: a redis-py client that
 started again after the refusal, without knowing of the returned node, found 397 of 500 keys. So `HARBOR.SCAN` goes by log, not by node, and its cursor holds the whole place.
 The cursor begins with a hash tag, so that stock clients route it and no node forwards anything.

@@ -61,12 +61,15 @@ TEST_F(MovingLogsTest, ScanRefusesWhileALogIsDueToMove) {
   const auto refused = StartsWith("-ERR logs are moving");
   EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the other node is due to get one";
   MoveAway(1);
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the client may not know that node yet";
+  world.RunFor(1s);
   EXPECT_EQ(caller.Ask("SCAN 0"), "*2 $1 0 *1 $1 b");
   router.SetDuty("there", Duty::kDraining);
   EXPECT_THAT(caller.Ask("SCAN 0"), refused);
   router.SetDuty("there", Duty::kServing);
   MoveAway(0);
   router.SetUp("here", false);
+  world.RunFor(2s);
   EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "this node has started, but is not yet marked up";
 }
 

@@ -74,7 +74,7 @@ void Node::CountWrites(uint32_t writes, Duration latency) {
 Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
-    own_logs_.clear();
+    const std::vector<LogId> before = std::exchange(own_logs_, {});
     for (uint32_t number = 0; number < view().settings.logs; ++number) {
       const LogId log{number};
       const std::shared_ptr<ServedLog> served = router.Find(log);
@@ -83,6 +83,7 @@ Task<> Node::FollowChanges() {
         scope_.Spawn(FollowWatermarks(served));
       }
     }
+    if (!std::ranges::includes(own_logs_, before)) last_loss_ = Now();
     news.Notify();
     co_await router.changed().Wait();
   }

@@ -55,6 +55,8 @@ class Node {
   std::shared_ptr<ServedLog> LastServed(LogId log) const;
   // The logs that it serves, or is about to.
   const std::vector<LogId>& own_logs() const { return own_logs_; }
+  // When one of those last went to another node, if ever.
+  std::optional<Instant> last_loss() const { return last_loss_; }
   void CountWrites(uint32_t writes, Duration latency);
 
   LogRouter& router;
@@ -75,6 +77,7 @@ class Node {
   Task<> FollowWatermarks(std::shared_ptr<ServedLog> served);
 
   std::vector<LogId> own_logs_;
+  std::optional<Instant> last_loss_;
   // Without these, one old write to a log that has since left would fail every later WAIT on its
   // connection.
   std::map<LogId, std::shared_ptr<ServedLog>> last_served_;

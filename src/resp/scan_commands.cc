@@ -17,6 +17,8 @@ constexpr size_t kMaxPageItems = 10000;
 constexpr size_t kMaxPageBytes = kMiB;
 // Redis returns a hash of this size in one page, and programs come to rely on it.
 constexpr size_t kSmallHashFields = 128;
+// A slot map that a client read just before a log left may lack the node that it went to.
+constexpr Duration kStaleMapTime = 1s;
 
 struct ScanOptions {
   size_t count = 10;
@@ -175,7 +177,8 @@ void CheckLogsStay(const Node& node) {
   // A node that has just started gets logs once it is marked up.
   const Member* self = node.view().Find(node.router.self());
   const bool joined = self != nullptr && self->up && !self->stopping;
-  if (joined && PlanMoves(node.view(), /*balance=*/true).empty()) return;
+  const bool just_lost = node.last_loss() && Now() < *node.last_loss() + kStaleMapTime;
+  if (joined && !just_lost && PlanMoves(node.view(), /*balance=*/true).empty()) return;
   Reject(
       "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
       "node, or use HARBOR.SCAN");
