@@ -110,6 +110,8 @@ TEST_F(SeedThatLosesItsSource, IsRefusedByOneThatLacksThemAndExportsThem) {
 TEST(Promote, ConsistentOneWorksAfterCheckpointsWithTheSourceGone) {
   Plan plan = MakePlan();
   plan.logs = 3;
+  // A peer of its own would hold the log too.
+  plan.sites[1].ships_to.clear();
   Scenario scenario(plan);
   Operator user(scenario);
   scenario.clients().Start(10ms);
