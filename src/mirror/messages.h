@@ -2,6 +2,7 @@
 
 // What one cluster says to another. The sink alone decides what it takes.
 
+#include "mirror/clock_comparison.h"
 #include "partition/chunk.h"
 #include "partition/directory_state.h"
 
@@ -80,9 +81,10 @@ struct Predecessor {
 struct BatchReceipt {
   Position last = 0;  // Committed. At least the batch's last entry.
   TermId last_term{};
-  int64_t pace_us = 0;  // How far apart the sink would like batches to be.
-  Address heir;         // Where the log is about to move, if it is.
-  HARBOR_FIELDS(last, last_term, pace_us, heir);
+  int64_t pace_us = 0;           // How far apart the sink would like batches to be.
+  Address heir;                  // Where the log is about to move, if it is.
+  std::optional<SiteTime> time;  // The sink's, when it answered.
+  HARBOR_FIELDS(last, last_term, pace_us, heir, time);
 };
 
 // Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.
@@ -97,7 +99,8 @@ struct Batch {
   int64_t lag_ms = 0;    // As the source sees it, to steer the sink's repair.
   Chunk chunk;
   Reign reign;  // Of the sender's log.
-  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign);
+  std::optional<SourceTime> time;
+  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.

@@ -37,7 +37,6 @@ Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOp
       peer_(std::move(peer)),
       link_(link),
       options_(options),
-      started_at_(Now()),
       window_(options.window_bytes),
       patience_(kLeastPatience),
       scope_(partition.tenure.CloseOnError()) {
@@ -274,7 +273,7 @@ Task<> Shipper::GatherBatch(Instant last_sent) {
   if (Now() < earliest) co_await SleepUntil(earliest);
   if (was_idle || tick == 0s) co_return;
 
-  const Instant latest = Now() + interval - 1ms * WallNow() % interval;
+  const Instant latest = Now() + interval - 1ms * cluster_.clock().Civil() % interval;
   for (Instant at = latest - (kTicksPerInterval - 1) * tick; at <= latest; at += tick) {
     if (at <= Now()) continue;
     co_await SleepUntil(at);
@@ -310,6 +309,7 @@ Task<> Shipper::Send(Position held_when_asked) {
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.reign = ReignOf(partition_);
     batch.lag_ms = LagMs().value_or(0);
+    batch.time = clocks_.ForSink();
     in_flight_.push_back({batch.chunk.last, batch.chunk.first_time_ms, raw_bytes, Now(),
                           cluster_.network().Call(sink_->owner, batch, kBatchCall),
                           std::move(large_turn)});
@@ -331,6 +331,7 @@ Task<> Shipper::CollectReceipts() {
     // The sink may be further on, with entries that came by another way.
     Advance(same_history ? receipt.last : in_flight_.front().last);
     const Duration round_trip = Now() - in_flight_.front().sent_at;
+    if (receipt.time) clocks_.HearSink(*receipt.time, round_trip);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (in_flight_.front().bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
     window_.OnReceipt(in_flight_.front().bytes, round_trip);
@@ -371,19 +372,7 @@ Task<> Shipper::WatchForStall() {
 }
 
 std::optional<int64_t> Shipper::LagMs() const {
-  const Log& log = partition_.log;
-  const auto known = WatermarkOf(partition_.watermarks, peer_.name);
-  // A peer that stays silent may lack all that is kept for it.
-  if (!known && Now() - started_at_ < kLeastPatience) return {};
-  const Position oldest = std::max(known.value_or(0) + 1, log.first());
-  if (oldest > log.last()) return 0;
-  // The entry may leave memory while it waits, so its time is kept.
-  if (oldest_uncovered_.position != oldest) oldest_uncovered_ = {oldest, log.TimeOf(oldest)};
-  if (!in_flight_.empty() && !seeding_) {
-    oldest_uncovered_.time_ms =
-        std::max(oldest_uncovered_.time_ms, in_flight_.front().first_time_ms);
-  }
-  return std::max<int64_t>(WallNow() - oldest_uncovered_.time_ms, 1);
+  return lag_.LagMs(in_flight_.empty() || seeding_ ? 0 : in_flight_.front().first_time_ms);
 }
 
 Duration Shipper::active_lag() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "mirror/clock_comparison.h"
+#include "mirror/lag_meter.h"
 #include "mirror/options.h"
 #include "mirror/peer_link.h"
 #include "mirror/peer_status.h"
@@ -63,7 +65,6 @@ class Shipper {
   const Peer peer_;
   PeerLink& link_;
   const MirrorOptions& options_;
-  const Instant started_at_;
 
   // Of the present conversation with the sink.
   std::optional<Location> sink_;
@@ -83,7 +84,8 @@ class Shipper {
 
   Window window_;
   Duration patience_;  // For a receipt. Grows while the link is too slow to deliver one.
-  mutable Applied oldest_uncovered_;
+  LagMeter lag_{partition_, peer_.name};
+  ClockComparison clocks_{partition_};
   bool seeding_ = false;
   uint64_t bytes_sent_ = 0;
   Problem problem_;

@@ -108,6 +108,7 @@ Task<> Sink::Admit(Batch batch, Group& group) {
   const Position end = group.end.position;
   CheckTakesEntries(batch.reign, end);
   CheckFollows(partition_.state(), end, batch);
+  if (batch.time) HearSource(partition_, *batch.time);
   if (batch.chunk.last <= end) co_return;
 
   RunPtr run;
@@ -174,7 +175,8 @@ Task<> Sink::CommitGroup() {
   const Position last = partition_.log.last();
   const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
   for (auto& receipt : group.receipts) {
-    receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_});
+    receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_,
+                             TimeForReceipt(partition_)});
   }
   answered_ = admitted_through;
   answers_.Notify();

@@ -94,7 +94,9 @@ Task<Empty> Sink::Load(SeedRows piece) {
     seed.copying = !finished;
     seed.next_row = piece.next_row;
     Edit edit{.seed = std::move(seed)};
-    if (finished) edit.checkpoint = Checkpoint{piece.start.position, piece.newest, WallNow()};
+    if (finished)
+      edit.checkpoint = Checkpoint{piece.start.position, piece.newest,
+                                   partition_.tenure.cluster.clock().Steady()};
     co_await partition_.directory->Commit(std::move(edit)).Get();
   }
   loaded_ = {engine_failures, piece.next_row, flush ? 0 : loaded_.unflushed_bytes + bytes};

@@ -19,7 +19,7 @@ Task<> PublishCompletenessOnce(Cluster& cluster) {
   std::map<LogId, WallMs> reached;
   while (auto answer = co_await answers.Next()) {
     for (const LogStatus& log : answer->result->logs) {
-      if (log.open) reached[log.id] = log.last_time_ms;
+      if (log.open) reached[log.id] = log.last_steady_ms;
     }
   }
   if (reached.size() < logs) co_return;

@@ -43,6 +43,7 @@ LogStatus StatusOf(LogHost::OpenLog& open) {
   const Partition& partition = open.partition;
   const DirectoryState& state = partition.state();
   const Applied end = partition.log.end();
+  const Term& term = state.history.TimesAt(end.position);
   LogStatus status{.open = true,
                    .writable = partition.tenure.writable,
                    .problem = partition.applier.problem(),
@@ -52,15 +53,16 @@ LogStatus StatusOf(LogHost::OpenLog& open) {
                    .first = partition.log.first(),
                    .last = end.position,
                    .applied = partition.applier.applied(),
-                   .last_time_ms = end.time_ms,
+                   .last_time_ms = end.time_ms - term.AheadOfDate(),
                    .seeding = !partition.whole(),
                    .source = state.origin.name,
                    .log_bytes = partition.log.stored_bytes(),
                    .peers = open.mirror.status(),
                    .health = partition.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
+  status.last_steady_ms = end.time_ms - term.lead_ms;
   if (state.settings.role == Role::kStandby && end.position > 0) {
-    status.staleness_ms = std::max<int64_t>(WallNow() - end.time_ms, 0);
+    status.staleness_ms = partition.executor.clock().StalenessMs();
   }
   return status;
 }

@@ -26,6 +26,7 @@ class LogHost final : public LogRouter {
 
   std::shared_ptr<ServedLog> Find(LogId log) override;
   const View& view() const override { return cluster_.view(); }
+  WallMs Date() const override { return cluster_.clock().Civil(); }
   NodeId self() const override { return cluster_.self(); }
   Signal& changed() override { return changed_; }
 

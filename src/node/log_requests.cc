@@ -117,7 +117,8 @@ Task<LogDescription> Describe(Partition& partition, DescribeLog request) {
 
 Task<Position> FindPosition(Partition& partition, FindPositionBefore request) {
   co_await partition.ConfirmLast();
-  co_return co_await partition.log.LastBefore(request.time_ms);
+  const Term& term = partition.state().history.TimesAt(partition.log.last());
+  co_return co_await partition.log.LastBefore(request.time_ms + term.lead_ms);
 }
 
 Task<Empty> Rewind(Partition& partition, RewindLog request) {

@@ -35,9 +35,10 @@ struct LogStatus {
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
   int64_t stalled_ms = 0;       // For how long it has been unable to commit, if that is long.
   bool has_lost = false;        // It waits for committed data that no node has.
+  WallMs last_steady_ms = 0;    // The same moment as `last_time_ms`, in its writer's steady time.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited, stalled_ms, has_lost);
+                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms);
 };
 
 struct NodeStatus {
@@ -124,7 +125,7 @@ struct DescribeLog {
   HARBOR_FIELDS(log, settings_version);
 };
 
-// The last position whose entry is older than this time. kNotFound if that is trimmed.
+// The last position whose entry is older than this steady time. kNotFound if that is trimmed.
 struct FindPositionBefore {
   static constexpr std::string_view kMethod = "log.position_before";
   using Reply = Position;

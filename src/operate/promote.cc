@@ -87,18 +87,23 @@ Task<Promotion> WithStatesChecked(Site& site, Promotion promotion) {
 }
 
 Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
-  Promotion plan{.reign = NextReign(logs),
-                 .complete_ms = logs.front().end.time_ms,
-                 .filter = logs.front().origin.filter};
+  Promotion plan{.reign = NextReign(logs), .filter = logs.front().origin.filter};
   for (const LogDescription& log : logs) {
-    plan.logs.push_back({log.end, log.end.position});
-    plan.complete_ms = std::min(plan.complete_ms, log.end.time_ms);
+    const Term& term = log.history.TimesAt(log.end.position);
+    plan.logs.push_back(
+        {{log.end.position, log.end.time_ms - term.AheadOfDate()}, log.end.position});
+    if (log.end.time_ms - term.lead_ms >= plan.cut_ms) continue;
+    plan.cut_ms = log.end.time_ms - term.lead_ms;
+    plan.complete_ms = plan.logs.back().end.time_ms;
   }
   if (!consistent) co_return plan;
   // Logs that an interrupted run has cut already end before the time that it chose.
-  if (site.settings().cut_ms != 0) plan.complete_ms = site.settings().cut_ms;
+  if (const WallMs chosen_ms = site.settings().cut_ms; chosen_ms != 0) {
+    plan.complete_ms += chosen_ms - plan.cut_ms;
+    plan.cut_ms = chosen_ms;
+  }
   const std::vector<Position> kept = co_await site.ForEachLog<Position>(
-      [&](LogId log) { return site.CallOwner(FindPositionBefore{log, plan.complete_ms}); });
+      [&](LogId log) { return site.CallOwner(FindPositionBefore{log, plan.cut_ms}); });
   for (size_t log = 0; log < logs.size(); ++log) {
     if (kept[log] < logs[log].earliest_rewind && kept[log] < logs[log].end.position) {
       Fail(Fault::kRefused, "log {} has no checkpoint from before the time when all were complete",
@@ -112,7 +117,7 @@ Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool c
 Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out) {
   co_await site.Update([&plan](Settings& settings) {
     if (settings.role != Role::kDeposed) Fail(Fault::kRefused, "the role changed meanwhile");
-    settings.cut_ms = plan.complete_ms;
+    settings.cut_ms = plan.cut_ms;
   });
   co_await site.DescribeLogs();
   std::vector<Cut> cuts;

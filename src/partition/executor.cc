@@ -13,19 +13,25 @@ constexpr size_t kNodeReadsAtOnce = 64;
 constexpr size_t kLeastReadsAtOnce = 8;
 // So many replies go out before the next commit starts. The disks would idle through more.
 constexpr size_t kFewReplies = 16;
+// Reads share the time of a commit in flight for this long.
+constexpr Duration kStuckCommit = 1s;
 
 // Compressing costs about what it saves in sending and writing, and a backlog takes less disk.
 Task<Chunk> ChunkToStore(RunPtr run) {
   return BlockingIf(run->entries.size() > kInlineBytes, [run] { return CompressedChunk(*run); });
 }
 
-// Heartbeats fall on ticks of the wall clock, so that the holders on every site share their syncs.
+Error ExpiryIsNotCommitted() {
+  return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
+}
+
+// Heartbeats fall on ticks of the clock, so that the holders on every site share their syncs.
 // With a single tick, the burst would delay other logs' writes.
 Instant NextHeartbeat(const Tenure& tenure) {
   constexpr int kTicks = 4;
   const Duration interval = tenure.options.heartbeat_interval;
   const Duration phase = interval * (Raw(tenure.ids.log()) % kTicks) / kTicks;
-  return Now() + interval - (1ms * WallNow() + phase) % interval;
+  return Now() + interval - (1ms * tenure.cluster.clock().Civil() + phase) % interval;
 }
 
 }  // namespace
@@ -36,6 +42,7 @@ struct Executor::Batch {
   std::shared_ptr<const Snapshot> snapshot;
   Applied log_end;
   WallMs now_ms = 0;
+  int64_t ahead_of_date_ms = 0;
   size_t byte_limit = 0;
   bool heartbeat = false;
   bool sweep = false;
@@ -47,6 +54,7 @@ struct Executor::Batch {
 
   void Execute() {
     Transaction& transaction = workspace->Begin(std::move(snapshot), now_ms);
+    transaction.ahead_of_date_ms = ahead_of_date_ms;
     size_t prefetched = blind ? jobs.size() : 0;
     for (const auto& job : jobs) {
       if (workspace->batch_bytes() >= byte_limit) break;
@@ -90,12 +98,15 @@ Executor::Executor(Tenure& tenure, Directory& directory, Log& log, Applier& appl
   scope_.Spawn(Run());
 }
 
+bool Executor::IsPrimary() const {
+  const Settings& bound = directory_.state().settings;
+  return bound.role == Role::kPrimary && deposed_era_ != bound.era;
+}
+
 std::optional<Error> Executor::WhyNotWritable() const {
   const DirectoryState& state = directory_.state();
   if (stopped_ || tenure_.closed) return Error(Fault::kNotOwner, "the log is moving");
-  if (state.settings.role != Role::kPrimary || deposed_era_ == state.settings.era) {
-    return Error(Fault::kReadOnly, "this cluster is not the primary");
-  }
+  if (!IsPrimary()) return Error(Fault::kReadOnly, "this cluster is not the primary");
   if (!tenure_.writable) return Error(Fault::kUnavailable, tenure_.problem);
   if (!IsWhole(state, log_.last())) return Error(Fault::kUnavailable, "the log is being seeded");
   return std::nullopt;
@@ -125,8 +136,15 @@ void Executor::FailWaiting(const Error& error) {
 }
 
 WallMs Executor::Tick() {
-  if (!in_batch_) clock_ms_ = std::max({clock_ms_, WallNow(), log_.end().time_ms});
+  if (!in_batch_) clock_ms_ = std::max({clock_ms_, clock_.Now(), log_.end().time_ms});
   return clock_ms_;
+}
+
+// A standby has only its entries. A primary that cannot write still shows no key past its deadline.
+WallMs Executor::TimeForRead() {
+  if (!IsPrimary()) return 0;
+  const bool stuck = in_batch_ && clock_.Now() > clock_ms_ + kStuckCommit / 1ms;
+  return stuck || WhyNotWritable() ? clock_.Now() : Tick();
 }
 
 Task<> Executor::WaitForWork() {
@@ -203,6 +221,8 @@ Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
 
 // Throws kUnavailable only before it has started any job.
 Task<> Executor::RunBatch() {
+  if (!tenure_.cluster.clock().agreed()) co_await tenure_.cluster.clock().AwaitAgreed();
+  if (!clock_.Aligned(clock_ms_)) co_await clock_.Align(clock_ms_);
   if (!workspace_ || workspace_end_ != log_.last()) {
     auto snapshot = co_await applier_.SnapshotFrom(log_.last());
     workspace_ = co_await Blocking([snapshot] { return Workspace::Create(*snapshot); });
@@ -217,6 +237,7 @@ Task<> Executor::RunBatch() {
   batch->workspace = workspace_;
   batch->log_end = log_.end();
   batch->now_ms = Tick();
+  batch->ahead_of_date_ms = clock_.AheadOfDate();
   batch->byte_limit = tenure_.options.commit_bytes;
   batch->sweep = Now() >= next_heartbeat_;
   batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
@@ -276,9 +297,12 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
     }
   };
   check_whole(log_.last());
-  // Every entry after `last` will be at least as new as `clock_ms`. A standby has only its entries.
+  ClusterClock& time = tenure_.cluster.clock();
+  if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
   const Position last = log_.last();
-  const WallMs clock_ms = WhyNotWritable() ? 0 : Tick();
+  const WallMs clock_ms = TimeForRead();
+  // Every entry after `last` will be at least as new as this.
+  const WallMs next_entry_ms = in_batch_ ? clock_ms_ : clock_ms;
   co_await proof_.Prove();
   const Counted reading_now = co_await AwaitReadTurn();
   auto snapshot = co_await applier_.SnapshotFrom(last);
@@ -286,24 +310,30 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
-  const WallMs expiry_ms = co_await Blocking([job, snapshot = std::move(snapshot), now_ms] {
-    const LargeRowTurn turn;
-    const auto reading = Reading::Create(snapshot, now_ms);
-    PrefetchFor({&job, 1}, reading->transaction());
-    job->Run(reading->transaction());
-    return reading->latest_expiry_seen();
-  });
+  const WallMs expiry_ms = co_await Blocking(
+      [job, snapshot = std::move(snapshot), now_ms, ahead_ms = clock_.AheadOfDate()] {
+        const LargeRowTurn turn;
+        const auto reading = Reading::Create(snapshot, now_ms);
+        reading->transaction().ahead_of_date_ms = ahead_ms;
+        PrefetchFor({&job, 1}, reading->transaction());
+        job->Run(reading->transaction());
+        return reading->latest_expiry_seen();
+      });
+  // The commit in flight may yet renew the key.
+  if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
   co_await ReachTime(expiry_ms);
   co_return at.position;
 }
 
 Task<> Executor::ReachTime(WallMs time_ms) {
   while (log_.end().time_ms < time_ms) {
-    if (auto refusal = WhyNotWritable()) Fail(Fault::kNotOwner, "{}", refusal->what());
+    const std::optional<Error> refusal = WhyNotWritable();
+    if (refusal && refusal->fault() != Fault::kUnavailable)
+      Fail(Fault::kNotOwner, "{}", refusal->what());
     needed_time_ms_ = std::max(needed_time_ms_, time_ms);
     work_.Notify();
-    if (!co_await batch_ended_.WaitFor(5s)) {
-      Fail(Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused");
+    if (refusal || !co_await batch_ended_.WaitFor(5s)) {
+      throw ExpiryIsNotCommitted();
     }
   }
 }

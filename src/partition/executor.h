@@ -2,6 +2,7 @@
 
 #include "partition/job_line.h"
 #include "partition/large_turn.h"
+#include "partition/log_clock.h"
 #include "partition/ownership_proof.h"
 #include "state/workspace.h"
 
@@ -25,10 +26,13 @@ class Executor {
   // Refuses all jobs that have not started, from now on.
   void Stop();
   bool stopped() const { return stopped_; }
+  LogClock& clock() { return clock_; }
+  const LogClock& clock() const { return clock_; }
 
  private:
   struct Batch;
 
+  bool IsPrimary() const;
   std::optional<Error> WhyNotWritable() const;
   Task<> Run();
   Task<> WaitForWork();
@@ -40,6 +44,7 @@ class Executor {
   Task<> ReachTime(WallMs time_ms);
   void FailWaiting(const Error& error);
   WallMs Tick();
+  WallMs TimeForRead();
 
   Tenure& tenure_;
   Directory& directory_;
@@ -47,6 +52,7 @@ class Executor {
   Applier& applier_;
   OwnershipProof& proof_;
   Mutex& turn_;
+  LogClock clock_{tenure_, directory_, log_};
   std::shared_ptr<Workspace> workspace_;
   Position workspace_end_ = 0;
   Position seen_applied_ = 0;  // By the last batch.

@@ -52,6 +52,8 @@ class LogRouter {
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
+  // The date by which keys expire.
+  virtual WallMs Date() const = 0;
   // Notified when the view changes, and when a log opens or closes here.
   virtual Signal& changed() = 0;
 };

@@ -73,10 +73,15 @@ Task<TakenOver> ServeReadsOnly(Tenure& tenure, Inheritance found) {
 
 Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term* before = history.At(last);
-  return {.first = last + 1,
-          .id = TermId{Random() | 1},
-          .founder = before != nullptr ? before->founder : settings.id,
-          .era = settings.era};
+  const Term& times = history.TimesAt(last);
+  return {
+      .first = last + 1,
+      .id = TermId{Random() | 1},
+      .founder = before != nullptr ? before->founder : settings.founder(),
+      .era = settings.era,
+      .stamp = settings.followed.stamp,
+      .lead_ms = times.era == settings.era ? times.lead_ms : times.LeadIn(settings.clock_steps_ms),
+      .clock_steps_ms = settings.clock_steps_ms};
 }
 
 Task<TakenOver> TakeOver(Tenure& tenure, AskPeers ask_peers) {

@@ -234,6 +234,7 @@ class FakeRouter final : public LogRouter {
 
   std::shared_ptr<ServedLog> Find(LogId log) override { return logs_.at(Raw(log)); }
   const View& view() const override { return view_; }
+  WallMs Date() const override { return WallNow(); }
   NodeId self() const override { return NodeIdOf("here"); }
   Signal& changed() override { return changed_; }
 

@@ -81,7 +81,9 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
   }
 }
 
-void Time(Client& /*client*/, Args /*args*/, Reply& reply) { ReplyTime(WallNow(), reply); }
+void Time(Client& client, Args /*args*/, Reply& reply) {
+  ReplyTime(client.node.router.Date(), reply);
+}
 
 std::string_view FlagOf(const Command& command) {
   if (command.keys.counted) return "movablekeys";

@@ -63,10 +63,18 @@ void Faults::Pause(Site& /*site*/, Node& node) {
   UndoLater([&node] { node.machine.Resume(); });
 }
 
-void Faults::JumpClock(Site& /*site*/, Node& node) {
-  const Duration reach = rng_.OneOf<Duration>({100ms, 3s, 1h});
-  node.machine.SetWallSkew(rng_.Between(0s, 2 * reach) - reach);
-  UndoLater([&node] { node.machine.SetWallSkew(0s); });
+void Faults::JumpClock(Site& site, Node& node) {
+  const Duration reach = rng_.OneOf<Duration>({100ms, 3s, 1h, 24h});
+  const Duration skew = rng_.Between(0s, 2 * reach) - reach;
+  const bool whole_site = rng_.Chance(0.3);
+  const bool for_good = rng_.Chance(0.3);
+  const auto set = [&site, &node, whole_site](Duration to) {
+    for (Node& one : site.nodes()) {
+      if (whole_site || &one == &node) one.machine.SetWallSkew(to);
+    }
+  };
+  set(skew);
+  if (!for_good) UndoLater([set] { set(0s); });
 }
 
 void Faults::Isolate(Site& /*site*/, Node& node) {

@@ -40,13 +40,15 @@ Task<> AskMembers(Network& network, Survey& survey) {
     const auto id = static_cast<NodeId>(answer->tag);
     if (answer->result.ok()) {
       survey.failures.erase(id);
+      // The cluster's date, since this machine's may be wrong.
+      if (answer->result->clock_ahead_ms) survey.time_ms = answer->result->time_ms;
       survey.readings[id] = std::move(*answer->result);
     } else {
       survey.failures.at(id) = answer->result.error();
     }
     if (survey.view.members.at(id).up && --expected == 0) deadline = Now() + kDownNodeGrace;
   }
-  survey.time_ms = WallNow();
+  if (survey.time_ms == 0) survey.time_ms = WallNow();
 }
 
 // Revisions compare only within one cluster and generation.

@@ -56,6 +56,7 @@ const std::map<std::string, Mishap>& MishapsByName() {
                                                        {"link", kLink},
                                                        {"switchover", kSwitchover},
                                                        {"promote", kPromote},
+                                                       {"clock", kClock},
                                                        {"rival", kRival},
                                                        {"abandon", kAbandon},
                                                        {"unwritable", kUnwritable},
@@ -105,6 +106,7 @@ Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
   if (mishap == Mishap::kCheckpoint) Checkpoint();
   if (mishap == Mishap::kUnwritable) FreezeDisks();
   if (mishap == Mishap::kDelay) RerouteLink();
+  if (mishap == Mishap::kClock) JumpClocks();
   Hold(0s, 1s);
   return mishap;
 }
@@ -228,6 +230,32 @@ void Nemesis::BreakEtcd() {
     Note("start", members);
     testbed_.Start(members);
   });
+}
+
+void Nemesis::JumpClocks() {
+  const Names victims = dice_.OneIn(3) ? nodes_ : PickVictims();
+  const Duration size = dice_.Between(2s, dice_.OneIn(2) ? 1min : 24h);
+  const int64_t skew_ms = (dice_.OneIn(2) ? size : -size) / 1ms;
+  const auto skew_file = [this](const std::string& node) {
+    return testbed_.folder() / (node + ".clock-skew");
+  };
+  Note(fmt::format("move by {} ms the clock of", skew_ms), victims);
+  for (const std::string& victim : victims) {
+    std::ofstream(skew_file(victim)) << skew_ms;
+  }
+  Hold(1s, 3s);
+  if (dice_.OneIn(2)) Restart(Choose(victims, 1), dice_.OneIn(2) ? SIGKILL : SIGTERM);
+  Note("correct the clock of", victims);
+  for (const std::string& victim : victims) {
+    fs::remove(skew_file(victim));
+  }
+  const nlohmann::json status = testbed_.Status(cluster_);
+  const WallMs now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  for (const nlohmann::json& log : status["logs"]) {
+    if (log["last_time_ms"].is_number() && log["last_time_ms"] > now_ms + 1000) {
+      Fail(Fault::kCorrupt, "a wrong clock has put a log of {} ahead: {}", cluster_, log.dump());
+    }
+  }
 }
 
 void Nemesis::Checkpoint() {

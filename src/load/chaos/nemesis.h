@@ -20,6 +20,7 @@ enum class Mishap {
   kTwin,
   kEtcd,
   kCheckpoint,
+  kClock,
   kUnwritable,
   kDelay,
   kLink,
@@ -66,6 +67,7 @@ class Nemesis {
   void StartTwin();
   void BreakEtcd();
   void Checkpoint();
+  void JumpClocks();
   void FreezeDisks();
   void RerouteLink();
 

@@ -1,0 +1,49 @@
+#include "mirror/clock_comparison.h"
+
+#include <algorithm>
+
+#include "partition/partition.h"
+
+namespace harbor {
+namespace {
+
+// Sums of such times cannot overflow.
+bool Plausible(std::initializer_list<int64_t> times_ms) {
+  constexpr int64_t kLimit = int64_t{1} << 50;
+  return std::ranges::all_of(times_ms, [](int64_t ms) { return ms > -kLimit && ms < kLimit; });
+}
+
+}  // namespace
+
+void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
+  ClusterClock& clock = partition_.tenure.cluster.clock();
+  if (!clock.agreed() || !Plausible({sink.steady_ms, sink.civil_ms, sink.machines_ms})) return;
+  const SiteTime own = clock.Read();
+  const int64_t most = own.steady_ms - sink.steady_ms;
+  const int64_t if_dates_agree = most - (own.civil_ms - sink.civil_ms);
+  // Each round trip bounds the difference, so a slow one leaves a good estimate as it is.
+  ahead_ms_ = std::clamp(ahead_ms_.value_or(if_dates_agree), most - round_trip / 1ms, most);
+  clock.HearPeer(sink.Plus(most - *ahead_ms_));
+}
+
+std::optional<SourceTime> ClockComparison::ForSink() const {
+  if (!ahead_ms_) return std::nullopt;
+  const SiteTime own = partition_.tenure.cluster.clock().Read();
+  return SourceTime{partition_.executor.clock().Lead() + *ahead_ms_,
+                    own.Plus(*ahead_ms_ - own.steady_ms)};
+}
+
+std::optional<SiteTime> TimeForReceipt(Partition& partition) {
+  const ClusterClock& clock = partition.tenure.cluster.clock();
+  return clock.agreed() ? std::optional(clock.Read()) : std::nullopt;
+}
+
+void HearSource(Partition& partition, const SourceTime& source) {
+  ClusterClock& clock = partition.tenure.cluster.clock();
+  const SiteTime& site = source.site;
+  if (!Plausible({source.log_ms, site.steady_ms, site.civil_ms, site.machines_ms})) return;
+  partition.executor.clock().HearLead(source.log_ms);
+  clock.HearPeer(site.Plus(clock.Steady()));
+}
+
+}  // namespace harbor

@@ -1,0 +1,36 @@
+#pragma once
+
+// How two sites learn of each other's time, from the round trips of batches. So a standby knows the
+// age of its entries, and either site has a witness, without trusting that their clocks agree.
+
+#include "cluster/clock.h"
+
+namespace harbor {
+
+class Partition;
+
+// Each less the sink's steady time.
+struct SourceTime {
+  int64_t log_ms = 0;
+  SiteTime site;
+  HARBOR_FIELDS(log_ms, site);
+};
+
+// The source's half.
+class ClockComparison {
+ public:
+  explicit ClockComparison(Partition& partition) : partition_(partition) {}
+
+  void HearSink(const SiteTime& sink, Duration round_trip);
+  std::optional<SourceTime> ForSink() const;
+
+ private:
+  Partition& partition_;
+  std::optional<int64_t> ahead_ms_;  // This site's steady time less the sink's.
+};
+
+// The sink's half.
+std::optional<SiteTime> TimeForReceipt(Partition& partition);
+void HearSource(Partition& partition, const SourceTime& source);
+
+}  // namespace harbor
