@@ -61,6 +61,7 @@ LogStatus StatusOf(LogHost::OpenLog& open) {
                    .health = partition.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
+  status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.role == Role::kStandby && end.position > 0) {
     status.staleness_ms = partition.executor.clock().StalenessMs();
   }

@@ -5,6 +5,7 @@
 #include "node/comparison.h"
 #include "node/core_options.h"
 #include "node/messages.h"
+#include "node/stall_watch.h"
 
 namespace harbor {
 
@@ -16,6 +17,7 @@ class LogHost final : public LogRouter {
     Partition partition;
     LogMirror mirror;
     Comparisons comparisons{partition};
+    StallWatch stalls{partition};
   };
 
   LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)
