@@ -116,6 +116,10 @@ Task<Survey> SurveyFromOutside(Network& network, MetaStore& meta, std::vector<Ad
     }
   }
   co_await AskMembers(network, survey);
+  // Nodes of another release are not down, though this command cannot ask them.
+  for (const auto& [id, error] : survey.failures) {
+    if (survey.readings.empty() && error.fault() == Fault::kRefused) throw Error(error);
+  }
   co_return survey;
 }
 
