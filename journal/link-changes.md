@@ -14,6 +14,9 @@ Figures are from the model in `mirror/window_test.cc`: logs with endless backlog
 | Drain while receipts are slow by the present estimate, and once more to confirm | 0.99 | 5.2 s, from a cold start | After a fall from 600 to 20 ms, a queue of 340 ms stays. |
 | **Drain while the window is in use and receipts are slow by the shortest ever** | 0.89 | 1.6 s | |
 
+On a local pair with one log at 10,000 writes/s, 18 s after `harbor link --rtt-ms 190`, the lag was 4.8 s and growing on a12d0b9,
+and 210 ms now. One run each, on three shared cores.
+
 **Not built.** The shortest of the last few seconds, with no drain: under a backlog the queue never empties, so each
 period would add its queue to the next one's estimate.
 
