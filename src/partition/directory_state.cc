@@ -203,10 +203,6 @@ void DirectoryState::AddTerm(const Term& term) {
   DropTermsAfter(term.first - 1);
   history.Add(term);
   const bool written_here = term.tags.empty();
-  if (written_here && !settings.followed.empty()) {
-    history.terms.back().founder = settings.followed.founder;
-    history.terms.back().stamp = settings.followed.stamp;
-  }
   if (written_here && !origin.filter.prefixes.empty()) {
     widening = {std::exchange(origin.filter, {}), term.first};
   }
