@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "load/chaos/etcd_rot.h"
 #include "load/clock.h"
 
 namespace harbor::load {
@@ -218,6 +219,14 @@ void Nemesis::Rot() {
 
 void Nemesis::BreakEtcd() {
   const Names all = testbed_.Names(cluster_, "etcd");
+  if (dice_.OneIn(3)) {
+    // Always the same member, so that the others keep a sound copy.
+    Dice places(dice_.Below(UINT64_MAX), 0);
+    return Restart({all.back()}, SIGKILL, [&] {
+      const size_t flipped = RotEtcdValues(testbed_.DataOf(all.back()), places);
+      Note(fmt::format("flip {} bits of", flipped), {all.back()});
+    });
+  }
   const Names members = Choose(all, 1 + dice_.Below(all.size()));
   if (dice_.OneIn(3)) return Pause(members);
   if (dice_.OneIn(2)) return Restart(members, SIGKILL);
