@@ -11,6 +11,7 @@ class CheckedStore : public MetaStore {
   Task<Outcome> Commit(Transaction transaction) final;
   // If etcd has lost its contents, this yields all records, and `through` may be below `since`.
   Task<Changes> Watch(std::string prefix, Revision since) final;
+  // Unless `prefix` ends in a slash, it stands for one key.
   Task<std::vector<Changes>> ReadEachMember(std::string prefix) final;
 
  protected:

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "cluster/record_check.h"
+#include "runtime/for_each.h"
 
 namespace harbor {
 namespace {
@@ -16,6 +16,7 @@ using Record = MetaStore::Record;
 
 constexpr Duration kScrubInterval = 30s;
 constexpr Duration kTurnInterval = 2s;
+constexpr size_t kPointersAtOnce = 8;
 
 bool IsKeeper(const Cluster& cluster) {
   const auto& members = cluster.view().members;
@@ -24,8 +25,8 @@ bool IsKeeper(const Cluster& cluster) {
   return first != members.end() && first->first == cluster.self();
 }
 
-Task<> Scrub(Cluster& cluster) {
-  const auto members = co_await cluster.meta().ReadEachMember(std::string(kRecordPrefix));
+Task<> Mend(Cluster& cluster, std::string keys) {
+  const auto members = co_await cluster.meta().ReadEachMember(std::move(keys));
   for (const auto& [key, held] : CopiesByKey(members)) {
     if (held.Whole() || !held.SameRevision()) continue;
     Record sound = held.Best();
@@ -43,6 +44,19 @@ Task<> Scrub(Cluster& cluster) {
   }
 }
 
+Task<> Scrub(Cluster& cluster) {
+  co_await Mend(cluster, std::string(kViewPrefix));
+  // One at a time, since together they may exceed what etcd sends in one reply.
+  for (uint32_t log = 0; log < cluster.settings().logs; ++log) {
+    co_await Mend(cluster, PointerKey(LogId{log}));
+  }
+}
+
+Task<bool> HasSoundPointer(MetaStore& meta, LogId log, bool owned) {
+  const Record pointer = (co_await meta.Commit({.get = {PointerKey(log)}})).got.at(0);
+  co_return pointer.check != Check::kFailed && (pointer.revision != 0) == owned;
+}
+
 }  // namespace
 
 Task<> KeepRecordsWhole(Cluster& cluster) {
@@ -53,25 +67,27 @@ Task<> KeepRecordsWhole(Cluster& cluster) {
 }
 
 Task<Salvage> SalvageView(MetaStore& meta) {
-  MetaStore::Changes all = co_await meta.Watch(std::string(kRecordPrefix), 0);
+  MetaStore::Changes all = co_await meta.Watch(std::string(kViewPrefix), 0);
   Salvage salvage;
-  std::set<std::string> keys;
   for (Record& record : all.records) {
-    keys.insert(record.key);
     if (record.check == Check::kFailed) {
       salvage.damaged = true;
       record = {record.key, "", record.revision};
     }
     salvage.view.Merge(record);
   }
-  for (uint32_t log = 0; log < salvage.view.settings.logs; ++log) {
-    salvage.damaged |= keys.contains(OwnerKey(LogId{log})) != keys.contains(PointerKey(LogId{log}));
+  const auto check = [&](size_t index) {
+    const auto log = static_cast<LogId>(index);
+    return HasSoundPointer(meta, log, salvage.view.RevisionOf(OwnerKey(log)) != 0);
+  };
+  for (auto& sound : co_await ForEach<bool>(salvage.view.settings.logs, kPointersAtOnce, check)) {
+    salvage.damaged |= !*sound;
   }
   co_return salvage;
 }
 
 Task<> BlankDamagedRecords(MetaStore& meta) {
-  const MetaStore::Changes all = co_await meta.Watch(std::string(kRecordPrefix), 0);
+  const MetaStore::Changes all = co_await meta.Watch(std::string(kViewPrefix), 0);
   for (const Record& record : all.records) {
     if (record.check != Check::kFailed) continue;
     co_await meta.Commit({.expect = {{record.key, record.revision}}, .put = {{record.key, ""}}});

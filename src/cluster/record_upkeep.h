@@ -4,9 +4,6 @@
 
 namespace harbor {
 
-// Every key of a cluster is under this prefix.
-inline constexpr std::string_view kRecordPrefix = "harbor/";
-
 // Never ends. One node at a time compares etcd's members, and writes again each record that is
 // damaged on any of them or has no checksum yet, from a sound copy of the same revision.
 Task<> KeepRecordsWhole(Cluster& cluster);

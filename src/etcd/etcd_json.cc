@@ -103,8 +103,11 @@ MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, Bytes
   });
 }
 
-std::string RangeRequest(const std::string& prefix, MetaStore::Revision at) {
-  json range = KeysUnder(prefix);
+std::string RangeRequest(const std::string& prefix) { return KeysUnder(prefix).dump(); }
+
+std::string PastRangeRequest(const std::string& key, MetaStore::Revision at) {
+  json range = KeysUnder(key);
+  if (!key.ends_with('/')) range.erase("range_end");
   range["revision"] = std::to_string(at);
   return range.dump();
 }

@@ -9,8 +9,9 @@ namespace harbor::etcd_json {
 std::string TransactionRequest(const MetaStore::Transaction& transaction);
 MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response);
 
-// As of revision `at`, or of the present if that is 0.
-std::string RangeRequest(const std::string& prefix, MetaStore::Revision at = 0);
+std::string RangeRequest(const std::string& prefix);
+// For one key, or for all under it if it ends in a slash.
+std::string PastRangeRequest(const std::string& key, MetaStore::Revision at);
 MetaStore::Changes ParseRange(BytesView response);
 
 struct WatchMessage {

@@ -47,8 +47,8 @@ std::vector<std::string> EtcdStore::MemberNames() const { return gateway_->addre
 
 Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::string prefix,
                                                            Revision at) {
-  const Bytes response = co_await members_.at(member)->Post(Kind::kLargeRead, "/v3/kv/range",
-                                                            etcd_json::RangeRequest(prefix, at));
+  const Bytes response = co_await members_.at(member)->Post(
+      Kind::kLargeRead, "/v3/kv/range", etcd_json::PastRangeRequest(prefix, at));
   Changes read = etcd_json::ParseRange(response);
   if (read.through < at) Fail(Fault::kUnreachable, "etcd answered from the past");
   co_return std::move(read.records);

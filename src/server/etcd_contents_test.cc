@@ -1,4 +1,5 @@
 #include "base/slots.h"
+#include "cluster/record_upkeep.h"
 #include "etcd/etcd_store.h"
 #include "etcd/test_etcd.h"
 #include "operate/recover.h"
@@ -63,6 +64,14 @@ TEST_F(EtcdContents, OfTheLargestClusterAreRecoveredAndSurviveARestart) {
   EXPECT_EQ(GenerationOf(view.OwnerOf(LogId{kSlots - 1}).epoch), 1);
   const auto read = loop_.Run(store_.Commit({.get = {PointerKey(LogId{kSlots - 1})}}));
   EXPECT_EQ(read.got.at(0).value, pointers.back());
+}
+
+TEST_F(EtcdContents, AreCheckedThoughThePointersFitNoOneReply) {
+  const Settings settings{.version = 1, .id = ClusterId{1}, .logs = 11, .generation = 1};
+  const std::vector<Bytes> pointers(settings.logs, Bytes(768 * kKiB, 'p'));
+  loop_.Run(ReplaceContents(store_, empty_, settings, {}, pointers));
+  EXPECT_FALSE(loop_.Run(SalvageView(store_)).damaged);
+  EXPECT_EQ(loop_.Run(store_.ReadEachMember(PointerKey(LogId{1}))).at(0).records.size(), 1);
 }
 
 TEST_F(EtcdContents, AreNotReplacedIfAPointerMovesMeanwhile) {

@@ -40,7 +40,11 @@ class Etcd::Client final : public CheckedStore {
 
   Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) override {
     return Ask<std::vector<Record>>(0s, kCallTimeout, [this, member, prefix, at](auto reply) {
-      if (at <= etcd_.revision_) reply(etcd_.Read(member, prefix, 0, at).records);
+      if (at > etcd_.revision_) return;
+      std::vector<Record> records = etcd_.Read(member, prefix, 0, at).records;
+      std::erase_if(records,
+                    [&](const Record& one) { return !prefix.ends_with('/') && one.key != prefix; });
+      reply(std::move(records));
     });
   }
 
