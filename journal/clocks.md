@@ -47,3 +47,11 @@ In a log that a12d0b9 left ahead, a deadline set by a span cannot be told from o
 
 A primary below full width answers with an error for an expired key, not nil. It cannot commit that the time has come, so
 after such a boot with clocks behind the key could come back.
+
+Steady time goes back when a site boots with its clocks behind. Until every log has shipped once after that, `promote --consistent`
+compares times from both sides of the boot, and goes back too far or refuses. No test covers that.
+
+## A wrong guess
+
+Expired keys were thought to show only on logs taken over for reads. The reproduction then still served 20 of 40: where the owner
+survives, its heartbeat never commits, and reads shared that commit's time. They now do so for at most a second.

@@ -279,6 +279,11 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 `GarbageEndsOnlyItsOwnConnection` and `AServerOfAnotherVersionIsRefusedByNumber` spelled out version 1's preface. They now spell out version 2's, with the
 same cases, and version 1 as the one that is refused. No second model has checked this yet.
 
+## Clocks
+
+The golden bytes of `Settings` gained one field, and those of `Term` two. The simulator's clock jump now also reaches a day, a whole
+site, and the rest of the run. No check was changed.
+
 ## One history
 
 | Test | Change | Why |

@@ -21,7 +21,7 @@ def assert_keys_expire_on_time(client):
     client.call("SET", "session", 1, "EXAT", deadline)
     assert client.call("EXPIRETIME", "session") == deadline
     assert 3500 < client.call("TTL", "session") <= 3600
-    assert abs(int(client.call("TIME")[0]) - time.time()) < 60
+    assert abs(int(client.call("TIME", key="session")[0]) - time.time()) < 60
     client.call("SET", "lock", 1, "PX", 200)
     wait_until(lambda: client.call("GET", "lock") is None, "the lock to expire")
 
@@ -37,6 +37,7 @@ def test_a_site_that_jumps_a_day_and_restarts_keeps_its_keys_and_is_named(start_
     skew(pair, nodes, DAY_MS)
     pair.kill(*nodes)
     pair.start(*nodes)
+    client = pair.client("primary")
     assert client.call("GET", "lease") == b"held"
     assert_keys_expire_on_time(client)
     wait_until(lambda: advice(pair, "dr", "peer-clock"), "the standby to notice")
@@ -44,12 +45,13 @@ def test_a_site_that_jumps_a_day_and_restarts_keeps_its_keys_and_is_named(start_
 
 def test_logs_written_a_day_ahead_work_once_the_clocks_are_corrected(start_pair):
     pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
-    client, nodes = pair.client("primary"), pair.names("primary")
+    nodes = pair.names("primary")
     pair.kill(*nodes)
     for process in pair.processes("primary", "node"):
         (pair.dir / process["data_dir"] / "clock").unlink(missing_ok=True)  # As after a boot.
     skew(pair, nodes, DAY_MS)
     pair.start(*nodes)
+    client = pair.client("primary")
     client.call("SET", "lease", "held", "EX", 3600)
     assert client.call("EXPIRETIME", "lease") > time.time() + 86_400
 
