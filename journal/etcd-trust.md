@@ -31,3 +31,6 @@ struct, and an old build would still act without what the field says. Messages s
 
 The newest etcd that conda-forge offered here was 3.4.16, so 3.6 and 3.7 were not run. Their flags are chosen by `etcd --version`.
 Passing both spellings through the environment would need no version, but could not be tried against a release that knows both.
+
+The first scrub read every key in one range. Testing with 3.4.16 showed that its gateway refuses replies above 4 MiB, which six
+pointers with tails can exceed, and on any release such a read would hold all tails in memory. Pointers are now read one at a time.

@@ -1,6 +1,7 @@
 #include "cluster/record_check.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/checksum.h"
 
