@@ -45,7 +45,6 @@ struct Executor::Batch {
   int64_t ahead_of_date_ms = 0;
   size_t byte_limit = 0;
   bool heartbeat = false;
-  bool sweep = false;
   bool blind = false;  // No job reads, so it runs on the loop.
   std::vector<std::shared_ptr<Job>> jobs;
 
@@ -72,16 +71,7 @@ struct Executor::Batch {
       }
       if (job->ran_long()) break;
     }
-    if (sweep && workspace->batch_bytes() < byte_limit) SweepIfReadable(transaction);
     run = workspace->Finish(heartbeat || workspace->latest_expiry_seen() > log_end.time_ms);
-  }
-
-  void SweepIfReadable(Transaction& transaction) const {
-    try {
-      workspace->SweepExpired();
-    } catch (const Error&) {
-      transaction.AbandonEntry();
-    }
   }
 };
 
@@ -210,7 +200,7 @@ Task<> Executor::EndLargeTurn() {
 }
 
 Task<> Executor::Execute(std::shared_ptr<Batch> batch) {
-  batch->blind = !batch->sweep && !large_batch_ && workspace_->SetsAreBlind() &&
+  batch->blind = !large_batch_ && workspace_->SetsAreBlind() &&
                  std::ranges::all_of(batch->jobs, [](const auto& job) { return job->blind(); });
   if (batch->blind) {
     batch->Execute();
@@ -239,9 +229,9 @@ Task<> Executor::RunBatch() {
   batch->now_ms = Tick();
   batch->ahead_of_date_ms = clock_.AheadOfDate();
   batch->byte_limit = tenure_.options.commit_bytes;
-  batch->sweep = Now() >= next_heartbeat_;
-  batch->heartbeat = batch->sweep || needed_time_ms_ > log_.end().time_ms;
-  if (batch->sweep) next_heartbeat_ = NextHeartbeat(tenure_);
+  const bool beat_due = Now() >= next_heartbeat_;
+  batch->heartbeat = beat_due || needed_time_ms_ > log_.end().time_ms;
+  if (beat_due) next_heartbeat_ = NextHeartbeat(tenure_);
   large_batch_ = large_turn_.held() && waiting_.StartsLarge();
   if (!large_turn_.held()) waiting_.PassBacklog(batch->byte_limit);
   batch->jobs = waiting_.First(large_batch_);

@@ -12,13 +12,6 @@ constexpr uint64_t kMaxListedFields = 32;
 constexpr size_t kMaxListedNameBytes = 4 * kKiB;
 constexpr size_t kMaxListingEntryBytes = 1 * kMiB;
 
-// A sweep looks at this many hashes, and more for each expiry that was set since the last one, so
-// that it keeps pace with any load.
-constexpr size_t kMinSweepRows = 128;
-constexpr size_t kSweepRowsPerExpiry = 4;
-constexpr size_t kMaxSweepRows = 64 * 1024;
-constexpr size_t kMaxSweepKeyBytes = 512 * kKiB;
-
 Error DisksFull() {
   return {Fault::kNoSpace,
           "the cluster's disks are full; delete keys, let peers catch up, or add space"};
@@ -47,18 +40,6 @@ class LogWorkspace final : public Workspace, private KeyReader {
   Position last() const override { return log_.applied().position; }
   size_t batch_bytes() const override { return log_.batch_bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
-
-  void SweepExpired() override {
-    HARBOR_CHECK(log_.effects().empty());
-    if (!may_have_hashes_) return;
-    for (const Bytes& key : NextExpiredHashes()) {
-      // Listing the fields would cost a read for each hash, and could fail part way.
-      DeleteHeader(key);
-      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
-    }
-    // Watches are not told: these keys were gone already.
-    if (!log_.effects().empty()) log_.EndEntry(now_ms_);
-  }
 
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
     AbandonEntry();
@@ -91,7 +72,6 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (found.type == Type::kHash) {
       found.expires_ms = expires_ms;
       PutHeader(key, found);
-      if (expires_ms != 0) ++expiries_since_sweep_;
     }
     return found.type != Type::kNone;
   }
@@ -215,36 +195,10 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return fields;
   }
 
-  // Looks at the next stretch of hashes, going round and round.
-  std::vector<Bytes> NextExpiredHashes() {
-    const Bytes hashes = RowKey(RowKind::kHash, "");
-    const size_t limit =
-        std::min(kMinSweepRows + kSweepRowsPerExpiry * expiries_since_sweep_, kMaxSweepRows);
-    std::vector<Bytes> expired;
-    size_t seen = 0;
-    size_t key_bytes = 0;
-    Bytes next;
-    log_.Scan(hashes + sweep_from_, PrefixEnd(hashes), [&](BytesView row_key, BytesView value) {
-      const Row row = ParseRow(row_key, value);
-      if (seen++ == limit || key_bytes > kMaxSweepKeyBytes) {
-        next = row.key;
-        return false;
-      }
-      if (HasExpired(row.expires_ms, now_ms_)) key_bytes += expired.emplace_back(row.key).size();
-      return true;
-    });
-    if (seen == 0 && sweep_from_.empty()) may_have_hashes_ = false;
-    sweep_from_ = std::move(next);
-    expiries_since_sweep_ -= std::min(expiries_since_sweep_, seen / kSweepRowsPerExpiry + 1);
-    return expired;
-  }
-
   PendingLog log_;
   WatchTable watches_;
   bool disks_full_ = false;
   bool may_have_hashes_ = false;
-  Bytes sweep_from_;
-  size_t expiries_since_sweep_ = 0;
 };
 
 }  // namespace

@@ -35,8 +35,6 @@ class Workspace {
   virtual size_t batch_bytes() const = 0;
   // As Reading's, for this batch.
   virtual WallMs latest_expiry_seen() const = 0;
-  // Deletes a bounded number of expired hashes, which compaction cannot drop. Blocks.
-  virtual void SweepExpired() = 0;
   // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
   virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
 };

@@ -132,7 +132,6 @@ void RunRandomBatches(Primary& primary, Model& model, uint32_t seed) {
       }
       if (random() % 4 == 0) model.Compare(transaction);
     }
-    if (random() % 10 == 0) primary.workspace->SweepExpired();
     primary.Finish(random() % 2);
     if (random() % 3 > 0) continue;
     const Position from = primary.applied->applied().position;
@@ -225,25 +224,6 @@ TEST(Workspace, ALargeHashCostsLittleToChangeOrDelete) {
   EXPECT_LT(primary.Finish()->entries.size(), 32);
   primary.ApplyAll();
   EXPECT_EQ(AllRows(*primary.applied), Rows());
-}
-
-TEST(Workspace, SweepsKeepPaceWithExpiringHashes) {
-  Primary primary;
-  for (WallMs now_ms = 1; now_ms <= 30; ++now_ms) {
-    Transaction& transaction = primary.Begin(now_ms);
-    for (int i = 0; now_ms <= 20 && i < 500; ++i) {
-      const Bytes key = fmt::format("{}:{}", i, now_ms);
-      transaction.SetField(key, "f", "v");
-      transaction.SetExpiry(key, now_ms + 1);
-      transaction.EndEntry();
-    }
-    primary.workspace->SweepExpired();
-    primary.Finish();
-    primary.ApplyAll();
-    EXPECT_LE(AllRows(*primary.applied).size(), 2 * 2 * 500);
-  }
-  EXPECT_EQ(AllRows(*primary.applied), Rows());
-  EXPECT_TRUE(primary.workspace->SetsAreBlind());
 }
 
 TEST(Workspace, AnEntryOverALimitLeavesNoTrace) {
