@@ -29,7 +29,8 @@ class Cluster {
   // kUnavailable, if etcd no longer has the contents that the view was read from.
   Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
-  // Notes that a node just failed or was slow, so that it is avoided for a few seconds.
+  // Notes that a call to a node just failed, so that this one goes round it for a few seconds.
+  void NoteFailure(NodeId node) { Suspect(node); }
   void Suspect(NodeId node);
   // Up, and not a suspect.
   bool Healthy(NodeId node) const;
@@ -37,7 +38,7 @@ class Cluster {
   bool StillRuns(NodeId node, Incarnation incarnation) const;
   // Whether this node saw a later process take that one's place.
   bool Superseded(const Party& party) const;
-  // Whether it says that its disk is slow.
+  // Whether the view has it as slow, and so shunned.
   bool Slow(NodeId node) const;
   // When the node stops being a suspect, if it is one.
   Instant SuspectUntil(NodeId node) const;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/health.h"
 #include "cluster/record_check.h"
 
 namespace harbor {
@@ -81,9 +82,10 @@ Task<> Claim::HandTo(NodeId node) {
 }
 
 std::vector<Move> PlanMoves(const View& view, bool balance) {
+  const FitOwners fit(view);
   std::map<NodeId, std::vector<LogId>> owned;
-  for (const auto& [id, member] : view.members) {
-    if (member.TakesWork()) owned[id];
+  for (const NodeId node : fit.nodes()) {
+    owned[node];
   }
   if (owned.empty()) return {};
 
@@ -94,9 +96,9 @@ std::vector<Move> PlanMoves(const View& view, bool balance) {
     const Member* owner = view.Find(node);
     if (owner == nullptr || !owner->Alive()) {
       moves.push_back({.log = log});
-    } else if (!owner->TakesWork()) {
+    } else if (!fit.MayKeep(*owner)) {
       moves.push_back({.log = log, .from = node});
-    } else {
+    } else if (owned.contains(node)) {
       owned[node].push_back(log);
     }
   }

@@ -42,9 +42,9 @@ struct Move {
   NodeId to{};
 };
 
-// Gives ownerless logs to the least loaded nodes, empties nodes that take no work, and then, if
-// `balance`, evens out the rest. Every node gets the same plan from the same view, and the rest of
-// a plan stays the same as its moves happen.
+// Gives ownerless logs to the least loaded nodes, empties nodes that may not keep theirs, and then,
+// if `balance`, evens out the rest. Every node gets the same plan from the same view, and the rest
+// of a plan stays the same as its moves happen.
 std::vector<Move> PlanMoves(const View& view, bool balance);
 
 }  // namespace harbor

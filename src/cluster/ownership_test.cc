@@ -44,6 +44,29 @@ class Planning : public testing::Test {
   MetaStore::Revision revision_ = 0;
 };
 
+TEST_F(Planning, EmptiesASlowNodeUntilTooFewOthersAreLeft) {
+  CarryOut(false);
+  member("a").slow = true;
+  EXPECT_EQ(CarryOut(false).size(), 4);
+  EXPECT_TRUE(CarryOut(true).empty());
+  EXPECT_EQ(LogsOf("a"), 0);
+  member("b").up = member("c").up = false;
+  CarryOut(false);
+  EXPECT_EQ(LogsOf("a"), 12);
+}
+
+TEST_F(Planning, ANodeThatWarmsUpKeepsItsLogsAndGetsNoMore) {
+  CarryOut(false);
+  member("a").warming = true;
+  member("b").up = false;
+  CarryOut(false);
+  EXPECT_TRUE(CarryOut(true).empty());
+  EXPECT_EQ(LogsOf("a"), 4);
+  member("a").warming = false;
+  CarryOut(true);
+  EXPECT_EQ(LogsOf("a"), 6);
+}
+
 TEST_F(Planning, SpreadsNewLogsEvenly) {
   EXPECT_EQ(CarryOut(false).size(), 12);
   EXPECT_EQ(LogsOf("a"), 4);

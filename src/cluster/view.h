@@ -68,6 +68,9 @@ struct Settings {
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
 
+// What makes a node slow.
+enum class Symptom : uint8_t { kDisk = 1, kCpu = 2, kNetwork = 3 };
+
 struct Member {
   std::string name;
   std::string domain;    // Its failure domain.
@@ -81,15 +84,19 @@ struct Member {
   bool stopping = false;  // Handing its logs over before it exits.
   Fullness fullness = Fullness::kRoomy;
   Duty duty = Duty::kServing;
-  bool slow = false;  // Its disk keeps commits waiting much longer than others' do.
+  bool slow = false;                 // Much slower than the others, and so shunned.
+  Symptom symptom = Symptom::kDisk;  // Why, while it is slow.
+  bool warming = false;              // Has returned, and has not yet been seen to be quick.
 
   NodeId id() const;
   bool Full() const { return fullness >= Fullness::kFull; }
   bool Alive() const { return up && duty != Duty::kEvicted; }
-  // Whether it should be given logs and new extents.
+  // Whether it can be given logs and new extents.
   bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
+  // Whether it should be, while there is a choice.
+  bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                since_ms, stopping, fullness, duty, slow);
+                since_ms, stopping, fullness, duty, slow, symptom, warming);
 };
 
 struct Owner {
