@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "runtime/stages.h"
 #include "runtime/task.h"
 
 namespace harbor {
@@ -15,6 +16,7 @@ class CommitWaits {
   Wait Begin() { return began_.insert(began_.end(), Now()); }
   void End(Wait wait) {
     Note(*wait);
+    NoteStageSince("disk_sync", *wait);
     began_.erase(wait);
   }
 

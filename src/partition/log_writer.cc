@@ -1,5 +1,6 @@
 #include "partition/log_writer.h"
 
+#include "runtime/stages.h"
 #include "runtime/ticks.h"
 
 namespace harbor {
@@ -22,6 +23,7 @@ LogWriter::LogWriter(Tenure& tenure, Directory& directory, std::unique_ptr<Exten
 }
 
 Task<> LogWriter::Append(std::vector<Chunk> chunks) {
+  const Instant began = Now();
   const auto turn = co_await appending_.Lock();
   LogStripe stripe{.chunks = std::move(chunks)};
   const WouldMove would_move = std::bind_front(&LogWriter::WouldMoveEarly, this);
@@ -34,6 +36,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     stripe.predecessor = predecessor_;
     if (co_await open_->Append(PackStripe(stripe), would_move)) break;
   }
+  NoteStageSince("commit", began);
   predecessor_.reset();
   for (const Chunk& chunk : stripe.chunks) {
     Extend(segment_, chunk);

@@ -3,6 +3,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "runtime/stages.h"
+
 namespace harbor {
 namespace {
 
@@ -106,9 +108,12 @@ void AsioLoop::SetAlarm(Instant when) {
   alarm_time_ = when;
   // Asio counts nanoseconds, which a far deadline would overflow.
   const Instant now = Now();
-  alarm_.expires_at(std::clamp<Instant>(when, now, now + 1h));
-  alarm_.async_wait([this](const boost::system::error_code& cancelled) {
-    if (!cancelled) FireTimers();
+  const Instant due = std::clamp<Instant>(when, now, now + 1h);
+  alarm_.expires_at(due);
+  alarm_.async_wait([this, due](const boost::system::error_code& cancelled) {
+    if (cancelled) return;
+    NoteStageSince("loop_delay", due);
+    FireTimers();
   });
 }
 

@@ -3,7 +3,9 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <span>
 
+#include "runtime/stages.h"
 #include "status/report.h"
 
 namespace harbor {
@@ -39,13 +41,26 @@ class Series {
     Add(name, help, MetricType::Counter).counter.value = value;
   }
 
+  // `counts` has one more than `bounds`, for all above them.
+  void Histogram(const char* name, std::span<const Duration> bounds,
+                 std::span<const uint64_t> counts, Duration sum, const char* help) const {
+    auto& histogram = Add(name, help, MetricType::Histogram).histogram;
+    for (size_t i = 0; i < counts.size(); ++i) {
+      histogram.sample_count += counts[i];
+      histogram.bucket.push_back(
+          {histogram.sample_count,
+           i < bounds.size() ? Seconds(bounds[i]) : std::numeric_limits<double>::infinity()});
+    }
+    histogram.sample_sum = Seconds(sum);
+  }
+
+ private:
   ClientMetric& Add(const char* name, const char* help, MetricType type) const {
     auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
     if (family == families_.end()) family = families_.insert(family, {name, help, type, {}});
     return family->metric.emplace_back(ClientMetric{.label = labels_});
   }
 
- private:
   std::vector<prometheus::MetricFamily>& families_;
   Labels labels_;
 };
@@ -171,17 +186,17 @@ void AddClients(const Series& node, const RespCounters& clients) {
   node.Gauge("harbor_client_connections", clients.connections, "Open client connections.");
   node.Gauge("harbor_client_buffered_bytes", clients.buffered_bytes, "Memory held for clients.");
 
-  auto& latency = node.Add("harbor_client_write_duration_seconds",
-                           "From parsing a write to its commit.", MetricType::Histogram)
-                      .histogram;
-  for (size_t i = 0; i < clients.write_latency.size(); ++i) {
-    latency.sample_count += clients.write_latency[i];
-    const bool bounded = i < RespCounters::kLatencyBounds.size();
-    latency.bucket.push_back({latency.sample_count, bounded
-                                                        ? Seconds(RespCounters::kLatencyBounds[i])
-                                                        : std::numeric_limits<double>::infinity()});
+  node.Histogram("harbor_client_write_duration_seconds", RespCounters::kLatencyBounds,
+                 clients.write_latency, clients.write_latency_sum,
+                 "From parsing a write to its commit.");
+}
+
+void AddStages(const Series& node) {
+  for (const auto& [stage, times] : Stages()) {
+    node.With("stage", stage)
+        .Histogram("harbor_stage_seconds", StageTimes::kBounds, times.counts, times.sum,
+                   "How long each stage of a write's way to the standby takes here.");
   }
-  latency.sample_sum = Seconds(clients.write_latency_sum);
 }
 
 void AddProcess(const Series& node, const ProcessUsage& process) {
@@ -205,6 +220,7 @@ std::string MetricsText(const NodeFigures& figures) {
   }
   AddStripes(node, status, figures.view.settings.code);
   AddClients(node, figures.clients);
+  AddStages(node);
   AddProcess(node, figures.process);
   return prometheus::TextSerializer().Serialize(families);
 }
