@@ -1,3 +1,5 @@
+import subprocess
+
 import pytest
 
 from harness import HARBOR, Pair, PortRange, Site
@@ -60,3 +62,21 @@ def init_site(tmp_path):
     yield init
     for site in sites:
         site.close()
+
+
+@pytest.fixture
+def start_redis(ports, tmp_path):
+    servers = []
+
+    def start(*settings):
+        port = ports.base + len(servers)
+        servers.append(subprocess.Popen(
+            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
+             "--dir", tmp_path, *settings], stdout=subprocess.PIPE, text=True))
+        assert any("Ready to accept" in line for line in servers[-1].stdout)
+        return f"127.0.0.1:{port}"
+
+    yield start
+    for server in servers:
+        server.kill()
+        server.communicate()

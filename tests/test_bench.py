@@ -14,24 +14,6 @@ WORKLOADS = ["payments", "counters", "setnx", "hashes", "transactions", "blobs"]
 SHORT = ["--rate", 2000, "--seconds", 0.3, "--drain-seconds", 60]
 
 
-@pytest.fixture
-def start_redis(ports, tmp_path):
-    servers = []
-
-    def start(*settings):
-        port = ports.base + len(servers)
-        servers.append(subprocess.Popen(
-            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
-             "--dir", tmp_path, *settings], stdout=subprocess.PIPE, text=True))
-        assert any("Ready to accept" in line for line in servers[-1].stdout)
-        return f"127.0.0.1:{port}"
-
-    yield start
-    for server in servers:
-        server.kill()
-        server.communicate()
-
-
 def start_bench(*args):
     return subprocess.Popen([str(word) for word in (HARBOR, "bench", "--json", *args)],
                             stdout=subprocess.PIPE, text=True)

@@ -11,10 +11,16 @@ namespace {
 using load::LagProbe;
 using load::Workload;
 
-const std::map<std::string, Workload> kWorkloads = {
-    {"payments", Workload::kPayments}, {"counters", Workload::kCounters},
-    {"setnx", Workload::kSetNx},       {"transactions", Workload::kTransactions},
-    {"hashes", Workload::kHashes},     {"blobs", Workload::kBlobs}};
+const std::map<std::string, Workload> kWorkloads = {{"payments", Workload::kPayments},
+                                                    {"counters", Workload::kCounters},
+                                                    {"setnx", Workload::kSetNx},
+                                                    {"transactions", Workload::kTransactions},
+                                                    {"hashes", Workload::kHashes},
+                                                    {"blobs", Workload::kBlobs},
+                                                    {"payment-txns", Workload::kPaymentTxns},
+                                                    {"simple-txns", Workload::kSimpleTxns},
+                                                    {"accounts", Workload::kAccounts},
+                                                    {"expiring-hashes", Workload::kExpiringHashes}};
 
 const std::map<std::string, LagProbe> kProbes = {
     {"auto", LagProbe::kAuto},           {"none", LagProbe::kNone},
@@ -37,6 +43,7 @@ class Bench : public Verb {
     app.option_defaults()->always_capture_default();
     DeclareServer(app);
     DeclareLoad(app);
+    DeclarePayments(app);
     DeclareLag(app);
     DeclareRecords(app);
     app.option_defaults()->group("Options");
@@ -71,8 +78,11 @@ class Bench : public Verb {
     load::Plan& plan = options_.plan;
     app.add_option("--rate", options_.rate, "Requests a second, over all clients; 0 is unpaced")
         ->check(InRange<double>(0, 1e9));
-    AddTime(app, "--seconds", options_.length, 1s, "How long to offer load")
-        ->check(InRange<double>(0.01, 1e6));
+    seconds_ = AddTime(app, "--seconds", options_.length, 1s, "How long to offer load")
+                   ->check(InRange<double>(0.01, 1e6));
+    app.add_option("--requests", options_.requests, "End the load after this many")
+        ->default_str("")
+        ->check(InRange<double>(1, 1e15));
     app.add_option("--workload", workload_, "What to write")->check(CLI::IsMember(kWorkloads));
     app.add_option("--read", read_, "Write nothing; read keys at random from these records")
         ->default_str("");
@@ -85,7 +95,7 @@ class Bench : public Verb {
     app.add_option("--skew", options_.skew, "Log 0 gets this many times another log's paced rate")
         ->check(InRange<double>(0.001, 1e6));
     app.add_option("--seed", seed_, "Fixes all keys and values; by default they are fresh");
-    app.add_option("--connections", options_.connections, "Connections for each log")
+    app.add_option("--connections", plan.connections, "Connections for each log")
         ->check(InRange(1, 1024));
     app.add_option("--pipeline", options_.pipeline,
                    "Requests in flight on each; 0 is 20,000 if paced, else 1,000 a log")
@@ -93,6 +103,27 @@ class Bench : public Verb {
     app.add_option("--threads", options_.threads, "0 picks by the rate")->check(InRange(0, 1024));
     AddTime(app, "--burst-ms", options_.burst, 1ms, "Requests fall due together, this often")
         ->check(InRange<double>(0.02, 100));
+  }
+
+  void DeclarePayments(CLI::App& app) {
+    app.option_defaults()->group("Payment transactions");
+    load::Plan& plan = options_.plan;
+    app.add_option("--txn-percent", plan.txn_percent,
+                   "Make this share of the default workload payment-txns")
+        ->check(InRange(0, 100));
+    auto* accounts = app.add_option("--accounts", plan.accounts,
+                                    "How many to open, or to pay from; 0 pays from new ones")
+                         ->check(InRange<double>(0, 1e13));
+    app.add_option("--first-account", plan.first_account,
+                   "Skip those that earlier runs have paid from")
+        ->check(InRange<double>(0, 1e13))
+        ->needs(accounts);
+    app.add_option("--profile-bytes", plan.profile_bytes,
+                   "Open each account with this many incompressible bytes")
+        ->check(InRange(0, 65'536))
+        ->needs(accounts);
+    app.add_option("--ttl-seconds", plan.ttl_seconds, "Of idempotency keys and expiring hashes")
+        ->check(InRange(1, 1'000'000'000));
   }
 
   void DeclareLag(CLI::App& app) {
@@ -161,7 +192,24 @@ class Bench : public Verb {
                          .password = Password()});
   }
 
+  void ChooseWorkload() {
+    load::Plan& plan = options_.plan;
+    plan.workload = kWorkloads.at(workload_);
+    if (plan.txn_percent > 0 && plan.workload != Workload::kPayments) {
+      Fail(Fault::kInvalid, "--txn-percent is for the default workload only");
+    }
+    if (plan.accounts > 0 && !plan.HasAccounts()) {
+      Fail(Fault::kInvalid, "the workload {} uses no accounts", workload_);
+    }
+    const bool opens = plan.workload == Workload::kAccounts;
+    if (opens && plan.accounts == 0) Fail(Fault::kInvalid, "say how many to open, with --accounts");
+    // A load with an end of its own takes as long as it needs.
+    if ((opens || options_.requests != UINT64_MAX) && seconds_->empty())
+      options_.length = 24h * 365;
+  }
+
   int Offer() {
+    ChooseWorkload();
     if (options_.share.count > 1 && !start_at_) Fail(Fault::kInvalid, "--clients needs --start-at");
     if (!record_.empty() && !std::ofstream(record_, std::ios::app)) {
       Fail(Fault::kInvalid, "cannot write {}: {}", record_, std::strerror(errno));
@@ -171,7 +219,6 @@ class Bench : public Verb {
     if (start_at_) options_.start_at = load::FromSeconds(*start_at_);
     // Clients that start together must agree on the seed.
     options_.plan.seed = seed_.value_or(start_at_ ? *options_.start_at / 1ms : FreshSeed());
-    options_.plan.workload = kWorkloads.at(workload_);
     options_.probe.kind = kProbes.at(probe_);
     if (!peer_.empty()) options_.probe.peer = peer_;
 
@@ -208,6 +255,7 @@ class Bench : public Verb {
   }
 
   load::BenchOptions options_{.rate = 20'000};
+  CLI::Option* seconds_ = nullptr;
   load::Control control_;
   load::Window window_;
   std::string config_, authority_, user_, password_file_, peer_, record_;

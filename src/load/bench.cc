@@ -31,10 +31,12 @@ class Worker {
 
   void Add(const LogLoad& log, double rate) {
     const bool probed = options_.probe.kind != LagProbe::kNone;
-    const Lane::Options lane_options = {.rate = rate / log.lanes.size(),
-                                        .burst = options_.burst,
-                                        .pipeline = options_.pipeline,
-                                        .track_coverage = probed};
+    const Lane::Options lane_options = {
+        .rate = rate / log.lanes.size(),
+        .burst = options_.burst,
+        .pipeline = options_.pipeline,
+        .requests = std::max<uint64_t>(options_.requests / options_.plan.lanes, 1),
+        .track_coverage = probed};
     std::vector<Coverage*> coverages;
     for (const LaneRecord& lane : log.lanes) {
       const auto make_script = [&](const LaneRecord& live) {
@@ -71,7 +73,8 @@ class Worker {
   void Tick() {
     const Duration now = place_.Elapsed();
     if (place_.fatal) control_.stop = true;
-    if (control_.stop) length_ = std::clamp(now, 0us, length_);
+    if (control_.stop || std::ranges::all_of(lanes_, &Lane::offered_all))
+      length_ = std::clamp(now, 0us, length_);
 
     bool settled = true;
     for (Lane& lane : lanes_) {
@@ -121,7 +124,7 @@ std::vector<LogLoad> PlanLogs(const Router& router, BenchOptions& options) {
     options.plan.lanes = 0;
     for (const SlotRange& slots : router.logs()) {
       LogLoad& log = logs.emplace_back();
-      while (log.lanes.size() < options.connections) {
+      while (log.lanes.size() < options.plan.connections) {
         log.lanes.push_back(
             {.id = options.plan.lanes++, .first_slot = slots.first, .end_slot = slots.end});
       }
@@ -142,7 +145,7 @@ void ChooseDefaults(const Router& router, size_t logs, BenchOptions& options) {
   if (options.pipeline == 0) {
     options.pipeline = options.rate > 0
                            ? kPacedPipeline
-                           : std::max<size_t>(kUnpacedPipeline / options.connections, 1);
+                           : std::max<size_t>(kUnpacedPipeline / options.plan.connections, 1);
   }
   const size_t own_logs = (logs - options.share.index - 1) / options.share.count + 1;
   if (options.threads == 0) {

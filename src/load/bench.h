@@ -20,12 +20,12 @@ struct BenchOptions {
   double rate = 0;              // Over all clients. 0 is unpaced.
   double skew = 1;              // Log 0's rate over that of each other log.
   Duration length = 10s;
-  Duration drain = 10s;  // How long to wait afterwards for replies and watermarks.
+  uint64_t requests = UINT64_MAX;  // Over all clients. The load ends early once they are offered.
+  Duration drain = 10s;            // How long to wait afterwards for replies and watermarks.
   Duration burst = 1ms;
   Duration timeout = 10s;
-  uint32_t connections = 1;  // For each log.
-  size_t pipeline = 0;       // For each connection. 0 picks one.
-  uint32_t threads = 0;      // 0 picks by the rate.
+  size_t pipeline = 0;   // For each connection. 0 picks one.
+  uint32_t threads = 0;  // 0 picks by the rate.
   Share share;
   std::optional<Duration> start_at;  // Since the Unix epoch.
   ProbeOptions probe;

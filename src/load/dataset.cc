@@ -36,6 +36,7 @@ enum class Dataset::Use : uint64_t { kKind = 1, kNewKey, kHotKey, kId, kCard, kS
 
 Dataset::Dataset(const Plan& plan, const LaneRecord& lane)
     : plan_(plan),
+      payment_percent_(plan.PaymentPercent()),
       lane_bits_(uint64_t{lane.id} << kSequenceBits),
       first_slot_(lane.first_slot),
       slots_(lane.end_slot - lane.first_slot),
@@ -52,8 +53,19 @@ uint32_t Dataset::PickSlot(uint64_t random) const {
   return first_slot_ + uint32_t(random) % slots_;
 }
 
+std::optional<uint64_t> Dataset::PaymentAt(uint64_t sequence) const {
+  if (PaymentsBelow(sequence + 1) == PaymentsBelow(sequence)) return std::nullopt;
+  return PaymentsBelow(sequence);
+}
+
+// The same in every run, since accounts outlast one.
+uint32_t Dataset::BranchSlot(uint64_t branch) const { return PickSlot(Mix(branch + 1)); }
+
 bool Dataset::IsHot(uint64_t sequence) const {
-  if (plan_.workload == Workload::kSetNx) return false;
+  if (plan_.workload == Workload::kSetNx || plan_.workload == Workload::kAccounts ||
+      plan_.workload == Workload::kExpiringHashes || PaymentAt(sequence)) {
+    return false;
+  }
   if (plan_.workload == Workload::kCounters || plan_.workload == Workload::kTransactions) {
     return true;
   }
@@ -61,6 +73,7 @@ bool Dataset::IsHot(uint64_t sequence) const {
 }
 
 bool Dataset::MakesNewKey(uint64_t sequence) const {
+  if (plan_.workload == Workload::kAccounts) return false;
   return plan_.workload == Workload::kTransactions || !IsHot(sequence);
 }
 
@@ -73,7 +86,10 @@ void Dataset::NewKey(uint64_t sequence, Bytes& out) const {
   const uint64_t id = Draw(Use::kNewKey, sequence);
   char text[24];
   out.assign(text, fmt::format_to(text, FMT_COMPILE("txn:{:016x}:"), id) - text);
-  // The two keys of a transaction must share a slot.
+  // The keys of a transaction must share a slot.
+  if (const std::optional<uint64_t> payment = PaymentAt(sequence)) {
+    return SteerToSlot(out, BranchSlot(*payment % kBranches));
+  }
   const std::optional<uint64_t> rank = HotRank(sequence);
   SteerToSlot(out, PickSlot(rank ? Draw(Use::kHotKey, *rank) : id));
 }
@@ -86,7 +102,8 @@ void Dataset::HotKey(uint64_t rank, Bytes& out) const {
 }
 
 void Dataset::Value(uint64_t sequence, Bytes& out) const {
-  plan_.workload == Workload::kBlobs ? Blob(sequence, out) : Payment(sequence, out);
+  if (plan_.workload != Workload::kBlobs) return Payment(sequence, out);
+  FillWithNoise(Draw(Use::kId, sequence), plan_.value_bytes, out);
 }
 
 void Dataset::Payment(uint64_t sequence, Bytes& out) const {
@@ -103,14 +120,13 @@ void Dataset::Payment(uint64_t sequence, Bytes& out) const {
   out.assign(text, end - text);
 }
 
-void Dataset::Blob(uint64_t sequence, Bytes& out) const {
-  const uint64_t id = Draw(Use::kId, sequence);
-  out.resize(plan_.value_bytes + sizeof(id));
-  for (size_t at = 0; at < plan_.value_bytes; at += sizeof(id)) {
+void FillWithNoise(uint64_t id, size_t bytes, Bytes& out) {
+  out.resize(bytes + sizeof(id));
+  for (size_t at = 0; at < bytes; at += sizeof(id)) {
     const uint64_t word = at == 0 ? id : Mix(id + at);
     std::memcpy(&out[at], &word, sizeof(word));
   }
-  out.resize(plan_.value_bytes);
+  out.resize(bytes);
 }
 
 std::optional<uint64_t> Dataset::WriterOf(BytesView value) const {
@@ -130,7 +146,9 @@ std::optional<uint64_t> Dataset::WriterOf(BytesView value) const {
 }
 
 void Dataset::AppendRead(BytesView key, Bytes& out) const {
-  if (plan_.workload == Workload::kHashes) return AppendCommand(out, {"HGET", key, kHashField});
+  if (plan_.workload == Workload::kHashes || plan_.workload == Workload::kExpiringHashes) {
+    return AppendCommand(out, {"HGET", key, kHashField});
+  }
   AppendCommand(out, {"GET", key});
 }
 

@@ -6,6 +6,8 @@
 
 namespace harbor::load {
 
+constexpr uint64_t kBranches = 64;  // See Payments.
+
 // The keys and values of one lane, as functions of the sequence number. A write makes a new key,
 // overwrites a hot one, or in a transaction does both.
 class Dataset {
@@ -16,6 +18,13 @@ class Dataset {
   bool MakesNewKey(uint64_t sequence) const;
   // The rank of the hot key that a write changes, if any. Ranks follow Zipf's law.
   std::optional<uint64_t> HotRank(uint64_t sequence) const;
+
+  // Payment transactions are spread evenly among the requests, and numbered from 0. The new key
+  // of one is its idempotency key.
+  uint64_t PaymentsBelow(uint64_t sequence) const { return sequence * payment_percent_ / 100; }
+  std::optional<uint64_t> PaymentAt(uint64_t sequence) const;
+  uint64_t SequenceOf(uint64_t payment) const { return (payment * 100 + 99) / payment_percent_; }
+  uint32_t BranchSlot(uint64_t branch) const;
 
   // These replace `out`. Keys have 24 bytes.
   void NewKey(uint64_t sequence, Bytes& out) const;
@@ -36,15 +45,18 @@ class Dataset {
   uint32_t PickSlot(uint64_t random) const;
   bool IsHot(uint64_t sequence) const;
   void Payment(uint64_t sequence, Bytes& out) const;
-  void Blob(uint64_t sequence, Bytes& out) const;
 
   const Plan plan_;
+  const uint32_t payment_percent_;
   const uint64_t lane_bits_;
   const uint32_t first_slot_;
   const uint32_t slots_;
   const uint64_t hot_keys_;
   const double hot_bits_;
 };
+
+// Replaces `out` with incompressible bytes, which start with those of `id`.
+void FillWithNoise(uint64_t id, size_t bytes, Bytes& out);
 
 constexpr BytesView kHashField = "payment";
 

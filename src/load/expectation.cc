@@ -10,6 +10,7 @@ Expectation::Expectation(const Plan& plan, const LaneRecord& lane, uint64_t prom
       lane_(lane),
       promised_(promised),
       hot_(data_.hot_keys()) {
+  if (plan.HasAccounts()) books_.emplace(plan, lane_, promised);
   for (uint64_t sequence = 0; sequence < lane.sent; ++sequence) {
     const std::optional<uint64_t> rank = data_.HotRank(sequence);
     if (!rank || lane.refused.Contains(sequence)) continue;
@@ -21,7 +22,30 @@ Expectation::Expectation(const Plan& plan, const LaneRecord& lane, uint64_t prom
   }
 }
 
-Expectation::Verdict Expectation::OfNewKey(uint64_t sequence, const Reply& found) const {
+void Expectation::ForEachOtherKey(const std::function<void(Key)>& visit) const {
+  for (uint64_t rank = 0; rank < hot_.size(); ++rank) {
+    if (hot_[rank].most > 0) visit({Key::Kind::kHot, rank});
+  }
+  if (books_) books_->ForEachKey(visit);
+}
+
+Bytes Expectation::Name(Key key) const {
+  if (key.in_books()) return books_->payments().Name(key);
+  Bytes name;
+  key.kind == Key::Kind::kHot ? data_.HotKey(key.number, name) : data_.NewKey(key.number, name);
+  return name;
+}
+
+void Expectation::AppendRead(Key key, Bytes& out) const {
+  key.in_books() ? books_->payments().AppendRead(key, out) : data_.AppendRead(Name(key), out);
+}
+
+Verdict Expectation::Judge(Key key, const Reply& found) const {
+  if (key.in_books()) return books_->Judge(key, found);
+  return key.kind == Key::Kind::kHot ? OfHotKey(key.number, found) : OfNewKey(key.number, found);
+}
+
+Verdict Expectation::OfNewKey(uint64_t sequence, const Reply& found) const {
   if (found.Is(Reply::Kind::kNil)) {
     const bool promised = sequence < promised_ && lane_.Acknowledged(sequence);
     return promised ? Verdict::kMissing : Verdict::kAbsent;
@@ -30,7 +54,7 @@ Expectation::Verdict Expectation::OfNewKey(uint64_t sequence, const Reply& found
   return right ? Verdict::kRight : Verdict::kWrong;
 }
 
-Expectation::Verdict Expectation::OfHotKey(uint64_t rank, const Reply& found) const {
+Verdict Expectation::OfHotKey(uint64_t rank, const Reply& found) const {
   const Bounds& bounds = hot_[rank];
   if (found.Is(Reply::Kind::kNil)) return bounds.least > 0 ? Verdict::kMissing : Verdict::kAbsent;
 

@@ -1,27 +1,25 @@
 #pragma once
 
-#include "load/dataset.h"
-#include "load/reply.h"
+#include "load/books.h"
 
 namespace harbor::load {
 
 // What a reader may find in the keys of a lane, after its run.
 class Expectation {
  public:
-  enum class Verdict {
-    kRight,
-    kAbsent,   // Not there, and not promised.
-    kMissing,  // Not there or out of date, though promised.
-    kWrong,    // Never written.
-  };
-
   // The acknowledged writes below `promised` must be there. Takes time in proportion to the lane.
   Expectation(const Plan& plan, const LaneRecord& lane, uint64_t promised);
+  Expectation(const Expectation&) = delete;
 
   const Dataset& data() const { return data_; }
   const LaneRecord& lane() const { return lane_; }
   uint64_t promised() const { return promised_; }
-  bool WasWritten(uint64_t rank) const { return hot_[rank].most > 0; }
+
+  // Visits the keys that may have been written, but for the new ones.
+  void ForEachOtherKey(const std::function<void(Key)>& visit) const;
+  Bytes Name(Key key) const;
+  void AppendRead(Key key, Bytes& out) const;
+  Verdict Judge(Key key, const Reply& found) const;
 
   Verdict OfNewKey(uint64_t sequence, const Reply& found) const;
   Verdict OfHotKey(uint64_t rank, const Reply& found) const;
@@ -38,6 +36,7 @@ class Expectation {
   const LaneRecord lane_;
   const uint64_t promised_;
   std::vector<Bounds> hot_;
+  std::optional<Books> books_;
 };
 
 }  // namespace harbor::load

@@ -8,7 +8,7 @@
 namespace harbor::load {
 namespace {
 
-using enum Expectation::Verdict;
+using enum Verdict;
 
 Reply Bulk(Bytes text) { return {.kind = Reply::Kind::kBulk, .text = std::move(text)}; }
 

@@ -61,6 +61,7 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       phase_(std::fmod(record.id * std::numbers::phi, 1)),
       record_(std::move(record)),
       script_(make_script(record_)),
+      requests_(std::min(options.requests, script_->requests())),
       coverage_(place.measured),
       link_(place, record_.first_slot,
             {.on_replies = [this](std::vector<Reply>& replies) { OnReplies(replies); },
@@ -69,7 +70,8 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
 void Lane::OfferThrough(Duration time) {
   started_ = true;
   if (options_.rate == 0) return;
-  record_.offered = ToSeconds(time - time % options_.burst) * options_.rate + phase_;
+  const uint64_t due = ToSeconds(time - time % options_.burst) * options_.rate + phase_;
+  record_.offered = std::min(due, requests_);
 }
 
 Duration Lane::IntendedTime(uint64_t sequence) const {
@@ -90,7 +92,7 @@ void Lane::Send() {
   Bytes& out = connection->output();
   while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes) {
     if (next_ == record_.offered) {
-      if (paced || !started_ || !offering_) break;
+      if (paced || !started_ || !offering_ || offered_all()) break;
       ++record_.offered;
     }
     const size_t before = out.size();
@@ -107,7 +109,7 @@ void Lane::OnReplies(std::vector<Reply>& replies) {
   for (const Reply& reply : replies) {
     if (in_flight_.empty()) Fail(Fault::kCorrupt, "a reply to no command: {}", reply.Describe());
     if (reply.IsError()) NoteError(reply);
-    if (++replies_to_oldest_ == script_->commands()) Settle(reply, now);
+    if (++replies_to_oldest_ == script_->Commands(next_ - in_flight_.size())) Settle(reply, now);
   }
   if (error_ && in_flight_.empty()) return link_.Redirect(Reply(*error_));
   Send();

@@ -58,6 +58,7 @@ class Lane {
     double rate = 0;  // Requests a second, or 0 for as many as the pipeline allows.
     Duration burst;   // Requests fall due together, at multiples of this.
     size_t pipeline = 0;
+    uint64_t requests = UINT64_MAX;  // The most to offer.
     bool track_coverage = false;
   };
   using MakeScript = std::function<std::unique_ptr<Script>(const LaneRecord&)>;
@@ -68,6 +69,7 @@ class Lane {
   void OfferThrough(Duration time);
   void StopOffering() { offering_ = false; }
   void Tick();
+  bool offered_all() const { return record_.offered == requests_; }
   bool idle() const { return in_flight_.empty() && next_ == record_.offered; }
   Coverage& coverage() { return coverage_; }
   LaneRecord Finish();
@@ -91,6 +93,7 @@ class Lane {
   const double phase_;  // From 0 to 1, so that the requests of slow lanes do not coincide.
   LaneRecord record_;
   const std::unique_ptr<Script> script_;
+  const uint64_t requests_;
   Coverage coverage_;
   OwnerLink link_;
   bool offering_ = true;

@@ -35,12 +35,10 @@ class LaneReader {
       // Newest first: on a copy that is still catching up, a key seen proves all earlier ones.
       for (uint64_t sequence = lane.sent; sequence-- > 0;) {
         if (!expected_.data().MakesNewKey(sequence)) continue;
-        const Key key{.hot = false, .number = sequence};
+        const Key key{Key::Kind::kNew, sequence};
         sequence < expected_.promised() ? QueueInAnyOrder(key) : Queue(key);
       }
-      for (uint64_t rank = 0; rank < expected_.data().hot_keys(); ++rank) {
-        if (expected_.WasWritten(rank)) QueueInAnyOrder({.hot = true, .number = rank});
-      }
+      expected_.ForEachOtherKey([this](Key key) { QueueInAnyOrder(key); });
       ReadBatch();
       ReadSorted();
       result_.writes_checked = lane.AcknowledgedBelow(expected_.promised());
@@ -51,21 +49,10 @@ class LaneReader {
   }
 
  private:
-  struct Key {
-    bool hot;
-    uint64_t number;  // A rank, or a sequence number.
-  };
-
   struct Named {
     std::array<char, 24> name;
     Key key;
   };
-
-  const Bytes& NameOf(Key key) {
-    const Dataset& data = expected_.data();
-    key.hot ? data.HotKey(key.number, name_) : data.NewKey(key.number, name_);
-    return name_;
-  }
 
   void Queue(Key key) {
     batch_.push_back(key);
@@ -75,7 +62,7 @@ class LaneReader {
   // Keys read in the order of their names share the server's table blocks, which is far quicker.
   void QueueInAnyOrder(Key key) {
     Named& named = unsorted_.emplace_back(Named{.key = key});
-    NameOf(key).copy(named.name.data(), named.name.size());
+    expected_.Name(key).copy(named.name.data(), named.name.size());
     if (unsorted_.size() == kSortedKeys) ReadSorted();
   }
 
@@ -123,7 +110,7 @@ class LaneReader {
   std::string TryBatch() {
     Bytes commands;
     for (const Key key : batch_) {
-      expected_.data().AppendRead(NameOf(key), commands);
+      expected_.AppendRead(key, commands);
     }
     const uint32_t slot = expected_.lane().first_slot;
     const Client::Exchange exchange =
@@ -142,13 +129,13 @@ class LaneReader {
   }
 
   void Judge(Key key, const Reply& found) {
-    using Verdict = Expectation::Verdict;
-    const Verdict verdict =
-        key.hot ? expected_.OfHotKey(key.number, found) : expected_.OfNewKey(key.number, found);
-    const auto describe = [&] { return fmt::format("{} holds {}", NameOf(key), found.Describe()); };
+    const Verdict verdict = expected_.Judge(key, found);
+    const auto describe = [&] {
+      return fmt::format("{} holds {}", expected_.Name(key), found.Describe());
+    };
     if (verdict == Verdict::kMissing) result_.missing.Add(describe());
     if (verdict == Verdict::kWrong) result_.wrong.Add(describe());
-    if (key.hot) return;
+    if (key.kind != Key::Kind::kNew) return;
 
     if (verdict == Verdict::kRight) later_write_seen_ = true;
     if (verdict == Verdict::kAbsent && expected_.lane().Acknowledged(key.number)) {
@@ -167,7 +154,6 @@ class LaneReader {
   const size_t batch_keys_;
   std::vector<Key> batch_;
   std::vector<Named> unsorted_;
-  Bytes name_;
   bool later_write_seen_ = false;
   ReadBackResult result_;
 };
@@ -191,6 +177,7 @@ void ReadBackResult::Merge(const ReadBackResult& other) {
 ReadBackResult ReadBack(Router& router, const Record& record, const ReadBackOptions& options,
                         Control& control) {
   if (record.reads) Fail(Fault::kInvalid, "the record is of a run that wrote nothing");
+  record.CheckUnexpired();
   std::vector<ReadBackResult> results(record.lanes.size());
   const size_t wanted = options.threads > 0 ? options.threads : kDefaultThreads;
   const size_t connections = std::max<size_t>(wanted / std::max<size_t>(results.size(), 1), 1);

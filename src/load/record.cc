@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/slots.h"
+#include "load/clock.h"
 
 namespace harbor::load {
 namespace {
@@ -35,6 +36,16 @@ Record LoadRecord(const std::string& path) {
 }
 
 }  // namespace
+
+uint32_t Plan::PaymentPercent() const {
+  const bool all = workload == Workload::kPaymentTxns || workload == Workload::kSimpleTxns;
+  return all ? 100 : txn_percent;
+}
+
+bool Plan::KeysExpire() const {
+  return workload == Workload::kPaymentTxns || workload == Workload::kExpiringHashes ||
+         txn_percent > 0;
+}
 
 void Ranges::Add(uint64_t first, uint64_t end) {
   if (first == end) return;
@@ -99,6 +110,12 @@ void Measurements::Merge(const Measurements& other) {
   }
   wrong.Merge(other.wrong);
   errors.Merge(other.errors);
+}
+
+void Record::CheckUnexpired() const {
+  if (plan.KeysExpire() && SinceUnixEpoch() > Duration(start_unix_us) + plan.ttl_seconds * 1s) {
+    Fail(Fault::kInvalid, "the run's keys had a TTL of {} s, which has passed", plan.ttl_seconds);
+  }
 }
 
 void SaveRecord(const Record& record, const std::string& path) {

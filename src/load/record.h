@@ -10,7 +10,18 @@
 
 namespace harbor::load {
 
-enum class Workload : uint8_t { kPayments, kCounters, kSetNx, kHashes, kTransactions, kBlobs };
+enum class Workload : uint8_t {
+  kPayments,
+  kCounters,
+  kSetNx,
+  kHashes,
+  kTransactions,
+  kBlobs,
+  kPaymentTxns,
+  kSimpleTxns,
+  kAccounts,
+  kExpiringHashes,
+};
 
 // The same for all the clients of one run.
 struct Plan {
@@ -20,9 +31,22 @@ struct Plan {
   uint32_t hot_percent = 50;
   uint64_t hot_keys = 10'000'000;  // Over all lanes.
   uint32_t lanes = 0;
+  uint32_t connections = 1;  // For each log.
+  uint32_t txn_percent = 0;  // Of the requests of kPayments, those that are payment transactions.
+  uint32_t ttl_seconds = 86'400;
+  // Over all lanes. With none, payments use accounts of their own, which start empty.
+  uint64_t accounts = 0;
+  uint64_t first_account = 0;
+  uint32_t profile_bytes = 0;  // Stored beside each account's balance.
+
+  // The share of requests that are payment transactions, of either kind.
+  uint32_t PaymentPercent() const;
+  bool HasAccounts() const { return PaymentPercent() > 0 || workload == Workload::kAccounts; }
+  bool KeysExpire() const;
 
   bool operator==(const Plan&) const = default;
-  HARBOR_FIELDS(seed, workload, value_bytes, hot_percent, hot_keys, lanes);
+  HARBOR_FIELDS(seed, workload, value_bytes, hot_percent, hot_keys, lanes, connections, txn_percent,
+                ttl_seconds, accounts, first_account, profile_bytes);
 };
 
 // A set of sequence numbers, added in rising order.
@@ -98,6 +122,8 @@ struct Record {
   std::vector<LaneRecord> lanes;
   Measurements measured;
 
+  // Throws kInvalid if its keys may have begun to expire, so that none can be demanded.
+  void CheckUnexpired() const;
   // The end of the writes that a later reader must find.
   uint64_t Promised(const LaneRecord& lane) const {
     return lag_measured ? lane.covered : lane.sent;

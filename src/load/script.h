@@ -12,8 +12,9 @@ class Script {
  public:
   virtual ~Script() = default;
 
-  // How many commands make up each request.
-  virtual size_t commands() const { return 1; }
+  // How many requests there are, and how many commands make up one.
+  virtual uint64_t requests() const { return UINT64_MAX; }
+  virtual size_t Commands(uint64_t /*sequence*/) const { return 1; }
   virtual void Append(uint64_t sequence, Bytes& out) = 0;
   // Judges the reply, which is no error, to a request's last command. Called in order.
   virtual bool IsRight(uint64_t sequence, const Reply& reply) = 0;
