@@ -29,8 +29,10 @@ class Setup:
     client_cores: list[int]
     settings: list[str]
     primary_nodes: int = 4
+    dr_nodes: int = 18
     logs: int = 1
     client: Path | None = None  # Another build of `harbor`, for the load and the read-back.
+    keep_logs: Path | None = None
 
 
 def pinned(cores: list[int], *command: object) -> list[str]:
@@ -54,6 +56,14 @@ def proc_number(pid: int, file: str, name: str) -> int:
     with suppress(OSError):
         if found := re.search(rf"^{name}:\s*(\d+)", Path(f"/proc/{pid}/{file}").read_text(), re.M):
             return int(found[1])
+    return 0
+
+
+def cpu_seconds(pid: int) -> float:
+    """User and system time, with the children that it has reaped. 0 for one that has ended."""
+    with suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
     return 0
 
 
@@ -91,12 +101,14 @@ class System:
         setup = self.setup
         run(*pinned(setup.server_cores, setup.harbor, "up", "--dir", self.folder,
                     "--base-port", setup.base_port, "--link-rtt-ms", setup.round_trip_ms,
-                    "--primary", setup.primary_nodes, "--logs", setup.logs,
+                    "--primary", setup.primary_nodes, "--dr", setup.dr_nodes, "--logs", setup.logs,
                     *(f"--set={setting}" for setting in setup.settings)))
 
     def stop(self) -> None:
         if (self.folder / "processes.json").exists():
             self.harbor("down", "--dir", self.folder)
+            if self.setup.keep_logs:
+                shutil.copytree(self.folder / "logs", self.setup.keep_logs, dirs_exist_ok=True)
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def harbor(self, *arguments: object) -> str:
@@ -120,12 +132,7 @@ class System:
         return sum(proc_number(pid, "io", "write_bytes") for pid in self.pids)
 
     def cpu_seconds(self) -> float:
-        """User and system time of all servers, with the children that they have reaped."""
-        ticks = 0
-        for pid in self.pids:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            ticks += sum(map(int, fields[11:15]))
-        return ticks / os.sysconf("SC_CLK_TCK")
+        return sum(map(cpu_seconds, self.pids))
 
 
 class Harbor(System):

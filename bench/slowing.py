@@ -1,0 +1,1 @@
+../tools/testbed/slowing.py

@@ -1,0 +1,310 @@
+#!/usr/bin/python3
+"""Lag, failover, CPU, rates and overload, on one machine and any build.
+
+  bench/targets.py                                 every row at full size, on about 32 cores
+  bench/targets.py stutter kill --scale 0.1 --seconds 20 --fill 0.1      on a few cores
+
+  healthy    20 + 40 nodes at 100,000 writes a second
+  stutter    the same, and then with a tenth of each site stuttering while a disk is rebuilt
+  kill       the same, while owners on each site, a lander and a plain holder die and return
+  pause      the same with SIGSTOP
+  overload   the same nodes, offered twice what they can take
+  cpu        32 + 16 nodes at 160,000 a second
+  many       400 + 200 nodes at 100,000 a second, with one lost
+  rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
+  light      one log at 5,000 a second, and a lone client
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
+from functools import partial
+
+from rig import Rig, require, wait_until
+from slowing import slowed, stuttering
+from stages import Buckets, describe_worst, scrape, since
+from systems import Json, KvrocksNoSync, Setup, System, Valkey, cpu_seconds
+from table import Figures, common_options, has_peer, tabulating
+
+SITES = ("primary", "dr")
+FIRST_LANDING_LOG = 20_000
+SETTLING_SECONDS = 10
+FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 2, 7, 12
+
+# Given the run's start, it does things to the pair meanwhile.
+Meddling = Callable[[float], object]
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(moment - time.time(), 0))
+
+
+def worst_lag(run: Json, first_second: int, end_second: int | None) -> float:
+    ticks = round(1000 / run["series"]["tick_ms"])
+    return float(max(run["series"]["worst_lag_ms"][first_second * ticks:
+                                                   end_second and end_second * ticks]))
+
+
+def lag_figures(run: Json) -> Figures:
+    yield "worst log's lag, p99 ms", run["worst_lag_ms"]["p99"]
+    yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
+    yield "lag per write, p50 ms", run["lag_ms"]["p50"]
+    yield "lag per write, p99 ms", run["lag_ms"]["p99"]
+    yield "write p99, ms", run["write_ms"]["p99"]
+    yield "CPU us a write, primary", run["cpu_us"]["primary"]
+    yield "CPU us a write, DR", run["cpu_us"]["dr"]
+    yield "CPU us a write, both sites", sum(run["cpu_us"].values())
+    yield "link bytes a write", run["link_bytes"]
+    yield "stages", describe_worst(run["stages"])
+    if not run["kept_up"]:
+        yield "INVALID", f"the load was not all acknowledged in time; {run['unknown']} unknown"
+
+
+@dataclass
+class Pair:
+    rig: Rig
+    rate: int
+    options: argparse.Namespace
+
+    def processes(self) -> list[Json]:
+        return list(json.loads((self.rig.folder / "processes.json").read_text()))
+
+    def stages(self) -> dict[tuple[str, int], Buckets]:
+        nodes = [node for site in SITES for node in self.rig.nodes(site)]
+        with ThreadPoolExecutor(8) as pool:
+            found = pool.map(lambda node: scrape(f"http://{node['http']}"), nodes)
+        return {(node["name"], node["pid"]): buckets for node, buckets in zip(nodes, found)}
+
+    def cpu(self) -> dict[str, float]:
+        return {site: sum(cpu_seconds(one["pid"]) for one in self.processes()
+                          if one["cluster"] == site and one["kind"] != "link") for site in SITES}
+
+    def load(self, seconds: int, *flags: object, meddle: Meddling = lambda start: None) -> Json:
+        rig, record = self.rig, self.rig.folder / "run.rec"
+        stages, link, cpu = self.stages(), rig.link_bytes(), self.cpu()
+        start = time.time() + 1 + rig.setup.logs / 100
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(
+                rig.run_bench, *rig.primary, "--rate", self.rate, "--seconds", seconds, "--json",
+                "--series", "--start-at", f"{start:.3f}", "--record", record, "--drain-seconds",
+                120, "--timeout-seconds", 120, "--burst-ms", self.options.burst_ms, *flags)
+            meddle(start)
+        run: Json = json.loads(loading.result())
+        done = run["acknowledged"]
+        run["cpu_us"] = {site: (used - cpu[site]) * 1e6 / done for site, used in self.cpu().items()}
+        run["link_bytes"] = (rig.link_bytes() - link) / done
+        run["stages"] = {node[0]: since(stages.get(node, {}), buckets)
+                         for node, buckets in self.stages().items()}
+        require(run["covered"] == done, f"DR covered {run['covered']} of {done} writes")
+        if not self.options.no_check:
+            rig.run_bench(*rig.replica, "--check", record, "--timeout-seconds", 120)
+        return run
+
+    def await_rest(self) -> None:
+        """Until every node is up, and no log has moved for two seconds."""
+        def places() -> list[object]:
+            return [(log["owner"], log["epoch"], log["open"])
+                    for site in SITES for log in self.rig.status(site)["logs"]]
+
+        def at_rest() -> bool:
+            before = places()
+            time.sleep(2)
+            return before == places() and all(
+                node["state"] == "up" for site in SITES for node in self.rig.status(site)["nodes"])
+
+        wait_until(at_rest, "the pair comes to rest")
+
+    def lose_disk(self, node: Json, moment: float) -> None:
+        sleep_until(moment)
+        self.rig.kill([node])
+        wait_until(lambda: any(one["name"] == node["name"] and one["state"] == "down"
+                               for one in self.rig.status("dr")["nodes"]), "it is seen to be down")
+        self.rig.verb("dr", "nodes", "evict", node["name"])
+
+    def victim(self, role: str, turn: int) -> Json | None:
+        site = "primary" if role == "primary-owner" else "dr"
+        logs = self.rig.status(site)["logs"]
+        owners = {log["owner"] for log in logs if log["id"] < FIRST_LANDING_LOG}
+        landers = {log["owner"] for log in logs if log["id"] >= FIRST_LANDING_LOG}
+        nodes = self.rig.nodes(site)
+        names = {"lander": landers, "dr-holder": {node["name"] for node in nodes} - owners - landers
+                 }.get(role, owners)
+        fitting = [node for node in nodes if node["name"] in names]
+        return fitting[turn % len(fitting)] if fitting else None
+
+    def interrupt(self, node: Json, kill: bool, start: float) -> None:
+        sleep_until(start + FAULT_AT)
+        os.kill(node["pid"], signal.SIGKILL if kill else signal.SIGSTOP)
+        sleep_until(start + RETURN_AT)
+        if kill:
+            self.rig.harbor("start", "--dir", self.rig.folder, node["name"])
+        else:
+            os.kill(node["pid"], signal.SIGCONT)
+
+    def deaths(self) -> int:
+        return sum(len(re.findall(r"mark\w* \S+ down", log.read_text(errors="replace")))
+                   for log in (self.rig.folder / "logs").glob("*.log"))
+
+
+@dataclass
+class Rows:
+    setup: Setup
+    options: argparse.Namespace
+
+    @contextmanager
+    def pair(self, primary: int, dr: int, rate: int, fill: bool = True) -> Iterator[Pair]:
+        scale = self.options.scale
+        logs = max(round(primary * scale), 5)
+        with (rig := Rig(replace(self.setup, primary_nodes=logs, logs=logs,
+                                 dr_nodes=max(round(dr * scale), min(dr, 18))))):
+            if writes := round(fill * self.options.fill * 1e6 * logs):
+                rig.run_bench(*rig.primary, "--rate", 0, "--requests", writes, "--drain-seconds",
+                              600, "--timeout-seconds", 600)
+            pair = Pair(rig, round(rate * scale), self.options)
+            pair.await_rest()
+            yield pair
+
+    def healthy(self) -> Figures:
+        with self.pair(20, 40, 100_000) as pair:
+            yield from lag_figures(pair.load(self.options.seconds))
+
+    def stutter(self) -> Figures:
+        def meddle(start: float) -> None:
+            with ExitStack() as slowing:
+                for site in SITES:
+                    nodes = pair.rig.nodes(site)
+                    for node in nodes[1::10]:
+                        slowing.enter_context(slowed(partial(list, [node["pid"]]),
+                                                     stuttering(node["name"])))
+                pair.lose_disk(pair.rig.nodes("dr")[0], start + FAULT_AT)
+                sleep_until(start + seconds)
+
+        seconds = SETTLING_SECONDS + self.options.seconds
+        with self.pair(20, 40, 100_000) as pair:
+            healthy = pair.load(self.options.seconds)
+            run = pair.load(seconds, "--from", SETTLING_SECONDS, meddle=meddle)
+        yield from lag_figures(run)
+        yield "worst log's lag in the first 10 s, ms", worst_lag(run, 0, SETTLING_SECONDS)
+        for what, field in (("worst log's lag", "worst_lag_ms"), ("write", "write_ms")):
+            yield f"{what} p99 when healthy, ms", healthy[field]["p99"]
+            yield f"{what} p99, in times that", run[field]["p99"] / healthy[field]["p99"]
+
+    def failover(self, kill: bool) -> Figures:
+        with self.pair(20, 40, 100_000) as pair:
+            runs = []
+            for role in self.options.victims:
+                of_role = []
+                for turn in range(self.options.repeats):
+                    if node := pair.victim(role, turn):
+                        of_role.append(pair.load(FAULT_RUN_SECONDS,
+                                                 meddle=partial(pair.interrupt, node, kill)))
+                        pair.await_rest()
+                if not of_role:
+                    yield role, "there is none"
+                    continue
+                yield (f"{role}: worst log's lag, ms",
+                       max(worst_lag(run, FAULT_AT, RETURN_AT) for run in of_role))
+                yield (f"{role}: the same on its return",
+                       max(worst_lag(run, RETURN_AT, None) for run in of_role))
+                yield f"{role}: longest write, ms", max(run["write_ms"]["max"] for run in of_role)
+                runs += of_role
+        require(runs, "some node has such a role")
+        worst = max(runs, key=lambda run: worst_lag(run, FAULT_AT, None))
+        yield "any node: worst log's lag, ms", worst_lag(worst, FAULT_AT, None)
+        yield "stages of that run", describe_worst(worst["stages"], share=1)
+
+    def kill(self) -> Figures:
+        return self.failover(kill=True)
+
+    def pause(self) -> Figures:
+        return self.failover(kill=False)
+
+    def overload(self) -> Figures:
+        seconds = min(self.options.seconds, 20)
+        with self.pair(20, 40, 0, fill=False) as pair:
+            deaths = pair.deaths()
+            peak = pair.load(seconds)["acknowledged_per_second"]
+            run = replace(pair, rate=2 * peak).load(seconds)
+            yield "the peak, writes a second", peak
+            yield "done at twice that, % of it", run["acknowledged_per_second"] / peak * 100
+            yield "false deaths", pair.deaths() - deaths
+            yield "unknown outcomes", run["unknown"]
+            yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
+            yield "stages", describe_worst(run["stages"])
+
+    def cpu(self) -> Figures:
+        with self.pair(32, 16, 160_000) as pair:
+            yield from lag_figures(pair.load(self.options.seconds))
+
+    def many(self) -> Figures:
+        def meddle(start: float) -> None:
+            pair.lose_disk(pair.rig.owners("dr")[0], start + self.options.seconds / 3)
+
+        with self.pair(400, 200, 100_000, fill=False) as pair:
+            yield from lag_figures(pair.load(self.options.seconds, meddle=meddle))
+
+    def one_log(self, kind: type[System], *flags: object) -> Json:
+        with kind(self.setup) as system:
+            record = system.folder / "run.rec"
+            run: Json = json.loads(system.run_bench(
+                *system.primary, "--seconds", min(self.options.seconds, 30), "--json", "--record",
+                record, "--drain-seconds", 120, "--timeout-seconds", 120, *flags))
+            require(run["covered"] == run["offered"], f"every write mirrored: {run}")
+            if not self.options.no_check:
+                system.run_bench(*system.replica, "--check", record)
+        return run
+
+    def rate(self) -> Figures:
+        kinds = (("Valkey", Valkey), ("unsynced Kvrocks", KvrocksNoSync))
+        peers = {name: kind for name, kind in kinds if has_peer(self.options, kind.program)}
+        for in_flight in (2048, 16_000):
+            def top(kind: type[System]) -> Json:
+                return self.one_log(kind, "--rate", 0, "--pipeline", in_flight // kind.connections)
+
+            ours = top(Rig)
+            yield f"{in_flight:,} in flight: writes a second", ours["acknowledged_per_second"]
+            yield f"{in_flight:,} in flight: worst lag, max ms", ours["worst_lag_ms"]["max"]
+            for name, kind in peers.items():
+                theirs = top(kind)["acknowledged_per_second"]
+                yield f"{in_flight:,} in flight: {name}'s rate", theirs
+                yield (f"{in_flight:,} in flight: times {name}'s",
+                       ours["acknowledged_per_second"] / theirs)
+
+    def light(self) -> Figures:
+        run = self.one_log(Rig, "--rate", 5000, "--burst-ms", 0.2)
+        yield "write p50 at 5,000 a second, ms", run["write_ms"]["p50"]
+        yield "write p99 at 5,000 a second, ms", run["write_ms"]["p99"]
+        run = self.one_log(Rig, "--rate", 0, "--pipeline", 1)
+        yield "a lone client, writes a second", run["acknowledged_per_second"]
+        yield "a lone client, write p99 ms", run["write_ms"]["p99"]
+
+
+def main() -> None:
+    rows = ["healthy", "stutter", "kill", "pause", "overload", "cpu", "many", "rate", "light"]
+    victims = ["primary-owner", "dr-owner", "lander", "dr-holder"]
+    parser = common_options(__doc__, rows, seconds=90)
+    add = parser.add_argument
+    add("--scale", type=float, default=1,
+        help="multiplies rates and nodes, of which 5 + 18 at least remain (%(default)s)")
+    add("--fill", type=float, default=1,
+        help="millions of writes that each log takes first, so that it compacts (%(default)s)")
+    add("--burst-ms", type=float, default=1, help="as for harbor bench (%(default)s)")
+    add("--victims", nargs="+", choices=victims, default=victims, help="of kill and pause")
+    add("--repeats", type=int, default=1, help="victims of each kind (%(default)s)")
+    options = parser.parse_args()
+    if min(options.scale, options.seconds, options.repeats) <= 0:
+        parser.error("--scale, --seconds and --repeats must be above 0")
+    with tabulating(options) as (table, setup):
+        for row in options.rows:
+            table.measure(row, getattr(Rows(setup, options), row))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,45 @@
+"""Slows processes down with SIGSTOP and SIGCONT. bench/slowing.py is a link to this file."""
+
+import os
+import random
+import signal
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+
+# How long a process next stays stopped, and then runs.
+Turns = Callable[[], tuple[float, float]]
+CAP_PERIOD_SECONDS = 0.01
+
+
+def stuttering(seed: object) -> Turns:
+    dice = random.Random(str(seed))
+    return lambda: (dice.uniform(0.02, 0.15), dice.uniform(0.02, 0.15))
+
+
+def capped(speed: float) -> Turns:
+    """Turns so short that the process seems to run at this share of its speed."""
+    return lambda: ((1 - speed) * CAP_PERIOD_SECONDS, speed * CAP_PERIOD_SECONDS)
+
+
+@contextmanager
+def slowed(pids: Callable[[], Iterable[int]], turns: Turns) -> Iterator[None]:
+    """The processes stop and go together, as those of one machine would."""
+    over = threading.Event()
+
+    def take_turns() -> None:
+        while not over.is_set():
+            victims = list(pids())
+            for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), turns()):
+                for pid in victims:
+                    with suppress(ProcessLookupError):
+                        os.kill(pid, number)
+                over.wait(seconds)
+
+    thread = threading.Thread(target=take_turns)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
