@@ -7,6 +7,8 @@
 
 namespace harbor {
 
+class LocalCache;
+
 constexpr uint64_t kLeastAutomaticReserve = 512 * kMiB;
 
 struct BlockStoreOptions {
@@ -16,6 +18,7 @@ struct BlockStoreOptions {
   Duration sync_interval = 800us;   // Between shared syncs, once the disk has stalled.
   Duration rest_after = 10min;      // A table's copy takes appends, and memory, for this long.
   Duration slow_disk = 40ms;        // A disk may count as slow once commits keep waiting this long.
+  std::shared_ptr<LocalCache> cache;  // If there is one, it shares the disk and must give way.
 };
 
 // A node's disk: everything under blocks/. Serves blocks/messages.h.

@@ -110,14 +110,9 @@ Bytes FileBridge::Read(const std::string& name, uint64_t offset, size_t size, Pr
 }
 
 Task<> FileBridge::ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges) {
-  Gather<Bytes> reads;
+  std::vector<Bytes> read = co_await files_.ReadMany(ranges);
   for (size_t i = 0; i < ranges.size(); ++i) {
-    reads.Add(i, files_.Read(ranges[i].name, ranges[i].offset, ranges[i].size, Priority::kRead));
-  }
-  while (auto read = co_await reads.Next()) {
-    FileRange& range = ranges[read->tag];
-    if (!read->result.ok() || read->result->size() != range.size) continue;
-    blocks.emplace(std::move(range), std::move(*read->result));
+    if (read[i].size() == ranges[i].size) blocks.emplace(std::move(ranges[i]), std::move(read[i]));
   }
 }
 

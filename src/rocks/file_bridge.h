@@ -15,14 +15,6 @@ namespace harbor {
 // Ordinary blocks are smaller, and never wait behind large values.
 constexpr size_t kLargeReadBytes = 64 * kKiB;
 
-struct FileRange {
-  std::string name;
-  uint64_t offset = 0;
-  size_t size = 0;
-
-  auto operator<=>(const FileRange&) const = default;
-};
-
 using FileBlocks = std::map<FileRange, Bytes>;
 
 // A FileStore for threads that may block. Each call runs on the loop and throws its Error. Once a

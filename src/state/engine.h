@@ -42,6 +42,14 @@ class Snapshot {
 
 using Rows = std::vector<std::pair<Bytes, Bytes>>;
 
+struct FileRange {
+  std::string name;
+  uint64_t offset = 0;
+  size_t size = 0;
+
+  auto operator<=>(const FileRange&) const = default;
+};
+
 // An engine's files, kept in the log's directory and in stripes. Each change is durable and atomic
 // when it returns, and waits for as long as too few nodes are up. Any set of files that has existed
 // must open as the state at some position: checkpoints are made by remembering one.
@@ -65,6 +73,10 @@ class FileStore {
   virtual std::optional<uint64_t> SizeOf(const std::string& name) const = 0;
   // Short only at the end of the file. Throws kNotFound or kUnavailable.
   virtual Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) = 0;
+  // Reads small ranges of tables for clients, side by side. One that cannot be read comes empty.
+  virtual Task<std::vector<Bytes>> ReadMany(std::vector<FileRange> ranges);
+  // If a table's byte at `offset` must be decoded just now, the range that is lost with it.
+  virtual std::optional<FileRange> LostRangeAt(const std::string& name, uint64_t offset) const;
 
   // Small files live in the directory itself. Creates the file if needed.
   virtual Task<> WriteSmall(std::string name, Bytes bytes, bool append) = 0;
@@ -114,6 +126,9 @@ class EngineFactory {
   virtual ~EngineFactory() = default;
   // With no files, makes an empty state. `files` outlives the engine.
   virtual Task<std::unique_ptr<Engine>> Open(FileStore& files) = 0;
+  // Fetches what will speed up the reads of an engine that is soon to be opened here, on these
+  // tables or on most of them. Changes no file.
+  virtual Task<> Warm(FileStore& /*files*/) { co_return; }
 };
 
 }  // namespace harbor
