@@ -35,9 +35,11 @@ class Snapshot {
   // Visits the rows in [from, to) in order, until `visit` returns false. An empty `to` has no end.
   virtual void Scan(BytesView from, BytesView to,
                     const std::function<bool(BytesView key, BytesView value)>& visit) const = 0;
-  // Reads rows side by side. It leaves out those that Get finds at once, those that cannot be read,
-  // and any beyond a few MiB. Never throws.
+  // Reads rows side by side. It leaves out those that cannot be read, and any beyond a few MiB.
+  // Never throws.
   virtual FetchedRows GetMany(std::vector<Bytes> /*row_keys*/) const { return {}; }
+  // The same, but it also leaves out the rows that it would have to ask another node for.
+  virtual FetchedRows GetCached(std::vector<Bytes> /*row_keys*/) const { return {}; }
 };
 
 using Rows = std::vector<std::pair<Bytes, Bytes>>;
