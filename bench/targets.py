@@ -34,7 +34,6 @@ from systems import Json, KvrocksNoSync, Setup, System, Valkey, cpu_seconds
 from table import Figures, common_options, has_peer, tabulating
 
 SITES = ("primary", "dr")
-FIRST_LANDING_LOG = 20_000
 SETTLING_SECONDS = 10
 FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 2, 7, 12
 
@@ -130,9 +129,9 @@ class Pair:
 
     def victim(self, role: str, turn: int) -> Json | None:
         site = "primary" if role == "primary-owner" else "dr"
-        logs = self.rig.status(site)["logs"]
-        owners = {log["owner"] for log in logs if log["id"] < FIRST_LANDING_LOG}
-        landers = {log["owner"] for log in logs if log["id"] >= FIRST_LANDING_LOG}
+        status = self.rig.status(site)
+        owners = {log["owner"] for log in status["logs"]}
+        landers = {stream["owner"] for stream in status.get("streams", [])}
         nodes = self.rig.nodes(site)
         names = {"lander": landers, "dr-holder": {node["name"] for node in nodes} - owners - landers
                  }.get(role, owners)

@@ -4,6 +4,7 @@
 #include "cli/admin.h"
 #include "cli/verb.h"
 #include "cluster/eviction.h"
+#include "cluster/landing_streams.h"
 #include "cluster/placement.h"
 #include "config/print.h"
 #include "system/posix_disk.h"
@@ -85,16 +86,17 @@ class Drain : public NodeVerb {
       const Member member = co_await FindMember(admin, name_);
       if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
       CheckUp(member);
-      const auto list = [&](size_t log) {
-        return admin.network().Call(CalleeFor(admin.view(), member),
-                                    ListCopies{static_cast<LogId>(log)}, {.timeout = 30s});
+      const std::vector<LogId> all = LogsAndStreams(admin.view());
+      const auto list = [&](size_t i) {
+        return admin.network().Call(CalleeFor(admin.view(), member), ListCopies{all[i]},
+                                    {.timeout = 30s});
       };
-      auto lists = co_await Admin::ForEach<CopyList>("", admin.view().settings.logs, list, 8);
+      auto lists = co_await Admin::ForEach<CopyList>("", all.size(), list, 8);
       size_t logs = 0;
       size_t copies = 0;
       bool answered = true;
       for (uint32_t log = 0; log < lists.size(); ++log) {
-        if (admin.view().OwnerOf(LogId{log}).node == member.id()) ++logs;
+        if (admin.view().OwnerOf(all[log]).node == member.id()) ++logs;
         if (lists[log].ok()) copies += lists[log]->copies.size();
         answered &= lists[log].ok();
       }

@@ -2,6 +2,7 @@
 
 #include "cli/admin.h"
 #include "cli/verb.h"
+#include "cluster/landing_streams.h"
 #include "node/messages.h"
 
 namespace harbor {
@@ -19,7 +20,10 @@ class Scrub : public Verb {
 
   int Run() override {
     Admin admin(path_);
-    for (auto& outcome : admin.Run(admin.CallLogs("scrub", ScrubLog{}, kLongCall))) {
+    admin.Run(admin.Refresh());
+    const std::vector<LogId> logs = LogsAndStreams(admin.view());
+    const auto scrub = [&](size_t i) { return admin.CallOwner(ScrubLog{logs[i]}, kLongCall); };
+    for (auto& outcome : admin.Run(Admin::ForEach<ScrubReport>("scrub", logs.size(), scrub))) {
       if (!outcome.ok()) {
         errors_.emplace_back(outcome.error().what());
         continue;

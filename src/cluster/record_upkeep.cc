@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/landing_streams.h"
 #include "cluster/record_check.h"
 #include "runtime/for_each.h"
 
@@ -76,11 +77,12 @@ Task<Salvage> SalvageView(MetaStore& meta) {
     }
     salvage.view.Merge(record);
   }
-  const auto check = [&](size_t index) {
-    const auto log = static_cast<LogId>(index);
+  const std::vector<LogId> logs = LogsAndPossibleStreams(salvage.view.settings.logs);
+  const auto check = [&](size_t i) {
+    const LogId log = logs[i];
     return HasSoundPointer(meta, log, salvage.view.RevisionOf(OwnerKey(log)) != 0);
   };
-  for (auto& sound : co_await ForEach<bool>(salvage.view.settings.logs, kPointersAtOnce, check)) {
+  for (auto& sound : co_await ForEach<bool>(logs.size(), kPointersAtOnce, check)) {
     salvage.damaged |= !*sound;
   }
   co_return salvage;

@@ -34,6 +34,14 @@ class Rows {
     rows_.back().get = [&value] { return CountText(value); };
   }
 
+  void Switch(std::string_view key, bool& value, std::string_view comment) {
+    const auto set = [&value](std::string_view text) {
+      if (text != "on" && text != "off") Fail(Fault::kInvalid, "'{}' is neither on nor off", text);
+      value = text == "on";
+    };
+    rows_.push_back({table_, key, comment, set, [&value] { return value ? "\"on\"" : "\"off\""; }});
+  }
+
   std::vector<Tunable> Take() { return std::move(rows_); }
 
  private:
@@ -99,8 +107,11 @@ void AddLog(Rows& rows, PartitionOptions& log) {
             "Recent entries that a log keeps for shipping; all logs share 1/16 of the memory.");
 }
 
-void AddMirror(Rows& rows, MirrorOptions& mirror) {
+void AddMirror(Rows& rows, MirrorOptions& mirror, bool& landing) {
   rows.Table("mirror");
+  rows.Switch(
+      "landing", landing,
+      "On a standby, small batches of many logs share stripes, and wait for no log's owner.");
   rows.Time("batch_interval", mirror.batch_interval, 0s, 10s,
             "A quiet log ships one batch in this time, and a busy one up to three.");
   rows.Size("batch_size", mirror.batch_bytes, 1 * kKiB, 8 * kMiB,
@@ -165,7 +176,7 @@ std::vector<Tunable> TunablesOf(Config& config) {
   Rows rows;
   AddStorage(rows, config);
   AddLog(rows, config.core.partition);
-  AddMirror(rows, config.core.mirror);
+  AddMirror(rows, config.core.mirror, config.core.partition.landing);
   AddRepair(rows, config.core.repair);
   AddDetector(rows, config.core.detector);
   AddClients(rows, config.clients);

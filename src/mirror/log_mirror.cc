@@ -1,11 +1,18 @@
 #include "mirror/log_mirror.h"
 
+#include <algorithm>
+
 namespace harbor {
 
 LogMirror::LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options)
     : partition_(partition), links_(links), options_(options), sink_(partition) {
   scope_.Spawn(FollowPeers());
+  partition.landed.is_relayed = [this] {
+    return std::ranges::any_of(shippers_, [](const auto& one) { return one.second->streaming(); });
+  };
 }
+
+LogMirror::~LogMirror() { partition_.landed.is_relayed = nullptr; }
 
 void LogMirror::StartShipper(const Peer& peer) {
   shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, links_.To(peer), options_);

@@ -9,6 +9,7 @@ namespace harbor {
 class LogMirror {
  public:
   LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options);
+  ~LogMirror();
 
   Sink& sink() { return sink_; }
   // Drops the peer's watermark, and any answers from it that are on their way.

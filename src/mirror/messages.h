@@ -84,7 +84,10 @@ struct BatchReceipt {
   int64_t pace_us = 0;           // How far apart the sink would like batches to be.
   Address heir;                  // Where the log is about to move, if it is.
   std::optional<SiteTime> time;  // The sink's, when it answered.
-  HARBOR_FIELDS(last, last_term, pace_us, heir, time);
+  // Under which later batches may land. What landed under any other counts no longer, since it was
+  // beyond a gap when that grant was revoked.
+  Grant grant;
+  HARBOR_FIELDS(last, last_term, pace_us, heir, time, grant);
 };
 
 // Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.
@@ -101,6 +104,36 @@ struct Batch {
   Reign reign;  // Of the sender's log.
   std::optional<SourceTime> time;
   HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time);
+};
+
+// Of a batch that is sent to a lander. A larger one makes a good stripe by itself.
+constexpr size_t kMaxLandingBytes = 32 * kKiB;
+
+// Consecutive entries of a grant's term, for a landing stream's owner to commit. They count once
+// all before them do. The same entries may land twice, and go to the sink as well.
+struct Land {
+  static constexpr std::string_view kMethod = "mirror.land";
+  using Reply = Empty;
+
+  Route route;
+  LogId stream{};
+  GrantId grant;
+  TermId term{};
+  int64_t lag_ms = 0;
+  Chunk chunk;
+  HARBOR_FIELDS(route, stream, grant, term, lag_ms, chunk);
+};
+
+// While its batches land, a source tells the sink now and then what they would have.
+struct CheckIn {
+  static constexpr std::string_view kMethod = "mirror.check_in";
+  using Reply = std::optional<SiteTime>;
+
+  Route route;
+  Origin source;
+  int64_t lag_ms = 0;
+  std::optional<SourceTime> time;
+  HARBOR_FIELDS(route, source, lag_ms, time);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.

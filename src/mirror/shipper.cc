@@ -9,6 +9,7 @@
 #include "mirror/following.h"
 #include "mirror/seed_window.h"
 #include "mirror/seeder.h"
+#include "runtime/stages.h"
 #include "runtime/ticks.h"
 
 namespace harbor {
@@ -26,8 +27,7 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kMoveWait = 150ms;
 constexpr Duration kQuickLargeBatch = 1s;
 constexpr Duration kLogInterval = 1min;
-// The conversation gives up on a receipt first.
-constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
+constexpr Duration kCheckInInterval = 500ms;
 
 }  // namespace
 
@@ -50,9 +50,7 @@ Task<> Shipper::Run() {
     const Instant began = Now();
     ended_by_ = Obstacle::kOther;
     const Result<> ended = co_await Try(Converse(locate));
-    streaming_ = false;
-    in_flight_.clear();
-    in_flight_bytes_ = 0;
+    in_flight_.reset();
     link_is_quick_ = false;
     if (ended.ok()) {
       co_await Sleep(kProbeInterval);
@@ -115,9 +113,9 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   next_ = shared + 1;
-  streaming_ = true;
+  in_flight_.emplace(cluster_.network(), *sink_, landers_, bytes_sent_);
   window_.Restart();
-  co_await FirstOf(Send(held), CollectReceipts(), WatchForStall());
+  co_await FirstOf(Send(held), CollectReceipts(), CheckInWhileLanding(), WatchForStall());
 }
 
 Task<> Shipper::Ask(Position last, Reign to_join, SinkState& answer) {
@@ -228,11 +226,12 @@ Task<> Shipper::Seed(SinkState sink) {
 }
 
 bool Shipper::WindowIsFull() const {
-  if (in_flight_.empty()) return false;
+  if (in_flight_->size() == 0) return false;
   // One large batch would fill the window, and leave the link idle while the sink commits it.
-  const InFlight& oldest = in_flight_.front();
-  const size_t exempt = link_is_quick_ && oldest.bytes > kFullCommitBytes ? oldest.bytes : 0;
-  return in_flight_bytes_ - exempt >= window_.bytes() || in_flight_.size() >= kMaxBatchesInFlight;
+  const size_t oldest = in_flight_->oldest()->raw_bytes;
+  const size_t exempt = link_is_quick_ && oldest > kFullCommitBytes ? oldest : 0;
+  return in_flight_->raw_bytes() - exempt >= window_.bytes() ||
+         in_flight_->size() >= kMaxBatchesInFlight;
 }
 
 size_t Shipper::FullBatchBytes() const {
@@ -290,7 +289,8 @@ Task<> Shipper::Send(Position held_when_asked) {
       co_await window_changed_.Wait();
     }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
-    if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_.empty()) co_return;
+    if (next_ > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
+      co_return;
     co_await GatherBatch(last_sent);
     std::optional<Counted> large_turn;
     if (log.SeemsLargeAt(next_)) large_turn.emplace(co_await link_.AwaitLargeTurn());
@@ -310,39 +310,56 @@ Task<> Shipper::Send(Position held_when_asked) {
     batch.reign = ReignOf(partition_);
     batch.lag_ms = LagMs().value_or(0);
     batch.time = clocks_.ForSink();
-    in_flight_.push_back({batch.chunk.last, batch.chunk.first_time_ms, raw_bytes, Now(),
-                          cluster_.network().Call(sink_->owner, batch, kBatchCall),
-                          std::move(large_turn)});
-    in_flight_bytes_ += raw_bytes;
-    bytes_sent_ += batch.chunk.bytes.size();
+    NoteStage("ship_wait", 1ms * partition_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     next_ = std::max(next_, batch.chunk.last + 1);
-    window_changed_.Notify();
+    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
   }
 }
 
 Task<> Shipper::CollectReceipts() {
   while (true) {
-    while (in_flight_.empty()) {
-      co_await window_changed_.Wait();
-    }
-    const BatchReceipt receipt = co_await in_flight_.front().receipt;
-    const bool same_history = receipt.last <= partition_.log.last() &&
+    const BatchesInFlight::Sent sent = co_await in_flight_->TakeOldest();
+    const BatchReceipt receipt = sent.receipt.value_or(BatchReceipt{});
+    const bool same_history = sent.receipt && receipt.last <= partition_.log.last() &&
                               partition_.state().history.Has(receipt.last, receipt.last_term);
     // The sink may be further on, with entries that came by another way.
-    Advance(same_history ? receipt.last : in_flight_.front().last);
-    const Duration round_trip = Now() - in_flight_.front().sent_at;
+    Advance(same_history ? receipt.last : sent.last);
+    const Duration round_trip = Now() - sent.at;
+    NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
     if (receipt.time) clocks_.HearSink(*receipt.time, round_trip);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
-    if (in_flight_.front().bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
-    window_.OnReceipt(in_flight_.front().bytes, round_trip);
-    in_flight_bytes_ -= in_flight_.front().bytes;
-    in_flight_.pop_front();
+    if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
+    window_.OnReceipt(sent.raw_bytes, round_trip);
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
+    landed_ |= !sent.receipt;
     progress_at_ = Now();
     window_changed_.Notify();
     if (std::exchange(heir_, receipt.heir) != receipt.heir && !heir_.empty()) {
       scope_.Spawn(link_.Connect(heir_));
     }
+  }
+}
+
+// This also follows the log to a new owner, which the watermark does not wait for.
+Task<> Shipper::CheckInWhileLanding() {
+  while (true) {
+    co_await SleepUntil(NextTick(kCheckInInterval));
+    if (!std::exchange(landed_, false)) continue;
+    const CheckIn request{
+        route_,
+        {cluster_.settings().name, SomeLinkAddresses(cluster_.view(), cluster_.self())},
+        LagMs().value_or(0),
+        clocks_.ForSink()};
+    const Instant sent_at = Now();
+    auto time = co_await Try(
+        cluster_.network().Call(sink_->owner, request, {Priority::kCommit, kLeastPatience / 2}));
+    if (time.ok()) {
+      if (*time) clocks_.HearSink(**time, Now() - sent_at);
+      continue;
+    }
+    auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
+    const bool moved = found.ok() && found->id == sink_->id && found->epoch > sink_->epoch;
+    if (moved && !found->owner.empty() && !in_flight_->awaits_sink()) *sink_ = std::move(*found);
   }
 }
 
@@ -357,8 +374,8 @@ void Shipper::Advance(Position position) {
 
 Task<> Shipper::WatchForStall() {
   const auto stalled_for = [this] {
-    if (in_flight_.empty()) return Duration{};
-    return Now() - std::max(progress_at_, in_flight_.front().sent_at);
+    if (in_flight_->size() == 0) return Duration{};
+    return Now() - std::max(progress_at_, in_flight_->oldest()->at);
   };
   while (true) {
     co_await SleepUntil(NextTick(kStallCheckInterval));
@@ -372,12 +389,13 @@ Task<> Shipper::WatchForStall() {
 }
 
 std::optional<int64_t> Shipper::LagMs() const {
-  return lag_.LagMs(in_flight_.empty() || seeding_ ? 0 : in_flight_.front().first_time_ms);
+  const BatchesInFlight::Sent* oldest = in_flight_ && !seeding_ ? in_flight_->oldest() : nullptr;
+  return lag_.LagMs(oldest != nullptr ? oldest->first_time_ms : 0);
 }
 
 Duration Shipper::active_lag() const {
   // Lag that a rate limit or a dead link causes is none that repair could relieve.
-  const bool flowing = streaming_ && peer_.bytes_per_second == 0 && Now() - progress_at_ < 2s;
+  const bool flowing = streaming() && peer_.bytes_per_second == 0 && Now() - progress_at_ < 2s;
   return std::chrono::milliseconds(flowing ? LagMs().value_or(0) : 0);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mirror/batches_in_flight.h"
 #include "mirror/clock_comparison.h"
 #include "mirror/lag_meter.h"
 #include "mirror/options.h"
@@ -19,20 +20,12 @@ class Shipper {
   const Peer& peer() const { return peer_; }
   PeerStatus status() const;
   // Whether the sink takes this log's entries, as far as is known.
-  bool shipping() const { return streaming_ || (problem_.text.empty() && status().watermark); }
+  bool shipping() const { return streaming() || (problem_.text.empty() && status().watermark); }
+  bool streaming() const { return in_flight_.has_value(); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
 
  private:
-  struct InFlight {
-    Position last;
-    WallMs first_time_ms;
-    size_t bytes;
-    Instant sent_at;
-    Task<BatchReceipt> receipt;
-    std::optional<Counted> large_turn;
-  };
-
   struct Problem {
     std::string text;
     Obstacle obstacle = Obstacle::kOther;
@@ -56,6 +49,7 @@ class Shipper {
   size_t FullBatchBytes() const;
   Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
   Task<> CollectReceipts();
+  Task<> CheckInWhileLanding();
   Task<> WatchForStall();
   void Advance(Position position);
   std::optional<int64_t> LagMs() const;
@@ -66,6 +60,9 @@ class Shipper {
   PeerLink& link_;
   const MirrorOptions& options_;
 
+  Landers landers_{link_, peer_};
+  uint64_t bytes_sent_ = 0;
+
   // Of the present conversation with the sink.
   std::optional<Location> sink_;
   Address heir_;
@@ -73,12 +70,11 @@ class Shipper {
   Filter filter_;
   Position ready_at_ = 0;  // A seeded sink claims nothing before this.
   Position next_ = 0;
-  std::deque<InFlight> in_flight_;
-  size_t in_flight_bytes_ = 0;
-  bool link_is_quick_ = false;  // By the last large batch.
+  std::optional<BatchesInFlight> in_flight_;  // Set while entries are streaming.
+  bool landed_ = false;                       // Since the last check-in.
+  bool link_is_quick_ = false;                // By the last large batch.
   Duration pace_{};
   Instant progress_at_{};
-  bool streaming_ = false;
   Obstacle ended_by_ = Obstacle::kOther;
   Signal window_changed_;
 
@@ -87,7 +83,6 @@ class Shipper {
   LagMeter lag_{partition_, peer_.name};
   ClockComparison clocks_{partition_};
   bool seeding_ = false;
-  uint64_t bytes_sent_ = 0;
   Problem problem_;
   Instant logged_at_ = Instant::min();
   Obstacle logged_obstacle_ = Obstacle::kOther;

@@ -8,8 +8,6 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMaxWaitingBytes = 64 * kMiB;
-// The watermark waits only for the log, as long as applying stays within this much.
-constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
 constexpr size_t kMaxSources = 64;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
@@ -34,9 +32,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
   if (!partition_.tenure.problem.empty() && partition_.turn.locked()) {
     Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
   }
-  if (!probe.source_name.empty() && sources_.size() < kMaxSources) {
-    sources_[probe.route.from] = {probe.source_name, probe.source_addresses};
-  }
+  NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
   if (!probe.to_join.empty()) co_await JoinReign(partition_, probe.to_join);
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
@@ -61,14 +57,29 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .may_go_back = state.settings.role == Role::kDeposed};
 }
 
+std::optional<SiteTime> Sink::Answer(const CheckIn& check_in) {
+  NoteSource(check_in.route.from, check_in.source);
+  NoteLag(check_in.lag_ms);
+  if (check_in.time && partition_.state().grant) HearSource(partition_, *check_in.time);
+  return TimeForReceipt(partition_);
+}
+
+void Sink::NoteSource(ClusterId id, Origin source) {
+  if (!source.name.empty() && sources_.size() < kMaxSources) sources_[id] = std::move(source);
+}
+
+void Sink::NoteLag(int64_t lag_ms) {
+  heard_at_ = Now();
+  source_lag_ = 1ms * std::clamp<int64_t>(lag_ms, 0, 1 << 30);
+}
+
 Future<BatchReceipt> Sink::Take(Batch batch) {
   const bool large = IsLarge(batch.chunk);
   auto place = large ? partition_.tenure.node->TakePlaceForLargeBatch() : std::nullopt;
   if (waiting_bytes_ > kMaxWaitingBytes || (large && !place)) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }
-  heard_at_ = Now();
-  source_lag_ = std::chrono::milliseconds(std::clamp<int64_t>(batch.lag_ms, 0, 1 << 30));
+  NoteLag(batch.lag_ms);
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
   waiting_.push_back({std::move(batch), {}, std::move(place)});
@@ -104,9 +115,24 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
   return origin;
 }
 
+// Landed entries may be absorbed at any moment, even in the log's turn.
+Applied Sink::EndAfter(const Group& group) const {
+  return group.end.position > partition_.log.last() ? group.end : partition_.log.end();
+}
+
 Task<> Sink::Admit(Batch batch, Group& group) {
-  const Position end = group.end.position;
-  CheckTakesEntries(batch.reign, end);
+  CheckTakesEntries(batch.reign, EndAfter(group).position);
+  if (const Grant& grant = partition_.state().grant; grant && batch.term.id == grant.term) {
+    // The source sends no batch here before those ahead of it are here or have landed.
+    if (batch.chunk.first > EndAfter(group).position + 1) {
+      co_await Commit(group);
+      co_await partition_.landed.CatchUpTo(batch.chunk.first - 1);
+    }
+  } else if (grant && batch.term.first > partition_.state().history.terms.back().first) {
+    co_await Commit(group);
+    co_await partition_.landed.Revoke();
+  }
+  const auto [end, end_time_ms] = EndAfter(group);
   CheckFollows(partition_.state(), end, batch);
   if (batch.time) HearSource(partition_, *batch.time);
   if (batch.chunk.last <= end) co_return;
@@ -123,7 +149,7 @@ Task<> Sink::Admit(Batch batch, Group& group) {
     run = Slice(run, end + 1, run->last);
     batch.chunk = CompressedChunk(*run);
   }
-  if (run->first_time_ms < group.end.time_ms) Fail(Fault::kInvalid, "entry times go back");
+  if (run->first_time_ms < end_time_ms) Fail(Fault::kInvalid, "entry times go back");
   if (StartsTerm(batch, end) || end == 0) {
     const bool resumes = end > 0 && partition_.state().history.IdAt(end) == batch.term.id;
     Term term = resumes ? *partition_.state().history.At(end) : batch.term;
@@ -151,6 +177,13 @@ Task<> Sink::Run() {
   }
 }
 
+Task<> Sink::Commit(Group& group) {
+  if (group.chunks.empty()) co_return;
+  const Instant start = Now();
+  co_await partition_.log.Append(std::exchange(group.chunks, {}), std::exchange(group.runs, {}));
+  commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
+}
+
 Task<> Sink::CommitGroup() {
   const auto turn = co_await partition_.turn.Lock();
   Group group{.end = partition_.log.end()};
@@ -167,16 +200,12 @@ Task<> Sink::CommitGroup() {
     }
   }
   const uint64_t admitted_through = taken_ - waiting_.size();
-  if (!group.chunks.empty()) {
-    const Instant start = Now();
-    co_await partition_.log.Append(std::move(group.chunks), std::move(group.runs));
-    commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
-  }
+  co_await Commit(group);
   const Position last = partition_.log.last();
   const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
   for (auto& receipt : group.receipts) {
     receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_,
-                             TimeForReceipt(partition_)});
+                             TimeForReceipt(partition_), partition_.landed.Offer()});
   }
   answered_ = admitted_through;
   answers_.Notify();

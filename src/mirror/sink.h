@@ -13,13 +13,14 @@ class Sink {
 
   Future<SinkState> Answer(Probe probe);
   Future<BatchReceipt> Take(Batch batch);
+  std::optional<SiteTime> Answer(const CheckIn& check_in);
   // Later receipts name it, so that the source connects to it while this sink still serves.
   void NameHeir(Address link_address) { heir_ = std::move(link_address); }
   Future<Empty> Take(SeedRows rows);
 
   // The lag that a source reported a moment ago, or 0.
   Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
-  uint64_t bytes_received() const { return bytes_received_; }
+  uint64_t bytes_received() const { return bytes_received_ + partition_.landed.bytes_collected(); }
   // For each source that has probed this sink, the node that did so last.
   std::vector<Address> SourceOwners() const;
 
@@ -39,9 +40,13 @@ class Sink {
   };
 
   Task<SinkState> Describe(Probe probe);
+  void NoteSource(ClusterId id, Origin source);
+  void NoteLag(int64_t lag_ms);
   Task<> Run();
   Task<> CommitGroup();
+  Task<> Commit(Group& group);
   Task<> Admit(Batch batch, Group& group);
+  Applied EndAfter(const Group& group) const;
   bool StartsTerm(const Batch& batch, Position end) const;
   void CheckTakesEntries(const Reign& source, Position end) const;
   Origin OriginOf(ClusterId source, const Filter& filter) const;

@@ -110,6 +110,7 @@ Task<std::shared_ptr<const Snapshot>> Comparisons::RollForward(
 
 Task<PinnedState> Comparisons::Answer(PinState request) {
   if (!partition_.whole()) Fail(Fault::kRefused, "the log is still being seeded");
+  co_await partition_.landed.CatchUp();
   const Instant give_up = Now() + 2s;
   while (partition_.log.last() < request.position) {
     if (!co_await partition_.log.grew().Wait(give_up)) {

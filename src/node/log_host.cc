@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/landing_streams.h"
 #include "mirror/recollection.h"
 
 namespace harbor {
@@ -68,6 +69,14 @@ LogStatus StatusOf(LogHost::OpenLog& open) {
   return status;
 }
 
+LogStatus StatusOf(const Lander& lander) {
+  return {.open = true,
+          .writable = lander.tenure.writable,
+          .first = lander.state().trimmed.position + 1,
+          .last = lander.writer->end().position,
+          .health = lander.repair->health()};
+}
+
 }  // namespace
 
 LogHost::OpenLog::OpenLog(Tenure& tenure, TakenOver taken, LogHost& host)
@@ -103,18 +112,22 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   if (!view().Find(self())->Alive()) return;
   size_t opening = std::ranges::count_if(held_, [](const auto& held) {
     const std::optional<Tenure>& tenure = held.second.tenure;
-    return !held.second.open && (!tenure || tenure->problem.empty());
+    return !held.second.open && !held.second.lander && (!tenure || tenure->problem.empty());
   });
   const auto adopt = [&](LogId log) {
-    if (!held_.contains(log) && opening++ < kMaxOpening) logs.Spawn(Hold(log));
+    if (held_.contains(log)) return;
+    // The logs that are opening may be waiting for this stream.
+    if (IsLandingStream(log) || opening++ < kMaxOpening) logs.Spawn(Hold(log));
   };
-  for (uint32_t log = 0; log < view().settings.logs; ++log) {
-    if (view().OwnerOf(LogId{log}).node == self()) adopt(LogId{log});
+  for (const LogId log : LogsAndStreams(view())) {
+    if (view().OwnerOf(log).node == self()) adopt(log);
   }
   // A few empty nodes in an etcd that was lost must not pass for a new cluster.
   const size_t founders = std::max(view().settings.code.width(), options_.listed_nodes / 2 + 1);
   const bool can_create = balance && view().members.size() >= founders;
-  for (const Move& move : PlanMoves(view(), balance)) {
+  std::vector<Move> moves = PlanStreamMoves(view(), options_.partition.landing);
+  std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
+  for (const Move& move : moves) {
     if (move.from == NodeId{} && move.to == self()) {
       if (can_create || view().OwnerOf(move.log).node != NodeId{}) adopt(move.log);
     } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
@@ -139,7 +152,7 @@ Task<> LogHost::Hold(LogId log) {
   Held& held = held_[log];
   const Release release{*this, log};
   const Result<> ended = co_await Try(ClaimAndServe(log, held));
-  held.open.reset();
+  held.Close();
   changed_.Notify();
   if (ended.ok() || ended.Is(Fault::kNotOwner)) co_return;
   // Such as for an unknown format, which trying again soon will not mend.
@@ -154,12 +167,12 @@ Task<> LogHost::Hold(LogId log) {
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
-  co_await founding_.Pass(log);
+  if (!IsLandingStream(log)) co_await founding_.Pass(log);
   Claim claim = co_await Claim::Win(cluster_, log);
   Tenure& tenure = held.tenure.emplace(cluster_, options_.partition, std::move(claim));
   tenure.node = share_;
   co_await FirstOf(Serve(held), UntilClosed(tenure), HandOver(held));
-  held.open.reset();
+  held.Close();
   co_await tenure.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
 }
@@ -167,10 +180,16 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
 Task<> LogHost::Serve(Held& held) {
   Tenure& tenure = *held.tenure;
   const Instant start = Now();
-  const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), tenure.claim.log());
-  held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure, ask_peers), *this);
-  spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(tenure.claim.log()),
-               held.open->partition.log.last(), Raw(tenure.claim.epoch()), (Now() - start) / 1ms,
+  const LogId log = tenure.claim.log();
+  if (IsLandingStream(log)) {
+    held.lander = co_await Lander::Open(tenure, repairer_);
+  } else {
+    const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
+    held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure, ask_peers), *this);
+  }
+  spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
+               held.open ? held.open->partition.log.last() : held.lander->writer->end().position,
+               Raw(tenure.claim.epoch()), (Now() - start) / 1ms,
                tenure.writable ? "" : ", for reads only");
   changed_.Notify();
   if (!tenure.closed) co_await tenure.closing.Wait();
@@ -224,8 +243,18 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
 }
 
 LogHost::OpenLog& LogHost::Get(LogId log) {
+  if (Find(log) == nullptr) FailNotOpen(log);
+  return *held_.at(log).open;
+}
+
+Lander& LogHost::GetLander(LogId stream) {
+  const auto held = held_.find(stream);
+  if (held == held_.end() || !held->second.lander) FailNotOpen(stream);
+  return *held->second.lander;
+}
+
+void LogHost::FailNotOpen(LogId log) const {
   const auto held = held_.find(log);
-  if (Find(log) != nullptr) return *held->second.open;
   if (held != held_.end() && held->second.tenure && !held->second.tenure->problem.empty()) {
     Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log), held->second.tenure->problem);
   }
@@ -242,21 +271,25 @@ Position LogHost::Accept(const AcceptLoss& request) {
     tenure.accepted_loss = request.loss;
     tenure.has_lost = false;
   }
+  if (IsLandingStream(request.log)) return GetLander(request.log).writer->end().position;
   return Get(request.log).partition.log.last();
 }
 
 Task<> LogHost::WaitIfOpening(LogId log) {
   const Instant give_up = Now() + 1s;
-  while (Find(log) == nullptr && view().OwnerOf(log).node == self() && Now() < give_up) {
+  const auto is_open = [&] { return Find(log) || (held_.contains(log) && held_.at(log).lander); };
+  while (!is_open() && view().OwnerOf(log).node == self() && Now() < give_up) {
     co_await changed_.Wait(give_up);
   }
 }
 
-std::vector<LogStatus> LogHost::Status() const {
+std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
   std::vector<LogStatus> logs;
   for (const auto& [id, held] : held_) {
-    if (!held.tenure) continue;
-    LogStatus status = held.open ? StatusOf(*held.open) : LogStatus{};
+    if (!held.tenure || IsLandingStream(id) != of_streams) continue;
+    LogStatus status;
+    if (held.open) status = StatusOf(*held.open);
+    if (held.lander) status = StatusOf(*held.lander);
     status.id = id;
     status.epoch = held.tenure->claim.epoch();
     if (!held.tenure->problem.empty()) status.problem = held.tenure->problem;
@@ -271,6 +304,7 @@ Duration LogHost::active_lag() const {
   Duration worst{};
   for (const auto& [id, held] : held_) {
     if (held.open) worst = std::max(worst, held.open->mirror.active_lag());
+    if (held.lander) worst = std::max(worst, held.lander->lag());
   }
   return worst;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/following.h"
+#include "mirror/lander.h"
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
 #include "node/core_options.h"
@@ -34,6 +35,7 @@ class LogHost final : public LogRouter {
 
   // Throws kNotOwner. The result is good until the caller next waits.
   OpenLog& Get(LogId log);
+  Lander& GetLander(LogId stream);
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
 
@@ -44,17 +46,26 @@ class LogHost final : public LogRouter {
   Task<> ConnectToSinks(LogId log);
 
   size_t log_count() const { return held_.size(); }
-  std::vector<LogStatus> Status() const;
+  std::vector<LogStatus> Status() const { return StatusWhere(false); }
+  std::vector<LogStatus> StreamStatus() const { return StatusWhere(true); }
   Duration active_lag() const;
 
  private:
-  // A log from before its claim until it is closed.
+  // A log or a landing stream from before its claim until it is closed.
   struct Held {
     std::optional<Tenure> tenure;
     std::unique_ptr<OpenLog> open;
+    std::unique_ptr<Lander> lander;
     NodeId heir{};  // Set once it is being handed over.
+
+    void Close() {
+      open.reset();
+      lander.reset();
+    }
   };
 
+  std::vector<LogStatus> StatusWhere(bool of_streams) const;
+  [[noreturn]] void FailNotOpen(LogId log) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);
   Task<> Hold(LogId log);

@@ -1,6 +1,7 @@
 #include "node/log_requests.h"
 
 #include "cluster/detector.h"
+#include "cluster/landing_streams.h"
 #include "cluster/placement.h"
 #include "mirror/recollection.h"
 #include "node/promotion_requests.h"
@@ -46,9 +47,13 @@ Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit
   co_return {};
 }
 
-Sink& SinkFor(LogHost& host, const Route& route) {
+void CheckRoute(const LogHost& host, const Route& route) {
   const ClusterId own = host.view().settings.id;
   if (route.to != own || route.from == own) Fail(Fault::kRefused, "this is not the peer meant");
+}
+
+Sink& SinkFor(LogHost& host, const Route& route) {
+  CheckRoute(host, route);
   return host.Get(route.log).mirror.sink();
 }
 
@@ -58,13 +63,33 @@ Task<SinkState> OnProbe(LogHost& host, Probe request) {
   co_return co_await sink.Answer(std::move(request)).Get();
 }
 
+Task<std::optional<SiteTime>> OnCheckIn(LogHost& host, CheckIn request) {
+  co_return SinkFor(host, request.route).Answer(request);
+}
+
+Task<Empty> OnLand(LogHost& host, Land request) {
+  CheckRoute(host, request.route);
+  Lander& lander = host.GetLander(request.stream);
+  co_return co_await lander.Take(std::move(request)).Get();
+}
+
+Task<Collected> OnCollect(LogHost& host, Collect request) {
+  co_await host.WaitIfOpening(request.stream);
+  co_return co_await host.GetLander(request.stream).Answer(request).Get();
+}
+
+Task<Empty> OnRemind(LogHost& host, Remind request) {
+  host.Get(request.log).partition.landed.Remind();
+  co_return {};
+}
+
 Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   host.Get(request.log).mirror.Forget(request.peer);
   co_return {};
 }
 
 Task<Position> OnRecall(LogHost& host, Recall request) {
-  SinkFor(host, request.route);
+  CheckRoute(host, request.route);
   Partition& partition = host.Get(request.route.log).partition;
   co_return co_await Start(partition.scope, AnswerRecall(partition, std::move(request))).Get();
 }
@@ -82,8 +107,11 @@ Task<Empty> FlushAndTrim(Partition& partition, CheckpointLog /*request*/) {
   co_return {};
 }
 
-Task<ScrubReport> Scrub(Partition& partition, ScrubLog /*request*/) {
-  return partition.repair->Scrub();
+Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
+  co_await host.WaitIfOpening(request.log);
+  const auto scrub = [](auto& log) { return Start(log.scope, log.repair->Scrub()).Get(); };
+  co_return co_await (IsLandingStream(request.log) ? scrub(host.GetLander(request.log))
+                                                   : scrub(host.Get(request.log).partition));
 }
 
 Task<LogEntries> ReadEntries(Partition& partition, ReadLogEntries request) {
@@ -161,8 +189,12 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
   server.Handle<Recall>([&host](Recall request) { return OnRecall(host, std::move(request)); });
   server.Handle<AcceptLoss>([&host](AcceptLoss request) { return OnAcceptLoss(host, request); });
+  server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
+  server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
+  server.Handle<Collect>([&host](Collect request) { return OnCollect(host, request); });
+  server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
+  server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   HandleInLog(server, host, FlushAndTrim);
-  HandleInLog(server, host, Scrub);
   HandleInLog(server, host, ReadEntries);
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);

@@ -47,8 +47,9 @@ struct NodeStatus {
   uint64_t free_bytes = 0;
   RepairCounters repair;
   std::vector<LogStatus> logs;
-  std::string disk_problem;  // Why its disk takes no writes, or empty.
-  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem);
+  std::string disk_problem;        // Why its disk takes no writes, or empty.
+  std::vector<LogStatus> streams;  // The landing streams that it holds.
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams);
 };
 
 struct GetNodeStatus {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/landing_streams.h"
 #include "cluster/record_upkeep.h"
 #include "operate/find_directory.h"
 
@@ -79,7 +80,9 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
                        std::vector<Member> nodes, std::vector<Bytes> pointers) {
   const std::pair unchanged(SettingsKey(), before.RevisionOf(SettingsKey()));
   MetaStore::Transaction last{.expect = {unchanged}};
-  for (uint32_t log = 0; log < settings.logs; ++log) {
+  std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
+  logs.resize(pointers.size());
+  for (size_t i = 0; i < logs.size(); ++i) {
     // Pointers beyond what one transaction holds go ahead, and count only if the last one finds
     // them untouched. No owner can use them sooner, since the nodes refuse all earlier epochs.
     if (last.put.size() == kPointersAtOnce) {
@@ -88,12 +91,12 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
         last.expect.emplace_back(key, revision);
       }
     }
-    last.put.emplace_back(PointerKey(LogId{log}), std::move(pointers[log]));
+    last.put.emplace_back(PointerKey(logs[i]), std::move(pointers[i]));
   }
 
   const Owner nobody{.epoch = Epoch{uint64_t{settings.generation} << kGenerationShift}};
-  for (uint32_t log = 0; log < settings.logs; ++log) {
-    last.put.emplace_back(OwnerKey(LogId{log}), PackMeta(nobody));
+  for (const LogId log : logs) {
+    last.put.emplace_back(OwnerKey(log), PackMeta(nobody));
   }
   // Live nodes mark themselves up. The others must be members too, so that repair replaces them.
   for (Member& node : nodes) {
@@ -140,19 +143,26 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   for (const Member& node : live) {
     callees.push_back(CalleeFor(cluster, node));
   }
-  const auto find = [&](size_t log) {
-    return FindDirectory(site.network(), callees, initial.code, static_cast<LogId>(log), epoch);
+  const std::vector<LogId> logs = LogsAndPossibleStreams(initial.logs);
+  const auto find = [&](size_t i) {
+    return FindDirectory(site.network(), callees, initial.code, logs[i], epoch);
   };
   Recovery recovery{.generation = generation};
   Settings settings;
   std::vector<Bytes> pointers;
   using Found = std::optional<DirectorySnapshot>;
-  for (auto& found : co_await ForEach<Found>(initial.logs, kLogsAtOnce, find)) {
+  for (auto& found : co_await ForEach<Found>(logs.size(), kLogsAtOnce, find)) {
     if (*found && (*found)->state.settings.version > settings.version) {
       settings = (*found)->state.settings;
     }
-    recovery.logs_found += found->has_value() ? 1 : 0;
+    recovery.logs_found += found->has_value() && pointers.size() < initial.logs ? 1 : 0;
     pointers.push_back(*found ? PackMeta(Pointer{(*found)->self}) : Bytes());
+  }
+  // A cluster that was never a standby has no streams, and is not to get any.
+  const auto streams = std::span(pointers).subspan(initial.logs);
+  if (std::ranges::all_of(streams, &Bytes::empty) &&
+      LogsAndStreams(before).size() <= initial.logs) {
+    pointers.resize(initial.logs);
   }
   if (settings.id != cluster || settings.logs != initial.logs) {
     Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", initial.logs);

@@ -54,7 +54,7 @@ Task<> Site::UntilOwnerChanges(LogId log, Epoch epoch) {
 Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,
                               Duration patience) {
   if (view_.settings.version == 0) co_await RefreshUnlessReadSince(Instant::min());
-  if (Raw(log) >= view_.settings.logs) {
+  if (Raw(log) >= view_.settings.logs && view_.OwnerOf(log).epoch == Epoch{}) {
     Fail(Fault::kInvalid, "there is no log {}: {} has logs 0 to {}", Raw(log), name_,
          view_.settings.logs - 1);
   }
@@ -92,7 +92,9 @@ Task<std::vector<LogStatus>> Site::HeldLogs() {
   }
   std::vector<LogStatus> logs;
   for (auto& status : co_await CallEach(nodes, GetNodeStatus{})) {
-    if (status.ok()) std::ranges::move(status->logs, std::back_inserter(logs));
+    if (!status.ok()) continue;
+    std::ranges::move(status->logs, std::back_inserter(logs));
+    std::ranges::move(status->streams, std::back_inserter(logs));
   }
   co_return logs;
 }

@@ -5,6 +5,9 @@
 
 namespace harbor {
 
+// A standby's watermark waits only for the log, as long as applying stays within this much.
+inline constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
+
 // Keeps a log's engine open and following the committed entries. If the engine fails it is opened
 // again; the log goes on meanwhile.
 class Applier {

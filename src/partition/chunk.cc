@@ -118,6 +118,23 @@ RunPtr CheckedRunOf(const Chunk& chunk) {
   return std::make_shared<const Run>(std::move(run));
 }
 
+std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks) {
+  std::vector<Unpacked> unpacked;
+  unpacked.reserve(chunks.size());
+  for (Chunk& chunk : chunks) {
+    RunPtr run = RunOf(chunk);
+    unpacked.push_back({std::move(chunk), std::move(run)});
+  }
+  return unpacked;
+}
+
+bool HasEffects(BytesView entries) {
+  while (const auto entry = TakeEntry(entries)) {
+    if (!entry->effects.empty()) return true;
+  }
+  return false;
+}
+
 RunPtr Slice(const RunPtr& run, Position first, Position last) {
   if (first <= run->first && last >= run->last) return run;
   Run slice{.first = std::max(first, run->first), .last = std::min(last, run->last)};

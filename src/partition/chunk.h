@@ -40,6 +40,16 @@ RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
 // For chunks from outside: throws kCorrupt unless it holds just the well-formed entries it names.
 RunPtr CheckedRunOf(const Chunk& chunk);
 
+// A chunk, and the run that it holds.
+struct Unpacked {
+  Chunk chunk;
+  RunPtr run;
+};
+std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks);  // Throws kCorrupt.
+
+// Whether any entry is more than a heartbeat.
+bool HasEffects(BytesView entries);
+
 // The entries of `run` from `first` to `last`, which must overlap it.
 RunPtr Slice(const RunPtr& run, Position first, Position last);
 

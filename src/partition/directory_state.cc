@@ -133,7 +133,11 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
 }  // namespace
 
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
+  // Each of these may make the sink refuse what a lander would confirm.
+  HARBOR_CHECK(!grant ||
+               !(edit.settings || edit.term || edit.origin || edit.seed || edit.rewind_to));
   Loose loose;
+  if (edit.grant) grant = *edit.grant;
   if (edit.settings) settings = *edit.settings;
   if (edit.term) AddTerm(*edit.term);
   if (edit.roll) ApplyRoll(*this, *edit.roll, loose);

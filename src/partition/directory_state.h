@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "partition/grant.h"
 #include "partition/history.h"
 #include "state/engine.h"
 #include "stream/extent_table.h"
@@ -126,9 +127,10 @@ struct Edit {
   std::optional<Applied> start_after;  // Makes an empty log begin after this entry, for a seed.
   std::optional<Seed> seed;
   std::optional<Position> rewind_to;
-  Position committed = 0;  // How far the log had come. The directory fills it in.
+  Position committed = 0;      // How far the log had come. The directory fills it in.
+  std::optional<Grant> grant;  // An empty one revokes.
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                origin, start_after, seed, rewind_to, committed);
+                origin, start_after, seed, rewind_to, committed, grant);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -149,6 +151,7 @@ struct DirectoryState {
   std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
   std::optional<Widening> widening;
   Position committed = 0;  // The log may never be found to end before this.
+  Grant grant;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -172,7 +175,7 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
-                rewind_to, widening, committed);
+                rewind_to, widening, committed, grant);
 };
 
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "partition/collection.h"
 #include "partition/directory_format.h"
 #include "stream/recovery.h"
 
@@ -141,11 +142,35 @@ Task<Recollection> Recall(const Search& search, const AskPeers& ask_peers) {
   co_return peer.committed > best.committed ? peer : best;
 }
 
+Task<std::vector<Chunk>> CollectLanded(Tenure& tenure, const DirectoryState& state) {
+  const Position stored = state.SealedEnd().position;
+  Gather<Collected> answers;
+  for (const LogId stream : state.grant.streams) {
+    const Collect request{.stream = stream,
+                          .log = tenure.claim.log(),
+                          .order = {tenure.claim.epoch(), 0},
+                          .grant = state.grant.id,
+                          .linearizable = true,
+                          .shown = stored};
+    answers.Add(0, CollectUntilAnswered(tenure.cluster, request));
+  }
+  std::vector<Chunk> pool;
+  while (answers.pending() > 0) {
+    if (auto answer = co_await answers.Next(Now() + 1s)) {
+      std::ranges::move(answer->result->chunks, std::back_inserter(pool));
+    } else if (!tenure.has_lost) {
+      tenure.problem = "waiting for its landing streams";
+    }
+  }
+  co_return TakeFollowing(pool, stored);
+}
+
 // The tables may hold entries that are lost, so the state is built again from a checkpoint.
 bool GoBackToEnd(DirectoryState& state) {
   const Position last = std::min(state.SealedEnd().position, state.rewind_to.value_or(UINT64_MAX));
   if (state.checkpoints.empty() || state.checkpoints.front().high.position > last) return false;
   state.rewind_to = last;
+  state.grant = {};
   return true;
 }
 
@@ -153,9 +178,13 @@ bool GoBackToEnd(DirectoryState& state) {
 Task<std::optional<Inheritance>> TryToInherit(Tenure& tenure, const AskPeers& ask_peers) {
   Search search(tenure);
   const bool has_directory = co_await search.Run(UnpackMeta<Pointer>(tenure.claim.pointer()));
-  const Position last = search.found.state.SealedEnd().position;
   Recollection known;
   if (has_directory) known = co_await Recall(search, ask_peers);
+  // Only now, since a source may still be landing entries.
+  std::vector<Chunk>& landed = search.found.landed;
+  landed = co_await CollectLanded(tenure, search.found.state);
+  const Position last =
+      landed.empty() ? search.found.state.SealedEnd().position : landed.back().last;
   if (has_directory && !search.gave_up && last >= known.committed) {
     co_return std::move(search.found);
   }
@@ -169,7 +198,9 @@ Task<std::optional<Inheritance>> TryToInherit(Tenure& tenure, const AskPeers& as
   } else if (!has_directory || !GoBackToEnd(search.found.state)) {
     NoteLoss(tenure, "too little of it is left to go on from", " --empty");
   } else {
-    spdlog::warn("log {} ends at {}, as an operator agreed", Raw(tenure.claim.log()), last);
+    spdlog::warn("log {} ends at {}, as an operator agreed", Raw(tenure.claim.log()),
+                 *search.found.state.rewind_to);
+    landed.clear();
     co_return std::move(search.found);
   }
   co_return std::nullopt;

@@ -12,6 +12,7 @@ struct Inheritance {
   std::optional<Pointer> pointer;  // With the ends that were found. Empty for a new log.
   DirectoryState state;
   std::vector<Stripe> last_stripes;  // Of the last segment, if its final stripe is uncertain.
+  std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
 };
 
 // How far another cluster knows a log to have come here.

@@ -15,45 +15,106 @@ bool FitToShip(const Chunk& chunk, const Run& run) {
   return run.entries.size() >= 32 * kKiB && 2 * chunk.bytes.size() <= run.entries.size();
 }
 
-bool HasEffects(BytesView entries) {
-  while (const auto entry = TakeEntry(entries)) {
-    if (!entry->effects.empty()) return true;
-  }
-  return false;
-}
-
 }  // namespace
+
+Log::Log(Tenure& tenure, Directory& directory, LogWriter& writer, std::vector<Unpacked> landed)
+    : tenure_(tenure), directory_(directory), writer_(writer), scope_(tenure.CloseOnError()) {
+  Absorb(std::move(landed));
+  if (tenure.writable) scope_.Spawn(StoreAbsorbed());
+}
 
 Task<> Log::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
   HARBOR_CHECK(chunks.size() == runs.size());
-  const bool ships = !directory_.state().settings.peers.empty();
-  std::vector<Frames> frames(runs.size());
   for (size_t i = 0; i < runs.size(); ++i) {
-    if (!ships || !FitToShip(chunks[i], *runs[i])) continue;
-    frames[i] = std::make_shared<const Bytes>(chunks[i].bytes);
+    Queue({std::move(chunks[i]), std::move(runs[i])});
   }
-  co_await writer_.Append(std::move(chunks));
-  for (size_t i = 0; i < runs.size(); ++i) {
-    RunPtr& run = runs[i];
-    const size_t bytes = run->entries.size() + kRunOverheadBytes;
-    if (HasEffects(run->entries)) last_change_ = run->last;
-    recent_.push_back({std::move(run), std::move(frames[i]), bytes_appended_});
-    bytes_appended_ += bytes;
+  return Store();
+}
+
+void Log::Absorb(std::vector<Unpacked> landed) {
+  if (landed.empty()) return;
+  for (Unpacked& entries : landed) {
+    Show(entries.run, nullptr);
+    Queue(std::move(entries));
   }
-  while (recent_.size() > 1 && bytes_appended_ - recent_[1].bytes_before > tenure_.TailBytes()) {
-    recent_.pop_front();
-  }
+  tenure_.committed = std::max(tenure_.committed, last());
   grew_.Notify();
+  absorbed_.Notify();
+}
+
+void Log::Queue(Unpacked entries) {
+  const Position next = std::max(queued_, stored()) + 1;
+  HARBOR_CHECK(entries.run->first <= next);
+  if (entries.run->last < next) return;
+  if (entries.run->first < next) {
+    entries.run = Slice(entries.run, next, entries.run->last);
+    entries.chunk = CompressedChunk(*entries.run);
+  }
+  queued_ = entries.run->last;
+  unstored_.push_back(std::move(entries));
+}
+
+void Log::Show(RunPtr run, Frames frames) {
+  if (run->last <= shown_.position) return;
+  if (run->first <= shown_.position) {
+    run = Slice(run, shown_.position + 1, run->last);
+    frames = nullptr;
+  }
+  shown_ = {run->last, run->last_time_ms};
+  const size_t bytes = run->entries.size() + kRunOverheadBytes;
+  if (HasEffects(run->entries)) last_change_ = run->last;
+  recent_.push_back({std::move(run), std::move(frames), bytes_appended_});
+  bytes_appended_ += bytes;
+}
+
+Task<> Log::Store() {
+  for (const Position wanted = queued_; stored() < wanted;) {
+    const auto turn = co_await storing_.Lock();
+    if (stored() >= wanted) break;
+    const bool ships = !directory_.state().settings.peers.empty();
+    std::vector<Chunk> chunks;
+    std::vector<std::pair<RunPtr, Frames>> runs;
+    for (size_t bytes = 0; !unstored_.empty() && bytes < kFullCommitBytes; unstored_.pop_front()) {
+      auto& [chunk, run] = unstored_.front();
+      bytes += chunk.bytes.size();
+      const bool keep_frames = ships && FitToShip(chunk, *run);
+      runs.emplace_back(std::move(run),
+                        keep_frames ? std::make_shared<const Bytes>(chunk.bytes) : nullptr);
+      chunks.push_back(std::move(chunk));
+    }
+    co_await writer_.Append(std::move(chunks));
+    tenure_.committed = last();
+    for (auto& [run, frames] : runs) {
+      Show(std::move(run), std::move(frames));
+    }
+    while (recent_.size() > 1 && MayEvictOldest() &&
+           bytes_appended_ - recent_[1].bytes_before > tenure_.TailBytes()) {
+      recent_.pop_front();
+    }
+    grew_.Notify();
+  }
+}
+
+// Each commit costs k+m messages whatever its size, and nobody is waiting for this one.
+Task<> Log::StoreAbsorbed() {
+  while (true) {
+    while (shown_.position <= stored()) {
+      co_await absorbed_.Wait();
+    }
+    const Instant next = Now() + tenure_.options.store_interval * 3 / 4;
+    co_await Store();
+    co_await SleepUntil(next);
+  }
 }
 
 void Log::Forget(Position position) {
-  while (!recent_.empty() && recent_.front().run->last <= position) {
+  while (MayEvictOldest() && recent_.front().run->last <= position) {
     recent_.pop_front();
   }
 }
 
 void Log::ShedExcess() {
-  while (!recent_.empty() && bytes_appended_ - recent_.front().bytes_before > tenure_.TailBytes()) {
+  while (MayEvictOldest() && bytes_appended_ - recent_.front().bytes_before > tenure_.TailBytes()) {
     recent_.pop_front();
   }
 }

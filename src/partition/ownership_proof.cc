@@ -5,36 +5,17 @@
 namespace harbor {
 
 OwnershipProof::OwnershipProof(Tenure& tenure, LogWriter& writer)
-    : tenure_(tenure), writer_(writer) {
-  scope_.Spawn(Run());
-}
+    : tenure_(tenure), writer_(writer), rounds_([this] { return ProveOnce(); }) {}
 
-Task<> OwnershipProof::Prove() {
-  const Future<> proof = waiting_.emplace_back();
-  asked_.Notify();
-  co_await proof.Get();
-}
-
-Task<> OwnershipProof::Run() {
-  while (true) {
-    while (waiting_.empty()) {
-      co_await asked_.Wait();
-    }
-    // Only those who were waiting before the round began may share it.
-    const std::vector<Future<>> sharing = std::exchange(waiting_, {});
-    Result<> proof = co_await Try(Round());
-    if (proof.Is(Fault::kFenced)) {
-      tenure_.Close(proof.error());
-      proof = Error(Fault::kNotOwner, proof.error().what());
-    } else if (!proof.ok()) {
-      proof = Error(
-          Fault::kUnavailable,
-          fmt::format("cannot prove that this node still owns the log: {}", proof.error().what()));
-    }
-    for (const Future<>& future : sharing) {
-      future.Set(proof);
-    }
+Task<> OwnershipProof::ProveOnce() {
+  const Result<> proof = co_await Try(Round());
+  if (proof.ok()) co_return;
+  if (proof.Is(Fault::kFenced)) {
+    tenure_.Close(proof.error());
+    throw Error(Fault::kNotOwner, proof.error().what());
   }
+  Fail(Fault::kUnavailable, "cannot prove that this node still owns the log: {}",
+       proof.error().what());
 }
 
 Task<> OwnershipProof::Round() {

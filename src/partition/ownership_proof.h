@@ -1,6 +1,7 @@
 #pragma once
 
 #include "partition/log_writer.h"
+#include "runtime/shared_rounds.h"
 
 namespace harbor {
 
@@ -10,17 +11,15 @@ class OwnershipProof {
   OwnershipProof(Tenure& tenure, LogWriter& writer);
 
   // Throws kNotOwner, or kUnavailable if neither the holders nor etcd can tell.
-  Task<> Prove();
+  Task<> Prove() { return rounds_.Join(); }
 
  private:
-  Task<> Run();
+  Task<> ProveOnce();
   Task<> Round();
 
   Tenure& tenure_;
   LogWriter& writer_;
-  std::vector<Future<>> waiting_;
-  Signal asked_;
-  Scope scope_;
+  SharedRounds rounds_;
 };
 
 }  // namespace harbor

@@ -21,7 +21,7 @@ class Partition::Served final : public ServedLog {
 
   Future<Position> Read(std::shared_ptr<Job> job) override {
     if (closed()) return Gone<Position>();
-    return Start(partition_->scope, partition_->executor.Read(std::move(job)));
+    return Start(partition_->scope, ReadCaughtUp(std::move(job)));
   }
 
   Position committed() const override { return closed() ? last_position_ : partition_->log.last(); }
@@ -60,6 +60,11 @@ class Partition::Served final : public ServedLog {
     return Failed<T>(Fault::kNotOwner, "the log has moved to another node");
   }
 
+  Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
+    co_await partition_->landed.CatchUp();
+    co_return co_await partition_->executor.Read(std::move(job));
+  }
+
   Task<std::vector<RunPtr>> ReadConfirmed(Position from, size_t byte_limit, Priority priority) {
     // A former owner would show the log ending too early.
     co_await partition_->ConfirmLast();
@@ -76,25 +81,18 @@ class Partition::Served final : public ServedLog {
 
 Partition::Partition(Tenure& own_tenure, TakenOver taken, EngineFactory& engines,
                      Repairer& repairer)
-    : tenure(own_tenure),
-      directory(std::move(taken.directory)),
-      writer(std::move(taken.writer)),
-      log(tenure, *directory, *writer),
-      catalog(tenure, *directory, *writer),
-      repair(repairer.Adopt(catalog)),
+    : LogStore(own_tenure, taken, repairer, [this] { return log.last_change(); }),
+      log(tenure, *directory, *writer, std::move(taken.landed)),
       applier(tenure, *directory, log, engines),
-      proof(tenure, *writer),
+      landed(tenure, *directory, log, applier, proof, turn),
       executor(tenure, *directory, log, applier, proof, turn),
       trimmer(tenure, *directory, *writer, log, applier, catalog, watermarks),
       scope(tenure.CloseOnError()),
       served_(std::make_shared<Served>(*this)) {
-  tenure.repair = repair.get();
-  scope.Spawn(tenure.writable ? BindSettings() : CloseOnceWritable());
-  if (tenure.writable) scope.Spawn(KeepMark());
+  if (tenure.writable) scope.Spawn(BindSettings());
 }
 
 Partition::~Partition() {
-  tenure.repair = nullptr;
   scope.Cancel();
   served_->Detach();
 }
@@ -117,11 +115,14 @@ void Partition::SetWatermark(const std::string& peer, std::optional<Position> po
 }
 
 Task<Position> Partition::ConfirmLast() {
+  co_await landed.CatchUp();
   co_await proof.Prove();
   co_return log.last();
 }
 
 Task<> Partition::Checkpoint() {
+  co_await landed.CatchUp();
+  if (tenure.writable) co_await log.Store();
   co_await trimmer.CheckpointNow();
   co_await repair->CollectGarbage();
 }
@@ -132,6 +133,7 @@ Task<> Partition::BindSettings() {
       co_await tenure.cluster.changed().Wait();
     }
     const auto in_turn = co_await turn.Lock();
+    co_await landed.Revoke();
     Edit edit{.settings = tenure.cluster.settings()};
     const Settings& bound = state().settings;
     const bool promoted = bound.role != Role::kPrimary || bound.era != edit.settings->era;
@@ -140,21 +142,6 @@ Task<> Partition::BindSettings() {
     }
     co_await directory->Commit(std::move(edit)).Get();
   }
-}
-
-Task<> Partition::KeepMark() {
-  for (Position marked = 0;;) {
-    co_await Sleep(MarkInterval(state().settings));
-    if (std::exchange(marked, log.last_change()) != log.last_change())
-      co_await directory->RecordMark();
-  }
-}
-
-Task<> Partition::CloseOnceWritable() {
-  while (!tenure.FullWidth()) {
-    co_await Sleep(500ms);
-  }
-  Fail(Fault::kNotOwner, "enough nodes are back to write again");
 }
 
 Task<> Partition::Rewind(Position last, uint64_t settings_version) {

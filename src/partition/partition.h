@@ -1,22 +1,20 @@
 #pragma once
 
 #include "partition/executor.h"
+#include "partition/landed_entries.h"
+#include "partition/log_store.h"
 #include "partition/served_log.h"
-#include "partition/takeover.h"
 #include "partition/trimmer.h"
-#include "repair/repairer.h"
 
 namespace harbor {
 
 // A log that has been taken over, with all of its parts. Callers that may outlive it go through
 // Start(scope, ...), or through `served`.
-class Partition {
+class Partition : public LogStore {
  public:
   Partition(Tenure& own_tenure, TakenOver taken, EngineFactory& engines, Repairer& repairer);
   ~Partition();
 
-  LogId id() const { return tenure.claim.log(); }
-  const DirectoryState& state() const { return directory->state(); }
   bool whole() const { return IsWhole(state(), log.last()); }
   // The era of its last entry, or a later one in which it is the primary.
   uint64_t era() const;
@@ -32,17 +30,12 @@ class Partition {
   // Finishes the commit in flight and starts no other.
   Task<> Quiesce();
 
-  Tenure& tenure;
-  const std::unique_ptr<Directory> directory;
-  const std::unique_ptr<LogWriter> writer;
   Log log;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Watermarks watermarks;
   std::map<std::string, Filter> peer_filters;  // Of each peer's copy, as it last told them.
-  DirectoryCatalog catalog;
-  const std::unique_ptr<LogRepair> repair;
   Applier applier;
-  OwnershipProof proof;
+  LandedEntries landed;
   Executor executor;
   Trimmer trimmer;
 
@@ -54,8 +47,6 @@ class Partition {
   class Served;
 
   Task<> BindSettings();
-  Task<> KeepMark();
-  Task<> CloseOnceWritable();
 
   std::shared_ptr<Served> served_;
   Mutex::Guard quiesced_;

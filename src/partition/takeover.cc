@@ -54,6 +54,12 @@ Task<std::unique_ptr<ExtentWriter>> OpenWithTail(Tenure& tenure, std::vector<Chu
   }
 }
 
+Task<std::vector<Unpacked>> UnpackLanded(std::vector<Chunk> landed) {
+  const bool any = !landed.empty();
+  return BlockingIf(any,
+                    [all = std::move(landed)]() mutable { return UnpackChunks(std::move(all)); });
+}
+
 Task<TakenOver> ServeReadsOnly(Tenure& tenure, Inheritance found) {
   tenure.writable = false;
   tenure.problem = "too few nodes are up to write a stripe; only reads are served";
@@ -66,7 +72,8 @@ Task<TakenOver> ServeReadsOnly(Tenure& tenure, Inheritance found) {
   auto directory =
       std::make_unique<Directory>(tenure, std::move(found.state), found.pointer->directory);
   auto writer = std::make_unique<LogWriter>(tenure, *directory, nullptr, end);
-  co_return {std::move(directory), std::move(writer)};
+  co_return {std::move(directory), std::move(writer),
+             co_await UnpackLanded(std::move(found.landed))};
 }
 
 }  // namespace
@@ -102,11 +109,13 @@ Task<TakenOver> TakeOver(Tenure& tenure, AskPeers ask_peers) {
   auto open = co_await OpenWithTail(tenure, std::move(tail));
   segment.extent = open->extent().id;
   state.open = open->extent();
-  tenure.committed = state.committed = segment.last;
+  tenure.committed = state.committed =
+      found.landed.empty() ? segment.last : found.landed.back().last;
 
   state.DropTermsAfter(segment.last);
   const Settings& latest = tenure.cluster.settings();
-  if (latest.version > state.settings.version) state.settings = latest;
+  // With a grant, the open log binds them, after revoking it.
+  if (latest.version > state.settings.version && !state.grant) state.settings = latest;
   if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
     state.AddTerm(NewTerm(state.settings, state.history, segment.last));
   }
@@ -116,7 +125,8 @@ Task<TakenOver> TakeOver(Tenure& tenure, AskPeers ask_peers) {
   auto directory = std::make_unique<Directory>(tenure, std::move(state), std::move(inherited));
   co_await directory->Establish();
   auto writer = std::make_unique<LogWriter>(tenure, *directory, std::move(open), segment);
-  co_return {std::move(directory), std::move(writer)};
+  co_return {std::move(directory), std::move(writer),
+             co_await UnpackLanded(std::move(found.landed))};
 }
 
 }  // namespace harbor

@@ -8,6 +8,7 @@ namespace harbor {
 struct TakenOver {
   std::unique_ptr<Directory> directory;
   std::unique_ptr<LogWriter> writer;
+  std::vector<Unpacked> landed;  // Entries after the writer's, from landing streams.
 };
 
 // Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes

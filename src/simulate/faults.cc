@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/landing_streams.h"
+
 namespace harbor::simulate {
 
 Task<> Faults::After(Duration delay, std::function<void()> action) {
@@ -71,7 +73,8 @@ Task<> Faults::Run() {
   while (true) {
     co_await Sleep(rng_.Chance(0.25) ? rng_.Between(0ms, 20ms) : rng_.Between(0ms, 2 * mean_gap_));
     Site& site = rng_.Pick(deployment_.sites());
-    Node* node = rng_.Chance(0.4) ? site.Owner(rng_.Pick(deployment_.logs())) : nullptr;
+    const std::vector<LogId> logs = LogsAndPossibleStreams(deployment_.plan().logs);
+    Node* node = rng_.Chance(0.6) ? site.Owner(rng_.Pick(logs)) : nullptr;
     if (node == nullptr) node = &rng_.Pick(site.nodes());
     if (node->gone) continue;
     const auto [name, strike] = rng_.Pick(kinds_);

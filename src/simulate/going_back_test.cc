@@ -54,8 +54,7 @@ class SeedThatLosesItsSource : public testing::Test {
     AwaitTrimmed(scenario_, primary);
     scenario_.intercept = [this](const Message& message) {
       if (message.from.site != "primary" || message.to.site != "far") return Fate{};
-      if (message.method != SeedRows::kMethod)
-        return Fate{.lost = message.method == Batch::kMethod};
+      if (message.method != SeedRows::kMethod) return Fate{.lost = IsOfBatch(message)};
       return Fate{.lost = held_ && !Unpack<SeedRows>(message.request).from_row.empty()};
     };
     ASSERT_TRUE(scenario_.Attempt(user_.AddPeer(primary, primary.PeerFor("far"))).ok());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/landing_streams.h"
+#include "mirror/lander.h"
 #include "partition/formats.h"
 #include "simulate/deployment.h"
 
@@ -55,11 +57,16 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
 }
 
 void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
-  Position& through = Stored(site, log).through;
+  if (IsLandingStream(log)) {
+    if (extent.kind != StreamKind::kLog) return;
+    for (const auto& [piece, record] : PiecesIn(stripe)) {
+      SawEntries(site, piece.log, piece.chunk);
+    }
+    return;
+  }
   if (extent.kind == StreamKind::kLog) {
     for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
-      spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
-      if (chunk.first <= through + 1) through = std::max(through, chunk.last);
+      SawEntries(site, log, chunk);
     }
     return;
   }
@@ -82,6 +89,15 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
       RequireFullWidth(deployment_.site(peer.name), log, state.trimmed.position,
                        "a stored trim at its source");
     }
+  }
+}
+
+void Monitor::SawEntries(Site& site, LogId log, const Chunk& chunk) {
+  spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
+  StoredLog& stored = Stored(site, log);
+  stored.ahead[chunk.first] = std::max(stored.ahead[chunk.first], chunk.last);
+  while (!stored.ahead.empty() && stored.ahead.begin()->first <= stored.through + 1) {
+    stored.through = std::max(stored.through, stored.ahead.extract(stored.ahead.begin()).mapped());
   }
 }
 

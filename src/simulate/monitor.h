@@ -28,6 +28,7 @@ class Monitor {
  private:
   struct StoredLog {
     Position through = 0;
+    std::map<Position, Position> ahead;  // Ranges beyond a gap, which have landed.
     std::optional<Position> rewind;
     Position first = 1;
     std::vector<Peer> peers;  // That bound it when `first` was noted.
@@ -38,6 +39,7 @@ class Monitor {
 
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
   void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
+  void SawEntries(Site& site, LogId log, const Chunk& chunk);
   void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);

@@ -101,8 +101,7 @@ TEST(Promote, ConsistentOneSurvivesAKillAtEachStepAndACheckpoint) {
     scenario.clients().Start(10ms);
     scenario.RunFor(3s);
     scenario.intercept = [](const Message& message) {
-      const bool batch = message.method == Batch::kMethod && message.reply == nullptr;
-      return Fate{.lost = batch && Unpack<Batch>(message.request).route.log == kLog};
+      return Fate{.lost = LogShippedBy(message) == kLog};
     };
     scenario.RunFor(1s);
     killed = KillAtStep(scenario, step, user.Promote(scenario.dr(), true));
@@ -140,8 +139,7 @@ TEST(Switchover, LosesNothingWhenKilledAtEachStep) {
 void DelayBatches(Scenario& scenario, Duration lag) {
   scenario.AwaitWatermark(scenario.Write());
   scenario.intercept = [lag](const Scenario::Message& message) {
-    const bool is_batch = message.method == Batch::kMethod && message.reply == nullptr;
-    return Scenario::Fate{.delay = is_batch ? lag : 0s};
+    return Scenario::Fate{.delay = LogShippedBy(message) ? lag : 0s};
   };
   scenario.clients().Start(20ms);
   scenario.RunFor(10s);

@@ -95,6 +95,8 @@ Plan DrawPlan(sim::Rng& rng) {
   plan.logs = rng.OneOf({1, 1, 1, 2, 3});
   if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);
+  plan.options.partition.landing = rng.Chance(0.85);
+  plan.options.partition.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
   if (rng.Chance(0.02)) {
     plan.large_value_bytes = 600 * kKiB;
     plan.engine.part_bytes = 2 * kMiB;

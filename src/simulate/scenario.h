@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulate/batches.h"
 #include "simulate/settle.h"
 
 namespace harbor::simulate {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/landing_streams.h"
 #include "simulate/storage_audit.h"
 
 namespace harbor::simulate {
@@ -67,7 +68,7 @@ void AwaitRepaired(Deployment& deployment, Site& site) {
   // Nothing but rot may need a scrub to be found.
   const bool has_rot = std::ranges::any_of(
       site.nodes(), [](const Node& node) { return node.machine.drive().bits_flipped() > 0; });
-  for (const LogId log : deployment.logs()) {
+  for (const LogId log : LogsAndStreams(site.view())) {
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
                  [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });
   }

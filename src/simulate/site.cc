@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/landing_streams.h"
 #include "runtime/promise.h"
 #include "simulate/deployment.h"
 #include "simulate/watched_engines.h"
@@ -60,7 +61,11 @@ Node* Site::Owner(LogId log) {
   if (record.revision == 0) return nullptr;
   const auto owner =
       std::ranges::find(nodes_, UnpackMeta<harbor::Owner>(record.value).node, &Node::id);
-  return owner != nodes_.end() && owner->Find(log) ? &*owner : nullptr;
+  if (owner == nodes_.end() || owner->core == nullptr) return nullptr;
+  if (!IsLandingStream(log)) return owner->Find(log) ? &*owner : nullptr;
+  const auto entered = owner->machine.Enter();
+  const auto is_open = [log](const LogStatus& stream) { return stream.id == log && stream.open; };
+  return std::ranges::any_of(owner->core->Status().streams, is_open) ? &*owner : nullptr;
 }
 
 std::optional<LogStatus> Site::Status(LogId log) {

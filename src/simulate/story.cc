@@ -55,7 +55,15 @@ void Story::Tell() {
 }
 
 void Story::LoseTooManyDisks() {
-  if (rng_.Chance(0.3)) return RestoreBackup(rng_.Pick(deployment_.sites()));
+  const auto is_served = [this](const Site& site) {
+    const auto ships_there = [&](const Site& source) {
+      return std::ranges::count(source.plan().ships_to, site.name()) > 0;
+    };
+    return &site == primary_ || std::ranges::any_of(deployment_.sites(), ships_there);
+  };
+  if (rng_.Chance(0.3) && std::ranges::all_of(deployment_.sites(), is_served)) {
+    return RestoreBackup(rng_.Pick(deployment_.sites()));
+  }
   spdlog::info("EPISODE: more than m disks may be wiped");
   Faults faults(deployment_, Faults::Limits::kAnyNumberOfWipes);
   StartLoadAndFaults(faults);

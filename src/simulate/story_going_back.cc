@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mirror/messages.h"
+#include "simulate/batches.h"
 #include "simulate/settle.h"
 #include "simulate/story.h"
 
@@ -48,7 +49,7 @@ void Story::BeginSeedAheadOf(Site& standby, Site& empty) {
     const bool feeds = message.from.site == source.name() && message.to.site == empty.name();
     const bool waits = *held && message.method == SeedRows::kMethod &&
                        !Unpack<SeedRows>(message.request).from_row.empty();
-    return sim::Fabric::Fate{.lost = feeds && (waits || message.method == Batch::kMethod)};
+    return sim::Fabric::Fate{.lost = feeds && (waits || IsOfBatch(message))};
   };
   operator_.Complete("peer add",
                      [&] { return operator_.AddPeer(source, source.PeerFor(empty.name())); });

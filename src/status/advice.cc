@@ -82,7 +82,9 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
   LogGroup unowned;
   LogGroup opening;
   LogGroup troubled;
-  for (const LogReport& log : report.logs) {
+  std::vector<LogReport> all = report.logs;
+  all.insert(all.end(), report.streams.begin(), report.streams.end());
+  for (const LogReport& log : all) {
     if (!log.owner) {
       unowned.Add(log, *log.problem);
     } else if (!log.open) {

@@ -144,7 +144,8 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, storage),
                      FIELD(report, advice),
                      FIELD(report, nodes),
-                     FIELD(report, logs)};
+                     FIELD(report, logs),
+                     FIELD(report, streams)};
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

@@ -4,13 +4,14 @@
 #include <cmath>
 #include <cstring>
 
+#include "cluster/landing_streams.h"
 #include "status/advice.h"
 
 namespace harbor {
 namespace {
 
 // The node that speaks for a log.
-struct Claim {
+struct Holding {
   const NodeReading* node = nullptr;
   const LogStatus* log = nullptr;
 
@@ -33,13 +34,17 @@ void Add(std::optional<T>& sum, T value) {
 }
 
 // A former owner may not know that it was replaced, so only the highest epoch seen counts.
-std::vector<Claim> FindClaims(const Survey& survey) {
-  std::vector<Claim> claims(survey.view.settings.logs);
+std::vector<Holding> FindClaims(const Survey& survey, const std::vector<LogId>& logs) {
+  std::vector<Holding> claims(logs.size());
   for (const auto& [id, reading] : survey.readings) {
-    for (const LogStatus& log : reading.status.logs) {
-      if (Raw(log.id) >= claims.size() || log.epoch < survey.view.OwnerOf(log.id).epoch) continue;
-      Claim& claim = claims[Raw(log.id)];
-      if (claim.log == nullptr || claim.log->epoch < log.epoch) claim = {&reading, &log};
+    for (const auto* held : {&reading.status.logs, &reading.status.streams}) {
+      for (const LogStatus& log : *held) {
+        const auto place = std::ranges::lower_bound(logs, log.id);
+        if (place == logs.end() || *place != log.id) continue;
+        if (log.epoch < survey.view.OwnerOf(log.id).epoch) continue;
+        Holding& claim = claims[place - logs.begin()];
+        if (claim.log == nullptr || claim.log->epoch < log.epoch) claim = {&reading, &log};
+      }
     }
   }
   return claims;
@@ -85,7 +90,7 @@ std::string WhyUnclaimed(const Survey& survey, LogId log) {
   return "the last owner does not answer";
 }
 
-LogReport ReportLog(const Survey& survey, LogId id, Claim claim) {
+LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   LogReport report{.id = id};
   for (const Peer& peer : survey.view.settings.peers) {
     report.peers[peer.name] = {};
@@ -197,12 +202,12 @@ std::optional<WallMs> CompleteThrough(const std::vector<LogReport>& logs) {
   return least;
 }
 
-StripeReport ReportStripes(Code code, const std::vector<Claim>& claims) {
+StripeReport ReportStripes(Code code, const std::vector<Holding>& claims) {
   StripeReport stripes;
   uint64_t healthy = 0;
   uint64_t degraded = 0;
   uint64_t unreadable = 0;
-  for (const Claim& claim : claims) {
+  for (const Holding& claim : claims) {
     stripes.logs_unsurveyed += !claim.open() || !claim.log->health.surveyed;
     if (claim.log == nullptr) continue;
     for (const auto& [blocks, count] : StripesByBlocksRemaining(code, *claim.log)) {
@@ -233,7 +238,7 @@ uint64_t RebuildSize(const Survey& survey) {
   return bytes;
 }
 
-RepairReport ReportRepair(const Survey& survey, const std::vector<Claim>& claims, bool surveyed) {
+RepairReport ReportRepair(const Survey& survey, const std::vector<Holding>& claims, bool surveyed) {
   RepairReport repair;
   for (const auto& [id, reading] : survey.readings) {
     Add(repair.bytes_read, reading.status.repair.bytes_read);
@@ -241,7 +246,7 @@ RepairReport ReportRepair(const Survey& survey, const std::vector<Claim>& claims
   }
   uint64_t left = 0;
   uint64_t waiting = 0;
-  for (const Claim& claim : claims) {
+  for (const Holding& claim : claims) {
     if (!claim.open()) continue;
     left += claim.log->health.bytes_to_rebuild;
     waiting += claim.log->health.bytes_waiting;
@@ -259,16 +264,16 @@ RepairReport ReportRepair(const Survey& survey, const std::vector<Claim>& claims
 }
 
 StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
-                            const std::vector<Claim>& claims) {
+                            const std::vector<Holding>& claims) {
   StorageReport storage;
   uint64_t data_bytes = 0;
   uint64_t log_bytes = 0;
-  for (const Claim& claim : claims) {
+  for (const Holding& claim : claims) {
     if (!claim.open()) continue;
     data_bytes += claim.log->health.data_bytes;
     log_bytes += claim.log->log_bytes;
   }
-  const bool complete = std::ranges::all_of(claims, &Claim::open);
+  const bool complete = std::ranges::all_of(claims, &Holding::open);
   storage.data_bytes = LowerBound(data_bytes, complete);
   storage.log_bytes = LowerBound(log_bytes, complete);
   for (const NodeReport& node : nodes) {
@@ -305,7 +310,8 @@ std::map<size_t, uint64_t> StripesByBlocksRemaining(Code code, const LogStatus& 
 
 Report BuildReport(const Survey& survey) {
   const Settings& settings = survey.view.settings;
-  const std::vector<Claim> claims = FindClaims(survey);
+  const std::vector<LogId> logs = LogsAndStreams(survey.view);
+  const std::vector<Holding> claims = FindClaims(survey, logs);
   Report report{.cluster = settings.name,
                 .role = settings.role,
                 .code = settings.code,
@@ -318,8 +324,9 @@ Report BuildReport(const Survey& survey) {
   std::ranges::sort(report.nodes, [](const NodeReport& a, const NodeReport& b) {
     return strverscmp(a.name.c_str(), b.name.c_str()) < 0;
   });
-  for (uint32_t id = 0; id < claims.size(); ++id) {
-    report.logs.push_back(ReportLog(survey, LogId{id}, claims[id]));
+  for (size_t i = 0; i < logs.size(); ++i) {
+    (IsLandingStream(logs[i]) ? report.streams : report.logs)
+        .push_back(ReportLog(survey, logs[i], claims[i]));
   }
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);

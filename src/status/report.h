@@ -149,7 +149,8 @@ struct Report {
   StorageReport storage;
   std::vector<NodeReport> nodes;  // By name, with numbers in order.
   std::vector<LogReport> logs;
-  std::vector<Advice> advice;  // Most urgent first.
+  std::vector<LogReport> streams;  // Of landing.
+  std::vector<Advice> advice;      // Most urgent first.
 };
 
 Report BuildReport(const Survey& survey);

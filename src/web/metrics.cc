@@ -142,7 +142,9 @@ void AddStripes(const Series& node, const NodeStatus& status, Code code) {
   uint64_t unsurveyed = 0;
   uint64_t data_bytes = 0;
   uint64_t bytes_to_rebuild = 0;
-  for (const LogStatus& log : status.logs) {
+  std::vector<LogStatus> held = status.logs;
+  held.insert(held.end(), status.streams.begin(), status.streams.end());
+  for (const LogStatus& log : held) {
     unsurveyed += !log.open || !log.health.surveyed;
     for (const auto& [blocks, stripes] : StripesByBlocksRemaining(code, log)) {
       by_remaining[blocks] += stripes;

@@ -1,0 +1,122 @@
+#include "mirror/batches_in_flight.h"
+
+namespace harbor {
+namespace {
+
+// The conversation gives up on a receipt first.
+constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
+constexpr CallOptions kLandCall{Priority::kCommit, 5s};
+// After a large batch more are likely, and each change of way repeats some bytes or costs the sink
+// a collection.
+constexpr Duration kStayWithSink = 500ms;
+// Two landers that are both this many times overdue are no better than the sink.
+constexpr int kGiveUpFactor = 4;
+
+}  // namespace
+
+void BatchesInFlight::Send(Batch batch, size_t raw_bytes, std::optional<Counted> large_turn) {
+  const Position last = batch.chunk.last;
+  if (batch.chunk.bytes.size() > kMaxLandingBytes || raw_bytes > kMiB) {
+    land_from_ = Now() + kStayWithSink;
+  }
+  std::optional<LogId> stream;
+  if (grant_ && batch.term.id == grant_.term && Now() >= land_from_) {
+    landers_.Prepare(grant_.streams);
+    stream = landers_.Choose(grant_.streams);
+  }
+  const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
+  flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
+  raw_bytes_ += raw_bytes;
+  if (stream) {
+    scope_.Spawn(LandOrSendOn(flying_.back(), *stream));
+  } else {
+    SendToSinkThrough(last);
+  }
+}
+
+Task<Empty> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogId stream) {
+  bytes_sent_ += batch.chunk.bytes.size();
+  const Land request{batch.route, stream, grant, batch.term.id, batch.lag_ms, batch.chunk};
+  return network_.Call(landers_.AddressOf(stream), request, kLandCall);
+}
+
+Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
+  const Grant grant = grant_;
+  std::vector<std::pair<LogId, Instant>> asked;
+  Gather<Empty> answers;
+  const auto ask = [&](LogId lander) {
+    answers.Add(asked.size(), CallLander(*flying->batch, grant.id, lander));
+    asked.emplace_back(lander, Now());
+  };
+  const auto other = [&] {
+    return asked.size() == 1 && flying->batch ? landers_.Choose(grant.streams, stream)
+                                              : std::nullopt;
+  };
+  flying->landing = true;
+  ask(stream);
+  Instant hedge_at = Now() + landers_.Patience();
+  Instant give_up_at = Now() + kGiveUpFactor * landers_.Patience();
+  while (answers.pending() > 0 && !flying->landed) {
+    auto answer = co_await answers.Next(std::min(hedge_at, give_up_at));
+    if (answer && answer->result.ok()) {
+      landers_.NoteReceipt(Now() - asked[answer->tag].second);
+      flying->landed = grant.id;
+    } else if (answer) {
+      landers_.NoteFailure(asked[answer->tag].first, answer->result.error());
+      // A grant that one lander refuses has most likely been revoked.
+      if (other() && !answer->result.Is(Fault::kRefused)) ask(*other());
+    } else if (std::exchange(hedge_at, kNever) != kNever) {
+      landers_.NoteLate(stream);
+      if (other() && landers_.SpendHedge()) ask(*other());
+    } else {
+      give_up_at = kNever;
+      SendToSinkThrough(flying->sent.last);
+    }
+  }
+  flying->landing = false;
+  if (!HasLanded(*flying)) SendToSinkThrough(flying->sent.last);
+  answered_.Notify();
+}
+
+// Those ahead go too, unless they have landed, so the sink never waits for a batch to turn up.
+void BatchesInFlight::SendToSinkThrough(Position last) {
+  for (const FlyingPtr& flying : flying_) {
+    if (flying->sent.last > last) break;
+    if (!flying->batch || HasLanded(*flying)) continue;
+    const Batch batch = *std::exchange(flying->batch, std::nullopt);
+    bytes_sent_ += batch.chunk.bytes.size();
+    scope_.Spawn(AwaitReceipt(flying, network_.Call(sink_.owner, batch, kBatchCall)));
+  }
+}
+
+Task<> BatchesInFlight::AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call) {
+  ++calls_to_sink_;
+  auto receipt = co_await Try(std::move(call));
+  --calls_to_sink_;
+  if (receipt.ok()) {
+    flying->sent.receipt = std::move(*receipt);
+  } else {
+    flying->failure = receipt.error();
+  }
+  answered_.Notify();
+}
+
+Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
+  while (flying_.empty() || !(flying_.front()->sent.receipt || HasLanded(*flying_.front()))) {
+    if (!flying_.empty() && flying_.front()->failure && !flying_.front()->landing) {
+      throw Error(*flying_.front()->failure);
+    }
+    co_await answered_.Wait();
+  }
+  const Sent sent = flying_.front()->sent;
+  flying_.front()->large_turn.reset();
+  flying_.pop_front();
+  raw_bytes_ -= sent.raw_bytes;
+  if (sent.receipt && std::exchange(grant_, sent.receipt->grant) != sent.receipt->grant) {
+    landers_.Prepare(grant_.streams);
+    if (!flying_.empty()) SendToSinkThrough(flying_.back()->sent.last);
+  }
+  co_return sent;
+}
+
+}  // namespace harbor

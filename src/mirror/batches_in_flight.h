@@ -1,0 +1,63 @@
+#pragma once
+
+#include "mirror/landers.h"
+
+namespace harbor {
+
+// The batches of one conversation with a sink that no watermark covers yet. A small one goes to a
+// lander, to a second if that is late, and to the sink itself if neither will do.
+class BatchesInFlight {
+ public:
+  struct Sent {
+    Position last = 0;
+    WallMs first_time_ms = 0;
+    size_t raw_bytes = 0;
+    Instant at{};
+    std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
+  };
+
+  // `sink` may change between batches. Every byte that crosses the link is added to `bytes_sent`.
+  BatchesInFlight(Network& network, const Location& sink, Landers& landers, uint64_t& bytes_sent)
+      : network_(network), sink_(sink), landers_(landers), bytes_sent_(bytes_sent) {}
+
+  void Send(Batch batch, size_t raw_bytes, std::optional<Counted> large_turn);
+  // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
+  Task<Sent> TakeOldest();
+
+  size_t size() const { return flying_.size(); }
+  size_t raw_bytes() const { return raw_bytes_; }
+  const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
+  // Whether the sink itself has a batch that it has not answered.
+  bool awaits_sink() const { return calls_to_sink_ > 0; }
+
+ private:
+  struct Flying {
+    Sent sent;
+    std::optional<Counted> large_turn;
+    std::optional<Batch> batch;     // Kept until it is sent to the sink.
+    std::optional<GrantId> landed;  // Under which a lander has confirmed it.
+    bool landing = false;
+    std::optional<Error> failure;  // The sink's.
+  };
+  using FlyingPtr = std::shared_ptr<Flying>;
+
+  bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
+  Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
+  Task<Empty> CallLander(const Batch& batch, GrantId grant, LogId stream);
+  void SendToSinkThrough(Position last);
+  Task<> AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call);
+
+  Network& network_;
+  const Location& sink_;
+  Landers& landers_;
+  uint64_t& bytes_sent_;
+  std::deque<FlyingPtr> flying_;
+  size_t raw_bytes_ = 0;
+  size_t calls_to_sink_ = 0;
+  Grant grant_;
+  Instant land_from_{};
+  Signal answered_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,201 @@
+#include "mirror/lander.h"
+
+#include "cluster/placement.h"
+#include "runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+// Some seconds of a busy log. Beyond that its owner is stuck, and its source should know.
+constexpr size_t kMaxRawBytesOfLog = 16 * kMiB;
+// A record must be small enough for etcd to keep, if it is the last below full width.
+constexpr size_t kRecordBytes = 192 * kKiB;
+// A takeover reads them all.
+constexpr size_t kMaxSealedExtents = 8;
+constexpr Duration kRemindTick = 10ms;
+constexpr Duration kTrimInterval = 500ms;
+constexpr Duration kLagCountsFor = 1s;
+
+}  // namespace
+
+std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
+  std::vector<std::pair<Piece, Position>> pieces;
+  for (const Chunk& record : UnpackStripe<LogStripe>(stripe).chunks) {
+    for (Piece& piece : UnpackWhole<std::vector<Piece>>("a landing record", record.bytes)) {
+      pieces.emplace_back(std::move(piece), record.first);
+    }
+  }
+  return pieces;
+}
+
+Task<std::unique_ptr<Lander>> Lander::Open(Tenure& tenure, Repairer& repairer) {
+  TakenOver taken = co_await TakeOver(tenure);
+  auto lander = std::make_unique<Lander>(tenure, taken, repairer);
+  co_await lander->Replay();
+  lander->tasks_.Spawn(lander->RemindOwners());
+  if (tenure.writable) {
+    lander->tasks_.Spawn(lander->CommitBatches());
+    lander->tasks_.Spawn(lander->KeepTrimmed());
+  }
+  co_return lander;
+}
+
+Lander::Lander(Tenure& own_tenure, TakenOver& taken, Repairer& repairer)
+    : LogStore(own_tenure, taken, repairer, [this] { return last_change_; }),
+      scope(tenure.CloseOnError()),
+      hold_(tenure.claim.epoch()),
+      tasks_(tenure.CloseOnError()) {}
+
+Task<> Lander::Replay() {
+  Gather<> extents;
+  for (const Segment& segment : state().segments) {
+    extents.Add(0, ReplayExtent(state().extents.at(segment.extent)));
+  }
+  for (LogExtent& unsealed : writer->unsealed()) {
+    extents.Add(0, ReplayExtent(std::move(unsealed.extent)));
+  }
+  while (auto replayed = co_await extents.Next()) {
+    *replayed->result;
+  }
+}
+
+Task<> Lander::ReplayExtent(Extent extent) {
+  for (uint64_t offset = 0; offset < extent.length;) {
+    const std::vector<Stripe> stripes =
+        co_await ReadStripes(tenure.cluster, extent, offset, tenure.options.extent_bytes,
+                             Priority::kRead, tenure.ReportDamage());
+    for (const Stripe& stripe : stripes) {
+      for (auto& [piece, record] : PiecesIn(stripe)) {
+        hold_.Add(std::move(piece), record);
+      }
+    }
+    offset = stripes.back().next_offset;
+  }
+}
+
+void Lander::CheckTakes(const Land& batch) {
+  if (tenure.closed) Fail(Fault::kNotOwner, "the landing stream is moving");
+  if (!tenure.writable) throw Error(Fault::kUnavailable, tenure.problem);
+  if (!HasRoom(tenure.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  const LogId log = batch.route.log;
+  if (Raw(log) >= state().settings.logs || batch.chunk.bytes.size() > kMaxLandingBytes ||
+      IsLarge(batch.chunk)) {
+    Fail(Fault::kInvalid, "this batch is not for a lander");
+  }
+  if (!hold_.IsOpen(log, batch.grant, batch.term)) {
+    hold_.WantOwner(log);
+    held_more_.Notify();
+    Fail(Fault::kRefused, "the grant is not open");
+  }
+  if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog ||
+      hold_.bytes() + waiting_bytes_ > tenure.options.all_tails_bytes / 2) {
+    Fail(Fault::kUnavailable, "the logs' owners are not keeping up");
+  }
+}
+
+Future<Empty> Lander::Take(Land batch) {
+  CheckTakes(batch);
+  // The owner could never get past a piece that it cannot read.
+  const RunPtr run = CheckedRunOf(batch.chunk);
+  if (HasEffects(run->entries)) last_change_ = writer->end().position + 2;
+  const Duration lag = 1ms * std::clamp<int64_t>(batch.lag_ms, 0, 1 << 30);
+  if (lag >= this->lag()) {
+    worst_lag_ = lag;
+    worst_lag_at_ = Now();
+  }
+  waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
+  const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
+  waiting_.push_back(
+      {{batch.route.log, batch.grant, raw_bytes, std::move(batch.chunk)}, batch.term});
+  arrived_.Notify();
+  return waiting_.back().receipt.future();
+}
+
+Duration Lander::lag() const {
+  return Now() - worst_lag_at_ < kLagCountsFor ? worst_lag_ : Duration{};
+}
+
+Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
+  const Position record = writer->end().position + 1;
+  std::vector<Chunk> chunks(1);
+  chunks[0] = {.first = record, .last = record, .bytes = Pack(pieces)};
+  co_await writer->Append(std::move(chunks));
+  co_return record;
+}
+
+Task<> Lander::CommitBatches() {
+  while (true) {
+    while (waiting_.empty()) {
+      co_await arrived_.Wait();
+    }
+    // Sources ship on the same ticks, so more are usually just behind.
+    co_await Sleep(tenure.options.commit_interval);
+    while (!waiting_.empty()) {
+      const auto turn = co_await committing_.Lock();
+      std::vector<Piece> pieces;
+      for (size_t bytes = 0; pieces.size() < waiting_.size() && bytes < kRecordBytes;) {
+        pieces.push_back(std::move(waiting_[pieces.size()].piece));
+        bytes += pieces.back().chunk.bytes.size() + sizeof(Piece);
+      }
+      const Position record = co_await Commit(pieces);
+      for (Piece& piece : pieces) {
+        // A revocation that came meanwhile has not waited for this commit.
+        if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
+          waiting_.front().receipt.Set(Empty{});
+        } else {
+          waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
+        }
+        waiting_.pop_front();
+        waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
+        hold_.Add(std::move(piece), record);
+      }
+      held_more_.Notify();
+    }
+  }
+}
+
+Future<Collected> Lander::Answer(Collect request) { return Start(scope, AnswerNow(request)); }
+
+Task<Collected> Lander::AnswerNow(Collect request) {
+  hold_.Obey(request, Now());
+  if (request.linearizable) co_await proof.Prove();
+  co_return hold_.Answer(request);
+}
+
+Task<> Lander::RemindOwners() {
+  Cluster& cluster = tenure.cluster;
+  while (true) {
+    while (hold_.idle()) {
+      co_await held_more_.Wait();
+    }
+    co_await SleepUntil(NextTick(kRemindTick));
+    for (const LogId log : hold_.TakeDue(Now())) {
+      // A call is sent at once. If it is lost, the next one follows.
+      std::ignore = cluster.Call(cluster.view().OwnerOf(log).node, Remind{log});
+    }
+  }
+}
+
+Task<> Lander::KeepTrimmed() {
+  while (true) {
+    co_await SleepUntil(NextTick(kTrimInterval));
+    Position through = 0;
+    {
+      const auto turn = co_await committing_.Lock();
+      if (state().segments.size() > kMaxSealedExtents) {
+        const Position oldest = state().segments.front().last;
+        const std::vector<Piece> pieces = hold_.PiecesThrough(oldest);
+        if (!pieces.empty()) hold_.Moved(oldest, co_await Commit(pieces));
+      }
+      through = hold_.OldestRecord().value_or(writer->end().position + 1) - 1;
+    }
+    catalog.ExpectTrimThrough(writer->end().position);
+    if (state().segments.empty() || state().segments.front().last > through) continue;
+    // A stream has no state, so any position is a checkpoint.
+    const Edit edit{.checkpoint = Checkpoint{through, {through}},
+                    .trim = Edit::Trim{state().settings.version, 1, through}};
+    co_await directory->Commit(edit).Get();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "mirror/landing_hold.h"
+#include "mirror/messages.h"
+#include "partition/log_store.h"
+
+namespace harbor {
+
+// The owner of a landing stream. It commits the small batches of many logs in one stripe and
+// confirms them, so that a watermark waits for no log's owner. The owners collect them later.
+class Lander : public LogStore {
+ public:
+  static Task<std::unique_ptr<Lander>> Open(Tenure& tenure, Repairer& repairer);
+  Lander(Tenure& own_tenure, TakenOver& taken, Repairer& repairer);
+
+  // kRefused: the grant is not open here. kUnavailable: too much is held. Either may come after the
+  // batch was committed, which then counts for nothing.
+  Future<Empty> Take(Land batch);
+  Future<Collected> Answer(Collect request);
+
+  // The worst lag that a source reported a moment ago, or 0.
+  Duration lag() const;
+
+  Scope scope;  // For callers that may outlive it.
+
+ private:
+  struct Waiting {
+    Piece piece;
+    TermId term{};
+    Promise<Empty> receipt;
+  };
+
+  Task<> Replay();
+  Task<> ReplayExtent(Extent extent);
+  void CheckTakes(const Land& batch);
+  Task<> CommitBatches();
+  // Yields the record's position.
+  Task<Position> Commit(const std::vector<Piece>& pieces);
+  Task<Collected> AnswerNow(Collect request);
+  Task<> RemindOwners();
+  Task<> KeepTrimmed();
+
+  LandingHold hold_;
+  std::deque<Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+  Position last_change_ = 0;
+  Duration worst_lag_{};
+  Instant worst_lag_at_{};
+  Mutex committing_;
+  Signal arrived_;
+  Signal held_more_;
+  Scope tasks_;
+};
+
+// The pieces in a stripe of a landing stream, with their records' positions.
+std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe);
+
+}  // namespace harbor

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "mirror/peer_link.h"
+
+namespace harbor {
+
+// What a source knows of the landers of one log: where they are, which to prefer, and how long a
+// receipt should take.
+class Landers {
+ public:
+  Landers(PeerLink& link, const Peer& peer) : link_(link), peer_(peer) {}
+
+  // Starts finding and connecting to those of these streams that it does not know.
+  void Prepare(std::span<const LogId> streams);
+  // The first of `streams`, leaving out `but`, that is known and has not just failed. One that was
+  // late a moment ago comes last.
+  std::optional<LogId> Choose(std::span<const LogId> streams, std::optional<LogId> but = {}) const;
+  const Address& AddressOf(LogId stream) const { return known_.at(stream).address; }
+
+  void NoteReceipt(Duration round_trip);
+  void NoteLate(LogId stream);
+  void NoteFailure(LogId stream, const Error& error);
+
+  // A batch with no receipt after this long is late.
+  Duration Patience() const;
+  // Whether a late batch may be sent to the other lander. Few may, since if all are late the cause
+  // is the link, and more bytes would make it worse.
+  bool SpendHedge();
+
+ private:
+  struct Known {
+    Address address;  // Empty until it is connected.
+    Epoch epoch{};
+    bool locating = false;
+    Instant late_until{};
+    Instant failed_until{};
+  };
+
+  void StartLocating(LogId stream);
+  Task<> Locate(LogId stream);
+
+  PeerLink& link_;
+  const Peer& peer_;
+  std::map<LogId, Known> known_;
+  std::optional<Duration> round_trip_;  // Smoothed, as is the next.
+  Duration deviation_{};
+  double hedges_ = 0;  // Spent, and not yet earned back.
+  Scope scope_;
+};
+
+}  // namespace harbor

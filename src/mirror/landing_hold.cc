@@ -1,0 +1,109 @@
+#include "mirror/landing_hold.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+size_t MemoryOf(const Piece& piece) { return piece.chunk.bytes.size() + 2 * sizeof(Piece); }
+// Tiny pieces count for their overhead, so that their number is bounded too.
+size_t RawMemoryOf(const Piece& piece) { return piece.raw_bytes + 2 * sizeof(Piece); }
+
+}  // namespace
+
+bool LandingHold::IsOpen(LogId log, GrantId grant, TermId term) const {
+  const auto found = logs_.find(log);
+  return found != logs_.end() && found->second.grant == grant && found->second.open_for == term;
+}
+
+void LandingHold::Add(Piece piece, Position record) {
+  OfLog& log = logs_[piece.log];
+  if (piece.grant < log.grant) return;
+  bytes_ += MemoryOf(piece);
+  log.raw_bytes += RawMemoryOf(piece);
+  log.pieces.push_back({std::move(piece), record});
+}
+
+void LandingHold::Obey(const Collect& request, Instant now) {
+  OfLog& log = logs_[request.log];
+  if (request.order.first < log.obeyed.first) {
+    Fail(Fault::kFenced, "log {} has a later owner", Raw(request.log));
+  }
+  if (request.order < log.obeyed) return;
+  log.obeyed = request.order;
+  if (std::exchange(log.grant, request.grant) != request.grant || request.close) {
+    log.open_for.reset();
+  }
+  if (!request.close && request.open_at == tenure_) log.open_for = request.term;
+  std::erase_if(log.pieces, [&](const Held& held) {
+    const Piece& piece = held.piece;
+    if (std::pair(piece.grant, piece.chunk.last) > std::pair(request.grant, request.stored)) {
+      return false;
+    }
+    bytes_ -= MemoryOf(piece);
+    log.raw_bytes -= RawMemoryOf(piece);
+    return true;
+  });
+  log.wants_owner = false;
+  log.remind_interval = 1ms * request.remind_ms;
+  // Reads collect all the time, but it is a reminder that has a new lander's grant opened.
+  if (!request.linearizable) log.remind_at = now + log.remind_interval;
+}
+
+Collected LandingHold::Answer(const Collect& request) const {
+  Collected answer{tenure_, IsOpen(request.log, request.grant, request.term)};
+  for (const auto& [piece, record] : logs_.at(request.log).pieces) {
+    if (piece.grant == request.grant && piece.chunk.last > request.shown) {
+      answer.chunks.push_back(piece.chunk);
+    }
+  }
+  return answer;
+}
+
+std::vector<LogId> LandingHold::TakeDue(Instant now) {
+  std::vector<LogId> due;
+  for (auto& [id, log] : logs_) {
+    if (now < log.remind_at || (log.pieces.empty() && !log.wants_owner)) continue;
+    log.wants_owner = false;
+    log.remind_at = now + log.remind_interval;
+    due.push_back(id);
+  }
+  return due;
+}
+
+bool LandingHold::idle() const {
+  return bytes_ == 0 &&
+         std::ranges::none_of(logs_, [](const auto& log) { return log.second.wants_owner; });
+}
+
+size_t LandingHold::RawBytesOf(LogId log) const { return logs_.at(log).raw_bytes; }
+
+std::optional<Position> LandingHold::OldestRecord() const {
+  std::optional<Position> oldest;
+  for (const auto& [id, log] : logs_) {
+    for (const Held& held : log.pieces) {
+      oldest = std::min(held.record, oldest.value_or(held.record));
+    }
+  }
+  return oldest;
+}
+
+std::vector<Piece> LandingHold::PiecesThrough(Position record) const {
+  std::vector<Piece> pieces;
+  for (const auto& [id, log] : logs_) {
+    for (const Held& held : log.pieces) {
+      if (held.record <= record) pieces.push_back(held.piece);
+    }
+  }
+  return pieces;
+}
+
+void LandingHold::Moved(Position through, Position record) {
+  for (auto& [id, log] : logs_) {
+    for (Held& held : log.pieces) {
+      if (held.record <= through) held.record = record;
+    }
+  }
+}
+
+}  // namespace harbor

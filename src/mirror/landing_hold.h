@@ -1,0 +1,67 @@
+#pragma once
+
+// What a lander keeps in memory: the batches that their logs have yet to store, and which grants
+// are open. No I/O.
+
+#include <deque>
+#include <map>
+
+#include "partition/collection.h"
+
+namespace harbor {
+
+// A batch in a landing stream. Each commit of the stream is one record: a list of these.
+struct Piece {
+  LogId log{};
+  GrantId grant;
+  uint32_t raw_bytes = 0;  // Once decompressed.
+  Chunk chunk;
+  HARBOR_FIELDS(log, grant, raw_bytes, chunk);
+};
+
+class LandingHold {
+ public:
+  explicit LandingHold(Epoch tenure) : tenure_(tenure) {}
+
+  bool IsOpen(LogId log, GrantId grant, TermId term) const;
+  // Notes a piece that is committed in `record`. One of a finished grant is dropped.
+  void Add(Piece piece, Position record);
+  // Opens, closes and frees as the owner asks. Throws kFenced if a later owner has been heard.
+  void Obey(const Collect& request, Instant now);
+  Collected Answer(const Collect& request) const;
+
+  // Has the log's owner reminded, though nothing is held for it.
+  void WantOwner(LogId log) { logs_[log].wants_owner = true; }
+  // The logs whose owners should be reminded now. Each is due again after its interval.
+  std::vector<LogId> TakeDue(Instant now);
+  bool idle() const;
+
+  size_t bytes() const { return bytes_; }
+  size_t RawBytesOf(LogId log) const;
+  std::optional<Position> OldestRecord() const;
+  // For committing them again, so that one stuck log does not keep the stream from being trimmed.
+  std::vector<Piece> PiecesThrough(Position record) const;
+  void Moved(Position through, Position record);
+
+ private:
+  struct Held {
+    Piece piece;
+    Position record = 0;
+  };
+  struct OfLog {
+    std::pair<Epoch, uint64_t> obeyed;
+    GrantId grant;
+    std::optional<TermId> open_for;
+    std::deque<Held> pieces;
+    size_t raw_bytes = 0;
+    bool wants_owner = false;
+    Duration remind_interval = 100ms;
+    Instant remind_at{};
+  };
+
+  const Epoch tenure_;
+  std::map<LogId, OfLog> logs_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,191 @@
+#include <gtest/gtest.h>
+
+#include "cluster/landing_streams.h"
+#include "mirror/messages.h"
+#include "partition/collection.h"
+#include "simulate/operator.h"
+#include "simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+constexpr Code kWide{10, 4};
+constexpr LogId kLog = Scenario::kLog;
+constexpr LogId kFirstStream{kFirstLandingStream};
+
+Plan QuietPair(Code code = {2, 2}, size_t nodes = 12) {
+  Plan plan = MakePlan(Topology::kPair, code);
+  plan.sites[1].nodes = nodes;
+  plan.options.partition.heartbeat_interval = 24h;
+  return plan;
+}
+
+bool IsRequest(const Message& message, std::string_view method) {
+  return message.method == method && message.reply == nullptr;
+}
+
+// Writes until a batch needs nothing from the sink.
+void AwaitLanding(Scenario& scenario) {
+  size_t direct = 0;
+  scenario.intercept = [&](const Message& message) {
+    direct += IsRequest(message, Batch::kMethod) ? 1 : 0;
+    return Fate{};
+  };
+  for (size_t in_a_row = 0; in_a_row < 10;
+       in_a_row = std::exchange(direct, 0) > 0 ? 0 : in_a_row + 1) {
+    scenario.AwaitWatermark(scenario.Write());
+    ASSERT_LT(scenario.world().elapsed(), 60s);
+  }
+  scenario.intercept = nullptr;
+}
+
+// Yields the end of some writes that only a landing stream holds.
+Position LandUncollected(Scenario& scenario) {
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Remind::kMethod)};
+  };
+  scenario.RunFor(100ms);
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  EXPECT_LT(scenario.Status(scenario.dr()).last, last);
+  return last;
+}
+
+Duration WorstLagOfWrites(Scenario& scenario, size_t count) {
+  Duration worst{};
+  for (size_t i = 0; i < count; ++i) {
+    const Position last = scenario.Write();
+    const Duration began = scenario.world().elapsed();
+    EXPECT_TRUE(scenario.RunUntil([&] { return scenario.Watermark() >= last; }, 10s));
+    worst = std::max(worst, scenario.world().elapsed() - began);
+  }
+  return worst;
+}
+
+// All that is sent to the node is lost, but for the blocks that it holds and its pings.
+void Deafen(Scenario& scenario, const Node& node) {
+  scenario.intercept = [&node](const Message& message) {
+    const bool of_mirror =
+        message.method.starts_with("mirror.") || message.method.starts_with("landing.");
+    return Fate{.lost = of_mirror && message.to.name == node.name()};
+  };
+}
+
+TEST(Landing, AWatermarkWaitsForNoOwner) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Duration healthy = WorstLagOfWrites(scenario, 10);
+  Deafen(scenario, scenario.Owner(scenario.dr()));
+  EXPECT_LT(WorstLagOfWrites(scenario, 40), healthy + 20ms);
+  scenario.Finish();
+}
+
+TEST(Landing, ASilentLanderCostsOneMoreTrip) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Duration healthy = WorstLagOfWrites(scenario, 10);
+  Deafen(scenario, *scenario.dr().Owner(kFirstStream));
+  EXPECT_LT(WorstLagOfWrites(scenario, 40), 2 * healthy + 20ms);
+  scenario.Finish();
+}
+
+TEST(Landing, WithBothLandersSilentTheSinkTakesTheBatches) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Land::kMethod)};
+  };
+  EXPECT_LT(WorstLagOfWrites(scenario, 10), 1s);
+  scenario.Finish();
+}
+
+TEST(Landing, AReadHasWhatOnlyALanderHolds) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+TEST(Landing, WhatLandedOutlivesBothOwnersAndThePrimary) {
+  Scenario scenario(QuietPair(kWide, 18));
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  for (Node& node : scenario.primary().nodes()) {
+    node.machine.LosePower();
+  }
+  for (Node* node : {scenario.dr().Owner(kFirstStream), &scenario.Owner(scenario.dr())}) {
+    scenario.dr().Destroy(*node);
+  }
+  Operator user(scenario);
+  user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+}
+
+TEST(Landing, WhatLandedIsReadBelowFullWidth) {
+  Scenario scenario(QuietPair(kWide, 14));
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  scenario.dr().Owner(kFirstStream)->machine.LosePower();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Owner(scenario.dr()).machine.LosePower();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+// The second batch lands, and is dropped by a revocation that finds a gap before it.
+TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Position held_back = scenario.Status(scenario.primary()).last + 1;
+  scenario.intercept = [&](const Message& message) {
+    if (IsRequest(message, Land::kMethod)) {
+      return Fate{.lost = Unpack<Land>(message.request).chunk.first == held_back};
+    }
+    return Fate{.delay = IsRequest(message, Batch::kMethod) ? 400ms : 0ms};
+  };
+  scenario.Write();
+  scenario.RunFor(30ms);
+  const Position last = scenario.Write();
+  scenario.RunFor(100ms);
+  ASSERT_LT(scenario.Watermark(), held_back);
+  scenario.dr().ChangeSettings([](Settings& settings) { ++settings.version; });
+  scenario.AwaitWatermark(last);
+  EXPECT_GE(*scenario.TryOnce(scenario.dr(), Clients::Request::kReadAll), last);
+  scenario.Finish();
+}
+
+TEST(Landing, AStuckLogDoesNotKeepItsStreamFromBeingTrimmed) {
+  Plan plan = QuietPair();
+  plan.logs = 3;
+  plan.options.partition.extent_bytes = 2 * kKiB;
+  Scenario scenario(plan);
+  AwaitLanding(scenario);
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Remind::kMethod) &&
+                        Unpack<Remind>(message.request).log == kLog};
+  };
+  const Position last = scenario.Write(3);
+  const auto stream = [&] {
+    const Node& lander = *scenario.dr().Owner(kFirstStream);
+    const auto entered = lander.machine.Enter();
+    return lander.core->Status().streams.at(0);
+  };
+  scenario.AwaitWatermark(last);
+  const Position pinned = stream().last;
+  for (int writes = 0; stream().first <= pinned; ++writes) {
+    ASSERT_LT(writes, 2000);
+    AwaitAnswer(scenario, scenario.primary(), LogId{2}, Clients::Request::kBlindWrite);
+    scenario.RunFor(20ms);
+  }
+  ASSERT_LT(scenario.Status(scenario.dr()).last, last);
+  scenario.dr().Owner(kFirstStream)->machine.Crash();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
