@@ -60,10 +60,11 @@ size_t PreferredPerDomain(const View& view) {
   return code.m;
 }
 
-// Adds the fittest nodes to `chosen`, going round `ring` from `start`, until there are `count`.
+// Adds the fittest nodes to `chosen`, going round `ring` from `start`, until there are `count`. If
+// they are `optional` it adds only good ones, and may fall short.
 std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring, size_t start,
-                           std::vector<NodeId> chosen, size_t count,
-                           std::span<const NodeId> avoid) {
+                           std::vector<NodeId> chosen, size_t count, std::span<const NodeId> avoid,
+                           bool optional = false) {
   const View& view = cluster.view();
   const size_t per_domain = std::max<size_t>(view.settings.code.m, 1);
   const size_t preferred = PreferredPerDomain(view);
@@ -88,6 +89,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   add(Fitness::kGood, preferred);
   for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull,
                              Fitness::kSpent, Fitness::kExhausted}) {
+    if (optional && fitness > Fitness::kAvoided) return chosen;
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
@@ -180,6 +182,14 @@ std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId
   const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
   const size_t start = std::ranges::find(ring, cluster.self()) - ring.begin();
   return Choose(cluster, ring, start, {}, cluster.settings().code.width(), avoid);
+}
+
+std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes, size_t extras,
+                              std::span<const NodeId> avoid) {
+  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
+  const size_t start = std::ranges::find(ring, cluster.self()) - ring.begin();
+  const size_t count = nodes.size() + extras;
+  return Choose(cluster, ring, start, std::move(nodes), count, avoid, /*optional=*/true);
 }
 
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed) {

@@ -18,6 +18,10 @@ std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed);
 // commits share connections, and starting with this node, which saves a message.
 std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid = {});
 
+// `nodes` and up to `extras` more, next along the ring. None of those is a suspect, full or slow.
+std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes, size_t extras,
+                              std::span<const NodeId> avoid = {});
+
 // One more holder to stand beside `others`.
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
 
