@@ -8,6 +8,7 @@
 #include "blocks/disk_scheduler.h"
 #include "blocks/disk_space.h"
 #include "blocks/journal.h"
+#include "blocks/local_cache.h"
 #include "blocks/resting_tables.h"
 #include "blocks/write_watch.h"
 
@@ -27,6 +28,7 @@ class Store final : public BlockStore {
       : files_(std::make_shared<CopyFiles>(disk)),
         writes_(disk),
         cached_(std::move(disk)),
+        local_cache_(options.cache),
         incarnation_(incarnation),
         space_(options),
         resting_(logs_, space_, options.rest_after),
@@ -424,6 +426,9 @@ class Store final : public BlockStore {
   Task<> MeasureSpace() {
     auto free = co_await Try(Blocking([files = files_] { return files->disk().FreeBytes(); }));
     if (free.ok()) space_.SetDeviceFree(*free);
+    if (!local_cache_) co_return;
+    space_.SetCached(co_await Blocking([cache = local_cache_, limit = space_.CacheLimit(),
+                                        now = Now()] { return cache->Tidy(limit, now); }));
   }
 
   Task<> Watch() {
@@ -439,6 +444,7 @@ class Store final : public BlockStore {
   std::shared_ptr<CopyFiles> files_;
   WriteWatch writes_;
   CachedReads cached_;
+  std::shared_ptr<LocalCache> local_cache_;
   Incarnation incarnation_;
   uint32_t generation_ = 0;
   DiskSpace space_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "blocks/block_store.h"
 
@@ -54,6 +55,13 @@ class DiskSpace {
   void Correct(uint64_t counted, uint64_t actual) { used_ += actual - counted; }
   void SetDeviceFree(uint64_t bytes) { device_free_ = bytes; }
 
+  // The local cache gets half of the room above the reserve, so it is gone before the disk is full.
+  uint64_t CacheLimit() const {
+    const uint64_t room = free() + cached_;
+    return (room - std::min(room, reserve())) / 2;
+  }
+  void SetCached(uint64_t bytes) { Correct(std::exchange(cached_, bytes), bytes); }
+
  private:
   uint64_t Sixteenths(uint64_t count) const { return reserve() / 16 * count; }
   uint64_t UnderLimit() const { return limit_ - std::min(limit_, used_); }
@@ -62,6 +70,7 @@ class DiskSpace {
   uint64_t fixed_reserve_;
   uint64_t used_;
   uint64_t device_free_ = 0;
+  uint64_t cached_ = 0;  // Part of `used_`.
 };
 
 }  // namespace harbor

@@ -128,6 +128,30 @@ Task<Bytes> DirectoryFiles::Read(std::string name, uint64_t offset, size_t size,
   co_return bytes;
 }
 
+std::optional<FileRange> DirectoryFiles::LostRangeAt(const std::string& name,
+                                                     uint64_t offset) const {
+  const DirectoryState& state = directory_.state();
+  const auto file = state.files.find(name);
+  if (file == state.files.end()) return std::nullopt;
+  uint64_t start = 0;
+  for (const CopyId& id : file->second.extents) {
+    const Extent extent = state.extents.at(id);
+    if (offset - start >= extent.payload_bytes) {
+      start += extent.payload_bytes;
+      continue;
+    }
+    if (extent.code.k == 1) return std::nullopt;
+    const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
+    const uint64_t per_copy = layout.copy_bytes() / layout.cell_bytes() * layout.cell_payload();
+    const size_t block = (offset - start) / per_copy;
+    const Member* holder = tenure_.cluster.view().Find(extent.holders[block].node);
+    if (holder != nullptr && holder->up) return std::nullopt;
+    return FileRange{name, start + block * per_copy,
+                     std::min(per_copy, extent.payload_bytes - block * per_copy)};
+  }
+  return std::nullopt;
+}
+
 Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
   Edit::WriteFile write{std::move(name), std::move(bytes), append};
   co_await directory_.Commit({.write_file = std::move(write)}).Get();

@@ -20,6 +20,7 @@ class DirectoryFiles final : public FileStore {
   std::vector<std::string> List() const override;
   std::optional<uint64_t> SizeOf(const std::string& name) const override;
   Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override;
+  std::optional<FileRange> LostRangeAt(const std::string& name, uint64_t offset) const override;
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;
   std::unique_ptr<TableWriter> NewTable() override;
   Task<> Rename(std::string from, std::string to) override;

@@ -27,7 +27,7 @@ constexpr size_t kManifestRollBytesPerTable = 512;
 // list has two keys for each table, so the manifest's present size matters too.
 size_t ManifestRollBytes(const StoredFiles& stored) {
   const size_t present = stored.manifest ? stored.manifest->size() : 0;
-  return std::max(kMinManifestRollBytes + kManifestRollBytesPerTable * stored.tables.size(),
+  return std::max(kMinManifestRollBytes + kManifestRollBytesPerTable * stored.tables->All().size(),
                   present * 3 / 2);
 }
 

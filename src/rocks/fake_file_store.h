@@ -21,6 +21,7 @@ class FakeFileStore final : public FileStore {
   bool is_writable = true;
   bool reads_fail = false;
   bool compactions_wait = false;
+  size_t lost_range_bytes = 0;              // If set, every table is lost, in ranges of this size.
   uint64_t failing_read = 0;                // A read's number, counted from 1.
   std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
   // Strikes the change with this number, counted from 1. kWait also holds up all later ones.
@@ -76,6 +77,12 @@ class FakeFileStore final : public FileStore {
     }
     bytes_read[priority] += bytes.size();
     co_return bytes;
+  }
+
+  std::optional<FileRange> LostRangeAt(const std::string& name, uint64_t offset) const override {
+    if (lost_range_bytes == 0 || !files.contains(name)) return std::nullopt;
+    offset -= offset % lost_range_bytes;
+    return FileRange{name, offset, std::min(lost_range_bytes, *SizeOf(name) - offset)};
   }
 
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override {

@@ -1,6 +1,6 @@
 #include "rocks/file_bridge.h"
 
-#include "runtime/future.h"
+#include <algorithm>
 
 namespace harbor {
 namespace {
@@ -99,17 +99,24 @@ void FileBridge::Finish(Call& call, Result<> result) {
   call.finished.notify_one();
 }
 
-Bytes FileBridge::Read(const std::string& name, uint64_t offset, size_t size, Priority priority) {
+Bytes FileBridge::Read(const FileRange& range, Priority priority) {
+  const bool for_client = priority == Priority::kRead;
   std::optional<ByteGate::Pass> pass;
-  if (priority == Priority::kRead && size > kLargeReadBytes) pass.emplace(*large_reads_, size);
+  if (for_client && range.size > kLargeReadBytes) pass.emplace(*large_reads_, range.size);
   const auto call = Begin(Kind::kRead, [=, this](Call& self) {
-    return ReadInto(self.bytes_read, files_.Read(name, offset, size, priority));
+    if (for_client && on_client_read) on_client_read(range);
+    return ReadInto(self.bytes_read, files_.Read(range.name, range.offset, range.size, priority));
   });
   Await(*call);
+  if (call->bytes_read.size() != range.size) {
+    Fail(Fault::kUnavailable, "reading {} bytes of {} gave {}", range.size, range.name,
+         call->bytes_read.size());
+  }
   return std::move(call->bytes_read);
 }
 
 Task<> FileBridge::ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges) {
+  if (on_client_read) std::ranges::for_each(ranges, std::ref(on_client_read));
   std::vector<Bytes> read = co_await files_.ReadMany(ranges);
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (read[i].size() == ranges[i].size) blocks.emplace(std::move(ranges[i]), std::move(read[i]));

@@ -33,7 +33,11 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
         files_(files) {}
   void Close();
 
-  Bytes Read(const std::string& name, uint64_t offset, size_t size, Priority priority);
+  // Only for the loop. It is told of each range that is read for a client.
+  std::function<void(const FileRange&)> on_client_read;
+
+  // Whole, or it throws.
+  Bytes Read(const FileRange& range, Priority priority);
   // Reads small ranges for clients, all at once. Leaves out those that fail, and never throws.
   FileBlocks ReadTogether(std::vector<FileRange> ranges);
   void WriteSmall(const std::string& name, Bytes bytes, bool append);

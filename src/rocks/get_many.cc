@@ -14,16 +14,21 @@ namespace {
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
 constexpr int kMaxHelpers = 16;
 constexpr size_t kMinLoneReadsPerThread = 2;
-// Waves use several threads only to unpack their blocks, while others are on the way.
-constexpr size_t kMaxWaveThreads = 4;
-constexpr size_t kMinWaveKeysPerThread = 32;
-// A lookup may lack a filter, an index and a block, in more than one table.
-constexpr int kMaxRounds = 6;
+// A lookup takes CPU, for its filters and to unpack its block, so many are shared among threads.
+constexpr size_t kMaxLookupThreads = 4;
+constexpr size_t kMinLookupsPerThread = 96;
+// A lookup may lack a filter on each level, and an index and a block on more than one.
+constexpr int kMaxRounds = 12;
 
 // A row that the caches cannot answer, and the block that would help.
 struct Cold {
   Bytes key;
   FileRange block;
+};
+
+struct ColdRows {
+  std::vector<Cold> local;
+  std::vector<Cold> remote;
 };
 
 class Fetch {
@@ -33,13 +38,10 @@ class Fetch {
 
   FetchedRows Run(std::vector<Bytes> row_keys) {
     fetched_.reserve(row_keys.size());
-    std::vector<Cold> cold;
-    for (Bytes& key : row_keys) {
-      Probe(std::move(key), {}, cold);
-    }
-    const size_t per_thread = std::max(kMinWaveKeysPerThread, cold.size() / kMaxWaveThreads + 1);
-    Share(std::span(cold), per_thread, &Fetch::ReadInWaves);
-    Share(std::span(lone_), kMinLoneReadsPerThread, &Fetch::ReadInTurn);
+    const size_t per_thread =
+        std::max(kMinLookupsPerThread, row_keys.size() / kMaxLookupThreads + 1);
+    Share(row_keys, per_thread, &Fetch::ReadInRounds);
+    Share(lone_, kMinLoneReadsPerThread, &Fetch::ReadInTurn);
     return std::move(fetched_);
   }
 
@@ -48,8 +50,7 @@ class Fetch {
   bool Stopped() const { return failed_ || bytes_ > kMaxFetchedBytes; }
 
   // Each thread takes one stretch of the sorted rows, since neighbours often share a block.
-  template <class Row>
-  void Share(std::span<Row> rows, size_t least_stretch, void (Fetch::*read)(std::span<Row>)) {
+  void Share(std::span<Bytes> rows, size_t least_stretch, void (Fetch::*read)(std::span<Bytes>)) {
     if (rows.empty() || Stopped()) return;
     const size_t idle = std::max(0, kMaxHelpers - helpers_.busy);
     const size_t stretch = std::max(least_stretch, rows.size() / (idle + 1) + 1);
@@ -67,26 +68,37 @@ class Fetch {
     done->wait();
   }
 
-  void ReadInWaves(std::span<Cold> rows) {
-    ++helpers_.waves;
-    std::vector<Cold> left;
-    for (int round = 0; round < kMaxRounds && !rows.empty(); ++round) {
-      std::vector<Cold> still_cold;
-      while (!rows.empty() && !Stopped()) {
-        rows = rows.subspan(ReadWave(rows, still_cold));
-      }
-      left = std::move(still_cold);
-      rows = left;
+  void ReadInRounds(std::span<Bytes> row_keys) {
+    ColdRows cold;
+    for (Bytes& key : row_keys) {
+      Probe(std::move(key), {}, nullptr, cold);
     }
-    --helpers_.waves;
-    for (Cold& row : rows) {
-      LeaveAlone(std::move(row.key));
+    for (int round = 0; round < kMaxRounds; ++round) {
+      // Local blocks come first, since those rows mostly go on to need a remote one.
+      if (cold.local.empty()) ReadRemote(std::exchange(cold.remote, {}), cold);
+      for (Cold& row : std::exchange(cold.local, {})) {
+        Probe(std::move(row.key), {}, &row.block, cold);
+      }
+    }
+    for (std::vector<Cold>* left : {&cold.local, &cold.remote}) {
+      for (Cold& row : *left) {
+        LeaveAlone(std::move(row.key));
+      }
     }
   }
 
+  void ReadRemote(std::vector<Cold> all, ColdRows& still_cold) {
+    if (all.empty()) return;
+    ++helpers_.fetching;
+    for (std::span<Cold> rows = all; !rows.empty() && !Stopped();) {
+      rows = rows.subspan(ReadBatch(rows, still_cold));
+    }
+    --helpers_.fetching;
+  }
+
   // Returns how many of the rows it has tried again.
-  size_t ReadWave(std::span<Cold> rows, std::vector<Cold>& still_cold) {
-    const size_t most = std::max<size_t>(1, helpers_.window.blocks() / helpers_.waves);
+  size_t ReadBatch(std::span<Cold> rows, ColdRows& still_cold) {
+    const size_t most = std::max<size_t>(1, helpers_.window.blocks() / helpers_.fetching);
     std::set<FileRange> wanted;
     size_t count = 0;
     for (; count < rows.size(); ++count) {
@@ -95,20 +107,20 @@ class Fetch {
     }
     const auto start = std::chrono::steady_clock::now();
     const FileBlocks blocks = bridge_.ReadTogether({wanted.begin(), wanted.end()});
-    helpers_.window.NoteWave(
+    helpers_.window.NoteBatch(
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
     for (Cold& row : rows.first(count)) {
-      Probe(std::move(row.key), blocks, still_cold);
+      Probe(std::move(row.key), blocks, nullptr, still_cold);
     }
     if (blocks.size() < wanted.size()) failed_ = true;
     return count;
   }
 
-  void Probe(Bytes key, const FileBlocks& blocks, std::vector<Cold>& cold) {
-    CacheProbe probe(blocks);
+  void Probe(Bytes key, const FileBlocks& blocks, const FileRange* awaited, ColdRows& cold) {
+    CacheProbe probe(blocks, awaited);
     if (Stopped() || TryGet(key)) return;
-    if (std::optional<FileRange> block = probe.TakeMissed()) {
-      cold.push_back({std::move(key), std::move(*block)});
+    if (std::optional<CacheProbe::Miss> miss = probe.TakeMiss()) {
+      (miss->local ? cold.local : cold.remote).push_back({std::move(key), std::move(miss->block)});
     } else {
       LeaveAlone(std::move(key));
     }
@@ -143,7 +155,7 @@ class Fetch {
   std::atomic<bool> failed_ = false;
   std::mutex mutex_;
   FetchedRows fetched_;
-  std::vector<Bytes> lone_;  // Rows that no wave can serve.
+  std::vector<Bytes> lone_;  // Rows that no batch can serve.
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "rocks/file_bridge.h"
-#include "rocks/wave_window.h"
+#include "rocks/read_window.h"
 #include "system/thread_pool.h"
 
 namespace harbor {
@@ -12,16 +12,16 @@ namespace harbor {
 struct ReadHelpers {
   ThreadPool threads;
   std::atomic<int> busy = 0;
-  std::atomic<size_t> waves = 0;  // Under way, on any thread.
-  WaveWindow window;
+  std::atomic<size_t> fetching = 0;  // The threads that share the window.
+  ReadWindow window;
 };
 
 // Sets `value` and returns true, or returns false if the row cannot be read.
 using TryGetRow = std::function<bool(BytesView row_key, std::optional<Bytes>& value)>;
 
 // Snapshot::GetMany, for a snapshot of tables on a StoreFileSystem. Looks each row up in the
-// caches, and fetches the small blocks that they lack in waves. The rest take a thread for each
-// read.
+// caches, fetches the small blocks that they lack together, and tries again. The rest take a thread
+// for each read.
 FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
                               std::vector<Bytes> row_keys);
 

@@ -1,6 +1,6 @@
 #include "rocks/engine_fixture.h"
+#include "rocks/read_window.h"
 #include "rocks/rocks_engine.h"
-#include "rocks/wave_window.h"
 
 namespace harbor {
 namespace {
@@ -52,7 +52,7 @@ TEST_F(ColdRows, AreAskedForAllAtOnceAndEachOnce) {
   EXPECT_LE(store_.reads - before, 30);
 }
 
-TEST_F(ColdRows, ComeInSeveralWavesAndBesideLargeOnes) {
+TEST_F(ColdRows, ComeInSeveralBatchesAndBesideLargeOnes) {
   Write(150, 17 * kKiB);
   Write(5, 100 * kKiB);
   const FetchedRows rows = loop_.Run(StartGetMany());
@@ -80,17 +80,17 @@ TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
   ExpectRight(rows);
 }
 
-TEST(WaveWindow, NarrowsQuicklyWhenWavesAreSlowAndWidensSlowly) {
-  WaveWindow window;
-  const auto note = [&window](int waves, Duration took) {
-    for (; waves > 0; --waves) {
-      window.NoteWave(took);
+TEST(ReadWindow, NarrowsQuicklyWhenBatchesAreSlowAndWidensSlowly) {
+  ReadWindow window;
+  const auto note = [&window](int batches, Duration took) {
+    for (; batches > 0; --batches) {
+      window.NoteBatch(took);
     }
     return window.blocks();
   };
-  EXPECT_EQ(note(1000, 1ms), WaveWindow::kMost);
-  EXPECT_EQ(note(8, 50ms), WaveWindow::kLeast);
-  EXPECT_LT(note(8, 1ms), 2 * WaveWindow::kLeast);
+  EXPECT_EQ(note(1000, 1ms), ReadWindow::kMost);
+  EXPECT_EQ(note(8, 50ms), ReadWindow::kLeast);
+  EXPECT_LT(note(8, 1ms), 2 * ReadWindow::kLeast);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "rocks/database.h"
+#include "rocks/table_keeper.h"
 #include "rocks/tuning.h"
 #include "runtime/future.h"
 #include "stream/table_extent.h"
@@ -14,6 +15,8 @@ struct RocksNode {
   size_t buffer_bytes = 0;
   size_t all_buffers_bytes = 0;
   size_t part_bytes = 0;
+  std::shared_ptr<LocalCache> local_cache;
+  std::shared_ptr<Mutex> decoding = std::make_shared<Mutex>();
   std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
   // Well below what a holder queues for one connection.
   std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
@@ -45,6 +48,7 @@ class RocksEngine final : public Engine {
 
   ~RocksEngine() override {
     scope_.Cancel();
+    keeper_.reset();
     bridge_->Close();
     --node_->engines;
     Thaw(frozen_bytes_);
@@ -55,7 +59,8 @@ class RocksEngine final : public Engine {
   }
 
   Task<> Open(FileStore& files) {
-    StoredFiles stored = co_await ListStoredFiles(files);
+    StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
+    if (node_->local_cache) keeper_.emplace(files, bridge_, stored.tables, *node_->decoding);
     writable_ = stored.writable;
     applied_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
       return database->Open(std::move(stored));
@@ -259,6 +264,7 @@ class RocksEngine final : public Engine {
   const std::shared_ptr<RocksNode> node_;
   const std::shared_ptr<FileBridge> bridge_;
   const std::shared_ptr<Database> database_;
+  std::optional<TableKeeper> keeper_;
   bool writable_ = false;
 
   std::shared_ptr<const Snapshot> tables_;
@@ -294,6 +300,7 @@ RocksEngineFactory::RocksEngineFactory(RocksOptions options)
       .all_buffers_bytes = half_bytes_,
       // Each flush and compaction holds a part, and then its coded copies too.
       .part_bytes = std::clamp(options.memory_bytes / 24, 2 * kMiB, kMaxTableExtentBytes),
+      .local_cache = std::move(options.local_cache),
   });
 }
 
@@ -309,6 +316,15 @@ Task<std::unique_ptr<Engine>> RocksEngineFactory::Open(FileStore& files) {
   auto engine = std::make_unique<RocksEngine>(node_, files);
   co_await engine->Open(files);
   co_return engine;
+}
+
+Task<> RocksEngineFactory::Warm(FileStore& files) {
+  if (!node_->local_cache) co_return;
+  const auto bridge = std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes);
+  const std::unique_ptr<FileBridge, decltype([](FileBridge* open) { open->Close(); })> closing(
+      bridge.get());
+  const StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
+  co_await FetchTails(bridge, stored.tables);
 }
 
 }  // namespace harbor

@@ -4,6 +4,8 @@
 
 namespace harbor {
 
+class LocalCache;
+
 struct RocksOptions {
   // For all the logs of a node together: unflushed writes, and cached blocks, indexes and filters.
   size_t memory_bytes = 512 * kMiB;
@@ -11,6 +13,8 @@ struct RocksOptions {
   size_t buffer_bytes = 64 * kMiB;
   // How many compactions the node runs at once.
   int compaction_threads = 2;
+  // Where filters, indexes and hot lost ranges are kept. Without it, all are read from holders.
+  std::shared_ptr<LocalCache> local_cache;
 };
 
 struct RocksNode;
@@ -25,6 +29,7 @@ class RocksEngineFactory final : public EngineFactory {
   ~RocksEngineFactory() override;
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override;
+  Task<> Warm(FileStore& files) override;
 
   // From now on, the cache and the write buffers have these parts of their usual sizes.
   void ScaleMemory(double cache_share, double buffers_share);

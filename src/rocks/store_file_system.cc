@@ -23,6 +23,10 @@ bool IsTable(std::string_view path) { return path.ends_with(".sst") || path.ends
 std::string NameOf(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 bool IsIncoming(const std::string& path) { return NameOf(path).starts_with("incoming"); }
 
+IOStatus NoSuchTable(const std::string& path) {
+  return IOStatus::IOError("the log's directory has no table", path);
+}
+
 class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   ManifestWriter(std::unique_ptr<FSWritableFile> in_memory, std::function<IOStatus()> on_sync)
@@ -50,8 +54,8 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
       WriteInMemory(kRocksFolder + "/" + kRestoredManifest, *stored.manifest);
       WriteInMemory(kCurrent, kRestoredManifest + "\n");
     }
-    for (const auto& [name, size] : std::map(tables_)) {
-      if (IsIncoming(name)) RemoveTable(name);
+    for (const auto& table : tables_->All()) {
+      if (IsIncoming(table->name())) RemoveTable(table->name());
     }
   }
 
@@ -62,14 +66,14 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
                                IODebugContext* debug) override {
     if (!IsTable(path)) return target()->NewRandomAccessFile(path, options, file, debug);
     if (IsIncoming(path)) {
-      const std::lock_guard lock(tables_mutex_);
+      const std::lock_guard lock(incoming_mutex_);
       *file = NewCopyReader(incoming_.at(path));
       return IOStatus::OK();
     }
-    uint64_t size = 0;
-    IOStatus status = GetFileSize(path, {}, &size, debug);
-    if (status.ok()) *file = NewTableReader(bridge_, NameOf(path), size);
-    return status;
+    std::shared_ptr<LocalTable> table = tables_->Find(NameOf(path));
+    if (!table) return NoSuchTable(path);
+    *file = NewTableReader(bridge_, std::move(table));
+    return IOStatus::OK();
   }
 
   IOStatus NewWritableFile(const std::string& path, const FileOptions& options,
@@ -79,14 +83,11 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
     if (IsTable(name)) {
       HARBOR_CHECK(writable_);
       RemoveTable(name);
-      *file = NewTableWriter(bridge_, name, [this, name](uint64_t size) {
-        const std::lock_guard lock(tables_mutex_);
-        tables_[name] = size;
-      });
+      *file = NewTableWriter(bridge_, name, [this, name](uint64_t size) { AddTable(name, size); });
       if (IsIncoming(path)) {
         // Ingestion does not check its reads: a failed one aborts, or files the table under the
         // wrong keys. So it reads a copy in memory.
-        const std::lock_guard lock(tables_mutex_);
+        const std::lock_guard lock(incoming_mutex_);
         incoming_[path] = std::make_shared<TableCopy>();
         *file = NewCopyingWriter(std::move(*file), incoming_[path]);
       }
@@ -110,26 +111,23 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus FileExists(const std::string& path, const IOOptions& options,
                       IODebugContext* debug) override {
     if (!IsTable(path)) return target()->FileExists(path, options, debug);
-    const std::lock_guard lock(tables_mutex_);
-    return tables_.contains(NameOf(path)) ? IOStatus::OK() : IOStatus::NotFound(path);
+    return tables_->Find(NameOf(path)) ? IOStatus::OK() : IOStatus::NotFound(path);
   }
 
   IOStatus GetFileSize(const std::string& path, const IOOptions& options, uint64_t* size,
                        IODebugContext* debug) override {
     if (!IsTable(path)) return target()->GetFileSize(path, options, size, debug);
-    const std::lock_guard lock(tables_mutex_);
-    const auto found = tables_.find(NameOf(path));
-    if (found == tables_.end()) return IOStatus::IOError("the log's directory has no table", path);
-    *size = found->second;
+    const std::shared_ptr<LocalTable> table = tables_->Find(NameOf(path));
+    if (!table) return NoSuchTable(path);
+    *size = table->size();
     return IOStatus::OK();
   }
 
   IOStatus GetChildren(const std::string& folder, const IOOptions& options,
                        std::vector<std::string>* names, IODebugContext* debug) override {
     IOStatus status = target()->GetChildren(folder, options, names, debug);
-    const std::lock_guard lock(tables_mutex_);
-    for (const auto& [name, size] : tables_) {
-      names->push_back(name);
+    for (const auto& table : tables_->All()) {
+      names->push_back(table->name());
     }
     return status;
   }
@@ -153,9 +151,10 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
                     IODebugContext*) override {
     return StatusOf([&] {
       bridge_->Rename(NameOf(from), NameOf(to));
-      const std::lock_guard lock(tables_mutex_);
+      tables_->Take(NameOf(to));
+      AddTable(NameOf(to), tables_->Take(NameOf(from))->size());
+      const std::lock_guard lock(incoming_mutex_);
       HARBOR_CHECK(incoming_.erase(from) == 1);
-      tables_[NameOf(to)] = tables_.extract(NameOf(from)).mapped();
     });
   }
 
@@ -164,9 +163,17 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
     return StatusOf([this] { bridge_->Check(); });
   }
 
+  // RocksDB is about to open the table, and would read its tail anyway.
+  void AddTable(const std::string& name, uint64_t size) {
+    const std::shared_ptr<LocalTable> table = tables_->Add(name, size);
+    if (!IsIncoming(name)) table->FetchTail(*bridge_, PriorityOfThread(*bridge_));
+  }
+
   void RemoveTable(const std::string& name) {
-    const std::lock_guard lock(tables_mutex_);
-    if (tables_.erase(name) > 0 && writable_) bridge_->Remove(name);
+    const std::shared_ptr<LocalTable> table = tables_->Take(name);
+    if (!table) return;
+    if (writable_) bridge_->Remove(name);
+    table->DropAll();
   }
 
   void WriteInMemory(const std::string& path, BytesView bytes) {
@@ -201,9 +208,9 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   const std::unique_ptr<rocksdb::Env> memory_;
   const std::shared_ptr<FileBridge> bridge_;
   const bool writable_;
+  const std::shared_ptr<LocalTables> tables_;
 
-  std::mutex tables_mutex_;
-  std::map<std::string, uint64_t> tables_;
+  std::mutex incoming_mutex_;
   std::map<std::string, std::shared_ptr<TableCopy>> incoming_;  // By path.
 
   std::mutex manifest_mutex_;
@@ -217,11 +224,12 @@ std::string IncomingTable(size_t number) {
   return kRocksFolder + (number == 0 ? "/incoming.sst" : fmt::format("/incoming-{}.sst", number));
 }
 
-Task<StoredFiles> ListStoredFiles(FileStore& files) {
-  StoredFiles stored{.writable = files.writable()};
+Task<StoredFiles> ListStoredFiles(FileStore& files, std::shared_ptr<LocalCache> cache) {
+  StoredFiles stored{.writable = files.writable(),
+                     .tables = std::make_shared<LocalTables>(std::move(cache))};
   for (const std::string& name : files.List()) {
     if (IsTable(name)) {
-      stored.tables[name] = files.SizeOf(name).value();
+      stored.tables->Add(name, files.SizeOf(name).value());
     } else if (name != kStoredManifest) {
       Fail(Fault::kRefused, "the log's directory has the file {}, which this build does not know",
            name);

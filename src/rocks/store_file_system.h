@@ -2,7 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
-#include "rocks/file_bridge.h"
+#include "rocks/local_table.h"
 
 namespace harbor {
 
@@ -10,10 +10,10 @@ namespace harbor {
 struct StoredFiles {
   bool writable = false;
   std::optional<Bytes> manifest;
-  std::map<std::string, uint64_t> tables;  // With their sizes.
+  std::shared_ptr<LocalTables> tables;  // The file system keeps this up to date.
 };
 
-Task<StoredFiles> ListStoredFiles(FileStore& files);
+Task<StoredFiles> ListStoredFiles(FileStore& files, std::shared_ptr<LocalCache> cache);
 
 // RocksDB's one folder.
 inline const std::string kRocksFolder = "/harbor";

@@ -17,37 +17,35 @@ constexpr Duration kFirstRetry = 10ms;
 constexpr Duration kLastRetry = 60s;
 constexpr size_t kMaxPrefetchBytes = 2 * kMiB;
 
-Priority PriorityOfThread(const FileBridge& bridge) {
-  // Those threads open tables side by side: at first for a takeover, and then for compactions.
-  if (thread_role == ThreadRole::kUnnamed && bridge.opened()) return Priority::kCompaction;
-  if (thread_role == ThreadRole::kCompactor) return Priority::kCompaction;
-  return thread_role == ThreadRole::kFlusher ? Priority::kFlush : Priority::kRead;
-}
-
 class TableReader final : public rocksdb::FSRandomAccessFile {
  public:
-  TableReader(std::shared_ptr<FileBridge> bridge, std::string name, uint64_t size)
-      : bridge_(std::move(bridge)), name_(std::move(name)), size_(size) {}
+  TableReader(std::shared_ptr<FileBridge> bridge, std::shared_ptr<const LocalTable> table)
+      : bridge_(std::move(bridge)), table_(std::move(table)) {}
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
     *result = Slice(scratch, 0);
-    if (offset >= size_ || size == 0) return IOStatus::OK();
-    size = std::min(size, size_ - offset);
+    if (offset >= table_->size() || size == 0) return IOStatus::OK();
+    size = std::min(size, table_->size() - offset);
     IOStatus status = ReadInto(scratch, offset, size);
     if (status.ok()) *result = Slice(scratch, size);
     if (!status.ok()) ++failed_table_reads;
     return status;
   }
 
+  // Unless we take this on, opening a table reads up to 512 KiB of its end, rows and all.
+  IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions&, IODebugContext*) override {
+    const bool has_tail = offset + size == table_->size() && table_->Has(table_->size() - 1, 1);
+    return has_tail ? IOStatus::OK() : IOStatus::NotSupported();
+  }
+
  private:
   IOStatus ReadInto(char* out, uint64_t offset, size_t size) const {
     if (CacheProbe::current != nullptr) {
-      const Bytes* block = CacheProbe::current->Read({name_, offset, size});
-      if (block == nullptr) return IOStatus::IOError("not cached");
-      block->copy(out, size);
-      return IOStatus::OK();
+      const bool cached = CacheProbe::current->Read(*table_, offset, {out, size});
+      return cached ? IOStatus::OK() : IOStatus::IOError("not cached");
     }
+    if (table_->Read(offset, {out, size}, /*may_wait=*/true)) return IOStatus::OK();
     if (thread_role == ThreadRole::kPrefetcher && size > kMaxPrefetchBytes) {
       return IOStatus::IOError("too large to prefetch");
     }
@@ -58,9 +56,7 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
     const Priority priority = PriorityOfThread(*bridge_);
     for (Duration pause = kFirstRetry;; pause *= 2) {
       try {
-        Bytes bytes = bridge_->Read(name_, offset, size, priority);
-        if (bytes.size() == size) return bytes;
-        Fail(Fault::kUnavailable, "reading {} bytes of {} gave {}", size, name_, bytes.size());
+        return bridge_->Read({table_->name(), offset, size}, priority);
       } catch (const Error& error) {
         if (priority == Priority::kRead) throw;
         // RocksDB might overlook the error and go on, so nothing that it makes may be stored.
@@ -71,8 +67,7 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
   }
 
   const std::shared_ptr<FileBridge> bridge_;
-  const std::string name_;
-  const uint64_t size_;
+  const std::shared_ptr<const LocalTable> table_;
 };
 
 class TableWriter final : public rocksdb::FSWritableFile {
@@ -133,10 +128,17 @@ class TableWriter final : public rocksdb::FSWritableFile {
 
 }  // namespace
 
-std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(std::shared_ptr<FileBridge> bridge,
-                                                            std::string name, uint64_t size) {
+Priority PriorityOfThread(const FileBridge& bridge) {
+  // Those threads open tables side by side: at first for a takeover, and then for compactions.
+  if (thread_role == ThreadRole::kUnnamed && bridge.opened()) return Priority::kCompaction;
+  if (thread_role == ThreadRole::kCompactor) return Priority::kCompaction;
+  return thread_role == ThreadRole::kFlusher ? Priority::kFlush : Priority::kRead;
+}
+
+std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(
+    std::shared_ptr<FileBridge> bridge, std::shared_ptr<const LocalTable> table) {
   if (CacheProbe::current != nullptr) CacheProbe::current->NoteOpening();
-  return std::make_unique<TableReader>(std::move(bridge), std::move(name), size);
+  return std::make_unique<TableReader>(std::move(bridge), std::move(table));
 }
 
 std::unique_ptr<rocksdb::FSWritableFile> NewTableWriter(std::shared_ptr<FileBridge> bridge,

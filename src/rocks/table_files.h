@@ -2,7 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
-#include "rocks/file_bridge.h"
+#include "rocks/local_table.h"
 
 namespace harbor {
 
@@ -18,9 +18,12 @@ rocksdb::IOStatus StatusOf(Work work) {
   }
 }
 
+// The priority of this thread's reads and writes.
+Priority PriorityOfThread(const FileBridge& bridge);
+
 // Each read is whole or fails.
-std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(std::shared_ptr<FileBridge> bridge,
-                                                            std::string name, uint64_t size);
+std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(
+    std::shared_ptr<FileBridge> bridge, std::shared_ptr<const LocalTable> table);
 
 // The table appears, whole, when it is synced. `on_stored` is then told its size.
 std::unique_ptr<rocksdb::FSWritableFile> NewTableWriter(std::shared_ptr<FileBridge> bridge,

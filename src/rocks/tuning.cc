@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 
 #include "rocks/gearbox.h"
+#include "rocks/table_tail.h"
 #include "state/large_rows.h"
 #include "state/rows.h"
 
@@ -50,7 +51,9 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   cache.num_shard_bits = 3;
   cache.memory_allocator = std::make_shared<BlockAllocator>();
   table.block_cache = rocksdb::NewLRUCache(cache);
-  table.block_size = 16 * kKiB;
+  table.format_version = kTableFormatVersion;
+  // A cold lookup fetches and unpacks one block.
+  table.block_size = 4 * kKiB;
   // A lookup tries about ten tables, and each false positive is a read from another node.
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
   table.optimize_filters_for_memory = true;
@@ -58,7 +61,10 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
-  table.metadata_block_size = 16 * kKiB;
+  table.metadata_block_size = 4 * kKiB;
+  // Among the fields of hashes RocksDB 7.8 can miss the count at which a piece of filter ends, and
+  // goes on until the piece of index is full. Whole keys fill that sooner.
+  table.index_shortening = rocksdb::BlockBasedTableOptions::IndexShorteningMode::kNoShortening;
   // Every lookup tries each table of level 0. They are few and small.
   table.pin_l0_filter_and_index_blocks_in_cache = true;
   return table;
