@@ -1,6 +1,8 @@
 import json
 import subprocess
 
+import pytest
+
 from harness import HARBOR, harbor, wait_until
 
 LIGHT = ["--users", 8, "--rate", 500]
@@ -52,3 +54,11 @@ def test_one_primary_is_left_after_both_sites_are_promoted(tmp_path, ports):
                   "--json", timeout=900)
     report = json.loads(done.stdout)
     assert report["ok"] and report["fault_rival"] > 0
+
+
+@pytest.mark.parametrize("fault", ["stutter", "cpu", "path", "overrun"])
+def test_promises_hold_with_slow_nodes_and_past_the_tolerance(tmp_path, ports, fault):
+    done = harbor("chaos", "--dir", tmp_path / "pair", "--base-port", ports.base, "--seed", 1,
+                  "--logs", 2, "--seconds", 2, "--faults", fault, *LIGHT, "--json", timeout=900)
+    report = json.loads(done.stdout)
+    assert report["ok"] and report[f"fault_{fault}"] > 0

@@ -69,6 +69,12 @@ class Link : public Verb {
     actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
         ->check(InRange(0.0, 1e6));
     actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")->check(InRange(0, 10'000));
+    auto* slow =
+        actions.add_option("--slow", slow_node_, "Slow the path to this node; one for each site");
+    app.add_option("--slow-ms", slow_ms_, "What that adds to its round trip; 0 mends it")
+        ->capture_default_str()
+        ->check(InRange(0, 10'000))
+        ->needs(slow);
     actions.add_flag("--stats", stats_,
                      "Print the bytes carried each way and the round trip, as JSON");
     actions.add_flag("--serve", serve_, "Be the link; 'harbor up' runs this");
@@ -81,6 +87,7 @@ class Link : public Verb {
     if (cut_ || heal_) link->cut = cut_ ? 1 : 0;
     if (mbit_) link->SetMbit(*mbit_);
     if (round_trip_ms_) link->round_trip_us = *round_trip_ms_ * 1000;
+    if (!slow_node_.empty()) SlowPath(pair, *link);
 
     if (serve_) Serve(pair, *link);
     if (stats_) {
@@ -94,6 +101,15 @@ class Link : public Verb {
   }
 
  private:
+  void SlowPath(const LocalPair& pair, LinkState& link) const {
+    const LocalPair::Process& process = pair.Find(slow_node_);
+    if (process.kind != LocalPair::Kind::kNode) Fail(Fault::kInvalid, "{} is no node", slow_node_);
+    const bool in_dr = process.cluster == &pair.configs().dr;
+    LinkState::SlowPath& path = link.slow_paths[in_dr ? LinkState::kToDr : LinkState::kToPrimary];
+    path.node_port = process.cluster->Node(slow_node_).port;
+    path.extra_round_trip_us = slow_ms_ * 1000;
+  }
+
   static void Serve(const LocalPair& pair, LinkState& link) {
     boost::asio::io_context io(1);
     LinkShaper shaper(io, link);
@@ -108,6 +124,8 @@ class Link : public Verb {
   bool heal_ = false;
   bool stats_ = false;
   bool serve_ = false;
+  std::string slow_node_;
+  uint64_t slow_ms_ = 200;
   std::optional<double> mbit_;
   std::optional<uint64_t> round_trip_ms_;
 };

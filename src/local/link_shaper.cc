@@ -75,8 +75,10 @@ void LinkShaper::Join(const Route& route, const LinkFlow::Socket& caller,
     socket->set_option(tcp::socket::receive_buffer_size(kQueueBytes), ignored);
   }
   const bool node_in_dr = route.toward_node == LinkState::kToDr;
-  std::make_shared<LinkFlow>(node_in_dr ? to_dr_ : to_primary_, caller, node)->AwaitSender();
-  std::make_shared<LinkFlow>(node_in_dr ? to_primary_ : to_dr_, node, caller)->AwaitSender();
+  std::make_shared<LinkFlow>(node_in_dr ? to_dr_ : to_primary_, caller, node, route.node_port)
+      ->AwaitSender();
+  std::make_shared<LinkFlow>(node_in_dr ? to_primary_ : to_dr_, node, caller, route.node_port)
+      ->AwaitSender();
 }
 
 }  // namespace harbor

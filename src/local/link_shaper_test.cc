@@ -69,6 +69,25 @@ TEST_F(LinkShaperTest, CarriesBytesBothWaysAfterTheDelay) {
   EXPECT_EQ(state_.bytes_delivered[LinkState::kToPrimary], 5);
 }
 
+TEST_F(LinkShaperTest, ASlowPathDelaysItsNodeAndKeepsOrderWhenItMends) {
+  LinkState::SlowPath& path = state_.slow_paths[LinkState::kToDr];
+  path.node_port = node_.local_endpoint().port();
+  path.extra_round_trip_us = 200'000;
+  EXPECT_EQ(state_.RoundTripUs(path.node_port + 1), 0);
+  tcp::socket caller = Call();
+  tcp::socket node = node_.accept();
+  const auto start = Clock::now();
+  asio::write(caller, asio::buffer("a", 1));
+  node.wait(tcp::socket::wait_read);
+  EXPECT_GE(Clock::now() - start, 100ms);
+
+  asio::write(caller, asio::buffer("b", 1));
+  std::this_thread::sleep_for(20ms);
+  path.extra_round_trip_us = 0;
+  SendAndEnd(caller, "c").get();
+  EXPECT_EQ(ReadToEnd(node), "abc");
+}
+
 TEST_F(LinkShaperTest, OneCapCoversAllConnections) {
   state_.SetMbit(80);
   const Bytes megabyte(1'000'000, 'x');

@@ -15,6 +15,13 @@ constexpr double kBytesPerMbit = 125'000;
 
 void LinkState::SetMbit(double mbit) { bytes_per_second = std::ceil(mbit * kBytesPerMbit); }
 
+uint64_t LinkState::RoundTripUs(uint16_t node_port) const {
+  for (const SlowPath& path : slow_paths) {
+    if (path.node_port == node_port) return round_trip_us + path.extra_round_trip_us;
+  }
+  return round_trip_us;
+}
+
 std::string LinkState::Describe() const {
   const std::string cap = bytes_per_second == 0
                               ? "no cap"

@@ -11,13 +11,21 @@ namespace harbor {
 struct LinkState {
   enum Direction : uint8_t { kToDr, kToPrimary };
 
+  // The connections to one node take longer.
+  struct SlowPath {
+    std::atomic<uint64_t> node_port;
+    std::atomic<uint64_t> extra_round_trip_us;
+  };
+
   std::atomic<uint64_t> version;
   std::atomic<uint64_t> round_trip_us;
   std::atomic<uint64_t> bytes_per_second;  // In each direction; 0 is no cap.
   std::atomic<uint64_t> cut;
   std::atomic<uint64_t> bytes_delivered[2];  // By direction.
+  SlowPath slow_paths[2];                    // By the direction in which the node lies.
 
   void SetMbit(double mbit);
+  uint64_t RoundTripUs(uint16_t node_port) const;
   std::string Describe() const;
 };
 

@@ -47,6 +47,12 @@ void LinkFlow::TakeTurn(asio::mutable_buffer buffer) {
   wire_.JoinLine(shared_from_this());
 }
 
+LinkFlow::Clock::time_point LinkFlow::ArrivalOf(Clock::time_point departure,
+                                                const LinkState& state) {
+  last_arrival_ = std::max(last_arrival_, departure + Duration(state.RoundTripUs(node_port_) / 2));
+  return last_arrival_;
+}
+
 void LinkFlow::Arrive(Bytes bytes) {
   if (broken_) return;
   arrived_.push_back(std::move(bytes));
@@ -122,14 +128,16 @@ void LinkWire::Send(std::shared_ptr<LinkFlow> flow, Bytes bytes) {
   if (const uint64_t rate = state_.bytes_per_second; rate != 0) {
     free_at_ += std::chrono::nanoseconds(bytes.size() * 1'000'000'000 / rate);
   }
-  const auto arrival = std::max(free_at_, Clock::now()) + Duration(state_.round_trip_us / 2);
-  if (crossing_.empty()) DeliverAt(arrival);
-  crossing_.push_back({arrival, std::move(flow), std::move(bytes)});
+  const auto arrival = flow->ArrivalOf(std::max(free_at_, Clock::now()), state_);
+  if (crossing_.empty() || arrival < crossing_.begin()->first) DeliverAt(arrival);
+  crossing_.emplace(arrival, Packet{std::move(flow), std::move(bytes)});
 }
 
 void LinkWire::DeliverAt(Clock::time_point when) {
   arrival_timer_.expires_at(when);
-  arrival_timer_.async_wait([this](error_code) { Deliver(); });
+  arrival_timer_.async_wait([this](error_code cancelled) {
+    if (!cancelled) Deliver();
+  });
 }
 
 void LinkWire::Deliver() {
@@ -137,13 +145,12 @@ void LinkWire::Deliver() {
   // What a cut catches on the wire arrives after the healing, as TCP would send it again.
   if (state_.cut != 0) return DeliverAt(now + kHealCheck);
 
-  while (!crossing_.empty() && crossing_.front().arrival <= now) {
-    Packet packet = std::move(crossing_.front());
-    crossing_.pop_front();
+  while (!crossing_.empty() && crossing_.begin()->first <= now) {
+    Packet packet = std::move(crossing_.extract(crossing_.begin()).mapped());
     state_.bytes_delivered[direction_] += packet.bytes.size();
     packet.flow->Arrive(std::move(packet.bytes));
   }
-  if (!crossing_.empty()) DeliverAt(std::max(crossing_.front().arrival, now + kArrivalGrain));
+  if (!crossing_.empty()) DeliverAt(std::max(crossing_.begin()->first, now + kArrivalGrain));
 }
 
 }  // namespace harbor

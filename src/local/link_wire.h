@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
+#include <map>
 
 #include "base/types.h"
 #include "local/link_state.h"
@@ -16,14 +17,18 @@ class LinkFlow : public std::enable_shared_from_this<LinkFlow> {
  public:
   using Socket = std::shared_ptr<boost::asio::ip::tcp::socket>;
 
+  using Clock = std::chrono::steady_clock;
+
   // Both sockets are non-blocking.
-  LinkFlow(LinkWire& wire, Socket from, Socket to)
-      : wire_(wire), from_(std::move(from)), to_(std::move(to)) {}
+  LinkFlow(LinkWire& wire, Socket from, Socket to, uint16_t node_port)
+      : wire_(wire), from_(std::move(from)), to_(std::move(to)), node_port_(node_port) {}
 
   // Joins the wire's line once the sender has something.
   void AwaitSender();
   // Its turn on the wire: reads up to `buffer`'s size, and sends it.
   void TakeTurn(boost::asio::mutable_buffer buffer);
+  // When bytes that leave then arrive, which is never before earlier ones.
+  Clock::time_point ArrivalOf(Clock::time_point departure, const LinkState& state);
   // What it sent has crossed. No bytes stand for the end of the stream.
   void Arrive(Bytes bytes);
 
@@ -33,6 +38,8 @@ class LinkFlow : public std::enable_shared_from_this<LinkFlow> {
   LinkWire& wire_;
   const Socket from_;
   const Socket to_;
+  const uint16_t node_port_;
+  Clock::time_point last_arrival_;
   size_t held_bytes_ = 0;     // Read, and not yet written.
   bool window_full_ = false;  // Reading resumes when the receiver takes more.
   bool broken_ = false;
@@ -57,10 +64,9 @@ class LinkWire {
   static constexpr Duration kHealCheck = 5ms;
 
  private:
-  using Clock = std::chrono::steady_clock;
+  using Clock = LinkFlow::Clock;
 
   struct Packet {
-    Clock::time_point arrival;
     std::shared_ptr<LinkFlow> flow;
     Bytes bytes;
   };
@@ -74,7 +80,7 @@ class LinkWire {
   std::deque<std::shared_ptr<LinkFlow>> line_;
   bool giving_turns_ = false;
   Clock::time_point free_at_;  // When all that was sent has left, at the capped rate.
-  std::deque<Packet> crossing_;
+  std::multimap<Clock::time_point, Packet> crossing_;  // By arrival.
   boost::asio::steady_timer turn_timer_;
   boost::asio::steady_timer arrival_timer_;
   std::array<char, 64 * kKiB> buffer_;

@@ -9,8 +9,9 @@
 namespace harbor::load {
 namespace {
 
-constexpr Workload kWorkloads[] = {Workload::kPayments, Workload::kCounters,
-                                   Workload::kTransactions, Workload::kHashes, Workload::kSetNx};
+constexpr Workload kWorkloads[] = {Workload::kPayments,     Workload::kCounters,
+                                   Workload::kTransactions, Workload::kHashes,
+                                   Workload::kSetNx,        Workload::kPaymentTxns};
 
 // Series of the run's seed.
 enum Series : uint64_t { kLinkSeries, kRoundSeries, kFirstClusterSeries };
@@ -130,6 +131,8 @@ class Chaos {
     const size_t turn = round % (endings_.size() + 1);
     const std::optional<Mishap> ending =
         turn < endings_.size() ? std::optional(endings_[turn]) : std::nullopt;
+    const bool overrun = !ending && options_.mishaps.contains(Mishap::kOverrun);
+    if (overrun) LoseAndReturnDisks(recorder);
     std::vector<Bytes> abandoned;
     if (ending) {
       traffic.StopInspecting();
@@ -140,8 +143,9 @@ class Chaos {
       Count(*ending);
     }
     const std::optional<Record> record = traffic.Stop();
-    if (Promotes(ending)) Rejoin(abandoned);
+    if (Promotes(ending)) Rejoin(abandoned, !abandoned.empty());
     ReadEverything(recorder, ending);
+    if (overrun) AcceptStandbysLoss();
     if (!ending && options_.mishaps.contains(Mishap::kRival)) PromoteBoth();
     if (record) CheckBench({*record, !Promotes(ending)});
     Retry(options_.patience,
@@ -206,6 +210,39 @@ class Chaos {
     });
   }
 
+  void LoseDisks(Side& side, Recorder& recorder) {
+    side.nemesis.CopyAllDisks();
+    DemandProgress(recorder);
+    side.nemesis.RollAllDisksBack();
+    Count(Mishap::kOverrun);
+  }
+
+  // Under load, so that the clients' histories show any answer that came from the old disks.
+  void LoseAndReturnDisks(Recorder& recorder) {
+    Side& side = dice_.OneIn(2) ? *source_ : *standby_;
+    LoseDisks(side, recorder);
+    side.nemesis.ReturnAllDisks();
+    DemandProgress(recorder);
+  }
+
+  // The standby goes back, which no history allows. The round's last checks show that it recovers.
+  void AcceptStandbysLoss() {
+    Recorder unchecked(fmt::format("chaos:lost:{}", SinceUnixEpoch().count()), source_->site,
+                       standby_->site);
+    LoseDisks(*standby_, unchecked);
+    standby_->nemesis.AcceptLoss();
+    ForEachLog(unchecked, [&](User& user, uint32_t log) {
+      Insist(user, log, "write", [&] { return user.Write(log, 0, kCounter); });
+    });
+    Retry(options_.patience, [&] {
+      const nlohmann::json status = testbed_.Status(source_->name());
+      if (status["current"] == true) return;
+      if (status["advice"].dump().find("rejoin --reseed") != std::string::npos) Rejoin({}, true);
+      Fail(Fault::kUnavailable, "the standby is not current: {}", status["advice"].dump());
+    });
+    DemandProgress(unchecked);
+  }
+
   void SwitchOver() {
     testbed_.Note("switch over to " + standby_->name());
     testbed_.OnCluster(source_->name(), {"switchover", "--to", standby_->name()});
@@ -248,13 +285,13 @@ class Chaos {
   }
 
   // Writes that were `abandoned` are trimmed from the log, and take a reseed.
-  void Rejoin(const std::vector<Bytes>& abandoned) {
+  void Rejoin(const std::vector<Bytes>& abandoned, bool reseed) {
     testbed_.Note("rejoin " + standby_->name());
     testbed_.Revive();
     const std::filesystem::path exported = testbed_.folder() / "chaos-export.jsonl";
     std::filesystem::remove(exported);
     std::vector<std::string> rejoin = {"rejoin", "--from", source_->name(), "--export", exported};
-    if (!abandoned.empty()) rejoin.emplace_back("--reseed");
+    if (reseed) rejoin.emplace_back("--reseed");
     testbed_.OnCluster(standby_->name(), rejoin);
 
     std::set<Bytes> missing(abandoned.begin(), abandoned.end());
@@ -282,7 +319,7 @@ class Chaos {
         Fail(Fault::kRefused, "{} and {} are both primaries", rising, yielding);
       });
     }
-    Rejoin({});
+    Rejoin({}, false);
     Count(Mishap::kRival);
   }
 

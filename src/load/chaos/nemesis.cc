@@ -61,6 +61,10 @@ const std::map<std::string, Mishap>& MishapsByName() {
                                                        {"rival", kRival},
                                                        {"abandon", kAbandon},
                                                        {"unwritable", kUnwritable},
+                                                       {"stutter", kStutter},
+                                                       {"cpu", kCpu},
+                                                       {"path", kPath},
+                                                       {"overrun", kOverrun},
                                                        {"delay", kDelay}};
   return kNames;
 }
@@ -107,6 +111,9 @@ Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
   if (mishap == Mishap::kCheckpoint) Checkpoint();
   if (mishap == Mishap::kUnwritable) FreezeDisks();
   if (mishap == Mishap::kDelay) RerouteLink();
+  if (mishap == Mishap::kStutter) TakeTurns("stutter", 20ms, 150ms);
+  if (mishap == Mishap::kCpu) TakeTurns("halve the CPU of", 2ms, 8ms);
+  if (mishap == Mishap::kPath) SlowPath();
   if (mishap == Mishap::kClock) JumpClocks();
   Hold(0s, 1s);
   return mishap;

@@ -23,13 +23,17 @@ enum class Mishap {
   kClock,
   kUnwritable,
   kDelay,
+  kStutter,
+  kCpu,
+  kPath,
   kLink,
   // These end a round.
   kSwitchover,
   kPromote,
   kAbandon,
-  // This follows a round that had none of those.
+  // These follow a round that had none of those.
   kRival,
+  kOverrun,
 };
 
 const std::map<std::string, Mishap>& MishapsByName();
@@ -51,6 +55,13 @@ class Nemesis {
   // Picks from one node to as many as may be lost now.
   std::vector<std::string> PickVictims();
 
+  // These go past the tolerance. Every log must be written to between the first two, and the
+  // second throws unless all then refuse to serve. One of the last two ends that.
+  void CopyAllDisks();
+  void RollAllDisksBack();
+  void ReturnAllDisks();
+  void AcceptLoss();
+
  private:
   using Names = std::vector<std::string>;
 
@@ -70,6 +81,12 @@ class Nemesis {
   void JumpClocks();
   void FreezeDisks();
   void RerouteLink();
+  // Some nodes stop and run in turns of these lengths, for a few seconds.
+  void TakeTurns(std::string_view what, Duration shortest, Duration longest);
+  void SlowPath();
+  std::filesystem::path SpareDisk(const std::string& node) const;
+  void SwapAllDisks();
+  void DiscardSpareDisks();
 
   Testbed& testbed_;
   const std::string cluster_;
