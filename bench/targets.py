@@ -29,7 +29,7 @@ from functools import partial
 
 from rig import Rig, require, wait_until
 from slowing import slowed, stuttering
-from stages import Buckets, describe_worst, scrape, since
+from stages import describe_worst, scrape, stages_between
 from systems import Json, KvrocksNoSync, Setup, System, Valkey, cpu_seconds
 from table import Figures, common_options, has_peer, tabulating
 
@@ -75,11 +75,11 @@ class Pair:
     def processes(self) -> list[Json]:
         return list(json.loads((self.rig.folder / "processes.json").read_text()))
 
-    def stages(self) -> dict[tuple[str, int], Buckets]:
+    def metrics(self) -> dict[tuple[str, int], str]:
         nodes = [node for site in SITES for node in self.rig.nodes(site)]
         with ThreadPoolExecutor(8) as pool:
             found = pool.map(lambda node: scrape(f"http://{node['http']}"), nodes)
-        return {(node["name"], node["pid"]): buckets for node, buckets in zip(nodes, found)}
+        return {(node["name"], node["pid"]): text for node, text in zip(nodes, found)}
 
     def cpu(self) -> dict[str, float]:
         return {site: sum(cpu_seconds(one["pid"]) for one in self.processes()
@@ -87,7 +87,7 @@ class Pair:
 
     def load(self, seconds: int, *flags: object, meddle: Meddling = lambda start: None) -> Json:
         rig, record = self.rig, self.rig.folder / "run.rec"
-        stages, link, cpu = self.stages(), rig.link_bytes(), self.cpu()
+        metrics, link, cpu = self.metrics(), rig.link_bytes(), self.cpu()
         start = time.time() + 1 + rig.setup.logs / 100
         with ThreadPoolExecutor() as pool:
             loading = pool.submit(
@@ -99,8 +99,8 @@ class Pair:
         done = run["acknowledged"]
         run["cpu_us"] = {site: (used - cpu[site]) * 1e6 / done for site, used in self.cpu().items()}
         run["link_bytes"] = (rig.link_bytes() - link) / done
-        run["stages"] = {node[0]: since(stages.get(node, {}), buckets)
-                         for node, buckets in self.stages().items()}
+        run["stages"] = {node[0]: stages_between(metrics.get(node, ""), text)
+                         for node, text in self.metrics().items()}
         require(run["covered"] == done, f"DR covered {run['covered']} of {done} writes")
         if not self.options.no_check:
             rig.run_bench(*rig.replica, "--check", record, "--timeout-seconds", 120)
@@ -180,8 +180,7 @@ class Rows:
                 for site in SITES:
                     nodes = pair.rig.nodes(site)
                     for node in nodes[1::10]:
-                        slowing.enter_context(slowed(partial(list, [node["pid"]]),
-                                                     stuttering(node["name"])))
+                        slowing.enter_context(slowed([node["pid"]], stuttering(node["name"])))
                 pair.lose_disk(pair.rig.nodes("dr")[0], start + FAULT_AT)
                 sleep_until(start + seconds)
 
@@ -217,7 +216,7 @@ class Rows:
         require(runs, "some node has such a role")
         worst = max(runs, key=lambda run: worst_lag(run, FAULT_AT, None))
         yield "any node: worst log's lag, ms", worst_lag(worst, FAULT_AT, None)
-        yield "stages of that run", describe_worst(worst["stages"], share=1)
+        yield "stages of that run", describe_worst(worst["stages"], "max")
 
     def kill(self) -> Figures:
         return self.failover(kill=True)

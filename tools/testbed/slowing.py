@@ -4,7 +4,7 @@ import os
 import random
 import signal
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 # How long a process next stays stopped, and then runs.
@@ -23,15 +23,14 @@ def capped(speed: float) -> Turns:
 
 
 @contextmanager
-def slowed(pids: Callable[[], Iterable[int]], turns: Turns) -> Iterator[None]:
+def slowed(pids: list[int], turns: Turns) -> Iterator[None]:
     """The processes stop and go together, as those of one machine would."""
     over = threading.Event()
 
     def take_turns() -> None:
         while not over.is_set():
-            victims = list(pids())
             for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), turns()):
-                for pid in victims:
+                for pid in pids:
                     with suppress(ProcessLookupError):
                         os.kill(pid, number)
                 over.wait(seconds)

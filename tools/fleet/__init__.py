@@ -1,0 +1,1 @@
+"""The full run, on separate machines. See README.md."""

@@ -1,0 +1,123 @@
+"""The command line. See README.md."""
+
+import argparse
+import signal
+import sys
+import time
+from dataclasses import fields
+from pathlib import Path
+
+from .client import Client
+from .host import Host
+from .plan import RUNS, Plan
+from .server import Server
+
+PHASES = {
+    "start": "start what does not run; clients wait until DR is current",
+    "fill": "open the accounts, and fill the logs",
+    "run": "the load, with slow machines and the schedule of faults",
+    "promote": "kill the primary and a DR machine, promote DR, and load it",
+    "check": "read every covered write back from DR",
+    "stop": "kill this host's processes",
+}
+
+
+def declare_plan(parser: argparse.ArgumentParser) -> None:
+    def program(path: str) -> str:
+        if not Path(path).is_file():
+            raise argparse.ArgumentTypeError(f"{path} does not exist")
+        return str(Path(path).absolute())
+
+    add = parser.add_argument
+    add("--harbor", type=program, required=True, help="the servers' program, at one path on all")
+    add("--client", type=program, help="this release's program, if the servers' is older")
+    for group in ("primary", "dr", "clients"):
+        add(f"--{group}", nargs="+", required=True, metavar="HOST")
+    add("--primary-nodes", type=int, default=400, help="and logs")
+    add("--dr-nodes", type=int, default=200, help="in all")
+    add("--rate", type=int, help="requests a second; by default 5,000 for each log")
+    add("--txn-percent", type=int, default=10, help="those that are payment transactions")
+    add("--burst-ms", type=float, default=5, help="as for harbor bench")
+    add("--accounts", type=int, default=1_000_000, help="opened in each log")
+    add("--fill-writes", type=int, default=1_000_000, help="that each log takes beforehand")
+    add("--seconds", type=int, default=360, help="of the run")
+    add("--calm", type=int, default=60, help="seconds before the first fault")
+    add("--tail", type=int, default=60, help="seconds after the last, for faults from outside")
+    add("--period", type=float, default=30, help="seconds between losses of a DR machine")
+    add("--slow-share", type=float, default=0.1, help="of each site's hosts, at half speed")
+    add("--stutter", action="store_true", help="stop those in turns of 20 to 150 ms, not of 5")
+    add("--promoted-seconds", type=int, default=40, help="of load on the promoted DR")
+    add("--base-port", type=int, default=7400, help="as for harbor init")
+    add("--listen", default="0.0.0.0", help="the address to bind; empty for each host's own")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for both sites")
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="fleet")
+    parser.add_argument("folder", type=Path, help="the plan's; every host needs a copy")
+    verbs = parser.add_subparsers(dest="verb", required=True)
+    declare_plan(verbs.add_parser("plan", help="create the folder, and print the schedule",
+                                  formatter_class=argparse.ArgumentDefaultsHelpFormatter))
+    for phase, effect in PHASES.items():
+        add = verbs.add_parser(phase, help=effect).add_argument
+        add("--me", required=True,
+            help="this host's name, or its place from 0 among the primary's, DR's and the clients")
+        add("--data", type=Path, required=True, help="for the nodes' disks")
+        add("--out", type=Path, required=True, help="for records and logs")
+        add("--number", type=int, default=0, choices=range(RUNS), help="of this run on one fill")
+        if phase in ("run", "promote"):
+            add("--at", type=float, required=True, help="the common start, in seconds since 1970")
+        if phase == "run":
+            add("--disaster", action="store_true", help="end by killing the primary under load")
+    return parser.parse_args()
+
+
+def make_plan(options: argparse.Namespace) -> None:
+    options.folder = options.folder.absolute()
+    options.client = options.client or options.harbor
+    options.logs = options.primary_nodes
+    options.rate = options.rate or 5000 * options.logs
+    plan = Plan(**{field.name: getattr(options, field.name) for field in fields(Plan)})
+    if len(set(plan.hosts)) < len(plan.hosts):
+        raise RuntimeError("a host is named twice")
+    if plan.calm < 6 or not 0 <= plan.slow_share <= 0.5 or plan.period <= 0:
+        raise RuntimeError("--calm must be 6 or more, --slow-share 0 to 0.5, and --period above 0")
+    if plan.txn_percent and plan.accounts < 1024:
+        raise RuntimeError("payments need --accounts of 1024 or more")
+    listen = ["--listen", options.listen] if options.listen else []
+    plan.create({"primary": options.primary_nodes, "dr": options.dr_nodes},
+                [f"--base-port={options.base_port}", *listen,
+                 *(f"--set={setting}" for setting in options.set)])
+    print("slow:", *plan.slow_hosts("primary"), *plan.slow_hosts("dr"))
+    for fault in plan.faults():
+        print(f"{fault.second:4.0f} to {fault.ends:4.0f} s: {fault.kind} on {fault.host}:",
+              *fault.nodes)
+    print("down during the promotion:", plan.victim("dr", 0))
+
+
+def play(options: argparse.Namespace) -> None:
+    plan = Plan.read(options.folder / "plan.json")
+    name = dict(enumerate(plan.hosts)).get(int(options.me)) if options.me.isdigit() else options.me
+    if name not in plan.hosts:
+        raise RuntimeError(f"the plan has no host {options.me}")
+    timing = {key: value for key, value in vars(options).items() if key in ("at", "disaster")}
+    if timing and not -plan.seconds < options.at - time.time() < 3600:
+        raise RuntimeError("--at is long past, or more than an hour away")
+    host = Host(plan, name, options.data, options.out)
+    try:
+        getattr((Server if host.site else Client)(host, options.number), options.verb)(**timing)
+    except RuntimeError as error:
+        host.note("failures", phase=options.verb, number=options.number, error=str(error)[-300:])
+        raise
+
+
+def main() -> None:
+    options = parse()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        (make_plan if options.verb == "plan" else play)(options)
+    except (OSError, RuntimeError) as error:
+        sys.exit(f"fleet: {error}")
+
+
+main()
