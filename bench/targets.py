@@ -109,8 +109,8 @@ class Pair:
     def await_rest(self) -> None:
         """Until every node is up, and no log has moved for two seconds."""
         def places() -> list[object]:
-            return [(log["owner"], log["epoch"], log["open"])
-                    for site in SITES for log in self.rig.status(site)["logs"]]
+            return [(log["owner"], log.get("epoch")) for status in map(self.rig.status, SITES)
+                    for log in status["logs"] + status.get("streams", [])]
 
         def at_rest() -> bool:
             before = places()
