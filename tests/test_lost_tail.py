@@ -8,7 +8,8 @@ from harness import wait_until
 
 
 def problems(pair, cluster):
-    return [log["problem"] or "" for log in pair.status(cluster)["logs"]]
+    status = pair.status(cluster)
+    return [log["problem"] or "" for log in status["logs"] + status["streams"]]
 
 
 def restore_backup_after_more_writes(pair, cluster):
