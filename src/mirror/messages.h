@@ -34,7 +34,8 @@ struct Route {
   LogId log{};
   ClusterId from{};
   ClusterId to{};
-  HARBOR_FIELDS(log, from, to);
+  bool pass_on = false;  // A node that does not own the log is to ask the one that does.
+  HARBOR_FIELDS(log, from, to, pass_on);
 };
 
 struct SinkState {

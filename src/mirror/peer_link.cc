@@ -9,6 +9,7 @@ constexpr size_t kMostAsked = 4;
 constexpr Duration kAskAnother = 250ms;
 // Long enough for a new connection over a slow link.
 constexpr Duration kLocateTimeout = 1500ms;
+constexpr Duration kDoorInterval = 3s;
 
 }  // namespace
 
@@ -53,6 +54,29 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
     last_to_answer_ = asked[answer->tag];
     learned_ = location.others;
     co_return location;
+  }
+}
+
+Task<> PeerLink::RefreshDoor(Peer peer) {
+  if (!door_ && !(co_await Try(Find(peer, {}))).ok()) co_return;
+  const Address node = door_ ? door_->owner : last_to_answer_;
+  const CallOptions as_a_batch{Priority::kCommit, kLocateTimeout};
+  auto location = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
+  door_.reset();
+  if (!location.ok()) co_return;
+  CheckPeerIdentity(cluster_.settings(), peer, *location);
+  door_ = {location->name, location->id, location->logs, node};
+}
+
+Task<> PeerLinks::KeepDoors() {
+  while (true) {
+    Gather<> peers;
+    for (const Peer& peer : cluster_.settings().peers) {
+      peers.Add(0, To(peer).RefreshDoor(peer));
+    }
+    while (co_await peers.Next()) {
+    }
+    co_await Sleep(kDoorInterval);
   }
 }
 

@@ -21,6 +21,11 @@ class PeerLink {
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
   Task<Location> Find(Peer peer, Locate request);
+  // A node of the peer to which this one has a connection, with epoch 0 and as if it were the
+  // owner: it passes probes and batches on. So a log's heir ships at once, where finding the sink
+  // and connecting to it would take three more round trips.
+  const std::optional<Location>& door() const { return door_; }
+  Task<> RefreshDoor(Peer peer);
   // These make the connections that shipping will need, which takes several round trips. A failure
   // is left for the shipper to find.
   Task<> Connect(Address node);
@@ -34,6 +39,7 @@ class PeerLink {
   Cluster& cluster_;
   std::vector<Address> learned_;
   Address last_to_answer_;
+  std::optional<Location> door_;
   uint64_t bytes_per_second_ = 0;
   Instant budget_free_at_{};
   Turns large_batches_{3};
@@ -44,11 +50,14 @@ class PeerLinks {
  public:
   explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {
     scope_.Spawn(KeepPeerAddresses(cluster));
+    scope_.Spawn(KeepDoors());
   }
 
   PeerLink& To(const Peer& peer) { return links_.try_emplace(peer.name, cluster_).first->second; }
 
  private:
+  Task<> KeepDoors();
+
   Cluster& cluster_;
   std::map<std::string, PeerLink> links_;
   Scope scope_;

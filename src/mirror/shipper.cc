@@ -46,18 +46,24 @@ Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOp
 Task<> Shipper::Run() {
   Duration pause{};
   Locate locate{partition_.id()};
+  sink_ = link_.door();
   while (true) {
     const Instant began = Now();
     ended_by_ = Obstacle::kOther;
     const Result<> ended = co_await Try(Converse(locate));
     in_flight_.reset();
-    link_is_quick_ = false;
+    link_is_quick_ = changing_address_ = false;
+    if (UsesDoor()) {
+      sink_.reset();
+      continue;
+    }
     if (ended.ok()) {
       co_await Sleep(kProbeInterval);
       continue;
     }
     if (progress_at_ > began) pause = {};
-    if (pause >= 200ms) NoteProblem({ended.error().what(), ended_by_});
+    const bool has_lasted = Now() - std::max(began, progress_at_) >= kLeastPatience;
+    if (pause >= 200ms || has_lasted) NoteProblem({ended.error().what(), ended_by_});
     // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
     locate.past = sink_ ? sink_->epoch : Epoch{};
     const bool sink_left = ended.Is(Fault::kNotOwner) || ended.Is(Fault::kUnreachable);
@@ -81,9 +87,9 @@ void Shipper::NoteProblem(Problem problem) {
 Task<> Shipper::Converse(Locate locate) {
   if (!partition_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
   if (!sink_) sink_ = co_await link_.Find(peer_, locate);
-  if (sink_->epoch == Epoch{}) co_await NamePredecessor(partition_, *sink_);
+  if (sink_->epoch == Epoch{} && !UsesDoor()) co_await NamePredecessor(partition_, *sink_);
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
-  route_ = {partition_.id(), cluster_.settings().id, sink_->id};
+  route_ = {partition_.id(), cluster_.settings().id, sink_->id, UsesDoor()};
   const Position held = partition_.log.last();
   SinkState sink;
   co_await FirstOf(Ask(held, {}, sink), UntilSinkMoves());
@@ -227,6 +233,7 @@ Task<> Shipper::Seed(SinkState sink) {
 
 bool Shipper::WindowIsFull() const {
   if (in_flight_->size() == 0) return false;
+  if (changing_address_) return true;
   // One large batch would fill the window, and leave the link idle while the sink commits it.
   const size_t oldest = in_flight_->oldest()->raw_bytes;
   const size_t exempt = link_is_quick_ && oldest > kFullCommitBytes ? oldest : 0;
@@ -344,6 +351,7 @@ Task<> Shipper::CollectReceipts() {
 Task<> Shipper::CheckInWhileLanding() {
   while (true) {
     co_await SleepUntil(NextTick(kCheckInInterval));
+    if (UsesDoor()) co_await FollowSink();
     if (!std::exchange(landed_, false)) continue;
     const CheckIn request{
         route_,
@@ -353,14 +361,25 @@ Task<> Shipper::CheckInWhileLanding() {
     const Instant sent_at = Now();
     auto time = co_await Try(
         cluster_.network().Call(sink_->owner, request, {Priority::kCommit, kLeastPatience / 2}));
-    if (time.ok()) {
-      if (*time) clocks_.HearSink(**time, Now() - sent_at);
-      continue;
-    }
-    auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
-    const bool moved = found.ok() && found->id == sink_->id && found->epoch > sink_->epoch;
-    if (moved && !found->owner.empty() && !in_flight_->awaits_sink()) *sink_ = std::move(*found);
+    if (!time.ok()) co_await FollowSink();
+    if (time.ok() && *time) clocks_.HearSink(**time, Now() - sent_at);
   }
+}
+
+Task<> Shipper::FollowSink() {
+  auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
+  const bool moved = found.ok() && found->id == sink_->id && found->epoch > sink_->epoch;
+  if (!moved || found->owner.empty()) co_return;
+  co_await link_.Connect(found->owner);
+  // A batch that overtook another would be refused.
+  changing_address_ = true;
+  while (in_flight_->awaits_sink()) {
+    co_await window_changed_.WaitFor(kStallCheckInterval);
+  }
+  changing_address_ = false;
+  *sink_ = std::move(*found);
+  route_.pass_on = false;
+  window_changed_.Notify();
 }
 
 void Shipper::Advance(Position position) {

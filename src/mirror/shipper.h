@@ -50,6 +50,8 @@ class Shipper {
   Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
   Task<> CollectReceipts();
   Task<> CheckInWhileLanding();
+  Task<> FollowSink();
+  bool UsesDoor() const { return sink_ && sink_->epoch == Epoch{} && !sink_->owner.empty(); }
   Task<> WatchForStall();
   void Advance(Position position);
   std::optional<int64_t> LagMs() const;
@@ -71,8 +73,9 @@ class Shipper {
   Position ready_at_ = 0;  // A seeded sink claims nothing before this.
   Position next_ = 0;
   std::optional<BatchesInFlight> in_flight_;  // Set while entries are streaming.
-  bool landed_ = false;                       // Since the last check-in.
-  bool link_is_quick_ = false;                // By the last large batch.
+  bool changing_address_ = false;
+  bool landed_ = false;         // Since the last check-in.
+  bool link_is_quick_ = false;  // By the last large batch.
   Duration pace_{};
   Instant progress_at_{};
   Obstacle ended_by_ = Obstacle::kOther;

@@ -39,7 +39,13 @@ Task<SinkState> Sink::Describe(Probe probe) {
   for (const uint64_t ahead = taken_; answered_ < ahead && Now() < give_up;) {
     co_await answers_.Wait(give_up);
   }
-  const Position last = co_await partition_.ConfirmLast();
+  co_await partition_.ConfirmLast();
+  // A lander below full width shows entries that may not be claimed until they are stored here.
+  if (!partition_.tenure.problem.empty() && partition_.log.stored() < partition_.log.last()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
+  }
+  co_await partition_.log.Store();
+  const Position last = partition_.log.stored();
   const DirectoryState& state = partition_.state();
   const Term* term = state.history.At(last);
   Seed seed = state.seed;
@@ -201,7 +207,8 @@ Task<> Sink::CommitGroup() {
   }
   const uint64_t admitted_through = taken_ - waiting_.size();
   co_await Commit(group);
-  const Position last = partition_.log.last();
+  if (!group.receipts.empty()) co_await partition_.log.Store();
+  const Position last = partition_.log.stored();
   const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
   for (auto& receipt : group.receipts) {
     receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_,

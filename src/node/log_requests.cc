@@ -57,6 +57,20 @@ Sink& SinkFor(LogHost& host, const Route& route) {
   return host.Get(route.log).mirror.sink();
 }
 
+// Answers here, or passes the request on to the log's owner if it asks for that.
+template <class Request, class Reply = typename Request::Reply>
+void HandleAtOwner(RpcServer& server, Cluster& cluster, LogHost& host,
+                   Task<Reply> (*answer)(LogHost&, Request)) {
+  server.Handle<Request>([&cluster, &host, answer](Request request) {
+    const NodeId owner = cluster.view().OwnerOf(request.route.log).node;
+    if (!std::exchange(request.route.pass_on, false) || owner == cluster.self()) {
+      return answer(host, std::move(request));
+    }
+    CheckRoute(host, request.route);
+    return cluster.Call(owner, request, {Priority::kCommit});
+  });
+}
+
 Task<SinkState> OnProbe(LogHost& host, Probe request) {
   co_await host.WaitIfOpening(request.route.log);
   Sink& sink = SinkFor(host, request.route);
@@ -182,8 +196,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
-  server.Handle<Probe>([&host](Probe request) { return OnProbe(host, std::move(request)); });
-  server.Handle<Batch>([&host](Batch request) { return ToSink(host, std::move(request)); });
+  HandleAtOwner(server, cluster, host, OnProbe);
+  HandleAtOwner(server, cluster, host, ToSink<Batch>);
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });
   server.Handle<ForgetWatermark>(
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });

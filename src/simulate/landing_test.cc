@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "blocks/messages.h"
 #include "cluster/landing_streams.h"
 #include "mirror/messages.h"
 #include "partition/collection.h"
@@ -136,6 +137,26 @@ TEST(Landing, WhatLandedIsReadBelowFullWidth) {
   scenario.Finish();
 }
 
+// The torn stripe is kept by a lander that cannot write it again, and collected by an owner that
+// was opened at full width.
+TEST(Landing, WhatALanderShowsBelowFullWidthIsNotClaimed) {
+  Scenario scenario(QuietPair({1, 2}, 3));
+  AwaitLanding(scenario);
+  Node& lander = *scenario.dr().Owner(kFirstStream);
+  ASSERT_NE(&lander, &scenario.Owner(scenario.dr()));
+  scenario.intercept = [&](const Message& message) {
+    const bool appends = IsRequest(message, AppendBlocks::kMethod) && message.to.site == "dr";
+    return Fate{.lost = appends && message.to.name == lander.name()};
+  };
+  const Position last = scenario.Write();
+  scenario.RunFor(30ms);
+  lander.machine.Crash();
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.RunFor(10s);
+  EXPECT_LT(scenario.Watermark(), last);
+  scenario.Finish();
+}
+
 // The second batch lands, and is dropped by a revocation that finds a gap before it.
 TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
   Scenario scenario(QuietPair());
@@ -155,6 +176,24 @@ TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
   scenario.dr().ChangeSettings([](Settings& settings) { ++settings.version; });
   scenario.AwaitWatermark(last);
   EXPECT_GE(*scenario.TryOnce(scenario.dr(), Clients::Request::kReadAll), last);
+  scenario.Finish();
+}
+
+TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.RunFor(5s);
+  std::map<std::string, std::vector<std::string>> asked;
+  scenario.intercept = [&](const Message& message) {
+    if (CrossesLink(message)) asked[message.from.name].emplace_back(message.method);
+    return Fate{};
+  };
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.AwaitWatermark(scenario.Write());
+  const std::vector<std::string>& by_heir = asked[scenario.Owner(scenario.primary()).name()];
+  ASSERT_GE(by_heir.size(), 2);
+  EXPECT_EQ(by_heir[0], Probe::kMethod);
+  EXPECT_EQ(by_heir[1], Batch::kMethod);
   scenario.Finish();
 }
 
