@@ -291,3 +291,11 @@ site, and the rest of the run. No check was changed.
 | `test_a_primary_rebuilt_on_empty_disks_rejoins_with_a_seed` | Became `test_a_rebuilt_primary_that_was_cut_off_stops_once_it_meets_its_peer`, with the link cut while it starts | It required that a rebuilt primary take writes beside its promoted DR, which was the fault. The checks of refusal, export and seed remain. |
 | `test_a_promoted_filtered_copy_never_replaces_a_complete_one`, `test_a_wait_during_the_promotion_back_never_confirms_a_dropped_write`, the uncut promotions of the round `promote-back`, the simulator's operator | Add `--force` | They promote beside a live primary on purpose. |
 | The golden bytes of `Settings` and `Term` | One more field each | The reign. |
+
+## Batches may go to a lander
+
+Five simulator tests and one story lost, delayed or counted `mirror.batch`. With landing, most batches are `mirror.land`, so their faults no
+longer struck: `Pacing.QuietLogShipsOnceAnIntervalOnTheClocksTick`, `Switchover.DoesNotPauseWritesWhenTheLagIsLarge` (and all users of `DelayBatches`),
+`Promote.ConsistentOneSurvivesAKillAtEachStepAndACheckpoint`, and the seed whose source changes. They now pick both methods, through
+`simulate/batches.h`. No limit, time or assertion changed. The monitor counts an entry as stored once it is in a full-width stripe of its log or of a
+landing stream, and all before it are. The golden bytes of edits, snapshots and pointers gained `committed` and `grant`.
