@@ -19,7 +19,8 @@ RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
     }
     scanned += key.size() + value.size();
     if (IsDroppable(key, value, page.applied.time_ms)) return true;
-    if (!request.filter.Keeps(ParseRow(key, value).key)) return true;
+    const Row row = ParseRow(key, value);
+    if (IsBookkeeping(row.kind) || !request.filter.Keeps(row.key)) return true;
     const uint64_t hash =
         crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(value.data()), value.size());
     page.rows.push_back({Bytes(key), hash, request.values ? Bytes(value) : Bytes()});

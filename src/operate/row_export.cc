@@ -31,18 +31,24 @@ class WrittenRows {
     }
   }
 
+  // Whether the entries tell all of the row. A patch does not: it may follow a trimmed entry.
   bool Has(BytesView row_key) const {
     const std::optional<BytesView> hash = FieldsPrefix(row_key);
     return rows_.contains(row_key) || (hash && cleared_.contains(*hash));
   }
-  bool SurelyLacks(BytesView row_key) const { return complete_ && !gave_up_ && !Has(row_key); }
+  bool SurelyLacks(BytesView row_key) const {
+    return complete_ && !gave_up_ && !Has(row_key) && !patched_.contains(row_key);
+  }
 
  private:
   using Keys = std::unordered_set<Bytes, BytesHash, std::equal_to<>>;
 
   void Note(const Effect& effect) {
+    if (IsBookkeeping(effect.kind)) return;
     change_.Assign(effect);
-    Keys& keys = change_.op == RowChange::Op::kDeletePrefix ? cleared_ : rows_;
+    Keys& keys = change_.op == RowChange::Op::kDeletePrefix ? cleared_
+                 : change_.op == RowChange::Op::kPatch      ? patched_
+                                                            : rows_;
     if (keys.insert(change_.key).second) bytes_ += change_.key.size() + kBytesPerWrittenRow;
   }
 
@@ -52,6 +58,7 @@ class WrittenRows {
   bool complete_;
   bool gave_up_ = false;
   Keys rows_;
+  Keys patched_;
   Keys cleared_;  // The prefixes of hashes that lost all their fields.
   size_t bytes_ = 0;
   RowChange change_;

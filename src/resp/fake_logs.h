@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "partition/served_log.h"
+#include "state/patch.h"
 #include "state/rows.h"
 #include "state/workspace.h"
 
@@ -20,6 +21,8 @@ class FakeRows final : public Snapshot {
         rows_[change.key] = change.value_head + Bytes(change.value_tail);
       } else if (change.op == RowChange::Op::kDelete) {
         rows_.erase(change.key);
+      } else if (change.op == RowChange::Op::kPatch) {
+        ApplyPatch(change.value_head + Bytes(change.value_tail), rows_.at(change.key));
       } else {
         rows_.erase(rows_.lower_bound(change.key), rows_.lower_bound(PrefixEnd(change.key)));
       }

@@ -133,13 +133,22 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
       return list({"hdel", effect.key, effect.field});
     case EffectKind::kDeleteFields:
       return list({"hclear", effect.key});
+    case EffectKind::kPutRange:
+      return list({"setrange", effect.key, effect.value},
+                  {int64_t(effect.offset), effect.expires_ms});
+    case EffectKind::kPutExpiry:
+      return list({"expire", effect.key}, {effect.expires_ms});
+    case EffectKind::kPutDeadline:
+    case EffectKind::kDeleteDeadline:
+    case EffectKind::kPutFiledBelow:
+      HARBOR_CHECK(!IsBookkeeping(effect.kind));
   }
 }
 
 void ReplyEntry(Position position, Entry entry, Reply& reply) {
   std::vector<Effect> effects;
   while (const std::optional<Effect> effect = TakeEffect(entry.effects)) {
-    effects.push_back(*effect);
+    if (!IsBookkeeping(effect->kind)) effects.push_back(*effect);
   }
   reply.Array(3);
   reply.Integer(position);

@@ -4,6 +4,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/snapshot.h>
 
+#include "rocks/flushed_rows.h"
 #include "rocks/thread_role.h"
 #include "rocks/tuning.h"
 #include "state/large_rows.h"
@@ -18,6 +19,7 @@ constexpr BytesView kAppliedKey = "@";
 constexpr BytesView kFirstRowKey = "A";
 
 constexpr Duration kPollInterval = 20ms;
+constexpr size_t kDeletedRowsPerGap = 1000;
 constexpr size_t kLargeValueBytes = 2 * kMiB;
 constexpr size_t kMinManifestRollBytes = 256 * kKiB;
 constexpr size_t kManifestRollBytesPerTable = 512;
@@ -102,6 +104,11 @@ class Database::TableSnapshot final : public Snapshot {
   }
 
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    Walk(from, to, visit, nullptr);
+  }
+
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
     from = std::max(from, kFirstRowKey);
     if (!to.empty() && to <= from) return;
     const auto open = database_->Use();
@@ -112,14 +119,20 @@ class Database::TableSnapshot final : public Snapshot {
     const std::optional<BytesView> hash = FieldsPrefix(from);
     options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
     options.total_order_seek = !options.prefix_same_as_start;
+    if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
     uint64_t failures = failed_table_reads;
     std::unique_ptr<rocksdb::Iterator> row;
     ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
       row.reset(database_->db_->NewIterator(pinned));
     });
-    for (row->Seek(from); row->Valid() && failed_table_reads == failures; row->Next()) {
-      if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
-      failures = failed_table_reads;  // `visit` may have read too.
+    for (Bytes start(from);;) {
+      for (row->Seek(start); row->Valid() && failed_table_reads == failures; row->Next()) {
+        if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
+        failures = failed_table_reads;  // `visit` may have read too.
+      }
+      if (!row->status().IsIncomplete() || failed_table_reads != failures) break;
+      CheckRead(row->GetProperty("rocksdb.iterator.internal-key", &start));
+      if (!gap(start, kDeletedRowsPerGap)) return;
     }
     CheckRead(Distrusted(row->status(), failures));
   }
@@ -220,8 +233,8 @@ Applied Database::ReadApplied() {
   return UnpackVersioned<Applied>(kRowFormatVersion, "the log's state", record);
 }
 
-void Database::Store(const WriteBuffer::View& changes, Applied applied, FlushGates& gates,
-                     size_t largest_value) {
+void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Snapshot> tables,
+                     Applied applied, FlushGates& gates, size_t largest_value) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
   compaction_backlog_ = Compacting() ? compaction_backlog_ + 1 : 0;
@@ -230,7 +243,7 @@ void Database::Store(const WriteBuffer::View& changes, Applied applied, FlushGat
   if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
   const std::unique_lock no_reclaim(reclaim_mutex_, std::try_to_lock);
   FlushWriter writer(FlushOptions(options_), gates.lone_tables);
-  ChooseGear(WriteTables(writer, changes, applied, no_reclaim.owns_lock()));
+  ChooseGear(WriteTables(writer, changes, std::move(tables), applied, no_reclaim.owns_lock()));
   lone_rows_->NoteTables(CountTables());
   ++stores_;
   PinOvertakenReaders();
@@ -338,24 +351,23 @@ void Database::ApplyGear() {
 }
 
 uint64_t Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
-                               Applied applied, bool may_cut) {
+                               std::shared_ptr<const Snapshot> tables, Applied applied,
+                               bool may_cut) {
   const auto check = [this](const rocksdb::Status& status) {
     Check(status, Fault::kUnavailable, "write a table");
   };
-  const std::vector<Bytes> deleted_prefixes = changes.DeletedPrefixes();
   check(writer.Add(kAppliedKey, PackVersioned(kRowFormatVersion, applied)));
   uint64_t bytes = 1;
   uint64_t squares = 0;
-  for (const auto row = changes.Seek("", ""); row->valid(); row->Next()) {
-    const RowLayer::Value value = row->value();
-    const uint64_t size = row->key().size() + (value ? value->size() : 0);
-    // A deleted prefix could span a cut.
-    const bool alone = may_cut && value && deleted_prefixes.empty() &&
-                       lone_rows_->FitsAlone(*db_, row->key(), size);
-    check(alone ? writer.AddAlone(row->key(), *value) : writer.Add(row->key(), value));
+  const auto add = [&](BytesView key, RowLayer::Value value, bool may_stand_alone) {
+    const uint64_t size = key.size() + (value ? value->size() : 0);
+    const bool alone =
+        may_cut && value && may_stand_alone && lone_rows_->FitsAlone(*db_, key, size);
+    check(alone ? writer.AddAlone(key, *value) : writer.Add(key, value));
     bytes += size;
     squares += size * size;
-  }
+  };
+  const std::vector<Bytes> deleted_prefixes = VisitFlushedRows(changes, std::move(tables), add);
   typical_row_bytes_ = squares / bytes;
   for (const Bytes& prefix : deleted_prefixes) {
     check(writer.DeletePrefix(prefix));

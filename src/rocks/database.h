@@ -25,9 +25,10 @@ class Database : public std::enable_shared_from_this<Database> {
   // Yields how far the files reach.
   Applied Open(StoredFiles stored);
   // Stores the changes and the position after them, atomically. One call at a time. Waits while
-  // compaction is far behind, and for its turn if a value is large.
-  void Store(const WriteBuffer::View& changes, Applied applied, FlushGates& gates,
-             size_t largest_value);
+  // compaction is far behind, and for its turn if a value is large. `tables` shows all earlier
+  // calls.
+  void Store(const WriteBuffer::View& changes, std::shared_ptr<const Snapshot> tables,
+             Applied applied, FlushGates& gates, size_t largest_value);
 
   // As Engine's.
   uint64_t compaction_backlog() const { return compaction_backlog_; }
@@ -61,8 +62,8 @@ class Database : public std::enable_shared_from_this<Database> {
   void CountSettlers(int change);
   void ApplyGear();
   // Yields the bytes of their rows.
-  uint64_t WriteTables(FlushWriter& writer, const WriteBuffer::View& changes, Applied applied,
-                       bool may_cut);
+  uint64_t WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
+                       std::shared_ptr<const Snapshot> tables, Applied applied, bool may_cut);
   void IngestTables(const std::vector<std::string>& paths);
   void RemoveObsoleteTables();
 

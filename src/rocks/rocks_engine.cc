@@ -242,10 +242,11 @@ class RocksEngine final : public Engine {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
-      co_await Blocking(
-          [database = database_, frozen = frozen_.front(), gates = node_->flush_gates] {
-            database->Store(*frozen.view, frozen.applied, *gates, frozen.largest_value);
-          });
+      co_await Blocking([database = database_, frozen = frozen_.front(), tables = tables_,
+                         gates = node_->flush_gates]() mutable {
+        database->Store(*frozen.view, std::move(tables), frozen.applied, *gates,
+                        frozen.largest_value);
+      });
       const Applied flushed = frozen_.front().applied;
       Thaw(frozen_.front().bytes);
       frozen_.pop_front();

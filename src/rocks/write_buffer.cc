@@ -2,16 +2,50 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <ranges>
 
 #include "rocks/prefix_sort.h"
+#include "state/patch.h"
 
 namespace harbor {
 namespace {
 
 constexpr size_t kChunkBytes = 256 * kKiB;
 constexpr size_t kMinSlots = 256;
-// A deleted prefix is kept as a key, with this byte in place of its first.
+// Deleted prefixes and patches are kept under keys with these bytes in place of their first.
 constexpr char kPrefixMark = 'd';
+constexpr char kPatchMark = 'p';
+constexpr size_t kPrefixRange = 0;
+constexpr size_t kPatchRange = 1;
+constexpr size_t kFirstRowRange = 2;
+
+// What a row that the flush must read counts as, and how much of a patched value counts.
+constexpr size_t kReadCostBytes = kKiB;
+constexpr size_t kPatchedShare = 4;
+
+// Starts each version of a patch. Now and then one holds all the steps so far, condensed, which
+// keeps reads short and costs a few hundred bytes a step.
+struct PatchHead {
+  uint32_t steps = 0;  // Since the last version that held them all. This is one, if it is 0.
+  uint32_t most_steps = 0;
+
+  static PatchHead Holding(BytesView all) {
+    return {0, static_cast<uint32_t>(16 + all.size() / 256)};
+  }
+  static PatchHead Of(BytesView version) {
+    PatchHead head;
+    std::memcpy(&head, version.data(), sizeof(head));
+    return head;
+  }
+  BytesView bytes() const { return {reinterpret_cast<const char*>(this), sizeof(*this)}; }
+};
+
+Bytes WithFirstByte(char first, BytesView key) {
+  Bytes changed(key);
+  changed[0] = first;
+  return changed;
+}
 
 uint64_t HashOf(BytesView key) { return std::hash<BytesView>()(key); }
 
@@ -71,8 +105,13 @@ struct WriteBuffer::Table {
 };
 
 WriteBuffer::WriteBuffer(size_t expected_rows)
-    : ranges_{
-          {{kPrefixMark}, {Raw(RowKind::kField)}, {Raw(RowKind::kHash)}, {Raw(RowKind::kString)}}} {
+    : ranges_{{{kPrefixMark},
+               {kPatchMark},
+               {Raw(RowKind::kString)},
+               {Raw(RowKind::kField)},
+               {Raw(RowKind::kHash)},
+               {Raw(RowKind::kDeadline)},
+               {Raw(RowKind::kFiledBelow)}}} {
   Grow(std::bit_ceil(std::max(kMinSlots, expected_rows * 4 / 3)));
 }
 
@@ -84,9 +123,7 @@ void WriteBuffer::Apply(BytesView entries) {
   size_t staged = 0;
   const auto add_staged = [&] {
     for (size_t i = 0; i < staged; ++i) {
-      const RowChange& change = staged_[i];
-      Add(change.key, hashes[i], change.op != RowChange::Op::kPut, change.value_head,
-          change.value_tail);
+      AddChange(staged_[i], hashes[i]);
     }
     staged = 0;
   };
@@ -94,6 +131,7 @@ void WriteBuffer::Apply(BytesView entries) {
     RowChange& change = staged_[staged];
     change.Assign(effect);
     if (change.op == RowChange::Op::kDeletePrefix) change.key[0] = kPrefixMark;
+    if (change.op == RowChange::Op::kPatch) change.key[0] = kPatchMark;
     hashes[staged] = HashOf(change.key);
     __builtin_prefetch(&tables_.back()->SlotAt(hashes[staged]));
     if (++staged == staged_.size()) add_staged();
@@ -103,6 +141,52 @@ void WriteBuffer::Apply(BytesView entries) {
 
 void WriteBuffer::Put(BytesView row_key, BytesView value) {
   Add(row_key, HashOf(row_key), false, {}, value);
+}
+
+void WriteBuffer::AddChange(const RowChange& change, uint64_t hash) {
+  if (change.op == RowChange::Op::kPatch) return AddPatch(change, hash);
+  if (change.op == RowChange::Op::kDeletePrefix) bytes_ += kReadCostBytes;
+  Add(change.key, hash, change.op != RowChange::Op::kPut, change.value_head, change.value_tail);
+}
+
+void WriteBuffer::AddPatch(const RowChange& change, uint64_t hash) {
+  const uint32_t since = LastChange(WithFirstByte(Raw(RowKind::kString), change.key), changes_);
+  const Key* const key = Lookup(change.key);
+  const Version* const last = key != nullptr ? key->At(changes_) : nullptr;
+  Bytes steps = change.value_head + Bytes(change.value_tail);
+  const size_t size = PatchedSize(steps);
+  largest_value_ = std::max(largest_value_, size);
+  if (last == nullptr && since == 0) bytes_ += kReadCostBytes + size / kPatchedShare;
+
+  PatchHead head = PatchHead::Holding(steps);
+  if (last != nullptr && last->number > since) {
+    head = PatchHead::Of(*last->value());
+    if (++head.steps > head.most_steps) {
+      steps = Condensed(StepsOf(last, since) + steps);
+      head = PatchHead::Holding(steps);
+    }
+  }
+  Add(change.key, hash, /*deleted=*/false, head.bytes(), steps);
+}
+
+uint32_t WriteBuffer::LastChange(BytesView key, uint32_t change) const {
+  const Key* const found = Lookup(key);
+  const Version* const version = found != nullptr ? found->At(change) : nullptr;
+  return version != nullptr ? version->number : 0;
+}
+
+Bytes WriteBuffer::StepsOf(const Version* latest, uint32_t since) {
+  std::vector<BytesView> newest_first;
+  for (const Version* at = latest; at != nullptr && at->number > since; at = at->older) {
+    const BytesView version = *at->value();
+    newest_first.push_back(version.substr(sizeof(PatchHead)));
+    if (PatchHead::Of(version).steps == 0) break;
+  }
+  Bytes steps;
+  for (const BytesView part : std::views::reverse(newest_first)) {
+    steps.append(part);
+  }
+  return steps;
 }
 
 void WriteBuffer::Add(BytesView bytes, uint64_t hash, bool deleted, BytesView value_head,
@@ -194,7 +278,8 @@ class WriteBuffer::ViewAt final : public View {
   explicit ViewAt(std::shared_ptr<const WriteBuffer> buffer)
       : buffer_(std::move(buffer)),
         change_(buffer_->changes_),
-        has_deleted_prefixes_(buffer_->ranges_[0].newest != nullptr) {}
+        has_deleted_prefixes_(buffer_->ranges_[kPrefixRange].newest != nullptr),
+        has_patches_(buffer_->ranges_[kPatchRange].newest != nullptr) {}
 
   std::optional<Value> Find(BytesView row_key) const override {
     const Key* const key = buffer_->Lookup(row_key);
@@ -210,15 +295,18 @@ class WriteBuffer::ViewAt final : public View {
     return FieldsPrefix(row_key);
   }
 
+  Bytes PatchOf(BytesView row_key) const override {
+    if (!has_patches_ || !row_key.starts_with(Raw(RowKind::kString))) return {};
+    const Key* const key = buffer_->Lookup(WithFirstByte(kPatchMark, row_key));
+    if (key == nullptr) return {};
+    return StepsOf(key->At(change_), buffer_->LastChange(row_key, change_));
+  }
+
   std::vector<Bytes> DeletedPrefixes() const override {
-    std::vector<Bytes> prefixes;
-    for (const auto& segment : SortedSegments(buffer_->ranges_[0])) {
-      for (const Key* key : *segment) {
-        if (key->At(change_)) prefixes.emplace_back(key->bytes())[0] = Raw(RowKind::kField);
-      }
-    }
-    std::ranges::sort(prefixes);
-    return prefixes;
+    return Unmarked(kPrefixRange, RowKind::kField);
+  }
+  std::vector<Bytes> PatchedRows() const override {
+    return Unmarked(kPatchRange, RowKind::kString);
   }
 
   // Null if the key came later, or if its prefix was deleted after it.
@@ -228,20 +316,27 @@ class WriteBuffer::ViewAt final : public View {
   }
 
  private:
+  std::vector<Bytes> Unmarked(size_t range, RowKind kind) const {
+    std::vector<Bytes> keys;
+    for (const auto& segment : SortedSegments(buffer_->ranges_[range])) {
+      for (const Key* key : *segment) {
+        if (key->At(change_)) keys.push_back(WithFirstByte(Raw(kind), key->bytes()));
+      }
+    }
+    std::ranges::sort(keys);
+    return keys;
+  }
+
   // The number of the change that last deleted this row's prefix, or 0.
   uint32_t PrefixDeletion(BytesView row_key) const {
     const auto prefix = has_deleted_prefixes_ ? FieldsPrefix(row_key) : std::nullopt;
-    if (!prefix) return 0;
-    Bytes marked(*prefix);
-    marked[0] = kPrefixMark;
-    const Key* const key = buffer_->Lookup(marked);
-    const Version* const version = key != nullptr ? key->At(change_) : nullptr;
-    return version != nullptr ? version->number : 0;
+    return prefix ? buffer_->LastChange(WithFirstByte(kPrefixMark, *prefix), change_) : 0;
   }
 
   const std::shared_ptr<const WriteBuffer> buffer_;
   const uint32_t change_;
   const bool has_deleted_prefixes_;
+  const bool has_patches_;
 };
 
 class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
@@ -301,7 +396,7 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
 
 std::unique_ptr<RowLayer::Cursor> WriteBuffer::ViewAt::Seek(BytesView from, BytesView to) const {
   std::vector<std::shared_ptr<const Sorted>> segments;
-  for (Range& range : std::span(buffer_->ranges_).subspan(1)) {
+  for (Range& range : std::span(buffer_->ranges_).subspan(kFirstRowRange)) {
     const BytesView start(&range.first_byte, 1);
     if (start < from.substr(0, 1) || (!to.empty() && start >= to)) continue;
     std::ranges::move(SortedSegments(range), std::back_inserter(segments));

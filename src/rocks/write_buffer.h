@@ -23,6 +23,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   void Put(BytesView row_key, BytesView value);
 
   // These are for the thread whose turn it is to write.
+  // Counts what the flush will have to read too, so that no flush is very long.
   size_t bytes() const { return bytes_; }
   size_t largest_value() const { return largest_value_; }
   size_t rows() const { return rows_; }
@@ -30,8 +31,9 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The changes so far. Later ones do not show.
   class View : public RowLayer {
    public:
-    // In order.
+    // Each in order.
     virtual std::vector<Bytes> DeletedPrefixes() const = 0;
+    virtual std::vector<Bytes> PatchedRows() const = 0;
   };
   std::shared_ptr<const View> TakeView() const;
 
@@ -53,6 +55,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   };
 
   void Add(BytesView key, uint64_t hash, bool deleted, BytesView value_head, BytesView value_tail);
+  void AddChange(const RowChange& change, uint64_t hash);
+  void AddPatch(const RowChange& change, uint64_t hash);
+  // The number of the last change up to `change` that put or deleted this key, or 0.
+  uint32_t LastChange(BytesView key, uint32_t change) const;
+  // The steps from `latest` back to the change `since`, in order.
+  static Bytes StepsOf(const Version* latest, uint32_t since);
   Key* NewKey(BytesView bytes);
   void* Allocate(size_t size);
   void Grow(size_t slots);
@@ -61,7 +69,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   std::atomic<Table*> table_ = nullptr;
   std::vector<std::unique_ptr<Table>> tables_;  // Readers may still be in an outgrown one.
-  mutable std::array<Range, 4> ranges_;
+  mutable std::array<Range, 7> ranges_;
 
   std::vector<std::unique_ptr<char[]>> chunks_;
   std::span<char> free_;

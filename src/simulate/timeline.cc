@@ -22,15 +22,29 @@ void Timeline::Append(const Entry& entry) {
   entries_.emplace_back(entry.encoded);
   BytesView effects = entry.effects;
   while (const std::optional<Effect> effect = TakeEffect(effects)) {
-    std::vector<Version>& versions = keys_[Bytes(effect->key)];
-    if (effect->kind == EffectKind::kPutString) {
-      versions.push_back({last(), Cell{Crc32c(effect->value), effect->expires_ms}});
-    } else if (effect->kind == EffectKind::kDeleteString) {
-      versions.push_back({last(), std::nullopt});
-    }
+    if (!IsBookkeeping(effect->kind)) Note(*effect);
   }
   while (!waiting_.empty() && waiting_.begin()->first <= last()) {
     waiting_.extract(waiting_.begin()).mapped()();
+  }
+}
+
+// A hash counts as an empty string with its expiry.
+void Timeline::Note(const Effect& effect) {
+  using enum EffectKind;
+  const Bytes key(effect.key);
+  std::vector<Version>& versions = keys_[key];
+  if (effect.kind == kDeleteString || effect.kind == kDeleteHash) {
+    strings_.erase(key);
+    versions.push_back({last(), std::nullopt});
+  } else if (IsPatch(effect.kind)) {
+    Bytes& value = strings_.at(key);
+    value.resize(effect.size);
+    value.replace(effect.offset, effect.value.size(), effect.value);
+    versions.push_back({last(), Cell{Crc32c(value), effect.expires_ms}});
+  } else if (effect.kind == kPutString || effect.kind == kPutHash) {
+    strings_[key] = effect.value;
+    versions.push_back({last(), Cell{Crc32c(effect.value), effect.expires_ms}});
   }
 }
 

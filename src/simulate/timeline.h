@@ -33,8 +33,11 @@ class Timeline {
   void WhenKnown(Position position, std::function<void()> check);
 
  private:
+  void Note(const Effect& effect);
+
   std::vector<Bytes> entries_;
   std::map<Bytes, std::vector<Version>> keys_;
+  std::map<Bytes, Bytes> strings_;  // The latest value of each.
   std::multimap<Position, std::function<void()>> waiting_;
 };
 

@@ -24,6 +24,11 @@ struct BytesHash : std::hash<BytesView> {
 // By row key, each row's value or that it does not exist.
 using FetchedRows = std::unordered_map<Bytes, std::optional<Bytes>, BytesHash, std::equal_to<>>;
 
+// Return false to stop.
+using RowVisitor = std::function<bool(BytesView key, BytesView value)>;
+// A scan has passed this many more deleted rows, and has visited all rows below `key`.
+using GapVisitor = std::function<bool(BytesView key, size_t deleted)>;
+
 // A log's state at one position, as rows (see state/rows.h). Usable from any thread, and after its
 // engine is gone. Reads may block, so never call them on the loop. They throw kUnavailable.
 class Snapshot {
@@ -33,8 +38,12 @@ class Snapshot {
   virtual Applied applied() const = 0;
   virtual std::optional<Bytes> Get(BytesView row_key) const = 0;
   // Visits the rows in [from, to) in order, until `visit` returns false. An empty `to` has no end.
-  virtual void Scan(BytesView from, BytesView to,
-                    const std::function<bool(BytesView key, BytesView value)>& visit) const = 0;
+  virtual void Scan(BytesView from, BytesView to, const RowVisitor& visit) const = 0;
+  // As Scan, but it tells `gap` of the deleted rows that cost it time, at least every thousand.
+  virtual void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+                    const GapVisitor& /*gap*/) const {
+    Scan(from, to, visit);
+  }
   // Reads rows side by side. It leaves out those that cannot be read, and any beyond a few MiB.
   // Never throws.
   virtual FetchedRows GetMany(std::vector<Bytes> /*row_keys*/) const { return {}; }

@@ -6,8 +6,8 @@
 // plain bytes.
 //
 //   entry   time_ms, length of the effects, the effects
-//   effect  kind (one byte, plus 0x80 if it expires), key, [field], [value], [field_count],
-//           [expires_ms]
+//   effect  kind (one byte, plus 0x80 if it expires, plus 0x40 if it has names), key, [field],
+//           [value], [field_count], [names], [offset], [size], [due_ms], [expires_ms]
 //
 // Numbers are varints, and strings follow their lengths. Whatever carries entries has the version.
 
@@ -26,22 +26,35 @@ constexpr size_t kMaxEffectsBytes = kMaxEntryBytes - 16;
 enum class EffectKind : uint8_t {
   kPutString = 1,  // key, value, expires_ms
   kDeleteString = 2,
-  kPutHash = 3,     // key, field_count, expires_ms: the hash's header only
+  kPutHash = 3,     // key, field_count, names, expires_ms: the hash's header only
   kDeleteHash = 4,  // key: the header only; its fields are deleted by effects of their own
   kPutField = 5,    // key, field, value
   kDeleteField = 6,
   kDeleteFields = 7,  // key: every field
+  // These two change a string that exists, and give its size afterwards. See state/patch.h.
+  kPutRange = 8,   // key, value, offset, size, expires_ms
+  kPutExpiry = 9,  // key, size, expires_ms
+  // These three keep the index of hashes that expire. See state/rows.h.
+  kPutDeadline = 10,     // key, due_ms
+  kDeleteDeadline = 11,  // key, due_ms
+  kPutFiledBelow = 12,   // value; its key is empty
 };
 
 constexpr bool HasField(EffectKind kind) {
   return kind == EffectKind::kPutField || kind == EffectKind::kDeleteField;
 }
 constexpr bool HasValue(EffectKind kind) {
-  return kind == EffectKind::kPutString || kind == EffectKind::kPutField;
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutField ||
+         kind == EffectKind::kPutRange || kind == EffectKind::kPutFiledBelow;
+}
+constexpr bool IsPatch(EffectKind kind) {
+  return kind == EffectKind::kPutRange || kind == EffectKind::kPutExpiry;
 }
 constexpr bool MayExpire(EffectKind kind) {
-  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash;
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash || IsPatch(kind);
 }
+// Such effects change no key, and users are not shown them.
+constexpr bool IsBookkeeping(EffectKind kind) { return kind >= EffectKind::kPutDeadline; }
 
 struct Effect {
   EffectKind kind{};
@@ -50,6 +63,10 @@ struct Effect {
   BytesView value;
   uint64_t field_count = 0;
   WallMs expires_ms = 0;  // Absolute; 0 is never.
+  BytesView names;        // See state/field_names.h.
+  size_t offset = 0;
+  size_t size = 0;
+  WallMs due_ms = 0;
 };
 
 // Points into the run it was read from.

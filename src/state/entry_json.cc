@@ -39,6 +39,14 @@ const char* NameOf(EffectKind kind) {
       return "delete_field";
     case EffectKind::kDeleteFields:
       return "delete_fields";
+    case EffectKind::kPutRange:
+      return "set_range";
+    case EffectKind::kPutExpiry:
+      return "set_expiry";
+    case EffectKind::kPutDeadline:
+    case EffectKind::kDeleteDeadline:
+    case EffectKind::kPutFiledBelow:
+      break;
   }
   __builtin_unreachable();
 }
@@ -57,10 +65,12 @@ nlohmann::ordered_json EntryToJson(Position position, const Entry& entry) {
   auto effects = nlohmann::ordered_json::array();
   BytesView rest = entry.effects;
   while (const auto effect = TakeEffect(rest)) {
+    if (IsBookkeeping(effect->kind)) continue;
     nlohmann::ordered_json& object = effects.emplace_back();
     object["op"] = NameOf(effect->kind);
     SetBytesMember(object, "key", effect->key);
     if (HasField(effect->kind)) SetBytesMember(object, "field", effect->field);
+    if (effect->kind == EffectKind::kPutRange) object["offset"] = effect->offset;
     if (HasValue(effect->kind)) SetBytesMember(object, "value", effect->value);
     if (effect->kind == EffectKind::kPutHash) object["field_count"] = effect->field_count;
     if (effect->expires_ms != 0) object["expires_ms"] = effect->expires_ms;

@@ -55,6 +55,22 @@ TEST(Entry, HasAFixedEncoding) {
             "2\6\1g\0\7\1h"s);
 }
 
+TEST(Entry, PatchesAndDeadlinesHaveAFixedEncoding) {
+  const Bytes entry =
+      EntryOf(1, {{.kind = kPutRange, .key = "k", .value = "v", .offset = 2, .size = 5},
+                  {.kind = kPutExpiry, .key = "k", .expires_ms = 6, .size = 5},
+                  {.kind = kPutHash, .key = "h", .field_count = 1, .names = "\1n"},
+                  {.kind = kPutDeadline, .key = "h", .due_ms = 7},
+                  {.kind = kDeleteDeadline, .key = "h", .due_ms = 4},
+                  {.kind = kPutFiledBelow, .value = "i"}});
+  EXPECT_EQ(entry, "\1\x1f\x08\1k\1v\2\5\x89\1k\5\6\x43\1h\1\2\1n\x0a\1h\7\x0b\1h\4\x0c\0\1i"s);
+  BytesView rest = entry;
+  EXPECT_EQ(EntryToJson(3, *TakeEntry(rest))["effects"].dump(),
+            R"([{"op":"set_range","key":"k","offset":2,"value":"v"},)"
+            R"({"op":"set_expiry","key":"k","expires_ms":6},)"
+            R"({"op":"set_hash","key":"h","field_count":1}])");
+}
+
 TEST(Entry, AddsTwelveBytesToAPayment) {
   const Bytes key(24, 'k');
   const Bytes value(146, 'v');
@@ -84,7 +100,10 @@ TEST(Entry, BadEffectsAreRejected) {
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutString, .value = long_value}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 0}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{0}}})));
-  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{8}}})));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{13}}})));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 2, .names = "\1f"}})));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutRange, .value = "ab", .offset = 2, .size = 3}})));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutExpiry, .size = kMaxValueBytes + 1}})));
   EXPECT_TRUE(IsRejected("\1\3\x82\0\1"s));             // A delete that expires.
   EXPECT_TRUE(IsRejected("\1\4\x81\0\0\0"s));           // Expires, at 0.
   EXPECT_TRUE(IsRejected("\x81\0\0"s));                 // A padded number.

@@ -4,8 +4,6 @@
 
 namespace harbor {
 
-using RowVisitor = std::function<bool(BytesView key, BytesView value)>;
-
 // Changes to rows, held in memory, that hide the rows of a snapshot beneath them.
 class RowLayer {
  public:
@@ -30,6 +28,9 @@ class RowLayer {
   virtual std::unique_ptr<Cursor> Seek(BytesView from, BytesView to) const = 0;
   // The deleted prefix that hides this row of the snapshot beneath, if there is one.
   virtual std::optional<BytesView> DeletedPrefixOf(BytesView row_key) const = 0;
+  // What is to be applied to the row that Find gives, or else to the one beneath. See
+  // state/patch.h. Empty for most rows.
+  virtual Bytes PatchOf(BytesView row_key) const = 0;
 
   // As Snapshot's Get and Scan, of `base` with these changes.
   std::optional<Bytes> GetOver(const Snapshot& base, BytesView row_key) const;

@@ -1,5 +1,7 @@
 #include "state/row_map.h"
 
+#include "state/patch.h"
+
 namespace harbor {
 
 class RowMap::MapCursor final : public Cursor {
@@ -28,6 +30,9 @@ void RowMap::Apply(const Effect& effect) {
     case RowChange::Op::kDeletePrefix:
       DeletePrefix(change_.key);
       break;
+    case RowChange::Op::kPatch:
+      Patch(change_.key, change_.value_head.append(change_.value_tail));
+      break;
   }
 }
 
@@ -38,14 +43,27 @@ void RowMap::Apply(const RowMap& later) {
   for (const auto& [key, value] : later.rows_) {
     Set(key, value);
   }
+  for (const auto& [key, patch] : later.patches_) {
+    Patch(key, patch);
+  }
 }
 
 void RowMap::Set(BytesView row_key, std::optional<Bytes> value) {
+  if (const auto patch = patches_.find(row_key); patch != patches_.end()) patches_.erase(patch);
   const auto place = rows_.lower_bound(row_key);
   if (place != rows_.end() && place->first == row_key) {
     place->second = std::move(value);
   } else {
     rows_.emplace_hint(place, row_key, std::move(value));
+  }
+}
+
+void RowMap::Patch(const Bytes& row_key, BytesView patch) {
+  const auto row = rows_.find(row_key);
+  if (row == rows_.end()) {
+    ExtendPatch(patches_[row_key], patch);
+  } else if (row->second) {
+    ApplyPatch(patch, *row->second);
   }
 }
 
@@ -70,12 +88,17 @@ std::optional<BytesView> RowMap::DeletedPrefixOf(BytesView row_key) const {
   return *above;
 }
 
-Bytes RowMap::Encode() const { return Pack(std::tie(rows_, deleted_prefixes_)); }
+Bytes RowMap::PatchOf(BytesView row_key) const {
+  const auto found = patches_.find(row_key);
+  return found == patches_.end() ? Bytes() : found->second;
+}
+
+Bytes RowMap::Encode() const { return Pack(std::tie(rows_, deleted_prefixes_, patches_)); }
 
 RowMap RowMap::Decode(BytesView bytes) {
   RowMap map;
-  std::tie(map.rows_, map.deleted_prefixes_) =
-      Unpack<std::tuple<Map, decltype(deleted_prefixes_)>>(bytes);
+  std::tie(map.rows_, map.deleted_prefixes_, map.patches_) =
+      Unpack<std::tuple<Map, decltype(deleted_prefixes_), decltype(patches_)>>(bytes);
   return map;
 }
 

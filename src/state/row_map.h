@@ -17,11 +17,12 @@ class RowMap final : public RowLayer {
   // No value deletes the row.
   void Set(BytesView row_key, std::optional<Bytes> value);
 
-  size_t size() const { return rows_.size() + deleted_prefixes_.size(); }
+  size_t size() const { return rows_.size() + patches_.size() + deleted_prefixes_.size(); }
 
   std::optional<Value> Find(BytesView row_key) const override;
   std::unique_ptr<Cursor> Seek(BytesView from, BytesView to) const override;
   std::optional<BytesView> DeletedPrefixOf(BytesView row_key) const override;
+  Bytes PatchOf(BytesView row_key) const override;
 
   // With no version of its own. Decode throws kCorrupt.
   Bytes Encode() const;
@@ -32,8 +33,10 @@ class RowMap final : public RowLayer {
   class MapCursor;
 
   void DeletePrefix(const Bytes& prefix);
+  void Patch(const Bytes& row_key, BytesView patch);
 
   Map rows_;  // Each is later than the deleted prefix that covers it.
+  std::map<Bytes, Bytes, std::less<>> patches_;  // Of rows that are not in `rows_`.
   std::set<Bytes, std::less<>> deleted_prefixes_;
   RowChange change_;
 };

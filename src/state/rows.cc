@@ -1,13 +1,17 @@
 #include "state/rows.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/varint.h"
+#include "state/field_names.h"
+#include "state/patch.h"
 
 namespace harbor {
 namespace {
 
 constexpr uint64_t kMaxNumber = std::numeric_limits<int64_t>::max();
+constexpr size_t kDueBytes = 8;
 
 void AppendRowKey(Bytes& out, RowKind kind, BytesView key, BytesView field) {
   out.push_back(Raw(kind));
@@ -19,7 +23,37 @@ void AppendRowKey(Bytes& out, RowKind kind, BytesView key, BytesView field) {
   }
 }
 
+// The highest byte comes first, so that the rows sort by time.
+void AppendDeadlineRowKey(Bytes& out, WallMs due_ms, BytesView key) {
+  out.push_back(Raw(RowKind::kDeadline));
+  for (size_t byte = kDueBytes; byte-- > 0;) {
+    out.push_back(static_cast<char>(due_ms >> (8 * byte)));
+  }
+  out.append(key);
+}
+
+WallMs TakeDueTime(BytesView& in) {
+  if (in.size() < kDueBytes) Fail(Fault::kCorrupt, "a deadline's row is malformed");
+  uint64_t due_ms = 0;
+  for (const char byte : in.substr(0, kDueBytes)) {
+    due_ms = due_ms << 8 | static_cast<uint8_t>(byte);
+  }
+  in.remove_prefix(kDueBytes);
+  return static_cast<WallMs>(due_ms);
+}
+
 }  // namespace
+
+WallMs DueTime(WallMs expires_ms) {
+  const WallMs short_by = (kDeadlineStepMs - expires_ms % kDeadlineStepMs) % kDeadlineStepMs;
+  return expires_ms + std::min<WallMs>(short_by, kMaxNumber - expires_ms);
+}
+
+Bytes DeadlineRowKey(WallMs due_ms, BytesView key) {
+  Bytes out;
+  AppendDeadlineRowKey(out, due_ms, key);
+  return out;
+}
 
 Bytes RowKey(RowKind kind, BytesView key, BytesView field) {
   Bytes out;
@@ -53,9 +87,16 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
     case RowKind::kHash:
       row.expires_ms = TakeVarint(row.value, kMaxNumber, "an expiry time");
       row.field_count = TakeVarint(row.value, kMaxNumber, "a field count");
-      if (row.field_count == 0 || !row.value.empty()) {
+      row.names = std::exchange(row.value, {});
+      if (row.field_count == 0 || row.names.size() > kMaxFieldNamesBytes) {
         Fail(Fault::kCorrupt, "a hash's row is malformed");
       }
+      CheckFieldNames(row.names, row.field_count);
+      break;
+    case RowKind::kDeadline:
+      row.due_ms = TakeDueTime(row.key);
+      break;
+    case RowKind::kFiledBelow:
       break;
     case RowKind::kString:
       row.expires_ms = TakeVarint(row.value, kMaxNumber, "an expiry time");
@@ -95,6 +136,7 @@ void RowChange::Assign(const Effect& effect) {
       kind = RowKind::kHash;
       AppendVarint(value_head, effect.expires_ms);
       AppendVarint(value_head, effect.field_count);
+      value_tail = effect.names;
       break;
     case EffectKind::kDeleteHash:
       kind = RowKind::kHash;
@@ -106,6 +148,21 @@ void RowChange::Assign(const Effect& effect) {
       break;
     case EffectKind::kDeleteFields:
       op = Op::kDeletePrefix;
+      break;
+    case EffectKind::kPutRange:
+    case EffectKind::kPutExpiry:
+      op = Op::kPatch;
+      kind = RowKind::kString;
+      AppendStepHead(value_head, effect);
+      break;
+    case EffectKind::kPutDeadline:
+      op = Op::kPut;
+      [[fallthrough]];
+    case EffectKind::kDeleteDeadline:
+      return AppendDeadlineRowKey(key, effect.due_ms, effect.key);
+    case EffectKind::kPutFiledBelow:
+      op = Op::kPut;
+      kind = RowKind::kFiledBelow;
       break;
   }
   AppendRowKey(key, kind, effect.key, HasField(effect.kind) ? effect.field : BytesView());
