@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
+#include "blocks/local_cache.h"
 #include "config/tls_folder.h"
 #include "etcd/etcd_store.h"
 #include "node/core.h"
@@ -34,8 +35,10 @@ std::string SafeListenIp(const Config& config, const NodeConfig& node) {
   return ip;
 }
 
-CoreOptions OptionsFor(const Config& config, const NodeConfig& node) {
+CoreOptions OptionsFor(const Config& config, const NodeConfig& node,
+                       std::shared_ptr<LocalCache> cache) {
   CoreOptions options = config.core;
+  options.blocks.cache = std::move(cache);
   options.self = node.AsMember();
   options.partition.all_tails_bytes = config.memory_bytes / 16;
   // A commit is held about ten times over, by its owner and its holders.
@@ -52,11 +55,12 @@ RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
 }
 
 // RocksDB gets half of the memory. The rest is for log tails, batches and clients.
-RocksOptions RocksOptionsFor(const Config& config) {
+RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> cache) {
   const size_t memory = config.memory_bytes / 2;
   return {.memory_bytes = memory,
           .buffer_bytes = std::min(config.flush_bytes, memory / 4),
-          .compaction_threads = static_cast<int>(config.compaction_threads)};
+          .compaction_threads = static_cast<int>(config.compaction_threads),
+          .local_cache = std::move(cache)};
 }
 
 class NodeProcess {
@@ -72,9 +76,10 @@ class NodeProcess {
         signals_(io_, SIGTERM, SIGINT),
         credentials_(MemberTlsFiles(config, node.name)),
         disk_(std::make_shared<PosixDisk>(node.data_dir)),
+        cache_(std::make_shared<LocalCache>(disk_)),
         network_(loop, credentials_),
         etcd_(loop, credentials_, config.EtcdAddresses()),
-        engines_(RocksOptionsFor(config)) {}
+        engines_(RocksOptionsFor(config, cache_)) {}
 
   Task<> Run() {
     // A sanitizer replaces the allocator, and its own memory would count.
@@ -86,7 +91,8 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_}, OptionsFor(config_, node_));
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_},
+                                 OptionsFor(config_, node_, cache_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   ClientOptionsFor(config_, limits_), ClientTls());
     // They may have changed while the node waited for etcd.
@@ -148,6 +154,7 @@ class NodeProcess {
 
   TlsCredentials credentials_;
   std::shared_ptr<Disk> disk_;
+  std::shared_ptr<LocalCache> cache_;
   TlsNetwork network_;
   EtcdStore etcd_;
   RocksEngineFactory engines_;
