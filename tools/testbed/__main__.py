@@ -4,8 +4,10 @@ import argparse
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
+from .slowing import capped, stuttering
 from .testbed import Testbed
 
 HOST_FAULTS = {
@@ -39,6 +41,15 @@ def parse() -> argparse.Namespace:
     disks.add_argument("hosts", nargs="+")
     disks.add_argument("--iops", type=int, default=0)
     disks.add_argument("--mib-per-second", type=float, default=0)
+    verbs.add_parser("delay-link", help="change its round trip").add_argument("ms", type=float)
+    paths = verbs.add_parser("slow-paths", help="add to each host's round trips; 0 mends them")
+    paths.add_argument("hosts", nargs="+")
+    paths.add_argument("--ms", type=float, required=True)
+    for verb, effect in (("stutter", "stop and run each host in turns of 20 to 150 ms"),
+                         ("cap-cpu", "run them at half speed")):
+        spell = verbs.add_parser(verb, help=f"{effect}, and return when that ends")
+        spell.add_argument("hosts", nargs="+")
+        spell.add_argument("--seconds", type=float, default=10)
 
     partition = verbs.add_parser("partition", help="lose the packets between two sides")
     partition.add_argument("hosts", nargs="+")
@@ -64,6 +75,16 @@ def act(testbed: Testbed, options: argparse.Namespace) -> None:
         case "cap-disks":
             for host in options.hosts:
                 testbed.disk(host).cap(options.iops, options.mib_per_second)
+        case "delay-link":
+            testbed.network.delay_link(options.ms)
+        case "slow-paths":
+            for host in options.hosts:
+                testbed.network.slow_path(host, options.ms)
+        case "stutter" | "cap-cpu":
+            signal.signal(signal.SIGTERM, signal.default_int_handler)
+            with testbed.network.slowed(options.hosts, stuttering if options.verb == "stutter"
+                                        else lambda host: capped(0.5)):
+                time.sleep(options.seconds)
         case "partition":
             testbed.network.partition(options.hosts, options.others, options.one_way)
         case "heal":

@@ -8,10 +8,12 @@ import sys
 import time
 from collections import deque
 from contextlib import suppress
+from pathlib import Path
 
 TUNSETIFF = 0x400454CA
 IFF_TAP_WITHOUT_HEADER = 0x1002
 LARGEST_FRAME = 65536
+REREAD_SECONDS = 0.1
 
 
 def open_tap(name: str) -> int:
@@ -20,11 +22,16 @@ def open_tap(name: str) -> int:
     return tap
 
 
-def relay(first: int, second: int, delay: float) -> None:
+def relay(first: int, second: int, round_trip_ms: Path) -> None:
+    """Follows changes to the file. Frames keep their order."""
     held: deque[tuple[float, int, bytes]] = deque()
+    reread_at = delay = 0.0
     while True:
         wait = max(held[0][0] - time.monotonic(), 0) if held else None
         for source in select.select([first, second], [], [], wait)[0]:
+            if time.monotonic() >= reread_at:
+                delay = float(round_trip_ms.read_text()) / 2000
+                reread_at = time.monotonic() + REREAD_SECONDS
             target = second if source == first else first
             with suppress(BlockingIOError):
                 for _ in range(64):
@@ -35,4 +42,4 @@ def relay(first: int, second: int, delay: float) -> None:
 
 
 if __name__ == "__main__":
-    relay(open_tap(sys.argv[1]), open_tap(sys.argv[2]), float(sys.argv[3]) / 1000)
+    relay(open_tap(sys.argv[1]), open_tap(sys.argv[2]), Path(sys.argv[3]))

@@ -13,6 +13,7 @@ from .audited_run import WAITING, AuditedRun
 from .pair import Site
 from .shell import run as run_program
 from .shell import wait_for
+from .slowing import capped, stuttering
 from .testbed import Testbed
 
 # Tables and rebuilds become frequent.
@@ -162,6 +163,25 @@ def slow_disks(run: AuditedRun) -> None:
         sleep(1)
         run.start([owner])
         sleep(3)
+
+
+def slow_machines(run: AuditedRun) -> None:
+    network = run.testbed.network
+    for site in (run.dr, run.primary):
+        for turns, path_ms in ((stuttering, 0), (lambda host: capped(0.5), 0), (None, 60)):
+            slow = owner_and_others(run, site, 2)
+            link_ms = random.choice([10, 40, 80, 200])
+            run.note(f"slow {slow}, with {path_ms} ms more on their paths; a link of {link_ms} ms")
+            network.delay_link(link_ms)
+            for host in slow:
+                network.slow_path(host, path_ms)
+            with network.slowed(slow if turns else [], turns or stuttering):
+                sleep(6)
+                outage(run, run.lose_power, [random.choice(others(site, slow))], 1)
+            for host in slow:
+                network.slow_path(host, 0)
+            sleep(2)
+    network.delay_link(40)
 
 
 def rocksdb_threads(run: AuditedRun, host: str) -> int:
@@ -421,6 +441,7 @@ ROUNDS = {
     "whole-sites": Round(whole_sites),
     # With twice k+m nodes, a spare extent shares only its owner with the open one.
     "slow-disks": Round(slow_disks, primary=8, dr=30),
+    "slow-machines": Round(slow_machines),
     # A log shares its compactions only from 24 MiB of rows a second.
     "busy-log": Round(busy_log, logs=1, rate=20_000,
                       workload="--workload=blobs --value-bytes=2048 --hot-percent=10"),

@@ -5,11 +5,13 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from .shell import run
+from .slowing import Turns, slowed
 
 # Large frames keep the cost of moving packets small beside Harbor's own.
 MTU = 60000
@@ -41,6 +43,7 @@ def cap(namespace: str, device: str, mbit: float) -> None:
 class Network:
     name: str
     hosts: list[str]
+    folder: Path
 
     def namespace(self, host: str = "switch") -> str:
         return f"{self.name}-{host}"
@@ -50,16 +53,47 @@ class Network:
 
     def create(self, round_trip_ms: float) -> None:
         run("ip", "netns", "add", self.namespace())
-        for site in (1, 2):
-            self.configure("switch", f"link add name site{site} up type bridge",
-                           f"tuntap add dev link{site} mode tap",
-                           f"link set dev link{site} mtu {MTU} qlen 10000 master site{site} up")
-        line = [sys.executable, str(Path(__file__).with_name("delay_line.py")), "link1", "link2"]
-        subprocess.Popen(["ip", "netns", "exec", self.namespace(), *line, str(round_trip_ms / 2)],
-                         stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        self.configure("switch", *(f"link add name site{site} up type bridge" for site in (1, 2)))
+        self.delay_link(round_trip_ms)
+        self.lay_line("link", {"link1": "site1", "link2": "site2"})
         for host in self.hosts:
             self.add(host)
         self.partition([], [])
+
+    def delay_file(self, line: str) -> Path:
+        return self.folder / f"{line}.ms"
+
+    def set_delay(self, line: str, round_trip_ms: float) -> None:
+        draft = self.delay_file("next")
+        draft.write_text(str(round_trip_ms))
+        draft.replace(self.delay_file(line))
+
+    def lay_line(self, line: str, bridges: dict[str, str]) -> None:
+        """Joins two bridges, given by the names of their new taps."""
+        for tap, bridge in bridges.items():
+            self.configure("switch", f"tuntap add dev {tap} mode tap",
+                           f"link set dev {tap} mtu {MTU} qlen 10000 master {bridge} up")
+        relay = [sys.executable, Path(__file__).with_name("delay_line.py"), *bridges,
+                 self.delay_file(line)]
+        subprocess.Popen(["ip", "netns", "exec", self.namespace(), *map(str, relay)],
+                         stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def delay_link(self, round_trip_ms: float) -> None:
+        self.set_delay("link", round_trip_ms)
+
+    def slow_path(self, host: str, round_trip_ms: float) -> None:
+        """Moves its cable to a bridge behind a line of its own. With 0, moves it back."""
+        if host not in self.hosts:
+            raise RuntimeError(f"{self.folder} has no host {host}")
+        if round_trip_ms == 0:
+            return self.plug(host, True)
+        port = port_of(host)
+        laid = self.delay_file(port).exists()
+        self.set_delay(port, round_trip_ms)
+        if not laid:
+            self.configure("switch", f"link add name b{port} up type bridge")
+            self.lay_line(port, {f"n{port}": f"b{port}", f"f{port}": f"site{site_of(host)}"})
+        self.configure("switch", f"link set dev {port} master b{port}")
 
     def add(self, host: str) -> None:
         run("ip", "netns", "add", self.namespace(host))
@@ -97,6 +131,13 @@ class Network:
         for process in self.processes(host):
             with suppress(ProcessLookupError):
                 os.kill(process, number)
+
+    @contextmanager
+    def slowed(self, hosts: list[str], turns_of: Callable[[str], Turns]) -> Iterator[None]:
+        with ExitStack() as slowing:
+            for host in hosts:
+                slowing.enter_context(slowed(self.processes(host), turns_of(host)))
+            yield
 
     def kill(self, host: str) -> None:
         while self.processes(host):

@@ -20,7 +20,7 @@ class Testbed:
         self.hosts: list[str] = json.loads((self.folder / "hosts.json").read_text())
         # Namespaces are the whole machine's, and two testbeds' folders may have one name.
         name = f"{self.folder.name}-{zlib.crc32(bytes(self.folder)):08x}"
-        self.network = Network(name, self.hosts)
+        self.network = Network(name, self.hosts, self.folder)
 
     @staticmethod
     def create(folder: Path, counts: tuple[int, int], round_trip_ms: float,
