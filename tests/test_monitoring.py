@@ -55,6 +55,15 @@ def test_live_metrics_pass_promtool_and_count_the_writes(watched):
     assert sum(map(float, writes)) == 200
 
 
+def test_stages_are_timed(watched):
+    counts = re.findall(r'^harbor_stage_seconds_count{.*stage="(\w+)".*} (\S+)',
+                        "".join(scrape_all(watched)), re.MULTILINE)
+    timed = {stage for stage, count in counts if float(count) > 0}
+    assert timed >= {"commit", "disk_sync", "loop_delay", "ship_wait"}
+    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    assert [stage for stage in timed if f"`{stage}`" not in manual] == []
+
+
 def test_rules_use_only_metrics_that_exist(watched):
     used = set(re.findall(r"(?<![:\w])harbor_\w+", RULES.read_text()))
     assert len(used) > 10

@@ -42,7 +42,7 @@ class Host:
             print(json.dumps({"host": self.name, "time": time.time(), **fields}), file=lines)
 
     def verb(self, site: str, *arguments: object) -> str:
-        return run(self.plan.harbor, *arguments, "-c", self.plan.file(site))
+        return str(run(self.plan.harbor, *arguments, "-c", self.plan.file(site)))
 
     def status(self, site: str) -> Json:
         """Empty if there is none to be had."""

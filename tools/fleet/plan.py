@@ -103,7 +103,7 @@ class Plan:
 
         Once on each site a whole machine goes silent. Nothing coincides, so that each has a figure.
         """
-        faults = []
+        faults: list[Fault] = []
 
         def add(begins: float, ends: float, kind: str, site: str) -> None:
             host = self.victim(site, turn)

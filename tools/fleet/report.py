@@ -8,6 +8,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
+from operator import itemgetter
 from pathlib import Path
 
 from matplotlib.figure import Figure
@@ -53,7 +54,7 @@ class Outputs:
 
     def notes(self, name: str) -> list[Json]:
         return sorted((json.loads(line) for file in self.folder.rglob(f"{name}.jsonl")
-                       for line in file.read_text().splitlines()), key=lambda note: note["time"])
+                       for line in file.read_text().splitlines()), key=itemgetter("time"))
 
     def second_of(self, note: Json) -> float:
         return float(note["time"] - self.run["start_unix_seconds"])
@@ -120,7 +121,7 @@ class Outputs:
         for label, field, extreme in (("Stolen", "stolen", max), ("Idle", "idle", min)):
             shares = {host: 100 * sum(note[field] for note in notes)
                       / sum(note["ticks"] for note in notes) for host, notes in by_host.items()}
-            worst = extreme(shares, key=lambda host: shares[host])
+            worst = extreme(shares, key=shares.__getitem__)
             yield (f"{label} CPU, %: the median host; the worst",
                    f"{statistics.median(shares.values()):.0f}; {shares[worst]:.0f} on {worst}")
 
@@ -169,6 +170,8 @@ def draw(builds: dict[str, Outputs], picture: Path) -> None:
     for second, _ in next(iter(builds.values())).events():
         lag.axvline(second, color="gray", linestyle=":", linewidth=0.5)
     lag.set(yscale="log", ylabel="worst log's lag, ms", title="Dotted: faults and returns")
+    lag.set_ylim(bottom=10)
+    lag.yaxis.set_major_formatter("{x:,g}")
     lag.legend(loc="upper left", frameon=False)
     rate.set(xlabel="seconds", ylabel="writes a second", ylim=(0, None))
     figure.savefig(picture)

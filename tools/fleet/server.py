@@ -37,10 +37,11 @@ class Server:
         self.start()
         with ExitStack() as during:
             during.enter_context(watching(host, f"run{self.number}", at))
+            before = metrics(host) if time.time() < at else None
             sleep_until(at)
             self.slow_down(during)
-            if time.time() < at + 1:
-                self.require_flow(at)
+            if before is not None:
+                self.require_flow(at, total(before, "harbor_entries_total"))
             for fault in plan.faults():
                 if fault.host == host.name and time.time() < at + fault.second:
                     self.suffer(fault, at)
@@ -66,10 +67,9 @@ class Server:
             turns = stuttering(host.name) if host.plan.stutter else capped(0.5)
             during.enter_context(slowed(host.pids(host.nodes), turns))
 
-    def require_flow(self, at: float) -> None:
+    def require_flow(self, at: float, before: float) -> None:
         """A host sees only its own logs, and may be slow, so a trickle will do."""
         plan = self.host.plan
-        before = total(metrics(self.host), "harbor_entries_total")
         sleep_until(at + min(FLOW_SECONDS, plan.calm - LOOK_AHEAD_SECONDS))
         after = metrics(self.host)
         due = total(after, "harbor_log_open") * plan.rate / plan.logs * (time.time() - at)
