@@ -96,8 +96,8 @@ void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
   const Args args = batch.ArgsOf(request, args_);
   if (request.command == nullptr) return reply.Encoded(args[0]);
   try {
-    request.command->on_keys(
-        {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
+    request.command->on_keys({transaction, args, reply, context_->cursors, context_->scripts,
+                              script_time_, answers_.undeclared_keys});
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
   }

@@ -22,6 +22,7 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
+  bool undeclared_keys = false;
 };
 
 // One attempt at a batch. It stops early rather than hold too many reply bytes, overfill a commit

@@ -96,6 +96,7 @@ void Lane::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
   flight.work.first += answers.ends.size();
   flight.work.starved = flight.job->starved();
+  used_undeclared_keys_ |= answers.undeclared_keys;
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
   const Settings& settings = served_->settings();
   if (answers.writes > 0 || settings.role != Role::kStandby) {

@@ -33,6 +33,8 @@ class PeerCount {
   Task<int64_t> Run() {
     co_await client_.pipeline.AwaitEarlier();
     goal_ = client_.pipeline.Seen();
+    // Any key may be meant then.
+    if (client_.pipeline.UsedUndeclaredKeys()) keys_ = {};
     const bool has_seen = !goal_.empty();
     const std::vector<LogId> own = node_.own_logs();
     for (const LogId log : own) {
@@ -127,7 +129,7 @@ class PeerCount {
   const int64_t wanted_;
   const Instant deadline_;
   const Reign reign_;
-  const UsedKeys keys_;
+  UsedKeys keys_;
   Goal goal_;
 };
 

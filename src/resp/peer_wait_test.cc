@@ -99,6 +99,15 @@ TEST_F(WaitTest, NoWaitConfirmsAKeyThatTheFilterDrops) {
   EXPECT_EQ(AskWithPeer(caller, "WAIT 2 50;HARBOR.WAIT other 50", "dr"), ":1 :1");
 }
 
+TEST_F(WaitTest, NoWaitConfirmsAScriptsUndeclaredKeyThatTheFilterDrops) {
+  FilterAudit();
+  Caller& caller = Connect();
+  const std::string set = R"lua(EVAL "return redis.call('SET', ARGV[1], 1)" 1 pay:{b} )lua";
+  EXPECT_EQ(AskWithPeer(caller, set + "pay:{b};WAIT 1 50", "audit"), "+OK :1");
+  EXPECT_EQ(AskWithPeer(caller, set + "other:{b};WAIT 1 50", "audit"), "+OK :0");
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "dr"), ":1");
+}
+
 TEST_F(WaitTest, AFilterAppliesToKeysFromBeforeItWasSet) {
   Caller& kept = Connect();
   Caller& dropped = Connect();

@@ -113,6 +113,11 @@ bool Pipeline::UsedInFormerRole() const {
                              [](const auto& entry) { return entry.second.UsedInFormerRole(); });
 }
 
+bool Pipeline::UsedUndeclaredKeys() const {
+  return std::ranges::any_of(lanes_,
+                             [](const auto& entry) { return entry.second.used_undeclared_keys(); });
+}
+
 size_t Pipeline::bytes() const {
   size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
   for (const auto& [log, lane] : lanes_) {
