@@ -113,9 +113,9 @@ void Rivalry::PromoteTwo() {
   }
   Promote(dr_);
   Promote(far);
-  Churn();
-  // Clocks may disagree on which was later.
+  // Clocks may disagree on which was later. Once links heal, both may follow the winner.
   const bool far_leads = far.view().settings.followed.Supersedes(dr_.view().settings.followed);
+  Churn();
   Site& leader = far_leads ? far : dr_;
   Site& other = far_leads ? dr_ : far;
   AwaitDeposed(primary_);
