@@ -159,6 +159,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is slow."
 
+      - alert: HarborNodeSlow
+        expr: avg_over_time(harbor_node_shunned{reason!="disk"}[30m]) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is shunned, since its {{ $labels.reason }} is slow."
+
       - alert: HarborCertificateExpiring
         expr: min by (cluster) (harbor_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

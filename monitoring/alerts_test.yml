@@ -194,6 +194,18 @@ tests:
           - exp_labels: {severity: warning, cluster: dr, node: relapsing}
             exp_annotations: {summary: "The disk of relapsing is slow."}
 
+  - name: a node that is shunned most of the time warns, unless its disk has the alert
+    interval: 1m
+    input_series:
+      - {series: 'harbor_node_shunned{cluster="dr",node="a",reason="cpu"}', values: 0x30 1x60}
+      - {series: 'harbor_node_shunned{cluster="dr",node="b",reason="disk"}', values: 0x30 1x60}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: HarborNodeSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr, node: a, reason: cpu}
+            exp_annotations: {summary: "a is shunned, since its cpu is slow."}
+
   - name: a disk that keeps failing to write pages, and one error does not
     interval: 15s
     input_series:

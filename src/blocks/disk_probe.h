@@ -5,8 +5,10 @@
 
 namespace harbor {
 
-// Writes and syncs a scratch file for a moment, and yields the mean time of a write. An idle disk
-// that is short of bytes or operations a second answers one small write as fast as any other does.
-Task<Duration> ProbeDisk(std::shared_ptr<Disk> disk);
+// Bytes that no disk stores for free, as some do zeros.
+Bytes Noise(size_t size);
+
+// Writes and syncs a scratch file, which stays for the next time.
+Task<> ProbeDisk(std::shared_ptr<Disk> disk, Bytes bytes);
 
 }  // namespace harbor

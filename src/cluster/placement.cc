@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "cluster/health.h"
 
 namespace harbor {
 namespace {
@@ -13,7 +14,16 @@ namespace {
 // spread a rebuild's reads more evenly, and give a burst of failures more groups to hit.
 constexpr uint64_t kPatterns = 8;
 
-enum class Fitness : uint8_t { kGood, kAvoided, kSlow, kFull, kSpent, kExhausted, kSuspect };
+enum class Fitness : uint8_t {
+  kGood,
+  kAvoided,
+  kWarming,
+  kSlow,
+  kFull,
+  kSpent,
+  kExhausted,
+  kSuspect
+};
 
 // Every member that is not evicted, so that an outage does not shift the groups.
 std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
@@ -29,15 +39,6 @@ bool Contains(std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
-size_t CountSlowNodes(const View& view) {
-  return std::ranges::count_if(view.members, [](const auto& member) {
-    return member.second.slow && member.second.TakesWork();
-  });
-}
-
-// More than this are no single fault. Moving all their logs would only overload the other nodes.
-size_t MostSlowNodes(const View& view) { return 2 + view.members.size() / 20; }
-
 Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> avoid,
                   bool avoid_slow) {
   if (!cluster.Healthy(node)) return Fitness::kSuspect;
@@ -46,6 +47,7 @@ Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> a
   if (member.fullness == Fullness::kSpent) return Fitness::kSpent;
   if (member.fullness == Fullness::kFull) return Fitness::kFull;
   if (member.slow && avoid_slow) return Fitness::kSlow;
+  if (member.warming) return Fitness::kWarming;
   return Contains(avoid, node) ? Fitness::kAvoided : Fitness::kGood;
 }
 
@@ -87,8 +89,8 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
     }
   };
   add(Fitness::kGood, preferred);
-  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kSlow, Fitness::kFull,
-                             Fitness::kSpent, Fitness::kExhausted}) {
+  for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kWarming, Fitness::kSlow,
+                             Fitness::kFull, Fitness::kSpent, Fitness::kExhausted}) {
     if (optional && fitness > Fitness::kAvoided) return chosen;
     add(fitness, per_domain);
   }
@@ -208,21 +210,17 @@ bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes) {
 
 bool AvoidsSlowNodes(const Cluster& cluster) {
   const View& view = cluster.view();
-  const size_t slow = CountSlowNodes(view);
-  if (slow == 0 || slow > MostSlowNodes(view)) return false;
+  const size_t slow = CountShunned(view);
+  if (slow == 0 || slow > MostShunned(view)) return false;
   const size_t preferred = std::max<size_t>(PreferredPerDomain(view), 1);
   std::map<std::string_view, size_t> in_domain;
   size_t usable = 0;
   for (const auto& [id, member] : view.members) {
-    if (!member.TakesWork() || FitnessOf(cluster, id, {}, true) != Fitness::kGood) continue;
+    if (!member.TakesWork() || FitnessOf(cluster, id, {}, true) >= Fitness::kSlow) continue;
     if (++in_domain[member.domain] <= preferred) ++usable;
     if (usable == view.settings.code.width()) return true;
   }
   return false;
-}
-
-bool MayAvoidAnotherSlowNode(const View& view) {
-  return CountSlowNodes(view) < MostSlowNodes(view);
 }
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }

@@ -31,8 +31,6 @@ bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes);
 // Whether the slow nodes are few, and the others can hold a stripe spread over domains as widely as
 // usual. It is all or none, since one slow holder delays a commit as much as two do.
 bool AvoidsSlowNodes(const Cluster& cluster);
-// Whether the slow nodes would still be few with one more.
-bool MayAvoidAnotherSlowNode(const View& view);
 
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);

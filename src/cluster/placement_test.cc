@@ -87,11 +87,10 @@ TEST(Placement, FewRacksHoldAtMostFourBlocksEach) {
 
 TEST(Placement, AvoidsSlowNodesOnlyWhileTheyAreFew) {
   Site site(20, 20);
-  site.MarkSlow({0, 1, 2});
+  site.MarkSlow({0, 1, 2, 3});
   EXPECT_EQ(site.ExtentsOnSlowNodes(), 0);
   EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), site.cluster.self()), 0);
-  EXPECT_FALSE(MayAvoidAnotherSlowNode(site.cluster.view()));
-  site.MarkSlow({3});
+  site.MarkSlow({4});
   EXPECT_GT(site.ExtentsOnSlowNodes(), 50);
 }
 
@@ -118,6 +117,16 @@ TEST(Placement, PrefersASlowNodeToASuspect) {
   site.cluster.Suspect(NodeIdOf("n2"));
   EXPECT_FALSE(AvoidsSlowNodes(site.cluster));
   EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), NodeIdOf("n2")), 0);
+}
+
+TEST(Placement, UsesANodeThatWarmsUpOnlyIfItMust) {
+  for (const size_t nodes : {14, 15}) {
+    Site site(nodes, nodes);
+    View view = site.cluster.view();
+    view.members.at(site.cluster.self()).warming = true;
+    site.cluster.Reset(std::move(view));
+    EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), site.cluster.self()), 15 - nodes);
+  }
 }
 
 TEST(Placement, TooFewNodesOrRacksAreAnError) {

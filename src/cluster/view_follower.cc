@@ -12,8 +12,9 @@ namespace {
 
 constexpr size_t kRelays = 24;
 constexpr size_t kRelayTries = 4;
-// Short, so that a silent relay is left before its followers miss a failover.
-constexpr Duration kRelayWait = 500ms;
+// Short, so that a silent relay is left before it is marked down and its logs need a new owner.
+constexpr Duration kRelayWait = 200ms;
+constexpr Duration kRelayLateness = 100ms;
 
 }  // namespace
 
@@ -39,9 +40,11 @@ Task<> ViewFollower::Follow() {
   }
   const uint32_t generation = cluster_.settings().generation;
   size_t failures = 0;
+  // Grows while relays time out, since all may be overloaded.
+  Duration lateness = kRelayLateness;
   while (cluster_.settings().generation == generation) {
     const std::optional<NodeId> relay = PickRelay(failures);
-    const CallOptions options{.timeout = 2 * kRelayWait};
+    const CallOptions options{.timeout = kRelayWait + lateness};
     watching_etcd_ = !relay;
     auto changes =
         co_await Try(relay ? cluster_.Call(*relay, GetViewChanges{generation, through_}, options)
@@ -49,7 +52,9 @@ Task<> ViewFollower::Follow() {
     if (!changes.ok()) {
       watching_etcd_ = false;
       failures = relay ? failures + 1 : 0;
-      co_await Sleep(relay ? 20ms : 300ms);
+      if (relay && changes.Is(Fault::kTimeout)) lateness = std::min<Duration>(4 * lateness, 2s);
+      // A relay that has died has logs waiting for their next owner to hear of it.
+      if (failures != 1) co_await Sleep(relay ? 20ms : 300ms);
       continue;
     }
     if (!relay && changes->through < through_) {
@@ -57,6 +62,7 @@ Task<> ViewFollower::Follow() {
       continue;
     }
     if (!relay) failures = 0;
+    lateness = std::max(kRelayLateness, lateness - lateness / 16);
     for (const auto& record : changes->records) {
       cluster_.Learn(record);
     }

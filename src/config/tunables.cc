@@ -135,7 +135,9 @@ void AddDetector(Rows& rows, DetectorOptions& detector) {
   rows.Table("detector");
   rows.Time("ping_interval", detector.ping_interval, 10ms, 1min, "How often nodes are probed.");
   rows.Time("silence_limit", detector.silence_limit, 50ms, 1h,
-            "A node this silent is marked down, and its logs move.");
+            "A node this silent is marked down, or a fifth as silent if all others are quick.");
+  rows.Time("slow_node", detector.slow_node, 1ms, kYear,
+            "A node is shunned if its CPU or network keeps it this late, and others far less.");
 }
 
 void AddClients(Rows& rows, RespOptions& clients) {

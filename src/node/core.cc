@@ -9,6 +9,7 @@
 #include "cluster/view_follower.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
+#include "node/health_watch.h"
 #include "node/log_requests.h"
 #include "node/membership.h"
 
@@ -31,7 +32,8 @@ class RunningCore final : public Core {
         options_(std::move(options)),
         cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
         follower_(cluster_),
-        detector_(cluster_, options_.detector) {
+        pulse_(surroundings_.cpu_time),
+        detector_(cluster_, pulse_, options_.detector) {
     options_.self.incarnation = Incarnation{Random() | 1};
   }
 
@@ -55,8 +57,8 @@ class RunningCore final : public Core {
     co_await membership_->Join();
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
-    disk_watch_.emplace(cluster_, *store_, surroundings_.disk, options_.blocks.slow_disk);
-    disk_watch_->Start(server_);
+    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_.disk, options_);
+    server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
@@ -96,9 +98,9 @@ class RunningCore final : public Core {
   Task<> Run() {
     const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
     while (true) {
-      const auto ended = co_await Try(FirstOf(follower_.Run(), detector_.Run(),
-                                              membership_->KeepRecord(*disk_watch_), host_->Run(),
-                                              PublishCompleteness(cluster_, interval)));
+      const auto ended = co_await Try(
+          FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(), health_->Run(),
+                  host_->Run(), PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();
@@ -124,11 +126,12 @@ class RunningCore final : public Core {
   RpcServer server_;
   Cluster cluster_;
   ViewFollower follower_;
+  Pulse pulse_;
   Detector detector_;
   std::unique_ptr<BlockStore> store_;
   std::optional<Membership> membership_;
   std::optional<ClockKeeper> clock_keeper_;
-  std::optional<DiskWatch> disk_watch_;
+  std::optional<HealthWatch> health_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
   Future<> dismissed_;

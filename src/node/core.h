@@ -12,6 +12,8 @@ struct Surroundings {
   std::shared_ptr<Disk> disk;
   MetaStore& meta;
   EngineFactory& engines;
+  // How much CPU the loop's thread has used.
+  std::function<Duration()> cpu_time = [] { return Duration{}; };
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

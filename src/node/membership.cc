@@ -163,6 +163,8 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
   Member record = self_;
   record.up = true;
   record.since_ms = WallNow();
+  // While a cluster is being founded, there is no work for a cold node to hold up.
+  record.warming = view.OwnerOf(LogId{0}).node != NodeId{};
   record.fullness = store_.usage().fullness;
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
@@ -192,14 +194,13 @@ Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
   store_.RequireGeneration(generation);
 }
 
-Task<> Membership::KeepRecord(const DiskWatch& watch) {
+Task<> Membership::KeepRecord() {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
     const Bytes before = PackMeta(record);
     record.fullness = store_.usage().fullness;
-    record.slow = watch.slow();
     if (PackMeta(record) == before || record.incarnation != self_.incarnation) continue;
     const auto published =
         co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/cluster.h"
 #include "node/core_options.h"
-#include "node/disk_watch.h"
 #include "node/identity.h"
 #include "node/messages.h"
 
@@ -24,8 +24,8 @@ class Membership {
   // Creates the cluster if there is none, registers, and fills the view. Waits while etcd is down
   // or holds something else than this node's cluster. Throws kRefused if the node must not join.
   Task<> Join();
-  // Publishes whether the disk is full or slow. Ends once this node is told of a later generation.
-  Task<> KeepRecord(const DiskWatch& watch);
+  // Publishes whether the disk is full. Ends once this node is told of a later generation.
+  Task<> KeepRecord();
   // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Throws
   // kRefused if someone else's blocks appear in the folder.
   Task<> KeepIdentity();

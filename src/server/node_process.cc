@@ -4,6 +4,7 @@
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <ctime>
 
 #include "blocks/local_cache.h"
 #include "config/tls_folder.h"
@@ -63,6 +64,12 @@ RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> c
           .local_cache = std::move(cache)};
 }
 
+Duration ThreadCpuTime() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec / 1000 * 1us;
+}
+
 class NodeProcess {
  public:
   NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
@@ -91,7 +98,7 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_},
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ThreadCpuTime},
                                  OptionsFor(config_, node_, cache_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   ClientOptionsFor(config_, limits_), ClientTls());

@@ -299,8 +299,23 @@ void AdviseOnSlowDisks(const Report& report, AdviceList& advice) {
   advice.push_back(
       {Severity::kWarning, "disk-slow",
        fmt::format("{} slow: {}.", CountText(slow.size(), "disk is", "disks are"), ListText(slow)),
-       "New data goes to other nodes if there are enough, until the disk recovers. If it does not, "
+       "Logs and new data go to other nodes if there are enough, until the disk recovers. If it "
+       "does not, "
        "run `harbor nodes drain` and replace it."});
+}
+
+void AdviseOnSlowNodes(const Report& report, AdviceList& advice) {
+  std::vector<std::string> slow;
+  for (const NodeReport& node : report.nodes) {
+    if (node.shunned && !node.slow)
+      slow.push_back(fmt::format("{} ({})", node.name, *node.shunned));
+  }
+  if (slow.empty()) return;
+  advice.push_back({Severity::kWarning, "node-slow",
+                    fmt::format("{} slow, and shunned: {}.",
+                                CountText(slow.size(), "node is", "nodes are"), ListText(slow)),
+                    "Logs and new data go to other nodes if there are enough, until it recovers. "
+                    "Look for other users of its machine or its network."});
 }
 
 void AdviseOnUnwritableDisks(const Report& report, AdviceList& advice) {
@@ -349,6 +364,7 @@ std::vector<Advice> Advise(const Report& report) {
   }
   AdviseOnDisks(report, advice);
   AdviseOnSlowDisks(report, advice);
+  AdviseOnSlowNodes(report, advice);
   advice.splice(advice.end(), AdviseOnClocks(report));
   AdviseOnCertificates(report, advice);
   if (report.source) AdviseOnSource(report, advice);

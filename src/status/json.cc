@@ -60,6 +60,8 @@ Json ToJson(const NodeReport& node) {
           FIELD(node, free_bytes),
           FIELD(node, full),
           FIELD(node, slow),
+          FIELD(node, shunned),
+          FIELD(node, warming),
           FIELD(node, seconds_until_full),
           FIELD(node, clock_ahead_ms),
           FIELD(node, unwritable),

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "cluster/health.h"
 #include "cluster/landing_streams.h"
 #include "status/advice.h"
 
@@ -63,7 +64,9 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
                   .state = StateOf(survey, id, member),
                   .duty = member.duty,
                   .full = member.Full(),
-                  .slow = member.slow && member.up};
+                  .slow = member.slow && member.up && member.symptom == Symptom::kDisk,
+                  .warming = member.warming && member.up};
+  if (member.slow && member.up) node.shunned = NameOf(member.symptom);
   if (!member.up) node.down_for_ms = std::max<int64_t>(0, survey.time_ms - member.since_ms);
   if (survey.failures.contains(id)) node.problem = survey.failures.at(id).what();
   if (!survey.readings.contains(id)) return node;

@@ -27,7 +27,9 @@ struct NodeReport {
   NodeState state = NodeState::kDown;
   Duty duty = Duty::kServing;
   bool full = false;
-  bool slow = false;
+  bool slow = false;                   // Its disk.
+  std::optional<std::string> shunned;  // What of it is slow.
+  bool warming = false;
   std::optional<int64_t> down_for_ms;
   std::optional<std::string> problem;
   std::optional<int64_t> clock_ahead_ms;  // Of the cluster's date.

@@ -217,6 +217,15 @@ TEST_F(ReportTest, SlowDiskIsNamed) {
   EXPECT_HAS(AdviceOn("disk-slow"), "1 disk is slow: n3");
 }
 
+TEST_F(ReportTest, ShunnedNodeIsNamedWithTheReason) {
+  survey_.view.members.at(Node(3)).slow = true;
+  survey_.view.members.at(Node(3)).symptom = Symptom::kCpu;
+  EXPECT_EQ(Status()["nodes"][2]["shunned"], nullptr);
+  EXPECT_EQ(Status()["nodes"][3]["shunned"], "cpu");
+  EXPECT_EQ(Status()["nodes"][3]["slow"], false);
+  EXPECT_HAS(AdviceOn("node-slow"), "1 node is slow, and shunned: n3 (cpu)");
+}
+
 TEST_F(ReportTest, NamesANodeWhoseClockIsOff) {
   survey_.readings.at(Node(2)).clock_ahead_ms = 900;
   survey_.readings.at(Node(3)).clock_ahead_ms = -3200;

@@ -48,7 +48,7 @@ Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRang
   if (bytes.Is(Fault::kNotFound) || bytes.Is(Fault::kIo)) {
     Fail(Fault::kCorrupt, "{}: {}", cluster.NameOf(holder.node), bytes.error().what());
   }
-  if (bytes.Is(Fault::kUnreachable) || bytes.Is(Fault::kTimeout)) cluster.Suspect(holder.node);
+  if (bytes.Is(Fault::kUnreachable) || bytes.Is(Fault::kTimeout)) cluster.NoteFailure(holder.node);
   if (bytes->size() != expected) {
     Fail(Fault::kCorrupt, "{}: a copy is too short", cluster.NameOf(holder.node));
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "cluster/health.h"
 #include "runtime/stages.h"
 #include "status/report.h"
 
@@ -88,7 +89,15 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   node.Gauge("harbor_disk_free_bytes", status.free_bytes, "Disk space left for blocks.");
   node.Gauge("harbor_disk_full", self != nullptr && self->Full(),
              "Whether only the reserve is left.");
-  node.Gauge("harbor_disk_slow", self != nullptr && self->slow,
+  const auto shunned_for = [self](Symptom symptom) {
+    return self != nullptr && self->slow && self->symptom == symptom;
+  };
+  for (const Symptom symptom : {Symptom::kCpu, Symptom::kDisk, Symptom::kNetwork}) {
+    node.With("reason", std::string(NameOf(symptom)))
+        .Gauge("harbor_node_shunned", shunned_for(symptom),
+               "Whether logs and new data avoid this node, since that part of it is slow.");
+  }
+  node.Gauge("harbor_disk_slow", shunned_for(Symptom::kDisk),
              "Whether new data avoids this disk, since it kept commits waiting.");
   node.Gauge("harbor_disk_unwritable", !status.disk_problem.empty(),
              "Whether a write to this disk has lately failed, or hangs.");

@@ -5,7 +5,11 @@ const LOG_ROW_HEIGHT = 26;
 // With more domains than this, nodes are drawn as bare dots.
 const MOST_DOMAIN_BOXES = 72;
 
-const lookOf = (node) => (node.state === "up" && node.duty === "draining" ? "draining" : node.state);
+function lookOf(node) {
+  if (node.state !== "up") return node.state;
+  if (node.duty === "draining") return "draining";
+  return node.shunned ? "shunned" : "up";
+}
 const isAway = (node) => node.state !== "up" && node.state !== "evicted";
 
 function nodeTip(node) {
@@ -16,7 +20,8 @@ function nodeTip(node) {
     node.logs !== null && `owns ${counted(node.logs, "log")}`,
     node.disk_bytes !== null && `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`,
     node.full && "its disk is full",
-    node.slow && "its disk is slow",
+    node.shunned && `shunned: its ${node.shunned} is slow`,
+    node.warming && "warming up",
     node.unwritable && "its disk fails to write",
   ];
 }
@@ -54,7 +59,7 @@ export function showNodes({ nodes }) {
   byId("nodes").replaceChildren(...shown);
 
   const looks = Map.groupBy(nodes, lookOf);
-  const legend = ["up", "draining", "suspect", "silent", "down", "evicted"].filter((look) => looks.has(look));
+  const legend = ["up", "draining", "shunned", "suspect", "silent", "down", "evicted"].filter((look) => looks.has(look));
   byId("node-legend").replaceChildren(
     ...legend.map((look) => html("span", look, html("i", ""), `${count(looks.get(look).length)} ${look}`)));
 }

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "cluster/detector.h"
+#include "node/core_options.h"
+#include "node/symptoms.h"
+
+namespace harbor {
+
+struct GetDelays {
+  static constexpr std::string_view kMethod = "node.delays";
+  using Reply = Delays;
+  HARBOR_FIELDS();
+};
+
+// Yields the bytes.
+struct Echo {
+  static constexpr std::string_view kMethod = "node.echo";
+  using Reply = Bytes;
+
+  Bytes bytes;
+  HARBOR_FIELDS(bytes);
+};
+
+// Has the node send and sync a few MiB, and yields the mean time of a step in microseconds.
+struct Rehearse {
+  static constexpr std::string_view kMethod = "node.rehearse";
+  using Reply = int64_t;
+  HARBOR_FIELDS();
+};
+
+// Decides whether this node is slow, and when it is warm, and says so in its record. A slow CPU,
+// disk or network delays all that the node does, so it can judge itself, and nobody accuses
+// another. It is judged against its fellows, so that an overload of all is no fault. While it is
+// quick it sends no messages.
+class HealthWatch {
+ public:
+  HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
+              BlockStore& store, std::shared_ptr<Disk> disk, const CoreOptions& options);
+
+  // Never ends. The view must be filled.
+  Task<> Run();
+
+ private:
+  struct Fellows {
+    std::vector<FellowDelays> delays;
+    Duration round_trip{};  // Until most had answered.
+  };
+  using Test = bool (*)(Symptom, Duration, const Delays&, std::span<const FellowDelays>);
+
+  const Member& Self() const { return *cluster_.view().Find(cluster_.self()); }
+  Duration FloorOf(Symptom symptom) const;
+
+  Task<> TakeSamples();
+  std::optional<Duration> TakeDiskWait();
+  Task<> ProbeIdleDisk();
+
+  std::vector<NodeId> PickFellows() const;
+  Task<Fellows> AskFellows();
+  Task<std::optional<Symptom>> Find(Test test);
+  Task<> AwaitSlowness();
+  Task<> WarmUp();
+  Task<> AwaitRecovery(Duration rest);
+  Task<> UntilOneTooMany();
+  Task<bool> PassesRehearsal();
+  Task<Rehearse::Reply> RehearseHere();
+  Task<> Publish(std::optional<Symptom> symptom);
+
+  Cluster& cluster_;
+  Pulse& pulse_;
+  const Detector& detector_;
+  BlockStore& store_;
+  std::shared_ptr<Disk> disk_;
+  const CoreOptions& options_;
+  Delays delays_;
+  Signal sampled_;
+  Instant disk_sampled_{};
+  std::optional<Instant> probing_since_;
+  std::optional<Duration> probed_;  // Until it is taken as a sample.
+  Mutex rehearsing_;
+  Scope scope_;
+};
+
+}  // namespace harbor

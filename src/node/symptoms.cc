@@ -1,0 +1,64 @@
+#include "node/symptoms.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kSamples = 40;
+
+struct Rule {
+  size_t latest;
+  size_t own_count;
+  size_t fellow_count;
+  int factor;
+};
+
+// Fellows are judged on half as many samples. Otherwise noise, or being the first to notice an
+// overload of all, would make a node stand out.
+constexpr Rule kFarSlower{8, 4, 2, 5};
+constexpr Rule kFitfullySlower{kSamples, 10, 5, 3};
+constexpr Rule kStillSlower{20, 3, 3, 2};
+
+bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
+           std::span<const FellowDelays> fellows) {
+  const Duration delay = own.Reached(symptom, rule.own_count, rule.latest);
+  const size_t quicker = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
+    if (!fellow) return false;
+    // Where all are starved, what is left of their other delays is noise.
+    return std::max(fellow->Reached(symptom, rule.fellow_count, rule.latest),
+                    fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest)) <
+           delay / rule.factor;
+  });
+  return delay >= floor && 2 * quicker >= fellows.size();
+}
+
+}  // namespace
+
+void Delays::Add(Symptom symptom, Duration delay) {
+  std::vector<int64_t>& all = samples[symptom];
+  all.insert(all.begin(), delay / 1us);
+  if (all.size() > kSamples) all.pop_back();
+}
+
+Duration Delays::Reached(Symptom symptom, size_t count, size_t latest) const {
+  const auto found = samples.find(symptom);
+  if (found == samples.end() || found->second.size() < count) return {};
+  std::vector<int64_t> sorted = found->second;
+  sorted.resize(std::min(latest, sorted.size()));
+  std::ranges::sort(sorted, std::greater());
+  return sorted.at(count - 1) * 1us;
+}
+
+bool StandsOut(Symptom symptom, Duration floor, const Delays& own,
+               std::span<const FellowDelays> fellows) {
+  return Meets(kFarSlower, symptom, floor, own, fellows) ||
+         Meets(kFitfullySlower, symptom, floor, own, fellows);
+}
+
+bool Lingers(Symptom symptom, Duration floor, const Delays& own,
+             std::span<const FellowDelays> fellows) {
+  return Meets(kStillSlower, symptom, floor, own, fellows);
+}
+
+}  // namespace harbor
