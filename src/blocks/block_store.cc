@@ -50,6 +50,7 @@ class Store final : public BlockStore {
     server.Handle<AppendBlocks>([this](auto request) { return Append(std::move(request)); });
     server.Handle<ReadBlocks>([this](auto request) { return Read(request); });
     server.Handle<ReadRanges>([this](auto request) { return ReadMany(std::move(request)); });
+    server.Handle<ReadCopies>([this](auto request) { return ReadSmall(std::move(request)); });
     server.Handle<FenceLog>([this](auto request) { return Fence(request); });
     server.Handle<VouchForOwner>([this](auto request) { return Vouch(request); });
     server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
@@ -277,6 +278,18 @@ class Store final : public BlockStore {
     if (sums && joined->early_end) Fail(Fault::kIo, "a cell is missing");
     if (request.priority == Priority::kRepair) bytes_read_for_repair_ += joined->bytes.size();
     co_return std::move(joined->bytes);
+  }
+
+  Task<std::vector<Bytes>> ReadSmall(ReadCopies request) {
+    size_t total = 0;
+    for (const CopyRange& read : request.reads) {
+      total += std::min<uint64_t>(read.range.size, kMaxMessageBytes);
+    }
+    if (total >= kMaxMessageBytes) Fail(Fault::kInvalid, "{} bytes are too many to read", total);
+    auto read = [files = files_, reads = std::move(request.reads)] {
+      return ReadEach(files->disk(), reads);
+    };
+    co_return co_await scheduler_.Run(Priority::kRead, total, std::move(read));
   }
 
   // The file has at most `length` bytes, or is gone.

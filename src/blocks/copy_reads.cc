@@ -1,5 +1,7 @@
 #include "blocks/copy_reads.h"
 
+#include "blocks/copy_files.h"
+
 namespace harbor {
 
 Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
@@ -12,6 +14,25 @@ Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
     joined.early_end = std::min(range.offset + size, joined.early_end.value_or(UINT64_MAX));
   }
   return joined;
+}
+
+// A try that must not wait still starts the read. So the disk works on all misses side by side.
+std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads) {
+  std::vector<Bytes> replies(reads.size());
+  for (const bool may_wait : {false, true}) {
+    for (size_t i = 0; i < reads.size(); ++i) {
+      if (!replies[i].empty()) continue;
+      const auto [offset, size] = reads[i].range;
+      try {
+        const auto file = disk.Open(PathOf(reads[i].copy), false);
+        Bytes bytes = may_wait ? file->Read(offset, size) : Bytes(size, '\0');
+        if (may_wait || file->ReadCached(bytes, offset)) replies[i] = std::move(bytes);
+      } catch (const Error&) {
+        replies[i].clear();
+      }
+    }
+  }
+  return replies;
 }
 
 Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum) {

@@ -15,6 +15,9 @@ struct Joined {
 // Blocks. The bytes are put in `room`.
 Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room);
 
+// Blocks. As ReadCopies.
+std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads);
+
 // The weighted sum of the ranges in `joined`. Throws kIo unless they are all there, and intact.
 Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum);
 

@@ -66,6 +66,21 @@ struct ReadRanges {
   HARBOR_FIELDS(copy, ranges, priority, sum);
 };
 
+struct CopyRange {
+  CopyId copy;
+  ByteRange range;
+  HARBOR_FIELDS(copy, range);
+};
+
+// Small reads of tables' copies, for clients. One that meets any problem comes empty.
+struct ReadCopies {
+  static constexpr std::string_view kMethod = "blocks.copies";
+  using Reply = std::vector<Bytes>;
+
+  std::vector<CopyRange> reads;
+  HARBOR_FIELDS(reads);
+};
+
 struct FenceReply {
   Incarnation incarnation{};
   std::optional<uint64_t> length;  // Of all that was ever accepted. Empty if the copy is unknown.

@@ -97,6 +97,15 @@ std::vector<Bytes> TableLayout::Encode(BytesView payload, uint64_t offset, size_
   return copies;
 }
 
+void TableLayout::AppendPayload(Bytes& out, BytesView cells, uint64_t offset, size_t size) const {
+  const size_t end = out.size() + size;
+  out.reserve(end);
+  size_t skip = offset % cell_payload_;
+  for (size_t at = 0; at < cells.size(); at += cell_bytes(), skip = 0) {
+    out.append(cells, at + skip, std::min(cell_payload_ - skip, end - out.size()));
+  }
+}
+
 uint32_t TableLayout::CopyChecksum(BytesView cells, uint32_t so_far) const {
   for (size_t at = 0; at < cells.size(); at += cell_bytes()) {
     so_far = Crc32c(cells.substr(at + cell_bytes() - kChecksumBytes, kChecksumBytes), so_far);

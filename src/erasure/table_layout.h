@@ -36,6 +36,7 @@ class TableLayout {
   size_t cell_bytes() const { return cell_payload_ + 2 * sizeof(uint32_t); }
   size_t cell_payload() const { return cell_payload_; }
   uint64_t copy_bytes() const { return coder_.parts() * rows_ * cell_bytes(); }
+  uint64_t copy_payload() const { return coder_.parts() * rows_ * cell_payload_; }
   // Where a cell starts in its copy.
   uint64_t OffsetOf(Part part, size_t row) const {
     return (part.number * rows_ + row) * cell_bytes();
@@ -44,6 +45,9 @@ class TableLayout {
   // The k+m copies from `offset` on, ready to store. Plain cells stop at about `enough` bytes, and
   // another call may go on from there. Piggybacks tie a copy's parts together, so they come whole.
   std::vector<Bytes> Encode(BytesView payload, uint64_t offset = 0, size_t enough = SIZE_MAX) const;
+
+  // Appends up to `size` bytes of the payload from `offset` on. `cells` start with that byte's.
+  void AppendPayload(Bytes& out, BytesView cells, uint64_t offset, size_t size) const;
 
   // The checksum that the writer keeps of a whole copy. It covers the cells' own checksums, so they
   // must be intact. Pass an earlier result to extend it.

@@ -114,13 +114,13 @@ Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload
 }
 
 Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
-                            Priority priority, DamageReport report) {
+                            Priority priority, DamageReport report, BlockSet late) {
   if (offset > extent.payload_bytes || size > extent.payload_bytes - offset) {
     Fail(Fault::kInvalid, "{} bytes at {} are not in a table extent of {}", size, offset,
          extent.payload_bytes);
   }
   if (size == 0) co_return Bytes();
-  CellReader reader(cluster, std::move(extent), priority, {}, std::move(report));
+  CellReader reader(cluster, std::move(extent), priority, late, std::move(report));
   const TableLayout& layout = reader.layout();
   reader.ExpectInAll(size);
   const size_t per_cell = layout.cell_payload();
@@ -137,12 +137,8 @@ Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, si
   }
 
   Bytes payload;
-  payload.reserve(size);
-  size_t skip = offset % per_cell;
   for (const Bytes& cells : stored) {
-    for (size_t at = 0; at < cells.size(); at += layout.cell_bytes(), skip = 0) {
-      payload.append(cells, at + skip, std::min(per_cell - skip, size - payload.size()));
-    }
+    layout.AppendPayload(payload, cells, offset + payload.size(), size - payload.size());
   }
   co_return payload;
 }

@@ -19,8 +19,9 @@ Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload
                                    Layout layout = Layout::kLayeredCells, WritePace pace = {});
 
 // Exactly these bytes of the payload, or kUnavailable. Decodes around losses as ReadStripes does.
+// The blocks in `late` are read only as a last resort.
 Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
-                            Priority priority, DamageReport report);
+                            Priority priority, DamageReport report, BlockSet late = {});
 
 // The whole copies `wanted`, in order, from one set of reads, and checked against the writer's
 // checksums. Those that are `lost` are read only as a last resort; others are simply fetched.
