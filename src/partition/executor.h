@@ -1,15 +1,16 @@
 #pragma once
 
-#include "partition/job_line.h"
+#include "partition/commit_tick.h"
+#include "partition/committer.h"
+#include "partition/fetcher.h"
 #include "partition/large_turn.h"
 #include "partition/log_clock.h"
-#include "partition/ownership_proof.h"
-#include "state/workspace.h"
 
 namespace harbor {
 
-// Runs clients' jobs. Those that write run a batch at a time, and each batch is one commit.
-// Those that only read run beside them, on snapshots.
+// Runs clients' jobs. Those that write go through a pipeline: their rows are fetched, they run a
+// batch at a time, and a batch is committed while the next one runs. Those that only read run
+// beside them, on snapshots.
 class Executor {
  public:
   // `turn` is held by whoever is adding to the log or changing who may.
@@ -30,20 +31,27 @@ class Executor {
   const LogClock& clock() const { return clock_; }
 
  private:
-  struct Batch;
-
   bool IsPrimary() const;
   std::optional<Error> WhyNotWritable() const;
+  WallMs Tick();
+
+  void NoteReadyJob();
   Task<> Run();
   Task<> WaitForWork();
+  Instant NextBatchAt();
   bool HasJobToRun();
-  Task<> RunBatch();
+  bool NeedsHeartbeat() const { return needed_time_ms_ > committer_.end().time_ms; }
+  Task<> RunBatch(Committer::Place place);
+  Task<std::shared_ptr<const Snapshot>> PrepareWorkspace();
+  Execution::Plan PlanBatch(std::shared_ptr<const Snapshot> snapshot);
+  Task<> CommitAndAnswer(Committer::Place place, RunPtr run, std::vector<Promise<Position>> started,
+                         std::vector<Result<Position>> outcomes);
   Task<> EndLargeTurn();
-  Task<> Execute(std::shared_ptr<Batch> batch);
+  void FailWaiting(const Error& error);
+
+  // In executor_reads.cc.
   Task<Counted> AwaitReadTurn();
   Task<> ReachTime(WallMs time_ms);
-  void FailWaiting(const Error& error);
-  WallMs Tick();
   WallMs TimeForRead();
 
   Tenure& tenure_;
@@ -51,22 +59,24 @@ class Executor {
   Log& log_;
   Applier& applier_;
   OwnershipProof& proof_;
-  Mutex& turn_;
   LogClock clock_{tenure_, directory_, log_};
   std::shared_ptr<Workspace> workspace_;
   Position workspace_end_ = 0;
-  Position seen_applied_ = 0;  // By the last batch.
-  JobLine waiting_;
-  bool large_batch_ = false;  // The present batch has used `large_turn_`.
-  WallMs clock_ms_ = 0;       // No later entry is older.
-  bool in_batch_ = false;     // The clock stands still until the batch is committed.
+  Position seen_applied_ = 0;       // By the last batch.
+  bool large_batch_ = false;        // The present batch has used `large_turn_`.
+  WallMs clock_ms_ = 0;             // No later batch is older.
+  std::deque<WallMs> uncommitted_;  // The times of the batches that have begun, oldest first.
+  size_t jobs_in_commits_ = 0;
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
-  Instant next_commit_{};
+  CommitTick tick_{tenure_.options.commit_interval};
   bool few_replies_due_ = false;
   std::optional<uint64_t> deposed_era_;
   bool stopped_ = false;
   Signal work_;
+  JobLine waiting_;
+  Fetcher fetcher_;
+  Committer committer_;
   LargeTurn large_turn_;
   Signal batch_ended_;
   size_t reads_ = 0;

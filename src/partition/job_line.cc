@@ -5,16 +5,17 @@
 
 namespace harbor {
 
-bool JobLine::HasLarge() const { return std::ranges::any_of(waiting_, &Waiting::large); }
-
 bool JobLine::StartsLarge() const { return !waiting_.empty() && waiting_.front().large(); }
 
-Future<Position> JobLine::Add(std::shared_ptr<Job> job) {
-  waiting_.push_back({std::move(job), {}});
-  return waiting_.back().done.future();
+void JobLine::Add(Waiting job) {
+  totals_.bytes += job.bytes();
+  totals_.brief += job.ready.job->brief();
+  totals_.large += job.large();
+  waiting_.push_back(std::move(job));
 }
 
 void JobLine::FailAll(const Error& error) {
+  totals_ = {};
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     waiting.done.Set(error);
   }
@@ -23,11 +24,7 @@ void JobLine::FailAll(const Error& error) {
 void JobLine::PassLargeJobs() { MoveAhead(kFullCommitBytes); }
 
 void JobLine::PassBacklog(size_t commit_bytes) {
-  size_t backlog_bytes = 0;
-  for (const Waiting& waiting : waiting_) {
-    backlog_bytes += waiting.bytes();
-  }
-  if (backlog_bytes <= commit_bytes || starts_owed_ > 0) return;
+  if (bytes() <= commit_bytes || starts_owed_ > 0) return;
   // Short commands can write enough to fill every commit, so one of the passed must start too.
   starts_owed_ = MoveAhead(commit_bytes / 4) + 1;
 }
@@ -36,7 +33,7 @@ size_t JobLine::MoveAhead(size_t bytes) {
   std::set<const void*> passed_senders;
   std::vector<Waiting> passed;
   for (Waiting& waiting : std::exchange(waiting_, {})) {
-    const void* sender = waiting.job->sender();
+    const void* sender = waiting.ready.job->sender();
     if (waiting.bytes() > bytes || passed_senders.contains(sender)) {
       passed_senders.insert(sender);
       passed.push_back(std::move(waiting));
@@ -50,11 +47,11 @@ size_t JobLine::MoveAhead(size_t bytes) {
   return moved;
 }
 
-std::vector<std::shared_ptr<Job>> JobLine::First(bool with_large) const {
-  std::vector<std::shared_ptr<Job>> jobs;
+std::vector<ReadyJob> JobLine::First(bool with_large) const {
+  std::vector<ReadyJob> jobs;
   for (const Waiting& waiting : waiting_) {
     if (!with_large && waiting.large()) break;
-    jobs.push_back(waiting.job);
+    jobs.push_back(waiting.ready);
   }
   return jobs;
 }
@@ -63,8 +60,11 @@ std::vector<Promise<Position>> JobLine::TakeStarted(size_t count) {
   std::vector<Promise<Position>> started;
   started.reserve(count);
   while (started.size() < count) {
-    started.push_back(std::move(waiting_.front().done));
-    started.back().MayTakeEffect();
+    Waiting& first = waiting_.front();
+    totals_.bytes -= first.bytes();
+    totals_.brief -= first.ready.job->brief();
+    totals_.large -= first.large();
+    started.push_back(std::move(first.done));
     waiting_.pop_front();
   }
   starts_owed_ -= std::min(starts_owed_, count);

@@ -25,12 +25,12 @@ class JobLineTest : public testing::Test {
     job->name = name;
     job->bytes = bytes;
     job->from = &senders_.at(name[0] - 'a');
-    line_.Add(job);
+    line_.Add({{job, nullptr}, {}});
   }
 
   std::string Order(bool with_large = true) const {
     std::string names;
-    for (const auto& job : line_.First(with_large)) {
+    for (const auto& [job, rows] : line_.First(with_large)) {
       names += (names.empty() ? "" : " ") + dynamic_cast<NamedJob&>(*job).name;
     }
     return names;

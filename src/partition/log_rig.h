@@ -27,10 +27,12 @@ class LogRig : public StoreRig {
   }
 
   std::unique_ptr<Partition> Open(Tenure& tenure) {
+    engines_ = MemoryEngineFactory(engine);
     return std::make_unique<Partition>(tenure, world.Run(TakeOver(tenure)), engines_, *repairer_);
   }
 
   PartitionOptions options;
+  MemoryEngineOptions engine;
 
  private:
   MemoryEngineFactory engines_;

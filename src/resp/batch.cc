@@ -27,12 +27,14 @@ void Batch::Add(const Command* command, Args args, uint16_t slot, Protocol proto
     arg_bounds_.push_back(text_.size());
   }
   blind_ = blind_ && command != nullptr && command->blind != nullptr && command->blind(args);
+  has_script_ |= command != nullptr && command->keys.counted;
   Push({command, nullptr, first_arg, static_cast<uint32_t>(args.size()), slot, protocol});
 }
 
 void Batch::Add(std::shared_ptr<const Multi> multi, uint16_t slot, Protocol protocol) {
   multi_bytes_ += sizeof(Multi) + multi->commands.bytes();
   blind_ = false;
+  has_script_ |= multi->commands.has_script();
   Push({nullptr, std::move(multi), 0, 0, slot, protocol});
 }
 

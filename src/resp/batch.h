@@ -35,6 +35,7 @@ class Batch {
   bool writes() const { return writes_; }
   bool only_writes() const { return only_writes_; }
   bool blind() const { return blind_; }
+  bool has_script() const { return has_script_; }
 
  private:
   void Push(Request request);
@@ -46,6 +47,7 @@ class Batch {
   bool writes_ = false;
   bool only_writes_ = true;
   bool blind_ = true;
+  bool has_script_ = false;
 };
 
 // What EXEC runs.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "resp/read_hints.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -10,31 +12,16 @@ constexpr size_t kFreeBytes = 16 * kKiB;
 // Once its scripts have taken so long, a job lets other clients have a turn.
 constexpr Duration kScriptTurn = 20ms;
 
-void AddHints(const Batch& batch, size_t first, std::vector<ReadHint>& hints) {
-  std::vector<BytesView> scratch;
-  for (const Batch::Request& request : std::span(batch.requests()).subspan(first)) {
-    if (request.multi) AddHints(request.multi->commands, 0, hints);
-    if (request.command == nullptr) continue;
-    const Command& command = *request.command;
-    const Args args = batch.ArgsOf(request, scratch);
-    ReadHint hint{.only_replaced = command.blind != nullptr && command.blind(args)};
-    if (command.usage.starts_with("key field")) hint.field = args[2];
-    command.ForEachKey(args, [&](BytesView key) {
-      hint.key = key;
-      hints.push_back(hint);
-    });
-  }
-}
-
 }  // namespace
 
 void BatchJob::Foresee(std::vector<ReadHint>& hints) const {
-  AddHints(*plan_.batch, plan_.first, hints);
+  AddReadHints(*plan_.batch, plan_.first, hints);
 }
 
 void BatchJob::Run(Transaction& transaction) {
   if (*halt_) return;
-  const auto requests = std::span(plan_.batch->requests()).subspan(plan_.first);
+  const auto requests =
+      std::span(plan_.batch->requests()).subspan(plan_.first + answers_.ends.size());
   answers_.ends.reserve(requests.size());
   for (const Batch::Request& request : requests) {
     Answer(request, transaction);
@@ -73,6 +60,9 @@ void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
   } catch (const Error& error) {
     undo();
     request.Refuse(ErrorText(error), reply);
+  } catch (const NeedsThread&) {
+    undo();
+    throw;
   } catch (const Starved&) {
     undo();
     starved_ = true;

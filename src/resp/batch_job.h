@@ -46,6 +46,7 @@ class BatchJob final : public Job, private Reply::Bound {
 
   void Run(Transaction& transaction) override;
   bool blind() const override { return plan_.batch->blind(); }
+  bool brief() const override { return !plan_.batch->has_script(); }
   bool ran_long() const override;
   size_t input_bytes() const override { return plan_.batch->bytes(); }
   const void* sender() const override { return halt_.get(); }

@@ -18,6 +18,12 @@ class WatchJob final : public Job {
     }
   }
 
+  void Foresee(std::vector<ReadHint>& hints) const override {
+    for (const Bytes& key : keys_) {
+      hints.push_back({key});
+    }
+  }
+
   std::vector<std::shared_ptr<KeyWatch>> watches;
 
  private:

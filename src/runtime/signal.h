@@ -61,6 +61,7 @@ class Mutex {
 
   Task<Guard> Lock();
   bool locked() const { return locked_; }
+  bool awaited() const { return !line_.empty(); }
 
  private:
   void WakeFirst();

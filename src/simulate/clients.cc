@@ -27,8 +27,12 @@ Bytes RandomValue(sim::Rng& rng, const Plan& plan) {
 class RecordingJob final : public Job {
  public:
   // Draws all it needs now, since Run may come on any thread.
-  RecordingJob(sim::Rng& rng, Request request, uint64_t write, const Plan& plan)
-      : request_(request) {
+  RecordingJob(sim::Rng& rng, Request request, uint64_t write, const Plan& plan,
+               std::shared_ptr<uint64_t> connection)
+      : request_(request),
+        number_(write),
+        connection_(std::move(connection)),
+        brief_(write % 4 != 0) {
     keys_.assign(kHotKeys.begin(), kHotKeys.end());
     keys_.push_back(ReceiptOf(rng.Between(0, write)));
     if (!writes()) return;
@@ -41,11 +45,28 @@ class RecordingJob final : public Job {
   }
 
   bool blind() const override { return request_ == Request::kBlindWrite; }
+  bool brief() const override { return brief_; }
+  const void* sender() const override { return connection_.get(); }
   size_t input_bytes() const override { return blind() ? value_.size() : 0; }
   bool writes() const { return blind() || request_ == Request::kReadThenWrite; }
 
+  void Foresee(std::vector<ReadHint>& hints) const override {
+    if (number_ % 7 == 0) return;  // As a script that declares no key.
+    for (const Bytes& key : keys_) {
+      hints.push_back({key});
+    }
+  }
+
   void Run(Transaction& transaction) override {
-    HARBOR_CHECK(!std::exchange(ran_, true));
+    Act(transaction);
+    // Each job runs once, and after those that its connection sent before.
+    HARBOR_CHECK(std::exchange(*connection_, number_) < number_);
+  }
+
+  Observation observation;
+
+ private:
+  void Act(Transaction& transaction) {
     observation.now_ms = transaction.now_ms();
     if (!blind()) Look(transaction);
     if (!writes()) return;
@@ -59,9 +80,6 @@ class RecordingJob final : public Job {
     transaction.EndEntry();
   }
 
-  Observation observation;
-
- private:
   void Look(Transaction& transaction) {
     if (request_ == Request::kReadAll) {
       observation.saw_all = true;
@@ -78,12 +96,14 @@ class RecordingJob final : public Job {
   }
 
   Request request_;
+  uint64_t number_;
+  std::shared_ptr<uint64_t> connection_;
+  bool brief_;
   std::vector<Bytes> keys_;
   Bytes value_;
   Bytes hot_key_;
   WallMs lifetime_ms_ = 0;
   bool deletes_ = false;
-  bool ran_ = false;
 };
 
 Request DrawRequest(sim::Rng& rng, Role role) {
@@ -151,7 +171,7 @@ Task<Position> Clients::Perform(Site& site, Node& node, LogId log, Request reque
     position = co_await served->ConfirmLast();
     ledger.Answered(start, position, {});
   } else {
-    position = co_await RunJob(ledger, *served, request);
+    position = co_await RunJob(ledger, served, request);
   }
   if (request == Request::kBlindWrite || request == Request::kReadThenWrite) {
     deployment_.monitor().RequireFullWidth(site, log, position, "an acknowledgement");
@@ -160,12 +180,21 @@ Task<Position> Clients::Perform(Site& site, Node& node, LogId log, Request reque
   co_return position;
 }
 
-Task<Position> Clients::RunJob(Ledger& ledger, ServedLog& log, Request request) {
-  const auto job =
-      std::make_shared<RecordingJob>(deployment_.rng(), request, ++writes_, deployment_.plan());
+std::shared_ptr<uint64_t> Clients::ConnectionTo(const std::shared_ptr<ServedLog>& log) {
+  std::erase_if(connections_, [](const auto& open) { return open.first.expired(); });
+  const auto connections = connections_.try_emplace(log).first;
+  auto& connection = connections->second[writes_ / 2 % connections->second.size()];
+  if (!connection) connection = std::make_shared<uint64_t>();
+  return connection;
+}
+
+Task<Position> Clients::RunJob(Ledger& ledger, std::shared_ptr<ServedLog> log, Request request) {
+  const bool in_turn = request != Request::kRead && request != Request::kReadAll;
+  auto connection = in_turn ? ConnectionTo(log) : std::make_shared<uint64_t>();
+  const auto job = std::make_shared<RecordingJob>(deployment_.rng(), request, ++writes_,
+                                                  deployment_.plan(), std::move(connection));
   const Ledger::Start start = ledger.Begin();
-  const bool in_turn = job->writes() || request == Request::kReadInTurn;
-  auto position = co_await (in_turn ? log.Submit(job) : log.Read(job)).Outcome();
+  auto position = co_await (in_turn ? log->Submit(job) : log->Read(job)).Outcome();
   spdlog::debug("{}: request {} {} -> {}", ledger.name(), Raw(request), job->observation.receipt,
                 position.ok() ? std::to_string(*position) : position.error().what());
   if (position.ok()) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <map>
+
 #include "simulate/site.h"
 
 namespace harbor::simulate {
@@ -37,10 +40,14 @@ class Clients {
   Task<> Ignore(Task<Position> request);
   // These run on the node.
   Task<Position> Perform(Site& site, Node& node, LogId log, Request request);
-  Task<Position> RunJob(Ledger& ledger, ServedLog& log, Request request);
+  Task<Position> RunJob(Ledger& ledger, std::shared_ptr<ServedLog> log, Request request);
+  std::shared_ptr<uint64_t> ConnectionTo(const std::shared_ptr<ServedLog>& log);
   Task<Position> ReadLog(Ledger& ledger, ServedLog& log);
 
   Deployment& deployment_;
+  // For each connection, the number of the last job that ran.
+  using Connections = std::array<std::shared_ptr<uint64_t>, 4>;
+  std::map<std::weak_ptr<ServedLog>, Connections, std::owner_less<>> connections_;
   uint64_t writes_ = 0;
   uint64_t answered_ = 0;
   std::shared_ptr<Done> waiting_ = std::make_shared<Done>();

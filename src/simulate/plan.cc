@@ -46,6 +46,8 @@ void ShrinkLimits(sim::Rng& rng, Plan& plan) {
   plan.engine.buffer_bytes = rng.OneOf<size_t>({2 * kKiB, 8 * kKiB, 64 * kKiB});
   plan.engine.part_bytes = rng.OneOf<size_t>({4 * kKiB, 64 * kKiB});
   plan.engine.max_tables = rng.Between(2, 5);
+  plan.cold_share = rng.OneOf({0.0, 0.02, 0.3});
+  plan.longest_cold_read = rng.OneOf<Duration>({1ms, 10ms, 50ms});
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ struct Plan {
   Duration first_compaction_delay{};  // For each engine, after a table's first extent.
   CoreOptions options;
   MemoryEngineOptions engine;
+  double cold_share = 0;  // Of lookups, those that miss the caches.
+  Duration longest_cold_read{};
 };
 
 enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };

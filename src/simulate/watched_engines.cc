@@ -1,5 +1,6 @@
 #include "simulate/watched_engines.h"
 
+#include "sim/sim_loop.h"
 #include "simulate/watched_files.h"
 
 namespace harbor::simulate {
@@ -48,10 +49,23 @@ class WatchedEngine final : public Engine {
   Verdict& verdict_;
 };
 
+MemoryEngineOptions EngineOptions(Deployment& deployment) {
+  MemoryEngineOptions options = deployment.plan().engine;
+  if (deployment.plan().cold_share == 0) return options;
+  options.misses = [&deployment](BytesView) {
+    return deployment.rng().Chance(deployment.plan().cold_share);
+  };
+  options.wait = [&deployment] {
+    const Duration time = deployment.rng().Between(0us, deployment.plan().longest_cold_read);
+    sim::SimLoop::Current().Block(time);
+  };
+  return options;
+}
+
 class Factory final : public EngineFactory {
  public:
   Factory(Site& site, Deployment& deployment)
-      : site_(site), deployment_(deployment), engines_(deployment.plan().engine) {}
+      : site_(site), deployment_(deployment), engines_(EngineOptions(deployment)) {}
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
     auto& stored = dynamic_cast<DirectoryFiles&>(files);

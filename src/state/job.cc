@@ -2,15 +2,10 @@
 
 namespace harbor {
 
-size_t PrefetchFor(std::span<const std::shared_ptr<Job>> jobs, Transaction& transaction) {
-  constexpr size_t kEnoughHints = 512;
+void PrefetchFor(const Job& job, Transaction& transaction) {
   std::vector<ReadHint> hints;
-  size_t covered = 0;
-  while (covered < jobs.size() && hints.size() < kEnoughHints) {
-    jobs[covered++]->Foresee(hints);
-  }
+  job.Foresee(hints);
   transaction.Prefetch(hints);
-  return covered;
 }
 
 }  // namespace harbor

@@ -59,30 +59,8 @@ void KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
 }
 
 void KeyReader::Prefetch(std::span<const ReadHint> hints) {
-  constexpr size_t kMaxHints = 4096;
-  base().Forget();
-  if (hints.size() < 2) return;
-  hints = hints.first(std::min(hints.size(), kMaxHints));
-  // As in Get, a key's hash is looked for only if it has no string.
-  std::vector<Bytes> row_keys;
-  for (const ReadHint& hint : hints) {
-    if (!hint.only_replaced) row_keys.push_back(RowKey(RowKind::kString, hint.key));
-  }
-  base().Fetch(std::exchange(row_keys, {}));
-  if (!MayHaveHashes()) return;
-  for (const ReadHint& hint : hints) {
-    if (hint.only_replaced || hint.field ||
-        base().IsKnownMissing(RowKey(RowKind::kString, hint.key))) {
-      row_keys.push_back(RowKey(RowKind::kHash, hint.key));
-    }
-  }
-  base().Fetch(std::exchange(row_keys, {}));
-  for (const ReadHint& hint : hints) {
-    if (hint.field && !base().IsKnownMissing(RowKey(RowKind::kHash, hint.key))) {
-      row_keys.push_back(RowKey(RowKind::kField, hint.key, *hint.field));
-    }
-  }
-  base().Fetch(std::move(row_keys));
+  // One key gains nothing by it.
+  base().Fetch(hints.size() > 1 ? hints : hints.first(0), MayHaveHashes());
 }
 
 }  // namespace harbor

@@ -18,9 +18,40 @@ struct Manifest {
   HARBOR_FIELDS(applied, tables, tables_made);
 };
 
+// Has its rows in memory, but acts as if some were not.
+class ColdSnapshot final : public Snapshot {
+ public:
+  ColdSnapshot(std::shared_ptr<const Snapshot> rows, const MemoryEngineOptions& options)
+      : rows_(std::move(rows)), misses_(options.misses), wait_(options.wait) {}
+
+  Applied applied() const override { return rows_->applied(); }
+  std::optional<Bytes> Get(BytesView row_key) const override {
+    if (misses_(row_key)) wait_();
+    return rows_->Get(row_key);
+  }
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    if (misses_(from)) wait_();
+    rows_->Scan(from, to, visit);
+  }
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    if (std::ranges::any_of(row_keys, misses_)) wait_();
+    return rows_->GetMany(std::move(row_keys));
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    std::erase_if(row_keys, misses_);
+    return rows_->GetCached(std::move(row_keys));
+  }
+
+ private:
+  const std::shared_ptr<const Snapshot> rows_;
+  const std::function<bool(BytesView row_key)> misses_;
+  const std::function<void()> wait_;
+};
+
 class MemoryEngine final : public Engine {
  public:
-  MemoryEngine(FileStore& files, MemoryEngineOptions options) : files_(files), options_(options) {}
+  MemoryEngine(FileStore& files, MemoryEngineOptions options)
+      : files_(files), options_(std::move(options)) {}
 
   Task<> Recover() {
     if (files_.SizeOf(kManifest)) {
@@ -74,7 +105,10 @@ class MemoryEngine final : public Engine {
     }
   }
 
-  std::shared_ptr<const Snapshot> TakeSnapshot() override { return layers_.back().snapshot; }
+  std::shared_ptr<const Snapshot> TakeSnapshot() override {
+    if (!options_.misses) return layers_.back().snapshot;
+    return std::make_shared<ColdSnapshot>(layers_.back().snapshot, options_);
+  }
 
  private:
   struct Layer {

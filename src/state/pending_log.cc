@@ -4,6 +4,9 @@ namespace harbor {
 namespace {
 
 constexpr size_t kLargeBufferBytes = 256 * kKiB;
+// What a batch may index and read on the loop: about a millisecond's work.
+constexpr size_t kLoopBytes = 256 * kKiB;
+constexpr size_t kLeastReadBytes = 128;
 
 // Empty if there is none.
 std::string BrokenLimit(const Effect& effect) {
@@ -21,11 +24,14 @@ std::string BrokenLimit(const Effect& effect) {
 
 }  // namespace
 
-void PendingLog::Begin(std::shared_ptr<const Snapshot> base) {
+void PendingLog::Begin(std::shared_ptr<const Snapshot> base, Position oldest_fetch) {
   HARBOR_CHECK(batch_.entries.empty() && effects_.empty());
   base_.Reset(std::move(base));
   const Position applied = base_.applied().position;
-  for (; !runs_.empty() && runs_.front()->last <= applied; runs_.pop_front()) {
+  const Position unneeded = std::min(applied, oldest_fetch);
+  read_bytes_ = 0;
+  for (; !runs_.empty() && runs_.front()->last <= unneeded; runs_.pop_front()) {
+    forgotten_ = runs_.front()->last;
     const size_t bytes = runs_.front()->entries.size();
     runs_bytes_ -= bytes;
     index_.stale_bytes += bytes;
@@ -38,6 +44,12 @@ void PendingLog::Begin(std::shared_ptr<const Snapshot> base) {
   HARBOR_CHECK(runs_.empty() ? applied == end_.position : applied + 1 >= runs_.front()->first);
   if (index_.stale_bytes > 2 * runs_bytes_) index_ = {};
   batch_.entries.reserve(std::min(last_batch_bytes_, kLargeBufferBytes));
+}
+
+bool PendingLog::Use(std::shared_ptr<const Prefetched> rows) {
+  const bool usable = rows && rows->position() >= forgotten_;
+  base_.Use(usable ? std::move(rows) : nullptr);
+  return usable;
 }
 
 void PendingLog::Add(const Effect& effect) {
@@ -134,11 +146,20 @@ const RowMap& PendingLog::Indexed() const {
   return index_.rows;
 }
 
+void PendingLog::SpareLoop() const {
+  const size_t bytes = runs_bytes_ + batch_.entries.size() + effects_.size() + read_bytes_;
+  if (base_.on_loop && bytes > kLoopBytes) throw NeedsThread();
+}
+
 std::optional<Bytes> PendingLog::Get(BytesView row_key) const {
-  return Indexed().GetOver(base_, row_key);
+  SpareLoop();
+  std::optional<Bytes> value = Indexed().GetOver(base_, row_key);
+  read_bytes_ += kLeastReadBytes + (value ? value->size() : 0);
+  return value;
 }
 
 void PendingLog::Scan(BytesView from, BytesView to, const RowVisitor& visit) const {
+  SpareLoop();
   Indexed().ScanOver(base_, from, to, visit);
 }
 

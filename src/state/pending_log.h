@@ -19,10 +19,13 @@ class PendingLog final : public Snapshot {
     bool spoiled;
   };
 
-  explicit PendingLog(Applied end) : end_(end) {}
+  explicit PendingLog(Applied end) : end_(end), forgotten_(end.position) {}
 
-  // Opens a batch, and forgets those that `base` has. `base` never goes back.
-  void Begin(std::shared_ptr<const Snapshot> base);
+  // Opens a batch, and forgets those that `base` has, through `oldest_fetch` at most. `base` never
+  // goes back.
+  void Begin(std::shared_ptr<const Snapshot> base, Position oldest_fetch);
+  // As Workspace's.
+  bool Use(std::shared_ptr<const Prefetched> rows);
   ReadAhead& base() { return base_; }
   // Adds to the open entry. An effect that breaks a size limit spoils the entry instead.
   void Add(const Effect& effect);
@@ -48,7 +51,7 @@ class PendingLog final : public Snapshot {
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override;
 
  private:
-  // The changes from some point at or before the base's position up to these marks. Changes that
+  // The changes from some point at or before `forgotten_` up to these marks. Changes that
   // the base has too are harmless, as replaying them would be.
   struct Index {
     RowMap rows;
@@ -59,10 +62,12 @@ class PendingLog final : public Snapshot {
   };
 
   const RowMap& Indexed() const;
+  void SpareLoop() const;
   void ClearEntry();
 
   ReadAhead base_;
   Applied end_;
+  Position forgotten_;  // `runs_` has all that were finished after it.
   std::deque<std::shared_ptr<const Run>> runs_;
   size_t runs_bytes_ = 0;
   Run batch_;
@@ -71,6 +76,7 @@ class PendingLog final : public Snapshot {
   size_t last_effect_offset_ = 0;
   std::optional<Error> spoiled_;
   mutable Index index_;
+  mutable size_t read_bytes_ = 0;  // By this batch.
 };
 
 }  // namespace harbor

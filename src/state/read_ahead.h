@@ -1,35 +1,42 @@
 #pragma once
 
-#include "state/row_layer.h"
+#include "state/prefetched.h"
 
 namespace harbor {
 
-// A snapshot, with the rows that were fetched from it ahead of need. For one thread at a time.
+// A snapshot, with the rows that were fetched ahead of need. For one thread at a time.
 class ReadAhead final : public Snapshot {
  public:
   void Reset(std::shared_ptr<const Snapshot> base) {
     base_ = std::move(base);
-    Forget();
+    fetched_.reset();
   }
-  void Forget() { fetched_ = {}; }
-  void Fetch(std::vector<Bytes> row_keys) { fetched_.merge(base_->GetMany(std::move(row_keys))); }
-  bool IsKnownMissing(BytesView row_key) const {
-    const auto found = fetched_.find(row_key);
-    return found != fetched_.end() && !found->second;
+  // Each replaces the rows fetched before. Whoever gives older rows must hide those that changed.
+  void Use(std::shared_ptr<const Prefetched> rows) { fetched_ = std::move(rows); }
+  void Fetch(std::span<const ReadHint> hints, bool may_have_hashes) {
+    fetched_.reset();
+    auto rows = std::make_shared<Prefetched>();
+    rows->Fetch(*base_, hints, may_have_hashes, Prefetched::Reach::kAll);
+    fetched_ = std::move(rows);
   }
 
   Applied applied() const override { return base_->applied(); }
   std::optional<Bytes> Get(BytesView row_key) const override {
-    const auto found = fetched_.find(row_key);
-    return found != fetched_.end() ? found->second : base_->Get(row_key);
+    const auto found = fetched_ ? fetched_->Find(row_key) : std::nullopt;
+    if (found) return std::optional<Bytes>(*found);
+    if (on_loop) throw NeedsThread();
+    return base_->Get(row_key);
   }
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
-    base_->Scan(from, to, visit);
+    if (on_loop) throw NeedsThread();
+    if (!fetched_ || !fetched_->Scan(from, to, visit)) base_->Scan(from, to, visit);
   }
+
+  bool on_loop = false;  // If so, nothing is read from the snapshot.
 
  private:
   std::shared_ptr<const Snapshot> base_;
-  FetchedRows fetched_;
+  std::shared_ptr<const Prefetched> fetched_;
 };
 
 }  // namespace harbor

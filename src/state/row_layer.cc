@@ -6,6 +6,9 @@
 namespace harbor {
 namespace {
 
+// For one call of GetMany. What is left out can be read at once anyway.
+constexpr size_t kMostCopiedBytes = 256 * kKiB;
+
 class LayeredSnapshot final : public Snapshot {
  public:
   LayeredSnapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const RowLayer> layer,
@@ -20,13 +23,31 @@ class LayeredSnapshot final : public Snapshot {
     layer_->ScanOver(*base_, from, to, visit);
   }
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
-    std::erase_if(row_keys, [this](const Bytes& key) {
-      return layer_->Find(key) || layer_->DeletedPrefixOf(key);
-    });
-    return base_->GetMany(std::move(row_keys));
+    return GetEach(std::move(row_keys), &Snapshot::GetMany);
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return GetEach(std::move(row_keys), &Snapshot::GetCached);
   }
 
  private:
+  FetchedRows GetEach(std::vector<Bytes> row_keys,
+                      FetchedRows (Snapshot::*get)(std::vector<Bytes>) const) const {
+    FetchedRows here;
+    size_t bytes = 0;
+    std::erase_if(row_keys, [&](const Bytes& key) {
+      const std::optional<RowLayer::Value> found = layer_->Find(key);
+      if (!found && !layer_->DeletedPrefixOf(key)) return false;
+      const RowLayer::Value value = found.value_or(std::nullopt);
+      const size_t size = value ? value->size() : 0;
+      if (bytes + size <= kMostCopiedBytes && here.try_emplace(key, value).second) bytes += size;
+      return true;
+    });
+    if (row_keys.empty()) return here;
+    FetchedRows rows = ((*base_).*get)(std::move(row_keys));
+    rows.merge(here);
+    return rows;
+  }
+
   std::shared_ptr<const Snapshot> base_;
   std::shared_ptr<const RowLayer> layer_;
   Applied applied_;
@@ -37,6 +58,16 @@ class NoRows final : public Snapshot {
   Applied applied() const override { return {}; }
   std::optional<Bytes> Get(BytesView) const override { return std::nullopt; }
   void Scan(BytesView, BytesView, const RowVisitor&) const override {}
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    FetchedRows rows;
+    for (Bytes& key : row_keys) {
+      rows.try_emplace(std::move(key));
+    }
+    return rows;
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return GetMany(std::move(row_keys));
+  }
 };
 
 // Visits the cursor's rows below `end`, or all if it is empty. False if `visit` asked to stop.

@@ -12,7 +12,11 @@ struct ReadHint {
   BytesView key;
   std::optional<BytesView> field;
   bool only_replaced = false;  // By SetString, without being read.
+  bool all_fields = false;     // If it is a hash, any or all of them may be read.
 };
+
+// Thrown, in place of a read, at a job that runs on the loop and would hold it up.
+struct NeedsThread {};
 
 // What commands see: strings and hashes with expiry, over a snapshot, the committed entries that it
 // lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable.

@@ -27,14 +27,17 @@ class LogWorkspace final : public Workspace, private KeyReader {
     });
   }
 
-  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) override {
-    log_.Begin(std::move(snapshot));
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
+                     Position oldest_fetch) override {
+    log_.Begin(std::move(snapshot), oldest_fetch);
     now_ms_ = std::max(now_ms, log_.applied().time_ms);
     latest_expiry_seen_ = 0;
     watches_.Tidy();
     return *this;
   }
 
+  bool Use(std::shared_ptr<const Prefetched> rows) override { return log_.Use(std::move(rows)); }
+  void SetOnLoop(bool on_loop) override { log_.base().on_loop = on_loop; }
   void SetDisksFull(bool full) override { disks_full_ = full; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "state/transaction.h"
+#include <limits>
+
+#include "state/prefetched.h"
 
 namespace harbor {
 
@@ -24,8 +26,18 @@ class Workspace {
   static std::unique_ptr<Workspace> Create(const Snapshot& snapshot);
   virtual ~Workspace() = default;
 
-  // Starts a batch after the last one. `now_ms` never decreases.
-  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) = 0;
+  // Starts a batch after the last one. `now_ms` never decreases. Entries after `oldest_fetch`
+  // stay remembered even if they are applied.
+  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
+                             Position oldest_fetch) = 0;
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) {
+    return Begin(std::move(snapshot), now_ms, std::numeric_limits<Position>::max());
+  }
+  // Reads from `rows` where it can, until the next call or batch. False if they are null, or older
+  // than what it remembers.
+  virtual bool Use(std::shared_ptr<const Prefetched> rows) = 0;
+  // While it is set, a read that could wait or take long throws NeedsThread.
+  virtual void SetOnLoop(bool on_loop) = 0;
   // While it is set, entries may only delete and change expiry times.
   virtual void SetDisksFull(bool full) = 0;
   // Whether SetString would now neither read nor block.
