@@ -6,6 +6,7 @@
 
 #include "cluster/landing_streams.h"
 #include "mirror/recollection.h"
+#include "partition/heir_warming.h"
 
 namespace harbor {
 namespace {
@@ -210,6 +211,7 @@ Task<> LogHost::HandOver(Held& held) {
   }
   if (!held.open) co_return;
   Partition& partition = held.open->partition;
+  co_await WarmHeir(cluster_, partition.id(), *partition.directory, held.heir);
   const Member* heir = view().Find(held.heir);
   const bool has_source = heir != nullptr && partition.state().settings.role == Role::kStandby;
   if (has_source) held.open->mirror.sink().NameHeir(heir->link_address);

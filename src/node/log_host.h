@@ -45,6 +45,7 @@ class LogHost final : public LogRouter {
   // Ahead of inheriting the log. Returns soon even if a peer is silent.
   Task<> ConnectToSinks(LogId log);
 
+  EngineFactory& engines() { return engines_; }
   size_t log_count() const { return held_.size(); }
   std::vector<LogStatus> Status() const { return StatusWhere(false); }
   std::vector<LogStatus> StreamStatus() const { return StatusWhere(true); }

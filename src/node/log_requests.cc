@@ -6,6 +6,7 @@
 #include "mirror/recollection.h"
 #include "node/promotion_requests.h"
 #include "node/row_listing.h"
+#include "partition/heir_warming.h"
 
 namespace harbor {
 namespace {
@@ -193,6 +194,9 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
+    return OnWarmTables(cluster, host.engines(), std::move(request));
+  });
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
