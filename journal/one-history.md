@@ -29,4 +29,5 @@ These were argued, not measured: none is on the path of a write.
 - A peer knows only its last source's name. One that has since rejoined a third cluster does not recognise a rebuilt primary.
 - Two unrelated primaries of the same name that share a peer cannot be told from a rebuilt one. The one that the peer does not follow stops,
   until it is promoted.
-- A log that cannot be taken over still holds up the whole promotion, since nobody can tell whether it was ever seeded.
+- A log that cannot be taken over holds up the whole promotion only if its mark in etcd is 0, since as a primary an unfilled log would answer nil.
+  Any other is left for later, after 30 s. If its seed was unfinished, it gives errors once it opens.

@@ -94,6 +94,8 @@ class PromoteVerb : public Verb {
                                 {"time_ms", log.end.time_ms},
                                 {"kept", log.kept},
                                 {"state_opens", log.problem.empty()}});
+      if (!log.known)
+        report["logs"].back().update({{"last", nullptr}, {"time_ms", nullptr}, {"kept", nullptr}});
     }
     fmt::print("{}\n", report.dump());
   }
@@ -103,10 +105,16 @@ class PromoteVerb : public Verb {
                consistent_ ? "  kept through" : "");
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
+      if (!log.known) {
+        fmt::print("{:>5}  {:>14}\n", id, "unknown");
+        continue;
+      }
       fmt::print("{:>5}  {:>14}  {:<27}{}\n", id, log.end.position, TimeText(log.end.time_ms),
                  consistent_ ? fmt::format("  {:>12}", log.kept) : "");
     }
-    fmt::print("Every log is complete through {}.\n", TimeText(promotion.complete_ms));
+    const bool all_known = std::ranges::all_of(promotion.logs, &Promotion::Log::known);
+    fmt::print("Every {}log is complete through {}.\n", all_known ? "" : "known ",
+               TimeText(promotion.complete_ms));
     if (!promotion.filter.prefixes.empty()) {
       fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
                  fmt::join(promotion.filter.prefixes, " or "));

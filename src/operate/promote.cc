@@ -6,6 +6,7 @@
 #include "node/promotion_requests.h"
 #include "operate/peers.h"
 #include "operate/reigns.h"
+#include "partition/formats.h"
 
 namespace harbor {
 namespace {
@@ -14,6 +15,12 @@ constexpr size_t kPeerAddresses = 12;
 // All that a disaster may lose to looking for a live primary.
 constexpr Duration kPrimaryWait = 1500ms;
 constexpr Duration kAskAgain = 100ms;
+
+struct Logs {
+  std::vector<LogId> ids;  // Of `open`.
+  std::vector<LogDescription> open;
+  std::map<LogId, std::string> waiting;  // Those that no node has taken over, and why.
+};
 
 // The cluster that these logs came from, unless they are too narrow ever to be shipped back.
 std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
@@ -31,11 +38,8 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
 }
 
 // A log that is changing hands has no shipper for a moment, so it is asked again if others have.
-Task<> AskForPrimary(Site& site, bool& ships_every_log) {
-  std::vector<LogId> unshipped;
-  for (uint32_t log = 0; log < site.settings().logs; ++log) {
-    unshipped.push_back(LogId{log});
-  }
+Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, bool& ships_every_log) {
+  const size_t count = unshipped.size();
   for (;; co_await Sleep(kAskAgain)) {
     const std::vector<LogId> asked = std::exchange(unshipped, {});
     const auto ask = [&](size_t i) { return site.CallOwner(HasLivePrimary{asked[i]}); };
@@ -44,46 +48,95 @@ Task<> AskForPrimary(Site& site, bool& ships_every_log) {
       if (!answers[i].ok() || !*answers[i]) unshipped.push_back(asked[i]);
     }
     ships_every_log = unshipped.empty();
-    if (ships_every_log || unshipped.size() == site.settings().logs) co_return;
+    if (ships_every_log || unshipped.size() == count) co_return;
   }
 }
 
-Task<bool> PrimaryShipsEveryLog(Site& site) {
+Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
   bool ships = false;
   if (site.settings().role != Role::kStandby) co_return ships;
-  co_await FirstOf(AskForPrimary(site, ships), Pause(kPrimaryWait));
+  co_await FirstOf(AskForPrimary(site, std::move(logs), ships), Pause(kPrimaryWait));
   co_return ships;
 }
 
-// Unlike Site::DescribeLogs, it names every log that does not answer.
-Task<std::vector<LogDescription>> DescribeEach(Site& site) {
-  const auto describe = [&site, version = site.settings().version](size_t log) {
-    return site.CallOwner(DescribeLog{static_cast<LogId>(log), version});
-  };
-  const size_t count = site.settings().logs;
-  std::vector<LogDescription> logs;
-  std::vector<std::string> problems;
-  for (auto& log : co_await ForEach<LogDescription>(count, count, describe)) {
-    log.ok() ? logs.push_back(std::move(*log)) : problems.push_back(log.error().what());
-  }
-  if (!problems.empty()) Fail(Fault::kUnavailable, "{}", fmt::join(problems, "\n  "));
-  co_return logs;
+// A log that waits for disks must not keep the others from being promoted, as long as it will give
+// errors and never false nils once it opens. Its mark in etcd shows that it has been filled.
+Task<bool> MayBeLeftForLater(Site& site, LogId log) {
+  if (site.settings().followed.empty()) co_return false;
+  const auto read = co_await site.meta().Commit({.get = {PointerKey(log)}});
+  co_return read.got[0].revision != 0 && UnpackMeta<Pointer>(read.got[0].value).committed > 0;
 }
 
-Task<Promotion> WithStatesChecked(Site& site, Promotion promotion) {
-  const auto await_state = [&site](size_t log) {
-    return site.CallOwner(AwaitState{static_cast<LogId>(log)}, {.timeout = Site::kPatience});
+// Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
+// names them all, unless they may be left for later.
+Task<> Describe(Site& site, Logs& logs, bool needs_all) {
+  const std::vector<LogId> asked = std::exchange(logs.ids, {});
+  const auto describe = [&, version = site.settings().version](size_t i) {
+    return site.CallOwner(DescribeLog{asked[i], version});
   };
-  const size_t count = promotion.logs.size();
+  auto answers = co_await ForEach<LogDescription>(asked.size(), asked.size(), describe);
+  logs.open.clear();
+  bool blocked = false;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i].ok()) {
+      logs.ids.push_back(asked[i]);
+      logs.open.push_back(std::move(*answers[i]));
+      continue;
+    }
+    logs.waiting[asked[i]] = answers[i].error().what();
+    if (needs_all || !co_await MayBeLeftForLater(site, asked[i])) blocked = true;
+  }
+  if (!blocked && !logs.open.empty()) co_return;
+  std::vector<std::string> problems;
+  for (const auto& [log, problem] : logs.waiting) {
+    problems.push_back(problem);
+  }
+  Fail(Fault::kUnavailable, "{}", fmt::join(problems, "\n  "));
+}
+
+// Turns a plan for the logs of `planned` into the report on all.
+Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> planned,
+                       const Logs& logs) {
+  std::vector<Promotion::Log> all(site.settings().logs, {.known = false});
+  for (size_t i = 0; i < planned.size(); ++i) {
+    all[Raw(planned[i])] = promotion.logs[i];
+  }
+  for (const auto& [log, problem] : logs.waiting) {
+    all[Raw(log)].problem = problem;
+  }
+  const auto await_state = [&](size_t i) {
+    return site.CallOwner(AwaitState{logs.ids[i]}, {.timeout = Site::kPatience});
+  };
+  const size_t count = logs.ids.size();
   auto states = co_await ForEach<AwaitState::Reply>(count, count, await_state);
-  for (size_t log = 0; log < count; ++log) {
-    if (!states[log].ok()) {
-      promotion.logs[log].problem = states[log].error().what();
-    } else if (const std::optional<std::string>& problem = *states[log]) {
-      promotion.logs[log].problem = fmt::format("log {}: {}", log, *problem);
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t log = Raw(logs.ids[i]);
+    if (!states[i].ok()) {
+      all[log].problem = states[i].error().what();
+    } else if (const std::optional<std::string>& problem = *states[i]) {
+      all[log].problem = fmt::format("log {}: {}", log, *problem);
+    } else if (!logs.open[i].whole) {
+      all[log].problem = fmt::format("log {}: its seed was never finished", log);
     }
   }
+  promotion.logs = std::move(all);
   co_return promotion;
+}
+
+void CheckLog(const LogDescription& log, size_t id, const Reign& latest) {
+  if (latest.IsForeignTo(ReignOf(log.settings, log.history, log.end.position))) {
+    Fail(Fault::kRefused,
+         "log {} is from another primary than the logs before it; empty this cluster's nodes and "
+         "etcd, and let one primary seed it",
+         id);
+  }
+  if (!log.whole) Fail(Fault::kRefused, "log {} is still being seeded", id);
+  if (log.end.position == 0) {
+    Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", id);
+  }
+  if (!log.writable) {
+    Fail(Fault::kRefused, "too few nodes are up for log {} to write a stripe; add nodes", id);
+  }
 }
 
 Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
@@ -132,41 +185,36 @@ Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out)
 void CheckPromotable(std::span<const LogDescription> logs) {
   const Reign latest = LatestReign(logs);
   for (size_t log = 0; log < logs.size(); ++log) {
-    if (latest.IsForeignTo(
-            ReignOf(logs[log].settings, logs[log].history, logs[log].end.position))) {
-      Fail(Fault::kRefused,
-           "log {} is from another primary than the logs before it; empty this cluster's nodes and "
-           "etcd, and let one primary seed it",
-           log);
-    }
-    if (!logs[log].whole) Fail(Fault::kRefused, "log {} is still being seeded", log);
-    if (logs[log].end.position == 0) {
-      Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", log);
-    }
-    if (!logs[log].writable) {
-      Fail(Fault::kRefused, "too few nodes are up for log {} to write a stripe; add nodes", log);
-    }
+    CheckLog(logs[log], log, latest);
   }
 }
 
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await site.Refresh();
-  std::vector<LogDescription> logs = co_await DescribeEach(site);
-  if (site.settings().role == Role::kPrimary) {
-    Promotion done = co_await Plan(site, logs, false);
-    done.was_primary = true;
-    done.reign = LatestReign(logs);
-    co_return co_await WithStatesChecked(site, std::move(done));
-  }
   const bool consistent = options.consistent != nullptr;
+  const bool needs_all = consistent || site.settings().cut_ms != 0;
+  Logs logs;
+  for (uint32_t log = 0; log < site.settings().logs; ++log) {
+    logs.ids.push_back(LogId{log});
+  }
+  co_await Describe(site, logs, needs_all);
+  if (site.settings().role == Role::kPrimary) {
+    Promotion done = co_await Plan(site, logs.open, false);
+    done.was_primary = true;
+    done.reign = LatestReign(logs.open);
+    co_return co_await Report(site, std::move(done), logs.ids, logs);
+  }
   if (site.settings().cut_ms == 0) {
-    CheckPromotable(logs);
+    const Reign latest = LatestReign(logs.open);
+    for (size_t i = 0; i < logs.ids.size(); ++i) {
+      CheckLog(logs.open[i], Raw(logs.ids[i]), latest);
+    }
   } else if (!consistent) {
     Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
   }
-  Promotion plan = co_await Plan(site, logs, consistent);
-  if (!options.force && co_await PrimaryShipsEveryLog(site)) {
-    plan.live_primary = logs.front().origin.name;
+  Promotion plan = co_await Plan(site, logs.open, consistent);
+  if (!options.force && co_await PrimaryShipsEveryLog(site, logs.ids)) {
+    plan.live_primary = logs.open.front().origin.name;
     if (!options.dry_run) {
       Fail(Fault::kRefused,
            "{0} is a healthy primary, and is shipping every log here. To swap the roles and lose "
@@ -175,17 +223,18 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
            plan.live_primary, site.name());
     }
   }
-  if (options.dry_run) co_return co_await WithStatesChecked(site, std::move(plan));
+  if (options.dry_run) co_return co_await Report(site, std::move(plan), logs.ids, logs);
 
   // Closing the sinks first makes each log's end, and the era, final.
   co_await site.Update([](Settings& settings) {
     if (settings.role == Role::kStandby) settings.role = Role::kDeposed;
   });
-  logs = co_await site.DescribeLogs();
-  plan = co_await Plan(site, logs, consistent);
+  co_await Describe(site, logs, needs_all);
+  const std::vector<LogId> planned = logs.ids;
+  plan = co_await Plan(site, logs.open, consistent);
   if (consistent) plan.exported = co_await GoBackToOneMoment(site, plan, *options.consistent);
 
-  const std::optional<Peer> source = FormerSource(logs);
+  const std::optional<Peer> source = FormerSource(logs.open);
   if (source) plan.former_source = source->name;
   co_await site.Update([&](Settings& settings) {
     if (settings.role == Role::kStandby) Fail(Fault::kRefused, "the role changed meanwhile");
@@ -194,8 +243,8 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     if (source) ShipTo(settings, *source);
   });
   plan.reign = site.settings().followed;
-  co_await site.DescribeLogs();
-  co_return co_await WithStatesChecked(site, std::move(plan));
+  co_await Describe(site, logs, needs_all);
+  co_return co_await Report(site, std::move(plan), planned, logs);
 }
 
 }  // namespace harbor

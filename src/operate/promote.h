@@ -15,6 +15,7 @@ struct Promotion {
     Applied end;          // What it held of the old primary's log.
     Position kept = 0;    // Less than that only in a consistent promotion.
     std::string problem;  // Why its state does not open, or empty.
+    bool known = true;    // False if no node could take it over.
   };
 
   bool was_primary = false;
@@ -29,7 +30,8 @@ struct Promotion {
   std::string former_source;  // Now a peer, so that the log is kept for its return. May be empty.
 };
 
-// Makes a standby the primary, without the old one, and returns once every log has the role.
+// Makes a standby the primary, without the old one, and returns once every log has the role,
+// except those that no node can take over: they take it when they open.
 // Throws kRefused while a healthy primary ships every log. Safe to run again after a crash at any
 // step.
 Task<Promotion> Promote(Site& site, PromoteOptions options);

@@ -64,6 +64,8 @@ Task<> Operator::Promote(Site& site, bool consistent) {
   Exporter exporter(*this);
   co_await harbor::Promote(console,
                            {.consistent = consistent ? &exporter : nullptr, .force = true});
+  // As a user runs it again while it names logs that wait.
+  co_await console.DescribeLogs();
 }
 
 Task<> Operator::PlanOneMoment(Site& site) {
