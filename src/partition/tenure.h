@@ -17,7 +17,7 @@ struct Tenure {
       : cluster(own_cluster),
         options(own_options),
         claim(std::move(won)),
-        ids(claim.log(), claim.epoch()) {}
+        ids(claim.log(), claim.epoch(), cluster.settings().id) {}
 
   // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes until it works,
   // and throws kUnavailable if there are too few.

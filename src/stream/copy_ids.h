@@ -13,7 +13,10 @@ using Draft = std::shared_ptr<const CopyId>;
 // Hands out the ids of one epoch of one log.
 class CopyIds {
  public:
-  CopyIds(LogId log, Epoch epoch) : log_(log), epoch_(epoch) {}
+  // Each cluster counts from its own start. Ids name files and start checksums, so a file that is
+  // copied in from another cluster is not taken for one of this one's.
+  CopyIds(LogId log, Epoch epoch, ClusterId cluster = {})
+      : log_(log), epoch_(epoch), serial_(Raw(cluster) % kStarts) {}
 
   LogId log() const { return log_; }
   Epoch epoch() const { return epoch_; }
@@ -31,9 +34,12 @@ class CopyIds {
   }
 
  private:
+  // Leaves room to count within 32 bits, which pack smaller.
+  static constexpr uint64_t kStarts = uint64_t{1} << 31;
+
   LogId log_;
   Epoch epoch_;
-  uint64_t serial_ = 0;
+  uint64_t serial_;
   std::map<CopyId, std::weak_ptr<const CopyId>> drafts_;
 };
 
