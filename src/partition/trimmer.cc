@@ -170,8 +170,14 @@ Task<> Trimmer::CheckpointNow() {
     const Checkpoint& taken = directory_.state().checkpoints.back();
     return taken.high.position <= LowestWatermark() && PrecedesCut(taken);
   };
-  for (const Instant give_up = Now() + kPeerWait; !passed() && Now() < give_up;) {
+  for (Instant give_up = Now() + kPeerWait; !passed() && Now() < give_up;) {
+    const WallMs complete_ms = tenure_.cluster.view().complete_ms;
     co_await Sleep(20ms);
+    // Other logs that lag but are catching up will pass it.
+    const bool catching_up = tenure_.cluster.view().complete_ms > complete_ms;
+    if (catching_up && !PrecedesCut(directory_.state().checkpoints.back())) {
+      give_up = Now() + kPeerWait;
+    }
   }
   co_await Trim(Keep::kForPromotion);
 }
