@@ -112,6 +112,7 @@ void Nemesis::StartTwin() {
                            fmt::format("(name = {})\nhost = .*", Quoted(victim)),
                            fmt::format("$1\nhost = \"127.0.0.2\"\ndata_dir = {}",
                                        Quoted(copy.filename()))));
+  testbed_.AllowExit(victim);
   testbed_.RunStrayNode(config, victim, [&] {
     testbed_.AwaitExit(victim);
     Hold(0s, 2s);

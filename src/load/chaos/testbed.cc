@@ -179,12 +179,15 @@ void Testbed::RunStrayNode(const fs::path& config, const std::string& name,
   if (!exit.success) Fail(Fault::kUnavailable, "the stray {} ended: {}", name, exit.errors);
 }
 
+void Testbed::AllowExit(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  processes_.at(name).expected = false;
+}
+
 void Testbed::AwaitExit(const std::string& name) {
   if (!EndsWithin(HandleOf(name), kExitLimit)) {
     Fail(Fault::kTimeout, "{} did not stop by itself in {} s", name, kExitLimit / 1s);
   }
-  const std::lock_guard lock(mutex_);
-  processes_.at(name).expected = false;
 }
 
 std::string Testbed::Harbor(std::vector<std::string> arguments) {

@@ -44,7 +44,9 @@ class Testbed {
   // Runs a node that the folder does not list until `meanwhile` returns. It must last that long.
   void RunStrayNode(const std::filesystem::path& config, const std::string& name,
                     const std::function<void()>& meanwhile);
-  // Waits for a process to end by itself.
+  // From now on it is no crash if the process ends by itself.
+  void AllowExit(const std::string& name);
+  // Waits until it has.
   void AwaitExit(const std::string& name);
   // Wakes and starts every process, and heals the link.
   void Revive();
