@@ -277,7 +277,7 @@ Both need a power cut before the copies are synced, and count as one of the m lo
 ## Wire version 2
 
 `GarbageEndsOnlyItsOwnConnection` and `AServerOfAnotherVersionIsRefusedByNumber` spelled out version 1's preface. They now spell out version 2's, with the
-same cases, and version 1 as the one that is refused. No second model has checked this yet.
+same cases, and version 1 as the one that is refused.
 
 ## Clocks
 
@@ -299,3 +299,23 @@ longer struck: `Pacing.QuietLogShipsOnceAnIntervalOnTheClocksTick`, `Switchover.
 `Promote.ConsistentOneSurvivesAKillAtEachStepAndACheckpoint`, and the seed whose source changes. They now pick both methods, through
 `simulate/batches.h`. No limit, time or assertion changed. The monitor counts an entry as stored once it is in a full-width stripe of its log or of a
 landing stream, and all before it are. The golden bytes of edits, snapshots and pointers gained `committed` and `grant`.
+
+## A second model's check of the changes from a12d0b9 to 03f63f4
+
+The model had written none of them, and read the diffs of `*_test.cc`, `tests/` and `tools/`. It found no assertion weakened, and restored none.
+
+| Change | Verdict |
+| --- | --- |
+| Golden bytes, `AnyoneAt`, the wire's preface, `--force` | They follow the format or the interface, and expect as much. |
+| `Window` | Same bounds, for longer, and a stricter one on use of the link. |
+| `CommandsTest` | Same answers, with more evidence needed. |
+| `test_clients.py` | It retries only the named refusal, and any scan that ends must still be whole. |
+| The rebuilt primary | The old test required the fault. |
+
+That model then changed three tests itself. Nobody else has checked these.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The episode "two standbys are promoted" | Compares the stamps before its faults | A loser that had already yielded had the winner's stamp, so the episode awaited the winner's stepping down (seeds 657, 1616 and 1927). The product was right. |
+| Chaos's twin | Allows the original's exit before the twin starts | The watcher could see the required exit first, and call it a crash. It is still required. |
+| The simulator's operator | Awaits every log after `promote` | `promote` now returns without logs that wait. |
