@@ -28,7 +28,8 @@ kept its logs without serving them.
 
 The cluster id could go into every block's checksum. That is a second format for blocks and cells beside the released one, and a foreign disk
 would then look rotten, and be swept. So `blocks/` carries a label instead, as a file name, which bit flips in contents cannot reach and
-which shows a merge of two folders. It does not show single files, or one log's folder, copied in from elsewhere.
+which shows a merge of two folders. It does not show single files, or one log's folder, copied in from elsewhere. For those, each cluster counts serials from its own start.
+Ids already name files and start checksums, so no format changes, and a stray file is garbage. An id packs up to 4 bytes longer.
 
 We first treated a foreign disk only as a node that is down. The reproduction then gave no wrong value, but errors for 403 of 480 keys: after a power cut, a `3x`
 takeover needs all three holders. A holder that says that it has another cluster's disk now counts as one that was emptied, which is one of the m losses.
@@ -37,6 +38,8 @@ takeover needs all three holders. A holder that says that it has another cluster
 
 Refusing the newcomer would block replacing a machine that hangs on. So the later process wins. That alone moves the fight to systemd, which restarts the
 loser after 2 s. So the loser notes in its folder that it was superseded, and stays out while the winner is up.
+Only a live node can mark a dead winner down, so originals whose twins had all died waited for ever (simulator, on ca437a2). A loser now also joins
+once no node that is marked up has answered for 10 s.
 
 ## Versions
 

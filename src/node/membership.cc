@@ -5,6 +5,23 @@
 #include "node/earlier_release.h"
 
 namespace harbor {
+namespace {
+
+// So long without an answer from any node that is marked up, and those marks are taken to be stale.
+constexpr Duration kSiteSilence = 10s;
+
+Task<bool> AnyNodeAnswers(Network& network, const View& view) {
+  Gather<NodeIdentity> answers;
+  for (const auto& [id, member] : view.members) {
+    if (member.Alive()) answers.Add(0, network.Call(CalleeFor(view, member), GetIdentity{}));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok()) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace
 
 Task<> Membership::Load() {
   identity_ = co_await LoadIdentity(disk_);
@@ -84,9 +101,14 @@ Task<> Membership::YieldToSuccessor(const View& view) {
   if (successor != nullptr && successor->Alive()) {
     const auto answer =
         co_await Try(cluster_.network().Call(CalleeFor(view, *successor), GetIdentity{}));
-    Fail(answer.ok() ? Fault::kRefused : Fault::kUnavailable,
-         "this folder was superseded by the {} at {}; stop that one first", self_.name,
-         successor->address);
+    // Only a node that is up can mark a dead successor down, and there may be none left.
+    const bool heard = answer.ok() || co_await AnyNodeAnswers(cluster_.network(), view);
+    if (heard || stop_yielding_at_ == kNever) stop_yielding_at_ = Now() + kSiteSilence;
+    if (Now() < stop_yielding_at_) {
+      Fail(answer.ok() ? Fault::kRefused : Fault::kUnavailable,
+           "this folder was superseded by the {} at {}; stop that one first", self_.name,
+           successor->address);
+    }
   }
   co_await NoteSuperseded(disk_, false);
   was_superseded_ = false;

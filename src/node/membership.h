@@ -56,6 +56,7 @@ class Membership {
   Settings initial_;
   std::optional<Identity> identity_;
   bool was_superseded_ = false;
+  Instant stop_yielding_at_ = kNever;
   Mutex saving_;
 };
 

@@ -173,5 +173,28 @@ TEST_F(Impostor, ATwinStopsItsOriginalWhichStaysAwayUntilTheTwinIsGone) {
   EXPECT_EQ(site_.view().Find(original.id())->address, original.machine.address());
 }
 
+TEST_F(Impostor, TwinsThatAllDieDoNotKeepTheirOriginalsAway) {
+  std::vector<Node*> originals;
+  std::vector<Node*> twins;
+  for (Node& node : site_.nodes()) {
+    originals.push_back(&node);
+  }
+  for (Node* original : originals) {
+    twins.push_back(&site_.BootTwin(*original));
+    scenario_.Await("the original's exit", [&] { return !original->machine.running(); });
+  }
+  for (Node* twin : twins) {
+    twin->machine.LosePower();
+  }
+  for (Node* original : originals) {
+    site_.Boot(*original);
+  }
+  scenario_.Await("the originals' return", [&] {
+    return std::ranges::all_of(originals, [&](const Node* node) {
+      return site_.view().Find(node->id())->address == node->machine.address();
+    });
+  });
+}
+
 }  // namespace
 }  // namespace harbor::simulate
