@@ -58,6 +58,10 @@ def test_promote_names_a_log_that_is_lost_and_promotes_the_other(start_pair, tmp
 
 def test_files_of_another_cluster_are_never_served(start_pair):
     other, pair = (start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2) for _ in range(2))
+    # Whether a shared name would be a live table's depends on timing, so none may be shared.
+    theirs, ours = ({file.name for file in folder(each, "primary-0", 0).glob("*.*")}
+                    for each in (other, pair))
+    assert ours and theirs and not ours & theirs
     fill(other, b"else")
     values = fill(pair, b"paid")
     nodes = pair.names("primary")
