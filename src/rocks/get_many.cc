@@ -19,6 +19,7 @@ constexpr size_t kMaxLookupThreads = 4;
 constexpr size_t kMinLookupsPerThread = 96;
 // A lookup may lack a filter on each level, and an index and a block on more than one.
 constexpr int kMaxRounds = 12;
+constexpr size_t kMaxRemembered = 4096;
 
 // A row that the caches cannot answer, and the block that would help.
 struct Cold {
@@ -31,17 +32,21 @@ struct ColdRows {
   std::vector<Cold> remote;
 };
 
-class Fetch {
+}  // namespace
+
+class RowFetcher::Fetch {
  public:
-  Fetch(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers)
-      : get_(get), bridge_(bridge), helpers_(helpers) {}
+  Fetch(RowFetcher& owner, bool from_holders)
+      : owner_(owner), helpers_(owner.helpers_), from_holders_(from_holders) {}
 
   FetchedRows Run(std::vector<Bytes> row_keys) {
+    std::ranges::sort(row_keys);
+    row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
     fetched_.reserve(row_keys.size());
     const size_t per_thread =
         std::max(kMinLookupsPerThread, row_keys.size() / kMaxLookupThreads + 1);
     Share(row_keys, per_thread, &Fetch::ReadInRounds);
-    Share(lone_, kMinLoneReadsPerThread, &Fetch::ReadInTurn);
+    if (from_holders_) Share(lone_, kMinLoneReadsPerThread, &Fetch::ReadInTurn);
     return std::move(fetched_);
   }
 
@@ -71,20 +76,40 @@ class Fetch {
   void ReadInRounds(std::span<Bytes> row_keys) {
     ColdRows cold;
     for (Bytes& key : row_keys) {
-      Probe(std::move(key), {}, nullptr, cold);
+      if (std::optional<FileRange> block = Recall(key)) {
+        cold.remote.push_back({std::move(key), std::move(*block)});
+      } else {
+        Probe(std::move(key), {}, nullptr, cold);
+      }
     }
     for (int round = 0; round < kMaxRounds; ++round) {
       // Local blocks come first, since those rows mostly go on to need a remote one.
-      if (cold.local.empty()) ReadRemote(std::exchange(cold.remote, {}), cold);
+      if (cold.local.empty() && from_holders_) ReadRemote(std::exchange(cold.remote, {}), cold);
       for (Cold& row : std::exchange(cold.local, {})) {
         Probe(std::move(row.key), {}, &row.block, cold);
       }
     }
+    if (!from_holders_) Remember(std::exchange(cold.remote, {}));
     for (std::vector<Cold>* left : {&cold.local, &cold.remote}) {
       for (Cold& row : *left) {
         LeaveAlone(std::move(row.key));
       }
     }
+  }
+
+  void Remember(std::vector<Cold> rows) {
+    const std::lock_guard lock(owner_.mutex_);
+    if (owner_.lacking_.size() >= kMaxRemembered) owner_.lacking_.clear();
+    for (Cold& row : rows) {
+      owner_.lacking_.emplace(std::move(row.key), std::move(row.block));
+    }
+  }
+
+  std::optional<FileRange> Recall(const Bytes& key) {
+    if (!from_holders_) return std::nullopt;
+    const std::lock_guard lock(owner_.mutex_);
+    auto taken = owner_.lacking_.extract(key);
+    return taken ? std::optional(std::move(taken.mapped())) : std::nullopt;
   }
 
   void ReadRemote(std::vector<Cold> all, ColdRows& still_cold) {
@@ -106,13 +131,17 @@ class Fetch {
       wanted.insert(rows[count].block);
     }
     const auto start = std::chrono::steady_clock::now();
-    const FileBlocks blocks = bridge_.ReadTogether({wanted.begin(), wanted.end()});
+    const FileBlocks blocks = owner_.bridge_.ReadTogether({wanted.begin(), wanted.end()});
     helpers_.window.NoteBatch(
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
+    const size_t before = still_cold.remote.size();
     for (Cold& row : rows.first(count)) {
       Probe(std::move(row.key), blocks, nullptr, still_cold);
     }
-    if (blocks.size() < wanted.size()) failed_ = true;
+    // A block that was not to be had is no failure if a compaction has just replaced its table.
+    for (const Cold& row : std::span(still_cold.remote).subspan(before)) {
+      if (wanted.contains(row.block)) failed_ = true;
+    }
     return count;
   }
 
@@ -141,16 +170,16 @@ class Fetch {
   // Takes the key if it succeeds.
   bool TryGet(Bytes& key) {
     std::optional<Bytes> value;
-    if (!get_(key, value)) return false;
+    if (!owner_.get_(key, value)) return false;
     bytes_ += value ? value->size() : 0;
     const std::lock_guard lock(mutex_);
     fetched_.emplace(std::move(key), std::move(value));
     return true;
   }
 
-  const TryGetRow& get_;
-  FileBridge& bridge_;
+  RowFetcher& owner_;
   ReadHelpers& helpers_;
+  const bool from_holders_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<bool> failed_ = false;
   std::mutex mutex_;
@@ -158,13 +187,12 @@ class Fetch {
   std::vector<Bytes> lone_;  // Rows that no batch can serve.
 };
 
-}  // namespace
+FetchedRows RowFetcher::GetMany(std::vector<Bytes> row_keys) {
+  return Fetch(*this, /*from_holders=*/true).Run(std::move(row_keys));
+}
 
-FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
-                              std::vector<Bytes> row_keys) {
-  std::ranges::sort(row_keys);
-  row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
-  return Fetch(get, bridge, helpers).Run(std::move(row_keys));
+FetchedRows RowFetcher::GetCached(std::vector<Bytes> row_keys) {
+  return Fetch(*this, /*from_holders=*/false).Run(std::move(row_keys));
 }
 
 }  // namespace harbor

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
+#include <unordered_map>
 
 #include "rocks/file_bridge.h"
 #include "rocks/read_window.h"
@@ -19,10 +21,32 @@ struct ReadHelpers {
 // Sets `value` and returns true, or returns false if the row cannot be read.
 using TryGetRow = std::function<bool(BytesView row_key, std::optional<Bytes>& value)>;
 
-// Snapshot::GetMany, for a snapshot of tables on a StoreFileSystem. Looks each row up in the
-// caches, fetches the small blocks that they lack together, and tries again. The rest take a thread
-// for each read.
-FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
-                              std::vector<Bytes> row_keys);
+// Snapshot's GetMany and GetCached, for one snapshot of tables on a StoreFileSystem. Looks each row
+// up in the caches, fetches the small blocks that they lack together, and tries again. The rest
+// take a thread for each read. Thread-safe.
+class RowFetcher {
+ public:
+  RowFetcher(TryGetRow get, FileBridge& bridge, ReadHelpers& helpers)
+      : get_(std::move(get)), bridge_(bridge), helpers_(helpers) {}
+
+  FetchedRows GetMany(std::vector<Bytes> row_keys);
+  FetchedRows GetCached(std::vector<Bytes> row_keys);
+
+ private:
+  class Fetch;
+
+  const TryGetRow get_;
+  FileBridge& bridge_;
+  ReadHelpers& helpers_;
+
+  // The block that GetCached found each row to lack, which spares GetMany its first try.
+  std::mutex mutex_;
+  std::unordered_map<Bytes, FileRange> lacking_;
+};
+
+inline FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
+                                     std::vector<Bytes> row_keys) {
+  return RowFetcher(get, bridge, helpers).GetMany(std::move(row_keys));
+}
 
 }  // namespace harbor
