@@ -11,8 +11,6 @@ from functools import cached_property
 from operator import itemgetter
 from pathlib import Path
 
-from matplotlib.figure import Figure
-
 from ..testbed.shell import run
 from ..testbed.stages import describe_worst
 from .plan import Json
@@ -93,7 +91,8 @@ class Outputs:
         yield "Clients' logs reported", f"{self.run['lanes']} of {self.run['lanes_in_run']}"
 
     def events(self) -> list[tuple[float, str]]:
-        events = [(float(second), label) for second, label in self.options.event]
+        events = [(float(second), label) for second, label in self.options.event
+                  if float(second) < self.plan["seconds"]]
         for fault in self.notes(f"{self.load}-faults"):
             whole = fault["site"] == "dr" or len(fault["nodes"]) > 1
             who = fault["site"].replace("dr", "DR") + (" machine" if whole else " server")
@@ -158,6 +157,8 @@ class Outputs:
 
 
 def draw(builds: dict[str, Outputs], picture: Path) -> None:
+    from matplotlib.figure import Figure  # The table does without it.
+
     figure = Figure(figsize=(10, 5), dpi=110, layout="constrained")
     lag, rate = figure.subplots(2, sharex=True, height_ratios=[3, 1])
     for name, outputs in builds.items():

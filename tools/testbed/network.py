@@ -85,10 +85,13 @@ class Network:
         """Moves its cable to a bridge behind a line of its own. With 0, moves it back."""
         if host not in self.hosts:
             raise RuntimeError(f"{self.folder} has no host {host}")
-        if round_trip_ms == 0:
-            return self.plug(host, True)
         port = port_of(host)
         laid = self.delay_file(port).exists()
+        if round_trip_ms == 0:
+            self.plug(host, True)
+            if laid:  # The site's bridge must forget that the host was behind the line.
+                self.configure("switch", f"link set dev f{port} type bridge_slave fdb_flush")
+            return
         self.set_delay(port, round_trip_ms)
         if not laid:
             self.configure("switch", f"link add name b{port} up type bridge")
