@@ -312,10 +312,11 @@ The model had written none of them, and read the diffs of `*_test.cc`, `tests/` 
 | `test_clients.py` | It retries only the named refusal, and any scan that ends must still be whole. |
 | The rebuilt primary | The old test required the fault. |
 
-That model then changed three tests itself. Nobody else has checked these.
+That model then changed four tests itself. Nobody else has checked these.
 
 | Test | Change | Why |
 | --- | --- | --- |
 | The episode "two standbys are promoted" | Compares the stamps before its faults | A loser that had already yielded had the winner's stamp, so the episode awaited the winner's stepping down (seeds 657, 1616 and 1927). The product was right. |
 | Chaos's twin | Allows the original's exit before the twin starts | The watcher could see the required exit first, and call it a crash. It is still required. |
 | The simulator's operator | Awaits every log after `promote` | `promote` now returns without logs that wait. |
+| `test_the_bundle_needs_only_the_c_library` | Its list of glibc's files gains `libdl` | Lua links it. It is part of glibc, so the bundle must not carry it. |

@@ -9,7 +9,7 @@ import pytest
 
 from harness import HARBOR, ROOT, ReplyError, Writer
 
-GLIBC_AND_KERNEL = ("libc.", "libm.", "libpthread.", "ld-", "[")
+GLIBC_AND_KERNEL = ("libdl.so", "libc.", "libm.", "libpthread.", "ld-", "[")
 
 
 def package(kind, out):
