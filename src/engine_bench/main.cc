@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/slots.h"
 #include "load/dataset.h"
+#include "partition/intake_pace.h"
 #include "rocks/fake_file_store.h"
 #include "rocks/rocks_engine.h"
 #include "runtime/future.h"
@@ -49,6 +50,9 @@ class EngineBench {
     co_await MeasureWrites();
     co_await Blocking([this, snapshot = engine_->TakeSnapshot()] { MeasureReads(*snapshot); });
     co_await MeasureTakeover();
+    co_await engine_->Reclaim();
+    fmt::print("tables at most {:.2f} times the live data\n",
+               static_cast<double>(most_stored_) / store_.StoredBytes());
   }
 
  private:
@@ -57,12 +61,18 @@ class EngineBench {
     const double cpu_before = Seconds(CLOCK_PROCESS_CPUTIME_ID);
     const double loop_before = Seconds(CLOCK_THREAD_CPUTIME_ID);
     double generating = 0;
-    uint64_t most_stored = 0;
-    store_.after_change = [&] { most_stored = std::max(most_stored, store_.StoredBytes()); };
+    store_.after_change = [&] { most_stored_ = std::max(most_stored_, store_.StoredBytes()); };
+    Duration longest{};
+    IntakePace pace;
+    uint64_t committed = 0;
     for (uint64_t done = 0; done < options_.writes; done += options_.batch) {
       co_await SleepUntil(start + Duration(done * 1'000'000 / options_.rate));
       generating += Generate(done);
-      co_await WriteBatch();
+      const Instant began = Now();
+      const Instant allowed = pace.Next(began, committed, engine_->intake_limit());
+      if (allowed > began) co_await SleepUntil(allowed);
+      committed += co_await WriteBatch();
+      longest = std::max(longest, Now() - began);
     }
     const double seconds = std::chrono::duration<double>(Now() - start).count();
     co_await engine_->Settle();
@@ -73,9 +83,10 @@ class EngineBench {
                (Seconds(CLOCK_PROCESS_CPUTIME_ID) - cpu_before - generating) * 1e6 / writes,
                (Seconds(CLOCK_THREAD_CPUTIME_ID) - loop_before - generating) * 1e6 / writes);
     fmt::print("bytes per write: kept {:.1f} (at most {:.1f}), flushed {:.1f}, compacted {:.1f}\n",
-               store_.StoredBytes() / writes, most_stored / writes,
+               store_.StoredBytes() / writes, most_stored_ / writes,
                store_.bytes_written[Priority::kFlush] / writes,
                store_.bytes_written[Priority::kCompaction] / writes);
+    fmt::print("longest batch {} ms\n", longest / 1ms);
   }
 
   // Returns the CPU time that it took.
@@ -94,7 +105,8 @@ class EngineBench {
     rank ? dataset_.HotKey(*rank, key) : dataset_.NewKey(sequence, key);
   }
 
-  Task<> WriteBatch() {
+  // Yields the bytes of its entries.
+  Task<size_t> WriteBatch() {
     const auto execute = [this, snapshot = engine_->TakeSnapshot(), now_ms = WallNow()] {
       Transaction& transaction = workspace_->Begin(snapshot, now_ms);
       transaction.Prefetch(Hints());
@@ -105,10 +117,12 @@ class EngineBench {
       return workspace_->Finish(true);
     };
     unflushed_.push_back(IsBlind() ? execute() : co_await Blocking(execute));
+    const size_t bytes = unflushed_.back()->entries.size();
     co_await engine_->Apply({unflushed_.back()});
     while (!unflushed_.empty() && unflushed_.front()->last <= engine_->flushed().position) {
       unflushed_.pop_front();
     }
+    co_return bytes;
   }
 
   bool IsBlind() const {
@@ -201,6 +215,7 @@ class EngineBench {
   RocksEngineFactory factory_;
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<Workspace> workspace_;
+  uint64_t most_stored_ = 0;
   Rows requests_;
   std::deque<std::shared_ptr<const harbor::Run>> unflushed_;
 };
@@ -221,6 +236,8 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(workloads));
   app.add_option("--value-bytes", options.plan.value_bytes, "Of a blob");
   app.add_option("--hot-keys", options.plan.hot_keys)->check(CLI::PositiveNumber);
+  app.add_option("--hot-percent", options.plan.hot_percent)->check(CLI::Range(0, 100));
+  app.add_option("--merge-ratio", options.rocks.merge_ratio)->check(CLI::PositiveNumber);
   app.add_option("--writes", options.writes)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Writes a second")->check(CLI::PositiveNumber);
   app.add_option("--batch", options.batch, "Writes in a commit")->check(CLI::PositiveNumber);

@@ -81,7 +81,7 @@ Task<> Applier::MeasureRate() {
 // A table written in one burst would hold up the commits that share its disks and network.
 uint64_t Applier::TablePace(Priority priority) const {
   const bool awaited = engine_calls_.size() > 0 || tenure_.node->needs_room();
-  const bool behind = log_.BytesAfter(applied()) > tenure_.TailBytes() / 8;
+  const bool behind = log_.BytesAfter(applied()) > tenure_.TailBytes() / 8 || IntakeLimit() > 0;
   if (awaited || behind || bytes_per_second_ < kIdleBytesPerSecond) return 0;
   const uint64_t pace = std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
   if (priority != Priority::kCompaction || !engine_) return pace;
@@ -118,6 +118,8 @@ Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position) {
 }
 
 Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
+  const Instant allowed = intake_.Next(Now(), log_.bytes_appended(), IntakeLimit());
+  if (allowed > Now()) co_await SleepUntil(allowed);
   while (log_.BytesAfter(applied()) > bytes) {
     if (!engine_ && if_closed) if_closed();
     hurry_.Notify();

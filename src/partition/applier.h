@@ -1,6 +1,7 @@
 #pragma once
 
 #include "partition/directory_files.h"
+#include "partition/intake_pace.h"
 #include "partition/log.h"
 
 namespace harbor {
@@ -24,7 +25,8 @@ class Applier {
   // A snapshot that covers `position`. Throws kUnavailable if the engine fails first.
   Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position);
   // Waits until at most `bytes` of this owner's commits are still to be applied. Calls
-  // `if_closed` when that means waiting for the engine to open.
+  // `if_closed` when that means waiting for the engine to open. Call it before each commit: it also
+  // holds the log to the engine's intake limit.
   Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
   bool HasRoomForLargeRun() const { return !engine_ || engine_->HasRoomForLargeRun(); }
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
@@ -45,6 +47,7 @@ class Applier {
   Task<> Follow();
   Task<> MeasureRate();
   uint64_t TablePace(Priority priority) const;
+  uint64_t IntakeLimit() const { return engine_ ? engine_->intake_limit() : 0; }
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
   Task<> InEngine(Task<> call);
@@ -58,6 +61,7 @@ class Applier {
   Future<> failure_;  // Of the engine that is open.
   uint64_t failures_ = 0;
   uint64_t bytes_per_second_ = 0;
+  IntakePace intake_;
   Position wanted_ = 0;  // Someone is waiting for this to be applied.
   std::string problem_;
   Signal progressed_;

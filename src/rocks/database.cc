@@ -14,11 +14,9 @@ namespace {
 
 using rocksdb::Slice;
 
-// Sorts before every row.
-constexpr BytesView kAppliedKey = "@";
+// Above kAppliedKey.
 constexpr BytesView kFirstRowKey = "A";
 
-constexpr Duration kPollInterval = 20ms;
 constexpr size_t kDeletedRowsPerGap = 1000;
 constexpr size_t kLargeValueBytes = 2 * kMiB;
 constexpr size_t kMinManifestRollBytes = 256 * kKiB;
@@ -39,7 +37,7 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 
   const char* Name() const override { return "ExpiryFilter"; }
   bool Filter(int, const Slice& key, const Slice& value, std::string*, bool*) const override {
-    LoneRows::NoteRow(key.ToStringView(), value.size());
+    TableCuts::NoteRow(key.ToStringView(), value.size());
     return IsDroppable(key.ToStringView(), value.ToStringView(), time_ms_);
   }
 
@@ -70,22 +68,6 @@ class Database::ExpiryFilters final : public rocksdb::CompactionFilterFactory {
 
  private:
   Database& database_;
-};
-
-class Database::Listener final : public rocksdb::EventListener {
- public:
-  explicit Listener(FileBridge& bridge) : bridge_(bridge) {}
-
-  // The pool's threads do nothing else, so the role stays.
-  void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
-    thread_role = ThreadRole::kCompactor;
-  }
-  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
-    bridge_.Break(Error(Fault::kUnavailable, "a compaction failed: " + status->ToString()));
-  }
-
- private:
-  FileBridge& bridge_;
 };
 
 class Database::TableSnapshot final : public Snapshot {
@@ -193,11 +175,10 @@ Applied Database::Open(StoredFiles stored) {
   const std::lock_guard lock(open_mutex_);
   bridge_->Check();
   options_.create_if_missing = !stored.manifest;
-  options_.disable_auto_compactions = !stored.writable;
+  const bool writable = stored.writable;
   options_.max_manifest_file_size = ManifestRollBytes(stored);
   options_.compaction_filter_factory = std::make_shared<ExpiryFilters>(*this);
-  options_.sst_partitioner_factory = lone_rows_;
-  options_.listeners.push_back(std::make_shared<Listener>(*bridge_));
+  options_.sst_partitioner_factory = cuts_;
   env_ = rocksdb::NewCompositeEnv(NewStoreFileSystem(bridge_, std::move(stored)));
   options_.env = env_.get();
 
@@ -206,26 +187,17 @@ Applied Database::Open(StoredFiles stored) {
   db_.reset(db);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
   bridge_->NoteOpened();
-  lone_rows_->NoteTables(CountTables());
-  return ReadApplied();
-}
-
-uint64_t Database::Property(const std::string& name) {
-  std::string value;
-  HARBOR_CHECK(db_->GetProperty("rocksdb." + name, &value));
-  return std::stoull(value);
-}
-
-uint64_t Database::CountTables() {
-  uint64_t tables = 0;
-  for (int level = 0; level < options_.num_levels; ++level) {
-    tables += Property(fmt::format("num-files-at-level{}", level));
+  const Applied applied = ReadApplied();
+  if (writable) {
+    compactor_.emplace(*db_, *bridge_, *cuts_, shape_, [this] { return ExpiryHorizon(); }, gauges_);
   }
-  return tables;
+  return applied;
 }
 
 Applied Database::ReadApplied() {
-  if (Property("live-sst-files-size") == 0) return {};
+  uint64_t table_bytes = 0;
+  HARBOR_CHECK(db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes));
+  if (table_bytes == 0) return {};
   Bytes record;
   const rocksdb::Status status = db_->Get({}, kAppliedKey, &record);
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt,
@@ -237,25 +209,15 @@ void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Sna
                      Applied applied, FlushGates& gates, size_t largest_value) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
-  compaction_backlog_ = Compacting() ? compaction_backlog_ + 1 : 0;
-  AwaitCompaction();
+  compactor_->BeforeFlush();
   std::optional<ByteGate::Pass> pass;
   if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
-  const std::unique_lock no_reclaim(reclaim_mutex_, std::try_to_lock);
   FlushWriter writer(FlushOptions(options_), gates.lone_tables);
-  ChooseGear(WriteTables(writer, changes, std::move(tables), applied, no_reclaim.owns_lock()));
-  lone_rows_->NoteTables(CountTables());
+  const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
   ++stores_;
   PinOvertakenReaders();
   IngestTables(writer.paths());
-  RemoveObsoleteTables();
-}
-
-// If a lookup or an ingestion is the last to let go of a table, RocksDB keeps the file until the
-// next compaction. Enabling deletions makes it look now.
-void Database::RemoveObsoleteTables() {
-  Check(db_->DisableFileDeletions(), Fault::kUnavailable, "remove old tables");
-  Check(db_->EnableFileDeletions(/*force=*/false), Fault::kUnavailable, "remove old tables");
+  compactor_->AfterFlush(flushed);
 }
 
 void Database::IngestTables(const std::vector<std::string>& paths) {
@@ -270,89 +232,22 @@ void Database::IngestTables(const std::vector<std::string>& paths) {
   Check(db_->IngestExternalFile(paths, options), Fault::kUnavailable, "add a table");
 }
 
-void Database::AwaitCompaction() {
-  while (Property("num-files-at-level0") >= kMaxLevel0Tables ||
-         Property("estimate-pending-compaction-bytes") >= kMaxCompactionDebtBytes ||
-         (LargeRowsPileUp() && Compacting())) {
-    bridge_->Pause(kPollInterval);
-  }
-}
-
-// Flushes go on beside a compaction, but stop short of making the next one due. Lone rows then move
-// down first, or that one would rewrite them.
-bool Database::LargeRowsPileUp() {
-  if (Property("num-files-at-level0") * typical_row_bytes_ < kMaxLevel0RowBytes) return false;
-  rocksdb::ColumnFamilyMetaData tree;
-  db_->GetColumnFamilyMetaData(&tree);
-  const uint64_t waiting = std::ranges::count_if(tree.levels[0].files, [](const auto& table) {
-    return !table.being_compacted && table.largestkey != kAppliedKey;
-  });
-  return waiting * typical_row_bytes_ >= kMaxLevel0RowBytes / 2;
-}
-
-// A compaction stops being due when it starts, and can make another due as it ends.
-bool Database::Compacting() {
-  return Property("compaction-pending") > 0 || Property("num-running-compactions") > 0 ||
-         Property("compaction-pending") > 0;
-}
-
 void Database::Settle() {
   const auto open = Use();
-  // Level 0 holds most overwrites and deletes, and merging it costs the same at any data size.
-  CountSettlers(+1);
-  while (Compacting()) {
-    bridge_->Pause(kPollInterval);
-  }
-  CountSettlers(-1);
-  RemoveObsoleteTables();
+  compactor_->Settle();
+  compactor_->RemoveObsoleteTables();
   bridge_->AwaitRemovals();
 }
 
 void Database::Reclaim() {
   const auto open = Use();
-  const std::lock_guard reclaiming(reclaim_mutex_);
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-  Check(db_->CompactRange(options, nullptr, nullptr), Fault::kUnavailable, "rewrite the tables");
+  compactor_->Reclaim();
+  compactor_->RemoveObsoleteTables();
   bridge_->AwaitRemovals();
 }
 
-void Database::ChooseGear(uint64_t row_bytes) {
-  const auto now = std::chrono::steady_clock::now();
-  const auto since_last =
-      std::chrono::duration_cast<Duration>(now - std::exchange(last_flush_, now));
-  const int top_gear = TopGear(options_, typical_row_bytes_);
-  const int gear = std::min(gearbox_.OnFlush(row_bytes, since_last), top_gear);
-  // A log that compaction holds back never gets fast, but its tables pile up.
-  const int piled = static_cast<int>(Property("num-files-at-level0")) / kLevel0Tables;
-  const int threads = std::clamp(piled, gear, top_gear);
-
-  const std::lock_guard lock(gear_mutex_);
-  if (gear == gear_ && threads == threads_) return;
-  gear_ = gear;
-  threads_ = threads;
-  ApplyGear();
-}
-
-void Database::CountSettlers(int change) {
-  const std::lock_guard lock(gear_mutex_);
-  settlers_ += change;
-  ApplyGear();
-}
-
-void Database::ApplyGear() {
-  const int tables = settlers_ > 0 ? 1 : gear_ * options_.level0_file_num_compaction_trigger;
-  Check(db_->SetDBOptions({{"max_subcompactions", std::to_string(threads_)}}), Fault::kUnavailable,
-        "tune compaction");
-  Check(db_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(tables)}}),
-        Fault::kUnavailable, "tune compaction");
-}
-
-uint64_t Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
-                               std::shared_ptr<const Snapshot> tables, Applied applied,
-                               bool may_cut) {
+Compactor::Flushed Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
+                                         std::shared_ptr<const Snapshot> tables, Applied applied) {
   const auto check = [this](const rocksdb::Status& status) {
     Check(status, Fault::kUnavailable, "write a table");
   };
@@ -361,25 +256,26 @@ uint64_t Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& cha
   uint64_t squares = 0;
   const auto add = [&](BytesView key, RowLayer::Value value, bool may_stand_alone) {
     const uint64_t size = key.size() + (value ? value->size() : 0);
-    const bool alone =
-        may_cut && value && may_stand_alone && lone_rows_->FitsAlone(*db_, key, size);
+    const bool alone = value && may_stand_alone && cuts_->FitsAlone(*db_, key, size);
     check(alone ? writer.AddAlone(key, *value) : writer.Add(key, value));
     bytes += size;
     squares += size * size;
   };
   const std::vector<Bytes> deleted_prefixes = VisitFlushedRows(changes, std::move(tables), add);
-  typical_row_bytes_ = squares / bytes;
   for (const Bytes& prefix : deleted_prefixes) {
     check(writer.DeletePrefix(prefix));
   }
   check(writer.Finish());
-  return bytes;
+  return {.has_rows = squares > 0 || !deleted_prefixes.empty(),
+          .table_bytes = writer.bytes(),
+          .typical_row_bytes = squares / bytes};
 }
 
 void Database::Close() {
   const std::lock_guard lock(open_mutex_);
   if (!db_) return;
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
+  compactor_.reset();
   std::unique_lock readers_lock(readers_mutex_);
   const auto readers = std::exchange(readers_, {});
   readers_lock.unlock();

@@ -32,6 +32,7 @@ class FakeFileStore final : public FileStore {
 
   uint64_t changes = 0;
   uint64_t reads = 0;
+  uint64_t client_reads = 0;
   size_t waiting = 0;
   size_t open_writers = 0;
   std::map<Priority, uint64_t> bytes_read;
@@ -67,6 +68,7 @@ class FakeFileStore final : public FileStore {
 
   Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override {
     const uint64_t number = ++reads;
+    client_reads += priority == Priority::kRead;
     co_await WaitWhile([&] { return reads_wait_from && number >= *reads_wait_from; });
     if (reads_fail || number == failing_read) Fail(Fault::kUnavailable, "too few nodes");
     if (!files.contains(name)) Fail(Fault::kNotFound, "no file {}", name);

@@ -50,7 +50,11 @@ Status FlushWriter::DeletePrefix(BytesView prefix) {
 }
 
 Status FlushWriter::EndTable() {
-  return table_ ? std::exchange(table_, nullptr)->Finish() : Status::OK();
+  if (!table_) return Status::OK();
+  rocksdb::ExternalSstFileInfo finished;
+  const Status status = std::exchange(table_, nullptr)->Finish(&finished);
+  bytes_ += finished.file_size;
+  return status;
 }
 
 Status FlushWriter::Finish() {

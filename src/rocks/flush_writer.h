@@ -29,6 +29,8 @@ class FlushWriter {
   rocksdb::Status Finish();
 
   const std::vector<std::string>& paths() const { return paths_; }
+  // Of the finished tables that have many rows.
+  uint64_t bytes() const { return bytes_; }
 
  private:
   std::string NextPath();
@@ -38,6 +40,7 @@ class FlushWriter {
   const rocksdb::Options options_;
   ByteGate& lone_tables_;
   std::vector<std::string> paths_;
+  uint64_t bytes_ = 0;
   std::unique_ptr<rocksdb::SstFileWriter> table_;
   std::vector<std::future<rocksdb::Status>> lone_;
 };

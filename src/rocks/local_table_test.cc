@@ -57,7 +57,7 @@ class DeepStore : public EngineFixture {
       keys.insert(
           RowKey(RowKind::kString, std::to_string(random_() % kRows) + (stored ? "" : "x")));
     }
-    const uint64_t before = store_.reads;
+    const uint64_t before = store_.client_reads;
     const FetchedRows rows = OffLoop([&, snapshot = engine_->TakeSnapshot()] {
       return snapshot->GetMany({keys.begin(), keys.end()});
     });
@@ -66,7 +66,7 @@ class DeepStore : public EngineFixture {
       EXPECT_EQ(row.has_value(), stored);
       if (row) EXPECT_EQ(ParseRow(key, *row).value, value_);
     }
-    return static_cast<double>(store_.reads - before) / kLookups;
+    return static_cast<double>(store_.client_reads - before) / kLookups;
   }
 
   bool IsWarm() { return ReadsToLookUp(false) < 0.02; }

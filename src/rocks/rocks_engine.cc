@@ -1,5 +1,6 @@
 #include "rocks/rocks_engine.h"
 
+#include <cmath>
 #include <future>
 
 #include "rocks/database.h"
@@ -15,6 +16,7 @@ struct RocksNode {
   size_t buffer_bytes = 0;
   size_t all_buffers_bytes = 0;
   size_t part_bytes = 0;
+  double merge_ratio = 0;
   std::shared_ptr<LocalCache> local_cache;
   std::shared_ptr<Mutex> decoding = std::make_shared<Mutex>();
   std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
@@ -33,6 +35,10 @@ constexpr size_t kMinMemoryBytes = 8 * kMiB;
 // Up to here, applying takes less of the loop's time than a client would notice, and usually less
 // than handing it to another thread.
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
+// The range of the limit on a log's entries, in bytes a second.
+constexpr double kFastestIntake = 512 * kMiB;
+constexpr double kSlowestIntake = 1 * kMiB;
+constexpr double kLateMemoryShare = 0.75;
 
 // Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
 // the active buffer over the frozen ones over the tables.
@@ -41,8 +47,9 @@ class RocksEngine final : public Engine {
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
         bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
-        database_(std::make_shared<Database>(Staggered(node_->database_options, files.log()),
-                                             node_->read_helpers, bridge_)) {
+        database_(std::make_shared<Database>(
+            node_->database_options, ShapeOf(files.log(), node_->buffer_bytes, node_->merge_ratio),
+            node_->read_helpers, bridge_)) {
     ++node_->engines;
   }
 
@@ -112,7 +119,15 @@ class RocksEngine final : public Engine {
 
   Applied applied() const override { return applied_; }
   Applied flushed() const override { return tables_->applied(); }
-  uint64_t compaction_backlog() const override { return database_->compaction_backlog(); }
+  uint64_t compaction_backlog() const override { return database_->gauges().backlog; }
+
+  // The limit falls by equal factors, so it comes to rest at whatever rate the disks can sustain.
+  uint64_t intake_limit() const override {
+    const double lateness = std::max(database_->gauges().lateness.load(), FlushLateness());
+    if (lateness == 0) return 0;
+    return static_cast<uint64_t>(kFastestIntake *
+                                 std::pow(kSlowestIntake / kFastestIntake, lateness));
+  }
 
   Task<> Flush() override {
     bridge_->Check();
@@ -164,6 +179,13 @@ class RocksEngine final : public Engine {
     return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
   }
 
+  // Rises from 0 to 1 as the last of the log's memory fills behind a flush.
+  double FlushLateness() const {
+    if (frozen_.empty()) return 0;
+    const double used = static_cast<double>(frozen_bytes_ + active_bytes_) / MemoryShare();
+    return std::clamp((used - kLateMemoryShare) / (1 - kLateMemoryShare), 0.0, 1.0);
+  }
+
   Task<> AwaitTurn() {
     bridge_->Check();
     while (writing_ || IsFull()) {
@@ -208,6 +230,7 @@ class RocksEngine final : public Engine {
     writing_ = false;
     dirty_ = true;
     applied_ = end;
+    active_bytes_ = active_->bytes();
     active_view_ = active_->TakeView();
     snapshot_.reset();
     FreezeIfDue();
@@ -234,6 +257,7 @@ class RocksEngine final : public Engine {
   void StartBuffer(size_t expected_rows) {
     active_ = std::make_shared<WriteBuffer>(expected_rows);
     active_view_ = active_->TakeView();
+    active_bytes_ = 0;
     dirty_ = freeze_wanted_ = false;
   }
 
@@ -275,6 +299,7 @@ class RocksEngine final : public Engine {
 
   std::shared_ptr<WriteBuffer> active_;
   std::shared_ptr<const WriteBuffer::View> active_view_;  // At `applied_`.
+  size_t active_bytes_ = 0;                               // Likewise.
   Applied applied_;
   bool writing_ = false;
   bool dirty_ = false;  // Whether `active_` has taken a write, even one with no rows.
@@ -301,6 +326,7 @@ RocksEngineFactory::RocksEngineFactory(RocksOptions options)
       .all_buffers_bytes = half_bytes_,
       // Each flush and compaction holds a part, and then its coded copies too.
       .part_bytes = std::clamp(options.memory_bytes / 24, 2 * kMiB, kMaxTableExtentBytes),
+      .merge_ratio = options.merge_ratio,
       .local_cache = std::move(options.local_cache),
   });
 }

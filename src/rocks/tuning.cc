@@ -6,7 +6,7 @@
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
-#include "rocks/gearbox.h"
+#include "rocks/row_samples.h"
 #include "rocks/table_tail.h"
 #include "state/large_rows.h"
 #include "state/rows.h"
@@ -79,7 +79,8 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   options.stats_persist_period_sec = 0;
   options.max_bgerror_resume_count = 0;  // After an error the engine is opened afresh.
   options.avoid_flush_during_shutdown = true;
-  options.max_background_flushes = 1;
+  // These size the two pools that a Compactor uses.
+  options.max_background_flushes = compaction_threads;
   options.max_background_compactions = compaction_threads;
 
   // Tables are remote: open few of them at the start, and read them in large pieces.
@@ -91,34 +92,31 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
 
   options.compression = rocksdb::kZSTD;
   options.compression_opts.level = 1;
+  options.table_properties_collector_factories.push_back(NewRowSampler());
+
+  // A Compactor chooses the compactions.
+  options.disable_auto_compactions = true;
+  options.num_levels = kLevels;
+  options.target_file_size_base = buffer_bytes / 2;  // The least for each thread of a merge.
+  // Together these keep flushed tables out of the empty levels above the newest run.
   options.level_compaction_dynamic_level_bytes = true;
-  options.level0_file_num_compaction_trigger = kLevel0Tables;
-  // These stop no write, as there are none, but RocksDB requires them to be above any trigger.
-  options.level0_slowdown_writes_trigger = kMaxLevel0Tables;
-  options.level0_stop_writes_trigger = kMaxLevel0Tables;
-  // A log runs several compactions at once only when it owes a quarter of this.
-  options.soft_pending_compaction_bytes_limit = 64 * buffer_bytes;
-  options.max_bytes_for_level_base = 4 * buffer_bytes;
-  // By default a table and its index just fit in three extents.
-  options.target_file_size_base = buffer_bytes * 7 / 8;
-  // Larger ones further down keep the manifest short and the opening quick, at terabytes.
-  options.target_file_size_multiplier = 2;
+  options.max_bytes_for_level_base = uint64_t{1} << 60;
   return options;
 }
 
-rocksdb::Options Staggered(rocksdb::Options options, LogId log) {
-  const int mean = options.level0_file_num_compaction_trigger;
-  const int tables = mean - 3 + static_cast<int>((Raw(log) + 3) % 7);
-  options.level0_file_num_compaction_trigger = tables;
-  // Level 0 is also compacted when it reaches this size.
-  options.max_bytes_for_level_base = options.max_bytes_for_level_base / mean * tables;
-  return options;
+TreeShape ShapeOf(LogId log, size_t buffer_bytes, double merge_ratio) {
+  const size_t tables = kLevel0Tables - 3 + (Raw(log) + 3) % 7;
+  return {.level0_tables = tables,
+          .level0_bytes = tables * buffer_bytes / 2,
+          // By default a table and its index just fit in three extents.
+          .table_bytes = buffer_bytes * 7 / 8,
+          .merge_ratio = merge_ratio};
 }
 
-int TopGear(const rocksdb::Options& options, uint64_t typical_row_bytes) {
-  constexpr size_t kCacheBytesPerGear = 32 * kMiB;
+int MostMergeThreads(const rocksdb::Options& options, uint64_t typical_row_bytes) {
+  constexpr size_t kCacheBytesPerThread = 32 * kMiB;
   if (typical_row_bytes > options.compaction_readahead_size / 2) return 1;
-  return std::clamp<int>(CacheOf(options).GetCapacity() / kCacheBytesPerGear, 1, Gearbox::kTopGear);
+  return std::clamp<int>(CacheOf(options).GetCapacity() / kCacheBytesPerThread, 1, 4);
 }
 
 rocksdb::Cache& CacheOf(const rocksdb::Options& options) {

@@ -4,28 +4,23 @@
 #include <rocksdb/options.h>
 
 #include "base/types.h"
+#include "rocks/tree.h"
 
 namespace harbor {
 
-// How many tables level 0 gathers for a compaction, in first gear and on average.
+// How many tables level 0 gathers for a merge, on average.
 constexpr int kLevel0Tables = 8;
-// A flush waits while there are this many tables in level 0, or this much compaction is owed.
-constexpr uint64_t kMaxLevel0Tables = 64;
-constexpr uint64_t kMaxCompactionDebtBytes = 16 * kGiB;
-// A compaction holds a row of each of those tables, twice. So large rows make a flush wait sooner.
-constexpr uint64_t kMaxLevel0RowBytes = 80 * kMiB;
 
-// The settings that a node's databases share, with one new block cache. Tables and levels are
-// sized in proportion to the write buffer.
+// The settings that a node's databases share, with one new block cache.
 rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compaction_threads);
 
-// The settings for one log, which compacts up to three flushes sooner or later than the mean. Logs
-// with equal loads would otherwise all compact at the same time.
-rocksdb::Options Staggered(rocksdb::Options options, LogId log);
+// Sizes are in proportion to the write buffer. A log merges level 0 up to three flushes sooner or
+// later than the mean, or logs with equal loads would all do so at the same time.
+TreeShape ShapeOf(LogId log, size_t buffer_bytes, double merge_ratio);
 
-// The highest gear that fits in memory. Each thread of a compaction holds a part of its output, and
-// a row of each input.
-int TopGear(const rocksdb::Options& options, uint64_t typical_row_bytes);
+// How many threads can share a merge and fit in memory. Each holds a part of its output, and a row
+// of each input.
+int MostMergeThreads(const rocksdb::Options& options, uint64_t typical_row_bytes);
 
 rocksdb::Cache& CacheOf(const rocksdb::Options& options);
 

@@ -121,6 +121,9 @@ class Engine {
   virtual Task<> Flush() = 0;
   // How many flushes in a row have found a compaction running or due.
   virtual uint64_t compaction_backlog() const { return 0; }
+  // While flushes or compactions are behind, the bytes of entries a second that the log should keep
+  // to, so that Apply never has to wait long. Otherwise 0.
+  virtual uint64_t intake_limit() const { return 0; }
   // Merges recent tables, and waits until no compaction is due and replaced files are removed.
   // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
   virtual Task<> Settle() { co_return; }
