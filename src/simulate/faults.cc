@@ -32,6 +32,9 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"bad network", &Faults::DegradeNetwork},
             {"rerouted link", &Faults::RerouteLink},
             {"straggler", &Faults::Straggle},
+            {"stutter", &Faults::Stutter},
+            {"capped CPU", &Faults::CapCpu},
+            {"slow path", &Faults::SlowPath},
             {"etcd outage", &Faults::StopEtcd},
             {"bad etcd", &Faults::DegradeEtcd},
             {"bit rot in etcd", &Faults::RotEtcd},
@@ -136,6 +139,7 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
   if (stragglers_.contains(message.to.name) && rng_.Chance(0.5)) {
     fate.delay = rng_.Between(0s, 8s);
   }
+  fate.delay += PathDelay(message.from, message.to) + PathDelay(message.to, message.from);
   if (ambush_ && ambush_->method == message.method && ambush_->countdown-- == 0) {
     ambush_.reset();
     Spring(rng_.Chance(0.7) == (message.reply == nullptr) ? message.from : message.to, fate);

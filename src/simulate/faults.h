@@ -38,6 +38,11 @@ class Faults {
     size_t countdown = 0;
   };
 
+  struct Path {
+    std::string far_end;  // A node or a site. Empty for all.
+    Duration delay;       // Each way.
+  };
+
   static Task<> After(Duration delay, std::function<void()> action);
   Task<> Run();
   sim::Fabric::Fate Intercept(const sim::Fabric::Message& message);
@@ -50,6 +55,9 @@ class Faults {
   Duration DrawOutage();
   void UndoLater(std::function<void()> undo);
   void BootLater(Site& site, Node& node);
+  // The node stops and runs in turns of these lengths, for one outage.
+  Task<> TakeTurns(Node& node, Duration shortest, Duration longest);
+  Duration PathDelay(const sim::Host& one, const sim::Host& other) const;
 
   void Crash(Site& site, Node& node);
   void LosePower(Site& site, Node& node);
@@ -70,6 +78,10 @@ class Faults {
   void DegradeEtcd(Site& site, Node& node);
   void RotEtcd(Site& site, Node& node);
   void AnswerFromThePast(Site& site, Node& node);
+
+  void Stutter(Site& site, Node& node);
+  void CapCpu(Site& site, Node& node);
+  void SlowPath(Site& site, Node& node);
 
   void SlowDisk(Site& site, Node& node);
   void FillDisks(Site& site, Node& node);
@@ -100,6 +112,7 @@ class Faults {
   std::optional<Ambush> ambush_;
   std::set<std::string> muted_;  // About to die, in the middle of sending.
   std::set<std::string> stragglers_;
+  std::map<std::string, Path> slow_paths_;  // By node.
   uint64_t undo_count_ = 0;
   std::map<uint64_t, std::function<void()>> undos_;
   Scope scope_;
