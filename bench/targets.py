@@ -35,6 +35,7 @@ from table import Figures, common_options, has_peer, tabulating
 
 SITES = ("primary", "dr")
 SETTLING_SECONDS = 10
+IN_FLIGHT = (2048, 16_000)  # For each log, in unpaced runs.
 FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 2, 7, 12
 
 # Given the run's start, it does things to the pair meanwhile.
@@ -81,9 +82,9 @@ class Pair:
             found = pool.map(lambda node: scrape(f"http://{node['http']}"), nodes)
         return {(node["name"], node["pid"]): text for node, text in zip(nodes, found)}
 
-    def cpu(self) -> dict[str, float]:
-        return {site: sum(cpu_seconds(one["pid"]) for one in self.processes()
-                          if one["cluster"] == site and one["kind"] != "link") for site in SITES}
+    def cpu(self) -> dict[tuple[str, int], float]:
+        return {(one["cluster"], one["pid"]): cpu_seconds(one["pid"])
+                for one in self.processes() if one["kind"] != "link"}
 
     def load(self, seconds: int, *flags: object, meddle: Meddling = lambda start: None) -> Json:
         rig, record = self.rig, self.rig.folder / "run.rec"
@@ -97,7 +98,9 @@ class Pair:
             meddle(start)
         run: Json = json.loads(loading.result())
         done = run["acknowledged"]
-        run["cpu_us"] = {site: (used - cpu[site]) * 1e6 / done for site, used in self.cpu().items()}
+        run["cpu_us"] = dict.fromkeys(SITES, 0)
+        for process, used in self.cpu().items():
+            run["cpu_us"][process[0]] += max(used - cpu.get(process, 0), 0) * 1e6 / done
         run["link_bytes"] = (rig.link_bytes() - link) / done
         run["stages"] = {node[0]: stages_between(metrics.get(node, ""), text)
                          for node, text in self.metrics().items()}
@@ -228,8 +231,11 @@ class Rows:
         seconds = min(self.options.seconds, 20)
         with self.pair(20, 40, 0, fill=False) as pair:
             deaths = pair.deaths()
-            peak = pair.load(seconds)["acknowledged_per_second"]
-            run = replace(pair, rate=2 * peak).load(seconds)
+            peak = max(pair.load(seconds, "--pipeline", in_flight)["acknowledged_per_second"]
+                       for in_flight in IN_FLIGHT)
+            # The backlog must press on the servers, and not wait in the client.
+            run = replace(pair, rate=2 * peak).load(seconds, "--connections", 4,
+                                                    "--pipeline", 1_000_000)
             yield "the peak, writes a second", peak
             yield "done at twice that, % of it", run["acknowledged_per_second"] / peak * 100
             yield "false deaths", pair.deaths() - deaths
@@ -262,7 +268,7 @@ class Rows:
     def rate(self) -> Figures:
         kinds = (("Valkey", Valkey), ("unsynced Kvrocks", KvrocksNoSync))
         peers = {name: kind for name, kind in kinds if has_peer(self.options, kind.program)}
-        for in_flight in (2048, 16_000):
+        for in_flight in IN_FLIGHT:
             def top(kind: type[System]) -> Json:
                 return self.one_log(kind, "--rate", 0, "--pipeline", in_flight // kind.connections)
 
