@@ -320,3 +320,9 @@ That model then changed four tests itself. Nobody else has checked these.
 | Chaos's twin | Allows the original's exit before the twin starts | The watcher could see the required exit first, and call it a crash. It is still required. |
 | The simulator's operator | Awaits every log after `promote` | `promote` now returns without logs that wait. |
 | `test_the_bundle_needs_only_the_c_library` | Its list of glibc's files gains `libdl` | Lua links it. It is part of glibc, so the bundle must not carry it. |
+
+## Deadline rows and patches
+
+`Workspace.SweepsKeepPaceWithExpiringHashes` tested the sweep in the write batch, which is gone. `Sweep.FreesExpiredHashesWithoutKeepingAPlace` likewise
+ends with no rows. The old test's last check, that `SET` becomes blind again, has [no successor](expiry-and-patches.md#what-remains).
+The unknown effect in `Entry.BadEffectsAreRejected` is now 13, not 8. The reseed's export in `test_going_back.py` has one more string, so 510 rows.

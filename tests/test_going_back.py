@@ -23,9 +23,11 @@ def test_a_reseed_exports_the_rows_that_a_trimmed_log_no_longer_tells(start_pair
     old.call("DEL", "unhashed")
     old.call("HDEL", "hash", "gone")
     old.call("HSET", "hash", "one", 3, "two", 4)
+    old.call("SET", "journal", "j" * 300)
     pair.run("primary", "peer", "remove", "dr")
     pair.run("primary", "checkpoint")
     old.call("SET", "logged", "late")
+    old.call("APPEND", "journal", "late")
     pair.run("dr", "promote", "--yes")
     new.call("SET", "stale", "newer")
     new.call("SET", "fresh", "only on dr")
@@ -34,7 +36,7 @@ def test_a_reseed_exports_the_rows_that_a_trimmed_log_no_longer_tells(start_pair
     export = pair.dir / "lost.jsonl"
     rejoin = ("primary", "rejoin", "--from", "dr", "--export", export)
     assert "--reseed" in pair.run(*rejoin, expect=1).stderr
-    assert "509 rows that differ" in pair.run(*rejoin, "--reseed").stdout
+    assert "510 rows that differ" in pair.run(*rejoin, "--reseed").stdout
     found = [(line.get("certain"), *effect.values())
              for line in map(json.loads, export.read_text().splitlines())
              for effect in line["effects"]]
@@ -43,7 +45,8 @@ def test_a_reseed_exports_the_rows_that_a_trimmed_log_no_longer_tells(start_pair
         (True, "delete_hash", "unhashed"), (True, "delete_field", "unhashed", "field"),
         (True, "set_hash", "hash", 3), (True, "delete_field", "hash", "gone"),
         (True, "set_field", "hash", "one", "3"), (True, "set_field", "hash", "two", "4"),
-        (False, "set", "stale", "before"), (None, "set", "logged", "late")]
+        (False, "set", "stale", "before"), (None, "set", "logged", "late"),
+        (True, "set", "journal", "j" * 300 + "late"), (None, "set_range", "journal", 300, "late")]
     assert sorted(found, key=repr) == sorted(expected, key=repr)
 
     pair.wait_mirrored("dr", "primary")

@@ -4,6 +4,7 @@
 #include "partition/landed_entries.h"
 #include "partition/log_store.h"
 #include "partition/served_log.h"
+#include "partition/sweeper.h"
 #include "partition/trimmer.h"
 
 namespace harbor {
@@ -37,6 +38,7 @@ class Partition : public LogStore {
   Applier applier;
   LandedEntries landed;
   Executor executor;
+  Sweeper sweeper{tenure, *directory, log, applier, executor};
   Trimmer trimmer;
 
   // Outlives the partition, and then fails every call.

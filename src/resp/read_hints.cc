@@ -9,8 +9,8 @@ namespace harbor::resp {
 namespace {
 
 bool ListsFields(const Command& command) {
-  constexpr std::array<std::string_view, 8> kNames = {"del",     "unlink", "rename", "renamenx",
-                                                      "hgetall", "hkeys",  "hvals",  "hscan"};
+  constexpr std::array<std::string_view, 6> kNames = {"rename", "renamenx", "hgetall",
+                                                      "hkeys",  "hvals",    "hscan"};
   // A script declares its keys, but not their fields.
   return command.keys.counted || std::ranges::find(kNames, command.name) != kNames.end();
 }
@@ -24,7 +24,7 @@ void AddForCommand(const Command& command, Args args, size_t most, std::vector<R
     return;
   }
   const bool replaces = command.blind != nullptr && command.blind(args);
-  const bool all_fields = replaces || ListsFields(command);
+  const bool all_fields = ListsFields(command);
   command.ForEachKey(args, [&](BytesView key) {
     if (hints.size() == most) return;
     hints.push_back({.key = key, .only_replaced = replaces, .all_fields = all_fields});

@@ -123,15 +123,13 @@ class KeyPage final : public Job {
     for (const Type type : {Type::kString, Type::kHash}) {
       if (options_.type && options_.type != TypeName(type)) continue;
       PageMeter meter(options_.count);
-      transaction.ScanKeys(type, from_, [&](BytesView key, Type /*type*/) {
-        if (next && key >= *next) return false;
-        if (!meter.Admit(key.size())) {
-          next = key;
-          return false;
-        }
+      const auto visit = [&](BytesView key, Type /*type*/) {
+        if ((next && key >= *next) || !meter.Admit(key.size())) return false;
         if (GlobMatches(options_.pattern, key)) keys.emplace_back(key);
         return true;
-      });
+      };
+      const std::optional<Bytes> rest = transaction.ScanKeys(type, from_, visit);
+      if (rest && (!next || *rest < *next)) next = rest;
     }
     if (next) std::erase_if(keys, [&](const Bytes& key) { return key >= *next; });
   }

@@ -189,10 +189,9 @@ void Overwrite(const Call& call, Key key, size_t offset, BytesView part) {
   if (offset + part.size() > kMaxValueBytes) {
     Reject("ERR string would exceed the limit of 16 MiB for a value");
   }
-  if (key.value.size() < offset) key.value.resize(offset);
-  key.value.replace(offset, part.size(), part);
-  call.data.SetString(call.args[1], key.value, key.expires_ms);
-  call.reply.Integer(key.value.size());
+  const size_t size = std::max(key.value.size(), offset + part.size());
+  call.data.SetRange(call.args[1], std::move(key), offset, part);
+  call.reply.Integer(size);
 }
 
 void Append(const Call& call) {

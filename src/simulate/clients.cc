@@ -10,6 +10,9 @@ namespace {
 using Request = Clients::Request;
 
 constexpr std::array kHotKeys = {"a0", "a1", "b0", "b1"};
+// Strings that are changed in part, and a hash.
+constexpr std::array kJournals = {"aj", "bj"};
+constexpr BytesView kHash = "ah";
 constexpr size_t kMostWaiting = 100;
 
 Bytes ReceiptOf(uint64_t write) { return fmt::format("{}#{}", write % 3 == 0 ? 'b' : 'a', write); }
@@ -34,6 +37,8 @@ class RecordingJob final : public Job {
         connection_(std::move(connection)),
         brief_(write % 4 != 0) {
     keys_.assign(kHotKeys.begin(), kHotKeys.end());
+    keys_.insert(keys_.end(), kJournals.begin(), kJournals.end());
+    keys_.emplace_back(kHash);
     keys_.push_back(ReceiptOf(rng.Between(0, write)));
     if (!writes()) return;
     observation.receipt = ReceiptOf(write);
@@ -71,22 +76,41 @@ class RecordingJob final : public Job {
     if (!blind()) Look(transaction);
     if (!writes()) return;
     transaction.SetString(observation.receipt, value_, 0);
+    const WallMs expires_ms = lifetime_ms_ == 0 ? 0 : transaction.now_ms() + lifetime_ms_;
+    if (!blind()) ChangeInPart(transaction, expires_ms);
     if (deletes_) {
       transaction.Delete(hot_key_);
     } else {
-      const WallMs expires_ms = lifetime_ms_ == 0 ? 0 : transaction.now_ms() + lifetime_ms_;
       transaction.SetString(hot_key_, observation.receipt, expires_ms);
     }
     transaction.EndEntry();
   }
 
+  void ChangeInPart(Transaction& transaction, WallMs expires_ms) const {
+    const BytesView journal = kJournals[number_ % 3 == 0];
+    const Transaction::Key old = transaction.Get(journal);
+    if (number_ % 5 == 0) {
+      transaction.SetField(kHash, std::to_string(number_ % 400), observation.receipt);
+      if (expires_ms != 0) transaction.SetExpiry(kHash, expires_ms);
+    } else if (number_ % 5 == 1) {
+      transaction.SetExpiry(journal, expires_ms);
+    } else if (old.value.size() > 2 * kKiB) {
+      transaction.Delete(journal);
+    } else {
+      const size_t offset = number_ % 5 == 2 ? old.value.size() / 2 : old.value.size() + 100;
+      transaction.SetRange(journal, old, offset, BytesView(value_).substr(0, 100));
+    }
+  }
+
   void Look(Transaction& transaction) {
     if (request_ == Request::kReadAll) {
       observation.saw_all = true;
-      transaction.ScanKeys(Transaction::Type::kString, "", [this](BytesView key, auto) {
-        keys_.emplace_back(key);
-        return true;
-      });
+      for (std::optional<Bytes> from = ""; from;) {
+        from = transaction.ScanKeys(Transaction::Type::kString, *from, [this](BytesView key, auto) {
+          keys_.emplace_back(key);
+          return true;
+        });
+      }
     }
     for (const Bytes& name : keys_) {
       const Transaction::Key key = transaction.Get(name);

@@ -1,5 +1,7 @@
 #include "state/key_reader.h"
 
+#include "state/scan_page.h"
+
 namespace harbor {
 
 bool KeyReader::Hides(WallMs expires_ms) {
@@ -24,7 +26,10 @@ Transaction::Key KeyReader::StoredHash(BytesView key) {
   Key hash;
   if (const std::optional<Bytes> stored = rows().Get(row_key)) {
     const Row row = ParseRow(row_key, *stored);
-    hash = {.type = Type::kHash, .expires_ms = row.expires_ms, .field_count = row.field_count};
+    hash = {.type = Type::kHash,
+            .expires_ms = row.expires_ms,
+            .field_count = row.field_count,
+            .field_names = Bytes(row.names)};
   }
   last_hash_key_ = key;
   return last_hash_.emplace(hash);
@@ -48,14 +53,22 @@ void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& vi
               });
 }
 
-void KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
+std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
+  constexpr size_t kMostRows = 10'000;
+  constexpr size_t kMostBytes = kMiB;
   HARBOR_CHECK(type != Type::kNone);
   const RowKind kind = type == Type::kString ? RowKind::kString : RowKind::kHash;
-  rows().Scan(RowKey(kind, from), PrefixEnd(RowKey(kind, "")),
-              [&](BytesView row_key, BytesView value) {
-                const Row row = ParseRow(row_key, value);
-                return Hides(row.expires_ms) || visit(row.key, type);
-              });
+  size_t bytes = 0;
+  const auto look = [&](BytesView row_key, BytesView value) {
+    if (bytes >= kMostBytes) return false;
+    bytes += row_key.size() + value.size();
+    const Row row = ParseRow(row_key, value);
+    return Hides(row.expires_ms) || visit(row.key, type);
+  };
+  const auto next =
+      ScanPage(rows(), RowKey(kind, from), PrefixEnd(RowKey(kind, "")), kMostRows, look);
+  if (!next) return std::nullopt;
+  return next->substr(1);
 }
 
 void KeyReader::Prefetch(std::span<const ReadHint> hints) {

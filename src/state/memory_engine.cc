@@ -33,6 +33,11 @@ class ColdSnapshot final : public Snapshot {
     if (misses_(from)) wait_();
     rows_->Scan(from, to, visit);
   }
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    if (misses_(from)) wait_();
+    rows_->Walk(from, to, visit, gap);
+  }
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
     if (std::ranges::any_of(row_keys, misses_)) wait_();
     return rows_->GetMany(std::move(row_keys));

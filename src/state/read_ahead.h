@@ -31,6 +31,10 @@ class ReadAhead final : public Snapshot {
     if (on_loop) throw NeedsThread();
     if (!fetched_ || !fetched_->Scan(from, to, visit)) base_->Scan(from, to, visit);
   }
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    base_->Walk(from, to, visit, gap);
+  }
 
   bool on_loop = false;  // If so, nothing is read from the snapshot.
 

@@ -22,10 +22,12 @@ class SnapshotReading final : public Reading, private KeyReader {
   ReadAhead& base() override { return snapshot_; }
 
   void SetString(BytesView, BytesView, WallMs) override { Refuse(); }
+  void SetRange(BytesView, Key, size_t, BytesView) override { Refuse(); }
   bool Delete(BytesView) override { Refuse(); }
   bool SetExpiry(BytesView, WallMs) override { Refuse(); }
   bool SetField(BytesView, BytesView, BytesView) override { Refuse(); }
   bool DeleteField(BytesView, BytesView) override { Refuse(); }
+  void TidyHashes(std::span<const Bytes>, std::optional<BytesView>) override { Refuse(); }
   void Attempt(const std::function<void()>& work) override { work(); }
   void EndEntry() override {}
   void AbandonEntry() override {}

@@ -1,6 +1,7 @@
 #include "state/row_layer.h"
 
 #include "state/large_rows.h"
+#include "state/patch.h"
 #include "state/rows.h"
 
 namespace harbor {
@@ -8,6 +9,11 @@ namespace {
 
 // For one call of GetMany. What is left out can be read at once anyway.
 constexpr size_t kMostCopiedBytes = 256 * kKiB;
+
+void PatchRow(const RowLayer& layer, BytesView row_key, std::optional<Bytes>& value) {
+  if (!value) return;
+  if (const Bytes patch = layer.PatchOf(row_key); !patch.empty()) ApplyPatch(patch, *value);
+}
 
 class LayeredSnapshot final : public Snapshot {
  public:
@@ -21,6 +27,10 @@ class LayeredSnapshot final : public Snapshot {
   }
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
     layer_->ScanOver(*base_, from, to, visit);
+  }
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    layer_->ScanOver(*base_, from, to, visit, gap);
   }
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
     return GetEach(std::move(row_keys), &Snapshot::GetMany);
@@ -42,9 +52,12 @@ class LayeredSnapshot final : public Snapshot {
       if (bytes + size <= kMostCopiedBytes && here.try_emplace(key, value).second) bytes += size;
       return true;
     });
-    if (row_keys.empty()) return here;
-    FetchedRows rows = ((*base_).*get)(std::move(row_keys));
+    FetchedRows rows = row_keys.empty() ? FetchedRows() : ((*base_).*get)(std::move(row_keys));
+    if (rows.size() < here.size()) rows.swap(here);
     rows.merge(here);
+    for (auto& [key, value] : rows) {
+      PatchRow(*layer_, key, value);
+    }
     return rows;
   }
 
@@ -70,11 +83,12 @@ class NoRows final : public Snapshot {
   }
 };
 
-// Visits the cursor's rows below `end`, or all if it is empty. False if `visit` asked to stop.
-bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit) {
+// Visits the cursor's rows below `end`, or all if it is empty. False if asked to stop.
+bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit,
+                const GapVisitor& gap) {
   for (; cursor.valid() && (end.empty() || cursor.key() < end); cursor.Next()) {
     const RowLayer::Value value = cursor.value();
-    if (value && !visit(cursor.key(), *value)) return false;
+    if (value ? !visit(cursor.key(), *value) : gap && !gap(cursor.key(), 1)) return false;
   }
   return true;
 }
@@ -82,34 +96,49 @@ bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit
 }  // namespace
 
 std::optional<Bytes> RowLayer::GetOver(const Snapshot& base, BytesView row_key) const {
+  std::optional<Bytes> value;
   if (const auto found = Find(row_key)) {
     if (*found) LargeRowTurn::Await((*found)->size());
-    return std::optional<Bytes>(*found);
+    value = *found;
+  } else if (!DeletedPrefixOf(row_key)) {
+    value = base.Get(row_key);
   }
-  if (DeletedPrefixOf(row_key)) return std::nullopt;
-  return base.Get(row_key);
+  PatchRow(*this, row_key, value);
+  return value;
 }
 
-void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to,
-                        const RowVisitor& visit) const {
+void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit,
+                        const GapVisitor& gap) const {
+  const RowVisitor visit_patched = [&](BytesView key, BytesView value) {
+    const Bytes patch = PatchOf(key);
+    if (patch.empty()) return visit(key, value);
+    Bytes patched(value);
+    ApplyPatch(patch, patched);
+    return visit(key, patched);
+  };
   const std::unique_ptr<Cursor> cursor = Seek(from, to);
   bool wanted = true;
   // The scan of `base` starts afresh after each deleted prefix, however many rows that hides.
   std::optional<Bytes> restart(from);
+  const RowVisitor on_row = [&](BytesView key, BytesView value) {
+    wanted = VisitBelow(*cursor, key, visit_patched, gap);
+    if (!wanted) return false;
+    if (const auto prefix = DeletedPrefixOf(key)) {
+      restart = PrefixEnd(*prefix);
+      return false;
+    }
+    if (!cursor->valid() || cursor->key() != key) wanted = visit_patched(key, value);
+    return wanted;
+  };
+  const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
+    wanted = VisitBelow(*cursor, key, visit_patched, gap) && gap(key, deleted);
+    return wanted;
+  };
   while (restart && (to.empty() || *restart < to)) {
     const Bytes start = *std::exchange(restart, std::nullopt);
-    base.Scan(start, to, [&](BytesView key, BytesView value) {
-      wanted = VisitBelow(*cursor, key, visit);
-      if (!wanted) return false;
-      if (const auto prefix = DeletedPrefixOf(key)) {
-        restart = PrefixEnd(*prefix);
-        return false;
-      }
-      if (!cursor->valid() || cursor->key() != key) wanted = visit(key, value);
-      return wanted;
-    });
+    gap ? base.Walk(start, to, on_row, on_gap) : base.Scan(start, to, on_row);
   }
-  if (wanted) VisitBelow(*cursor, to, visit);
+  if (wanted) VisitBelow(*cursor, to, visit_patched, gap);
 }
 
 std::shared_ptr<const Snapshot> Layered(std::shared_ptr<const Snapshot> base,

@@ -32,9 +32,10 @@ class RowLayer {
   // state/patch.h. Empty for most rows.
   virtual Bytes PatchOf(BytesView row_key) const = 0;
 
-  // As Snapshot's Get and Scan, of `base` with these changes.
+  // As Snapshot's Get and Walk, of `base` with these changes.
   std::optional<Bytes> GetOver(const Snapshot& base, BytesView row_key) const;
-  void ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit) const;
+  void ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap = nullptr) const;
 };
 
 // `base` with the changes in `layer`, which must stay as they are.

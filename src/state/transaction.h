@@ -29,6 +29,7 @@ class Transaction {
     WallMs expires_ms = 0;  // 0 is never.
     Bytes value;            // Of a string.
     uint64_t field_count = 0;
+    Bytes field_names;  // See state/field_names.h.
   };
 
   // Return false to stop.
@@ -46,8 +47,10 @@ class Transaction {
   virtual std::optional<Bytes> GetField(BytesView key, BytesView field) = 0;
   // In byte order, from `from` on.
   virtual void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) = 0;
-  // Keys of one type in byte order, from `from` on.
-  virtual void ScanKeys(Type type, BytesView from, const KeyVisitor& visit) = 0;
+  // Keys of one type in byte order, from `from` on. It looks at about 10,000 rows or 1 MiB at
+  // most, expired and deleted ones included, and then yields the key to go on from, as it does a
+  // key that `visit` refuses.
+  virtual std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) = 0;
 
   // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
   // changes no result and never throws. It replaces the last call's hints.
@@ -55,12 +58,18 @@ class Transaction {
 
   // Replaces a key of any type.
   virtual void SetString(BytesView key, BytesView value, WallMs expires_ms) = 0;
+  // Writes `part` at `offset`, padding with zeros. `old` is what Get gives, and is no hash.
+  virtual void SetRange(BytesView key, Key old, size_t offset, BytesView part) = 0;
   // Each returns whether the key or field existed.
   virtual bool Delete(BytesView key) = 0;
   virtual bool SetExpiry(BytesView key, WallMs expires_ms) = 0;
   // `key` must not be a string. A hash appears with its first field and goes with its last.
   virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
   virtual bool DeleteField(BytesView key, BytesView field) = 0;
+
+  // Deletes those of these hashes that have expired, and files the others' deadlines, in an entry
+  // of its own. No key changes, so no watch notices. See state/sweep.h.
+  virtual void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) = 0;
 
   // Calls `work`. If that throws, its changes are dropped, and the entry's earlier ones are kept.
   virtual void Attempt(const std::function<void()>& work) = 0;

@@ -1,16 +1,25 @@
 #include "state/workspace.h"
 
+#include "state/field_names.h"
 #include "state/key_reader.h"
 #include "state/pending_log.h"
+#include "state/scan_page.h"
 #include "state/watch_table.h"
 
 namespace harbor {
 namespace {
 
-// Range deletes slow every later read of a table, so small hashes lose their fields one by one.
-constexpr uint64_t kMaxListedFields = 32;
-constexpr size_t kMaxListedNameBytes = 4 * kKiB;
+// A string up to this size is shipped whole when part of it changes, which spares each site's
+// flush a read.
+constexpr size_t kMaxWholeStringBytes = 256;
+
+// Deleting a hash's fields by name repeats its key, so it is done only while that takes little
+// room.
+constexpr size_t kMaxRepeatedKeyBytes = 4 * kKiB;
 constexpr size_t kMaxListingEntryBytes = 1 * kMiB;
+
+// After so many deleted ones, a new owner takes it that there may be hashes.
+constexpr size_t kMostRowsToFirstHash = 10'000;
 
 Error DisksFull() {
   return {Fault::kNoSpace,
@@ -21,10 +30,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
  public:
   explicit LogWorkspace(const Snapshot& snapshot) : log_(snapshot.applied()) {
     const Bytes hashes = RowKey(RowKind::kHash, "");
-    snapshot.Scan(hashes, PrefixEnd(hashes), [this](BytesView, BytesView) {
-      may_have_hashes_ = true;
-      return false;
-    });
+    const auto stop = [](BytesView, BytesView) { return false; };
+    may_have_hashes_ =
+        ScanPage(snapshot, hashes, PrefixEnd(hashes), kMostRowsToFirstHash, stop).has_value();
   }
 
   Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
@@ -62,6 +70,22 @@ class LogWorkspace final : public Workspace, private KeyReader {
     PutString(key, value, expires_ms);
   }
 
+  void SetRange(BytesView key, Key old, size_t offset, BytesView part) override {
+    HARBOR_CHECK(old.type != Type::kHash && offset + part.size() <= kMaxValueBytes);
+    const size_t size = std::max(old.value.size(), offset + part.size());
+    if (old.value.size() <= kMaxWholeStringBytes) {
+      old.value.resize(size);
+      return SetString(key, old.value.replace(offset, part.size(), part), old.expires_ms);
+    }
+    if (disks_full_) return log_.Spoil(DisksFull());
+    log_.Add({.kind = EffectKind::kPutRange,
+              .key = key,
+              .value = part,
+              .expires_ms = old.expires_ms,
+              .offset = offset,
+              .size = size});
+  }
+
   bool Delete(BytesView key) override {
     const Key found = Get(key);
     if (found.type == Type::kString) log_.Add({.kind = EffectKind::kDeleteString, .key = key});
@@ -71,10 +95,17 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   bool SetExpiry(BytesView key, WallMs expires_ms) override {
     Key found = Get(key);
-    if (found.type == Type::kString) PutString(key, found.value, expires_ms);
+    expires_ms = Storable(expires_ms);
     if (found.type == Type::kHash) {
-      found.expires_ms = expires_ms;
+      MoveDeadline(key, std::exchange(found.expires_ms, expires_ms), expires_ms);
       PutHeader(key, found);
+    } else if (found.value.size() > kMaxWholeStringBytes) {
+      log_.Add({.kind = EffectKind::kPutExpiry,
+                .key = key,
+                .expires_ms = expires_ms,
+                .size = found.value.size()});
+    } else if (found.type == Type::kString) {
+      PutString(key, found.value, expires_ms);
     }
     return found.type != Type::kNone;
   }
@@ -84,7 +115,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     Key hash = StoredHash(key);
     bool existed = false;
     if (IsLive(hash)) {
-      existed = GetField(key, field).has_value();
+      existed = HasField(key, hash, field);
     } else {
       // An expired string may stay: no entry is older than this one, so it never shows again.
       DropHash(key, std::exchange(hash, {}));
@@ -92,22 +123,34 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (!existed) log_.RetractHeader(key);
     log_.Add({.kind = EffectKind::kPutField, .key = key, .field = field, .value = value});
     if (existed) return true;
-    ++hash.field_count;
+    AddFieldName(hash.field_names, hash.field_count++, field);
     PutHeader(key, hash);
     return false;
   }
 
   bool DeleteField(BytesView key, BytesView field) override {
     Key hash = StoredHash(key);
-    if (!IsLive(hash) || !GetField(key, field)) return false;
+    if (!IsLive(hash) || !HasField(key, hash, field)) return false;
     log_.RetractHeader(key);
     log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
     if (--hash.field_count > 0) {
+      RemoveFieldName(hash.field_names, field);
       PutHeader(key, hash);
     } else {
-      DeleteHeader(key);
+      DeleteHeader(key, hash);
     }
     return true;
+  }
+
+  void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) override {
+    HARBOR_CHECK(log_.effects().empty());
+    for (const Bytes& key : keys) {
+      const Key hash = StoredHash(key);
+      HasExpired(hash.expires_ms, now_ms_) ? DropHash(key, hash)
+                                           : MoveDeadline(key, 0, hash.expires_ms);
+    }
+    if (filed_below) log_.Add({.kind = EffectKind::kPutFiledBelow, .value = *filed_below});
+    if (!log_.effects().empty()) log_.EndEntry(now_ms_);
   }
 
   void Attempt(const std::function<void()>& work) override {
@@ -160,42 +203,42 @@ class LogWorkspace final : public Workspace, private KeyReader {
     log_.Add({.kind = EffectKind::kPutHash,
               .key = key,
               .field_count = hash.field_count,
-              .expires_ms = Storable(hash.expires_ms)});
+              .expires_ms = hash.expires_ms,
+              .names = hash.field_names});
   }
 
-  void DeleteHeader(BytesView key) {
+  void DeleteHeader(BytesView key, const Key& hash) {
+    MoveDeadline(key, hash.expires_ms, 0);
     ForgetLastHash();
     log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
   }
 
-  // Deletes a stored hash, expired or not, with all its fields. Reads before it changes anything.
-  void DropHash(BytesView key, const Key& stored) {
-    if (stored.type != Type::kHash) return;
-    if (const auto fields = ListFewFields(key, stored)) {
-      for (const Bytes& field : *fields) {
-        log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
-      }
-    } else {
-      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
-    }
-    DeleteHeader(key);
+  // Takes the hash's expiry times before and after.
+  void MoveDeadline(BytesView key, WallMs from_ms, WallMs to_ms) {
+    const WallMs from = DueTime(from_ms);
+    const WallMs to = DueTime(to_ms);
+    if (from == to) return;
+    if (from != 0) log_.Add({.kind = EffectKind::kDeleteDeadline, .key = key, .due_ms = from});
+    if (to != 0) log_.Add({.kind = EffectKind::kPutDeadline, .key = key, .due_ms = to});
   }
 
-  // Nothing, if naming them all would take much room.
-  std::optional<std::vector<Bytes>> ListFewFields(BytesView key, const Key& hash) {
-    if (hash.field_count > kMaxListedFields || log_.effects().size() > kMaxListingEntryBytes) {
-      return std::nullopt;
+  bool HasField(BytesView key, const Key& hash, BytesView field) {
+    return hash.field_names.empty() ? GetField(key, field).has_value()
+                                    : HasFieldName(hash.field_names, field);
+  }
+
+  // Deletes a stored hash, expired or not, with all its fields. Reads nothing.
+  void DropHash(BytesView key, const Key& stored) {
+    if (stored.type != Type::kHash) return;
+    if (stored.field_names.empty() || key.size() * stored.field_count > kMaxRepeatedKeyBytes ||
+        log_.effects().size() > kMaxListingEntryBytes) {
+      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
+    } else {
+      for (const BytesView field : SplitFieldNames(stored.field_names)) {
+        log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
+      }
     }
-    std::vector<Bytes> fields;
-    size_t name_bytes = 0;
-    ScanFields(key, "", [&](BytesView field, BytesView) {
-      name_bytes += key.size() + field.size();
-      if (name_bytes > kMaxListedNameBytes) return false;
-      fields.emplace_back(field);
-      return fields.size() < hash.field_count;
-    });
-    if (fields.size() < hash.field_count) return std::nullopt;
-    return fields;
+    DeleteHeader(key, stored);
   }
 
   PendingLog log_;

@@ -7,6 +7,7 @@
 
 #include "state/overlay.h"
 #include "state/row_map.h"
+#include "state/sweep.h"
 
 namespace harbor {
 namespace {
@@ -57,7 +58,7 @@ class Model {
     const WallMs expires_ms = random_() % 2 ? 0 : now_ms + random_() % 20;
     const bool exists = keys.contains(key);
     const bool is_string = exists && keys[key].fields.empty();
-    const uint32_t choice = random_() % 10;
+    const uint32_t choice = random_() % 13;
     if (choice == 0) {
       transaction.SetString(key, value, expires_ms);
       keys[key] = {expires_ms, value};
@@ -66,6 +67,12 @@ class Model {
     } else if (choice == 2) {
       ASSERT_EQ(transaction.SetExpiry(key, expires_ms), exists);
       if (exists) keys[key].expires_ms = expires_ms;
+    } else if (choice >= 10 && (is_string || !exists)) {
+      Bytes& text = keys[key].text;
+      const size_t offset = random_() % (text.size() + 400);
+      transaction.SetRange(key, transaction.Get(key), offset, value);
+      text.resize(std::max(text.size(), offset + value.size()));
+      text.replace(offset, value.size(), value);
     } else if (choice <= 4 && !is_string) {
       ASSERT_EQ(transaction.DeleteField(key, field), keys[key].fields.erase(field) > 0);
       if (keys[key].fields.empty()) keys.erase(key);
@@ -132,6 +139,7 @@ void RunRandomBatches(Primary& primary, Model& model, uint32_t seed) {
       }
       if (random() % 4 == 0) model.Compare(transaction);
     }
+    if (random() % 10 == 0) transaction.TidyHashes(std::vector<Bytes>{"", "ab", "b"}, {});
     primary.Finish(random() % 2);
     if (random() % 3 > 0) continue;
     const Position from = primary.applied->applied().position;
@@ -224,6 +232,100 @@ TEST(Workspace, ALargeHashCostsLittleToChangeOrDelete) {
   EXPECT_LT(primary.Finish()->entries.size(), 32);
   primary.ApplyAll();
   EXPECT_EQ(AllRows(*primary.applied), Rows());
+}
+
+TEST(Workspace, ChangingPartOfALongStringShipsThatPart) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  transaction.SetString("k", Bytes(kMiB, 'v'), 0);
+  transaction.EndEntry();
+  primary.Finish();
+  primary.Begin(1).SetRange("k", transaction.Get("k"), kMiB, "more");
+  transaction.SetExpiry("k", 9);
+  transaction.EndEntry();
+  EXPECT_LT(primary.Finish()->entries.size(), 32);
+  primary.ApplyAll();
+  EXPECT_TRUE(primary.applied->Get("sk") == "\x09" + Bytes(kMiB, 'v') + "more");
+}
+
+// Sweeps as a new owner would, with no place kept. Yields whether there may be more.
+bool SweepOnce(Primary& primary, WallMs now_ms, bool unfiled = false) {
+  primary.Begin(now_ms);
+  primary.Finish(/*heartbeat=*/true);
+  primary.ApplyAll();
+  Sweep sweep = unfiled ? Sweep::OfUnfiled(*primary.applied)
+                        : Sweep::OfDeadlines(*primary.applied, DeadlineRowKey(0, ""));
+  sweep.Run(primary.Begin(now_ms));
+  primary.Finish();
+  primary.ApplyAll();
+  return sweep.more();
+}
+
+TEST(Sweep, FreesExpiredHashesWithoutKeepingAPlace) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  for (int i = 0; i < 1000; ++i) {
+    const Bytes key = std::to_string(i);
+    transaction.SetField(key, Bytes(i % 200, 'f'), "v");
+    transaction.SetExpiry(key, 500);
+    if (i % 2 == 0) transaction.SetExpiry(key, 5000);
+    transaction.EndEntry();
+  }
+  primary.Finish();
+  const auto watch = primary.Begin(1000).Watch("1");
+  primary.Finish();
+  while (SweepOnce(primary, 1000)) {
+  }
+  EXPECT_EQ(AllRows(*primary.applied).size(), 500 * 3);
+  EXPECT_FALSE(primary.Begin(1000).Changed(*watch));
+  primary.Finish();
+  while (SweepOnce(primary, 5000)) {
+  }
+  EXPECT_EQ(AllRows(*primary.applied), Rows());
+}
+
+TEST(Sweep, SparesAHashThatWasMadeAgainSinceItWasFound) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  transaction.SetField("h", "old", "v");
+  transaction.SetExpiry("h", 2);
+  transaction.EndEntry();
+  primary.Finish();
+  primary.Begin(1000);
+  primary.Finish(/*heartbeat=*/true);
+  Sweep sweep = Sweep::OfDeadlines(*primary.At(2), DeadlineRowKey(0, ""));
+  ASSERT_FALSE(sweep.empty());
+  primary.Begin(1000).SetField("h", "new", "v");
+  transaction.EndEntry();
+  sweep.Run(transaction);
+  primary.Finish();
+  primary.ApplyAll();
+  EXPECT_EQ(AllRows(*primary.applied), (Rows{{"f\1hnew", "v"}, {"hh", Bytes("\0\1\3new", 6)}}));
+}
+
+TEST(Sweep, FindsTheHashesOfTheFirstReleaseOnce) {
+  Bytes effects;
+  for (int i = 0; i < 1000; ++i) {
+    const Bytes key = std::to_string(i);
+    AppendEffect(effects, {.kind = EffectKind::kPutField, .key = key, .field = "f", .value = "v"});
+    AppendEffect(effects, {.kind = EffectKind::kPutHash,
+                           .key = key,
+                           .field_count = 1,
+                           .expires_ms = i % 2 ? 5 : 5000});
+  }
+  Bytes entry;
+  AppendEntry(entry, 1, effects);
+  Primary primary;
+  primary.log = {std::make_shared<harbor::Run>(ParseRun(1, entry))};
+  primary.applied = primary.At(1);
+  primary.workspace = Workspace::Create(*primary.applied);
+  while (SweepOnce(primary, 1000, /*unfiled=*/true)) {
+  }
+  EXPECT_EQ(AllRows(*primary.applied).size(), 500 * 3 + 1);
+  EXPECT_FALSE(Sweep::OfUnfiled(*primary.applied).more());
+  while (SweepOnce(primary, 5000)) {
+  }
+  EXPECT_EQ(AllRows(*primary.applied), (Rows{{"i", "i"}}));
 }
 
 TEST(Workspace, AnEntryOverALimitLeavesNoTrace) {

@@ -1,0 +1,71 @@
+#include "partition/sweeper.h"
+
+#include "partition/takeover.h"
+#include "state/rows.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kIdleInterval = 1ms * kDeadlineStepMs;
+
+}  // namespace
+
+Sweeper::Sweeper(Tenure& tenure, Directory& directory, Log& log, Applier& applier,
+                 Executor& executor)
+    : directory_(directory),
+      log_(log),
+      applier_(applier),
+      executor_(executor),
+      all_filed_(log.last() == 0),
+      next_row_(DeadlineRowKey(0, "")),
+      scope_(tenure.CloseOnError()) {
+  if (tenure.writable) scope_.Spawn(Run());
+}
+
+Task<> Sweeper::Run() {
+  for (Duration rest = kIdleInterval;;) {
+    co_await Sleep(std::exchange(rest, kIdleInterval));
+    const DirectoryState& state = directory_.state();
+    if (state.settings.role != Role::kPrimary || !IsWhole(state, log_.last())) {
+      all_filed_ = false;  // It takes another cluster's rows.
+      continue;
+    }
+    // After a failure the same rows are found again.
+    auto due = co_await Try(SweepDue());
+    if (!due.ok()) continue;
+    if (*due) rest = {};
+    if (*due || all_filed_) continue;
+    // Nothing waits for this walk, so it takes a fifth of the time at most.
+    const Instant began = Now();
+    auto unfiled = co_await Try(FileOldHashes());
+    if (unfiled.ok() && *unfiled) rest = std::min<Duration>(rest, 4 * (Now() - began));
+  }
+}
+
+Task<bool> Sweeper::SweepDue() {
+  const Position change = log_.last_change();
+  if (change == seen_change_ && log_.end().time_ms < next_due_ms_) co_return false;
+  auto rows = co_await applier_.SnapshotFrom(log_.last());
+  const Sweep sweep = co_await Blocking(
+      [rows = std::move(rows), from = next_row_] { return Sweep::OfDeadlines(*rows, from); });
+  co_await Submit(sweep);
+  next_row_ = sweep.next_row();
+  next_due_ms_ = sweep.next_due_ms();
+  seen_change_ = change;
+  co_return sweep.more();
+}
+
+Task<bool> Sweeper::FileOldHashes() {
+  auto rows = co_await applier_.SnapshotFrom(log_.last());
+  const Sweep sweep =
+      co_await Blocking([rows = std::move(rows)] { return Sweep::OfUnfiled(*rows); });
+  co_await Submit(sweep);
+  all_filed_ = !sweep.more();
+  co_return sweep.more();
+}
+
+Task<> Sweeper::Submit(const Sweep& sweep) {
+  if (!sweep.empty()) co_await executor_.Submit(std::make_shared<Sweep>(sweep)).Get();
+}
+
+}  // namespace harbor
