@@ -2,6 +2,7 @@
 // none may write to the old disks, and so the newer ones are still whole if they return.
 
 #include <csignal>
+#include <optional>
 
 #include "load/chaos/nemesis.h"
 
