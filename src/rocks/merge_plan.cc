@@ -17,6 +17,8 @@ constexpr uint64_t kTablesInSmallSlice = 8;
 constexpr uint64_t kTablesInLargeSlice = 24;
 // A run joins a sweep only if the older ones are at most this many times its size.
 constexpr uint64_t kLikeRunsFactor = 12;
+constexpr int kLevelsKeptFree = 16;
+constexpr int kLeastMoveDown = 4;
 // Tables grow with their run, up to a point, to keep the manifest short at terabytes.
 constexpr uint64_t kTablesInLargeRun = 1024;
 constexpr uint64_t kMostTableGrowth = 8;
@@ -112,11 +114,12 @@ std::optional<Merge> MergePlan::Next(const Tree& tree) {
   if (tree[0].empty()) drain_level0_ = false;
   if (wanted_ != Cleaning::kNone) StartCleaning(tree);
   if (wanted_ == Cleaning::kNone) {
-    if (auto merge = NextOfAnySweep(tree)) return merge;
+    // Sweeps come first, or a busy level 0 could keep the runs that they need.
+    do {
+      if (auto merge = NextOfAnySweep(tree)) return merge;
+    } while (StartSweepOfLikeRuns(tree));
   }
-  if (auto merge = NextOfLevel0(tree)) return merge;
-  if (wanted_ == Cleaning::kNone && StartSweepOfLikeRuns(tree)) return NextOfAnySweep(tree);
-  return std::nullopt;
+  return NextOfLevel0(tree);
 }
 
 void MergePlan::Finished(const Merge& merge) {
@@ -145,6 +148,12 @@ int MergePlan::LastEmptyBelow(const Tree& tree, int level) const {
   return level;
 }
 
+// Runs that arrive during a sweep are left above the levels that it empties. So are all the runs of
+// a tree that was made with fewer levels.
+bool MergePlan::ShouldMoveDown(const Tree& tree, int level) const {
+  return level < kLevelsKeptFree && LastEmptyBelow(tree, level) >= level + kLeastMoveDown;
+}
+
 void MergePlan::StartSweep(const Tree& tree, int top, int bottom, Cleaning cleaning) {
   Sweep sweep{.level = top, .bottom = bottom, .cleaning = cleaning};
   sweep.table_bytes = std::clamp(SizesOf(tree, top, bottom).bytes / kTablesInLargeRun,
@@ -165,13 +174,13 @@ void MergePlan::StartCleaning(const Tree& tree) {
 bool MergePlan::StartSweepOfLikeRuns(const Tree& tree) {
   for (int top = 1; top < kLastLevel; ++top) {
     if (tree[top].empty() || IsTaken(top)) continue;
-    // A tree made with fewer levels has no room above it until it has moved down.
-    const bool floats = tree[kLastLevel].empty() && sweeps_.empty() && !IsTaken(kLastLevel);
     const uint64_t top_bytes = BytesOf(tree, top);
     const uint64_t most_bytes =
         std::max(kLikeRunsFactor * top_bytes, kTablesInSmallSlice * shape_.table_bytes);
-    const int oldest = floats ? kLastLevel : OldestDue(tree, top, most_bytes, 0);
-    if (oldest == top) continue;
+    const int oldest = OldestDue(tree, top, most_bytes, 0);
+    // The next merge of level 0 moves small runs down.
+    const bool is_large = top_bytes > kTablesInSmallSlice * shape_.table_bytes / 2;
+    if (oldest == top && !(is_large && ShouldMoveDown(tree, top))) continue;
     StartSweep(tree, top, LastEmptyBelow(tree, oldest), Cleaning::kNone);
     return true;
   }
@@ -192,7 +201,7 @@ int MergePlan::OldestDue(const Tree& tree, int top, uint64_t most_bytes,
     if (older.bytes > most_bytes || (top == 0 && older.runs >= most_runs_)) break;
     // A run left beneath a much larger one would soon have that one rewritten for its sake.
     follows_due = older.bytes <= small_bytes || newer_bytes >= shape_.merge_ratio * bytes ||
-                  (follows_due && newer_bytes >= bytes * 3 / 2);
+                  (follows_due && newer_bytes >= bytes * 3 / 2) || ShouldMoveDown(tree, level);
     if (follows_due) oldest = level;
   }
   return oldest;

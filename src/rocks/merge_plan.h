@@ -55,6 +55,7 @@ class MergePlan {
 
   bool IsTaken(int level) const;
   int LastEmptyBelow(const Tree& tree, int level) const;
+  bool ShouldMoveDown(const Tree& tree, int level) const;
   void StartSweep(const Tree& tree, int top, int bottom, Cleaning cleaning);
   void StartCleaning(const Tree& tree);
   bool StartSweepOfLikeRuns(const Tree& tree);

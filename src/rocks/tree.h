@@ -8,7 +8,7 @@ namespace harbor {
 
 // Level 0 holds flushed tables, which overlap. Each other level that has tables is one sorted
 // *run*, and is newer than those beneath it. Most levels are empty, so that a new run finds room.
-constexpr int kLevels = 48;
+constexpr int kLevels = 64;
 constexpr int kLastLevel = kLevels - 1;
 
 struct TreeTable {
