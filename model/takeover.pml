@@ -1,7 +1,10 @@
 /* Where a log ends after its writer dies: the rule of src/stream/recovery.cc, with the commit and
  * read rules of src/stream/extent_writer.cc. docs/testing.md says how to run it.
  *
- * The writer has one append in flight, and may stop anywhere or go on as a zombie. With SPARE it may
+ * An extent has K+M holders and S extra ones. A stripe commits on any K+M, and the others catch up in
+ * order, or never. The next stripe names those K+M, and the extent is sealed with them alone.
+ *
+ * The writer has one stripe uncommitted, and may stop anywhere or go on as a zombie. With SPARE it may
  * also leave its extent at any time for a spare one on other nodes, whose first stripe names the
  * final length of the first. Any message may be delayed for ever. Holders restart any number of
  * times, which forgets their fences. In each extent up to LOSSES of them hang, are wiped, are rolled
@@ -21,10 +24,14 @@
  *   IGNORE_SPARE       with SPARE: take over the open extent only
  *   NO_OVERRIDE        with SPARE: keep the open extent's tail although the spare is in use
  *   NO_WITNESS         with WIPES_ONLY and LOSSES above m: m+1 empty disks end the log
+ *   ONE_ABSENT         with S: one "absent" drops a stripe
+ *   FEW_LACKING        with S: m+1 that lack a stripe drop it
+ *   ONE_WITNESS        with S, WIPES_ONLY and LOSSES above m: one that knows the extent is enough
+ *   SEAL_BY_GUESS      with S: seal with holders that the writer did not name
  *
  * Assumed, not checked: the directory is an atomic register that refuses old epochs; the rewritten
  * stripe goes to fresh nodes; a fence waits for the appends queued before it. Stripe 0, which opens
- * an extent, is committed before the directory names the extent, so the model starts after it.
+ * an extent, is on all its holders before the directory names the extent, so the model starts after it.
  */
 
 #ifndef K
@@ -32,6 +39,9 @@
 #endif
 #ifndef M
 #define M 2
+#endif
+#ifndef S
+#define S 0
 #endif
 #ifndef APPENDS
 #define APPENDS 2
@@ -47,21 +57,43 @@
 #ifndef RECOVERERS
 #define RECOVERERS 2
 #endif
-#define N (K + M)
+#define N (K + M + S)
 #if APPENDS > 3
 #error "a holder has room for three stripes"
 #endif
 
 #ifdef QUORUM_COMMIT
-#define ACKS_NEEDED (N - 1)
+#define ACKS_NEEDED (K + M - 1)
 #else
-#define ACKS_NEEDED N
+#define ACKS_NEEDED (K + M)
 #endif
 
 #ifdef QUORUM_READ
-#define VOUCHERS_NEEDED (N - 1)
+#define VOUCHERS_NEEDED (K + M - 1)
 #else
-#define VOUCHERS_NEEDED N
+#define VOUCHERS_NEEDED (K + M)
+#endif
+
+#ifdef ONE_ABSENT
+#define ABSENT_NEEDED 1
+#else
+#define ABSENT_NEEDED (S + 1)
+#endif
+
+#ifdef FEW_LACKING
+#define LACKING_NEEDED (M + 1)
+#else
+#define LACKING_NEEDED (M + S + 1)
+#endif
+
+#if defined(NO_WITNESS)
+#define WITNESSES_NEEDED 0
+#elif defined(ONLY_ABSENT)
+#define WITNESSES_NEEDED (N + 1)
+#elif defined(ONE_WITNESS)
+#define WITNESSES_NEEDED 1
+#else
+#define WITNESSES_NEEDED (S + 1)
 #endif
 
 #ifdef IGNORE_SPARE
@@ -85,6 +117,7 @@ int holder[EXTENTS * N];
 #define HEARD_TRUST 16 /* may say "absent" */
 #define HEARD_KNOWS 17 /* knew the extent */
 #define EVICTED     18
+#define LEFT_OUT    18 /* + stripe: not among the K+M on which the writer committed it */
 #define ANSWER_BITS ((3 << ABSENT_FROM) | (7 << (HEARD_HAS + 1)) | (15 << HEARD))
 
 #define Is(h, flag)      ((holder[h] >> (flag)) & 1)
@@ -112,14 +145,14 @@ bool serving;
 byte served[EXTENTS];  /* the most that any recoverer has shown */
 
 /* Scratch, zero between steps. */
-byte e, i, j, count, decodes;
-bool absent, witness, followed, may_end;
+byte e, i, j, count, decodes, absent, witness;
+bool followed, may_end;
 bool nothing_dropped, nothing_twice, no_stale_read, still_decodes, not_stuck; /* named for failures */
 int swap;
 
 /* Judge in recovery.cc: may the recoverer end extent e on what it has heard, and where? */
 inline Judge() {
-  decodes = 0; absent = false; witness = false; followed = false;
+  decodes = 0; absent = 0; witness = 0; followed = false;
   for (j : 1 .. APPENDS) {
     count = 0;
     for (i : HoldersOf(e)) { count = count + Is(i, HEARD_HAS + j) }
@@ -129,20 +162,15 @@ inline Judge() {
   count = 0;
   for (i : HoldersOf(e)) {
 #ifdef ROT_IS_ABSENT
-    absent = absent || (Is(i, HEARD_TRUST) && Lacks(i, decodes + 1));
+    absent = absent + (Is(i, HEARD_TRUST) && Lacks(i, decodes + 1));
 #else
-    absent = absent || (Is(i, HEARD_TRUST) && Get(i, ABSENT_FROM) <= decodes);
+    absent = absent + (Is(i, HEARD_TRUST) && Get(i, ABSENT_FROM) <= decodes);
 #endif
-    witness = witness || (Lacks(i, decodes + 1) && Is(i, HEARD_KNOWS));
+    witness = witness + (Lacks(i, decodes + 1) && Is(i, HEARD_KNOWS));
     count = count + (Lacks(i, decodes + 1) || Is(i, EVICTED))
   }
-#ifdef NO_WITNESS
-  witness = true;
-#endif
-#ifdef ONLY_ABSENT
-  witness = false;
-#endif
-  may_end = !followed && (absent || (count > M && witness))
+  may_end = !followed &&
+    (absent >= ABSENT_NEEDED || (count >= LACKING_NEEDED && witness >= WITNESSES_NEEDED))
 }
 
 /* Some weakenings switch off a check that would fire first and hide the loss that they cause. */
@@ -220,7 +248,7 @@ inline Settle() {
   }
 #endif
   e = 0; i = 0; j = 0; count = 0; decodes = 0; swap = 0;
-  absent = false; witness = false; followed = false; may_end = false;
+  absent = 0; witness = 0; followed = false; may_end = false;
   nothing_dropped = false; nothing_twice = false; no_stale_read = false;
   still_decodes = false; not_stuck = false
 }
@@ -291,6 +319,19 @@ active [EXTENTS * N] proctype Holder() {
   od
 }
 
+inline NameHolders() {
+#if S > 0
+  count = 0;
+  for (i : HoldersOf(current)) {
+    if
+    :: Get(i, TAKEN) == sent[current] && count < K + M -> count++
+    :: else -> Set(i, LEFT_OUT + sent[current])
+    fi
+  }
+#endif
+  skip
+}
+
 /* Never told of the takeover. A crash is any run in which it takes no further step. */
 active proctype Writer() {
   do
@@ -298,7 +339,10 @@ active proctype Writer() {
        printf("writer sends stripe %d of extent %d\n", sent[current], current); Settle() }
   :: d_step { committed[current] < sent[current] ->
        for (i : HoldersOf(current)) { count = count + (Get(i, TAKEN) == sent[current]) }
-       committed[current] = committed[current] + (count >= ACKS_NEEDED);
+       if
+       :: count >= ACKS_NEEDED -> committed[current]++; NameHolders()
+       :: else
+       fi;
        printf("writer has committed %d\n", committed[current]); Settle() }
   :: d_step { current + 1 < EXTENTS -> current++; printf("writer moves to the spare\n"); Settle() }
   od
@@ -330,6 +374,27 @@ inline Rewrite() {
   phase = Rewritten
 }
 
+/* Each extent is sealed before the stripe that was written again, and its other copies are deleted. */
+inline Seal() {
+#if S > 0 && LOSSES <= M
+  for (e : 0 .. EXTENTS - 1) {
+    j = kept[e] - (copied[e] > 0);
+    for (i : HoldersOf(e)) {
+      if
+#ifdef SEAL_BY_GUESS
+      :: j > 0 && i % N < S ->
+#else
+      :: j > 0 && Is(i, LEFT_OUT + j) ->
+#endif
+         holder[i] = holder[i] & ~(7 << (INTACT + 1))
+      :: else
+      fi
+    }
+  }
+#endif
+  phase = Recorded
+}
+
 active proctype Recoverer() {
   do
   :: d_step { epoch < RECOVERERS && phase != Recorded ->
@@ -338,7 +403,7 @@ active proctype Recoverer() {
        printf("recoverer %d starts\n", epoch); Settle() }
   :: d_step { phase == Reading -> Decide(); Settle() }
   :: d_step { phase == Decided -> Rewrite(); Settle() }
-  :: d_step { phase == Rewritten -> phase = Recorded; printf("recoverer records the end\n"); Settle() }
+  :: d_step { phase == Rewritten -> Seal(); printf("recoverer records the end\n"); Settle() }
 #ifdef SERVE_EARLY
   :: d_step { phase == Rewritten || phase == Recorded ->
 #else

@@ -10,6 +10,8 @@ CHECK = Path(__file__).resolve().parents[1] / "model" / "check.py"
 SMALL = "K=2 M=1"
 SPARE = "K=1 M=1 APPENDS=1 RECOVERERS=1 SPARE"
 ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"
+EXTRA = "K=1 M=1 S=1 RECOVERERS=1"
+EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
 
 
 def check(defines):
@@ -17,7 +19,7 @@ def check(defines):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
 
 
-@pytest.mark.parametrize("defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED])
+@pytest.mark.parametrize("defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED])
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)
 
@@ -38,6 +40,12 @@ def test_takeover_rule_holds(defines):
         (f"{SPARE} IGNORE_SPARE", "nothing_dropped"),
         (f"{SPARE} NO_OVERRIDE", "nothing_twice"),
         (f"{ALL_WIPED} NO_WITNESS", "nothing_dropped"),
+        (f"{EXTRA} QUORUM_COMMIT", "still_decodes"),
+        (f"{EXTRA} QUORUM_READ", "no_stale_read"),
+        (f"{EXTRA} ONE_ABSENT", "no_stale_read"),
+        (f"{EXTRA} FEW_LACKING", "nothing_dropped"),
+        (f"{EXTRA} SEAL_BY_GUESS", "still_decodes"),
+        (f"{EXTRA_WIPED} ONE_WITNESS", "nothing_dropped"),
     ],
 )
 def test_weakened_rule_fails(defines, broken):
