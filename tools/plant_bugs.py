@@ -24,10 +24,19 @@ class Edit(NamedTuple):
 
 BUGS: dict[str, list[Edit]] = {
     "commit-early": [
-        Edit("stream/extent_writer.cc", "while (!waiting.empty())", "while (waiting.size() > 1)"),
+        Edit("stream/holder_feeds.cc", "code_.width()) co_return;", "code_.width() - 1) co_return;"),
     ],
-    "early-move-commits": [
-        Edit("stream/extent_writer.cc", "(stragglers)) {", "(stragglers)) { co_return;"),
+    "late-block-counts": [
+        Edit("stream/holder_feeds.cc", "if (feed.synced == end_) NoteCaughtUp", "NoteCaughtUp"),
+    ],
+    "sealed-with-a-late-holder": [
+        Edit("stream/extent.cc", "if (whole[place])", "if (whole.any())"),
+    ],
+    "one-absent-is-enough": [
+        Edit("stream/recovery.cc", "absent > extent_.extras()", "absent > 0"),
+    ],
+    "extra-block-is-rebuilt-as-another": [
+        Edit("repair/worker.cc", "extent.BlockAt(request", "(request"),
     ],
     "spare-is-ignored": [
         Edit(
@@ -75,7 +84,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("partition/inheritance.cc", "end.last_payload = last.payload;", ""),
     ],
     "no-ownership-proof": [
-        Edit("partition/ownership_proof.cc", "co_await proof.Get();", "co_return;"),
+        Edit("partition/ownership_proof.cc", "Try(Round());", "Try(Round());\nco_return;"),
     ],
     "expiry-by-wall-clock": [
         Edit("partition/executor.cc", "co_await ReachTime(expiry_ms);", "(void)expiry_ms;"),

@@ -94,7 +94,9 @@ void AddLog(Rows& rows, PartitionOptions& log) {
   rows.Time("flush_interval", log.flush_interval, 100ms, kYear,
             "How often a quiet log writes its state to tables; less often under overload.");
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
-            "How far a holder may trail in a commit, or a tenth of that if the spare lacks it.");
+            "How far a holder may trail when a commit cannot do without it.");
+  rows.Time("hand_over_after", log.hand_over_after, 0s, 1s,
+            "Extra holders get a block only if its commit takes this long; 0 is at once.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
             "While writes overlap, a log starts at most one commit in this time.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,

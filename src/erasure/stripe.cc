@@ -1,5 +1,6 @@
 #include "erasure/stripe.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -34,6 +35,11 @@ uint32_t BlockChecksum(BytesView block, uint32_t seed) {
   return Crc32c(block.substr(sizeof(Header::block_checksum)), seed);
 }
 
+// A row of the Cauchy matrix does not depend on how many follow it, so the first k+m stay the same.
+Coder CoderWith(Code code, size_t extras) {
+  return {{code.k, static_cast<uint8_t>(code.m + extras)}, Layout::kBlocks};
+}
+
 // Writes the data blocks that are not `present` into `payload`, which has the others.
 void DecodeMissing(Code code, BlockSet present, std::span<const char* const> contents, size_t size,
                    Bytes& payload) {
@@ -45,7 +51,7 @@ void DecodeMissing(Code code, BlockSet present, std::span<const char* const> con
     out.push_back(payload.data() + index * size);
   }
   if (missing.empty()) return;
-  const auto recipe = Coder(code, Layout::kBlocks).Plan(present, missing);
+  const auto recipe = CoderWith(code, MostExtras(code)).Plan(present, missing);
   HARBOR_CHECK(recipe != nullptr);
   std::vector<const char*> in;
   for (const Part part : recipe->inputs()) {
@@ -67,10 +73,16 @@ size_t BlockSize(Code code, size_t payload_size) {
   return kBlockHeaderBytes + (payload_size + code.k - 1) / code.k;
 }
 
-std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload) {
+size_t MostExtras(Code code) {
+  return std::min<size_t>((code.m + 1) / 2, kMaxWidth - code.width());
+}
+
+std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload,
+                                size_t extras) {
   HARBOR_CHECK(payload.size() <= kMaxMessageBytes && code.width() <= kMaxWidth);
+  HARBOR_CHECK(extras <= MostExtras(code));
   const size_t size = BlockSize(code, payload.size()) - kBlockHeaderBytes;
-  std::vector<Bytes> blocks(code.width());
+  std::vector<Bytes> blocks(code.width() + extras);
   std::array<char*, kMaxWidth> contents;
   for (size_t index = 0; index < blocks.size(); ++index) {
     Bytes& block = blocks[index];
@@ -83,9 +95,9 @@ std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView pay
   }
   if (code.k > 1 && code.m > 0) {
     const std::span all(contents);
-    Coder(code, Layout::kBlocks)
+    CoderWith(code, extras)
         .Encoder()
-        ->Run(all.first(code.k), all.subspan(code.k, code.m), size);
+        ->Run(all.first(code.k), all.subspan(code.k, code.m + extras), size);
   }
 
   const uint32_t seed = ChecksumSeed(stripe);
@@ -106,7 +118,7 @@ std::optional<size_t> ClaimedBlockSize(BytesView bytes, const StripeId& stripe) 
   if (bytes.size() < kBlockHeaderBytes) return std::nullopt;
   const Header header = HeaderOf(bytes);
   const Code code = header.code;
-  if (code.k == 0 || code.width() > kMaxWidth || header.index >= code.width()) {
+  if (code.k == 0 || code.width() > kMaxWidth || header.index >= code.width() + MostExtras(code)) {
     return std::nullopt;
   }
   const size_t payload_size = header.masked_payload_size ^ ChecksumSeed(stripe);

@@ -45,8 +45,12 @@ constexpr size_t kBlockHeaderBytes = 16;
 // The stored size of each block of a stripe with this much payload.
 size_t BlockSize(Code code, size_t payload_size);
 
-// The k+m blocks of a stripe, ready to store.
-std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload);
+// How many further parity blocks a stripe may have: 1 for three copies, and 2 for RS(10,4).
+size_t MostExtras(Code code);
+
+// The k+m blocks of a stripe and `extras` more, ready to store. Any k of them decode.
+std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload,
+                                size_t extras = 0);
 
 // The block at the start of `bytes`, if it is whole, intact, and the one named. Throws kRefused if
 // it is intact but of another version, since that must not pass for damage.

@@ -21,13 +21,14 @@ Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Callee>& ho
   auto copies = co_await ForEach<Bytes>(holders.size(), kParallel, [&](size_t i) {
     return ReadWholeCopy(network, holders[i], extent);
   });
+  const size_t indices = code.width() + MostExtras(code);
   std::vector<Stripe> stripes;
   for (uint64_t offset = 0;; offset = stripes.back().next_offset) {
     // Nothing says which block a copy holds but its blocks' checksums.
     std::vector<Block> blocks;
     bool goes_on = false;
     for (auto& copy : copies) {
-      for (size_t index = 0; index < code.width() && offset < copy->size(); ++index) {
+      for (size_t index = 0; index < indices && offset < copy->size(); ++index) {
         const auto block = ParseBlock(BytesView(*copy).substr(offset), {extent, offset}, index);
         if (block) blocks.push_back(*block);
       }
@@ -38,7 +39,7 @@ Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Callee>& ho
       continue;
     }
     for (auto& copy : copies) {
-      for (size_t index = 0; index < code.width(); ++index) {
+      for (size_t index = 0; index < indices; ++index) {
         goes_on = goes_on || HasBlockAfter(*copy, extent, index, offset);
       }
     }

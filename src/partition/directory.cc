@@ -57,6 +57,12 @@ std::vector<Extent> Directory::extents() const {
   return extents;
 }
 
+std::vector<Extent> Directory::ExtentsAsSealed() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->Sealed());
+  return extents;
+}
+
 Task<> Directory::CommitEdits() {
   while (true) {
     while (queue_.empty() && !move_now_) {

@@ -1,5 +1,7 @@
 #include "partition/directory_state.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
@@ -57,6 +59,10 @@ void ApplyRoll(DirectoryState& state, const Edit::Roll& roll, Loose& loose) {
   if (roll.sealed) {
     state.PushSegment(*roll.sealed, roll.segment);
     if (roll.segment.empty()) Add(loose, roll.sealed->holders);
+    const auto left_out = [&](const Holder& holder) {
+      return std::ranges::count(roll.sealed->holders, holder) == 0;
+    };
+    if (state.open) std::ranges::copy_if(state.open->holders, std::back_inserter(loose), left_out);
   }
   if (state.spare && state.spare->id != roll.open.id) Add(loose, state.spare->holders);
   state.open = roll.open;

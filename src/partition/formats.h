@@ -16,12 +16,14 @@ struct LogStripe {
     uint64_t length = 0;
     uint64_t payload_bytes = 0;
     uint64_t stripes = 0;
-    HARBOR_FIELDS(segment, length, payload_bytes, stripes);
+    uint64_t whole = 0;  // The set of its holders that had synced all of that.
+    HARBOR_FIELDS(segment, length, payload_bytes, stripes, whole);
   };
 
   std::vector<Chunk> chunks;
   std::optional<Predecessor> predecessor;
-  HARBOR_FIELDS(chunks, predecessor);
+  uint64_t whole = 0;  // The set of holders that had synced every stripe before this one.
+  HARBOR_FIELDS(chunks, predecessor, whole);
 };
 
 struct Pointer {

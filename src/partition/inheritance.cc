@@ -118,6 +118,7 @@ class Search {
       open.length = before->length;
       open.payload_bytes = before->payload_bytes;
       open.stripes = before->stripes;
+      open.KeepOnly(before->whole);
       state.PushSegment(open, before->segment);
       SealAfter(state, *spare, stripes);
     } else {

@@ -26,7 +26,6 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   const Instant began = Now();
   const auto turn = co_await appending_.Lock();
   LogStripe stripe{.chunks = std::move(chunks)};
-  const WouldMove would_move = std::bind_front(&LogWriter::WouldMoveEarly, this);
   while (true) {
     while (open_->failed() && !SpareReady()) {
       spare_changed_.Notify();
@@ -34,7 +33,8 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     }
     if (WantsToMove() && SpareReady()) MoveToSpare();
     stripe.predecessor = predecessor_;
-    if (co_await open_->Append(PackStripe(stripe), would_move)) break;
+    stripe.whole = open_->Whole().to_ullong();
+    if (co_await open_->Append(PackStripe(stripe))) break;
   }
   NoteStageSince("commit", began);
   predecessor_.reset();
@@ -65,7 +65,7 @@ void LogWriter::Abandon(const CopyId& extent) {
 std::vector<LogExtent> LogWriter::unsealed() const {
   std::vector<LogExtent> extents;
   if (left_ && !left_->segment.empty()) extents.push_back(*left_);
-  if (!segment_.empty()) extents.push_back({open_->extent(), segment_});
+  if (!segment_.empty()) extents.push_back({open_->Sealed(), segment_});
   return extents;
 }
 
@@ -75,19 +75,12 @@ bool LogWriter::WantsToMove() const {
   return (full && !segment_.empty()) || abandoned_ || !open_->Sound();
 }
 
-// One path of a busy network may stall for a few hundred ms. A commit in the spare is then quicker.
-bool LogWriter::WouldMoveEarly(std::span<const NodeId> stragglers) {
-  if (!SpareReady()) return false;
-  const std::vector<NodeId> spare = spare_->nodes();
-  const bool shared = std::ranges::find_first_of(spare, stragglers) != spare.end();
-  return !shared && tenure_.node->SpendEarlyMove();
-}
-
 void LogWriter::MoveToSpare() {
   HARBOR_CHECK(!left_);
   const Extent& extent = open_->extent();
-  left_ = {extent, segment_};
-  predecessor_ = {segment_, extent.length, extent.payload_bytes, extent.stripes};
+  left_ = {open_->Sealed(), segment_};
+  predecessor_ = {segment_, extent.length, extent.payload_bytes, extent.stripes,
+                  open_->BestWhole().to_ullong()};
   open_ = std::move(spare_);
   segment_ = SegmentAfter(open_->extent().id, end());
   abandoned_ = false;

@@ -29,15 +29,17 @@ class LogWriter {
   // Moves on from an open or spare extent soon.
   void Abandon(const CopyId& extent);
 
-  // The extents with entries that the directory does not have as sealed yet, in order.
+  // The extents with entries that the directory does not have as sealed yet, in order, each with
+  // k+m holders that have all of it.
   std::vector<LogExtent> unsealed() const;
   // Null below full width.
   const Extent* open() const { return open_ ? &open_->extent() : nullptr; }
+  // The open extent, with just k+m holders that have all of it.
+  Extent OpenAsSealed() const { return open_->Sealed(); }
 
  private:
   bool WantsToMove() const;
   bool SpareReady() const { return spare_ && spare_->Sound(); }
-  bool WouldMoveEarly(std::span<const NodeId> stragglers);
   void MoveToSpare();
   Task<> KeepSpare();
   Task<> RecordNewSpare();

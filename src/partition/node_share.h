@@ -5,7 +5,7 @@
 
 namespace harbor {
 
-// What the logs of one node share, so that its memory and its moves do not grow with their number.
+// What the logs of one node share, so that its memory does not grow with their number.
 class NodeShare {
  public:
   size_t logs = 1;
@@ -22,23 +22,11 @@ class NodeShare {
     return Counted(large_batches_, batch_left_);
   }
 
-  // Whether a log may leave an extent for a mere hiccup. Each move costs a few commits and a short
-  // extent, so under an overload of all they must stay rare.
-  bool SpendEarlyMove() {
-    const Instant paid_until = std::max(moves_paid_until_, Now()) + kEarlyMoveInterval;
-    if (paid_until > Now() + kEarlyMovesAtOnce * kEarlyMoveInterval) return false;
-    moves_paid_until_ = paid_until;
-    return true;
-  }
-
  private:
-  static constexpr Duration kEarlyMoveInterval = 1s;
-  static constexpr int kEarlyMovesAtOnce = 4;
   static constexpr size_t kLargeBatchesWaiting = 8;
 
   size_t large_batches_ = 0;
   size_t waits_for_room_ = 0;
-  Instant moves_paid_until_;
   Signal batch_left_;
   Signal wait_ended_;
 };

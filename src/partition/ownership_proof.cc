@@ -1,7 +1,5 @@
 #include "partition/ownership_proof.h"
 
-#include <algorithm>
-
 namespace harbor {
 
 OwnershipProof::OwnershipProof(Tenure& tenure, LogWriter& writer)
@@ -19,13 +17,9 @@ Task<> OwnershipProof::ProveOnce() {
 }
 
 Task<> OwnershipProof::Round() {
-  // A successor fences at least one holder of the open extent before it serves.
+  // Before a successor serves, it leaves fewer than k+m holders of the open extent unfenced.
   const Extent* open = writer_.open();
-  const auto alive = [this](const Holder& holder) {
-    const Member* member = tenure_.cluster.view().Find(holder.node);
-    return member != nullptr && member->Alive();
-  };
-  if (open != nullptr && std::ranges::all_of(open->holders, alive) &&
+  if (open != nullptr &&
       co_await HoldersVouch(tenure_.cluster, *open, tenure_.options.slow_holder)) {
     co_return;
   }

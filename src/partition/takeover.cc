@@ -10,13 +10,14 @@ using Stripes = std::vector<Stripe>;
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
 std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
-  const Extent extent = state.PopSegment();
+  Extent extent = state.PopSegment();
   std::vector<Chunk> tail;
   size_t kept = stripes.size();
   while (tail.empty() || tail.front().first > last) {
     HARBOR_CHECK(kept > 1);
     tail = UnpackStripe<LogStripe>(stripes[--kept]).chunks;
   }
+  extent.KeepOnly(UnpackStripe<LogStripe>(stripes[kept]).whole);
   SealAfter(state, extent, stripes.first(kept));
   std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
   if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));
@@ -46,10 +47,11 @@ Task<std::vector<Chunk>> Rewind(Tenure& tenure, DirectoryState& state, Position 
 }
 
 Task<std::unique_ptr<ExtentWriter>> OpenWithTail(Tenure& tenure, std::vector<Chunk> tail) {
-  const LogStripe stripe{.chunks = std::move(tail)};
+  LogStripe stripe{.chunks = std::move(tail)};
   while (true) {
     auto open = co_await tenure.OpenExtent(StreamKind::kLog, {},
                                            [](const Extent&) { return PackStripe(LogStripe{}); });
+    stripe.whole = open->Whole().to_ullong();
     if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
   }
 }

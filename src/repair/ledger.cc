@@ -185,8 +185,13 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
       changed_.Notify();
     }
   }
+  // Extra holders may be lost before a stripe is short of any block.
+  for (size_t i = 0, extras = extent.extras(); extras > 0 && wound.lost.any(); ++i) {
+    extras -= wound.lost[i] ? 1 : 0;
+    wound.lost.reset(i);
+  }
   if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while;
-  if (unreachable > extent.code.m) wound.due.reset();
+  if (unreachable > extent.code.m + extent.extras()) wound.due.reset();
   return wound;
 }
 

@@ -1,5 +1,7 @@
 #include "repair/worker.h"
 
+#include <bit>
+
 #include "repair/counted.h"
 #include "stream/holder_read.h"
 #include "stream/table_extent.h"
@@ -16,12 +18,14 @@ constexpr CallOptions kStoreOptions{Priority::kRepair, 60s};
 
 // The writer's encoding is repeatable, so these are the very blocks that it stored.
 std::vector<Bytes> EncodeAgain(const RebuildCopies& request, std::span<const Stripe> stripes) {
+  const Extent& extent = request.extent;
+  const size_t extras = std::popcount(extent.left_out);
   std::vector<Bytes> pieces(request.copies.size());
   for (const Stripe& stripe : stripes) {
     const std::vector<Bytes> blocks =
-        EncodeStripe(request.extent.code, {request.extent.id, stripe.offset}, stripe.payload);
+        EncodeStripe(extent.code, {extent.id, stripe.offset}, stripe.payload, extras);
     for (size_t i = 0; i < pieces.size(); ++i) {
-      pieces[i] += blocks.at(request.copies[i].index);
+      pieces[i] += blocks.at(extent.BlockAt(request.copies[i].index));
     }
   }
   return pieces;

@@ -2,27 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "cluster/landing_streams.h"
 #include "mirror/lander.h"
 #include "partition/formats.h"
 #include "simulate/deployment.h"
 
 namespace harbor::simulate {
+namespace {
 
-std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
-                                      std::span<const BytesView> copies) {
-  std::vector<Block> blocks;
-  for (size_t index = 0; index < code.width(); ++index) {
-    for (const BytesView copy : copies) {
-      const std::optional<Block> block = ParseBlock(copy, id, index);
-      if (!block) continue;
-      blocks.push_back(*block);
-      break;
-    }
+NodeId NodeAt(Site& site, const std::string& host) {
+  for (const Node& twin : site.twins()) {
+    if (twin.machine.name() == host) return twin.id();
   }
-  if (blocks.size() < code.width()) return std::nullopt;
-  return Stripe{id.offset, id.offset + blocks[0].stored.size(), DecodeStripe(code, id, blocks)};
+  return NodeIdOf(host);
 }
+
+}  // namespace
 
 void Monitor::SawMessage(const sim::Fabric::Message& message) {
   if (message.reply != nullptr && !message.reply->ok()) {
@@ -36,24 +33,18 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
   if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
     return;
   }
-  auto append = Unpack<AppendBlocks>(message.request);
+  const auto append = Unpack<AppendBlocks>(message.request);
   const CopyId& copy = append.copy;
   spdlog::trace("synced {} bytes at {} of {}/{}-{}.{}", append.bytes.size(), append.offset,
                 Raw(copy.log), Raw(copy.epoch), copy.serial, Raw(copy.kind));
   if (copy.kind == StreamKind::kTable) return;
 
   Site& site = deployment_.site(message.from.site);
-  auto& partial = Stored(site, copy.log).partial;
-  auto& blocks = partial[{copy, append.offset}];
-  blocks[message.from.name] = std::move(append.bytes);
-  if (blocks.size() < site.plan().code.width()) return;
-  std::vector<BytesView> copies;
-  for (const auto& [node, block] : blocks) {
-    copies.push_back(block);
+  SyncedBlocks& synced = Stored(site, copy.log).synced;
+  for (const Stripe& stripe :
+       synced.Add(site.plan().code, NodeAt(site, message.from.name), append)) {
+    SawStripe(site, copy.log, stripe, copy);
   }
-  const auto stripe = DecodeFullWidth(site.plan().code, {copy, append.offset}, copies);
-  partial.erase({copy, append.offset});
-  if (stripe) SawStripe(site, copy.log, *stripe, copy);
 }
 
 void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
@@ -76,6 +67,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const Position trimmed = state.trimmed.position;
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
+  CheckLastSeals(site, log, state);
   if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
 
   // A peer binds the log just until its removal is stored, which may be between two polls.
@@ -98,6 +90,16 @@ void Monitor::SawEntries(Site& site, LogId log, const Chunk& chunk) {
   stored.ahead[chunk.first] = std::max(stored.ahead[chunk.first], chunk.last);
   while (!stored.ahead.empty() && stored.ahead.begin()->first <= stored.through + 1) {
     stored.through = std::max(stored.through, stored.ahead.extract(stored.ahead.begin()).mapped());
+  }
+}
+
+// A takeover may seal two extents at once.
+void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state) {
+  for (const Segment& segment : state.segments | std::views::reverse | std::views::take(2)) {
+    deployment_.verdict().Require(
+        Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent)),
+        "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
+        Raw(log), segment.last);
   }
 }
 

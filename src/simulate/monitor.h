@@ -2,7 +2,7 @@
 
 #include "partition/directory_format.h"
 #include "simulate/site.h"
-#include "stream/extent_reader.h"
+#include "simulate/synced_blocks.h"
 
 namespace harbor::simulate {
 
@@ -32,14 +32,14 @@ class Monitor {
     std::optional<Position> rewind;
     Position first = 1;
     std::vector<Peer> peers;  // That bound it when `first` was noted.
-    // The blocks of stripes that some holders have yet to confirm, by node.
-    std::map<std::pair<CopyId, uint64_t>, std::map<std::string, Bytes>> partial;
+    SyncedBlocks synced;
     std::map<CopyId, DirectoryReplay> directories;
   };
 
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
   void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
   void SawEntries(Site& site, LogId log, const Chunk& chunk);
+  void CheckLastSeals(Site& site, LogId log, const DirectoryState& state);
   void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);
@@ -51,10 +51,5 @@ class Monitor {
   // The highest watermark so far, by site, log and peer.
   std::map<std::pair<std::string, LogId>, std::map<std::string, Position>> watermarks_;
 };
-
-// The stripe at the start of these copies, given in any order. Empty unless all k+m blocks are
-// there.
-std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
-                                      std::span<const BytesView> copies);
 
 }  // namespace harbor::simulate

@@ -377,8 +377,8 @@ TEST(Recover, WaitsForASilentNodeWhenOthersHaveComeBackEmpty) {
   Scenario scenario(QuietSite({1, 2}, 5));
   Operator user(scenario);
   Site& site = scenario.primary();
-  const Position last = scenario.Write(3);
-  const std::vector<Node*> holders = scenario.Holders(site);
+  scenario.Write();
+  const auto [holders, last] = scenario.WriteWithoutExtras(3);
   site.etcd().Wipe();
   for (Node* holder : holders) {
     holder->machine.LosePower();

@@ -16,28 +16,17 @@ void LeaveFree(Site& site, uint64_t bytes) {
   }
 }
 
-void ExpectStalledWriteToTake(Scenario& scenario, Node& holder, Duration least, Duration most) {
-  holder.machine.Pause();
+Duration TimeOfAWriteWithout(Scenario& scenario, std::span<Node* const> stalled) {
+  for (Node* node : stalled) {
+    node->machine.Pause();
+  }
   const Instant start = Now();
   scenario.Write();
-  EXPECT_GE(Now() - start, least);
-  EXPECT_LT(Now() - start, most);
-  holder.machine.Resume();
-}
-
-void SpendAllEarlyMoves(Node& owner) {
-  auto& host = dynamic_cast<LogHost&>(owner.core->logs());
-  while (host.Get(Scenario::kLog).partition.tenure.node->SpendEarlyMove()) {
+  const Duration time = Now() - start;
+  for (Node* node : stalled) {
+    node->machine.Resume();
   }
-}
-
-// Gives whether the log had to wait in full, because its spare extent has that holder too.
-bool WriteWhileStalled(Scenario& scenario, Node& holder) {
-  const auto directory = *scenario.Attempt(ReadDirectory(scenario.primary(), Scenario::kLog));
-  const bool in_spare =
-      std::ranges::count(directory.state.spare->holders, holder.id(), &Holder::node) > 0;
-  ExpectStalledWriteToTake(scenario, holder, in_spare ? 300ms : 30ms, in_spare ? 550ms : 100ms);
-  return in_spare;
+  return time;
 }
 
 TEST(Outage, WithoutEtcdLogsRunOnAndShip) {
@@ -65,43 +54,34 @@ TEST(Outage, WithoutEtcdLogsRunOnAndShip) {
   scenario.Finish();
 }
 
-TEST(Outage, StalledHolderIsWaitedForOnlyOnce) {
+TEST(Outage, MoreStalledHoldersThanExtrasAreWaitedForOnlyOnce) {
   // With one node to spare, the spare extent and the directory share holders with the open one.
-  int full_waits = 0;
-  for (const size_t stalled : {1, 2}) {
-    Plan plan = QuietSite({1, 2}, 4);
+  for (const size_t first : {1, 2}) {
+    Plan plan = QuietSite({1, 2}, 5);
     plan.options.partition.slow_holder = 300ms;
     Scenario scenario(plan);
     scenario.Write();
     scenario.RunFor(1s);
-    full_waits += WriteWhileStalled(scenario, *scenario.Holders(scenario.primary())[stalled]);
+    const std::vector<Node*> holders = scenario.Holders(scenario.primary());
+    const Duration time = TimeOfAWriteWithout(scenario, std::span(holders).subspan(first, 2));
+    EXPECT_GE(time, 300ms);
+    EXPECT_LT(time, 550ms);
     scenario.Finish();
   }
-  EXPECT_EQ(full_waits, 1);
 }
 
-TEST(Outage, SecondStallMovesBackToTheHolderThatHasRecovered) {
-  for (const bool may_move_early : {false, true}) {
-    for (const auto [first, second] : {std::pair{1, 2}, {2, 1}}) {
-      Plan plan = QuietSite({1, 2}, 4);
-      plan.options.partition.slow_holder = 300ms;
-      Scenario scenario(plan);
-      scenario.Write();
-      scenario.RunFor(1s);
-      const std::vector<Node*> holders = scenario.Holders(scenario.primary());
-      if (may_move_early) {
-        WriteWhileStalled(scenario, *holders[first]);
-      } else {
-        // An early move blames nobody. Without one, both holders become suspects in either order.
-        SpendAllEarlyMoves(scenario.Owner(scenario.primary()));
-        ExpectStalledWriteToTake(scenario, *holders[first], 300ms, 550ms);
-      }
-      scenario.RunFor(300ms);
-      ExpectStalledWriteToTake(scenario, *holders[second], 300ms, 550ms);
-      scenario.RunFor(300ms);
-      scenario.Finish();
-    }
+TEST(Outage, OneStallAfterAnotherIsNotWaitedFor) {
+  Plan plan = QuietSite({1, 2}, 4);
+  plan.options.partition.slow_holder = 300ms;
+  Scenario scenario(plan);
+  scenario.Write();
+  scenario.RunFor(1s);
+  const std::vector<Node*> holders = scenario.Holders(scenario.primary());
+  for (const size_t stalled : {1, 2, 1, 3}) {
+    EXPECT_LT(TimeOfAWriteWithout(scenario, std::span(holders).subspan(stalled, 1)), 30ms);
+    scenario.RunFor(300ms);
   }
+  scenario.Finish();
 }
 
 class BelowFullWidth : public testing::TestWithParam<bool> {};

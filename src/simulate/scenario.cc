@@ -38,6 +38,18 @@ Position Scenario::Write(Site& site, size_t count) {
   return last;
 }
 
+std::pair<std::vector<Node*>, Position> Scenario::WriteWithoutExtras(size_t count) {
+  std::vector<Node*> holders = Holders(primary());
+  holders.resize(primary().plan().code.width());
+  intercept = [&holders](const Message& message) {
+    return Fate{.lost = AppendsEntries(message) &&
+                        std::ranges::count(holders, message.to.name, &Node::name) == 0};
+  };
+  const Position last = Write(count);
+  intercept = nullptr;
+  return {holders, last};
+}
+
 Future<Position> Scenario::Begin(Site& site, Node& node, Request request) {
   return Start(scope_, clients().Send(site, node, kLog, request));
 }

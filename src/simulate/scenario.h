@@ -21,6 +21,9 @@ class Scenario : public Deployment {
   // These wait until the log is served.
   Node& Owner(Site& site);
   LogStatus Status(Site& site);
+  // Writes to the primary, and lets the extra holders of its open extent have none of it. Yields
+  // the other k+m holders, and the position of the last write.
+  std::pair<std::vector<Node*>, Position> WriteWithoutExtras(size_t count);
   // The holders of the open extent. Every one must be up.
   std::vector<Node*> Holders(Site& site);
 

@@ -1,6 +1,6 @@
 #include "simulate/storage_audit.h"
 
-#include "simulate/monitor.h"
+#include "simulate/synced_blocks.h"
 
 namespace harbor::simulate {
 namespace {
@@ -37,15 +37,20 @@ Task<> CheckTable(Site& site, const Extent& extent) {
   }
 }
 
-// The stripes that all holders have, which must reach the extent's recorded length.
+// The stripes that k+m holders have, which must reach the extent's recorded length.
 Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent) {
   const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
+  for (size_t i = 0; i < copies.size(); ++i) {
+    if (!ParseBlock(copies[i], {extent.id, 0}, extent.BlockAt(i))) {
+      Fail(Fault::kCorrupt, "copy {} of {} does not start with its block", i, NameOf(extent.id));
+    }
+  }
   std::vector<Stripe> stripes;
   uint64_t offset = 0;
   while (true) {
     std::vector<BytesView> rests;
     for (const BytesView copy : copies) {
-      rests.push_back(copy.substr(offset));
+      rests.push_back(copy.substr(std::min(offset, copy.size())));
     }
     std::optional<Stripe> stripe = DecodeFullWidth(extent.code, {extent.id, offset}, rests);
     if (!stripe) break;
@@ -95,6 +100,7 @@ Task<> AuditStorage(Site& site, LogId log) {
   std::vector<Extent> extents = {directory, *state.open};
   if (state.spare) extents.push_back(*state.spare);
   for (const Extent& extent : state.extents) {
+    if (extent.extras() > 0) Fail(Fault::kRefused, "{} is sealed too wide", NameOf(extent.id));
     extents.push_back(extent);
   }
   for (const Extent& extent : extents) {

@@ -67,7 +67,7 @@ std::set<std::string> NamesOf(std::span<Node* const> nodes) {
 }
 
 class TornStripe : public testing::TestWithParam<size_t> {};
-INSTANTIATE_TEST_SUITE_P(Blocks, TornStripe, testing::Range<size_t>(0, 15));
+INSTANTIATE_TEST_SUITE_P(Blocks, TornStripe, testing::Range<size_t>(0, 17));
 
 TEST_P(TornStripe, IsDroppedOrElseSurvivesFourMoreLosses) {
   Scenario scenario(QuietSite(kWide, 16));
@@ -79,7 +79,7 @@ TEST_P(TornStripe, IsDroppedOrElseSurvivesFourMoreLosses) {
   scenario.ReadAll(site);
   const size_t kept = site.ledger(kLog).Writes() - 3;
   if (GetParam() < kWide.k) EXPECT_EQ(kept, 0);
-  if (GetParam() == kWide.width()) EXPECT_EQ(kept, 1);
+  if (GetParam() >= kWide.width()) EXPECT_EQ(kept, 1);
   scenario.Owner(site).machine.Crash();
   for (size_t i = 0; i < std::min<size_t>(reached.size(), kWide.m); ++i) {
     WipeAndBoot(site, *reached[i]);
@@ -126,10 +126,9 @@ TEST(Takeover, ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff) {
   Scenario scenario(QuietSite(kWide, 18));
   Site& site = scenario.primary();
   scenario.Write(3);
-  const std::vector<Node*> holders = scenario.Holders(site);
-  sim::Machine& forgetful = holders[1]->machine;
+  sim::Machine& forgetful = scenario.Holders(site)[1]->machine;
   const sim::Drive::Image image = forgetful.drive().SyncedImage();
-  const Position last = scenario.Write();
+  const auto [holders, last] = scenario.WriteWithoutExtras(1);
   forgetful.LosePower();
   forgetful.drive().Restore(image);
 
@@ -146,8 +145,8 @@ TEST(Takeover, AStallNamesNoNodeThatRunsButIsSlowToJoinAndToFence) {
   Site& site = scenario.primary();
   const Position last = scenario.Write(3);
   const std::vector<Node*> holders = scenario.Holders(site);
-  // With five silent, the log cannot open.
-  const std::set<std::string> slow = NamesOf(std::span(holders).last(kWide.m + 1));
+  // With all but nine silent, the log cannot open.
+  const std::set<std::string> slow = NamesOf(std::span(holders).subspan(kWide.k - 1));
   site.etcd().cut_off = slow;
   scenario.intercept = [&](const Message& message) {
     const bool fences = message.method == FenceLog::kMethod && message.reply == nullptr;
@@ -221,8 +220,8 @@ TEST(Takeover, DoesNotWaitForFourFrozenHolders) {
 TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
   Scenario scenario(QuietSite(kWide, 20));
   Site& site = scenario.primary();
-  const Position last = scenario.Write(3);
-  const std::vector<Node*> holders = scenario.Holders(site);
+  scenario.Write();
+  const auto [holders, last] = scenario.WriteWithoutExtras(3);
   for (size_t i = 0; i <= kWide.m; ++i) {
     holders[i]->machine.LosePower();
   }
@@ -305,7 +304,7 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
   const std::vector<Node*> holders = scenario.Holders(site);
   const std::array images = {holders[1]->machine.drive().SyncedImage(),
                              holders[2]->machine.drive().SyncedImage()};
-  const Position last = scenario.Write(3);
+  const Position last = scenario.WriteWithoutExtras(3).second;
   holders[0]->machine.LosePower();
   for (const size_t i : {1, 2}) {
     sim::Drive& drive = holders[i]->machine.drive();

@@ -14,17 +14,27 @@ struct Holder {
   HARBOR_FIELDS(node, copy, incarnation);
 };
 
-// A run of stripes on one set of k+m nodes. One writer, append-only, sealed once.
+// A run of stripes on one set of nodes. One writer, append-only, sealed once. An open log or
+// directory extent may have extra holders, of which any k+m commit a stripe. A sealed one has k+m.
 struct Extent {
   CopyId id;
   Code code;
-  std::vector<Holder> holders;  // Holder i stores block i of every stripe.
-  uint64_t length = 0;          // Committed bytes in each copy. A copy may hold more.
+  std::vector<Holder> holders;  // Each stores one block of every stripe: see BlockAt.
+  uint64_t length = 0;          // Committed bytes in k+m copies. A copy may hold more.
   uint64_t payload_bytes = 0;
   uint64_t stripes = 0;
   Layout layout = Layout::kBlocks;
   std::vector<uint32_t> checksums;  // Of a table extent: the writer's, of each whole copy.
-  HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums);
+  uint64_t left_out = 0;            // The set of blocks whose holders it was sealed without.
+
+  size_t extras() const { return holders.size() - code.width(); }
+  // The index of the block that `holders[place]` stores.
+  size_t BlockAt(size_t place) const;
+  // Keeps the first k+m of the holders in `whole`, whose copies must have all of its length. Does
+  // nothing if it has no extra holders.
+  void KeepOnly(BlockSet whole);
+
+  HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums, left_out);
 };
 
 }  // namespace harbor

@@ -57,8 +57,8 @@ Task<BlockRun> ReadBlockRun(CopySource source, const Extent& extent, size_t inde
     bytes += co_await source(offset + bytes.size(), first - bytes.size());
   }
 
-  while (auto block =
-             ParseBlock(BytesView(bytes).substr(run.size), {extent.id, offset + run.size}, index)) {
+  while (auto block = ParseBlock(BytesView(bytes).substr(run.size), {extent.id, offset + run.size},
+                                 extent.BlockAt(index))) {
     run.size += block->stored.size();
     run.blocks.push_back(*block);
   }

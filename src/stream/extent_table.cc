@@ -5,6 +5,8 @@
 namespace harbor {
 namespace {
 
+// Added to the layout of an extent whose holders do not store just the first k+m blocks.
+constexpr uint8_t kIrregular = 64;
 // A lookup walks one page, and each page costs about 100 bytes more.
 constexpr size_t kPageBytes = 1536;
 
@@ -33,10 +35,13 @@ ExtentTable::Record ExtentTable::TakeRecord(BytesView& page) {
 
 Bytes ExtentTable::Pack(const Extent& extent) {
   const CopyId& id = extent.id;
-  HARBOR_CHECK(extent.holders.size() == extent.code.width());
+  HARBOR_CHECK(extent.holders.size() >= extent.code.width());
+  const bool irregular = extent.extras() > 0 || extent.left_out != 0;
   Bytes body;
   Bytes incarnations;
-  AppendNumbers(body, extent.code.k, extent.code.m, Raw(extent.layout));
+  AppendNumbers(body, extent.code.k, extent.code.m,
+                Raw(extent.layout) + (irregular ? kIrregular : 0));
+  if (irregular) AppendNumbers(body, extent.extras(), extent.left_out);
   AppendNumbers(body, extent.length, extent.payload_bytes, extent.stripes);
   for (const Holder& holder : extent.holders) {
     HARBOR_CHECK(holder.copy.log == id.log && holder.copy.kind == id.kind);
@@ -59,9 +64,13 @@ Extent ExtentTable::Unpack(const Record& record) const {
   BytesView body = record.body;
   BytesView incarnations = record.incarnations;
   Extent extent{.id = record.id};
-  TakeNumbers(body, extent.code.k, extent.code.m, extent.layout);
+  uint8_t layout = 0;
+  uint8_t extras = 0;
+  TakeNumbers(body, extent.code.k, extent.code.m, layout);
+  extent.layout = static_cast<Layout>(layout & ~kIrregular);
+  if ((layout & kIrregular) != 0) TakeNumbers(body, extras, extent.left_out);
   TakeNumbers(body, extent.length, extent.payload_bytes, extent.stripes);
-  extent.holders.resize(extent.code.width(), {.copy = extent.id});
+  extent.holders.resize(extent.code.width() + extras, {.copy = extent.id});
   for (Holder& holder : extent.holders) {
     uint64_t tag = 0;
     TakeNumbers(body, tag);

@@ -13,7 +13,9 @@ CopyId RandomId(std::mt19937& random) {
 
 Extent RandomExtent(std::mt19937& random) {
   Extent extent{.id = RandomId(random), .code = {10, 4}, .length = random(), .stripes = random()};
-  for (size_t i = 0; i < extent.code.width(); ++i) {
+  const size_t extras = random() % 8 == 0 ? 2 : 0;
+  if (extras == 0 && random() % 4 == 0) extent.left_out = 1U << random() % 14;
+  for (size_t i = 0; i < extent.code.width() + extras; ++i) {
     extent.holders.push_back({static_cast<NodeId>(random() % 200),
                               random() % 10 == 0 ? RandomId(random) : extent.id,
                               Incarnation{random() % 500}});

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster.h"
 #include "stream/copy_ids.h"
+#include "stream/holder_feeds.h"
 
 namespace harbor {
 
@@ -11,45 +12,51 @@ namespace harbor {
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes);
 
-// Whether a writer would rather go on elsewhere than wait longer for these holders.
-using WouldMove = std::function<bool(std::span<const NodeId> stragglers)>;
-
-// Appends `blocks[i]` to holder i at `offset`, and returns once all have synced. Once most have,
-// the rest get `slow_holder` plus a multiple of the time so far; in a commit, suspects get less if
-// there are nodes to replace them, and all get more after many alarms. Throws kFenced; on any other
-// failure it makes the culprits suspects and throws kUnavailable, and the extent is finished. It
-// also throws kUnavailable, but blames nobody, if `would_move` agrees after a tenth of the wait.
+// Appends `blocks[i]` to holder i of a table extent at its length, and returns once all have
+// synced. Throws as HolderFeeds::Append does.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
-                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder,
-                       WouldMove would_move = {});
+                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
 
-// Writes a log or directory extent, one stripe at a time. So any block of a stripe proves that the
-// stripe before it is committed.
+// Writes a log or directory extent. A stripe is committed once any k+m holders have synced it, and
+// only then is the next one sent. So any block of a stripe proves that the one before is committed.
 class ExtentWriter {
  public:
-  ExtentWriter(Cluster& cluster, DraftExtent fresh, Duration slow_holder)
-      : cluster_(cluster), fresh_(std::move(fresh)), slow_holder_(slow_holder) {}
+  ExtentWriter(Cluster& cluster, DraftExtent fresh, FeedOptions options);
 
-  // At its committed length.
+  // At its committed length, with all of its holders.
   const Extent& extent() const { return fresh_.extent; }
   const Draft& draft() const { return fresh_.draft; }
   std::vector<NodeId> nodes() const;
+  // The holders that have synced every committed stripe: k+m or more, once there is one.
+  BlockSet Whole() const { return feeds_.Having(extent().length); }
+  // The same, less as many of those that are not worth keeping as can be spared.
+  BlockSet BestWhole() const;
+  // The extent as it would be sealed now.
+  Extent Sealed() const;
 
+  // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
+  // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
+  Task<std::vector<NodeId>> Open(Bytes payload);
   // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
-  Task<bool> Append(Bytes payload, WouldMove would_move = {});
+  Task<bool> Append(Bytes payload);
   bool failed() const { return failed_; }
-  // Whether it is worth writing on: no holder is down, restarted, leaving, or needlessly full or
-  // slow.
-  bool Sound() const;
+  // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
+  // or needlessly full or slow, and it has the extra holders that it could have.
+  bool Sound();
 
  private:
+  bool Fit(size_t place) const;
+  bool CouldHaveMoreHolders();
+
   Cluster& cluster_;
   DraftExtent fresh_;
-  Duration slow_holder_;
+  HolderFeeds feeds_;
   bool failed_ = false;
+  bool could_have_more_ = false;
+  Instant look_for_more_at_;
 };
 
-// Whether every holder says that the extent's epoch is still unfenced. Throws kFenced.
+// Whether k+m holders say that the extent's epoch is still unfenced. Throws kFenced.
 Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout);
 
 }  // namespace harbor

@@ -56,12 +56,14 @@ class Judge {
     if (answer) answers_[index] = std::move(answer);
   }
 
-  //  The next stripe is below the recorded length, or a block follows it   committed: wait
-  //  A holder that has not restarted never took it                         drop
-  //  A holder that is up has not been heard, and may know better           wait
-  //  An earlier takeover dropped it                                        drop
-  //  m+1 lack it or are evicted, and one that lacks it knows the extent    drop
-  //  Otherwise                                                             wait
+  // A committed stripe may never have reached s holders, where s is the number of extra ones.
+  //
+  //  The next stripe is below the recorded length, or a block follows it     committed: wait
+  //  s+1 holders that have not restarted never took it                       drop
+  //  A holder that is up has not been heard, and may know better             wait
+  //  An earlier takeover dropped it                                          drop
+  //  m+s+1 lack it or are evicted, and s+1 that lack it know the extent      drop
+  //  Otherwise                                                               wait
   bool Decided() {
     while (!AtRecordedEnd() && KeepNextStripe()) {
     }
@@ -121,9 +123,11 @@ class Judge {
   }
 
   bool IsAbsent() const {
-    return std::ranges::any_of(answers_, [this](const std::optional<Answer>& answer) {
-      return answer && answer->length && !answer->restarted && *answer->length <= Cut();
-    });
+    const size_t absent =
+        std::ranges::count_if(answers_, [this](const std::optional<Answer>& answer) {
+          return answer && answer->length && !answer->restarted && *answer->length <= Cut();
+        });
+    return absent > extent_.extras();
   }
 
   bool TriedAllThatAreUp() const {
@@ -134,13 +138,13 @@ class Judge {
   }
 
   bool TooManyLackIt() const {
-    bool witness = false;
+    size_t witnesses = 0;
     size_t lacking = 0;
     for (size_t i = 0; i < answers_.size(); ++i) {
       if (answers_[i] ? !NextBlock(i) : IsEvicted(i)) ++lacking;
-      witness |= answers_[i] && answers_[i]->length && !NextBlock(i);
+      if (answers_[i] && answers_[i]->length && !NextBlock(i)) ++witnesses;
     }
-    return lacking > extent_.code.m && witness;
+    return lacking > extent_.code.m + extent_.extras() && witnesses > extent_.extras();
   }
 
   const Cluster& cluster_;
@@ -166,6 +170,7 @@ Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
 
 Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
                                     WaitReport waiting) {
+  HARBOR_CHECK(extent.left_out == 0);
   Judge judge(cluster, extent, end);
   Gather<Answer> answers;
   const auto ask = [&](size_t i, Duration pause) {

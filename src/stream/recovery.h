@@ -22,7 +22,7 @@ struct ExtentEnd {
 struct RecoveredExtent {
   // These include every committed one. The last may be stored at less than full width.
   std::vector<Stripe> stripes;
-  // A holder that has run ever since the extent opened vouches for the end. Otherwise it is right
+  // Holders that have run ever since the extent opened vouch for the end. Otherwise it is right
   // only if at most m disks have lost data.
   bool vouched = false;
 };

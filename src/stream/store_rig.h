@@ -107,7 +107,7 @@ class StoreRig {
   Written WriteLog(const std::vector<size_t>& sizes) {
     const DraftExtent fresh =
         NewExtent(cluster, ids, StreamKind::kLog, PlaceInGroup(cluster, Random()));
-    ExtentWriter writer(cluster, fresh, 1s);
+    ExtentWriter writer(cluster, fresh, {.slow_holder = 1s});
     std::vector<Bytes> payloads;
     for (const size_t size : sizes) {
       HARBOR_CHECK(world.Run(writer.Append(payloads.emplace_back(RandomBytes(world.rng(), size)))));
