@@ -24,7 +24,7 @@ class Edit(NamedTuple):
 
 BUGS: dict[str, list[Edit]] = {
     "commit-early": [
-        Edit("stream/holder_feeds.cc", "code_.width()) co_return;", "code_.width() - 1) co_return;"),
+        Edit("stream/holder_feeds.cc", "width()) co_return;", "width() - 1) co_return;"),
     ],
     "late-block-counts": [
         Edit("stream/holder_feeds.cc", "if (feed.synced == end_) NoteCaughtUp", "NoteCaughtUp"),
@@ -87,7 +87,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("partition/ownership_proof.cc", "Try(Round());", "Try(Round());\nco_return;"),
     ],
     "expiry-by-wall-clock": [
-        Edit("partition/executor.cc", "co_await ReachTime(expiry_ms);", "(void)expiry_ms;"),
+        Edit("partition/executor_reads.cc", "co_await ReachTime(expiry_ms);", "(void)expiry_ms;"),
     ],
     "weakened-table": [
         Edit("partition/directory_files.cc", "part = FindWeakened()", "part = nullptr"),
