@@ -120,9 +120,10 @@ class Database::TableSnapshot final : public Snapshot {
   }
 
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
-    return GetManyFromTables(
-        [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
-        *database_->bridge_, *database_->helpers_, std::move(row_keys));
+    return fetcher_.GetMany(std::move(row_keys));
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetCached(std::move(row_keys));
   }
 
  private:
@@ -168,6 +169,9 @@ class Database::TableSnapshot final : public Snapshot {
 
   const std::shared_ptr<Database> database_;
   const std::shared_ptr<Reader> reader_;
+  mutable RowFetcher fetcher_{
+      [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
+      *database_->bridge_, *database_->helpers_};
 };
 
 Applied Database::Open(StoredFiles stored) {

@@ -17,8 +17,8 @@ constexpr size_t kMinLoneReadsPerThread = 2;
 // A lookup takes CPU, for its filters and to unpack its block, so many are shared among threads.
 constexpr size_t kMaxLookupThreads = 4;
 constexpr size_t kMinLookupsPerThread = 96;
-// A lookup may lack a filter on each level, and an index and a block on more than one.
-constexpr int kMaxRounds = 12;
+// A lookup may lack a filter in each run, and an index and a block in more than one.
+constexpr int kMaxRounds = 32;
 constexpr size_t kMaxRemembered = 4096;
 
 // A row that the caches cannot answer, and the block that would help.

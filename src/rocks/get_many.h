@@ -44,9 +44,4 @@ class RowFetcher {
   std::unordered_map<Bytes, FileRange> lacking_;
 };
 
-inline FetchedRows GetManyFromTables(const TryGetRow& get, FileBridge& bridge, ReadHelpers& helpers,
-                                     std::vector<Bytes> row_keys) {
-  return RowFetcher(get, bridge, helpers).GetMany(std::move(row_keys));
-}
-
 }  // namespace harbor

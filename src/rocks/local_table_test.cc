@@ -34,11 +34,11 @@ class DeepStore : public EngineFixture {
     engine_ = loop_.Run(factory_->Open(store_));
   }
 
-  void Fill(const Bytes& value) {
+  void Fill(const Bytes& value, int rows = kRows) {
     for (const int step : {1, 7}) {
       std::deque<Bytes> keys;
       std::vector<Effect> effects;
-      for (int i = 0; i < kRows; i += step) {
+      for (int i = 0; i < rows; i += step) {
         effects.push_back({.kind = EffectKind::kPutString,
                            .key = keys.emplace_back(std::to_string(i)),
                            .value = value});
@@ -109,6 +109,28 @@ TEST_F(DeepStore, ReadsFromHoldersWhenTheDiskHasNoRoom) {
   EXPECT_FALSE(IsWarm());
   ReadsToLookUp(true);
   EXPECT_TRUE(CachedFiles().empty());
+}
+
+TEST_F(DeepStore, OpensATableWithoutReadingAllOfItsFilters) {
+  constexpr int kManyRows = 400000;
+  Fill("a", kManyRows);
+  store_.bytes_read.clear();
+  Restart(/*room=*/0);
+  OffLoop([snapshot = engine_->TakeSnapshot()] { snapshot->Get(RowKey(RowKind::kString, "1x")); });
+  // They take two bytes a row. Those of level 0 are read.
+  EXPECT_LT(store_.bytes_read[Priority::kRead], 2 * kManyRows);
+}
+
+TEST_F(DeepStore, KnowsNewKeysByItsCachesAlone) {
+  Fill("a");
+  const Bytes stored = RowKey(RowKind::kString, "1234");
+  const Bytes fresh = RowKey(RowKind::kString, "1234x");
+  const uint64_t before = store_.client_reads;
+  OffLoop([&, snapshot = engine_->TakeSnapshot()] {
+    EXPECT_EQ(snapshot->GetCached({stored, fresh}), (FetchedRows{{fresh, std::nullopt}}));
+    EXPECT_EQ(ParseRow(stored, snapshot->GetMany({stored}).at(stored).value()).value, "a");
+  });
+  EXPECT_EQ(store_.client_reads - before, 1);
 }
 
 TEST_F(DeepStore, FindsItsFilesAfterARestart) {

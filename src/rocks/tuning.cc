@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 
 #include "rocks/row_samples.h"
+#include "rocks/table_opener.h"
 #include "rocks/table_tail.h"
 #include "state/large_rows.h"
 #include "state/rows.h"
@@ -83,11 +84,11 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   options.max_background_flushes = compaction_threads;
   options.max_background_compactions = compaction_threads;
 
-  // Tables are remote: open few of them at the start, and read them in large pieces.
-  options.max_open_files = 1000;
+  // Tables are remote: open few at the start, keep all open, and read them in large pieces.
+  options.max_open_files = 100000;
   options.skip_stats_update_on_db_open = true;
   options.compaction_readahead_size = std::clamp(buffer_bytes / 128, 256 * kKiB, 512 * kKiB);
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(TableOptions(cache_bytes)));
+  options.table_factory = NewTableOpener(TableOptions(cache_bytes));
   options.prefix_extractor = std::make_shared<HashOfField>();
 
   options.compression = rocksdb::kZSTD;

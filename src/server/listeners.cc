@@ -5,6 +5,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "blocks/local_cache.h"
 #include "config/machines.h"
 #include "system/host_port.h"
 
@@ -76,8 +77,8 @@ void RaiseFileLimit() {
 }
 
 ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes) {
-  // The journal's open copies, the disk's threads, etcd, and clients that are being refused.
-  constexpr size_t kFixed = 448;
+  // The journal's open copies, the disk's threads, etcd, clients being refused, and the cache.
+  constexpr size_t kFixed = 448 + LocalCache::kMaxOpenFiles;
   // Three connections each way, and those of a peer cluster of twice the size.
   constexpr size_t kPerNode = 12;
   rlimit limit{};
