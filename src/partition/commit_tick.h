@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "runtime/ticks.h"
 
 namespace harbor {
