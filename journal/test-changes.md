@@ -326,3 +326,12 @@ That model then changed four tests itself. Nobody else has checked these.
 `Workspace.SweepsKeepPaceWithExpiringHashes` tested the sweep in the write batch, which is gone. `Sweep.FreesExpiredHashesWithoutKeepingAPlace` likewise
 ends with no rows. The old test's last check, that `SET` becomes blind again, has [no successor](expiry-and-patches.md#what-remains).
 The unknown effect in `Entry.BadEffectsAreRejected` is now 13, not 8. The reseed's export in `test_going_back.py` has one more string, so 510 rows.
+
+## One view of health
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `Intake.ASlowHelperDelaysTheFirstRebuildsAndNotEveryOne` | Became `ASlowHelperDelaysRebuildsOnlyUntilItIsShunned`: the test marks the helper after 1.5 s, and still allows 6 s in all | Repair no longer remembers slow helpers itself, and its rig runs no health watch. |
+| `Placement.AvoidsSlowNodesOnlyWhileTheyAreFew` | Four of 20 are avoided and five are not; it was three and four | The bound grew from a twentieth to an eighth, plus two. |
+| `EtcdRecords.GoldenBytes` | A member has two more fields; the old bytes must still open | The symptom, and warming. |
+| `Pacing.QuietLogShipsOnceAnIntervalOnTheClocksTick` | Counts only batches that cross the link | It counted a batch again when a node of the peer passed it to the sink. Other random draws exposed that. |
