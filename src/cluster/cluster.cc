@@ -1,13 +1,9 @@
 #include "cluster/cluster.h"
 
-#include <algorithm>
-
 namespace harbor {
 namespace {
 
-constexpr Duration kSuspectFor = 5s;
-constexpr Duration kAlarmCountsFor = 30s;
-constexpr Duration kRelapseAfter = 1s;
+constexpr Duration kFailureCountsFor = 5s;
 
 }  // namespace
 
@@ -52,28 +48,11 @@ Task<MetaStore::Outcome> Cluster::Commit(MetaStore::Transaction transaction) {
   co_return outcome;
 }
 
-void Cluster::Suspect(NodeId node) {
+void Cluster::NoteFailure(NodeId node) {
   const Member* member = view_.Find(node);
   if (member == nullptr) return;
-  const bool news = Healthy(node) || IsRelapse(node);
-  suspects_[node] = {member->incarnation, Now() + kSuspectFor};
-  if (!news) return;
-  std::erase_if(alarms_, [](const Alarm& old) { return old.raised + kAlarmCountsFor <= Now(); });
-  alarms_.push_back({node, member->incarnation, Now()});
-  changed_.Notify();
-}
-
-// With too few healthy nodes, writers go from one suspect to the next, and so no suspicion ever
-// ends. Unless those moves raise alarms, nothing slows them down.
-bool Cluster::IsRelapse(NodeId suspect) const {
-  const auto is_fresh = [suspect](const Alarm& alarm) {
-    return alarm.node == suspect && Now() < alarm.raised + kRelapseAfter;
-  };
-  if (std::ranges::any_of(alarms_, is_fresh)) return false;
-  const size_t healthy = std::ranges::count_if(view_.members, [this](const auto& member) {
-    return member.second.TakesWork() && Healthy(member.first);
-  });
-  return healthy < settings().code.width();
+  if (Healthy(node)) changed_.Notify();
+  failures_[node] = {member->incarnation, Now()};
 }
 
 bool Cluster::StillRuns(NodeId node, Incarnation incarnation) const {
@@ -83,7 +62,7 @@ bool Cluster::StillRuns(NodeId node, Incarnation incarnation) const {
 
 bool Cluster::Healthy(NodeId node) const {
   const Member* member = view_.Find(node);
-  return member != nullptr && member->Alive() && SuspectUntil(node) <= Now();
+  return member != nullptr && member->Alive() && LastFailure(node) + kFailureCountsFor <= Now();
 }
 
 bool Cluster::Slow(NodeId node) const {
@@ -91,22 +70,12 @@ bool Cluster::Slow(NodeId node) const {
   return member != nullptr && member->slow;
 }
 
-Instant Cluster::SuspectUntil(NodeId node) const {
-  const auto found = suspects_.find(node);
-  if (found == suspects_.end()) return Instant::min();
+Instant Cluster::LastFailure(NodeId node) const {
+  const auto found = failures_.find(node);
+  if (found == failures_.end()) return Instant::min();
   const Member* member = view_.Find(node);
   const bool restarted = member == nullptr || member->incarnation != found->second.incarnation;
-  return restarted ? Instant::min() : found->second.until;
-}
-
-int Cluster::RecentAlarms(NodeId but) const {
-  int count = 0;
-  for (const Alarm& alarm : alarms_) {
-    if (alarm.raised + kAlarmCountsFor <= Now() || alarm.node == but) continue;
-    const Member* member = view_.Find(alarm.node);
-    if (member != nullptr && member->Alive() && member->incarnation == alarm.incarnation) ++count;
-  }
-  return count;
+  return restarted ? Instant::min() : found->second.at;
 }
 
 std::string Cluster::NameOf(NodeId node) const {

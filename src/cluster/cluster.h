@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "cluster/callee.h"
 #include "cluster/clock.h"
@@ -19,7 +19,7 @@ class Cluster {
   const View& view() const { return view_; }
   const Settings& settings() const { return view_.settings; }
   ClusterClock& clock() { return clock_; }
-  // Notified when the view changes, and when a node becomes a suspect.
+  // Notified when the view changes, and when a call to a healthy node fails.
   Signal& changed() { return changed_; }
 
   void Learn(const MetaStore::Record& record);
@@ -30,9 +30,8 @@ class Cluster {
   Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
   // Notes that a call to a node just failed, so that this one goes round it for a few seconds.
-  void NoteFailure(NodeId node) { Suspect(node); }
-  void Suspect(NodeId node);
-  // Up, and not a suspect.
+  void NoteFailure(NodeId node);
+  // Up, and has not just failed a call.
   bool Healthy(NodeId node) const;
   // Alive in the view, and not restarted since that incarnation.
   bool StillRuns(NodeId node, Incarnation incarnation) const;
@@ -40,10 +39,8 @@ class Cluster {
   bool Superseded(const Party& party) const;
   // Whether the view has it as slow, and so shunned.
   bool Slow(NodeId node) const;
-  // When the node stops being a suspect, if it is one.
-  Instant SuspectUntil(NodeId node) const;
-  // How often nodes that are still up have lately become suspects or relapsed, leaving out `but`.
-  int RecentAlarms(NodeId but) const;
+  // When a call to its present process last failed, if one has.
+  Instant LastFailure(NodeId node) const;
 
   template <class Request>
   Task<typename Request::Reply> Call(NodeId node, const Request& request,
@@ -67,18 +64,10 @@ class Cluster {
     co_return Reply{};
   }
 
-  struct Suspicion {
+  struct Failure {
     Incarnation incarnation;
-    Instant until;
+    Instant at;
   };
-
-  struct Alarm {
-    NodeId node;
-    Incarnation incarnation;
-    Instant raised;
-  };
-
-  bool IsRelapse(NodeId suspect) const;
 
   Network& network_;
   MetaStore& meta_;
@@ -86,8 +75,7 @@ class Cluster {
   View view_;
   ClusterClock clock_{view_.settings};
   Signal changed_;
-  std::map<NodeId, Suspicion> suspects_;
-  std::deque<Alarm> alarms_;
+  std::map<NodeId, Failure> failures_;
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.
 };
 

@@ -22,7 +22,7 @@ enum class Fitness : uint8_t {
   kFull,
   kSpent,
   kExhausted,
-  kSuspect
+  kFailed
 };
 
 // Every member that is not evicted, so that an outage does not shift the groups.
@@ -41,7 +41,7 @@ bool Contains(std::span<const NodeId> nodes, NodeId node) {
 
 Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> avoid,
                   bool avoid_slow) {
-  if (!cluster.Healthy(node)) return Fitness::kSuspect;
+  if (!cluster.Healthy(node)) return Fitness::kFailed;
   const Member& member = *cluster.view().Find(node);
   if (member.fullness == Fullness::kExhausted) return Fitness::kExhausted;
   if (member.fullness == Fullness::kSpent) return Fitness::kSpent;
@@ -95,10 +95,10 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
     add(fitness, per_domain);
   }
   if (chosen.size() < count) {
-    // The one that was slow longest ago is the likeliest to have recovered.
-    const auto rank = [&](NodeId node) { return std::pair(cluster.SuspectUntil(node), node); };
+    // The one that failed longest ago is the likeliest to have recovered.
+    const auto rank = [&](NodeId node) { return std::pair(cluster.LastFailure(node), node); };
     std::ranges::sort(order, {}, rank);
-    add(Fitness::kSuspect, per_domain);
+    add(Fitness::kFailed, per_domain);
   }
   if (chosen.size() < count) {
     Fail(Fault::kUnavailable,
@@ -197,15 +197,6 @@ std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes,
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed) {
   const std::vector<NodeId> ring = Shuffle(cluster.view(), Mix(seed) >> 32);
   return Choose(cluster, ring, 0, {others.begin(), others.end()}, others.size() + 1, {}).back();
-}
-
-bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes) {
-  try {
-    return std::ranges::none_of(PlaceNearSelf(cluster),
-                                [&](NodeId node) { return Contains(nodes, node); });
-  } catch (const Error&) {
-    return false;
-  }
 }
 
 bool AvoidsSlowNodes(const Cluster& cluster) {

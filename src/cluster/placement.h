@@ -7,7 +7,7 @@
 namespace harbor {
 
 // Every choice below is of distinct nodes that take work, with at most m in one failure domain.
-// Suspects, full nodes and those in `avoid` are used only when there are too few others.
+// Nodes in `avoid`, warming, full or not Healthy are used only when there are too few others.
 // Slow nodes are left out while AvoidsSlowNodes.
 // Throws kUnavailable when there are too few at all.
 
@@ -18,15 +18,13 @@ std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed);
 // commits share connections, and starting with this node, which saves a message.
 std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid = {});
 
-// `nodes` and up to `extras` more, next along the ring. None of those is a suspect, full or slow.
+// `nodes` and up to `extras` more, next along the ring. All of those are healthy, warm and quick,
+// with room.
 std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes, size_t extras,
                               std::span<const NodeId> avoid = {});
 
 // One more holder to stand beside `others`.
 NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
-
-// Whether a new log extent would have none of these nodes.
-bool WouldAvoid(const Cluster& cluster, std::span<const NodeId> nodes);
 
 // Whether the slow nodes are few, and the others can hold a stripe spread over domains as widely as
 // usual. It is all or none, since one slow holder delays a commit as much as two do.

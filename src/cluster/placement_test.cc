@@ -110,11 +110,11 @@ TEST(Placement, UsesSlowNodesRatherThanCrowdARack) {
   }
 }
 
-TEST(Placement, PrefersASlowNodeToASuspect) {
+TEST(Placement, PrefersASlowNodeToOneThatFailed) {
   Site site(15, 15);
   site.MarkSlow({1});
   EXPECT_TRUE(AvoidsSlowNodes(site.cluster));
-  site.cluster.Suspect(NodeIdOf("n2"));
+  site.cluster.NoteFailure(NodeIdOf("n2"));
   EXPECT_FALSE(AvoidsSlowNodes(site.cluster));
   EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), NodeIdOf("n2")), 0);
 }

@@ -24,10 +24,10 @@ class Pulse {
  public:
   struct Delays {
     Duration late{};
-    Duration starved{};  // What the loop's own work does not explain.
+    Duration starved{};  // What the node's own work does not explain.
   };
 
-  // `cpu_time` yields how much CPU the loop's thread has used.
+  // `cpu_time` yields how much CPU the process has used.
   explicit Pulse(std::function<Duration()> cpu_time);
 
   // The longest since the last call.

@@ -12,7 +12,7 @@ struct Surroundings {
   std::shared_ptr<Disk> disk;
   MetaStore& meta;
   EngineFactory& engines;
-  // How much CPU the loop's thread has used.
+  // How much CPU the process has used.
   std::function<Duration()> cpu_time = [] { return Duration{}; };
 };
 

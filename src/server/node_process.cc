@@ -64,9 +64,9 @@ RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> c
           .local_cache = std::move(cache)};
 }
 
-Duration ThreadCpuTime() {
+Duration ProcessCpuTime() {
   timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
   return used.tv_sec * 1s + used.tv_nsec / 1000 * 1us;
 }
 
@@ -98,7 +98,7 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ThreadCpuTime},
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime},
                                  OptionsFor(config_, node_, cache_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   ClientOptionsFor(config_, limits_), ClientTls());
