@@ -19,6 +19,7 @@ constexpr Duration kLongestProbeWait = 1s;
 
 Sink::Sink(Partition& partition)
     : partition_(partition),
+      committer_(partition.tenure, partition.log, partition.proof, partition.turn),
       large_turn_(partition.tenure, partition.applier, work_),
       scope_(partition.tenure.CloseOnError()) {
   scope_.Spawn(Run());
@@ -36,7 +37,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
   if (!probe.to_join.empty()) co_await JoinReign(partition_, probe.to_join);
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
-  for (const uint64_t ahead = taken_; answered_ < ahead && Now() < give_up;) {
+  for (const uint64_t ahead = taken_;
+       !unanswered_.empty() && *unanswered_.begin() <= ahead && Now() < give_up;) {
     co_await answers_.Wait(give_up);
   }
   co_await partition_.ConfirmLast();
@@ -88,8 +90,8 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
   NoteLag(batch.lag_ms);
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
-  waiting_.push_back({std::move(batch), {}, std::move(place)});
-  ++taken_;
+  waiting_.push_back({++taken_, std::move(batch), {}, std::move(place)});
+  unanswered_.insert(taken_);
   work_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -121,27 +123,26 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
   return origin;
 }
 
-// Landed entries may be absorbed at any moment, even in the log's turn.
-Applied Sink::EndAfter(const Group& group) const {
-  return group.end.position > partition_.log.last() ? group.end : partition_.log.end();
-}
-
-Task<> Sink::Admit(Batch batch, Group& group) {
-  CheckTakesEntries(batch.reign, EndAfter(group).position);
+// Yields no run for a repeat. Landed entries may be absorbed at any moment, even in the log's turn.
+Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
+  CheckTakesEntries(batch.reign, committer_.end().position);
   if (const Grant& grant = partition_.state().grant; grant && batch.term.id == grant.term) {
     // The source sends no batch here before those ahead of it are here or have landed.
-    if (batch.chunk.first > EndAfter(group).position + 1) {
-      co_await Commit(group);
+    if (batch.chunk.first > committer_.end().position + 1) {
+      co_await committer_.AwaitIdle();
       co_await partition_.landed.CatchUpTo(batch.chunk.first - 1);
     }
   } else if (grant && batch.term.first > partition_.state().history.terms.back().first) {
-    co_await Commit(group);
+    // Receipts name the grant.
+    while (*unanswered_.begin() < number) {
+      co_await answers_.Wait();
+    }
     co_await partition_.landed.Revoke();
   }
-  const auto [end, end_time_ms] = EndAfter(group);
+  const auto [end, end_time_ms] = committer_.end();
   CheckFollows(partition_.state(), end, batch);
   if (batch.time) HearSource(partition_, *batch.time);
-  if (batch.chunk.last <= end) co_return;
+  if (batch.chunk.last <= end) co_return Committer::Part{};
 
   RunPtr run;
   if (batch.chunk.bytes.size() <= kInlineBytes) {
@@ -165,10 +166,7 @@ Task<> Sink::Admit(Batch batch, Group& group) {
         ->Commit({.term = std::move(term), .origin = OriginOf(batch.route.from, batch.filter)})
         .Get();
   }
-  group.end = {run->last, run->last_time_ms};
-  group.bytes += run->entries.size();
-  group.chunks.push_back(std::move(batch.chunk));
-  group.runs.push_back(std::move(run));
+  co_return Committer::Part{.run = std::move(run), .chunk = std::move(batch.chunk)};
 }
 
 Task<> Sink::Run() {
@@ -178,43 +176,48 @@ Task<> Sink::Run() {
     }
     co_await partition_.applier.CatchUpTo(kMaxUnappliedBytes);
     if (waiting_.front().large_place) co_await large_turn_.Take();
-    co_await CommitGroup();
-    if (large_turn_.held()) co_await large_turn_.End();
-  }
-}
-
-Task<> Sink::Commit(Group& group) {
-  if (group.chunks.empty()) co_return;
-  const Instant start = Now();
-  co_await partition_.log.Append(std::exchange(group.chunks, {}), std::exchange(group.runs, {}));
-  commit_time_ += (std::min(Now() - start, kSlowestPace) - commit_time_) / 8;
-}
-
-Task<> Sink::CommitGroup() {
-  const auto turn = co_await partition_.turn.Lock();
-  Group group{.end = partition_.log.end()};
-  while (!waiting_.empty() && group.bytes < partition_.tenure.options.commit_bytes) {
-    if (waiting_.front().large_place && !large_turn_.held()) break;
-    Waiting next = std::move(waiting_.front());
-    waiting_.pop_front();
-    waiting_bytes_ -= next.batch.chunk.bytes.size() + sizeof(Waiting);
-    const Result<> admitted = co_await Try(Admit(std::move(next.batch), group));
-    if (admitted.ok()) {
-      group.receipts.push_back(std::move(next.receipt));
-    } else {
-      next.receipt.Set(admitted.error());
+    co_await TakeFirst();
+    if (large_turn_.held()) {
+      co_await committer_.AwaitIdle();
+      co_await large_turn_.End();
     }
   }
-  const uint64_t admitted_through = taken_ - waiting_.size();
-  co_await Commit(group);
-  if (!group.receipts.empty()) co_await partition_.log.Store();
-  const Position last = partition_.log.stored();
-  const Duration pace = std::min(kPaceFactor * commit_time_, kSlowestPace);
-  for (auto& receipt : group.receipts) {
-    receipt.Set(BatchReceipt{last, partition_.state().history.IdAt(last), pace.count(), heir_,
-                             TimeForReceipt(partition_), partition_.landed.Offer()});
+}
+
+Task<> Sink::TakeFirst() {
+  Committer::Place place = co_await committer_.Enter();
+  Waiting first = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= first.batch.chunk.bytes.size() + sizeof(Waiting);
+  first.large_place.reset();
+  const Position last = first.batch.chunk.last;
+  auto part = co_await Try(Admit(std::move(first.batch), first.number));
+  if (!part.ok()) co_return Reply(first, part.error());
+  scope_.Spawn(CommitAndAnswer(std::move(place), std::move(*part), last, std::move(first)));
+}
+
+Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
+                             Waiting waiting) {
+  Log& log = partition_.log;
+  if (part.run) {
+    const Future<> committed = committer_.Add(place, std::move(part));
+    const Result<> outcome = co_await committed.Outcome();
+    if (!outcome.ok()) co_return Reply(waiting, outcome.error());
   }
-  answered_ = admitted_through;
+  // What it repeats may still be on its way, or may only have landed.
+  while (log.last() < last) {
+    co_await log.grew().Wait();
+  }
+  if (log.stored() < last) co_await log.Store();
+  const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
+  Reply(waiting,
+        BatchReceipt{log.stored(), partition_.state().history.IdAt(log.stored()), pace.count(),
+                     heir_, TimeForReceipt(partition_), partition_.landed.Offer()});
+}
+
+void Sink::Reply(Waiting& waiting, Result<BatchReceipt> receipt) {
+  waiting.receipt.Set(std::move(receipt));
+  unanswered_.erase(waiting.number);
   answers_.Notify();
 }
 

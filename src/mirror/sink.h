@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mirror/messages.h"
 #include "partition/partition.h"
 
@@ -26,27 +28,21 @@ class Sink {
 
  private:
   struct Waiting {
+    uint64_t number;
     Batch batch;
     Promise<BatchReceipt> receipt;
     std::optional<Counted> large_place;  // Set if the batch is large.
-  };
-  // What the next commit will hold.
-  struct Group {
-    Applied end;
-    size_t bytes = 0;
-    std::vector<Chunk> chunks;
-    std::vector<RunPtr> runs;
-    std::vector<Promise<BatchReceipt>> receipts;
   };
 
   Task<SinkState> Describe(Probe probe);
   void NoteSource(ClusterId id, Origin source);
   void NoteLag(int64_t lag_ms);
   Task<> Run();
-  Task<> CommitGroup();
-  Task<> Commit(Group& group);
-  Task<> Admit(Batch batch, Group& group);
-  Applied EndAfter(const Group& group) const;
+  Task<> TakeFirst();
+  Task<Committer::Part> Admit(Batch batch, uint64_t number);
+  Task<> CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
+                         Waiting waiting);
+  void Reply(Waiting& waiting, Result<BatchReceipt> receipt);
   bool StartsTerm(const Batch& batch, Position end) const;
   void CheckTakesEntries(const Reign& source, Position end) const;
   Origin OriginOf(ClusterId source, const Filter& filter) const;
@@ -58,7 +54,6 @@ class Sink {
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
   std::map<ClusterId, Origin> sources_;
-  Duration commit_time_{};  // Smoothed.
   Duration source_lag_{};
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;
@@ -69,8 +64,9 @@ class Sink {
     size_t unflushed_bytes = 0;
   } loaded_;
   uint64_t taken_ = 0;  // Batches.
-  uint64_t answered_ = 0;
+  std::set<uint64_t> unanswered_;
   Signal work_;
+  Committer committer_;
   LargeTurn large_turn_;
   Signal answers_;
   Address heir_;
