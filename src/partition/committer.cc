@@ -76,14 +76,16 @@ Task<> Committer::CommitReady() {
   std::vector<Chunk> chunks;
   std::vector<RunPtr> runs;
   size_t count = 0;
+  last_commit_bytes_ = 0;
   for (; count < parts_.size() && parts_[count].ready(); ++count) {
     Part& part = parts_[count].part;
     if (part.on_start && !tenure_.closed) part.on_start();
     if (!part.run) continue;
-    next_commit_bytes_ -= part.run->entries.size();
+    last_commit_bytes_ += part.run->entries.size();
     chunks.push_back(std::move(*part.chunk));
     runs.push_back(std::move(part.run));
   }
+  next_commit_bytes_ -= last_commit_bytes_;
   moved_.Notify();
 
   Result<> outcome = Done{};

@@ -37,6 +37,7 @@ class Committer {
   Applied end() const { return added_.position > log_.last() ? added_ : log_.end(); }
   // How many bytes of entries would fill the next commit.
   size_t room() const;
+  size_t last_commit_bytes() const { return last_commit_bytes_; }
   // The average of late.
   Duration commit_time() const { return commit_time_; }
 
@@ -59,6 +60,7 @@ class Committer {
   std::weak_ptr<const Mutex::Guard> held_;
   std::deque<Waiting> parts_;  // Those in flight come first.
   size_t next_commit_bytes_ = 0;
+  size_t last_commit_bytes_ = 0;  // Of the last to start.
   Applied added_;
   Duration commit_time_{};
   Signal ready_;

@@ -10,9 +10,11 @@ namespace {
 
 // So many replies go out before the next commit starts. The disks would idle through more.
 constexpr size_t kFewReplies = 16;
-// So much input is run without waiting for the commit in flight. Less would compress badly, and
-// takes little time.
+// Input is run without waiting for the commit in flight once there is this much, and a third of
+// that commit. Less takes little time, and small runs cost more to compress.
 constexpr size_t kRunAheadBytes = 96 * kKiB;
+// More is worth a trip to another thread, since a busy log is bound by its loop.
+constexpr size_t kMostLoopBytes = 256 * kKiB;
 
 // Heartbeats fall on ticks of the clock, so that the holders on every site share their syncs.
 // With a single tick, the burst would delay other logs' writes.
@@ -102,7 +104,7 @@ Instant Executor::NextBatchAt() {
   if (WhyNotWritable()) return {};
   const Instant due = tick_.Due(waiting_.bytes(), committer_.commit_time());
   if (uncommitted_.empty()) return due;
-  if (waiting_.bytes() >= kRunAheadBytes) return {};
+  if (waiting_.bytes() >= std::max(kRunAheadBytes, committer_.last_commit_bytes() / 3)) return {};
   return waiting_.AllBrief() ? kNever : due;
 }
 
@@ -168,7 +170,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
   auto snapshot = co_await PrepareWorkspace();
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
   uncommitted_.push_back(clock_ms_);
-  if (large_batch_ || !execution->RunOnLoop()) {
+  if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
     co_await Blocking([execution] { execution->RunOnThread(); });
   }
   workspace_end_ = workspace_->last();
