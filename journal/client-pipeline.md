@@ -9,7 +9,7 @@ those behind it succeed, and a job of 1,000 `GET`s can produce 16 GB of replies.
 | Many, but none behind a job that reads | A refused job's reads can always run again | One `GET` in a stream of writes has the same cost |
 | Many, and stop at the first trouble until all have landed | Nothing waits in normal running | A recovery rule to get right |
 
-**Chosen:** the third (`resp/lane.h`). The other two were reasoned about, not built. The rule: a job runs again only if no
+**Chosen:** the third (`resp/log_queue.h`). The other two were reasoned about, not built. The rule: a job runs again only if no
 later one wrote; otherwise its commands all get the error. A job with 1 MiB of replies stops, and sets a flag that makes
 the jobs behind it do nothing, so they fall under the same rule.
 

@@ -14,7 +14,7 @@ struct OpenMulti {
   bool has_script = false;
   // A command was refused, so EXEC will be.
   bool spoiled = false;
-  Batch commands;
+  RequestList commands;
 };
 
 // What WATCH has set up for the next EXEC.

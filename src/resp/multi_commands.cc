@@ -78,10 +78,10 @@ void Discard(Client& client, Args /*args*/, Reply& reply) {
   reply.Ok();
 }
 
-void ReplyWithoutKeys(const Batch& commands, Reply& reply) {
+void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
   std::vector<BytesView> scratch;
   reply.Array(commands.requests().size());
-  for (const Batch::Request& request : commands.requests()) {
+  for (const RequestList::Request& request : commands.requests()) {
     reply.Encoded(commands.ArgsOf(request, scratch)[0]);
   }
 }

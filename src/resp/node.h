@@ -2,9 +2,9 @@
 
 #include "partition/served_log.h"
 #include "resp/authenticator.h"
-#include "resp/batch_job.h"
 #include "resp/counters.h"
 #include "resp/options.h"
+#include "resp/request_job.h"
 
 namespace harbor::resp {
 

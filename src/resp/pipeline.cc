@@ -4,17 +4,17 @@
 
 namespace harbor::resp {
 
-Batch& Pipeline::Extend(uint16_t slot) {
+RequestList& Pipeline::Extend(uint16_t slot) {
   const LogId log = node_.LogOf(slot);
-  auto found = lanes_.find(log);
-  if (found == lanes_.end()) {
+  auto found = queues_.find(log);
+  if (found == queues_.end()) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found = lanes_.try_emplace(log, node_, log, account_, wake_, redirect_).first;
+    found = queues_.try_emplace(log, node_, log, account_, wake_, redirect_).first;
   }
   Expect(&found->second, 1);
-  return found->second.OpenBatch();
+  return found->second.OpenList();
 }
 
 void Pipeline::AddReply(BytesView reply) {
@@ -30,37 +30,37 @@ std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
 }
 
 Task<> Pipeline::AwaitEarlier(LogId log) {
-  const auto found = lanes_.find(log);
-  if (found != lanes_.end()) co_await found->second.AwaitAnswered(found->second.added());
+  const auto found = queues_.find(log);
+  if (found != queues_.end()) co_await found->second.AwaitAnswered(found->second.added());
 }
 
 Task<> Pipeline::AwaitEarlier() {
-  std::vector<std::pair<Lane*, uint64_t>> busy;
-  for (auto& [log, lane] : lanes_) {
-    if (!lane.idle()) busy.emplace_back(&lane, lane.added());
+  std::vector<std::pair<LogQueue*, uint64_t>> busy;
+  for (auto& [log, queue] : queues_) {
+    if (!queue.idle()) busy.emplace_back(&queue, queue.added());
   }
-  for (const auto& [lane, added] : busy) {
-    co_await lane->AwaitAnswered(added);
+  for (const auto& [queue, added] : busy) {
+    co_await queue->AwaitAnswered(added);
   }
 }
 
-void Pipeline::Expect(Lane* lane, size_t count) {
-  if (order_.empty() || order_.back().lane != lane || order_.back().count == 0) {
-    order_.push_back({lane, 0});
+void Pipeline::Expect(LogQueue* queue, size_t count) {
+  if (order_.empty() || order_.back().queue != queue || order_.back().count == 0) {
+    order_.push_back({queue, 0});
   }
   order_.back().count += count;
 }
 
 void Pipeline::Advance(Bytes& out, size_t out_limit) {
-  for (auto& [log, lane] : lanes_) {
-    lane.Land();
+  for (auto& [log, queue] : queues_) {
+    queue.Land();
   }
   // Launching can answer requests with errors, and emitting those can let more be launched.
   Emit(out);
   for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
     before = out.size();
-    for (auto& [log, lane] : lanes_) {
-      lane.Launch();
+    for (auto& [log, queue] : queues_) {
+      queue.Launch();
     }
     Emit(out);
   }
@@ -74,11 +74,11 @@ void Pipeline::Emit(Bytes& out) {
       out += *late_.front().reply;
       late_bytes_ -= late_.front().bytes;
       late_.pop_front();
-    } else if (next.lane == nullptr) {
+    } else if (next.queue == nullptr) {
       out.append(ready_, ready_taken_, next.count);
       ready_taken_ += next.count;
     } else {
-      next.count -= next.lane->TakeReplies(next.count, out);
+      next.count -= next.queue->TakeReplies(next.count, out);
       if (next.count > 0) break;
     }
     order_.pop_front();
@@ -88,40 +88,40 @@ void Pipeline::Emit(Bytes& out) {
   }
 }
 
-bool Pipeline::lanes_idle() const {
-  return std::ranges::all_of(lanes_, [](const auto& entry) { return entry.second.idle(); });
+bool Pipeline::queues_idle() const {
+  return std::ranges::all_of(queues_, [](const auto& entry) { return entry.second.idle(); });
 }
 
 bool Pipeline::broken() const {
-  return std::ranges::any_of(lanes_, [](const auto& entry) { return entry.second.broken(); });
+  return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.broken(); });
 }
 
 bool Pipeline::stuck() const {
-  return !order_.empty() && order_.front().lane != nullptr && order_.front().lane->broken();
+  return !order_.empty() && order_.front().queue != nullptr && order_.front().queue->broken();
 }
 
 std::map<LogId, Position> Pipeline::Seen() const {
   std::map<LogId, Position> seen;
-  for (const auto& [log, lane] : lanes_) {
-    if (lane.seen() > 0) seen[log] = lane.seen();
+  for (const auto& [log, queue] : queues_) {
+    if (queue.seen() > 0) seen[log] = queue.seen();
   }
   return seen;
 }
 
 bool Pipeline::UsedInFormerRole() const {
-  return std::ranges::any_of(lanes_,
+  return std::ranges::any_of(queues_,
                              [](const auto& entry) { return entry.second.UsedInFormerRole(); });
 }
 
 bool Pipeline::UsedUndeclaredKeys() const {
-  return std::ranges::any_of(lanes_,
+  return std::ranges::any_of(queues_,
                              [](const auto& entry) { return entry.second.used_undeclared_keys(); });
 }
 
 size_t Pipeline::bytes() const {
   size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
-  for (const auto& [log, lane] : lanes_) {
-    bytes += lane.request_bytes() + lane.reply_bytes();
+  for (const auto& [log, queue] : queues_) {
+    bytes += queue.request_bytes() + queue.reply_bytes();
   }
   return bytes;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "resp/lane.h"
+#include "resp/log_queue.h"
 
 namespace harbor::resp {
 
@@ -11,9 +11,9 @@ class Pipeline {
   Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect)
       : node_(node), account_(account), wake_(std::move(wake)), redirect_(std::move(redirect)) {}
 
-  // The batch to which the caller must add one request for `slot`. Throws a Rejection if the
+  // The list to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
-  Batch& Extend(uint16_t slot);
+  RequestList& Extend(uint16_t slot);
   // A request that is already answered.
   void AddReply(BytesView reply);
   // A request that the caller will answer later, by filling the result. Until it is sent, it counts
@@ -29,7 +29,7 @@ class Pipeline {
 
   bool empty() const { return order_.empty(); }
   // Every request for a log has run, though its reply may be behind a late one.
-  bool lanes_idle() const;
+  bool queues_idle() const;
   bool has_late_replies() const { return !late_.empty(); }
   // A write's outcome is unknown, so nothing more should be added.
   bool broken() const;
@@ -45,10 +45,10 @@ class Pipeline {
   size_t bytes() const;
 
  private:
-  // Consecutive replies from one lane, or with no lane, bytes of `ready_`. With no count either,
+  // Consecutive replies from one queue, or with no queue, bytes of `ready_`. With no count either,
   // the first of `late_`.
   struct Stretch {
-    Lane* lane;
+    LogQueue* queue;
     size_t count;
   };
 
@@ -57,14 +57,14 @@ class Pipeline {
     std::optional<Bytes> reply;
   };
 
-  void Expect(Lane* lane, size_t count);
+  void Expect(LogQueue* queue, size_t count);
   void Emit(Bytes& out);
 
   Node& node_;
   Budget::Account& account_;
   const std::function<void()> wake_;
   const Redirector redirect_;
-  std::map<LogId, Lane> lanes_;
+  std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;
   Bytes ready_;
   size_t ready_taken_ = 0;

@@ -31,19 +31,19 @@ void AddForCommand(const Command& command, Args args, size_t most, std::vector<R
   });
 }
 
-void AddUpTo(size_t most, const Batch& batch, size_t first, std::vector<ReadHint>& hints) {
+void AddUpTo(size_t most, const RequestList& list, size_t first, std::vector<ReadHint>& hints) {
   std::vector<BytesView> scratch;
-  for (const Batch::Request& request : std::span(batch.requests()).subspan(first)) {
+  for (const RequestList::Request& request : std::span(list.requests()).subspan(first)) {
     if (request.multi) AddUpTo(most, request.multi->commands, 0, hints);
     if (request.command)
-      AddForCommand(*request.command, batch.ArgsOf(request, scratch), most, hints);
+      AddForCommand(*request.command, list.ArgsOf(request, scratch), most, hints);
   }
 }
 
 }  // namespace
 
-void AddReadHints(const Batch& batch, size_t first, std::vector<ReadHint>& hints) {
-  AddUpTo(hints.size() + Job::kMostHints, batch, first, hints);
+void AddReadHints(const RequestList& list, size_t first, std::vector<ReadHint>& hints) {
+  AddUpTo(hints.size() + Job::kMostHints, list, first, hints);
 }
 
 }  // namespace harbor::resp

@@ -61,7 +61,7 @@ void Session::Step() {
     TakeRequests();
     Advance();
   }
-  if (lone_ && !lone_->started && pipeline_.lanes_idle()) StartLone();
+  if (lone_ && !lone_->started && pipeline_.queues_idle()) StartLone();
 }
 
 void Session::Advance() {

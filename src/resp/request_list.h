@@ -8,7 +8,7 @@ struct Multi;
 
 // Requests for one log, copied into one buffer. Immutable once a job has it, since a job whose log
 // closes may still be running when its requests are tried again.
-class Batch {
+class RequestList {
  public:
   // With neither `command` nor `multi`, its one argument is its reply.
   struct Request {
@@ -52,7 +52,7 @@ class Batch {
 
 // What EXEC runs.
 struct Multi {
-  Batch commands;
+  RequestList commands;
   std::vector<std::shared_ptr<KeyWatch>> watches;
 };
 

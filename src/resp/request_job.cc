@@ -1,4 +1,4 @@
-#include "resp/batch_job.h"
+#include "resp/request_job.h"
 
 #include <algorithm>
 
@@ -14,16 +14,16 @@ constexpr Duration kScriptTurn = 20ms;
 
 }  // namespace
 
-void BatchJob::Foresee(std::vector<ReadHint>& hints) const {
-  AddReadHints(*plan_.batch, plan_.first, hints);
+void RequestJob::Foresee(std::vector<ReadHint>& hints) const {
+  AddReadHints(*plan_.list, plan_.first, hints);
 }
 
-void BatchJob::Run(Transaction& transaction) {
+void RequestJob::Run(Transaction& transaction) {
   if (*halt_) return;
   const auto requests =
-      std::span(plan_.batch->requests()).subspan(plan_.first + answers_.ends.size());
+      std::span(plan_.list->requests()).subspan(plan_.first + answers_.ends.size());
   answers_.ends.reserve(requests.size());
-  for (const Batch::Request& request : requests) {
+  for (const RequestList::Request& request : requests) {
     Answer(request, transaction);
     time_in_scripts_ += std::exchange(script_time_, {});
     if (starved_ || answers_.text.size() >= kFullBytes || ran_long() ||
@@ -34,13 +34,13 @@ void BatchJob::Run(Transaction& transaction) {
   }
 }
 
-bool BatchJob::ran_long() const { return time_in_scripts_ >= kScriptTurn; }
+bool RequestJob::ran_long() const { return time_in_scripts_ >= kScriptTurn; }
 
-bool BatchJob::complete() const {
-  return plan_.first + answers_.ends.size() == plan_.batch->requests().size();
+bool RequestJob::complete() const {
+  return plan_.first + answers_.ends.size() == plan_.list->requests().size();
 }
 
-void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
+void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
   const bool writes = request.writes();
   reply_start_ = answers_.text.size();
   Reply reply(answers_.text, request.protocol, this);
@@ -53,7 +53,7 @@ void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
       request.Refuse(plan_.refusal, reply);
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
-                    : RunCommand(*plan_.batch, request, transaction, reply);
+                    : RunCommand(*plan_.list, request, transaction, reply);
       if (writes) transaction.EndEntry();
       answers_.writes += writes;
     }
@@ -72,18 +72,18 @@ void BatchJob::Answer(const Batch::Request& request, Transaction& transaction) {
   answers_.ends.push_back(answers_.text.size());
 }
 
-void BatchJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
+void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
   const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
   if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
   reply.Array(multi.commands.requests().size());
-  for (const Batch::Request& request : multi.commands.requests()) {
+  for (const RequestList::Request& request : multi.commands.requests()) {
     RunCommand(multi.commands, request, transaction, reply);
   }
 }
 
-void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
-                          Transaction& transaction, Reply& reply) {
-  const Args args = batch.ArgsOf(request, args_);
+void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
+                            Transaction& transaction, Reply& reply) {
+  const Args args = list.ArgsOf(request, args_);
   if (request.command == nullptr) return reply.Encoded(args[0]);
   try {
     request.command->on_keys({transaction, args, reply, context_->cursors, context_->scripts,
@@ -93,7 +93,7 @@ void BatchJob::RunCommand(const Batch& batch, const Batch::Request& request,
   }
 }
 
-void BatchJob::Allow(size_t buffer_bytes) {
+void RequestJob::Allow(size_t buffer_bytes) {
   if (buffer_bytes - reply_start_ > context_->max_reply_bytes) {
     Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
          context_->max_reply_bytes);

@@ -1,14 +1,14 @@
-#include "resp/batch.h"
+#include "resp/request_list.h"
 
 namespace harbor::resp {
 
-bool Batch::Request::writes() const {
+bool RequestList::Request::writes() const {
   // Watches can be checked only in line with writes.
   if (multi) return multi->commands.writes() || !multi->watches.empty();
   return command != nullptr && command->writes();
 }
 
-void Batch::Request::Refuse(std::string_view error, Reply& reply) const {
+void RequestList::Request::Refuse(std::string_view error, Reply& reply) const {
   // On these two errors a library sends a transaction again, but not the WATCH that guarded it.
   const bool watched = multi && !multi->watches.empty();
   if (watched && error.starts_with("MOVED ")) {
@@ -20,7 +20,7 @@ void Batch::Request::Refuse(std::string_view error, Reply& reply) const {
   }
 }
 
-void Batch::Add(const Command* command, Args args, uint16_t slot, Protocol protocol) {
+void RequestList::Add(const Command* command, Args args, uint16_t slot, Protocol protocol) {
   const uint32_t first_arg = arg_bounds_.size() - 1;
   for (const BytesView arg : args) {
     text_.append(arg);
@@ -31,21 +31,21 @@ void Batch::Add(const Command* command, Args args, uint16_t slot, Protocol proto
   Push({command, nullptr, first_arg, static_cast<uint32_t>(args.size()), slot, protocol});
 }
 
-void Batch::Add(std::shared_ptr<const Multi> multi, uint16_t slot, Protocol protocol) {
+void RequestList::Add(std::shared_ptr<const Multi> multi, uint16_t slot, Protocol protocol) {
   multi_bytes_ += sizeof(Multi) + multi->commands.bytes();
   blind_ = false;
   has_script_ |= multi->commands.has_script();
   Push({nullptr, std::move(multi), 0, 0, slot, protocol});
 }
 
-void Batch::Push(Request request) {
+void RequestList::Push(Request request) {
   const bool writes = request.writes();
   writes_ |= writes;
   only_writes_ &= writes;
   requests_.push_back(std::move(request));
 }
 
-Args Batch::ArgsOf(const Request& request, std::vector<BytesView>& scratch) const {
+Args RequestList::ArgsOf(const Request& request, std::vector<BytesView>& scratch) const {
   scratch.clear();
   for (size_t i = request.first_arg; i < request.first_arg + request.arg_count; ++i) {
     scratch.emplace_back(text_.data() + arg_bounds_[i], arg_bounds_[i + 1] - arg_bounds_[i]);
@@ -53,7 +53,7 @@ Args Batch::ArgsOf(const Request& request, std::vector<BytesView>& scratch) cons
   return scratch;
 }
 
-size_t Batch::bytes() const {
+size_t RequestList::bytes() const {
   return text_.size() + arg_bounds_.size() * sizeof(uint32_t) + requests_.size() * sizeof(Request) +
          multi_bytes_;
 }

@@ -1,12 +1,12 @@
-#include "resp/lane.h"
+#include "resp/log_queue.h"
 
 #include <algorithm>
 
 namespace harbor::resp {
 namespace {
 
-constexpr size_t kFullBatchBytes = 512 * kKiB;
-// Past this, requests gather in the open batch.
+constexpr size_t kFullListBytes = 512 * kKiB;
+// Past this, requests gather in the open list.
 constexpr size_t kMaxFlights = 32;
 
 bool RefusesWrites(Fault fault) {
@@ -15,25 +15,25 @@ bool RefusesWrites(Fault fault) {
 
 }  // namespace
 
-bool Lane::Flight::outcome_unknown() const {
+bool LogQueue::Flight::outcome_unknown() const {
   if (!outcome || outcome->ok() || !work.submits()) return false;
   return !outcome->Is(Fault::kNotOwner) && !RefusesWrites(outcome->error().fault());
 }
 
-bool Lane::Flight::may_have_written() const {
+bool LogQueue::Flight::may_have_written() const {
   return outcome_unknown() || (succeeded() && job->answers().writes > 0);
 }
 
-Batch& Lane::OpenBatch() {
+RequestList& LogQueue::OpenList() {
   ++added_;
   if (waiting_.empty() || !waiting_.back().open ||
-      waiting_.back().batch->bytes() >= kFullBatchBytes) {
-    waiting_.push_back({std::make_shared<Batch>(), Now()});
+      waiting_.back().list->bytes() >= kFullListBytes) {
+    waiting_.push_back({std::make_shared<RequestList>(), Now()});
   }
-  return *waiting_.back().batch;
+  return *waiting_.back().list;
 }
 
-void Lane::Land() {
+void LogQueue::Land() {
   while (!flying_.empty() && flying_.front().succeeded() && flying_.front().job->complete()) {
     Accept(flying_.front());
     flying_.pop_front();
@@ -46,7 +46,7 @@ void Lane::Land() {
 
 // All in flight have landed, and the first has failed or stopped early. A job may run again only if
 // no later one wrote, or it would see its own future.
-void Lane::Recover() {
+void LogQueue::Recover() {
   size_t settled = flying_.size();
   while (settled > 0 && !flying_[settled - 1].may_have_written()) {
     --settled;
@@ -74,7 +74,7 @@ void Lane::Recover() {
 }
 
 // Returns whether the flight's requests are now answered.
-bool Lane::SettleFailure(Flight& flight, bool may_retry) {
+bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
   Work& work = flight.work;
   const Error& error = flight.outcome->error();
   const bool lost_log =
@@ -92,7 +92,7 @@ bool Lane::SettleFailure(Flight& flight, bool may_retry) {
   return false;
 }
 
-void Lane::Accept(Flight& flight) {
+void LogQueue::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
   flight.work.first += answers.ends.size();
   flight.work.starved = flight.job->starved();
@@ -107,9 +107,9 @@ void Lane::Accept(Flight& flight) {
   Keep(std::move(answers));
 }
 
-void Lane::AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error) {
+void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error) {
   Answers answers;
-  for (const Batch::Request& request : std::span(work.batch->requests()).subspan(work.first)) {
+  for (const RequestList::Request& request : std::span(work.list->requests()).subspan(work.first)) {
     Reply reply(answers.text, request.protocol);
     request.Refuse(error(request.slot), reply);
     answers.errors += reply.errors();
@@ -118,7 +118,7 @@ void Lane::AnswerAll(const Work& work, const std::function<std::string(uint16_t 
   Keep(std::move(answers));
 }
 
-void Lane::Keep(Answers answers) {
+void LogQueue::Keep(Answers answers) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
   answered_ += answers.ends.size();
@@ -126,25 +126,25 @@ void Lane::Keep(Answers answers) {
   answered_more_.Notify();
 }
 
-Task<> Lane::AwaitAnswered(uint64_t count) {
+Task<> LogQueue::AwaitAnswered(uint64_t count) {
   while (answered_ < count) {
     co_await answered_more_.Wait();
   }
 }
 
-void Lane::Launch() {
-  // Replies that wait for another lane's must not pile up.
+void LogQueue::Launch() {
+  // Replies that wait for another queue's must not pile up.
   while (!waiting_.empty() && !recovering_ && !holding_ &&
-         (answers_.empty() || reply_bytes() < BatchJob::kFullBytes) && LaunchFirst()) {
+         (answers_.empty() || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
     waiting_.pop_front();
   }
 }
 
-// Returns whether the first waiting batch was sent or answered.
-bool Lane::LaunchFirst() {
+// Returns whether the first waiting list was sent or answered.
+bool LogQueue::LaunchFirst() {
   Work& work = waiting_.front();
   if (flying_.empty()) {
-    if (!work.refusal.empty() && work.batch->only_writes()) {
+    if (!work.refusal.empty() && work.list->only_writes()) {
       AnswerAll(work, [&](uint16_t) { return work.refusal; });
       return true;
     }
@@ -158,15 +158,15 @@ bool Lane::LaunchFirst() {
 
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
-  auto job = std::make_shared<BatchJob>(
-      BatchJob::Plan{work.batch, work.first, work.refusal, work.starved}, node_.jobs, halt_);
+  auto job = std::make_shared<RequestJob>(
+      RequestJob::Plan{work.list, work.first, work.refusal, work.starved}, node_.jobs, halt_);
   Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
   return true;
 }
 
-// Finds the log for the first waiting batch. Failing that, answers the batch or starts to hold.
-bool Lane::FindLog() {
+// Finds the log for the first waiting list. Failing that, answers the list or starts to hold.
+bool LogQueue::FindLog() {
   const Work& work = waiting_.front();
   Route route = node_.RouteOf(log_);
   if (route.elsewhere) {
@@ -182,7 +182,7 @@ bool Lane::FindLog() {
   return false;
 }
 
-void Lane::Hold() {
+void LogQueue::Hold() {
   for (Work& work : waiting_) {
     work.open = false;
     work.give_up = std::min(work.give_up, Now() + node_.options.handoff_hold);
@@ -190,18 +190,18 @@ void Lane::Hold() {
   if (!std::exchange(holding_, true)) scope_.Spawn(AwaitChange());
 }
 
-Task<> Lane::AwaitChange() {
+Task<> LogQueue::AwaitChange() {
   co_await node_.router.changed().WaitFor(Node::kRetryPause);
   holding_ = false;
   wake_();
 }
 
-Task<> Lane::AwaitOutcome(Flight& flight, Future<Position> future) {
+Task<> LogQueue::AwaitOutcome(Flight& flight, Future<Position> future) {
   flight.outcome.emplace(co_await future.Outcome());
   wake_();
 }
 
-size_t Lane::TakeReplies(size_t count, Bytes& out) {
+size_t LogQueue::TakeReplies(size_t count, Bytes& out) {
   size_t taken = 0;
   while (taken < count && !answers_.empty()) {
     const Answers& answers = answers_.front();
@@ -218,22 +218,22 @@ size_t Lane::TakeReplies(size_t count, Bytes& out) {
   return taken;
 }
 
-bool Lane::UsedInFormerRole() const {
+bool LogQueue::UsedInFormerRole() const {
   return first_reign_ && first_reign_->EndedBy(node_.view().settings);
 }
 
-size_t Lane::request_bytes() const {
+size_t LogQueue::request_bytes() const {
   size_t bytes = 0;
   for (const Work& work : waiting_) {
-    bytes += work.batch->bytes();
+    bytes += work.list->bytes();
   }
   for (const Flight& flight : flying_) {
-    bytes += flight.work.batch->bytes() + (flight.work.starved ? node_.options.max_reply_bytes : 0);
+    bytes += flight.work.list->bytes() + (flight.work.starved ? node_.options.max_reply_bytes : 0);
   }
   return bytes;
 }
 
-size_t Lane::reply_bytes() const {
+size_t LogQueue::reply_bytes() const {
   size_t bytes = 0;
   for (const Answers& answers : answers_) {
     bytes += answers.text.size();

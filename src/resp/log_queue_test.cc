@@ -11,13 +11,13 @@ using testing::MatchesRegex;
 using testing::StartsWith;
 
 // The key "b" is in log 0 and slot 3300; "a" is in log 1.
-class LaneTest : public SessionTest {
+class LogQueueTest : public SessionTest {
  protected:
   FakeLog& log() { return router.log(0); }
   Caller& caller = Connect();
 };
 
-TEST_F(LaneTest, PipelinedSetsAreOneBlindJobAndAnEntryEach) {
+TEST_F(LogQueueTest, PipelinedSetsAreOneBlindJobAndAnEntryEach) {
   log().manual = true;
   caller.Send("SET b 1;SET {b}x 2 EX 9;MSET b 3 {b}y 4");
   ASSERT_EQ(log().pending.size(), 1);
@@ -31,14 +31,14 @@ TEST_F(LaneTest, PipelinedSetsAreOneBlindJobAndAnEntryEach) {
   EXPECT_FALSE(log().pending.at(0).job->blind());
 }
 
-TEST_F(LaneTest, RepliesKeepTheirOrderAcrossLogs) {
+TEST_F(LogQueueTest, RepliesKeepTheirOrderAcrossLogs) {
   log().manual = true;
   EXPECT_EQ(caller.Ask("INCR a;INCR b;PING;INCR a;NOPE"), ":1");
   log().RunNext();
   EXPECT_THAT(caller.Replies(), StartsWith(":1 +PONG :2 -ERR unknown command"));
 }
 
-TEST_F(LaneTest, AReadBehindAWriteIsSubmitted) {
+TEST_F(LogQueueTest, AReadBehindAWriteIsSubmitted) {
   log().manual = true;
   caller.Send("SET b 1");
   caller.Send("GET b");
@@ -46,7 +46,7 @@ TEST_F(LaneTest, AReadBehindAWriteIsSubmitted) {
   EXPECT_FALSE(log().pending[1].read);
 }
 
-TEST_F(LaneTest, NothingPassesARead) {
+TEST_F(LogQueueTest, NothingPassesARead) {
   log().manual = true;
   caller.Send("GET b");
   caller.Send("GET b");
@@ -58,7 +58,7 @@ TEST_F(LaneTest, NothingPassesARead) {
   EXPECT_EQ(caller.Replies(), "$-1 $-1 +OK");
 }
 
-TEST_F(LaneTest, ReadsAreAnsweredWhenWritesAreRefused) {
+TEST_F(LogQueueTest, ReadsAreAnsweredWhenWritesAreRefused) {
   caller.Ask("SET b old");
   log().refusal = Fault::kReadOnly;
   EXPECT_EQ(caller.Ask("SET b new;GET b"),
@@ -67,7 +67,7 @@ TEST_F(LaneTest, ReadsAreAnsweredWhenWritesAreRefused) {
   EXPECT_THAT(caller.Ask("GET b;DEL b;GET b"), MatchesRegex(R"(\$3 old -OOM refused \$3 old)"));
 }
 
-TEST_F(LaneTest, ARefusedReadIsNotRepeatedAfterALaterWrite) {
+TEST_F(LogQueueTest, ARefusedReadIsNotRepeatedAfterALaterWrite) {
   log().manual = true;
   caller.Send("SET b 1;GET b");
   caller.Send("SET b future");
@@ -76,7 +76,7 @@ TEST_F(LaneTest, ARefusedReadIsNotRepeatedAfterALaterWrite) {
   EXPECT_THAT(caller.Replies(), MatchesRegex("-OOM .* -OOM .* \\+OK"));
 }
 
-TEST_F(LaneTest, RequestsAreHeldThroughAHandoffInOrder) {
+TEST_F(LogQueueTest, RequestsAreHeldThroughAHandoffInOrder) {
   log().manual = true;
   caller.Send("APPEND b 1");
   caller.Send("APPEND b 2");
@@ -88,7 +88,7 @@ TEST_F(LaneTest, RequestsAreHeldThroughAHandoffInOrder) {
   EXPECT_EQ(caller.Replies(), ":1 :2 :3 $3 123");
 }
 
-TEST_F(LaneTest, RequestsAreHeldWhileTheOwnerIsDownThenRedirected) {
+TEST_F(LogQueueTest, RequestsAreHeldWhileTheOwnerIsDownThenRedirected) {
   router.Close(0);
   router.SetOwner(0, "there");
   router.SetUp("there", false);
@@ -97,14 +97,14 @@ TEST_F(LaneTest, RequestsAreHeldWhileTheOwnerIsDownThenRedirected) {
   EXPECT_EQ(caller.Replies(), "-MOVED 3300 127.0.0.1:2 -MOVED 3300 127.0.0.1:2");
 }
 
-TEST_F(LaneTest, AHoldEnds) {
+TEST_F(LogQueueTest, AHoldEnds) {
   router.Close(0);
   caller.Send("SET b 1;PING");
   world.RunFor(options.handoff_hold + 1s);
   EXPECT_THAT(caller.Replies(), MatchesRegex("-CLUSTERDOWN no node is serving log 0.* \\+PONG"));
 }
 
-TEST_F(LaneTest, ALogThatKeepsSayingNotOwnerIsNotHammered) {
+TEST_F(LogQueueTest, ALogThatKeepsSayingNotOwnerIsNotHammered) {
   log().refusal = Fault::kNotOwner;
   caller.Send("SET b 1");
   world.RunFor(options.handoff_hold + 1s);
@@ -112,7 +112,7 @@ TEST_F(LaneTest, ALogThatKeepsSayingNotOwnerIsNotHammered) {
   EXPECT_LT(log().jobs, 300);
 }
 
-TEST_F(LaneTest, AnUnknownOutcomeClosesAfterTheEarlierReplies) {
+TEST_F(LogQueueTest, AnUnknownOutcomeClosesAfterTheEarlierReplies) {
   log().manual = router.log(1).manual = true;
   caller.Send("INCR a;INCR b;PING");
   log().CommitAndLoseReply();
@@ -125,13 +125,13 @@ TEST_F(LaneTest, AnUnknownOutcomeClosesAfterTheEarlierReplies) {
   EXPECT_EQ(node().counters.unknown_outcomes, 1);
 }
 
-TEST_F(LaneTest, AnUnexpectedErrorOnAWriteIsNeverShownAsNotDone) {
+TEST_F(LogQueueTest, AnUnexpectedErrorOnAWriteIsNeverShownAsNotDone) {
   log().refusal = Fault::kIo;
   EXPECT_EQ(caller.Ask("SET b 1"), "");
   EXPECT_TRUE(caller.session().finished());
 }
 
-TEST_F(LaneTest, UnreadableDataIsAnErrorAndUndoesItsTransaction) {
+TEST_F(LogQueueTest, UnreadableDataIsAnErrorAndUndoesItsTransaction) {
   router.store(0).rows->unreadable = true;
   EXPECT_EQ(caller.Ask("MGET b {b}x"), "-CLUSTERDOWN five blocks are lost");
   EXPECT_EQ(caller.Ask("MULTI;SET b 1;GET {b}x;EXEC"),
@@ -139,8 +139,8 @@ TEST_F(LaneTest, UnreadableDataIsAnErrorAndUndoesItsTransaction) {
   EXPECT_EQ(log().last(), 0);
 }
 
-TEST_F(LaneTest, JobsBehindAFullOneRunAgainInOrder) {
-  const Bytes big(BatchJob::kFullBytes, 'v');
+TEST_F(LogQueueTest, JobsBehindAFullOneRunAgainInOrder) {
+  const Bytes big(RequestJob::kFullBytes, 'v');
   caller.SendBytes(Encode({"SET", "{b}big", big}));
   caller.Replies();
   log().manual = true;
@@ -168,7 +168,7 @@ void CheckCounter(Bytes replies, size_t expected_replies) {
   EXPECT_GT(counter, 100);
 }
 
-TEST_F(LaneTest, RandomFailuresNeverReorderOrRepeat) {
+TEST_F(LogQueueTest, RandomFailuresNeverReorderOrRepeat) {
   std::mt19937 random(1);
   size_t sent = 0;
   for (int step = 0; step < 20000; ++step) {

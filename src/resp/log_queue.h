@@ -14,15 +14,15 @@ using Redirector = std::function<std::string(uint16_t slot, const Member& owner)
 // In flight there is either one Read or any number of Submits, all on one ServedLog. So a read
 // behind a write goes through Submit, a write never passes a read, and reads never go back in time.
 // When a job fails or stops early, nothing more is sent until all in flight have landed.
-class Lane {
+class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
-  Lane(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
-       const Redirector& redirect)
+  LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
+           const Redirector& redirect)
       : node_(node), log_(log), account_(account), wake_(wake), redirect_(redirect) {}
 
-  // The batch to which the next request must be added.
-  Batch& OpenBatch();
+  // The list to which the next request must be added.
+  RequestList& OpenList();
   // Takes in the jobs that have finished.
   void Land();
   // Sends what may be sent.
@@ -47,9 +47,9 @@ class Lane {
   size_t reply_bytes() const;
 
  private:
-  // What is left of a batch.
+  // What is left of a list.
   struct Work {
-    std::shared_ptr<Batch> batch;
+    std::shared_ptr<RequestList> list;
     Instant received;
     size_t first = 0;
     std::string refusal;  // The error for its writes, once the log has refused them.
@@ -57,12 +57,12 @@ class Lane {
     bool starved = false;
     Instant give_up = kNever;
 
-    bool submits() const { return batch->writes() && refusal.empty(); }
+    bool submits() const { return list->writes() && refusal.empty(); }
   };
 
   struct Flight {
     Work work;
-    std::shared_ptr<BatchJob> job;
+    std::shared_ptr<RequestJob> job;
     bool reading = false;
     std::optional<Result<Position>> outcome;
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "resp/batch.h"
 #include "resp/budget.h"
 #include "resp/cursors.h"
+#include "resp/request_list.h"
 #include "resp/scripts.h"
 #include "state/job.h"
 
@@ -25,30 +25,31 @@ struct Answers {
   bool undeclared_keys = false;
 };
 
-// One attempt at a batch. It stops early rather than hold too many reply bytes, overfill a commit
+// One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit
 // or keep the log for slow scripts, and then so do the jobs behind it, so that the rest can be
 // tried again in order.
-class BatchJob final : public Job, private Reply::Bound {
+class RequestJob final : public Job, private Reply::Bound {
  public:
   // After this many reply bytes a job starts no further request.
   static constexpr size_t kFullBytes = kMiB;
 
   struct Plan {
-    std::shared_ptr<const Batch> batch;
+    std::shared_ptr<const RequestList> list;
     size_t first = 0;      // The requests before it are answered.
     std::string refusal;   // If set, the error that answers each write.
     bool prepaid = false;  // The caller has set aside room for the largest reply.
   };
 
-  BatchJob(Plan plan, std::shared_ptr<JobContext> context, std::shared_ptr<std::atomic<bool>> halt)
+  RequestJob(Plan plan, std::shared_ptr<JobContext> context,
+             std::shared_ptr<std::atomic<bool>> halt)
       : plan_(std::move(plan)), context_(std::move(context)), halt_(std::move(halt)) {}
-  ~BatchJob() override { context_->budget.Give(borrowed_bytes_); }
+  ~RequestJob() override { context_->budget.Give(borrowed_bytes_); }
 
   void Run(Transaction& transaction) override;
-  bool blind() const override { return plan_.batch->blind(); }
-  bool brief() const override { return !plan_.batch->has_script(); }
+  bool blind() const override { return plan_.list->blind(); }
+  bool brief() const override { return !plan_.list->has_script(); }
   bool ran_long() const override;
-  size_t input_bytes() const override { return plan_.batch->bytes(); }
+  size_t input_bytes() const override { return plan_.list->bytes(); }
   const void* sender() const override { return halt_.get(); }
   void Foresee(std::vector<ReadHint>& hints) const override;
 
@@ -61,10 +62,10 @@ class BatchJob final : public Job, private Reply::Bound {
  private:
   struct Starved {};
 
-  void Answer(const Batch::Request& request, Transaction& transaction);
+  void Answer(const RequestList::Request& request, Transaction& transaction);
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
-  void RunCommand(const Batch& batch, const Batch::Request& request, Transaction& transaction,
-                  Reply& reply);
+  void RunCommand(const RequestList& list, const RequestList::Request& request,
+                  Transaction& transaction, Reply& reply);
   void Allow(size_t buffer_bytes) override;
 
   const Plan plan_;
