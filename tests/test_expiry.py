@@ -1,6 +1,10 @@
 """Expiry follows the log's time on both sites, and costs what it frees."""
 
 import random
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
 
 from harness import wait_until
 
@@ -97,3 +101,33 @@ def test_a_page_of_a_scan_counts_expired_and_deleted_keys(start_pair):
         cursor, keys = primary.call("HARBOR.SCAN", cursor)
         pages.append(keys)
     assert len(pages) >= 5 and sum(pages, []) == [b"live"]
+
+
+def table_bytes(pair, cluster):
+    total = 0
+    for node in pair.processes(cluster, "node"):
+        for file in Path(node["data_dir"]).glob("blocks/*/tables/*.table"):
+            with suppress(FileNotFoundError):
+                total += file.stat().st_size
+    return total
+
+
+@pytest.mark.parametrize("fields", [0, 2, 1000], ids=["strings", "small hashes", "large hashes"])
+def test_an_idle_log_gives_back_the_space_of_expired_keys_on_both_sites(start_pair, fields):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2,
+                      settings={"log.flush_interval": "1s", "log.retention": "1s"})
+    primary, noise = pair.client("primary"), random.Random(1)
+    values, value_bytes = 20_000, 2000
+    keys = [f"key:{i}" for i in range(values // max(fields, 1))]
+    primary.pipeline([("HSET", key, field, noise.randbytes(value_bytes))
+                      for key in keys for field in range(fields)]
+                     or [("SET", key, noise.randbytes(value_bytes)) for key in keys])
+    pair.wait_mirrored()
+    full = {}
+    for cluster in ("primary", "dr"):
+        pair.run(cluster, "checkpoint")
+        full[cluster] = table_bytes(pair, cluster)
+        assert full[cluster] > values * value_bytes
+    primary.pipeline([("PEXPIRE", key, 3000) for key in keys])
+    for cluster, size in full.items():
+        wait_until(lambda: table_bytes(pair, cluster) < size / 10, f"space on {cluster}")

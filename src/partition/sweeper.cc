@@ -1,5 +1,8 @@
 #include "partition/sweeper.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "partition/takeover.h"
 #include "state/rows.h"
 
@@ -7,6 +10,20 @@ namespace harbor {
 namespace {
 
 constexpr Duration kIdleInterval = 1ms * kDeadlineStepMs;
+// Sweeps that share a commit hold clients up together. So there is one more only for each stretch
+// of this length that the sweeper has fallen behind.
+constexpr WallMs kBehindPerSweepMs = 2000;
+constexpr WallMs kMostSweeps = 8;
+
+std::vector<Sweep> DueSweeps(const Snapshot& rows, BytesView from) {
+  const WallMs behind_ms = rows.applied().time_ms - ParseRow(from, {}).due_ms;
+  const size_t most = std::clamp<WallMs>(1 + behind_ms / kBehindPerSweepMs, 1, kMostSweeps);
+  std::vector<Sweep> sweeps{Sweep::OfDeadlines(rows, from)};
+  while (sweeps.size() < most && sweeps.back().more()) {
+    sweeps.push_back(Sweep::OfDeadlines(rows, sweeps.back().next_row()));
+  }
+  return sweeps;
+}
 
 }  // namespace
 
@@ -46,9 +63,10 @@ Task<bool> Sweeper::SweepDue() {
   const Position change = log_.last_change();
   if (change == seen_change_ && log_.end().time_ms < next_due_ms_) co_return false;
   auto rows = co_await applier_.SnapshotFrom(log_.last());
-  const Sweep sweep = co_await Blocking(
-      [rows = std::move(rows), from = next_row_] { return Sweep::OfDeadlines(*rows, from); });
-  co_await Submit(sweep);
+  const std::vector<Sweep> sweeps = co_await Blocking(
+      [rows = std::move(rows), from = next_row_] { return DueSweeps(*rows, from); });
+  co_await Submit(sweeps);
+  const Sweep& sweep = sweeps.back();
   next_row_ = sweep.next_row();
   next_due_ms_ = sweep.next_due_ms();
   seen_change_ = change;
@@ -59,13 +77,19 @@ Task<bool> Sweeper::FileOldHashes() {
   auto rows = co_await applier_.SnapshotFrom(log_.last());
   const Sweep sweep =
       co_await Blocking([rows = std::move(rows)] { return Sweep::OfUnfiled(*rows); });
-  co_await Submit(sweep);
+  co_await Submit(std::span(&sweep, 1));
   all_filed_ = !sweep.more();
   co_return sweep.more();
 }
 
-Task<> Sweeper::Submit(const Sweep& sweep) {
-  if (!sweep.empty()) co_await executor_.Submit(std::make_shared<Sweep>(sweep)).Get();
+Task<> Sweeper::Submit(std::span<const Sweep> sweeps) {
+  std::vector<Future<Position>> outcomes;
+  for (const Sweep& sweep : sweeps) {
+    if (!sweep.empty()) outcomes.push_back(executor_.Submit(std::make_shared<Sweep>(sweep)));
+  }
+  for (const Future<Position>& outcome : outcomes) {
+    co_await outcome.Get();
+  }
 }
 
 }  // namespace harbor

@@ -17,7 +17,7 @@ class Sweeper {
   // Each yields whether there is more to do at once.
   Task<bool> SweepDue();
   Task<bool> FileOldHashes();
-  Task<> Submit(const Sweep& sweep);
+  Task<> Submit(std::span<const Sweep> sweeps);
 
   Directory& directory_;
   Log& log_;
