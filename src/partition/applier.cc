@@ -81,8 +81,9 @@ Task<> Applier::MeasureRate() {
 // A table written in one burst would hold up the commits that share its disks and network.
 uint64_t Applier::TablePace(Priority priority) const {
   const bool awaited = engine_calls_.size() > 0 || tenure_.node->needs_room();
-  const bool behind = log_.BytesAfter(applied()) > tenure_.TailBytes() / 8 || IntakeLimit() > 0;
-  if (awaited || behind || bytes_per_second_ < kIdleBytesPerSecond) return 0;
+  const bool behind = log_.BytesAfter(applied()) > tenure_.TailBytes() / 8;
+  const bool held_back = IntakeLimit() > 0 && IntakeLimit() < 2 * bytes_per_second_;
+  if (awaited || behind || held_back || bytes_per_second_ < kIdleBytesPerSecond) return 0;
   const uint64_t pace = std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
   if (priority != Priority::kCompaction || !engine_) return pace;
   return pace >>

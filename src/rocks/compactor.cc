@@ -14,7 +14,10 @@ constexpr Duration kPollInterval = 20ms;
 
 // Compaction is late from the first of each pair, and as late as can be at the second.
 constexpr std::pair<double, double> kLateLevel0Tables = {20, 56};
-constexpr std::pair<double, double> kLateRuns = {24, 40};
+constexpr std::pair<double, double> kLateRuns = {24, 44};
+// With no free level on top, level 0 has to wait. But a tree that was made with fewer levels starts
+// so, and must still take writes while it moves down.
+constexpr std::pair<double, double> kLateTopLevel = {20, -8};
 constexpr size_t kMaxLevel0Tables = 64;
 // A merge holds a row of each input, twice.
 constexpr uint64_t kMaxRowBytesInAMerge = 80 * kMiB;
@@ -83,6 +86,7 @@ void Compactor::AfterFlush(Flushed flushed) {
   RemoveObsoleteTables();
   const std::lock_guard lock(mutex_);
   ++flushes_;
+  flushed_since_cleaning_ += flushed.table_bytes;
   if (flushed.has_rows) last_flush_with_rows_ = flushes_;
   typical_row_bytes_ = flushed.typical_row_bytes;
   recent_row_bytes_ = std::max(typical_row_bytes_, recent_row_bytes_ - recent_row_bytes_ / 64);
@@ -101,6 +105,7 @@ void Compactor::Settle() {
   ++flushes_;  // So that no table counts as new.
   probes_allowed_ = kMostProbesAllowed;
   may_clean_ = true;
+  snapshot_at_last_cleaning_ = 0;
   StartWork();
   WaitWhile(lock, [this] { return jobs_ > 0; });
 }
@@ -132,9 +137,11 @@ void Compactor::StartWork() {
     StartMerge(*merge);
   }
   StartProbe();
-  const size_t runs = std::ranges::count_if(tree_, [](const Level& run) { return !run.empty(); });
-  gauges_.lateness =
-      std::max(Between(kLateLevel0Tables, tree_[0].size()), Between(kLateRuns, runs));
+  const auto has_tables = [](const Level& level) { return !level.empty(); };
+  const size_t runs = std::ranges::count_if(tree_, has_tables);
+  const size_t top = std::find_if(tree_.begin() + 1, tree_.end(), has_tables) - tree_.begin();
+  gauges_.lateness = std::max({Between(kLateLevel0Tables, tree_[0].size()),
+                               Between(kLateRuns, runs), Between(kLateTopLevel, top)});
 }
 
 void Compactor::ReadTree() {
@@ -153,16 +160,22 @@ void Compactor::ReadTree() {
                                     static_cast<uint64_t>(dead_share * file.size)});
     }
   }
+  stored_bytes_ = stored.size;
   cuts_.NoteTables(stored.file_count);
 }
 
 void Compactor::CleanIfWasteful() {
   if (!may_clean_ || plan_.cleaning() != Cleaning::kNone) return;
   if (!MergePlan::IsWasteful(tree_, kLeastDeadBytes)) return;
-  // What a snapshot kept alive through one sweep, it would keep through the next.
+  // What a snapshot kept through one sweep it keeps through the next, so new rows must pay for
+  // that.
   uint64_t snapshot = 0;
   HARBOR_CHECK(db_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &snapshot));
-  if (snapshot != 0 && snapshot == snapshot_at_last_cleaning_) return;
+  if (snapshot != 0 && snapshot == snapshot_at_last_cleaning_ &&
+      flushed_since_cleaning_ < stored_bytes_ / 8) {
+    return;
+  }
+  flushed_since_cleaning_ = 0;
   snapshot_at_last_cleaning_ = snapshot;
   may_clean_ = false;
   plan_.Clean(Cleaning::kDeadSlices);

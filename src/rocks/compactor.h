@@ -78,6 +78,7 @@ class Compactor {
   std::condition_variable job_ended_;
   MergePlan plan_;
   Tree tree_;
+  uint64_t stored_bytes_ = 0;
   size_t jobs_ = 0;
   size_t merges_ = 0;
   size_t level0_tables_merging_ = 0;
@@ -93,6 +94,7 @@ class Compactor {
   bool probing_ = false;
   bool may_clean_ = false;
   uint64_t snapshot_at_last_cleaning_ = 0;
+  uint64_t flushed_since_cleaning_ = 0;
 };
 
 }  // namespace harbor

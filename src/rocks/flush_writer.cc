@@ -30,6 +30,7 @@ Status FlushWriter::Add(BytesView key, RowLayer::Value value) {
 }
 
 Status FlushWriter::AddAlone(BytesView key, BytesView value) {
+  bytes_ += value.size();
   lone_.push_back(
       std::async(std::launch::async, &FlushWriter::WriteAlone, this, NextPath(), key, value));
   return EndTable();

@@ -29,7 +29,7 @@ class FlushWriter {
   rocksdb::Status Finish();
 
   const std::vector<std::string>& paths() const { return paths_; }
-  // Of the finished tables that have many rows.
+  // About the size of all its tables, once they are finished.
   uint64_t bytes() const { return bytes_; }
 
  private:

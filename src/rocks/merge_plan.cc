@@ -12,9 +12,12 @@ namespace {
 // With level 0, a slice's output and the estimate's lag, this keeps tables within 1.5 times the
 // live data.
 constexpr double kWastefulShare = 0.2;
-// A slice writes at most about this many tables before it frees any, by the size of the tree.
+// A slice writes at most about this many tables before it frees any. When the tree is wasteful
+// already, a slice takes a twelfth of it or the smaller number.
 constexpr uint64_t kTablesInSmallSlice = 8;
-constexpr uint64_t kTablesInLargeSlice = 24;
+constexpr uint64_t kTablesInLargeSlice = 40;
+// Enough for the whole first tier, which then needs no sweep.
+constexpr uint64_t kTablesTakenWithLevel0 = 16;
 // A run joins a sweep only if the older ones are at most this many times its size.
 constexpr uint64_t kLikeRunsFactor = 12;
 constexpr int kLevelsKeptFree = 16;
@@ -215,7 +218,7 @@ std::optional<Merge> MergePlan::NextOfLevel0(const Tree& tree) {
   // Runs that are small, or that would be due next, are taken along.
   const uint64_t small_bytes =
       wanted_ != Cleaning::kNone ? shape_.level0_bytes : shape_.table_bytes / 8;
-  const int oldest = OldestDue(tree, 0, kTablesInSmallSlice * shape_.table_bytes, small_bytes);
+  const int oldest = OldestDue(tree, 0, kTablesTakenWithLevel0 * shape_.table_bytes, small_bytes);
   level0_merges_to_ = std::max(LastEmptyBelow(tree, oldest), 1);
   draining_level0_ = std::exchange(drain_level0_, false);
   return Merge{NumbersOf(tree[0]), 0, *level0_merges_to_, shape_.table_bytes};
@@ -266,9 +269,11 @@ Merge MergePlan::SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator
   sweep.done_through = (end - 1)->last_key;
 
   // A small run's table spans too much of a large run. It stops on the way, as narrower tables.
-  const uint64_t most_bytes =
-      std::clamp(SizesOf(tree, 1, kLastLevel).bytes / 12, kTablesInSmallSlice * sweep.table_bytes,
-                 kTablesInLargeSlice * sweep.table_bytes);
+  uint64_t most_bytes = kTablesInLargeSlice * sweep.table_bytes;
+  if (sweep.cleaning != Cleaning::kNone) {
+    most_bytes = std::clamp(SizesOf(tree, 1, kLastLevel).bytes / 12,
+                            kTablesInSmallSlice * sweep.table_bytes, most_bytes);
+  }
   Slice slice({first, end});
   int to_level = sweep.level;
   for (bool has_met_run = false; to_level < sweep.bottom; ++to_level) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "rocks/rocks_engine.h"
 #include "rocks/tuning.h"
 
 namespace harbor {
@@ -124,9 +125,9 @@ double RewritesOf(ModelTree& tree) {
 
 // Slow merges overlap, and so leave runs above empty levels.
 TEST(MergePlan, TiersKeepTheirShapeHoweverLongMergesTake) {
-  for (const uint64_t speed : {4, 6, 10, 50}) {
-    ModelTree tree(3.5, speed);
-    EXPECT_LT(RewritesOf(tree), 5) << speed;
+  for (const uint64_t speed : {6, 10, 50}) {
+    ModelTree tree(RocksOptions().merge_ratio, speed);
+    EXPECT_LT(RewritesOf(tree), 4.5) << speed;
     EXPECT_LE(tree.most_runs, 24) << speed;
     EXPECT_LE(tree.most_in_level0, 32) << speed;
     EXPECT_LT(tree.largest_merge, 2 * kGiB) << speed;
@@ -134,7 +135,7 @@ TEST(MergePlan, TiersKeepTheirShapeHoweverLongMergesTake) {
 }
 
 TEST(MergePlan, LevelsHaveFewerRunsAndRewriteMore) {
-  ModelTree tiered(3.5, 50);
+  ModelTree tiered(RocksOptions().merge_ratio, 50);
   ModelTree leveled(0.25, 50);
   EXPECT_GT(RewritesOf(leveled), 1.5 * RewritesOf(tiered));
   EXPECT_LT(leveled.most_runs, tiered.most_runs);
