@@ -335,3 +335,15 @@ The unknown effect in `Entry.BadEffectsAreRejected` is now 13, not 8. The reseed
 | `Placement.AvoidsSlowNodesOnlyWhileTheyAreFew` | Four of 20 are avoided and five are not; it was three and four | The bound grew from a twentieth to an eighth, plus two. |
 | `EtcdRecords.GoldenBytes` | A member has two more fields; the old bytes must still open | The symptom, and warming. |
 | `Pacing.QuietLogShipsOnceAnIntervalOnTheClocksTick` | Counts only batches that cross the link | It counted a batch again when a node of the peer passed it to the sink. Other random draws exposed that. |
+
+## Extra holders
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `Hiccup.*` | Rewritten: no commit, read or edit waits, and nothing moves | They tested early moves, which are gone. |
+| `Outage.StalledHolderIsWaitedForOnlyOnce`, `SecondStallMovesBackToTheHolderThatHasRecovered` | Became `MoreStalledHoldersThanExtrasAreWaitedForOnlyOnce`, with the same limits, and `OneStallAfterAnotherIsNotWaitedFor` | One stalled holder no longer stops a commit. |
+| `SlowHolder.IsWaitedForUntilManyAlarmsAreLongPast`, `IsLeftAfterManyAlarmsIfItsOwnDiskStandsOut` | Removed; `IsWaitedForWhileManyAre` checks that the long wait ends | There are no alarms. |
+| `Takeover.WaitsForAFifthHolderAndNamesIt`, `ACommittedStripeThatLooksTorn...`, `DamagedHolders.*`, `Recover.WaitsForASilentNode...` | The last writes are kept from the extra holders | Those would otherwise have the stripe, and there would be nothing to wait for. The checks are the same. |
+| `Takeover.AStallNamesNoNodeThatRuns...`, `TornStripe.*` | Seven of 16 are silent, for five of 14; tears go up to 16 blocks | Nine still answer. |
+| `UnknownVersion.*` in `formats_test.cc` | Four nodes, for five | They append by hand to k+m holders. |
+| The golden bytes of `Extent` and `LogStripe` | One and two more fields | `left_out` and `whole`. |
