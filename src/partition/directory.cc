@@ -57,9 +57,9 @@ std::vector<Extent> Directory::extents() const {
   return extents;
 }
 
-std::vector<Extent> Directory::ExtentsAsSealed() const {
+std::vector<Extent> Directory::ExtentsToCheck() const {
   std::vector<Extent> extents = former_;
-  if (writer_) extents.push_back(writer_->Sealed());
+  if (writer_) extents.push_back(writer_->ToCheck());
   return extents;
 }
 

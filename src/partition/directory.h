@@ -34,8 +34,8 @@ class Directory {
 
   // Its extents that may still be needed; the last is the one in use.
   std::vector<Extent> extents() const;
-  // The same, but the one in use has just k+m holders that have all of it.
-  std::vector<Extent> ExtentsAsSealed() const;
+  // The same, but the one in use is without holders that are late.
+  std::vector<Extent> ExtentsToCheck() const;
   // Moves to a new extent when that is possible.
   void Abandon() { abandoned_ = true; }
 

@@ -4,12 +4,12 @@ namespace harbor {
 
 std::vector<Extent> DirectoryCatalog::open() const {
   const DirectoryState& state = directory_.state();
-  std::vector<Extent> extents = directory_.ExtentsAsSealed();
+  std::vector<Extent> extents = directory_.ExtentsToCheck();
   const Extent* in_use = writer_.open();
   for (const std::optional<Extent>& recorded : {state.open, state.spare}) {
     if (!recorded) continue;
     const bool is_in_use = in_use != nullptr && in_use->id == recorded->id;
-    extents.push_back(is_in_use ? writer_.OpenAsSealed() : *recorded);
+    extents.push_back(is_in_use ? writer_.OpenToCheck() : *recorded);
   }
   std::ranges::move(tenure_.unfinished.List(), std::back_inserter(extents));
   return extents;

@@ -34,8 +34,8 @@ class LogWriter {
   std::vector<LogExtent> unsealed() const;
   // Null below full width.
   const Extent* open() const { return open_ ? &open_->extent() : nullptr; }
-  // The open extent, with just k+m holders that have all of it.
-  Extent OpenAsSealed() const { return open_->Sealed(); }
+  // The open extent, without holders that are late.
+  Extent OpenToCheck() const { return open_->ToCheck(); }
 
  private:
   bool WantsToMove() const;

@@ -33,6 +33,11 @@ class ExtentWriter {
   BlockSet BestWhole() const;
   // The extent as it would be sealed now.
   Extent Sealed() const;
+  // What repair should check: every copy, since a later commit may count on any. But one that is
+  // only late would look damaged, so then it is the sealed form.
+  Extent ToCheck() const {
+    return Whole().count() == extent().holders.size() ? extent() : Sealed();
+  }
 
   // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
   // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
