@@ -347,3 +347,9 @@ The unknown effect in `Entry.BadEffectsAreRejected` is now 13, not 8. The reseed
 | `Takeover.AStallNamesNoNodeThatRuns...`, `TornStripe.*` | Seven of 16 are silent, for five of 14; tears go up to 16 blocks | Nine still answer. |
 | `UnknownVersion.*` in `formats_test.cc` | Four nodes, for five | They append by hand to k+m holders. |
 | The golden bytes of `Extent` and `LogStripe` | One and two more fields | `left_out` and `whole`. |
+
+## One sender in the test of running ahead
+
+`Pipelining.TheNextBatchRunsWhileTheLastCommits` sent three jobs from three senders, and expected them to run in that order. Senders' rows are looked up
+side by side, so they have no order, and the test passed or failed with the simulator's draws. All three now come from one sender, whose order is promised.
+Its assertions are the same. No second model has checked this change.

@@ -136,8 +136,8 @@ TEST_F(Pipelining, TheNextBatchRunsWhileTheLastCommits) {
   Open();
   const Position before = log_->log.last();
   const auto first = Send(0, "warm", kMiB);
-  const auto second = Send(1, "warm", kMiB);
-  const auto third = Send(2, "warm", kMiB);
+  const auto second = Send(0, "warm", kMiB);
+  const auto third = Send(0, "warm", kMiB);
   RunUntil([&] { return third->ran; });
   EXPECT_EQ(log_->log.last(), before);
   EXPECT_FALSE(first->done.ready());
