@@ -353,3 +353,8 @@ The unknown effect in `Entry.BadEffectsAreRejected` is now 13, not 8. The reseed
 `Pipelining.TheNextBatchRunsWhileTheLastCommits` sent three jobs from three senders, and expected them to run in that order. Senders' rows are looked up
 side by side, so they have no order, and the test passed or failed with the simulator's draws. All three now come from one sender, whose order is promised.
 Its assertions are the same. No second model has checked this change.
+
+## Two more effects
+
+`test_effects_are_named_as_the_docs_say` compares the effects that it causes with the manual's table, which gained `set_range` and `set_expiry`.
+It now causes those too. Its assertion is the same. No second model has checked this change.

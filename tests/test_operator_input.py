@@ -64,7 +64,8 @@ def test_effects_are_named_as_the_docs_say(init_site):
     client = site.client()
     fields = [word for i in range(2000) for word in (i, i)]
     for command in [("SET", "s", 1), ("DEL", "s"), ("HSET", "h", *fields), ("HDEL", "h", 0),
-                    ("DEL", "h")]:
+                    ("DEL", "h"), ("SET", "long", "x" * 100_000), ("APPEND", "long", "y"),
+                    ("EXPIRE", "long", 1000)]:
         client.call(*command)
     printed = map(json.loads, site.run("log", "read", "--log", 0).stdout.splitlines())
     names = {(effect["op"], words[0].decode())

@@ -51,9 +51,18 @@ BUGS: dict[str, list[Edit]] = {
     "no-duplicate-check": [
         Edit(
             "mirror/sink.cc",
-            "if (batch.chunk.last <= end) co_return;",
+            "if (batch.chunk.last <= end) co_return Committer::Part{};",
             "batch.chunk.last += end + 1 - batch.chunk.first; batch.chunk.first = end + 1;",
         ),
+    ],
+    "read-skips-landers": [
+        Edit("partition/partition.cc", "co_await partition_->landed.CatchUp();", ""),
+    ],
+    "revocation-leaves-grant-open": [
+        Edit("partition/landed_entries.cc", "co_await CollectAll(Round::kLinearizable);", ""),
+    ],
+    "lander-frees-what-is-only-shown": [
+        Edit("partition/landed_entries.cc", "? log_.stored() : 0", "? log_.last() : 0"),
     ],
     "trim-above-watermark": [
         Edit("partition/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),

@@ -47,15 +47,9 @@ class LogRead : public Verb {
     } while (request.from <= end);
   }
 
+  // A standby's status leaves out entries that have only landed.
   Task<Position> LastPosition(Admin& admin) const {
-    co_await admin.Refresh();
-    const Member* owner = admin.view().Find(admin.view().OwnerOf(LogId{log_}).node);
-    if (owner == nullptr) co_return UINT64_MAX;
-    auto status =
-        co_await Try(admin.network().Call(CalleeFor(admin.view(), *owner), GetNodeStatus{}));
-    if (!status.ok()) co_return UINT64_MAX;
-    const auto log = std::ranges::find(status->logs, LogId{log_}, &LogStatus::id);
-    co_return log != status->logs.end() && log->open ? log->last : UINT64_MAX;
+    co_return (co_await admin.CallOwner(DescribeLog{LogId{log_}})).end.position;
   }
 
   std::string path_;

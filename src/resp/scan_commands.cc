@@ -176,7 +176,12 @@ void CheckLogsStay(const Node& node) {
   const Member* self = node.view().Find(node.router.self());
   const bool joined = self != nullptr && self->up && !self->stopping;
   const bool just_lost = node.last_loss() && Now() < *node.last_loss() + kStaleMapTime;
-  if (joined && !just_lost && PlanMoves(node.view(), /*balance=*/true).empty()) return;
+  // One that is warming up has no moves planned yet.
+  const bool any_warming = std::ranges::any_of(node.view().members, [](const auto& member) {
+    return member.second.TakesWork() && member.second.warming;
+  });
+  if (joined && !just_lost && !any_warming && PlanMoves(node.view(), /*balance=*/true).empty())
+    return;
   Reject(
       "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
       "node, or use HARBOR.SCAN");
