@@ -155,8 +155,7 @@ void Compactor::ReadTree() {
       Probe& probe = probes_[file.file_number] = {.flush = flushes_};
       if (auto known = earlier.extract(file.file_number)) probe = std::move(known.mapped());
       const double dead_share = probe.fates ? probe.fates->DeadShare(horizon_ms) : 0;
-      tree_[level.level].push_back({file.file_number, std::move(file.smallestkey),
-                                    std::move(file.largestkey), file.size,
+      tree_[level.level].push_back({file.file_number, file.smallestkey, file.largestkey, file.size,
                                     static_cast<uint64_t>(dead_share * file.size)});
     }
   }

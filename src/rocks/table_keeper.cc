@@ -32,7 +32,8 @@ Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalT
       co_await Blocking([=] { (*table.*step)(*bridge, Priority::kFlush); });
     }
   }
-  co_return WithoutTails(*tables).empty();
+  const bool has_all = WithoutTails(*tables).empty();
+  co_return has_all;
 }
 
 TableKeeper::TableKeeper(FileStore& files, std::shared_ptr<FileBridge> bridge,

@@ -80,9 +80,9 @@ TEST_P(Hiccup, DelaysNoEditOfTheDirectory) {
   Node& owner = scenario_.Owner(site_);
   Directory& directory =
       *dynamic_cast<LogHost&>(owner.core->logs()).Get(Scenario::kLog).partition.directory;
-  const auto edit = [&]() -> Task<> { co_await directory.Commit({}).Get(); };
+  const auto edit = [](Directory& of) -> Task<> { co_await of.Commit({}).Get(); };
   const Instant start = Now();
-  EXPECT_TRUE(scenario_.Attempt(owner.machine.Call(edit())).ok());
+  EXPECT_TRUE(scenario_.Attempt(owner.machine.Call(edit(directory))).ok());
   EXPECT_LT(Now() - start, kHiccup / 8);
   scenario_.Finish();
 }
