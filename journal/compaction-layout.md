@@ -13,6 +13,6 @@ layouts are one mechanism. By `engine_bench` with scaled buffers, one run each o
 
 The aim of 190 is missed. Levels of our own were only modelled: they try half as many runs in a lookup, and rewrite about three times as much.
 
-**Wrong guess.** That raising the ratio would cut the rewriting. Runs that arrived during a sweep crept up to level 1, where every merge of level 0 rewrote them (725bb74).
+**What failed.** Raising the ratio did not cut the rewriting. Runs that arrived during a sweep crept up to level 1, where every merge of level 0 rewrote them (725bb74).
 
 A limit on intake now falls step by step as flushes or merges lag. The longest write in a fill of 30 million keys was 773 ms. A current RocksDB was not tried again; it had saved 11 to 13%.

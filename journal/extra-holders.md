@@ -11,7 +11,7 @@ Both ways are in 935a9c7. Runs of 8 s on 5 + 18 nodes at 5,000 writes a second, 
 | Stuttering nodes: worst log's lag p99, ms | 219 to 324 | 59 to 250 | 61 to 283 |
 | Healthy: the primary's CPU a write, µs | 193 to 329 | 234 to 329 | 192 to 320 (two runs) |
 
-The rounds were not set up alike, and in the third write p99 shows that the primary did not stutter. Compare within a column's ends, not across them.
+The rounds were not set up alike, and in the third write p99 shows that the primary did not stutter.
 
 **Chosen:** extra parity at once. It had the lower write p99 under stalls in two rounds of three, and needs no timer. Handing over saved a fifth of the CPU in one round, and nothing
 in the other, so it stays as `log.hand_over_after`. Neither helps when the stuttering node is the owner: that takes [shunning](shunning.md).

@@ -8,5 +8,5 @@ and nobody accuses another. It sends nothing while it is quick. Sharing every ca
 With landing off, stuttering gave a p99 of 73 ms from 10 s on, and 269 ms at most before then (0735dd0, one run; see [landing](landing.md)). That includes extra holders, which
 alone left 225 to 250 ms when owners stuttered. A paused owner is marked down in 300 to 400 ms, where it took 1.5 s.
 
-**What does not work yet.** On [separate machines](fleet-runs.md), hosts at half speed in turns of 5 ms were hardly shunned, while nodes were shunned for their network or disk a few seconds
-after each failover. Each such move costs cold reads. What one false alarm costs was not recorded.
+**What does not work yet.** On [separate machines](fleet-runs.md), hosts at half speed in turns of 5 ms were shunned only once a failover gave them more logs, and were
+taken back 12 s later. Two restarted hosts' nodes were shunned too. Each such move costs cold reads. What one false alarm costs was not recorded.
