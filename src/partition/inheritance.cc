@@ -160,7 +160,7 @@ Task<std::vector<Chunk>> CollectLanded(Tenure& tenure, const DirectoryState& sta
     if (auto answer = co_await answers.Next(Now() + 1s)) {
       std::ranges::move(answer->result->chunks, std::back_inserter(pool));
     } else if (!tenure.has_lost) {
-      tenure.problem = "waiting for its landing streams";
+      tenure.problem = "its landing streams are not open";
     }
   }
   co_return TakeFollowing(pool, stored);

@@ -299,6 +299,21 @@ bool IsCurrent(const Report& report) {
          std::ranges::all_of(report.peers, current);
 }
 
+// A takeover that needs a landing stream waits for whatever that does.
+void PassOnStreamProblems(const Settings& settings, const std::vector<Holding>& claims,
+                          Report& report) {
+  for (LogReport& log : report.logs) {
+    const LogStatus* held = claims[Raw(log.id)].log;
+    if (held == nullptr || held->open || held->has_lost || !held->awaited.empty()) continue;
+    for (const LogId id : StreamsFor(settings, log.id)) {
+      const auto stream = std::ranges::find(report.streams, id, &LogReport::id);
+      if (stream != report.streams.end() && stream->owner && !stream->open && stream->problem) {
+        log.problem = stream->problem;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::map<size_t, uint64_t> StripesByBlocksRemaining(Code code, const LogStatus& log) {
@@ -331,6 +346,7 @@ Report BuildReport(const Survey& survey) {
     (IsLandingStream(logs[i]) ? report.streams : report.logs)
         .push_back(ReportLog(survey, logs[i], claims[i]));
   }
+  if (settings.role != Role::kPrimary) PassOnStreamProblems(settings, claims, report);
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }
