@@ -6,7 +6,7 @@ CORES := $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 # Debian's Python, which sees Debian's packages.
 PYTHON := /usr/bin/python3
-CXX_FILES = $(shell find src cmake -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src testing bench cmake -name '*.cc' -o -name '*.h')
 
 .PHONY: all test demo lint format fuzz deb bundle clean build-packages test-packages lint-packages
 
@@ -26,7 +26,7 @@ lint: $(BUILD)/build.ninja | lint-packages
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy .
 	ninja -C $(BUILD) build.ninja
-	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/src/'
+	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/(src|testing|bench)/'
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)

@@ -1,1 +1,1 @@
-../tools/testbed/shell.py
+../testing/testbed/shell.py

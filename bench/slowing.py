@@ -1,1 +1,1 @@
-../tools/testbed/slowing.py
+../testing/testbed/slowing.py

@@ -1,1 +1,1 @@
-../tools/testbed/stages.py
+../testing/testbed/stages.py

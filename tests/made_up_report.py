@@ -58,7 +58,7 @@ class MadeUpNode(ThreadingHTTPServer):
     def __init__(self, report):
         class Handler(SimpleHTTPRequestHandler):
             def __init__(self, *args):
-                super().__init__(*args, directory=ROOT / "src" / "web" / "dashboard")
+                super().__init__(*args, directory=ROOT / "src" / "front" / "web" / "dashboard")
 
             def do_GET(self):
                 if self.path != "/api/status":

@@ -11,12 +11,12 @@ from harness import ROOT, wait_until
 
 sys.path.insert(0, str(ROOT))
 
-from tools.audit import events as ev  # noqa: E402
-from tools.audit.history import History  # noqa: E402
-from tools.audit.promises import PROMISES, expected, judge  # noqa: E402
-from tools.audit.resp import Client, Site, first_error, parse_address, slot_of  # noqa: E402
+from testing.audit import events as ev  # noqa: E402
+from testing.audit.history import History  # noqa: E402
+from testing.audit.promises import PROMISES, expected, judge  # noqa: E402
+from testing.audit.resp import Client, Site, first_error, parse_address, slot_of  # noqa: E402
 
-AUDIT = [sys.executable, "-m", "tools.audit"]
+AUDIT = [sys.executable, "-m", "testing.audit"]
 
 
 def write(site, at, write_id, parent, count, outcome="done"):

@@ -49,7 +49,7 @@ def test_targets_gives_the_lag_and_names_stages(tmp_path, ports):
 @pytest.fixture
 def fleet(tmp_path, ports):
     """A function that plays a phase on the servers, and on the client unless it is left out."""
-    plan = ["-m", "tools.fleet", tmp_path / "plan"]
+    plan = ["-m", "testing.fleet", tmp_path / "plan"]
     servers = [f"127.0.0.{number}" for number in range(2, 11)]
     finish(python(*plan, "plan", *PROGRAMS, "--primary", *servers[:4], "--dr", *servers[4:],
                   "--clients", "load", "--primary-nodes", 4, "--dr-nodes", 18, "--rate", 400,
@@ -72,7 +72,7 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     list(map(finish, fleet("fill")))
     list(map(finish, fleet("run", "--at", time.time() + 8)))
     list(map(finish, fleet("check")))
-    table = finish(python("-m", "tools.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
+    table = finish(python("-m", "testing.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
     assert "| Scheduled faults that took place | 2 of 2 |" in table
     assert "| Records that passed | 2 of 2 |" in table
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-CHECK = Path(__file__).resolve().parents[1] / "model" / "check.py"
+CHECK = Path(__file__).resolve().parents[1] / "testing" / "model" / "check.py"
 SMALL = "K=2 M=1"
 SPARE = "K=1 M=1 APPENDS=1 RECOVERERS=1 SPARE"
 ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"

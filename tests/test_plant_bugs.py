@@ -1,10 +1,10 @@
-"""The bugs that tools/plant_bugs.py plants still fit the source."""
+"""The bugs that testing/plant_bugs.py plants still fit the source."""
 
 import subprocess
 import sys
 from pathlib import Path
 
-TOOL = Path(__file__).resolve().parents[1] / "tools" / "plant_bugs.py"
+TOOL = Path(__file__).resolve().parents[1] / "testing" / "plant_bugs.py"
 
 
 def test_every_planted_bug_still_applies():

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "partition/partition.h"
+#include "log/owner/open_log.h"
 
 namespace harbor {
 namespace {
@@ -16,7 +16,7 @@ bool Plausible(std::initializer_list<int64_t> times_ms) {
 }  // namespace
 
 void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
-  ClusterClock& clock = partition_.tenure.cluster.clock();
+  ClusterClock& clock = open_log_.context.cluster.clock();
   if (!clock.agreed() || !Plausible({sink.steady_ms, sink.civil_ms, sink.machines_ms})) return;
   const SiteTime own = clock.Read();
   const int64_t most = own.steady_ms - sink.steady_ms;
@@ -28,21 +28,21 @@ void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
 
 std::optional<SourceTime> ClockComparison::ForSink() const {
   if (!ahead_ms_) return std::nullopt;
-  const SiteTime own = partition_.tenure.cluster.clock().Read();
-  return SourceTime{partition_.executor.clock().Lead() + *ahead_ms_,
+  const SiteTime own = open_log_.context.cluster.clock().Read();
+  return SourceTime{open_log_.executor.clock().Lead() + *ahead_ms_,
                     own.Plus(*ahead_ms_ - own.steady_ms)};
 }
 
-std::optional<SiteTime> TimeForReceipt(Partition& partition) {
-  const ClusterClock& clock = partition.tenure.cluster.clock();
+std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
+  const ClusterClock& clock = open_log.context.cluster.clock();
   return clock.agreed() ? std::optional(clock.Read()) : std::nullopt;
 }
 
-void HearSource(Partition& partition, const SourceTime& source) {
-  ClusterClock& clock = partition.tenure.cluster.clock();
+void HearSource(OpenLog& open_log, const SourceTime& source) {
+  ClusterClock& clock = open_log.context.cluster.clock();
   const SiteTime& site = source.site;
   if (!Plausible({source.log_ms, site.steady_ms, site.civil_ms, site.machines_ms})) return;
-  partition.executor.clock().HearLead(source.log_ms);
+  open_log.executor.clock().HearLead(source.log_ms);
   clock.HearPeer(site.Plus(clock.Steady()));
 }
 

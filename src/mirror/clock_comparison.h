@@ -3,11 +3,11 @@
 // How two sites learn of each other's time, from the round trips of batches. So a standby knows the
 // age of its entries, and either site has a witness, without trusting that their clocks agree.
 
-#include "cluster/clock.h"
+#include "cluster/members/clock.h"
 
 namespace harbor {
 
-class Partition;
+class OpenLog;
 
 // Each less the sink's steady time.
 struct SourceTime {
@@ -19,18 +19,18 @@ struct SourceTime {
 // The source's half.
 class ClockComparison {
  public:
-  explicit ClockComparison(Partition& partition) : partition_(partition) {}
+  explicit ClockComparison(OpenLog& open_log) : open_log_(open_log) {}
 
   void HearSink(const SiteTime& sink, Duration round_trip);
   std::optional<SourceTime> ForSink() const;
 
  private:
-  Partition& partition_;
+  OpenLog& open_log_;
   std::optional<int64_t> ahead_ms_;  // This site's steady time less the sink's.
 };
 
 // The sink's half.
-std::optional<SiteTime> TimeForReceipt(Partition& partition);
-void HearSource(Partition& partition, const SourceTime& source);
+std::optional<SiteTime> TimeForReceipt(OpenLog& open_log);
+void HearSource(OpenLog& open_log, const SourceTime& source);
 
 }  // namespace harbor

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/view.h"
-#include "partition/chunk.h"
+#include "cluster/members/view.h"
+#include "log/owner/chunk.h"
 
 namespace harbor {
 

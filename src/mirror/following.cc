@@ -49,20 +49,20 @@ Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor) {
   co_return {};
 }
 
-Task<> NamePredecessor(Partition& partition, Location peer) {
-  if (partition.state().origin.name != peer.name || peer.others.empty()) co_return;
-  Cluster& cluster = partition.tenure.cluster;
-  const Predecessor predecessor{cluster.settings().name, peer.name, ReignOf(partition)};
+Task<> NamePredecessor(OpenLog& open_log, Location peer) {
+  if (open_log.state().origin.name != peer.name || peer.others.empty()) co_return;
+  Cluster& cluster = open_log.context.cluster;
+  const Predecessor predecessor{cluster.settings().name, peer.name, ReignOf(open_log)};
   co_await cluster.network().Call(peer.others.front(), predecessor);
 }
 
-Reign ReignOf(const Partition& partition) {
-  return ReignOf(partition.state().settings, partition.state().history, partition.log.last());
+Reign ReignOf(const OpenLog& open_log) {
+  return ReignOf(open_log.state().settings, open_log.state().history, open_log.entries.last());
 }
 
-Task<> JoinReign(Partition& partition, Reign source) {
-  Cluster& cluster = partition.tenure.cluster;
-  const auto may_join = [source, own = ReignOf(partition)](const Settings& settings) {
+Task<> JoinReign(OpenLog& open_log, Reign source) {
+  Cluster& cluster = open_log.context.cluster;
+  const auto may_join = [source, own = ReignOf(open_log)](const Settings& settings) {
     return settings.role == Role::kStandby &&
            StandingOf(source, settings.followed, own) == Standing::kToBeJoined;
   };
@@ -71,24 +71,24 @@ Task<> JoinReign(Partition& partition, Reign source) {
       if (may_join(settings)) settings.followed = source;
     });
   }
-  while (partition.state().settings.version < cluster.settings().version) {
-    co_await partition.directory->changed().Wait();
+  while (open_log.state().settings.version < cluster.settings().version) {
+    co_await open_log.directory->changed().Wait();
   }
 }
 
-Task<> YieldIfOutranked(Partition& partition, std::string peer, SinkState sink) {
-  Cluster& cluster = partition.tenure.cluster;
-  const Settings bound = partition.state().settings;
+Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink) {
+  Cluster& cluster = open_log.context.cluster;
+  const Settings bound = open_log.state().settings;
   if (const Predecessor earlier{peer, sink.origin_name, sink.reign}; Replaces(bound, earlier)) {
-    partition.executor.Depose();
+    open_log.executor.Depose();
     co_await GiveWayIfReplacing(cluster, earlier);
     co_return;
   }
   const Reign later = LatestKnown(sink.followed, sink.reign);
-  const Reign known = LatestKnown(bound.followed, ReignOf(partition));
+  const Reign known = LatestKnown(bound.followed, ReignOf(open_log));
   if (bound.role == Role::kStandby || !later.Supersedes(known)) co_return;
   if (bound.role == Role::kPrimary) {
-    partition.executor.Depose();
+    open_log.executor.Depose();
     spdlog::warn("peer {} has seen a later promotion; this cluster stops taking writes", peer);
   }
   co_await ChangeOwnSettings(cluster, [later](Settings& settings) {

@@ -2,27 +2,27 @@
 
 // Changes which reign a cluster follows. Its one record in etcd decides for all of its logs.
 
+#include "log/owner/open_log.h"
 #include "mirror/peer_link.h"
-#include "partition/partition.h"
 
 namespace harbor {
 
-Reign ReignOf(const Partition& partition);
+Reign ReignOf(const OpenLog& open_log);
 
 // Has a standby follow `source`, unless it follows another history or a later reign. Returns once
 // the log has bound the outcome, so that it survives a loss of etcd.
-Task<> JoinReign(Partition& partition, Reign source);
+Task<> JoinReign(OpenLog& open_log, Reign source);
 
 // Deposes this cluster if the sink knows a later promotion, or holds the history of a cluster that
 // this one has replaced. One that is deposed already notes the promotion, to outrank it next time.
-Task<> YieldIfOutranked(Partition& partition, std::string peer, SinkState sink);
+Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink);
 
 // A primary that has replaced that cluster becomes a standby, or is deposed if it has logs already.
 Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor);
 
 // If the log came from a cluster of that name, tells the peer so: one that was set up again on
 // empty disks may not know that this cluster exists.
-Task<> NamePredecessor(Partition& partition, Location peer);
+Task<> NamePredecessor(OpenLog& open_log, Location peer);
 
 // Keeps a primary that was set up again on empty disks from answering for data that it lacks.
 class FoundingCheck {

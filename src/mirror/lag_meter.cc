@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/ticks.h"
+#include "core/runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -13,17 +13,17 @@ constexpr Duration kStuckInterval = 500ms;
 
 }  // namespace
 
-LagMeter::LagMeter(Partition& partition, std::string peer)
-    : partition_(partition), peer_(std::move(peer)) {
+LagMeter::LagMeter(OpenLog& open_log, std::string peer)
+    : open_log_(open_log), peer_(std::move(peer)) {
   scope_.Spawn(ReadTimeOnceStuck());
 }
 
 Position LagMeter::Oldest() const {
-  const Position first = partition_.log.first();
-  if (const auto known = WatermarkOf(partition_.watermarks, peer_)) {
+  const Position first = open_log_.entries.first();
+  if (const auto known = WatermarkOf(open_log_.watermarks, peer_)) {
     return std::max(*known + 1, first);
   }
-  const DirectoryState& state = partition_.state();
+  const DirectoryState& state = open_log_.state();
   if (state.origin.name != peer_) return first;
   // The former source holds what it sent, so it lacks only what was written here since.
   const std::vector<Term>& terms = state.history.terms;
@@ -33,17 +33,17 @@ Position LagMeter::Oldest() const {
 }
 
 void LagMeter::Note(Position position, WallMs not_before_ms) const {
-  if (oldest_.position != position) oldest_ = {position, partition_.log.TimeOf(position)};
+  if (oldest_.position != position) oldest_ = {position, open_log_.entries.TimeOf(position)};
   oldest_.time_ms = std::max(oldest_.time_ms, not_before_ms);
 }
 
 std::optional<int64_t> LagMeter::LagMs(WallMs not_before_ms) const {
-  const bool answered = WatermarkOf(partition_.watermarks, peer_).has_value();
+  const bool answered = WatermarkOf(open_log_.watermarks, peer_).has_value();
   if (!answered && Now() - started_at_ < kFirstAnswerWait) return {};
   const Position oldest = Oldest();
-  if (oldest > partition_.log.last()) return 0;
+  if (oldest > open_log_.entries.last()) return 0;
   Note(oldest, not_before_ms);
-  return std::max<int64_t>(partition_.executor.clock().AgeMs(oldest_.time_ms), 1);
+  return std::max<int64_t>(open_log_.executor.clock().AgeMs(oldest_.time_ms), 1);
 }
 
 // Of an entry that is not in memory the log knows only when its extent began, perhaps days before.
@@ -52,9 +52,9 @@ Task<> LagMeter::ReadTimeOnceStuck() {
   while (true) {
     const Position oldest = Oldest();
     co_await SleepUntil(NextTick(kStuckInterval));
-    if (Oldest() != oldest || oldest == read || oldest > partition_.log.last()) continue;
+    if (Oldest() != oldest || oldest == read || oldest > open_log_.entries.last()) continue;
     read = oldest;
-    auto runs = co_await Try(partition_.log.Read(oldest, 1, Priority::kRepair));
+    auto runs = co_await Try(open_log_.entries.Read(oldest, 1, Priority::kRepair));
     if (runs.ok() && !runs->empty() && Oldest() == oldest)
       Note(oldest, runs->front()->first_time_ms);
   }

@@ -1,7 +1,7 @@
 #include "mirror/lander.h"
 
-#include "cluster/placement.h"
-#include "runtime/ticks.h"
+#include "cluster/members/placement.h"
+#include "core/runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -28,23 +28,23 @@ std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
   return pieces;
 }
 
-Task<std::unique_ptr<Lander>> Lander::Open(Tenure& tenure, Repairer& repairer) {
-  TakenOver taken = co_await TakeOver(tenure);
-  auto lander = std::make_unique<Lander>(tenure, taken, repairer);
+Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer) {
+  TakenOver taken = co_await TakeOver(context);
+  auto lander = std::make_unique<Lander>(context, taken, repairer);
   co_await lander->Replay();
   lander->tasks_.Spawn(lander->RemindOwners());
-  if (tenure.writable) {
+  if (context.writable) {
     lander->tasks_.Spawn(lander->CommitBatches());
     lander->tasks_.Spawn(lander->KeepTrimmed());
   }
   co_return lander;
 }
 
-Lander::Lander(Tenure& own_tenure, TakenOver& taken, Repairer& repairer)
-    : LogStore(own_tenure, taken, repairer, [this] { return last_change_; }),
-      scope(tenure.CloseOnError()),
-      hold_(tenure.claim.epoch()),
-      tasks_(tenure.CloseOnError()) {}
+Lander::Lander(LogContext& own_context, TakenOver& taken, Repairer& repairer)
+    : LogStore(own_context, taken, repairer, [this] { return last_change_; }),
+      scope(context.CloseOnError()),
+      hold_(context.claim.epoch()),
+      tasks_(context.CloseOnError()) {}
 
 Task<> Lander::Replay() {
   Gather<> extents;
@@ -62,8 +62,8 @@ Task<> Lander::Replay() {
 Task<> Lander::ReplayExtent(Extent extent) {
   for (uint64_t offset = 0; offset < extent.length;) {
     const std::vector<Stripe> stripes =
-        co_await ReadStripes(tenure.cluster, extent, offset, tenure.options.extent_bytes,
-                             Priority::kRead, tenure.ReportDamage());
+        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
+                             Priority::kRead, context.ReportDamage());
     for (const Stripe& stripe : stripes) {
       for (auto& [piece, record] : PiecesIn(stripe)) {
         hold_.Add(std::move(piece), record);
@@ -74,9 +74,9 @@ Task<> Lander::ReplayExtent(Extent extent) {
 }
 
 void Lander::CheckTakes(const Land& batch) {
-  if (tenure.closed) Fail(Fault::kNotOwner, "the landing stream is moving");
-  if (!tenure.writable) throw Error(Fault::kUnavailable, tenure.problem);
-  if (!HasRoom(tenure.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  if (context.closed) Fail(Fault::kNotOwner, "the landing stream is moving");
+  if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
+  if (!HasRoom(context.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
   const LogId log = batch.route.log;
   if (Raw(log) >= state().settings.logs || batch.chunk.bytes.size() > kMaxLandingBytes ||
       IsLarge(batch.chunk)) {
@@ -88,7 +88,7 @@ void Lander::CheckTakes(const Land& batch) {
     Fail(Fault::kRefused, "the grant is not open");
   }
   if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog ||
-      hold_.bytes() + waiting_bytes_ > tenure.options.all_tails_bytes / 2) {
+      hold_.bytes() + waiting_bytes_ > context.options.all_tails_bytes / 2) {
     Fail(Fault::kUnavailable, "the logs' owners are not keeping up");
   }
 }
@@ -129,7 +129,7 @@ Task<> Lander::CommitBatches() {
       co_await arrived_.Wait();
     }
     // Sources ship on the same ticks, so more are usually just behind.
-    co_await Sleep(tenure.options.commit_interval);
+    co_await Sleep(context.options.commit_interval);
     while (!waiting_.empty()) {
       const auto turn = co_await committing_.Lock();
       std::vector<Piece> pieces;
@@ -163,7 +163,7 @@ Task<Collected> Lander::AnswerNow(Collect request) {
 }
 
 Task<> Lander::RemindOwners() {
-  Cluster& cluster = tenure.cluster;
+  Cluster& cluster = context.cluster;
   while (true) {
     while (hold_.idle()) {
       co_await held_more_.Wait();

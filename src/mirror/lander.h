@@ -1,8 +1,8 @@
 #pragma once
 
+#include "log/owner/log_store.h"
 #include "mirror/landing_hold.h"
 #include "mirror/messages.h"
-#include "partition/log_store.h"
 
 namespace harbor {
 
@@ -10,8 +10,8 @@ namespace harbor {
 // confirms them, so that a watermark waits for no log's owner. The owners collect them later.
 class Lander : public LogStore {
  public:
-  static Task<std::unique_ptr<Lander>> Open(Tenure& tenure, Repairer& repairer);
-  Lander(Tenure& own_tenure, TakenOver& taken, Repairer& repairer);
+  static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer);
+  Lander(LogContext& own_context, TakenOver& taken, Repairer& repairer);
 
   // kRefused: the grant is not open here. kUnavailable: too much is held. Either may come after the
   // batch was committed, which then counts for nothing.

@@ -34,7 +34,7 @@ void LandingHold::Obey(const Collect& request, Instant now) {
   if (std::exchange(log.grant, request.grant) != request.grant || request.close) {
     log.open_for.reset();
   }
-  if (!request.close && request.open_at == tenure_) log.open_for = request.term;
+  if (!request.close && request.open_at == context_) log.open_for = request.term;
   std::erase_if(log.pieces, [&](const Held& held) {
     const Piece& piece = held.piece;
     if (std::pair(piece.grant, piece.chunk.last) > std::pair(request.grant, request.stored)) {
@@ -51,7 +51,7 @@ void LandingHold::Obey(const Collect& request, Instant now) {
 }
 
 Collected LandingHold::Answer(const Collect& request) const {
-  Collected answer{tenure_, IsOpen(request.log, request.grant, request.term)};
+  Collected answer{context_, IsOpen(request.log, request.grant, request.term)};
   for (const auto& [piece, record] : logs_.at(request.log).pieces) {
     if (piece.grant == request.grant && piece.chunk.last > request.shown) {
       answer.chunks.push_back(piece.chunk);

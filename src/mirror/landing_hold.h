@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "partition/collection.h"
+#include "log/owner/collection.h"
 
 namespace harbor {
 
@@ -21,7 +21,7 @@ struct Piece {
 
 class LandingHold {
  public:
-  explicit LandingHold(Epoch tenure) : tenure_(tenure) {}
+  explicit LandingHold(Epoch context) : context_(context) {}
 
   bool IsOpen(LogId log, GrantId grant, TermId term) const;
   // Notes a piece that is committed in `record`. One of a finished grant is dropped.
@@ -59,7 +59,7 @@ class LandingHold {
     Instant remind_at{};
   };
 
-  const Epoch tenure_;
+  const Epoch context_;
   std::map<LogId, OfLog> logs_;
   size_t bytes_ = 0;
 };

@@ -4,31 +4,31 @@
 
 namespace harbor {
 
-LogMirror::LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options)
-    : partition_(partition), links_(links), options_(options), sink_(partition) {
+LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& options)
+    : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
-  partition.landed.is_relayed = [this] {
+  open_log.landed.is_relayed = [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) { return one.second->streaming(); });
   };
 }
 
-LogMirror::~LogMirror() { partition_.landed.is_relayed = nullptr; }
+LogMirror::~LogMirror() { open_log_.landed.is_relayed = nullptr; }
 
 void LogMirror::StartShipper(const Peer& peer) {
-  shippers_[peer.name] = std::make_unique<Shipper>(partition_, peer, links_.To(peer), options_);
+  shippers_[peer.name] = std::make_unique<Shipper>(open_log_, peer, links_.To(peer), options_);
 }
 
 void LogMirror::Forget(const std::string& peer) {
-  partition_.SetWatermark(peer, std::nullopt);
+  open_log_.SetWatermark(peer, std::nullopt);
   if (const auto stopped = shippers_.extract(peer)) StartShipper(stopped.mapped()->peer());
 }
 
 Task<> LogMirror::FollowPeers() {
   while (true) {
-    const Settings& settings = partition_.state().settings;
+    const Settings& settings = open_log_.state().settings;
     for (auto shipper = shippers_.begin(); shipper != shippers_.end();) {
       const Peer* peer = settings.FindPeer(shipper->first);
-      if (peer == nullptr) partition_.SetWatermark(shipper->first, std::nullopt);
+      if (peer == nullptr) open_log_.SetWatermark(shipper->first, std::nullopt);
       const bool unchanged = peer != nullptr && *peer == shipper->second->peer();
       shipper = unchanged ? std::next(shipper) : shippers_.erase(shipper);
     }
@@ -36,8 +36,8 @@ Task<> LogMirror::FollowPeers() {
       if (!shippers_.contains(peer.name)) StartShipper(peer);
     }
     const uint64_t version = settings.version;
-    while (partition_.state().settings.version == version) {
-      co_await partition_.directory->changed().Wait();
+    while (open_log_.state().settings.version == version) {
+      co_await open_log_.directory->changed().Wait();
     }
   }
 }

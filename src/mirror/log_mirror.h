@@ -8,7 +8,7 @@ namespace harbor {
 // One log's part in mirroring: its sink, and a shipper for each peer that its directory names.
 class LogMirror {
  public:
-  LogMirror(Partition& partition, PeerLinks& links, const MirrorOptions& options);
+  LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& options);
   ~LogMirror();
 
   Sink& sink() { return sink_; }
@@ -23,7 +23,7 @@ class LogMirror {
   Task<> FollowPeers();
   void StartShipper(const Peer& peer);
 
-  Partition& partition_;
+  OpenLog& open_log_;
   PeerLinks& links_;
   const MirrorOptions& options_;
   Sink sink_;

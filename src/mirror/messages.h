@@ -2,9 +2,9 @@
 
 // What one cluster says to another. The sink alone decides what it takes.
 
+#include "log/owner/chunk.h"
+#include "log/owner/directory_state.h"
 #include "mirror/clock_comparison.h"
-#include "partition/chunk.h"
-#include "partition/directory_state.h"
 
 namespace harbor {
 

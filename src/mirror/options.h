@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/types.h"
+#include "core/base/types.h"
 
 namespace harbor {
 

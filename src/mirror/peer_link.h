@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/cluster.h"
+#include "cluster/members/cluster.h"
+#include "log/owner/turns.h"
 #include "mirror/messages.h"
 #include "mirror/peer_addresses.h"
-#include "partition/turns.h"
 
 namespace harbor {
 

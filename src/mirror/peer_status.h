@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/pack.h"
+#include "core/base/pack.h"
 
 namespace harbor {
 

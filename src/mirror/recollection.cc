@@ -18,12 +18,12 @@ Task<Position> Ask(Cluster& cluster, Peer peer, Recall request) {
 
 }  // namespace
 
-Task<Position> AnswerRecall(Partition& partition, Recall request) {
-  const Position last = co_await partition.ConfirmLast();
-  const History& history = partition.state().history;
+Task<Position> AnswerRecall(OpenLog& open_log, Recall request) {
+  const Position last = co_await open_log.ConfirmLast();
+  const History& history = open_log.state().history;
   if (request.is_standby) {
     const bool follows = request.last <= last && history.Has(request.last, request.term);
-    co_return follows ? WatermarkOf(partition.watermarks, request.name).value_or(0) : 0;
+    co_return follows ? WatermarkOf(open_log.watermarks, request.name).value_or(0) : 0;
   }
   const auto term = std::ranges::find(history.terms, request.term, &Term::id);
   if (term == history.terms.end() || term->first > last) co_return 0;

@@ -3,8 +3,8 @@
 // A log whose holders have all restarted may have been shortened by disks that forgot. The clusters
 // that it ships to or from can tell.
 
+#include "log/owner/open_log.h"
 #include "mirror/peer_link.h"
-#include "partition/partition.h"
 
 namespace harbor {
 
@@ -21,7 +21,7 @@ struct Recall {
   HARBOR_FIELDS(route, name, is_standby, last, term);
 };
 
-Task<Position> AnswerRecall(Partition& partition, Recall request);
+Task<Position> AnswerRecall(OpenLog& open_log, Recall request);
 
 // Asks a primary's peers, or a standby's source. Gives up on them after a second.
 Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state);

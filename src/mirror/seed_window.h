@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "runtime/rpc.h"
+#include "core/runtime/rpc.h"
 
 namespace harbor {
 

@@ -1,6 +1,6 @@
 #include "mirror/seeder.h"
 
-#include "state/rows.h"
+#include "log/state/rows.h"
 
 namespace harbor {
 namespace {
@@ -23,20 +23,20 @@ SeedRows Fill(SeedRows piece, const Snapshot& snapshot, size_t byte_limit) {
 
 }  // namespace
 
-bool CanFinishSeed(const Partition& partition, const SinkState& sink) {
+bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink) {
   const Seed& seed = sink.seed;
   if (!seed.copying && sink.last >= seed.ready_at) return true;
-  const Settings& own = partition.state().settings;
-  if (partition.log.last() < seed.ready_at) {
+  const Settings& own = open_log.state().settings;
+  if (open_log.entries.last() < seed.ready_at) {
     if (own.role != Role::kStandby) return false;
     Fail(Fault::kUnavailable, "the peer's seed is newer than this copy");
   }
-  return seed.EndsIn(partition.state().history.IdAt(seed.ready_at), own.id, partition.era());
+  return seed.EndsIn(open_log.state().history.IdAt(seed.ready_at), own.id, open_log.era());
 }
 
-Task<Seeder> Seeder::For(Partition& partition, Route route, SinkState sink, Filter filter) {
+Task<Seeder> Seeder::For(OpenLog& open_log, Route route, SinkState sink, Filter filter) {
   SeedRows first{.route = route,
-                 .era = partition.era(),
+                 .era = open_log.era(),
                  .filter = std::move(filter),
                  .row_format = kRowFormatVersion};
   if (sink.seed.copying) {
@@ -46,21 +46,21 @@ Task<Seeder> Seeder::For(Partition& partition, Route route, SinkState sink, Filt
     first.start.position = sink.last;
     first.from_row = sink.seed.next_row;
   } else {
-    first.start = (co_await partition.applier.SnapshotFrom(partition.log.last()))->applied();
+    first.start = (co_await open_log.applier.SnapshotFrom(open_log.entries.last()))->applied();
   }
-  const Term* term = partition.state().history.At(first.start.position);
+  const Term* term = open_log.state().history.At(first.start.position);
   if (term == nullptr) Fail(Fault::kRefused, "the peer's seed starts before this log's history");
   first.term = *term;
   first.term.tags.push_back(route.from);
   first.follows = sink.seed.copying ? sink.seed.ready_at : first.start.position;
   first.follows_term = sink.seed.copying ? sink.seed.ready_term : term->id;
-  co_return Seeder(partition, std::move(first));
+  co_return Seeder(open_log, std::move(first));
 }
 
 Task<SeedRows> Seeder::NextPiece(size_t byte_limit) {
-  auto snapshot = co_await partition_->applier.SnapshotFrom(partition_->log.last());
-  next_.newest = partition_->log.end();
-  next_.newest_term = partition_->state().history.IdAt(next_.newest.position);
+  auto snapshot = co_await open_log_->applier.SnapshotFrom(open_log_->entries.last());
+  next_.newest = open_log_->entries.end();
+  next_.newest_term = open_log_->state().history.IdAt(next_.newest.position);
   SeedRows piece = co_await Blocking([next = next_, snapshot = std::move(snapshot), byte_limit] {
     return Fill(next, *snapshot, byte_limit);
   });

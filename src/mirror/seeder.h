@@ -1,13 +1,13 @@
 #pragma once
 
+#include "log/owner/open_log.h"
 #include "mirror/messages.h"
-#include "partition/partition.h"
 
 namespace harbor {
 
 // False if the sink's unfinished seed has rows from entries that this log lacks. Throws
 // kUnavailable while a standby may yet receive those.
-bool CanFinishSeed(const Partition& partition, const SinkState& sink);
+bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink);
 
 // Reads a log's rows piece by piece for a sink that starts after the first entry. Each piece is
 // from a fresh snapshot, so nothing is pinned, and either side can resume after a handoff.
@@ -15,15 +15,15 @@ class Seeder {
  public:
   // Starts a seed for an empty sink, or goes on with the one that it is in, if CanFinishSeed.
   // Throws kRefused.
-  static Task<Seeder> For(Partition& partition, Route route, SinkState sink, Filter filter);
+  static Task<Seeder> For(OpenLog& open_log, Route route, SinkState sink, Filter filter);
 
   bool finished() const { return finished_; }
   Task<SeedRows> NextPiece(size_t byte_limit);
 
  private:
-  Seeder(Partition& partition, SeedRows next) : partition_(&partition), next_(std::move(next)) {}
+  Seeder(OpenLog& open_log, SeedRows next) : open_log_(&open_log), next_(std::move(next)) {}
 
-  Partition* partition_;
+  OpenLog* open_log_;
   SeedRows next_;
   bool finished_ = false;
 };

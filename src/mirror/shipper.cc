@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "core/runtime/stages.h"
+#include "core/runtime/ticks.h"
 #include "mirror/admission.h"
 #include "mirror/filtering.h"
 #include "mirror/following.h"
 #include "mirror/seed_window.h"
 #include "mirror/seeder.h"
-#include "runtime/stages.h"
-#include "runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -31,21 +31,21 @@ constexpr Duration kCheckInInterval = 500ms;
 
 }  // namespace
 
-Shipper::Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOptions& options)
-    : partition_(partition),
-      cluster_(partition.tenure.cluster),
+Shipper::Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptions& options)
+    : open_log_(open_log),
+      cluster_(open_log.context.cluster),
       peer_(std::move(peer)),
       link_(link),
       options_(options),
       window_(options.window_bytes),
       patience_(kLeastPatience),
-      scope_(partition.tenure.CloseOnError()) {
+      scope_(open_log.context.CloseOnError()) {
   scope_.Spawn(Run());
 }
 
 Task<> Shipper::Run() {
   Duration pause{};
-  Locate locate{partition_.id()};
+  Locate locate{open_log_.id()};
   sink_ = link_.door();
   while (true) {
     const Instant began = Now();
@@ -81,20 +81,20 @@ void Shipper::NoteProblem(Problem problem) {
   if (!is_news && Now() < logged_at_ + kLogInterval) return;
   logged_at_ = Now();
   logged_obstacle_ = problem_.obstacle;
-  spdlog::info("log {} to {}: {}", Raw(partition_.id()), peer_.name, problem_.text);
+  spdlog::info("log {} to {}: {}", Raw(open_log_.id()), peer_.name, problem_.text);
 }
 
 Task<> Shipper::Converse(Locate locate) {
-  if (!partition_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
+  if (!open_log_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
   if (!sink_) sink_ = co_await link_.Find(peer_, locate);
-  if (sink_->epoch == Epoch{} && !UsesDoor()) co_await NamePredecessor(partition_, *sink_);
+  if (sink_->epoch == Epoch{} && !UsesDoor()) co_await NamePredecessor(open_log_, *sink_);
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
-  route_ = {partition_.id(), cluster_.settings().id, sink_->id, UsesDoor()};
-  const Position held = partition_.log.last();
+  route_ = {open_log_.id(), cluster_.settings().id, sink_->id, UsesDoor()};
+  const Position held = open_log_.entries.last();
   SinkState sink;
   co_await FirstOf(Ask(held, {}, sink), UntilSinkMoves());
-  co_await YieldIfOutranked(partition_, peer_.name, sink);
-  if (sink.reign.IsForeignTo(ReignOf(partition_))) co_await NamePredecessor(partition_, *sink_);
+  co_await YieldIfOutranked(open_log_, peer_.name, sink);
+  if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
 
   const Position shared = SharedPosition(sink, held);
   const bool needs_seed = shared + 1 < FirstShippable(sink);
@@ -102,19 +102,19 @@ Task<> Shipper::Converse(Locate locate) {
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
   const bool claims = !seeding_ && !sink.may_go_back;
-  partition_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
-  partition_.SetWatermark(peer_.name, claims ? std::optional(shared) : std::nullopt);
+  open_log_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
+  open_log_.SetWatermark(peer_.name, claims ? std::optional(shared) : std::nullopt);
   problem_ = {peer_.paused ? "shipping is paused" : ""};
   if (peer_.paused) co_return;
   if (!sink.takes_entries) {
     if (shared < held) problem_ = {"the peer is not a standby"};
     co_return;
   }
-  if ((needs_seed && sink.last > 0) || !CanFinishSeed(partition_, sink)) {
+  if ((needs_seed && sink.last > 0) || !CanFinishSeed(open_log_, sink)) {
     Refuse(Obstacle::kNeedsSeed,
            "the peer cannot follow on from what it holds, and needs a new seed");
   }
-  partition_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
+  open_log_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
   if (!co_await GetFollowed(sink)) co_return;
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
@@ -127,7 +127,7 @@ Task<> Shipper::Converse(Locate locate) {
 Task<> Shipper::Ask(Position last, Reign to_join, SinkState& answer) {
   const Probe probe{route_,
                     last,
-                    partition_.state().history.IdAt(last),
+                    open_log_.state().history.IdAt(last),
                     cluster_.settings().name,
                     SomeLinkAddresses(cluster_.view(), cluster_.self()),
                     to_join};
@@ -145,7 +145,7 @@ Task<> Shipper::UntilSinkMoves() {
 
 // Gives whether the peer answered.
 Task<bool> Shipper::CheckSinkStays() {
-  auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
+  auto found = co_await Try(link_.Find(peer_, {open_log_.id()}));
   if (found.ok() && found->epoch > sink_->epoch) {
     Fail(Fault::kNotOwner, "the log has a new owner at the peer");
   }
@@ -154,25 +154,25 @@ Task<bool> Shipper::CheckSinkStays() {
 
 // Gives whether the sink's cluster follows this log's reign, after asking it to if it may.
 Task<bool> Shipper::GetFollowed(SinkState sink) {
-  const Reign reign = ReignOf(partition_);
+  const Reign reign = ReignOf(open_log_);
   // An empty relay has nothing to offer yet.
   if (reign.empty()) co_return false;
   if (StandingOf(reign, sink.followed, sink.reign) == Standing::kToBeJoined) {
-    co_await FirstOf(Ask(partition_.log.last(), reign, sink), UntilSinkMoves());
+    co_await FirstOf(Ask(open_log_.entries.last(), reign, sink), UntilSinkMoves());
   }
   const Standing standing = StandingOf(reign, sink.followed, sink.reign);
   if (standing == Standing::kFollowed) co_return true;
   if (standing == Standing::kForeign) Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
   // A relay that is catching up will have entries of the later reign soon.
-  if (partition_.state().settings.role != Role::kStandby) {
+  if (open_log_.state().settings.role != Role::kStandby) {
     problem_ = {std::string(RefusalFor(standing))};
   }
   co_return false;
 }
 
 Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) {
-  const History& history = partition_.state().history;
-  if (sink.last <= partition_.log.last() && history.Has(sink.last, sink.last_term.id)) {
+  const History& history = open_log_.state().history;
+  if (sink.last <= open_log_.entries.last() && history.Has(sink.last, sink.last_term.id)) {
     return sink.last;
   }
   if (sink.has_source_last) return asked_last;
@@ -181,15 +181,16 @@ Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) {
 
 // Entries from before a widening would leave a more complete copy different from this one.
 Position Shipper::FirstShippable(const SinkState& sink) const {
-  const std::optional<Widening>& widening = partition_.state().widening;
+  const std::optional<Widening>& widening = open_log_.state().widening;
   const Filter& wanted = sink.last == 0 ? peer_.filter : sink.filter;
-  if (!widening || widening->before.Covers(wanted)) return partition_.log.first();
-  if (partition_.log.last() < widening->at) Fail(Fault::kUnavailable, "the log is being promoted");
-  return std::max(partition_.log.first(), widening->at + 1);
+  if (!widening || widening->before.Covers(wanted)) return open_log_.entries.first();
+  if (open_log_.entries.last() < widening->at)
+    Fail(Fault::kUnavailable, "the log is being promoted");
+  return std::max(open_log_.entries.first(), widening->at + 1);
 }
 
 Filter Shipper::ChooseFilter(const SinkState& sink) {
-  const Filter& held = partition_.state().origin.filter;
+  const Filter& held = open_log_.state().origin.filter;
   const Filter& offered = peer_.filter.Covers(held) ? held : peer_.filter;
   const Filter& wanted = sink.last == 0 ? offered : sink.filter;
   if (!held.Covers(wanted)) {
@@ -209,12 +210,12 @@ void Shipper::Refuse(Obstacle obstacle, const std::string& why) {
 }
 
 Task<> Shipper::Seed(SinkState sink) {
-  Seeder seeder = co_await Seeder::For(partition_, route_, std::move(sink), filter_);
+  Seeder seeder = co_await Seeder::For(open_log_, route_, std::move(sink), filter_);
   SeedWindow window(std::min(options_.window_bytes / 2, kFullCommitBytes));
   while (!seeder.finished()) {
     // It is read while earlier ones cross the link.
     SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
-    piece.reign = ReignOf(partition_);
+    piece.reign = ReignOf(open_log_);
     const size_t bytes = piece.rows.size();
     while (!window.HasRoomFor(bytes)) {
       co_await window.AwaitOldest();
@@ -246,7 +247,8 @@ size_t Shipper::FullBatchBytes() const {
 }
 
 Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
-  std::vector<RunPtr> runs = co_await partition_.log.Read(next_, FullBatchBytes(), Priority::kRead);
+  std::vector<RunPtr> runs =
+      co_await open_log_.entries.Read(next_, FullBatchBytes(), Priority::kRead);
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
   // A large run goes alone, or it would grow at each hop of a chain until it no longer fits.
   if (runs.size() > 1 && runs.back()->entries.size() > kFullCommitBytes) runs.pop_back();
@@ -254,7 +256,7 @@ Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
   std::vector<Frames> stored;
   size_t bytes_to_compress = 0;
   for (const RunPtr& run : runs) {
-    stored.push_back(filter_.prefixes.empty() ? partition_.log.FramesOf(run) : nullptr);
+    stored.push_back(filter_.prefixes.empty() ? open_log_.entries.FramesOf(run) : nullptr);
     raw_bytes += run->entries.size();
     if (!stored.back()) bytes_to_compress += run->entries.size();
   }
@@ -269,7 +271,7 @@ Task<Chunk> Shipper::NextChunk(Position term_end, size_t& raw_bytes) {
 // A batch costs the sink k+m syncs whatever its size. So all logs ship on the same ticks of the
 // wall clock, which lets the sink's holders share those syncs, and a small batch skips some ticks.
 Task<> Shipper::GatherBatch(Instant last_sent) {
-  const auto gathered = [this] { return partition_.log.BytesAfter(next_ - 1); };
+  const auto gathered = [this] { return open_log_.entries.BytesAfter(next_ - 1); };
   if (gathered() >= FullBatchBytes()) co_return;
   const Duration interval = options_.batch_interval;
   const Duration tick = interval / kTicksPerInterval;
@@ -288,8 +290,8 @@ Task<> Shipper::GatherBatch(Instant last_sent) {
 }
 
 Task<> Shipper::Send(Position held_when_asked) {
-  Log& log = partition_.log;
-  const History& history = partition_.state().history;
+  LogEntries& log = open_log_.entries;
+  const History& history = open_log_.state().history;
   Instant last_sent{};
   while (true) {
     while (WindowIsFull()) {
@@ -314,10 +316,10 @@ Task<> Shipper::Send(Position held_when_asked) {
     batch.chunk = co_await NextChunk(history.EndOfTerm(next_, log.last()), raw_bytes);
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
-    batch.reign = ReignOf(partition_);
+    batch.reign = ReignOf(open_log_);
     batch.lag_ms = LagMs().value_or(0);
     batch.time = clocks_.ForSink();
-    NoteStage("ship_wait", 1ms * partition_.executor.clock().AgeMs(batch.chunk.first_time_ms));
+    NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     next_ = std::max(next_, batch.chunk.last + 1);
     in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
   }
@@ -327,8 +329,8 @@ Task<> Shipper::CollectReceipts() {
   while (true) {
     const BatchesInFlight::Sent sent = co_await in_flight_->TakeOldest();
     const BatchReceipt receipt = sent.receipt.value_or(BatchReceipt{});
-    const bool same_history = sent.receipt && receipt.last <= partition_.log.last() &&
-                              partition_.state().history.Has(receipt.last, receipt.last_term);
+    const bool same_history = sent.receipt && receipt.last <= open_log_.entries.last() &&
+                              open_log_.state().history.Has(receipt.last, receipt.last_term);
     // The sink may be further on, with entries that came by another way.
     Advance(same_history ? receipt.last : sent.last);
     const Duration round_trip = Now() - sent.at;
@@ -367,7 +369,7 @@ Task<> Shipper::CheckInWhileLanding() {
 }
 
 Task<> Shipper::FollowSink() {
-  auto found = co_await Try(link_.Find(peer_, {partition_.id()}));
+  auto found = co_await Try(link_.Find(peer_, {open_log_.id()}));
   const bool moved = found.ok() && found->id == sink_->id && found->epoch > sink_->epoch;
   if (!moved || found->owner.empty()) co_return;
   co_await link_.Connect(found->owner);
@@ -385,9 +387,9 @@ Task<> Shipper::FollowSink() {
 void Shipper::Advance(Position position) {
   next_ = std::max(next_, position + 1);
   seeding_ = seeding_ && position < ready_at_;
-  const auto known = WatermarkOf(partition_.watermarks, peer_.name);
+  const auto known = WatermarkOf(open_log_.watermarks, peer_.name);
   if (!seeding_ && (!known || *known < position)) {
-    partition_.SetWatermark(peer_.name, position);
+    open_log_.SetWatermark(peer_.name, position);
   }
 }
 
@@ -419,7 +421,7 @@ Duration Shipper::active_lag() const {
 }
 
 PeerStatus Shipper::status() const {
-  return {.watermark = WatermarkOf(partition_.watermarks, peer_.name),
+  return {.watermark = WatermarkOf(open_log_.watermarks, peer_.name),
           .lag_ms = LagMs(),
           .seeding = seeding_,
           .bytes_sent = bytes_sent_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/owner/open_log.h"
 #include "mirror/batches_in_flight.h"
 #include "mirror/clock_comparison.h"
 #include "mirror/lag_meter.h"
@@ -7,7 +8,6 @@
 #include "mirror/peer_link.h"
 #include "mirror/peer_status.h"
 #include "mirror/window.h"
-#include "partition/partition.h"
 
 namespace harbor {
 
@@ -15,7 +15,7 @@ namespace harbor {
 // and reads the log from there.
 class Shipper {
  public:
-  Shipper(Partition& partition, Peer peer, PeerLink& link, const MirrorOptions& options);
+  Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptions& options);
 
   const Peer& peer() const { return peer_; }
   PeerStatus status() const;
@@ -56,7 +56,7 @@ class Shipper {
   void Advance(Position position);
   std::optional<int64_t> LagMs() const;
 
-  Partition& partition_;
+  OpenLog& open_log_;
   Cluster& cluster_;
   const Peer peer_;
   PeerLink& link_;
@@ -83,8 +83,8 @@ class Shipper {
 
   Window window_;
   Duration patience_;  // For a receipt. Grows while the link is too slow to deliver one.
-  LagMeter lag_{partition_, peer_.name};
-  ClockComparison clocks_{partition_};
+  LagMeter lag_{open_log_, peer_.name};
+  ClockComparison clocks_{open_log_};
   bool seeding_ = false;
   Problem problem_;
   Instant logged_at_ = Instant::min();

@@ -1,6 +1,6 @@
 #include "mirror/sink.h"
 
-#include "cluster/placement.h"
+#include "cluster/members/placement.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
 
@@ -17,11 +17,11 @@ constexpr Duration kLongestProbeWait = 1s;
 
 }  // namespace
 
-Sink::Sink(Partition& partition)
-    : partition_(partition),
-      committer_(partition.tenure, partition.log, partition.proof, partition.turn),
-      large_turn_(partition.tenure, partition.applier, work_),
-      scope_(partition.tenure.CloseOnError()) {
+Sink::Sink(OpenLog& open_log)
+    : open_log_(open_log),
+      committer_(open_log.context, open_log.entries, open_log.proof, open_log.turn),
+      large_turn_(open_log.context, open_log.applier, work_),
+      scope_(open_log.context.CloseOnError()) {
   scope_.Spawn(Run());
 }
 
@@ -29,26 +29,26 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 
 Task<SinkState> Sink::Describe(Probe probe) {
   // Below full width the log's tail is not stored widely enough to be claimed.
-  if (!partition_.tenure.writable) throw Error(Fault::kUnavailable, partition_.tenure.problem);
-  if (!partition_.tenure.problem.empty() && partition_.turn.locked()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
+  if (!open_log_.context.writable) throw Error(Fault::kUnavailable, open_log_.context.problem);
+  if (!open_log_.context.problem.empty() && open_log_.turn.locked()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
   }
   NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
-  if (!probe.to_join.empty()) co_await JoinReign(partition_, probe.to_join);
+  if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join);
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
   for (const uint64_t ahead = taken_;
        !unanswered_.empty() && *unanswered_.begin() <= ahead && Now() < give_up;) {
     co_await answers_.Wait(give_up);
   }
-  co_await partition_.ConfirmLast();
+  co_await open_log_.ConfirmLast();
   // A lander below full width shows entries that may not be claimed until they are stored here.
-  if (!partition_.tenure.problem.empty() && partition_.log.stored() < partition_.log.last()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", partition_.tenure.problem);
+  if (!open_log_.context.problem.empty() && open_log_.entries.stored() < open_log_.entries.last()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
   }
-  co_await partition_.log.Store();
-  const Position last = partition_.log.stored();
-  const DirectoryState& state = partition_.state();
+  co_await open_log_.entries.Store();
+  const Position last = open_log_.entries.stored();
+  const DirectoryState& state = open_log_.state();
   const Term* term = state.history.At(last);
   Seed seed = state.seed;
   seed.next_row = WantedRow();
@@ -68,8 +68,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
 std::optional<SiteTime> Sink::Answer(const CheckIn& check_in) {
   NoteSource(check_in.route.from, check_in.source);
   NoteLag(check_in.lag_ms);
-  if (check_in.time && partition_.state().grant) HearSource(partition_, *check_in.time);
-  return TimeForReceipt(partition_);
+  if (check_in.time && open_log_.state().grant) HearSource(open_log_, *check_in.time);
+  return TimeForReceipt(open_log_);
 }
 
 void Sink::NoteSource(ClusterId id, Origin source) {
@@ -83,7 +83,7 @@ void Sink::NoteLag(int64_t lag_ms) {
 
 Future<BatchReceipt> Sink::Take(Batch batch) {
   const bool large = IsLarge(batch.chunk);
-  auto place = large ? partition_.tenure.node->TakePlaceForLargeBatch() : std::nullopt;
+  auto place = large ? open_log_.context.node->TakePlaceForLargeBatch() : std::nullopt;
   if (waiting_bytes_ > kMaxWaitingBytes || (large && !place)) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }
@@ -97,11 +97,11 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
 }
 
 void Sink::CheckTakesEntries(const Reign& source, Position end) const {
-  const Tenure& tenure = partition_.tenure;
-  if (tenure.closed) Fail(Fault::kNotOwner, "the log is moving");
-  CheckSource(partition_.state(), end, source);
-  if (!tenure.writable) throw Error(Fault::kUnavailable, tenure.problem);
-  if (!HasRoom(tenure.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  const LogContext& context = open_log_.context;
+  if (context.closed) Fail(Fault::kNotOwner, "the log is moving");
+  CheckSource(open_log_.state(), end, source);
+  if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
+  if (!HasRoom(context.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
 }
 
 std::vector<Address> Sink::SourceOwners() const {
@@ -113,12 +113,12 @@ std::vector<Address> Sink::SourceOwners() const {
 }
 
 bool Sink::StartsTerm(const Batch& batch, Position end) const {
-  return batch.chunk.last > end && partition_.state().history.IdAt(end + 1) != batch.term.id;
+  return batch.chunk.last > end && open_log_.state().history.IdAt(end + 1) != batch.term.id;
 }
 
 Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
   const auto known = sources_.find(source);
-  Origin origin = known != sources_.end() ? known->second : partition_.state().origin;
+  Origin origin = known != sources_.end() ? known->second : open_log_.state().origin;
   origin.filter = filter;
   return origin;
 }
@@ -126,22 +126,22 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
 // Yields no run for a repeat. Landed entries may be absorbed at any moment, even in the log's turn.
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   CheckTakesEntries(batch.reign, committer_.end().position);
-  if (const Grant& grant = partition_.state().grant; grant && batch.term.id == grant.term) {
+  if (const Grant& grant = open_log_.state().grant; grant && batch.term.id == grant.term) {
     // The source sends no batch here before those ahead of it are here or have landed.
     if (batch.chunk.first > committer_.end().position + 1) {
       co_await committer_.AwaitIdle();
-      co_await partition_.landed.CatchUpTo(batch.chunk.first - 1);
+      co_await open_log_.landed.CatchUpTo(batch.chunk.first - 1);
     }
-  } else if (grant && batch.term.first > partition_.state().history.terms.back().first) {
+  } else if (grant && batch.term.first > open_log_.state().history.terms.back().first) {
     // Receipts name the grant.
     while (*unanswered_.begin() < number) {
       co_await answers_.Wait();
     }
-    co_await partition_.landed.Revoke();
+    co_await open_log_.landed.Revoke();
   }
   const auto [end, end_time_ms] = committer_.end();
-  CheckFollows(partition_.state(), end, batch);
-  if (batch.time) HearSource(partition_, *batch.time);
+  CheckFollows(open_log_.state(), end, batch);
+  if (batch.time) HearSource(open_log_, *batch.time);
   if (batch.chunk.last <= end) co_return Committer::Part{};
 
   RunPtr run;
@@ -158,11 +158,11 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   }
   if (run->first_time_ms < end_time_ms) Fail(Fault::kInvalid, "entry times go back");
   if (StartsTerm(batch, end) || end == 0) {
-    const bool resumes = end > 0 && partition_.state().history.IdAt(end) == batch.term.id;
-    Term term = resumes ? *partition_.state().history.At(end) : batch.term;
+    const bool resumes = end > 0 && open_log_.state().history.IdAt(end) == batch.term.id;
+    Term term = resumes ? *open_log_.state().history.At(end) : batch.term;
     if (!resumes && term.first != end + 1) Fail(Fault::kInvalid, "a batch skips its term's start");
     // A term with no entries yet is harmless: the next takeover or the next term drops it.
-    co_await partition_.directory
+    co_await open_log_.directory
         ->Commit({.term = std::move(term), .origin = OriginOf(batch.route.from, batch.filter)})
         .Get();
   }
@@ -174,7 +174,7 @@ Task<> Sink::Run() {
     while (waiting_.empty()) {
       co_await work_.Wait();
     }
-    co_await partition_.applier.CatchUpTo(kMaxUnappliedBytes);
+    co_await open_log_.applier.CatchUpTo(kMaxUnappliedBytes);
     if (waiting_.front().large_place) co_await large_turn_.Take();
     co_await TakeFirst();
     if (large_turn_.held()) {
@@ -198,7 +198,7 @@ Task<> Sink::TakeFirst() {
 
 Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
                              Waiting waiting) {
-  Log& log = partition_.log;
+  LogEntries& log = open_log_.entries;
   if (part.run) {
     const Future<> committed = committer_.Add(place, std::move(part));
     const Result<> outcome = co_await committed.Outcome();
@@ -211,8 +211,8 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
   if (log.stored() < last) co_await log.Store();
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
   Reply(waiting,
-        BatchReceipt{log.stored(), partition_.state().history.IdAt(log.stored()), pace.count(),
-                     heir_, TimeForReceipt(partition_), partition_.landed.Offer()});
+        BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()), pace.count(),
+                     heir_, TimeForReceipt(open_log_), open_log_.landed.Offer()});
 }
 
 void Sink::Reply(Waiting& waiting, Result<BatchReceipt> receipt) {

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "log/owner/open_log.h"
 #include "mirror/messages.h"
-#include "partition/partition.h"
 
 namespace harbor {
 
@@ -11,7 +11,7 @@ namespace harbor {
 // data cannot disagree.
 class Sink {
  public:
-  explicit Sink(Partition& partition);
+  explicit Sink(OpenLog& open_log);
 
   Future<SinkState> Answer(Probe probe);
   Future<BatchReceipt> Take(Batch batch);
@@ -22,7 +22,7 @@ class Sink {
 
   // The lag that a source reported a moment ago, or 0.
   Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
-  uint64_t bytes_received() const { return bytes_received_ + partition_.landed.bytes_collected(); }
+  uint64_t bytes_received() const { return bytes_received_ + open_log_.landed.bytes_collected(); }
   // For each source that has probed this sink, the node that did so last.
   std::vector<Address> SourceOwners() const;
 
@@ -50,7 +50,7 @@ class Sink {
   Task<> BeginSeed(const SeedRows& piece);
   const Bytes& WantedRow();
 
-  Partition& partition_;
+  OpenLog& open_log_;
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
   std::map<ClusterId, Origin> sources_;

@@ -1,7 +1,7 @@
 // The sink's side of seeding.
 
+#include "log/state/rows.h"
 #include "mirror/sink.h"
-#include "state/rows.h"
 
 namespace harbor {
 namespace {
@@ -25,8 +25,8 @@ Rows CheckedRows(BytesView compressed) {
 Future<Empty> Sink::Take(SeedRows rows) { return Start(scope_, Load(std::move(rows))); }
 
 const Bytes& Sink::WantedRow() {
-  if (loaded_.engine_failures != partition_.applier.failures()) {
-    loaded_ = {partition_.applier.failures(), partition_.state().seed.next_row};
+  if (loaded_.engine_failures != open_log_.applier.failures()) {
+    loaded_ = {open_log_.applier.failures(), open_log_.state().seed.next_row};
   }
   return loaded_.next_row;
 }
@@ -38,7 +38,7 @@ Task<> Sink::BeginSeed(const SeedRows& piece) {
   if (piece.start.position > kMaxSeedStart || piece.start.time_ms < 0) {
     Fail(Fault::kInvalid, "a seed starts at an impossible position or time");
   }
-  const auto no_trimming = co_await partition_.trimmer.turn().Lock();
+  const auto no_trimming = co_await open_log_.trimmer.turn().Lock();
   Edit edit{.term = piece.term,
             .origin = OriginOf(piece.route.from, piece.filter),
             .start_after = piece.start,
@@ -47,8 +47,8 @@ Task<> Sink::BeginSeed(const SeedRows& piece) {
                          .source_era = piece.era,
                          .ready_at = piece.start.position,
                          .ready_term = piece.term.id}};
-  co_await partition_.directory->Commit(std::move(edit)).Get();
-  partition_.writer->StartAfter(piece.start);
+  co_await open_log_.directory->Commit(std::move(edit)).Get();
+  open_log_.writer->StartAfter(piece.start);
 }
 
 Task<Empty> Sink::Load(SeedRows piece) {
@@ -57,13 +57,13 @@ Task<Empty> Sink::Load(SeedRows piece) {
     Fail(Fault::kRefused, "a seed has row format {}; this build reads {}", piece.row_format,
          kRowFormatVersion);
   }
-  const auto turn = co_await partition_.turn.Lock();
-  CheckTakesEntries(piece.reign, partition_.log.last());
-  if (partition_.log.last() == 0) co_await BeginSeed(piece);
-  Seed seed = partition_.state().seed;
+  const auto turn = co_await open_log_.turn.Lock();
+  CheckTakesEntries(piece.reign, open_log_.entries.last());
+  if (open_log_.entries.last() == 0) co_await BeginSeed(piece);
+  Seed seed = open_log_.state().seed;
   const bool same_seed = seed.copying && seed.source == piece.route.from &&
-                         partition_.log.last() == piece.start.position &&
-                         partition_.state().origin.filter == piece.filter;
+                         open_log_.entries.last() == piece.start.position &&
+                         open_log_.state().origin.filter == piece.filter;
   if (!same_seed) Fail(Fault::kRefused, "the peer holds other data");
 
   Rows rows = co_await Blocking([bytes = std::move(piece.rows)] { return CheckedRows(bytes); });
@@ -80,14 +80,14 @@ Task<Empty> Sink::Load(SeedRows piece) {
   if (piece.newest.position != seed.ready_at || piece.newest_term != seed.ready_term) {
     seed.ready_at = piece.newest.position;
     seed.ready_term = piece.newest_term;
-    co_await partition_.directory->Commit({.seed = seed}).Get();
+    co_await open_log_.directory->Commit({.seed = seed}).Get();
   }
   const bool finished = piece.next_row.empty();
   const bool flush = finished || loaded_.unflushed_bytes + bytes >= kFlushBytes;
   const uint64_t engine_failures = *loaded_.engine_failures;
-  co_await partition_.applier.Load(std::move(rows));
-  if (flush) co_await partition_.applier.Flush();
-  if (engine_failures != partition_.applier.failures()) {
+  co_await open_log_.applier.Load(std::move(rows));
+  if (flush) co_await open_log_.applier.Flush();
+  if (engine_failures != open_log_.applier.failures()) {
     Fail(Fault::kUnavailable, "the peer lost part of its seed, and will ask for it again");
   }
   if (flush) {
@@ -96,8 +96,8 @@ Task<Empty> Sink::Load(SeedRows piece) {
     Edit edit{.seed = std::move(seed)};
     if (finished)
       edit.checkpoint = Checkpoint{piece.start.position, piece.newest,
-                                   partition_.tenure.cluster.clock().Steady()};
-    co_await partition_.directory->Commit(std::move(edit)).Get();
+                                   open_log_.context.cluster.clock().Steady()};
+    co_await open_log_.directory->Commit(std::move(edit)).Get();
   }
   loaded_ = {engine_failures, piece.next_row, flush ? 0 : loaded_.unflushed_bytes + bytes};
   co_return {};

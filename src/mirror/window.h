@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "runtime/loop.h"
+#include "core/runtime/loop.h"
 
 namespace harbor {
 

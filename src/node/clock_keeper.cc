@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "runtime/ticks.h"
+#include "core/base/checksum.h"
+#include "core/runtime/ticks.h"
 
 namespace harbor {
 namespace {

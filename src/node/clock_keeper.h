@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/cluster.h"
-#include "runtime/disk.h"
-#include "runtime/scope.h"
+#include "cluster/members/cluster.h"
+#include "core/runtime/disk.h"
+#include "core/runtime/scope.h"
 
 namespace harbor {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "state/overlay.h"
-#include "state/rows.h"
+#include "core/base/checksum.h"
+#include "log/state/overlay.h"
+#include "log/state/rows.h"
 
 namespace harbor {
 namespace {
@@ -75,7 +75,7 @@ std::vector<RowHash> HashRowsOf(const Snapshot& snapshot, const HashRows& reques
 
 }  // namespace
 
-Comparisons::Comparisons(Partition& partition) : partition_(partition) {}
+Comparisons::Comparisons(OpenLog& open_log) : open_log_(open_log) {}
 
 Task<> Comparisons::DropIdlePins() {
   while (!pins_.empty()) {
@@ -96,7 +96,7 @@ Task<std::shared_ptr<const Snapshot>> Comparisons::RollForward(
   std::vector<RunPtr> runs;
   size_t bytes = 0;
   for (Position next = snapshot->applied().position + 1; next <= position;) {
-    for (RunPtr& run : co_await partition_.log.Read(next, kMiB, Priority::kRead)) {
+    for (RunPtr& run : co_await open_log_.entries.Read(next, kMiB, Priority::kRead)) {
       bytes += run->entries.size();
       next = run->last + 1;
       runs.push_back(std::move(run));
@@ -109,17 +109,17 @@ Task<std::shared_ptr<const Snapshot>> Comparisons::RollForward(
 }
 
 Task<PinnedState> Comparisons::Answer(PinState request) {
-  if (!partition_.whole()) Fail(Fault::kRefused, "the log is still being seeded");
-  co_await partition_.landed.CatchUp();
+  if (!open_log_.whole()) Fail(Fault::kRefused, "the log is still being seeded");
+  co_await open_log_.landed.CatchUp();
   const Instant give_up = Now() + 2s;
-  while (partition_.log.last() < request.position) {
-    if (!co_await partition_.log.grew().Wait(give_up)) {
+  while (open_log_.entries.last() < request.position) {
+    if (!co_await open_log_.entries.grew().Wait(give_up)) {
       Fail(Fault::kUnavailable, "the log has not reached position {}", request.position);
     }
   }
   auto snapshot = request.pin != 0
                       ? co_await RollForward(Use(request.pin), request.position)
-                      : co_await partition_.applier.SnapshotFrom(partition_.log.last());
+                      : co_await open_log_.applier.SnapshotFrom(open_log_.entries.last());
   const uint64_t pin = request.pin != 0 ? request.pin : Random() | 1;
   const Position position = snapshot->applied().position;
   const bool first = pins_.empty();
@@ -129,7 +129,7 @@ Task<PinnedState> Comparisons::Answer(PinState request) {
     pins_.erase(std::ranges::min_element(pins_, {}, age));
   }
   if (first) scope_.Spawn(DropIdlePins());
-  const DirectoryState& state = partition_.state();
+  const DirectoryState& state = open_log_.state();
   co_return PinnedState{pin, position, state.history.IdAt(position), state.origin.filter};
 }
 

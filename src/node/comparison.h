@@ -2,7 +2,7 @@
 
 // A log's side of `harbor verify`: it pins its state at one position and hashes ranges of rows.
 
-#include "partition/partition.h"
+#include "log/owner/open_log.h"
 
 namespace harbor {
 
@@ -69,7 +69,7 @@ struct HashRows {
 
 class Comparisons {
  public:
-  explicit Comparisons(Partition& partition);
+  explicit Comparisons(OpenLog& open_log);
 
   Task<PinnedState> Answer(PinState request);
   Task<std::vector<RangeHash>> Answer(HashRanges request);
@@ -88,7 +88,7 @@ class Comparisons {
                                                     Position position);
   Task<> DropIdlePins();
 
-  Partition& partition_;
+  OpenLog& open_log_;
   std::map<uint64_t, Pin> pins_;
   Scope scope_;
 };

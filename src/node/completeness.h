@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster.h"
+#include "cluster/members/cluster.h"
 
 namespace harbor {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "cluster/detector.h"
-#include "cluster/placement.h"
-#include "cluster/view_follower.h"
+#include "cluster/members/detector.h"
+#include "cluster/members/placement.h"
+#include "cluster/members/view_follower.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
 #include "node/health_watch.h"
@@ -96,7 +96,7 @@ class RunningCore final : public Core {
 
   // One round for each generation of etcd's contents.
   Task<> Run() {
-    const Duration interval = std::clamp<Duration>(options_.partition.retention / 4, 1s, 10s);
+    const Duration interval = std::clamp<Duration>(options_.open_log.retention / 4, 1s, 10s);
     while (true) {
       const auto ended = co_await Try(
           FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(), health_->Run(),

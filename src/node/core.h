@@ -1,8 +1,8 @@
 #pragma once
 
+#include "log/owner/served_log.h"
 #include "node/core_options.h"
 #include "node/messages.h"
-#include "partition/served_log.h"
 
 namespace harbor {
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "blocks/block_store.h"
-#include "cluster/detector_options.h"
+#include "cluster/members/detector_options.h"
+#include "log/owner/options.h"
 #include "mirror/options.h"
-#include "partition/options.h"
-#include "repair/repairer.h"
+#include "storage/blocks/block_store.h"
+#include "storage/repair/repairer.h"
 
 namespace harbor {
 
@@ -17,7 +17,7 @@ struct CoreOptions {
 
   BlockStoreOptions blocks;
   DetectorOptions detector;
-  PartitionOptions partition;
+  LogOptions open_log;
   MirrorOptions mirror;
   RepairOptions repair;
 };

@@ -1,6 +1,6 @@
 #include "node/earlier_release.h"
 
-#include "cluster/callee.h"
+#include "cluster/members/callee.h"
 #include "node/messages.h"
 
 namespace harbor {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/view.h"
+#include "cluster/members/view.h"
 
 namespace harbor {
 

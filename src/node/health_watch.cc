@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "blocks/disk_probe.h"
-#include "cluster/health.h"
-#include "runtime/promise.h"
-#include "runtime/ticks.h"
+#include "cluster/members/health.h"
+#include "core/runtime/promise.h"
+#include "core/runtime/ticks.h"
+#include "storage/blocks/disk_probe.h"
 
 namespace harbor {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/detector.h"
+#include "cluster/members/detector.h"
 #include "node/core_options.h"
 #include "node/symptoms.h"
 

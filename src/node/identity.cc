@@ -4,9 +4,9 @@
 
 #include <charconv>
 
-#include "base/checksum.h"
-#include "blocks/copy_files.h"
-#include "runtime/future.h"
+#include "core/base/checksum.h"
+#include "core/runtime/future.h"
+#include "storage/blocks/copy_files.h"
 
 namespace harbor {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "base/pack.h"
-#include "runtime/disk.h"
-#include "runtime/task.h"
+#include "core/base/pack.h"
+#include "core/runtime/disk.h"
+#include "core/runtime/task.h"
 
 namespace harbor {
 

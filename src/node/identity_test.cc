@@ -1,9 +1,9 @@
 #include "node/identity.h"
 
-#include "base/checksum.h"
-#include "base/test_errors.h"
-#include "erasure/test_bytes.h"
-#include "sim/world.h"
+#include "core/base/checksum.h"
+#include "testing/fakes/test_bytes.h"
+#include "testing/fakes/test_errors.h"
+#include "testing/sim/world.h"
 
 namespace harbor {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "cluster/landing_streams.h"
+#include "cluster/members/landing_streams.h"
+#include "log/owner/heir_warming.h"
 #include "mirror/recollection.h"
-#include "partition/heir_warming.h"
 
 namespace harbor {
 namespace {
@@ -29,9 +29,9 @@ uint64_t FingerprintOfMembers(const View& view) {
   return sum;
 }
 
-std::vector<NodeId> HoldersToRecover(const Partition& partition) {
-  std::vector<Extent> extents = partition.directory->extents();
-  for (const std::optional<Extent>& extent : {partition.state().open, partition.state().spare}) {
+std::vector<NodeId> HoldersToRecover(const OpenLog& open_log) {
+  std::vector<Extent> extents = open_log.directory->extents();
+  for (const std::optional<Extent>& extent : {open_log.state().open, open_log.state().spare}) {
     if (extent) extents.push_back(*extent);
   }
   std::vector<NodeId> nodes;
@@ -41,38 +41,38 @@ std::vector<NodeId> HoldersToRecover(const Partition& partition) {
   return nodes;
 }
 
-LogStatus StatusOf(LogHost::OpenLog& open) {
-  const Partition& partition = open.partition;
-  const DirectoryState& state = partition.state();
-  const Applied end = partition.log.end();
+LogStatus StatusOf(LogHost::Hosted& open) {
+  const OpenLog& open_log = open.open_log;
+  const DirectoryState& state = open_log.state();
+  const Applied end = open_log.entries.end();
   const Term& term = state.history.TimesAt(end.position);
   LogStatus status{.open = true,
-                   .writable = partition.tenure.writable,
-                   .problem = partition.applier.problem(),
+                   .writable = open_log.context.writable,
+                   .problem = open_log.applier.problem(),
                    .role = state.settings.role,
                    .settings_version = state.settings.version,
-                   .era = partition.era(),
-                   .first = partition.log.first(),
+                   .era = open_log.era(),
+                   .first = open_log.entries.first(),
                    .last = end.position,
-                   .applied = partition.applier.applied(),
+                   .applied = open_log.applier.applied(),
                    .last_time_ms = end.time_ms - term.AheadOfDate(),
-                   .seeding = !partition.whole(),
+                   .seeding = !open_log.whole(),
                    .source = state.origin.name,
-                   .log_bytes = partition.log.stored_bytes(),
+                   .log_bytes = open_log.entries.stored_bytes(),
                    .peers = open.mirror.status(),
-                   .health = partition.repair->health(),
+                   .health = open_log.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.role == Role::kStandby && end.position > 0) {
-    status.staleness_ms = partition.executor.clock().StalenessMs();
+    status.staleness_ms = open_log.executor.clock().StalenessMs();
   }
   return status;
 }
 
 LogStatus StatusOf(const Lander& lander) {
   return {.open = true,
-          .writable = lander.tenure.writable,
+          .writable = lander.context.writable,
           .first = lander.state().trimmed.position + 1,
           .last = lander.writer->end().position,
           .health = lander.repair->health()};
@@ -80,9 +80,9 @@ LogStatus StatusOf(const Lander& lander) {
 
 }  // namespace
 
-LogHost::OpenLog::OpenLog(Tenure& tenure, TakenOver taken, LogHost& host)
-    : partition(tenure, std::move(taken), host.engines_, host.repairer_),
-      mirror(partition, host.links_, host.options_.mirror) {}
+LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
+    : open_log(context, std::move(taken), host.engines_, host.repairer_),
+      mirror(open_log, host.links_, host.options_.mirror) {}
 
 Task<> LogHost::Run() {
   Scope logs;
@@ -112,8 +112,8 @@ Task<> LogHost::ForwardViewChanges() {
 void LogHost::Reconcile(Scope& logs, bool balance) {
   if (!view().Find(self())->Alive()) return;
   size_t opening = std::ranges::count_if(held_, [](const auto& held) {
-    const std::optional<Tenure>& tenure = held.second.tenure;
-    return !held.second.open && !held.second.lander && (!tenure || tenure->problem.empty());
+    const std::optional<LogContext>& context = held.second.context;
+    return !held.second.open && !held.second.lander && (!context || context->problem.empty());
   });
   const auto adopt = [&](LogId log) {
     if (held_.contains(log)) return;
@@ -126,7 +126,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   // A few empty nodes in an etcd that was lost must not pass for a new cluster.
   const size_t founders = std::max(view().settings.code.width(), options_.listed_nodes / 2 + 1);
   const bool can_create = balance && view().members.size() >= founders;
-  std::vector<Move> moves = PlanStreamMoves(view(), options_.partition.landing);
+  std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   for (const Move& move : moves) {
     if (move.from == NodeId{} && move.to == self()) {
@@ -157,48 +157,48 @@ Task<> LogHost::Hold(LogId log) {
   changed_.Notify();
   if (ended.ok() || ended.Is(Fault::kNotOwner)) co_return;
   // Such as for an unknown format, which trying again soon will not mend.
-  const bool refused = ended.Is(Fault::kRefused) && held.tenure;
-  if (held.tenure) {
+  const bool refused = ended.Is(Fault::kRefused) && held.context;
+  if (held.context) {
     spdlog::log(refused ? spdlog::level::err : spdlog::level::info, "log {} closed: {}", Raw(log),
                 ended.error().what());
-    held.tenure->problem = ended.error().what();
+    held.context->problem = ended.error().what();
   }
-  const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.tenure);
+  const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.context);
   co_await Sleep(refused ? 5s : lost_race ? 20ms : 300ms);
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   if (!IsLandingStream(log)) co_await founding_.Pass(log);
   Claim claim = co_await Claim::Win(cluster_, log);
-  Tenure& tenure = held.tenure.emplace(cluster_, options_.partition, std::move(claim));
-  tenure.node = share_;
-  co_await FirstOf(Serve(held), UntilClosed(tenure), HandOver(held));
+  LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
+  context.node = share_;
+  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held));
   held.Close();
-  co_await tenure.claim.HandTo(held.heir);
+  co_await context.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
 }
 
 Task<> LogHost::Serve(Held& held) {
-  Tenure& tenure = *held.tenure;
+  LogContext& context = *held.context;
   const Instant start = Now();
-  const LogId log = tenure.claim.log();
+  const LogId log = context.claim.log();
   if (IsLandingStream(log)) {
-    held.lander = co_await Lander::Open(tenure, repairer_);
+    held.lander = co_await Lander::Open(context, repairer_);
   } else {
     const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
-    held.open = std::make_unique<OpenLog>(tenure, co_await TakeOver(tenure, ask_peers), *this);
+    held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
   spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
-               held.open ? held.open->partition.log.last() : held.lander->writer->end().position,
-               Raw(tenure.claim.epoch()), (Now() - start) / 1ms,
-               tenure.writable ? "" : ", for reads only");
+               held.open ? held.open->open_log.entries.last() : held.lander->writer->end().position,
+               Raw(context.claim.epoch()), (Now() - start) / 1ms,
+               context.writable ? "" : ", for reads only");
   changed_.Notify();
-  if (!tenure.closed) co_await tenure.closing.Wait();
-  throw Error(*tenure.closed);
+  if (!context.closed) co_await context.closing.Wait();
+  throw Error(*context.closed);
 }
 
-Task<> LogHost::UntilClosed(Tenure& tenure) {
-  while (view().OwnerOf(tenure.claim.log()).epoch <= tenure.claim.epoch()) {
+Task<> LogHost::UntilClosed(LogContext& context) {
+  while (view().OwnerOf(context.claim.log()).epoch <= context.claim.epoch()) {
     co_await cluster_.changed().Wait();
   }
   Fail(Fault::kFenced, "another node has claimed it");
@@ -210,21 +210,21 @@ Task<> LogHost::HandOver(Held& held) {
     co_await changed_.Wait();
   }
   if (!held.open) co_return;
-  Partition& partition = held.open->partition;
-  co_await WarmHeir(cluster_, partition.id(), *partition.directory, held.heir);
+  OpenLog& open_log = held.open->open_log;
+  co_await WarmHeir(cluster_, open_log.id(), *open_log.directory, held.heir);
   const Member* heir = view().Find(held.heir);
-  const bool has_source = heir != nullptr && partition.state().settings.role == Role::kStandby;
+  const bool has_source = heir != nullptr && open_log.state().settings.role == Role::kStandby;
   if (has_source) held.open->mirror.sink().NameHeir(heir->link_address);
   const Instant source_ready = Now() + (has_source ? kSourceNotice : Duration{});
   // With little left to replay, the heir serves sooner.
-  if (partition.tenure.writable && partition.log.BytesAfter(partition.applier.flushed()) > kMiB) {
-    const auto flushed = co_await Try(FirstOf(partition.applier.Flush(), Pause(kHandOverWait)));
+  if (open_log.context.writable && open_log.entries.BytesAfter(open_log.applier.flushed()) > kMiB) {
+    const auto flushed = co_await Try(FirstOf(open_log.applier.Flush(), Pause(kHandOverWait)));
   }
   // A new node has no connections yet, and would spend most of its takeover on handshakes.
-  const PrepareToInherit request{partition.id(), HoldersToRecover(partition)};
+  const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await SleepUntil(source_ready);
-  co_await FirstOf(partition.Quiesce(), Pause(kHandOverWait));
+  co_await FirstOf(open_log.Quiesce(), Pause(kHandOverWait));
 }
 
 Task<> LogHost::ConnectToSinks(LogId log) {
@@ -240,11 +240,11 @@ Task<> LogHost::ConnectToSinks(LogId log) {
 std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
   const auto held = held_.find(log);
   if (held == held_.end() || !held->second.open) return nullptr;
-  const Partition& partition = held->second.open->partition;
-  return partition.tenure.closed || partition.executor.stopped() ? nullptr : partition.served();
+  const OpenLog& open_log = held->second.open->open_log;
+  return open_log.context.closed || open_log.executor.stopped() ? nullptr : open_log.served();
 }
 
-LogHost::OpenLog& LogHost::Get(LogId log) {
+LogHost::Hosted& LogHost::Get(LogId log) {
   if (Find(log) == nullptr) FailNotOpen(log);
   return *held_.at(log).open;
 }
@@ -257,24 +257,24 @@ Lander& LogHost::GetLander(LogId stream) {
 
 void LogHost::FailNotOpen(LogId log) const {
   const auto held = held_.find(log);
-  if (held != held_.end() && held->second.tenure && !held->second.tenure->problem.empty()) {
-    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log), held->second.tenure->problem);
+  if (held != held_.end() && held->second.context && !held->second.context->problem.empty()) {
+    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log), held->second.context->problem);
   }
   Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
 }
 
 Position LogHost::Accept(const AcceptLoss& request) {
   const auto held = held_.find(request.log);
-  if (held != held_.end() && held->second.tenure && held->second.tenure->has_lost) {
-    Tenure& tenure = *held->second.tenure;
-    if (tenure.claim.epoch() != request.epoch)
+  if (held != held_.end() && held->second.context && held->second.context->has_lost) {
+    LogContext& context = *held->second.context;
+    if (context.claim.epoch() != request.epoch)
       Fail(Fault::kRefused, "it has moved; run this again");
-    if (tenure.accepted_loss >= request.loss) throw Error(Fault::kRefused, tenure.problem);
-    tenure.accepted_loss = request.loss;
-    tenure.has_lost = false;
+    if (context.accepted_loss >= request.loss) throw Error(Fault::kRefused, context.problem);
+    context.accepted_loss = request.loss;
+    context.has_lost = false;
   }
   if (IsLandingStream(request.log)) return GetLander(request.log).writer->end().position;
-  return Get(request.log).partition.log.last();
+  return Get(request.log).open_log.entries.last();
 }
 
 Task<> LogHost::WaitIfOpening(LogId log) {
@@ -288,15 +288,15 @@ Task<> LogHost::WaitIfOpening(LogId log) {
 std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
   std::vector<LogStatus> logs;
   for (const auto& [id, held] : held_) {
-    if (!held.tenure || IsLandingStream(id) != of_streams) continue;
+    if (!held.context || IsLandingStream(id) != of_streams) continue;
     LogStatus status;
     if (held.open) status = StatusOf(*held.open);
     if (held.lander) status = StatusOf(*held.lander);
     status.id = id;
-    status.epoch = held.tenure->claim.epoch();
-    if (!held.tenure->problem.empty()) status.problem = held.tenure->problem;
-    status.awaited = held.tenure->awaited;
-    status.has_lost = held.tenure->has_lost;
+    status.epoch = held.context->claim.epoch();
+    if (!held.context->problem.empty()) status.problem = held.context->problem;
+    status.awaited = held.context->awaited;
+    status.has_lost = held.context->has_lost;
     logs.push_back(std::move(status));
   }
   return logs;

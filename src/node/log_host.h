@@ -13,12 +13,12 @@ namespace harbor {
 // Claims, opens, serves and hands over this node's logs, as the view says it should.
 class LogHost final : public LogRouter {
  public:
-  struct OpenLog {
-    OpenLog(Tenure& tenure, TakenOver taken, LogHost& host);
-    Partition partition;
+  struct Hosted {
+    Hosted(LogContext& context, TakenOver taken, LogHost& host);
+    OpenLog open_log;
     LogMirror mirror;
-    Comparisons comparisons{partition};
-    StallWatch stalls{partition};
+    Comparisons comparisons{open_log};
+    StallWatch stalls{open_log};
   };
 
   LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)
@@ -34,7 +34,7 @@ class LogHost final : public LogRouter {
   Signal& changed() override { return changed_; }
 
   // Throws kNotOwner. The result is good until the caller next waits.
-  OpenLog& Get(LogId log);
+  Hosted& Get(LogId log);
   Lander& GetLander(LogId stream);
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
@@ -54,8 +54,8 @@ class LogHost final : public LogRouter {
  private:
   // A log or a landing stream from before its claim until it is closed.
   struct Held {
-    std::optional<Tenure> tenure;
-    std::unique_ptr<OpenLog> open;
+    std::optional<LogContext> context;
+    std::unique_ptr<Hosted> open;
     std::unique_ptr<Lander> lander;
     NodeId heir{};  // Set once it is being handed over.
 
@@ -72,7 +72,7 @@ class LogHost final : public LogRouter {
   Task<> Hold(LogId log);
   Task<> ClaimAndServe(LogId log, Held& held);
   Task<> Serve(Held& held);
-  Task<> UntilClosed(Tenure& tenure);
+  Task<> UntilClosed(LogContext& context);
   Task<> HandOver(Held& held);
 
   Cluster& cluster_;

@@ -1,12 +1,12 @@
 #include "node/log_requests.h"
 
-#include "cluster/detector.h"
-#include "cluster/landing_streams.h"
-#include "cluster/placement.h"
+#include "cluster/members/detector.h"
+#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement.h"
+#include "log/owner/heir_warming.h"
 #include "mirror/recollection.h"
 #include "node/promotion_requests.h"
 #include "node/row_listing.h"
-#include "partition/heir_warming.h"
 
 namespace harbor {
 namespace {
@@ -94,7 +94,7 @@ Task<Collected> OnCollect(LogHost& host, Collect request) {
 }
 
 Task<Empty> OnRemind(LogHost& host, Remind request) {
-  host.Get(request.log).partition.landed.Remind();
+  host.Get(request.log).open_log.landed.Remind();
   co_return {};
 }
 
@@ -105,8 +105,8 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
 
 Task<Position> OnRecall(LogHost& host, Recall request) {
   CheckRoute(host, request.route);
-  Partition& partition = host.Get(request.route.log).partition;
-  co_return co_await Start(partition.scope, AnswerRecall(partition, std::move(request))).Get();
+  OpenLog& open_log = host.Get(request.route.log).open_log;
+  co_return co_await Start(open_log.scope, AnswerRecall(open_log, std::move(request))).Get();
 }
 
 Task<Position> OnAcceptLoss(LogHost& host, AcceptLoss request) { co_return host.Accept(request); }
@@ -117,8 +117,8 @@ Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
   return sink.Take(std::move(request)).Get();
 }
 
-Task<Empty> FlushAndTrim(Partition& partition, CheckpointLog /*request*/) {
-  co_await partition.Checkpoint();
+Task<Empty> FlushAndTrim(OpenLog& open_log, CheckpointLog /*request*/) {
+  co_await open_log.Checkpoint();
   co_return {};
 }
 
@@ -126,58 +126,58 @@ Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
   co_await host.WaitIfOpening(request.log);
   const auto scrub = [](auto& log) { return Start(log.scope, log.repair->Scrub()).Get(); };
   co_return co_await (IsLandingStream(request.log) ? scrub(host.GetLander(request.log))
-                                                   : scrub(host.Get(request.log).partition));
+                                                   : scrub(host.Get(request.log).open_log));
 }
 
-Task<LogEntries> ReadEntries(Partition& partition, ReadLogEntries request) {
-  co_await partition.ConfirmLast();
-  LogEntries reply{.first = request.from == 0 ? partition.log.first() : request.from};
-  for (const RunPtr& run : co_await partition.log.Read(reply.first, kMiB, Priority::kRead)) {
+Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
+  co_await open_log.ConfirmLast();
+  EntryPage reply{.first = request.from == 0 ? open_log.entries.first() : request.from};
+  for (const RunPtr& run : co_await open_log.entries.Read(reply.first, kMiB, Priority::kRead)) {
     reply.entries += run->entries;
   }
   co_return reply;
 }
 
-Task<LogDescription> Describe(Partition& partition, DescribeLog request) {
-  while (partition.state().settings.version < request.settings_version) {
-    if (!partition.tenure.writable) throw Error(Fault::kUnavailable, partition.tenure.problem);
-    co_await partition.directory->changed().Wait();
+Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
+  while (open_log.state().settings.version < request.settings_version) {
+    if (!open_log.context.writable) throw Error(Fault::kUnavailable, open_log.context.problem);
+    co_await open_log.directory->changed().Wait();
   }
-  co_await partition.ConfirmLast();
-  const DirectoryState& state = partition.state();
-  const bool whole = partition.whole();
+  co_await open_log.ConfirmLast();
+  const DirectoryState& state = open_log.state();
+  const bool whole = open_log.whole();
   co_return LogDescription{.settings = state.settings,
                            .history = state.history,
                            .origin = state.origin,
-                           .first = partition.log.first(),
-                           .end = partition.log.end(),
+                           .first = open_log.entries.first(),
+                           .end = open_log.entries.end(),
                            .whole = whole,
-                           .writable = partition.tenure.writable,
+                           .writable = open_log.context.writable,
                            .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
                            .widening = state.widening,
                            .seed = state.seed};
 }
 
-Task<Position> FindPosition(Partition& partition, FindPositionBefore request) {
-  co_await partition.ConfirmLast();
-  const Term& term = partition.state().history.TimesAt(partition.log.last());
-  co_return co_await partition.log.LastBefore(request.time_ms + term.lead_ms);
+Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
+  co_await open_log.ConfirmLast();
+  const Term& term = open_log.state().history.TimesAt(open_log.entries.last());
+  co_return co_await open_log.entries.LastBefore(request.time_ms + term.lead_ms);
 }
 
-Task<Empty> Rewind(Partition& partition, RewindLog request) {
-  co_await partition.Rewind(request.last, request.settings_version);
+Task<Empty> Rewind(OpenLog& open_log, RewindLog request) {
+  co_await open_log.Rewind(request.last, request.settings_version);
   co_return {};
 }
 
 template <class Request, class Reply = typename Request::Reply>
-Task<Reply> InLog(LogHost& host, Task<Reply> (*work)(Partition&, Request), Request request) {
+Task<Reply> InLog(LogHost& host, Task<Reply> (*work)(OpenLog&, Request), Request request) {
   co_await host.WaitIfOpening(request.log);
-  Partition& partition = host.Get(request.log).partition;
-  co_return co_await Start(partition.scope, work(partition, std::move(request))).Get();
+  OpenLog& open_log = host.Get(request.log).open_log;
+  co_return co_await Start(open_log.scope, work(open_log, std::move(request))).Get();
 }
 
 template <class Request, class Reply = typename Request::Reply>
-void HandleInLog(RpcServer& server, LogHost& host, Task<Reply> (*work)(Partition&, Request)) {
+void HandleInLog(RpcServer& server, LogHost& host, Task<Reply> (*work)(OpenLog&, Request)) {
   server.Handle<Request>(
       [&host, work](Request request) { return InLog(host, work, std::move(request)); });
 }

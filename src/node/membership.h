@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster.h"
+#include "cluster/members/cluster.h"
 #include "node/core_options.h"
 #include "node/identity.h"
 #include "node/messages.h"

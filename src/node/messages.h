@@ -3,12 +3,12 @@
 // What the harbor command asks of nodes. A request for a log goes to its owner; any other node
 // answers kNotOwner.
 
-#include "cluster/view.h"
+#include "cluster/members/view.h"
+#include "log/owner/accepted_loss.h"
+#include "log/owner/directory_state.h"
+#include "log/state/entry.h"
 #include "mirror/peer_status.h"
-#include "partition/accepted_loss.h"
-#include "partition/directory_state.h"
-#include "repair/repairer.h"
-#include "state/entry.h"
+#include "storage/repair/repairer.h"
 
 namespace harbor {
 
@@ -85,7 +85,7 @@ struct ScrubLog {
   HARBOR_FIELDS(log);
 };
 
-struct LogEntries {
+struct EntryPage {
   Position first = 0;
   Bytes entries;  // Empty at the end of the log.
   HARBOR_FIELDS(first, entries);
@@ -94,7 +94,7 @@ struct LogEntries {
 // From 0 means from the first retained entry. kNotFound below that.
 struct ReadLogEntries {
   static constexpr std::string_view kMethod = "log.read";
-  using Reply = LogEntries;
+  using Reply = EntryPage;
 
   LogId log{};
   Position from = 0;

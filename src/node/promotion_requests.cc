@@ -1,7 +1,7 @@
 #include "node/promotion_requests.h"
 
+#include "core/runtime/promise.h"
 #include "mirror/following.h"
-#include "runtime/promise.h"
 
 namespace harbor {
 namespace {
@@ -20,11 +20,11 @@ struct IsLeading {
 };
 
 Task<bool> OnIsLeading(LogHost& host, IsLeading request) {
-  LogHost::OpenLog& open = host.Get(request.log);
-  const Partition& partition = open.partition;
-  const bool takes_writes = partition.state().settings.role == Role::kPrimary &&
-                            partition.tenure.writable && partition.tenure.problem.empty();
-  const bool is_followed = ReignOf(partition) == request.followed;
+  LogHost::Hosted& open = host.Get(request.log);
+  const OpenLog& open_log = open.open_log;
+  const bool takes_writes = open_log.state().settings.role == Role::kPrimary &&
+                            open_log.context.writable && open_log.context.problem.empty();
+  const bool is_followed = ReignOf(open_log) == request.followed;
   co_return (takes_writes && is_followed && open.mirror.IsShippingTo(request.peer));
 }
 
@@ -40,17 +40,17 @@ Task<bool> OnHasLivePrimary(Cluster& cluster, LogHost& host, HasLivePrimary requ
   co_return false;
 }
 
-Task<> UntilApplied(Partition& partition, AwaitState::Reply& problem) {
+Task<> UntilApplied(OpenLog& open_log, AwaitState::Reply& problem) {
   // The engine is opened again after a failure, which may have been a passing one.
   for (int tries = 0; tries < kStateTries && problem; ++tries) {
-    const auto state = co_await Try(partition.applier.SnapshotFrom(partition.log.last()));
+    const auto state = co_await Try(open_log.applier.SnapshotFrom(open_log.entries.last()));
     problem = state.ok() ? AwaitState::Reply{} : state.error().what();
   }
 }
 
-Task<AwaitState::Reply> ProblemOfState(Partition& partition) {
+Task<AwaitState::Reply> ProblemOfState(OpenLog& open_log) {
   AwaitState::Reply problem = "the state is still opening";
-  co_await FirstOf(UntilApplied(partition, problem), Pause(AwaitState::kLongestWait));
+  co_await FirstOf(UntilApplied(open_log, problem), Pause(AwaitState::kLongestWait));
   co_return problem;
 }
 
@@ -65,8 +65,8 @@ void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) 
     return OnHasLivePrimary(cluster, host, request);
   });
   server.Handle<AwaitState>([&host](AwaitState request) {
-    Partition& partition = host.Get(request.log).partition;
-    return Start(partition.scope, ProblemOfState(partition)).Get();
+    OpenLog& open_log = host.Get(request.log).open_log;
+    return Start(open_log.scope, ProblemOfState(open_log)).Get();
   });
 }
 

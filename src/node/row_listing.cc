@@ -2,7 +2,7 @@
 
 #include <isa-l/crc64.h>
 
-#include "state/rows.h"
+#include "log/state/rows.h"
 
 namespace harbor {
 namespace {
@@ -31,11 +31,10 @@ RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
 
 }  // namespace
 
-Task<RowPage> ListRowsOf(Partition& partition, ListRows request) {
-  const Position last = co_await partition.ConfirmLast();
+Task<RowPage> ListRowsOf(OpenLog& open_log, ListRows request) {
+  const Position last = co_await open_log.ConfirmLast();
   // A seed's first rows may not have come yet, and then the state has no position.
-  auto snapshot =
-      co_await partition.applier.SnapshotFrom(partition.state().seed.copying ? 0 : last);
+  auto snapshot = co_await open_log.applier.SnapshotFrom(open_log.state().seed.copying ? 0 : last);
   co_return co_await Blocking([snapshot = std::move(snapshot), request = std::move(request)] {
     return PageOf(*snapshot, request);
   });

@@ -2,7 +2,7 @@
 
 // Lists a log's rows, for an export of what a trimmed log no longer tells.
 
-#include "partition/partition.h"
+#include "log/owner/open_log.h"
 
 namespace harbor {
 
@@ -33,6 +33,6 @@ struct ListRows {
   HARBOR_FIELDS(log, filter, values, from);
 };
 
-Task<RowPage> ListRowsOf(Partition& partition, ListRows request);
+Task<RowPage> ListRowsOf(OpenLog& open_log, ListRows request);
 
 }  // namespace harbor

@@ -1,6 +1,6 @@
 #include "node/stall_watch.h"
 
-#include "runtime/ticks.h"
+#include "core/runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -19,15 +19,15 @@ Task<> StallWatch::Run() {
   Instant heartbeat_due = kNever;
   while (true) {
     co_await SleepUntil(NextTick(kCheckInterval));
-    const bool grew = std::exchange(last, partition_.log.last()) != partition_.log.last();
+    const bool grew = std::exchange(last, open_log_.entries.last()) != open_log_.entries.last();
     // A standby owes a commit only when it has a batch, and a seed commits no entries.
-    if (grew || partition_.state().settings.role != Role::kPrimary) {
+    if (grew || open_log_.state().settings.role != Role::kPrimary) {
       heartbeat_due = kNever;
     } else {
-      heartbeat_due = std::min(heartbeat_due, Now() + partition_.tenure.options.heartbeat_interval);
+      heartbeat_due = std::min(heartbeat_due, Now() + open_log_.context.options.heartbeat_interval);
     }
-    const bool due = Now() >= heartbeat_due || !partition_.tenure.writable ||
-                     (partition_.turn.locked() && partition_.whole());
+    const bool due = Now() >= heartbeat_due || !open_log_.context.writable ||
+                     (open_log_.turn.locked() && open_log_.whole());
     due_since_ = due && !grew ? std::min(due_since_, Now()) : kNever;
   }
 }

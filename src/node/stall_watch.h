@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/partition.h"
+#include "log/owner/open_log.h"
 
 namespace harbor {
 
@@ -8,7 +8,7 @@ namespace harbor {
 // of the causes.
 class StallWatch {
  public:
-  explicit StallWatch(Partition& partition) : partition_(partition) { scope_.Spawn(Run()); }
+  explicit StallWatch(OpenLog& open_log) : open_log_(open_log) { scope_.Spawn(Run()); }
 
   // For how long a commit has been due, once that is long enough to be no hiccup; otherwise 0.
   Duration stalled_for() const;
@@ -16,7 +16,7 @@ class StallWatch {
  private:
   Task<> Run();
 
-  Partition& partition_;
+  OpenLog& open_log_;
   Instant due_since_ = kNever;
   Scope scope_;
 };

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "cluster/view.h"
+#include "cluster/members/view.h"
 
 namespace harbor {
 

@@ -1,0 +1,198 @@
+#include "cli/load/bench.h"
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+namespace harbor::load {
+namespace {
+
+// Time to connect before the first request is due.
+constexpr Duration kLeadTime = 200ms;
+constexpr double kRatePerThread = 100'000;
+constexpr size_t kLogsPerThread = 32;
+constexpr size_t kUnpacedPipeline = 1000;
+constexpr size_t kPacedPipeline = 20'000;
+
+struct LogLoad {
+  std::vector<LaneRecord> lanes;
+  double weight = 1;
+};
+
+// One thread's logs.
+class Worker {
+ public:
+  Worker(Router& router, const BenchOptions& options, Control& control)
+      : options_(options),
+        control_(control),
+        place_{.io = io_, .router = router, .timeout = options.timeout},
+        length_(options.length) {}
+
+  void Add(const LogLoad& log, double rate) {
+    const bool probed = options_.probe.kind != LagProbe::kNone;
+    const Lane::Options lane_options = {
+        .rate = rate / log.lanes.size(),
+        .burst = options_.burst,
+        .pipeline = options_.pipeline,
+        .requests = std::max<uint64_t>(options_.requests / options_.plan.lanes, 1),
+        .track_coverage = probed};
+    std::vector<Coverage*> coverages;
+    for (const LaneRecord& lane : log.lanes) {
+      const auto make_script = [&](const LaneRecord& live) {
+        return options_.reads ? ReadScript(*options_.reads, lane)
+                              : WriteScript(options_.plan, live);
+      };
+      const LaneRecord fresh{
+          .id = lane.id, .first_slot = lane.first_slot, .end_slot = lane.end_slot};
+      coverages.push_back(
+          &lanes_.emplace_back(place_, fresh, lane_options, make_script).coverage());
+    }
+    if (probed) {
+      probers_.push_back(MakeProber(place_, options_.probe, log.lanes[0].first_slot, coverages));
+    }
+  }
+
+  void Run(Instant start) {
+    place_.start = start;
+    Tick();
+    io_.run();
+    for (Lane& lane : lanes_) {
+      finished_.push_back(lane.Finish());
+    }
+  }
+
+  void AddResults(Record& record) const {
+    if (place_.fatal) throw *place_.fatal;
+    record.load_us = std::max(record.load_us, length_.count());
+    record.lanes.insert(record.lanes.end(), finished_.begin(), finished_.end());
+    record.measured.Merge(place_.measured);
+  }
+
+ private:
+  void Tick() {
+    const Duration now = place_.Elapsed();
+    if (place_.fatal) control_.stop = true;
+    if (control_.stop || std::ranges::all_of(lanes_, &Lane::offered_all))
+      length_ = std::clamp(now, 0us, length_);
+
+    bool settled = true;
+    for (Lane& lane : lanes_) {
+      if (now >= 0us) lane.OfferThrough(std::min(now, length_));
+      if (now >= length_) lane.StopOffering();
+      lane.Tick();
+      settled = settled && lane.idle() && lane.coverage().caught_up();
+    }
+    for (const auto& prober : probers_) {
+      prober->Tick();
+    }
+    ReportProgress(now);
+
+    const bool over = now >= length_ + options_.drain || (now >= length_ && settled);
+    if (over || place_.fatal) return io_.stop();
+    const Duration into_burst = (now % options_.burst + options_.burst) % options_.burst;
+    timer_.expires_at(place_.start + now - into_burst + options_.burst);
+    timer_.async_wait([this](auto) { Tick(); });
+  }
+
+  void ReportProgress(Duration now) {
+    for (; reported_ + 1s <= now; reported_ += 1s) {
+      control_.done += place_.measured.At(reported_).latency.count();
+    }
+  }
+
+  const BenchOptions& options_;
+  Control& control_;
+  boost::asio::io_context io_{1};
+  boost::asio::steady_timer timer_{io_};
+  Workplace place_;
+  std::list<Lane> lanes_;
+  std::vector<std::unique_ptr<Prober>> probers_;
+  Duration length_;
+  Duration reported_ = 0s;
+  std::vector<LaneRecord> finished_;
+};
+
+std::vector<LogLoad> PlanLogs(const Router& router, BenchOptions& options) {
+  std::vector<LogLoad> logs;
+  if (options.reads) {
+    options.plan = options.reads->plan;
+    for (const LaneRecord& lane : options.reads->lanes) {
+      logs.push_back({.lanes = {lane}});
+    }
+  } else {
+    options.plan.lanes = 0;
+    for (const SlotRange& slots : router.logs()) {
+      LogLoad& log = logs.emplace_back();
+      while (log.lanes.size() < options.plan.connections) {
+        log.lanes.push_back(
+            {.id = options.plan.lanes++, .first_slot = slots.first, .end_slot = slots.end});
+      }
+    }
+  }
+  if (logs.size() < options.share.count) {
+    Fail(Fault::kInvalid, "{} clients cannot share {} logs", options.share.count, logs.size());
+  }
+  logs[0].weight = options.skew;
+  return logs;
+}
+
+void ChooseDefaults(const Router& router, size_t logs, BenchOptions& options) {
+  if (options.reads) options.probe.kind = LagProbe::kNone;
+  if (options.probe.kind == LagProbe::kAuto) {
+    options.probe.kind = router.is_harbor() ? LagProbe::kWatermark : LagProbe::kNone;
+  }
+  if (options.pipeline == 0) {
+    options.pipeline = options.rate > 0
+                           ? kPacedPipeline
+                           : std::max<size_t>(kUnpacedPipeline / options.plan.connections, 1);
+  }
+  const size_t own_logs = (logs - options.share.index - 1) / options.share.count + 1;
+  if (options.threads == 0) {
+    const size_t for_rate = options.rate / options.share.count / kRatePerThread;
+    const size_t wanted = options.rate > 0 ? 1 + for_rate + own_logs / kLogsPerThread : own_logs;
+    options.threads = std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, wanted);
+  }
+  options.threads = std::min<size_t>(options.threads, own_logs);
+}
+
+}  // namespace
+
+Record RunBench(Router& router, BenchOptions options, Control& control) {
+  const std::vector<LogLoad> logs = PlanLogs(router, options);
+  ChooseDefaults(router, logs.size(), options);
+
+  std::deque<Worker> workers;
+  while (workers.size() < options.threads) {
+    workers.emplace_back(router, options, control);
+  }
+  const double total_weight = logs.size() - 1 + options.skew;
+  size_t taken = 0;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    if (!options.share.Has(i)) continue;
+    workers[taken++ % workers.size()].Add(logs[i], options.rate * logs[i].weight / total_weight);
+  }
+
+  const Duration start_at = options.start_at.value_or(SinceUnixEpoch() + kLeadTime);
+  const Duration wait = start_at - SinceUnixEpoch();
+  if (wait < 0s) Fail(Fault::kInvalid, "the start time passed {:.1f} s ago", -ToSeconds(wait));
+  {
+    std::vector<std::jthread> threads;
+    const Instant start = Now() + wait;
+    for (Worker& worker : workers) {
+      threads.emplace_back([&worker, start] { worker.Run(start); });
+    }
+  }
+
+  Record record{.plan = options.plan,
+                .reads = options.reads.has_value(),
+                .lag_measured = options.probe.kind != LagProbe::kNone,
+                .start_unix_us = start_at.count()};
+  for (const Worker& worker : workers) {
+    worker.AddResults(record);
+  }
+  std::ranges::sort(record.lanes, {}, &LaneRecord::id);
+  return record;
+}
+
+}  // namespace harbor::load

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cli/load/books.h"
+
+namespace harbor::load {
+
+// What a reader may find in the keys of a lane, after its run.
+class Expectation {
+ public:
+  // The acknowledged writes below `promised` must be there. Takes time in proportion to the lane.
+  Expectation(const Plan& plan, const LaneRecord& lane, uint64_t promised);
+  Expectation(const Expectation&) = delete;
+
+  const Dataset& data() const { return data_; }
+  const LaneRecord& lane() const { return lane_; }
+  uint64_t promised() const { return promised_; }
+
+  // Visits the keys that may have been written, but for the new ones.
+  void ForEachOtherKey(const std::function<void(Key)>& visit) const;
+  Bytes Name(Key key) const;
+  void AppendRead(Key key, Bytes& out) const;
+  Verdict Judge(Key key, const Reply& found) const;
+
+  Verdict OfNewKey(uint64_t sequence, const Reply& found) const;
+  Verdict OfHotKey(uint64_t rank, const Reply& found) const;
+
+ private:
+  // Of a counter: its value. Of another key: one more than the number of the write it holds.
+  struct Bounds {
+    uint64_t least = 0;
+    uint64_t most = 0;
+  };
+
+  const bool counters_;
+  const Dataset data_;
+  const LaneRecord lane_;
+  const uint64_t promised_;
+  std::vector<Bounds> hot_;
+  std::optional<Books> books_;
+};
+
+}  // namespace harbor::load

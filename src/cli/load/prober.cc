@@ -1,0 +1,167 @@
+#include "cli/load/prober.h"
+
+#include <list>
+
+namespace harbor::load {
+namespace {
+
+using Counts = PositionSamples::Counts;
+
+// A connection with at most one probe under way, which is about the writes acknowledged before it.
+class Probe {
+ public:
+  using OnAnswer = std::function<void(const Reply&, Counts)>;
+
+  Probe(Workplace& place, uint32_t slot, OnAnswer on_answer)
+      : place_(place),
+        on_answer_(std::move(on_answer)),
+        link_(place, slot,
+              {.on_replies = [this](std::vector<Reply>& replies) { OnReplies(replies); },
+               .on_lost = [this] { replies_due_ = 0; }}) {}
+
+  void Tend() { link_.Tend(replies_due_ > 0); }
+  bool free() { return replies_due_ == 0 && link_.connection(); }
+
+  void Send(const std::vector<Command>& commands, const std::vector<Coverage*>& lanes) {
+    acknowledged_.clear();
+    for (const Coverage* lane : lanes) {
+      acknowledged_.push_back(lane->acknowledged());
+    }
+    for (const Command& command : commands) {
+      AppendCommand(link_.connection()->output(), command);
+    }
+    replies_due_ = commands.size();
+    link_.connection()->Flush();
+  }
+
+ private:
+  void OnReplies(std::vector<Reply>& replies) {
+    for (const Reply& reply : replies) {
+      if (reply.IsError()) return OnError(reply);
+      if (--replies_due_ == 0) {
+        answered_ = true;
+        return on_answer_(reply, std::move(acknowledged_));
+      }
+    }
+  }
+
+  void OnError(const Reply& reply) {
+    if (!answered_ && reply.text.starts_with("ERR")) {
+      place_.fatal =
+          Error(Fault::kRefused,
+                fmt::format("cannot measure lag (see --peer and --lag): the server says {}",
+                            reply.Describe()));
+    }
+    link_.Redirect(reply);
+  }
+
+  Workplace& place_;
+  const OnAnswer on_answer_;
+  OwnerLink link_;
+  size_t replies_due_ = 0;
+  bool answered_ = false;
+  Counts acknowledged_;
+};
+
+class WatermarkProber : public Prober {
+ public:
+  WatermarkProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
+                  std::vector<Coverage*> lanes)
+      : place_(place),
+        options_(options),
+        key_(KeyInSlot("bench:probe:", slot)),
+        lanes_(std::move(lanes)),
+        probe_(place, slot, std::bind_front(&WatermarkProber::OnAnswer, this)) {}
+
+  // Asking again on the tick, not on the answer, bounds the rate of probes.
+  void Tick() override {
+    probe_.Tend();
+    if (!probe_.free()) return;
+    probe_.Send({{"HARBOR.WATERMARK", key_, options_.peer, std::to_string(watermark_),
+                  std::to_string(options_.interval / 1ms)}},
+                lanes_);
+  }
+
+ private:
+  void OnAnswer(const Reply& reply, Counts acknowledged) {
+    samples_.Add(std::move(acknowledged), reply.At(1).AsInteger());
+    if (reply.At(2).Is(Reply::Kind::kNil)) return;
+    watermark_ = std::max<Position>(watermark_, reply.At(2).AsInteger());
+    const Duration now = std::max(place_.Elapsed(), 0us);
+    for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+      lanes_[lane]->Cover(samples_.Covered(lane, watermark_), now);
+    }
+    samples_.Forget(watermark_);
+  }
+
+  Workplace& place_;
+  const ProbeOptions options_;
+  const Bytes key_;
+  const std::vector<Coverage*> lanes_;
+  Probe probe_;
+  PositionSamples samples_;
+  Position watermark_ = 0;
+};
+
+class WaitProber : public Prober {
+ public:
+  WaitProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
+             std::vector<Coverage*> lanes)
+      : place_(place), interval_(options.interval), lanes_(std::move(lanes)) {
+    const Bytes key = KeyInSlot("bench:probe:", slot);
+    // WAIT and WAITAOF cover only what came before the connection's own last write.
+    const Command write = {"SET", key, "1"};
+    if (options.kind == LagProbe::kWait) {
+      commands_ = {write, {"WAIT", "1", "0"}};
+    } else if (options.kind == LagProbe::kWaitAof) {
+      commands_ = {write, {"WAITAOF", "0", "1", "0"}};
+    } else {
+      commands_ = {{"HARBOR.WAIT", key, options.peer, "0"}};
+    }
+    for (int i = 0; i <= kOverlap / interval_; ++i) {
+      probes_.emplace_back(place, slot, std::bind_front(&WaitProber::OnAnswer, this));
+    }
+  }
+
+  void Tick() override {
+    const Instant now = Now();
+    for (Probe& probe : probes_) {
+      probe.Tend();
+      if (now < next_probe_ || !probe.free()) continue;
+      next_probe_ = std::max(next_probe_ + interval_, now + interval_ / 2);
+      probe.Send(commands_, lanes_);
+    }
+  }
+
+ private:
+  // At a longer lag all connections are busy, and probes bunch up.
+  static constexpr Duration kOverlap = 1s;
+
+  void OnAnswer(const Reply& reply, const Counts& acknowledged) {
+    const Reply& peers = reply.Is(Reply::Kind::kArray) ? reply.At(1) : reply;
+    if (peers.AsInteger() == 0) return;
+    const Duration now = std::max(place_.Elapsed(), 0us);
+    for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+      lanes_[lane]->Cover(acknowledged[lane], now);
+    }
+  }
+
+  Workplace& place_;
+  const Duration interval_;
+  const std::vector<Coverage*> lanes_;
+  std::vector<Command> commands_;
+  std::list<Probe> probes_;
+  Instant next_probe_;
+};
+
+}  // namespace
+
+std::unique_ptr<Prober> MakeProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
+                                   std::vector<Coverage*> lanes) {
+  if (options.kind == LagProbe::kWatermark) {
+    return std::make_unique<WatermarkProber>(place, options, slot, std::move(lanes));
+  }
+  return std::make_unique<WaitProber>(place, options, slot, std::move(lanes));
+}
+
+}  // namespace harbor::load

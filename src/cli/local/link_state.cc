@@ -1,0 +1,54 @@
+#include "cli/local/link_state.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "core/base/error.h"
+
+namespace harbor {
+
+constexpr double kBytesPerMbit = 125'000;
+
+void LinkState::SetMbit(double mbit) { bytes_per_second = std::ceil(mbit * kBytesPerMbit); }
+
+uint64_t LinkState::RoundTripUs(uint16_t node_port) const {
+  for (const SlowPath& path : slow_paths) {
+    if (path.node_port == node_port) return round_trip_us + path.extra_round_trip_us;
+  }
+  return round_trip_us;
+}
+
+std::string LinkState::Describe() const {
+  const std::string cap = bytes_per_second == 0
+                              ? "no cap"
+                              : fmt::format("{:g} Mbit/s", bytes_per_second / kBytesPerMbit);
+  return fmt::format("{} ms round trip, {}{}", round_trip_us / 1000, cap, cut != 0 ? ", cut" : "");
+}
+
+std::shared_ptr<LinkState> MapLinkState(const std::filesystem::path& file) {
+  constexpr uint64_t kVersion = 1;
+
+  const int fd = open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+  void* memory = MAP_FAILED;
+  if (fd >= 0 && ftruncate(fd, sizeof(LinkState)) == 0) {
+    memory = mmap(nullptr, sizeof(LinkState), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  }
+  const int error = errno;
+  if (fd >= 0) close(fd);
+  if (memory == MAP_FAILED) Fail(Fault::kIo, "{}: {}", file.string(), std::strerror(error));
+
+  const auto unmap = [](LinkState* state) { munmap(state, sizeof(LinkState)); };
+  const std::shared_ptr<LinkState> state(static_cast<LinkState*>(memory), unmap);
+  uint64_t found = 0;
+  if (!state->version.compare_exchange_strong(found, kVersion) && found != kVersion) {
+    Fail(Fault::kRefused, "{} has format version {}; this build reads version {}", file.string(),
+         found, kVersion);
+  }
+  return state;
+}
+
+}  // namespace harbor

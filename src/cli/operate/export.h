@@ -1,0 +1,19 @@
+#pragma once
+
+#include "log/state/engine.h"
+
+namespace harbor {
+
+// Where writes go before they are dropped. A second run may offer the same ones again.
+class Export {
+ public:
+  virtual ~Export() = default;
+  virtual void Add(LogId log, Position position, const Entry& entry) = 0;
+  // A row in which the log that ends at `end` differs from the primary's, as the effect that would
+  // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
+  virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
+  // Makes all that was added durable.
+  virtual void Sync() = 0;
+};
+
+}  // namespace harbor

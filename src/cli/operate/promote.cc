@@ -1,0 +1,250 @@
+#include "cli/operate/promote.h"
+
+#include <algorithm>
+
+#include "cli/operate/peers.h"
+#include "cli/operate/reigns.h"
+#include "log/owner/formats.h"
+#include "mirror/admission.h"
+#include "node/promotion_requests.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kPeerAddresses = 12;
+// All that a disaster may lose to looking for a live primary.
+constexpr Duration kPrimaryWait = 1500ms;
+constexpr Duration kAskAgain = 100ms;
+
+struct Logs {
+  std::vector<LogId> ids;  // Of `open`.
+  std::vector<LogDescription> open;
+  std::map<LogId, std::string> waiting;  // Those that no node has taken over, and why.
+};
+
+// The cluster that these logs came from, unless they are too narrow ever to be shipped back.
+std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
+  Peer peer{.name = logs.front().origin.name};
+  for (const LogDescription& log : logs) {
+    if (!log.origin.filter.prefixes.empty()) return std::nullopt;
+    if (log.origin.name != peer.name) continue;
+    for (const Address& address : log.origin.addresses) {
+      if (peer.addresses.size() == kPeerAddresses) break;
+      if (std::ranges::count(peer.addresses, address) == 0) peer.addresses.push_back(address);
+    }
+  }
+  if (peer.addresses.empty()) return std::nullopt;
+  return peer;
+}
+
+// A log that is changing hands has no shipper for a moment, so it is asked again if others have.
+Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, bool& ships_every_log) {
+  const size_t count = unshipped.size();
+  for (;; co_await Sleep(kAskAgain)) {
+    const std::vector<LogId> asked = std::exchange(unshipped, {});
+    const auto ask = [&](size_t i) { return site.CallOwner(HasLivePrimary{asked[i]}); };
+    auto answers = co_await ForEach<bool>(asked.size(), asked.size(), ask);
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (!answers[i].ok() || !*answers[i]) unshipped.push_back(asked[i]);
+    }
+    ships_every_log = unshipped.empty();
+    if (ships_every_log || unshipped.size() == count) co_return;
+  }
+}
+
+Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
+  bool ships = false;
+  if (site.settings().role != Role::kStandby) co_return ships;
+  co_await FirstOf(AskForPrimary(site, std::move(logs), ships), Pause(kPrimaryWait));
+  co_return ships;
+}
+
+// A log that waits for disks must not keep the others from being promoted, as long as it will give
+// errors and never false nils once it opens. Its mark in etcd shows that it has been filled.
+Task<bool> MayBeLeftForLater(Site& site, LogId log) {
+  if (site.settings().followed.empty()) co_return false;
+  const auto read = co_await site.meta().Commit({.get = {PointerKey(log)}});
+  co_return read.got[0].revision != 0 && UnpackMeta<Pointer>(read.got[0].value).committed > 0;
+}
+
+// Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
+// names them all, unless they may be left for later.
+Task<> Describe(Site& site, Logs& logs, bool needs_all) {
+  const std::vector<LogId> asked = std::exchange(logs.ids, {});
+  const auto describe = [&, version = site.settings().version](size_t i) {
+    return site.CallOwner(DescribeLog{asked[i], version});
+  };
+  auto answers = co_await ForEach<LogDescription>(asked.size(), asked.size(), describe);
+  logs.open.clear();
+  bool blocked = false;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i].ok()) {
+      logs.ids.push_back(asked[i]);
+      logs.open.push_back(std::move(*answers[i]));
+      continue;
+    }
+    logs.waiting[asked[i]] = answers[i].error().what();
+    if (needs_all || !co_await MayBeLeftForLater(site, asked[i])) blocked = true;
+  }
+  if (!blocked && !logs.open.empty()) co_return;
+  std::vector<std::string> problems;
+  for (const auto& [log, problem] : logs.waiting) {
+    problems.push_back(problem);
+  }
+  Fail(Fault::kUnavailable, "{}", fmt::join(problems, "\n  "));
+}
+
+// Turns a plan for the logs of `planned` into the report on all.
+Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> planned,
+                       const Logs& logs) {
+  std::vector<Promotion::Log> all(site.settings().logs, {.known = false});
+  for (size_t i = 0; i < planned.size(); ++i) {
+    all[Raw(planned[i])] = promotion.logs[i];
+  }
+  for (const auto& [log, problem] : logs.waiting) {
+    all[Raw(log)].problem = problem;
+  }
+  const auto await_state = [&](size_t i) {
+    return site.CallOwner(AwaitState{logs.ids[i]}, {.timeout = Site::kPatience});
+  };
+  const size_t count = logs.ids.size();
+  auto states = co_await ForEach<AwaitState::Reply>(count, count, await_state);
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t log = Raw(logs.ids[i]);
+    if (!states[i].ok()) {
+      all[log].problem = states[i].error().what();
+    } else if (const std::optional<std::string>& problem = *states[i]) {
+      all[log].problem = fmt::format("log {}: {}", log, *problem);
+    } else if (!logs.open[i].whole) {
+      all[log].problem = fmt::format("log {}: its seed was never finished", log);
+    }
+  }
+  promotion.logs = std::move(all);
+  co_return promotion;
+}
+
+void CheckLog(const LogDescription& log, size_t id, const Reign& latest) {
+  if (latest.IsForeignTo(ReignOf(log.settings, log.history, log.end.position))) {
+    Fail(Fault::kRefused,
+         "log {} is from another primary than the logs before it; empty this cluster's nodes and "
+         "etcd, and let one primary seed it",
+         id);
+  }
+  if (!log.whole) Fail(Fault::kRefused, "log {} is still being seeded", id);
+  if (log.end.position == 0) {
+    Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", id);
+  }
+  if (!log.writable) {
+    Fail(Fault::kRefused, "too few nodes are up for log {} to write a stripe; add nodes", id);
+  }
+}
+
+Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
+  Promotion plan{.reign = NextReign(logs), .filter = logs.front().origin.filter};
+  for (const LogDescription& log : logs) {
+    const Term& term = log.history.TimesAt(log.end.position);
+    plan.logs.push_back(
+        {{log.end.position, log.end.time_ms - term.AheadOfDate()}, log.end.position});
+    if (log.end.time_ms - term.lead_ms >= plan.cut_ms) continue;
+    plan.cut_ms = log.end.time_ms - term.lead_ms;
+    plan.complete_ms = plan.logs.back().end.time_ms;
+  }
+  if (!consistent) co_return plan;
+  // Logs that an interrupted run has cut already end before the time that it chose.
+  if (const WallMs chosen_ms = site.settings().cut_ms; chosen_ms != 0) {
+    plan.complete_ms += chosen_ms - plan.cut_ms;
+    plan.cut_ms = chosen_ms;
+  }
+  const std::vector<Position> kept = co_await site.ForEachLog<Position>(
+      [&](LogId log) { return site.CallOwner(FindPositionBefore{log, plan.cut_ms}); });
+  for (size_t log = 0; log < logs.size(); ++log) {
+    if (kept[log] < logs[log].earliest_rewind && kept[log] < logs[log].end.position) {
+      Fail(Fault::kRefused, "log {} has no checkpoint from before the time when all were complete",
+           log);
+    }
+    plan.logs[log].kept = kept[log];
+  }
+  co_return plan;
+}
+
+Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out) {
+  co_await site.Update([&plan](Settings& settings) {
+    if (settings.role != Role::kDeposed) Fail(Fault::kRefused, "the role changed meanwhile");
+    settings.cut_ms = plan.cut_ms;
+  });
+  co_await site.DescribeLogs();
+  std::vector<Cut> cuts;
+  for (const Promotion::Log& log : plan.logs) {
+    cuts.push_back({log.kept, log.kept});
+  }
+  co_return co_await GoBack(site, std::move(cuts), out);
+}
+
+}  // namespace
+
+void CheckPromotable(std::span<const LogDescription> logs) {
+  const Reign latest = LatestReign(logs);
+  for (size_t log = 0; log < logs.size(); ++log) {
+    CheckLog(logs[log], log, latest);
+  }
+}
+
+Task<Promotion> Promote(Site& site, PromoteOptions options) {
+  co_await site.Refresh();
+  const bool consistent = options.consistent != nullptr;
+  const bool needs_all = consistent || site.settings().cut_ms != 0;
+  Logs logs;
+  for (uint32_t log = 0; log < site.settings().logs; ++log) {
+    logs.ids.push_back(LogId{log});
+  }
+  co_await Describe(site, logs, needs_all);
+  if (site.settings().role == Role::kPrimary) {
+    Promotion done = co_await Plan(site, logs.open, false);
+    done.was_primary = true;
+    done.reign = LatestReign(logs.open);
+    co_return co_await Report(site, std::move(done), logs.ids, logs);
+  }
+  if (site.settings().cut_ms == 0) {
+    const Reign latest = LatestReign(logs.open);
+    for (size_t i = 0; i < logs.ids.size(); ++i) {
+      CheckLog(logs.open[i], Raw(logs.ids[i]), latest);
+    }
+  } else if (!consistent) {
+    Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
+  }
+  Promotion plan = co_await Plan(site, logs.open, consistent);
+  if (!options.force && co_await PrimaryShipsEveryLog(site, logs.ids)) {
+    plan.live_primary = logs.open.front().origin.name;
+    if (!options.dry_run) {
+      Fail(Fault::kRefused,
+           "{0} is a healthy primary, and is shipping every log here. To swap the roles and lose "
+           "nothing, run `harbor switchover --to {1}` on {0}. To depose it anyway, and leave its "
+           "newest writes behind, add --force",
+           plan.live_primary, site.name());
+    }
+  }
+  if (options.dry_run) co_return co_await Report(site, std::move(plan), logs.ids, logs);
+
+  // Closing the sinks first makes each log's end, and the era, final.
+  co_await site.Update([](Settings& settings) {
+    if (settings.role == Role::kStandby) settings.role = Role::kDeposed;
+  });
+  co_await Describe(site, logs, needs_all);
+  const std::vector<LogId> planned = logs.ids;
+  plan = co_await Plan(site, logs.open, consistent);
+  if (consistent) plan.exported = co_await GoBackToOneMoment(site, plan, *options.consistent);
+
+  const std::optional<Peer> source = FormerSource(logs.open);
+  if (source) plan.former_source = source->name;
+  co_await site.Update([&](Settings& settings) {
+    if (settings.role == Role::kStandby) Fail(Fault::kRefused, "the role changed meanwhile");
+    BeginReign(settings, plan.reign);
+    settings.cut_ms = 0;
+    if (source) ShipTo(settings, *source);
+  });
+  plan.reign = site.settings().followed;
+  co_await Describe(site, logs, needs_all);
+  co_return co_await Report(site, std::move(plan), planned, logs);
+}
+
+}  // namespace harbor

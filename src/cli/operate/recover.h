@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/operate/site.h"
+
+namespace harbor {
+
+struct Recovery {
+  bool needed = true;  // False if etcd already matched the nodes.
+  uint32_t generation = 0;
+  uint32_t logs_found = 0;
+  std::vector<std::string> nodes_missing;
+};
+
+// Rebuilds etcd's contents from the blocks of `nodes`, of which up to m may be gone. `initial`
+// gives the code and the number of logs. With `force`, also replaces contents that look right, as
+// after etcd was restored from a backup. Safe to run again after a crash at any step.
+Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force);
+
+// Recover's last step: takes effect whole, or throws. There is a pointer for each log.
+Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
+                       std::vector<Member> nodes, std::vector<Bytes> pointers);
+
+}  // namespace harbor

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/operate/going_back.h"
+
+namespace harbor {
+
+struct Rejoined {
+  struct Log {
+    Position last = 0;  // Before going back.
+    Position fork = 0;  // The last position that both clusters share.
+  };
+
+  std::vector<Log> logs;
+  uint64_t exported = 0;
+  uint64_t rows = 0;  // Exported as well, where a log no longer held the writes.
+};
+
+// Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to
+// the fork. With `reseed` it empties the logs instead, to be copied anew. Safe to run again after a
+// crash at any step.
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed);
+
+}  // namespace harbor

@@ -1,0 +1,173 @@
+#include "cli/operate/row_export.h"
+
+#include <unordered_set>
+
+#include "log/state/rows.h"
+#include "node/row_listing.h"
+
+namespace harbor {
+namespace {
+
+constexpr CallOptions kPageCall{Priority::kRead, 2min};
+constexpr size_t kMaxWrittenBytes = 128 * kMiB;
+constexpr size_t kBytesPerWrittenRow = 64;  // Beside its key.
+
+// The rows that a log's entries have changed since a fork, as far as it can be told.
+class WrittenRows {
+ public:
+  WrittenRows(Site& site, LogId log, Position fork, Position first)
+      : site_(site), log_(log), next_(std::max(fork + 1, first)), complete_(first <= fork + 1) {}
+
+  Task<> ReadThrough(Position last) {
+    while (next_ <= last && !gave_up_) {
+      auto read = co_await Try(site_.CallOwner(ReadLogEntries{log_, next_}, kPageCall));
+      // Trimmed meanwhile, or too many to remember. More rows are exported then, never fewer.
+      gave_up_ = read.Is(Fault::kNotFound) || bytes_ > kMaxWrittenBytes;
+      if (gave_up_) co_return;
+      if (read->entries.empty()) Fail(Fault::kRefused, "log {} went back meanwhile", Raw(log_));
+      for (BytesView rest = read->entries; const auto entry = TakeEntry(rest); ++next_) {
+        ForEachEffect(entry->encoded, [this](const Effect& effect) { Note(effect); });
+      }
+    }
+  }
+
+  // Whether the entries tell all of the row. A patch does not: it may follow a trimmed entry.
+  bool Has(BytesView row_key) const {
+    const std::optional<BytesView> hash = FieldsPrefix(row_key);
+    return rows_.contains(row_key) || (hash && cleared_.contains(*hash));
+  }
+  bool SurelyLacks(BytesView row_key) const {
+    return complete_ && !gave_up_ && !Has(row_key) && !patched_.contains(row_key);
+  }
+
+ private:
+  using Keys = std::unordered_set<Bytes, BytesHash, std::equal_to<>>;
+
+  void Note(const Effect& effect) {
+    if (IsBookkeeping(effect.kind)) return;
+    change_.Assign(effect);
+    Keys& keys = change_.op == RowChange::Op::kDeletePrefix ? cleared_
+                 : change_.op == RowChange::Op::kPatch      ? patched_
+                                                            : rows_;
+    if (keys.insert(change_.key).second) bytes_ += change_.key.size() + kBytesPerWrittenRow;
+  }
+
+  Site& site_;
+  LogId log_;
+  Position next_;
+  bool complete_;
+  bool gave_up_ = false;
+  Keys rows_;
+  Keys patched_;
+  Keys cleared_;  // The prefixes of hashes that lost all their fields.
+  size_t bytes_ = 0;
+  RowChange change_;
+};
+
+// One cluster's rows in order, with what it has written up to the moment of each.
+class RowCursor {
+ public:
+  RowCursor(Site& site, ListRows request, Position fork, Position first)
+      : site_(site), request_(std::move(request)), written_(site, request_.log, fork, first) {}
+
+  bool NeedsPage() const { return index_ == page_.rows.size() && !ended_; }
+  Task<> NextPage() {
+    page_ = co_await site_.CallOwner(request_, kPageCall);
+    co_await written_.ReadThrough(page_.applied.position);
+    index_ = 0;
+    request_.from = page_.next;
+    ended_ = page_.next.empty();
+  }
+
+  // Null after the last.
+  const ListedRow* row() const {
+    return index_ < page_.rows.size() ? &page_.rows[index_] : nullptr;
+  }
+  void Advance() { ++index_; }
+  WallMs time_ms() const { return page_.applied.time_ms; }
+  const WrittenRows& written() const { return written_; }
+
+ private:
+  Site& site_;
+  ListRows request_;
+  WrittenRows written_;
+  RowPage page_;
+  size_t index_ = 0;
+  bool ended_ = false;
+};
+
+Effect EffectThatPuts(const ListedRow& listed) {
+  const Row row = ParseRow(listed.key, listed.value);
+  const EffectKind kind = row.kind == RowKind::kString ? EffectKind::kPutString
+                          : row.kind == RowKind::kHash ? EffectKind::kPutHash
+                                                       : EffectKind::kPutField;
+  return {kind, row.key, row.field, row.value, row.field_count, row.expires_ms};
+}
+
+Effect EffectThatDeletes(BytesView row_key) {
+  if (FieldsPrefix(row_key)) {
+    const Row row = ParseRow(row_key, {});
+    return {EffectKind::kDeleteField, row.key, row.field};
+  }
+  const bool is_hash = row_key.starts_with(Raw(RowKind::kHash));
+  return {is_hash ? EffectKind::kDeleteHash : EffectKind::kDeleteString, row_key.substr(1)};
+}
+
+bool WasSent(const LogDescription& copy, BytesView key) {
+  return !copy.seed.copying && (!copy.widening || copy.widening->before.Keeps(key));
+}
+
+}  // namespace
+
+bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) {
+  const Seed& seed = ours.seed;
+  return ours.whole ||
+         (theirs.end.position >= seed.ready_at &&
+          seed.EndsIn(theirs.history.IdAt(seed.ready_at), theirs.settings.id, theirs.settings.era));
+}
+
+bool ForkedLog::EntriesTellAll() const {
+  return fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
+}
+
+Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Export& out) {
+  if (log.EntriesTellAll()) co_return 0;
+  const Filter& filter = log.ours.origin.filter;
+  RowCursor ours(site, {log.id, filter, /*values=*/true}, log.fork, log.ours.first);
+  RowCursor theirs(primary, {log.id, filter}, log.fork, log.theirs.first);
+  uint64_t exported = 0;
+  const auto offer = [&](BytesView row_key, const Effect& effect) {
+    if (ours.written().Has(row_key)) return;
+    // An unfinished seed's row may be from before the fork, and the primary's may have expired.
+    const bool certain = log.ours.whole && theirs.written().SurelyLacks(row_key) &&
+                         !HasExpired(effect.expires_ms, theirs.time_ms());
+    out.AddRow(log.id, log.ours.end, effect, certain);
+    ++exported;
+  };
+
+  while (true) {
+    for (RowCursor* cursor : {&ours, &theirs}) {
+      while (cursor->NeedsPage()) {
+        co_await cursor->NextPage();
+      }
+    }
+    const ListedRow* our = ours.row();
+    const ListedRow* their = theirs.row();
+    if (our == nullptr && (their == nullptr || log.ours.seed.copying)) co_return exported;
+    if (our == nullptr || (their != nullptr && their->key < our->key)) {
+      // We deleted it, unless the primary wrote it later or we were never sent it.
+      const Effect deletion = EffectThatDeletes(their->key);
+      if (!theirs.written().Has(their->key) && WasSent(log.ours, deletion.key)) {
+        offer(their->key, deletion);
+      }
+      theirs.Advance();
+      continue;
+    }
+    const bool both = their != nullptr && their->key == our->key;
+    if (!both || their->hash != our->hash) offer(our->key, EffectThatPuts(*our));
+    ours.Advance();
+    if (both) theirs.Advance();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,127 @@
+#include "cli/operate/site.h"
+
+#include "core/runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kOwnerCheckInterval = 500ms;
+
+bool MayPassWithAHandoff(Fault fault) {
+  return fault == Fault::kNotOwner || fault == Fault::kUnreachable || fault == Fault::kTimeout ||
+         fault == Fault::kUnavailable || fault == Fault::kFenced || fault == Fault::kUnknownOutcome;
+}
+
+Task<> Receive(Future<Bytes> call, Result<Bytes>& reply) { reply = co_await call.Outcome(); }
+
+}  // namespace
+
+Task<> Site::Refresh() {
+  const Instant began = Now();
+  View view = co_await ReadView(meta_);
+  if (view.settings.version == 0) {
+    Fail(Fault::kUnavailable,
+         "etcd has no cluster '{}': start its nodes, or run 'harbor recover' if etcd lost its data",
+         name_);
+  }
+  if (began < view_read_at_) co_return;
+  view_ = std::move(view);
+  view_read_at_ = began;
+}
+
+Task<Settings> Site::Update(std::function<void(Settings&)> change) {
+  Settings settings = co_await UpdateSettings(meta_, std::move(change));
+  co_await Refresh();
+  co_return settings;
+}
+
+// Many calls fail together in a handoff, and one reading of the view serves them all.
+Task<> Site::RefreshUnlessReadSince(Instant since) {
+  const Mutex::Guard turn = co_await refreshing_.Lock();
+  if (view_read_at_ <= since) co_await Refresh();
+}
+
+// A silent owner would otherwise cost a call's whole timeout.
+Task<> Site::UntilOwnerChanges(LogId log, Epoch epoch) {
+  while (view_.OwnerOf(log).epoch == epoch) {
+    const Instant since = Now();
+    co_await Sleep(kOwnerCheckInterval);
+    std::ignore = co_await Try(RefreshUnlessReadSince(since));
+  }
+}
+
+Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,
+                              Duration patience) {
+  if (view_.settings.version == 0) co_await RefreshUnlessReadSince(Instant::min());
+  if (Raw(log) >= view_.settings.logs && view_.OwnerOf(log).epoch == Epoch{}) {
+    Fail(Fault::kInvalid, "there is no log {}: {} has logs 0 to {}", Raw(log), name_,
+         view_.settings.logs - 1);
+  }
+
+  std::optional<Instant> give_up_at;
+  while (true) {
+    Result<Bytes> reply = Error(Fault::kUnavailable, "no node serves it");
+    const Instant sent_at = Now();
+    const Owner owner = view_.OwnerOf(log);
+    if (const Member* member = view_.Find(owner.node)) {
+      co_await FirstOf(
+          Receive(network_.Send(CalleeFor(view_, *member), method, body, options), reply),
+          UntilOwnerChanges(log, owner.epoch));
+    }
+    if (reply.ok()) co_return std::move(*reply);
+
+    const Instant failed_at = Now();
+    // A long job, such as a scrub, may meet several handoffs with the log served in between.
+    const bool was_served = failed_at - sent_at > patience && !reply.Is(Fault::kTimeout);
+    if (!give_up_at || was_served) give_up_at = failed_at + patience;
+    if (!MayPassWithAHandoff(reply.error().fault()) || failed_at >= *give_up_at) {
+      Fail(reply.error().fault(), "log {}: {}", Raw(log), reply.error().what());
+    }
+    co_await Sleep(kRetryPause);
+    // While etcd is down, the owner that we know may still answer.
+    std::ignore = co_await Try(RefreshUnlessReadSince(failed_at));
+  }
+}
+
+Task<std::vector<LogStatus>> Site::HeldLogs() {
+  co_await Refresh();
+  std::vector<Member> nodes;
+  for (const auto& [id, member] : view_.members) {
+    if (member.duty != Duty::kEvicted) nodes.push_back(member);
+  }
+  std::vector<LogStatus> logs;
+  for (auto& status : co_await CallEach(nodes, GetNodeStatus{})) {
+    if (!status.ok()) continue;
+    std::ranges::move(status->logs, std::back_inserter(logs));
+    std::ranges::move(status->streams, std::back_inserter(logs));
+  }
+  co_return logs;
+}
+
+Task<std::vector<LogDescription>> Site::DescribeLogs(Duration patience) {
+  return ForEachLog<LogDescription>([this, patience, version = settings().version](LogId log) {
+    return CallOwner(DescribeLog{log, version}, {}, patience);
+  });
+}
+
+uint64_t LatestEra(std::span<const LogDescription> logs) {
+  uint64_t era = 0;
+  for (const LogDescription& log : logs) {
+    era = std::max(era, log.settings.era);
+    if (const Term* term = log.history.At(log.end.position)) era = std::max(era, term->era);
+  }
+  return era;
+}
+
+bool Related(std::span<const LogDescription> ours, std::span<const LogDescription> theirs) {
+  for (size_t log = 0; log < std::min(ours.size(), theirs.size()); ++log) {
+    const auto& our_terms = ours[log].history.terms;
+    const auto& their_terms = theirs[log].history.terms;
+    if (our_terms.empty() || their_terms.empty()) continue;
+    if (our_terms.back().founder == their_terms.back().founder) return true;
+  }
+  return false;
+}
+
+}  // namespace harbor

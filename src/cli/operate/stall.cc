@@ -1,0 +1,65 @@
+#include "cli/operate/stall.h"
+
+#include <algorithm>
+
+#include "core/runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kLookInterval = 5s;
+
+// A node is marked down until it has joined, which may take long, so each is asked as well.
+Task<std::set<NodeId>> RunningNodes(Site& site) {
+  co_await site.Refresh();
+  std::set<NodeId> running;
+  std::vector<Member> marked_down;
+  for (const auto& [id, member] : site.view().members) {
+    if (member.duty == Duty::kEvicted) continue;
+    if (member.up) {
+      running.insert(id);
+    } else {
+      marked_down.emplace_back(member).incarnation = {};
+    }
+  }
+  for (auto& identity : co_await site.CallEach(marked_down, GetIdentity{})) {
+    if (identity.ok()) running.insert(identity->member.id());
+  }
+  co_return running;
+}
+
+Task<Stall> FindStall(Site& site) {
+  const std::set<NodeId> running = co_await RunningNodes(site);
+  const auto runs = [&running](NodeId node) { return running.contains(node); };
+  Stall stall;
+  for (const LogStatus& log : co_await site.HeldLogs()) {
+    if (std::ranges::any_of(log.awaited, runs)) continue;
+    for (const NodeId node : log.awaited) {
+      const Member* member = site.view().Find(node);
+      if (member != nullptr && member->duty == Duty::kEvicted) continue;
+      stall.logs.insert(log.id);
+      stall.nodes.insert(member != nullptr ? member->name : "(a node not in the config file)");
+    }
+  }
+  co_return stall;
+}
+
+Task<> UntilStalled(Site& site, Stall& stall) {
+  while (stall.logs.empty()) {
+    co_await Sleep(kLookInterval);
+    if (auto found = co_await Try(FindStall(site)); found.ok()) stall = std::move(*found);
+  }
+}
+
+Task<> UntilServed(Site& site, Duration patience) { co_await site.DescribeLogs(patience); }
+
+}  // namespace
+
+Task<Stall> AwaitLogsUnlessStalled(Site& site, Duration patience) {
+  Stall stall;
+  co_await site.Refresh();
+  co_await FirstOf(UntilServed(site, patience), UntilStalled(site, stall));
+  co_return stall;
+}
+
+}  // namespace harbor

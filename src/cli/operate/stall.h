@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+
+#include "cli/operate/site.h"
+
+namespace harbor {
+
+// Takeovers that cannot tell whether a stripe was committed, until nodes that are down are started
+// or evicted.
+struct Stall {
+  std::set<LogId> logs;
+  std::set<std::string> nodes;
+};
+
+// Waits until every log is served, and yields an empty Stall, or until some need the operator.
+Task<Stall> AwaitLogsUnlessStalled(Site& site, Duration patience);
+
+}  // namespace harbor

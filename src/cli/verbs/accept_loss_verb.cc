@@ -1,0 +1,62 @@
+#include "cli/verbs/admin.h"
+#include "cli/verbs/verb.h"
+#include "node/messages.h"
+
+namespace harbor {
+namespace {
+
+class AcceptLossVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("--log", log_, "Only this log");
+    app.add_flag("--empty", empty_, "Give up the whole log, and not only its lost end");
+    app.add_flag("--yes", yes_, "Confirm: acknowledged writes are given up for good");
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
+    std::erase_if(logs, [this](const LogStatus& log) {
+      return !log.has_lost || (log_ && *log_ != Raw(log.id));
+    });
+    if (logs.empty()) {
+      fmt::print("No log is waiting for lost data.\n");
+      return kExitSuccess;
+    }
+    for (const LogStatus& log : logs) {
+      fmt::print("Log {}: {}\n", Raw(log.id), log.problem);
+    }
+    if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
+
+    const AcceptedLoss loss = empty_ ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
+    const auto accept = [&](size_t i) {
+      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, loss});
+    };
+    auto outcomes = admin.Run(Admin::ForEach<Position>("accept-loss", logs.size(), accept));
+    int code = kExitSuccess;
+    for (size_t i = 0; i < logs.size(); ++i) {
+      if (outcomes[i].ok()) {
+        fmt::print("Log {} goes on from position {}.\n", Raw(logs[i].id), *outcomes[i]);
+      } else {
+        fmt::print(stderr, "{}\n", outcomes[i].error().what());
+        code = kExitFailure;
+      }
+    }
+    return code;
+  }
+
+ private:
+  std::string path_;
+  std::optional<uint32_t> log_;
+  bool empty_ = false;
+  bool yes_ = false;
+};
+
+const RegisterVerb<AcceptLossVerb> kAcceptLoss(
+    {.name = "accept-loss",
+     .summary = "Let logs that have lost more disks than the code bears go on with what is left",
+     .example = "harbor accept-loss -c demo/dr.toml\nharbor accept-loss -c demo/dr.toml --yes"});
+
+}  // namespace
+}  // namespace harbor

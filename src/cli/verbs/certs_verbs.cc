@@ -1,0 +1,93 @@
+#include "cli/verbs/verb.h"
+#include "front/config/tls_folder.h"
+#include "front/config/units.h"
+
+namespace harbor {
+namespace {
+
+class CertsIssue : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("names", names_, "Nodes or etcd members; by default all, and the operator");
+    app.add_option("--days", days_, "How long they are valid")
+        ->check(InRange(1, 3650))
+        ->capture_default_str();
+  }
+
+  int Run() override {
+    const Config config = LoadConfig(path_);
+    if (names_.empty()) IssueAllCertificates(config, days_);
+    for (const std::string& name : names_) {
+      IssueMemberCertificate(config, name, days_);
+    }
+    fmt::print("Wrote new keys and certificates in {}. Processes use them once copied in place.\n",
+               config.tls_dir.string());
+    return kExitSuccess;
+  }
+
+ private:
+  std::string path_;
+  std::vector<std::string> names_;
+  int days_ = kCertificateDays;
+};
+
+class CertsTrust : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("peer", peer_, "The peer cluster's name")->required();
+    app.add_option("authority", authority_, "The peer's ca.crt")->required()->type_name("FILE");
+  }
+
+  int Run() override {
+    const Config config = LoadConfig(path_);
+    TrustPeer(config, ParseName(peer_), authority_);
+    fmt::print("{} trusts {} for shipping. {} must trust {} too.\n", config.name(), peer_, peer_,
+               config.name());
+    return kExitSuccess;
+  }
+
+ private:
+  std::string path_;
+  std::string peer_;
+  std::string authority_;
+};
+
+class CertsExport : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("--host", host_, "The machine, as the file names it")->required();
+    app.add_option("--to", folder_, "Becomes that machine's /etc/harbor")->required();
+  }
+
+  int Run() override {
+    ExportForHost(LoadConfig(path_), host_, folder_);
+    fmt::print("Wrote the files of {} to {}.\n", host_, folder_);
+    return kExitSuccess;
+  }
+
+ private:
+  std::string path_;
+  std::string host_;
+  std::string folder_;
+};
+
+const RegisterVerb<CertsIssue> kIssue(
+    {.name = "certs issue",
+     .summary = "Replace keys and certificates, with no restart",
+     .example = "harbor certs issue -c dr.toml\nharbor certs issue -c dr.toml dr-3 --days 90"});
+
+const RegisterVerb<CertsTrust> kTrust(
+    {.name = "certs trust",
+     .summary = "Let another cluster's certificates ship to and from this one",
+     .example = "harbor certs trust -c dr.toml primary primary-tls/ca.crt"});
+
+const RegisterVerb<CertsExport> kExport(
+    {.name = "certs export",
+     .summary = "Gather what one machine needs: the file, and its own keys only",
+     .example = "harbor certs export -c dr.toml --host dr7 --to stage/dr7"});
+
+}  // namespace
+}  // namespace harbor

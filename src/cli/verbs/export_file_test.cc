@@ -1,0 +1,73 @@
+#include "cli/verbs/export_file.h"
+
+#include "core/system/posix_disk.h"
+#include "testing/fakes/test_support.h"
+
+namespace harbor {
+namespace {
+
+constexpr std::string_view kFirst =
+    R"({"log":3,"position":1,"time_ms":9,"effects":[{"op":"set","key":"k","value_base64":"/w=="}]})"
+    "\n";
+
+class Exporting : public testing::Test {
+ protected:
+  void ExportThrough(Position last) {
+    Bytes effects;
+    AppendEffect(effects, {.kind = EffectKind::kPutString, .key = "k", .value = "\xff"});
+    ExportFile file(path_);
+    for (Position position = 1; position <= last; ++position) {
+      file.Add(LogId{3}, position, {.time_ms = 9, .effects = effects});
+    }
+    file.Sync();
+    EXPECT_EQ(file.size(), last);
+  }
+
+  ScratchFolder folder_;
+  const std::filesystem::path path_ = folder_ / "lost.jsonl";
+};
+
+TEST_F(Exporting, WritesJsonLinesThatOnlyTheOwnerMayRead) {
+  using std::filesystem::perms;
+  ExportThrough(1);
+  EXPECT_EQ(ReadWholeFile(path_), kFirst);
+  EXPECT_EQ(std::filesystem::status(path_).permissions(), perms::owner_read | perms::owner_write);
+}
+
+TEST_F(Exporting, AgainAfterACrashAtAnyByteGivesEachEntryOnce) {
+  ExportThrough(2);
+  const Bytes whole = ReadWholeFile(path_);
+  for (size_t size = 0; size <= whole.size(); ++size) {
+    std::filesystem::resize_file(path_, size);
+    ExportThrough(2);
+    ASSERT_EQ(ReadWholeFile(path_), whole) << size;
+  }
+}
+
+TEST_F(Exporting, AgainWritesTheEarlierLinesAgainInCaseTheirSyncFailed) {
+  ExportThrough(1);
+  const auto long_ago = std::filesystem::last_write_time(path_) - 1h;
+  std::filesystem::last_write_time(path_, long_ago);
+  ExportThrough(1);
+  EXPECT_TRUE(std::filesystem::last_write_time(path_) > long_ago);
+  EXPECT_EQ(ReadWholeFile(path_), kFirst);
+}
+
+TEST_F(Exporting, LeavesAnyOtherFileAlone) {
+  for (const char* other : {"notes", "notes\n", "{\"log\":1}\n"}) {
+    WriteWholeFile(path_, Bytes(kFirst) + other);
+    EXPECT_TRUE(FailedWith(Attempt([&] { ExportThrough(1); }), Fault::kInvalid,
+                           "lost.jsonl:2 is not an exported entry"));
+    EXPECT_EQ(ReadWholeFile(path_), Bytes(kFirst) + other);
+  }
+}
+
+TEST_F(Exporting, NamesAPathThatCannotBeWritten) {
+  EXPECT_TRUE(FailedWith(Attempt([&] { const ExportFile file(folder_ / "."); }), Fault::kInvalid,
+                         "not a regular file"));
+  EXPECT_TRUE(FailedWith(Attempt([&] { const ExportFile file(path_ / "below"); }), Fault::kInvalid,
+                         "No such file or directory"));
+}
+
+}  // namespace
+}  // namespace harbor

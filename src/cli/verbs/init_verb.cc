@@ -1,0 +1,135 @@
+#include "cli/verbs/setup.h"
+#include "core/base/slots.h"
+#include "core/system/posix_disk.h"
+#include "front/config/print.h"
+#include "front/config/tls_folder.h"
+#include "front/config/tunables.h"
+#include "front/config/units.h"
+
+namespace harbor {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Init : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("--name", name_, "The cluster's name; by default the file's");
+    app.add_option("--role", role_, "primary or standby")->required();
+    app.add_option("--code", code_, "By default 3x for a primary, and rs(10,4) for a standby");
+    app.add_option("--logs", logs_, "By default the peer's number, or else one for each node")
+        ->check(InRange(1U, kSlots));
+    placement_.Declare(app);
+    app.add_option("--etcd-hosts", etcd_hosts_, "By default three machines in different domains")
+        ->delimiter(',');
+    app.add_option("--data-dir", data_dir_,
+                   "Where data goes on each machine; by default /var/lib/harbor, or beside the "
+                   "file on loopback");
+    app.add_option("--listen", listen_, "The address to bind, if not each process's own host");
+    app.add_option("--peer", peer_paths_,
+                   "The file of a new standby to ship to; each cluster comes to trust the other")
+        ->type_name("FILE");
+    app.add_flag("--secure", secure_, "TLS and a password for clients, even on loopback");
+    app.add_option("--set", settings_, "A setting, such as repair.delay=5min; repeatable")
+        ->type_name("KEY=VALUE");
+  }
+
+  int Run() override {
+    if (fs::exists(path_)) Fail(Fault::kRefused, "{} exists already", path_);
+    std::vector<Config> peers;
+    for (const std::string& path : peer_paths_) {
+      peers.push_back(LoadConfig(path));
+    }
+    Config config = Describe(peers);
+    const std::string password = NewPassword();
+    if (config.client_tls) {
+      config.clients.users = {{"admin", HashPassword(password), Access::kAdmin}};
+    }
+
+    // Nothing is written until the file is known to be good, and the file comes last.
+    const std::string text = ConfigText(config);
+    ParseConfig(text, path_);
+    CreateClusterAuthority(config);
+    IssueAllCertificates(config);
+    for (const Config& peer : peers) {
+      TrustEachOther(config, peer);
+    }
+    const fs::path password_file = config.tls_dir / "admin.password";
+    if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
+    SaveConfig(path_, text);
+
+    Report(config, password_file);
+    return kExitSuccess;
+  }
+
+ private:
+  void Report(const Config& config, const fs::path& password_file) const {
+    fmt::print("Wrote {}: {} nodes, {} logs, {}.\nCertificates are in {}.\n", path_,
+               config.nodes.size(), config.core.initial.logs, CodeText(config.core.initial.code),
+               config.tls_dir.string());
+    if (config.client_tls) {
+      fmt::print("The password of 'admin' is in {}.\n", password_file.string());
+    }
+    if (config.etcd.size() < 3) {
+      fmt::print("With fewer than three etcd members, losing one stops handoffs.\n");
+    }
+    fmt::print("'harbor config list -c {}' shows what to run on each machine.\n", path_);
+  }
+
+  Config Describe(const std::vector<Config>& peers) const {
+    Config config{.path = fs::absolute(path_).lexically_normal(), .listen_host = listen_};
+    Settings& initial = config.core.initial;
+    initial.name = ParseName(name_.empty() ? config.path.stem().string() : name_);
+    initial.role = ParseRole(role_);
+    const char* usual_code = initial.role == Role::kPrimary ? "3x" : "rs(10,4)";
+    initial.code = ParseCode(code_.empty() ? usual_code : code_);
+
+    const std::vector<Machine> machines = placement_.Machines();
+    const bool local = std::ranges::all_of(machines, NamesLoopback, &Machine::host);
+    const fs::path usual_data_dir = local ? config.path.parent_path() : "/var/lib/harbor";
+    config.data_dir =
+        data_dir_.empty() ? usual_data_dir : fs::absolute(data_dir_).lexically_normal();
+    config.tls_dir = config.path.parent_path() / (initial.name + "-tls");
+    config.client_tls = secure_ || !local;
+    AddEtcdMembers(config, etcd_hosts_.empty() ? ChooseEtcdHosts(machines) : etcd_hosts_,
+                   placement_.BasePortFor(config));
+    placement_.AddTo(config, local ? initial.code.width() + initial.code.m : 0);
+
+    initial.logs = peers.empty() ? config.nodes.size() : peers.front().core.initial.logs;
+    if (logs_ != 0) initial.logs = logs_;
+    for (const Config& peer : peers) {
+      if (peer.core.initial.logs != initial.logs) {
+        Fail(Fault::kInvalid, "peers need the same number of logs, but {} has {}, not {}",
+             peer.name(), peer.core.initial.logs, initial.logs);
+      }
+      initial.peers.push_back(peer.AsPeer());
+    }
+    for (const std::string& setting : settings_) {
+      SetTunable(config, setting);
+    }
+    return config;
+  }
+
+  std::string path_;
+  std::string name_;
+  std::string role_;
+  std::string code_;
+  uint32_t logs_ = 0;
+  NodePlacement placement_;
+  std::vector<std::string> etcd_hosts_;
+  std::string data_dir_;
+  std::string listen_;
+  std::vector<std::string> peer_paths_;
+  bool secure_ = false;
+  std::vector<std::string> settings_;
+};
+
+const RegisterVerb<Init> kInit(
+    {.name = "init",
+     .summary = "Create a cluster's file and certificates",
+     .example = "harbor init -c dr.toml --role standby --hosts dr{1..50} --nodes 200 --logs 400\n"
+                "harbor init -c primary.toml --role primary --hosts db{1..400} --peer dr.toml"});
+
+}  // namespace
+}  // namespace harbor

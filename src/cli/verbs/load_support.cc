@@ -1,0 +1,54 @@
+#include "cli/verbs/load_support.h"
+
+#include <csignal>
+#include <future>
+#include <random>
+
+#include "cli/verbs/progress.h"
+
+namespace harbor {
+namespace {
+
+std::atomic<bool> interrupted = false;
+
+void OnSignal(int number) {
+  interrupted = true;
+  std::signal(number, SIG_DFL);
+}
+
+}  // namespace
+
+std::vector<std::string> ClientAddresses(const Config& config) {
+  std::vector<std::string> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    addresses.push_back(node.client_address());
+  }
+  return addresses;
+}
+
+std::string ClientAuthority(const Config& config) {
+  return config.client_tls ? (config.tls_dir / "ca.crt").string() : "";
+}
+
+void RunInterruptibly(const std::string& label, const std::string& things, load::Control& control,
+                      const std::function<void()>& work) {
+  std::signal(SIGINT, OnSignal);
+  std::signal(SIGTERM, OnSignal);
+  Progress progress(label);
+  std::future<void> running = std::async(std::launch::async, work);
+  const Instant start = load::Now();
+  while (running.wait_for(50ms) == std::future_status::timeout) {
+    if (interrupted) control.stop = true;
+    progress.Show(
+        fmt::format("{} s, {} {}", (load::Now() - start) / 1s, control.done.load(), things));
+  }
+  running.get();
+}
+
+// Small enough to survive JSON readers that keep numbers as doubles.
+uint64_t FreshSeed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, 999'999'999'999'999)(device);
+}
+
+}  // namespace harbor

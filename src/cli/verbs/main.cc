@@ -1,0 +1,100 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/verbs/verb.h"
+#include "core/base/error.h"
+#include "front/server/listeners.h"
+
+namespace harbor {
+namespace {
+
+std::string Indented(const std::string& lines) {
+  std::string indented = "  ";
+  for (const char letter : lines) {
+    indented += letter;
+    if (letter == '\n') indented += "  ";
+  }
+  return indented;
+}
+
+void AddExample(CLI::App& command, const std::string& example) {
+  command.footer("Example:\n" + Indented(example));
+}
+
+// A group such as "peer" is made by its first verb, and lists them all.
+CLI::App& AddCommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
+                     const VerbHelp& help) {
+  const size_t space = help.name.find(' ');
+  if (space == std::string::npos) return *app.add_subcommand(help.name, help.summary);
+
+  const std::string group_name = help.name.substr(0, space);
+  const std::string word = help.name.substr(space + 1);
+  CLI::App*& group = groups[group_name];
+  if (group == nullptr) {
+    group = app.add_subcommand(group_name, group_name + " " + word)->require_subcommand(1);
+    AddExample(*group, help.example);
+  } else {
+    group->description(group->get_description() + " | " + word);
+  }
+  return *group->add_subcommand(word, help.summary);
+}
+
+int RunVerb(const KnownVerb& known) {
+  try {
+    return known.verb->Run();
+  } catch (const Error& error) {
+    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
+    return error.fault() == Fault::kInvalid ? kExitUsage : kExitFailure;
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
+    return kExitFailure;
+  }
+}
+
+int Main(int argc, char** argv) {
+  CLI::App app("Harbor keeps an erasure-coded copy of a cluster current over a slow link.",
+               "harbor");
+  app.set_version_flag("--version", "harbor " HARBOR_VERSION);
+  app.require_subcommand(0, 1);
+  AddExample(app, "harbor up --dir demo\nharbor status -c demo/primary.toml");
+
+  std::ranges::sort(KnownVerbs(), {}, [](const KnownVerb& known) { return known.help.name; });
+  std::map<std::string, CLI::App*> groups;
+  std::vector<CLI::App*> commands;
+  for (const KnownVerb& known : KnownVerbs()) {
+    CLI::App& command = AddCommand(app, groups, known.help);
+    AddExample(command, known.help.example);
+    known.verb->Declare(command);
+    commands.push_back(&command);
+  }
+
+  RefuseFalseNumbers(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
+  }
+  for (size_t i = 0; i < commands.size(); ++i) {
+    if (commands[i]->parsed()) return RunVerb(KnownVerbs()[i]);
+  }
+  fmt::print(stderr, "{}", app.help());
+  return kExitUsage;
+}
+
+}  // namespace
+}  // namespace harbor
+
+int main(int argc, char** argv) {
+  // Standard output is for results. Only a node logs routine events, unless SPDLOG_LEVEL says so.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("harbor"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::warn);
+  spdlog::cfg::load_env_levels();
+  harbor::RaiseFileLimit();
+  return harbor::Main(argc, argv);
+}

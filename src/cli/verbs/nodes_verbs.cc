@@ -1,0 +1,187 @@
+#include <set>
+
+#include "cli/verbs/admin.h"
+#include "cli/verbs/verb.h"
+#include "cluster/members/eviction.h"
+#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement.h"
+#include "core/system/posix_disk.h"
+#include "front/config/print.h"
+#include "storage/blocks/messages.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+
+Task<Member> FindMember(Admin& admin, std::string name) {
+  co_await admin.Refresh();
+  const Member* member = admin.view().Find(NodeIdOf(name));
+  if (member == nullptr) {
+    Fail(Fault::kNotFound, "cluster {} has no node named {}", admin.view().settings.name, name);
+  }
+  co_return *member;
+}
+
+class NodeVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override { AddConfigOption(app, path_); }
+
+  int Run() override {
+    Admin admin(path_);
+    admin.Run(Act(admin));
+    return kExitSuccess;
+  }
+
+ protected:
+  virtual Task<> Act(Admin& admin) = 0;
+
+ private:
+  std::string path_;
+};
+
+class Drain : public NodeVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_option("name", name_, "The node")->required();
+    app.add_flag("--cancel", cancel_, "Let the node take logs and blocks again");
+  }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    const Member member = co_await FindMember(admin, name_);
+    if (!cancel_) CheckOthersSuffice(admin, member);
+    co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
+      if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
+      if (!cancel_) CheckUp(current);
+      current.duty = cancel_ ? Duty::kServing : Duty::kDraining;
+    });
+    if (cancel_) {
+      fmt::print("{} takes logs and blocks again.\n", name_);
+      co_return;
+    }
+    co_await AwaitEmpty(admin);
+    fmt::print("{} is empty. Stop it, and evict it if it is not coming back.\n", name_);
+  }
+
+  static void CheckUp(const Member& member) {
+    if (member.up) return;
+    Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", member.name);
+  }
+
+  void CheckOthersSuffice(Admin& admin, const Member& member) const {
+    View without = admin.view();
+    without.members.erase(member.id());
+    try {
+      PlaceInGroup(Cluster(admin.network(), admin.meta(), {}, std::move(without)), 0);
+    } catch (const Error& error) {
+      Fail(Fault::kRefused, "without {}, {}", name_, error.what());
+    }
+  }
+
+  Task<> AwaitEmpty(Admin& admin) {
+    Progress progress("drain");
+    while (true) {
+      const Member member = co_await FindMember(admin, name_);
+      if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
+      CheckUp(member);
+      const std::vector<LogId> all = LogsAndStreams(admin.view());
+      const auto list = [&](size_t i) {
+        return admin.network().Call(CalleeFor(admin.view(), member), ListCopies{all[i]},
+                                    {.timeout = 30s});
+      };
+      auto lists = co_await Admin::ForEach<CopyList>("", all.size(), list, 8);
+      size_t logs = 0;
+      size_t copies = 0;
+      bool answered = true;
+      for (uint32_t log = 0; log < lists.size(); ++log) {
+        if (admin.view().OwnerOf(all[log]).node == member.id()) ++logs;
+        if (lists[log].ok()) copies += lists[log]->copies.size();
+        answered &= lists[log].ok();
+      }
+      if (answered && logs == 0 && copies == 0) co_return;
+      progress.Show(fmt::format("{} logs and {} copies left", logs, copies));
+      // Listing costs the node a look at each file.
+      co_await Sleep(kPollInterval + static_cast<int64_t>(copies) * 100us);
+    }
+  }
+
+  std::string name_;
+  bool cancel_ = false;
+};
+
+class Evict : public NodeVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_option("names", names_, "The nodes")->required();
+  }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    for (const std::string& name : names_)
+      co_await AwaitDown(admin, name);
+    co_await EvictTogether(admin.meta(), names_);
+    for (const std::string& name : names_) {
+      fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
+    }
+    fmt::print("'harbor nodes remove' takes evicted nodes out of the file.\n");
+  }
+
+  // A node that has only just died is still listed as up.
+  static Task<> AwaitDown(Admin& admin, std::string name) {
+    Member member = co_await FindMember(admin, name);
+    for (int i = 0; member.Alive() && i < 10; ++i) {
+      co_await Sleep(kPollInterval);
+      member = co_await FindMember(admin, name);
+    }
+  }
+
+  std::vector<std::string> names_;
+};
+
+class Remove : public NodeVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    NodeVerb::Declare(app);
+    app.add_option("names", names_, "The nodes")->required();
+  }
+
+ private:
+  Task<> Act(Admin& admin) override {
+    const Config& config = admin.config();
+    const std::set<std::string> names(names_.begin(), names_.end());
+    std::string text = ReadWholeFile(config.path);
+    for (const std::string& name : names) {
+      text = ReplaceEntry(text, "nodes", config.Node(name).name, "");
+    }
+    co_await admin.Refresh();
+    // `harbor recover` looks for blocks only on the nodes in the file.
+    for (const std::string& name : names) {
+      const Member* member = admin.view().Find(NodeIdOf(name));
+      if (member == nullptr || member->duty == Duty::kEvicted) continue;
+      Fail(Fault::kRefused, "{} is still a member; drain it, stop it and evict it first", name);
+    }
+    SaveConfig(config.path, text);
+    fmt::print("Removed {} from {}.\n", fmt::join(names, ", "), config.path.string());
+  }
+
+  std::vector<std::string> names_;
+};
+
+const RegisterVerb<Drain> kDrain(
+    {.name = "nodes drain",
+     .summary = "Move a live node's logs and blocks to others, and wait",
+     .example = "harbor nodes drain -c demo/dr.toml dr-3"});
+const RegisterVerb<Evict> kEvict(
+    {.name = "nodes evict",
+     .summary = "Declare stopped nodes' disks gone for good, and rebuild them now",
+     .example = "harbor nodes evict -c demo/dr.toml dr-3"});
+const RegisterVerb<Remove> kRemove(
+    {.name = "nodes remove",
+     .summary = "Take evicted nodes, or ones that never joined, out of a cluster's file",
+     .example = "harbor nodes remove -c demo/dr.toml dr-3"});
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,223 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/operate/peers.h"
+#include "cli/verbs/other_cluster.h"
+#include "front/config/tls_folder.h"
+#include "front/config/units.h"
+#include "front/status/words.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kSeedPollInterval = 300ms;
+
+// The options that `peer add` and `peer set` share.
+struct PeerOptions {
+  void Declare(CLI::App& app) {
+    app.add_option("--address", addresses, "A link address of one of its nodes; repeat for more")
+        ->type_name("HOST:PORT")
+        ->allow_extra_args(false);
+    auto* prefix =
+        app.add_option("--prefix", prefixes, "Ship only keys with this prefix; repeatable")
+            ->allow_extra_args(false);
+    app.add_flag("--all-keys", all_keys, "Ship every key")->excludes(prefix);
+    app.add_option("--rate", rate,
+                   "The most that each server sends, such as 10MiB/s; 0 is no limit");
+  }
+
+  void ApplyTo(Peer& peer) const {
+    if (!addresses.empty()) peer.addresses.clear();
+    for (const std::string& address : addresses) {
+      peer.addresses.push_back(ParseAddress(address));
+    }
+    if (all_keys || !prefixes.empty()) peer.filter.prefixes = prefixes;
+    if (!rate.empty()) peer.bytes_per_second = ParseRate(rate);
+  }
+
+  std::vector<std::string> addresses;
+  std::vector<std::string> prefixes;
+  bool all_keys = false;
+  std::string rate;
+};
+
+class PeerVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("name", name_, "The peer's cluster name")->required();
+  }
+
+ protected:
+  std::string path_;
+  std::string name_;
+};
+
+// Follows the peer until every log has a watermark, which a log that is being seeded has not.
+Task<> WaitForSeed(Admin& admin, std::string name) {
+  Progress progress("seeding " + name);
+  while (true) {
+    std::set<LogId> mirrored;
+    uint64_t sent = 0;
+    std::string problem;
+    for (const LogStatus& log : co_await admin.site().HeldLogs()) {
+      const auto peer = log.peers.find(name);
+      if (peer == log.peers.end()) continue;
+      if (peer->second.watermark) mirrored.insert(log.id);
+      if (!peer->second.problem.empty()) problem = "; " + peer->second.problem;
+      sent += peer->second.bytes_sent;
+    }
+    const uint32_t logs = admin.view().settings.logs;
+    if (mirrored.size() == logs) co_return;
+    progress.Show(fmt::format("{} of {} logs, {} sent{}", mirrored.size(), logs,
+                              SizeText(static_cast<double>(sent)), problem));
+    co_await Sleep(kSeedPollInterval);
+  }
+}
+
+class Add : public PeerVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    PeerVerb::Declare(app);
+    options_.Declare(app);
+    app.add_option("--peer-config", peer_path_,
+                   "Its file, for its addresses and authority (default: NAME.toml beside -c FILE)")
+        ->type_name("FILE");
+    app.add_flag("--no-wait", no_wait_, "Return at once; the seed goes on without this command");
+  }
+
+  int Run() override {
+    Peer peer{.name = ParseName(name_)};
+    if (options_.addresses.empty()) {
+      const Config own = LoadConfig(path_);
+      if (name_ == own.name()) Fail(Fault::kRefused, "a cluster cannot be its own peer");
+      const Config other = LoadOtherConfig(own, name_, peer_path_);
+      TrustEachOther(own, other);
+      peer = other.AsPeer();
+    }
+    options_.ApplyTo(peer);
+    Admin admin(path_);
+    admin.Run(AddPeer(admin.site(), peer));
+    if (!no_wait_) admin.Run(WaitForSeed(admin, name_));
+    fmt::print("{} ships to {}.\n", admin.config().name(), name_);
+    return kExitSuccess;
+  }
+
+ private:
+  PeerOptions options_;
+  std::string peer_path_;
+  bool no_wait_ = false;
+};
+
+class Remove : public PeerVerb {
+ public:
+  int Run() override {
+    Admin admin(path_);
+    admin.Run(RemovePeer(admin.site(), name_));
+    fmt::print("{} no longer ships to {}, nor keeps log for it.\n", admin.config().name(), name_);
+    return kExitSuccess;
+  }
+};
+
+template <bool kPaused>
+class SetPaused : public PeerVerb {
+ public:
+  int Run() override {
+    Admin admin(path_);
+    admin.Run(ChangePeer(admin.site(), name_, [](Peer& peer) { peer.paused = kPaused; }));
+    fmt::print("Shipping to {} {}.\n", name_, kPaused ? "is paused; its log is kept" : "goes on");
+    return kExitSuccess;
+  }
+};
+
+class Set : public PeerVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    PeerVerb::Declare(app);
+    options_.Declare(app);
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    bool filter_changed = false;
+    admin.Run(ChangePeer(admin.site(), name_, [&](Peer& peer) {
+      const Filter before = peer.filter;
+      options_.ApplyTo(peer);
+      filter_changed |= peer.filter != before;
+    }));
+    fmt::print("Changed peer {}.\n", name_);
+    if (filter_changed) {
+      fmt::print(
+          "Its copy is still shipped with the filter that it was made with. To apply this one:\n"
+          "  harbor rejoin -c {}.toml --from {} --export FILE --reseed\n",
+          name_, admin.config().name());
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  PeerOptions options_;
+};
+
+class List : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    AddJsonFlag(app, json_);
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    admin.Run(admin.Refresh());
+    auto report = nlohmann::ordered_json::array();
+    for (const Peer& peer : admin.view().settings.peers) {
+      report.push_back({{"name", peer.name},
+                        {"paused", peer.paused},
+                        {"prefixes", peer.filter.prefixes},
+                        {"bytes_per_second", peer.bytes_per_second},
+                        {"addresses", peer.addresses}});
+      if (json_) continue;
+      const bool limited = peer.bytes_per_second != 0;
+      fmt::print(
+          "{}  {}  keys: {}  rate: {}  at {}\n", peer.name, peer.paused ? "paused" : "active",
+          peer.filter.prefixes.empty() ? "all" : Text(report.back()["prefixes"]),
+          limited ? SizeText(peer.bytes_per_second) + "/s" : "unlimited", ListText(peer.addresses));
+    }
+    if (json_) fmt::print("{}\n", Text(report));
+    if (!json_ && report.empty()) fmt::print("{} has no peers.\n", admin.config().name());
+    return kExitSuccess;
+  }
+
+ private:
+  // A prefix may be any bytes.
+  static std::string Text(const nlohmann::ordered_json& value) {
+    return value.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  }
+
+  std::string path_;
+  bool json_ = false;
+};
+
+const RegisterVerb<Add> kAdd(
+    {.name = "peer add",
+     .summary = "Start shipping to another cluster, and seed it if it is empty",
+     .example = "harbor peer add -c demo/primary.toml audit --prefix pay: --rate 10MiB/s"});
+const RegisterVerb<Remove> kRemove({.name = "peer remove",
+                                    .summary = "Stop shipping to a peer, and let go of its log",
+                                    .example = "harbor peer remove -c demo/primary.toml audit"});
+const RegisterVerb<SetPaused<true>> kPause(
+    {.name = "peer pause",
+     .summary = "Stop shipping to a peer, but keep its log",
+     .example = "harbor peer pause -c demo/primary.toml dr"});
+const RegisterVerb<SetPaused<false>> kResume(
+    {.name = "peer resume",
+     .summary = "Go on shipping to a paused peer",
+     .example = "harbor peer resume -c demo/primary.toml dr"});
+const RegisterVerb<Set> kSet({.name = "peer set",
+                              .summary = "Change a peer's rate limit, filter or addresses",
+                              .example = "harbor peer set -c demo/primary.toml dr --rate 5MiB/s"});
+const RegisterVerb<List> kList({.name = "peer list",
+                                .summary = "List the clusters that this one ships to",
+                                .example = "harbor peer list -c demo/primary.toml"});
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,75 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/operate/recover.h"
+#include "cli/operate/stall.h"
+#include "cli/verbs/admin.h"
+#include "cli/verbs/verb.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kServePatience = 2min;
+
+class RecoverVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    AddJsonFlag(app, json_);
+    app.add_flag("--force", force_, "Also replace contents that look right, as from an old backup");
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    const auto [recovery, stall] = admin.Run(Work(admin));
+    if (json_) {
+      const nlohmann::json report{
+          {"needed", recovery.needed},         {"generation", recovery.generation},
+          {"logs_found", recovery.logs_found}, {"nodes_missing", recovery.nodes_missing},
+          {"logs_waiting", stall.logs},        {"nodes_awaited", stall.nodes}};
+      fmt::print("{}\n", report.dump());
+    } else if (!recovery.needed) {
+      fmt::print("etcd already matches the nodes. Nothing was changed.\n");
+    } else {
+      fmt::print("Rebuilt etcd from the blocks of {} logs.\n", recovery.logs_found);
+    }
+    if (!stall.logs.empty()) {
+      Fail(Fault::kUnavailable,
+           "{} of the logs cannot tell where they end without {}; start those nodes, or 'harbor "
+           "nodes evict' the ones whose disks are gone for good, and run this again",
+           stall.logs.size(), fmt::join(stall.nodes, " "));
+    }
+    if (!json_) fmt::print("All logs are served.\n");
+    if (!json_ && !recovery.nodes_missing.empty()) {
+      fmt::print("Start or evict the missing nodes: {}\n", fmt::join(recovery.nodes_missing, " "));
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  Task<std::pair<Recovery, Stall>> Work(Admin& admin) const {
+    std::vector<Member> nodes;
+    for (const NodeConfig& node : admin.config().nodes) {
+      nodes.push_back(node.AsMember());
+    }
+    Progress progress("recover");
+    progress.Show("reading directories");
+    Recovery recovery =
+        co_await Recover(admin.site(), admin.config().core.initial, std::move(nodes), force_);
+    progress.Show("waiting for every log");
+    // A log that opened before enough nodes had joined opens again, for writes, once they have.
+    Stall stall = co_await AwaitLogsUnlessStalled(admin.site(), kServePatience);
+    co_return std::pair(std::move(recovery), std::move(stall));
+  }
+
+  std::string path_;
+  bool json_ = false;
+  bool force_ = false;
+};
+
+const RegisterVerb<RecoverVerb> kRecover(
+    {.name = "recover",
+     .summary = "Rebuild etcd's contents from the nodes' blocks",
+     .example = "harbor recover -c demo/dr.toml"});
+
+}  // namespace
+}  // namespace harbor

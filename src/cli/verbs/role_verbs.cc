@@ -1,0 +1,257 @@
+// The verbs that change which cluster is the primary.
+
+#include <nlohmann/json.hpp>
+
+#include "cli/operate/promote.h"
+#include "cli/operate/rejoin.h"
+#include "cli/operate/switchover.h"
+#include "cli/verbs/export_file.h"
+#include "cli/verbs/other_cluster.h"
+#include "front/status/words.h"
+
+namespace harbor {
+namespace {
+
+// A dry run exports nothing, and must not create the file.
+class NoExport final : public Export {
+ public:
+  void Add(LogId /*log*/, Position /*position*/, const Entry& /*entry*/) override {}
+  void AddRow(LogId /*log*/, Applied /*end*/, const Effect& /*effect*/, bool /*certain*/) override {
+  }
+  void Sync() override {}
+};
+
+class PromoteVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    AddJsonFlag(app, json_);
+    app.add_flag("--dry-run", dry_run_, "Show the report and change nothing");
+    auto* consistent =
+        app.add_flag("--consistent", consistent_,
+                     "First go back to the time through which all logs are complete");
+    app.add_option("--export", export_path_,
+                   "Where the entries after that time go (default: NAME-dropped.jsonl beside FILE)")
+        ->type_name("FILE")
+        ->needs(consistent);
+    app.add_flag("--yes", yes_,
+                 "Confirm: writes that have not reached this cluster are left behind");
+    app.add_flag("--force", force_,
+                 "Depose the primary even if it is healthy; `switchover` would lose nothing");
+  }
+
+  int Run() override {
+    if (!yes_ && !dry_run_) {
+      Fail(Fault::kInvalid,
+           "promotion leaves behind the writes that have not reached this cluster; "
+           "see them with --dry-run, and confirm with --yes");
+    }
+    Admin admin(path_);
+    const Config& config = admin.config();
+    if (export_path_.empty()) {
+      export_path_ = config.path.parent_path() / (config.name() + "-dropped.jsonl");
+    }
+    std::unique_ptr<Export> out;
+    if (consistent_ && dry_run_) out = std::make_unique<NoExport>();
+    if (consistent_ && !dry_run_) out = std::make_unique<ExportFile>(export_path_);
+    Promotion promotion;
+    {
+      Progress progress("promote");
+      progress.Show("waiting for every log");
+      promotion = admin.Run(Promote(admin.site(), {dry_run_, out.get(), force_}));
+    }
+    json_ ? PrintJson(promotion) : Print(config.name(), promotion);
+    FailForUnreadableLogs(promotion);
+    return kExitSuccess;
+  }
+
+ private:
+  void FailForUnreadableLogs(const Promotion& promotion) const {
+    std::vector<std::string> problems;
+    for (const Promotion::Log& log : promotion.logs) {
+      if (!log.problem.empty()) problems.push_back(log.problem);
+    }
+    if (problems.empty()) return;
+    Fail(Fault::kUnavailable,
+         "the state of {} does not open, so those keys give errors; the others {}. Start every "
+         "node that has its disk, and run this again.\n  {}",
+         CountText(problems.size(), "log", "logs"), dry_run_ ? "can be promoted" : "are promoted",
+         fmt::join(problems, "\n  "));
+  }
+
+  void PrintJson(const Promotion& promotion) const {
+    nlohmann::ordered_json report{{"dry_run", dry_run_},
+                                  {"was_primary", promotion.was_primary},
+                                  {"primary_is_healthy", !promotion.live_primary.empty()},
+                                  {"era", promotion.reign.era},
+                                  {"complete_through_ms", promotion.complete_ms},
+                                  {"filtered", !promotion.filter.prefixes.empty()},
+                                  {"exported", promotion.exported}};
+    for (size_t id = 0; id < promotion.logs.size(); ++id) {
+      const Promotion::Log& log = promotion.logs[id];
+      report["logs"].push_back({{"id", id},
+                                {"last", log.end.position},
+                                {"time_ms", log.end.time_ms},
+                                {"kept", log.kept},
+                                {"state_opens", log.problem.empty()}});
+      if (!log.known)
+        report["logs"].back().update({{"last", nullptr}, {"time_ms", nullptr}, {"kept", nullptr}});
+    }
+    fmt::print("{}\n", report.dump());
+  }
+
+  void Print(const std::string& name, const Promotion& promotion) const {
+    fmt::print("{:>5}  {:>14}  {:<27}{}\n", "log", "last position", "time of that entry",
+               consistent_ ? "  kept through" : "");
+    for (size_t id = 0; id < promotion.logs.size(); ++id) {
+      const Promotion::Log& log = promotion.logs[id];
+      if (!log.known) {
+        fmt::print("{:>5}  {:>14}\n", id, "unknown");
+        continue;
+      }
+      fmt::print("{:>5}  {:>14}  {:<27}{}\n", id, log.end.position, TimeText(log.end.time_ms),
+                 consistent_ ? fmt::format("  {:>12}", log.kept) : "");
+    }
+    const bool all_known = std::ranges::all_of(promotion.logs, &Promotion::Log::known);
+    fmt::print("Every {}log is complete through {}.\n", all_known ? "" : "known ",
+               TimeText(promotion.complete_ms));
+    if (!promotion.filter.prefixes.empty()) {
+      fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
+                 fmt::join(promotion.filter.prefixes, " or "));
+    }
+    if (promotion.was_primary) {
+      fmt::print("{} is already the primary.\n", name);
+      return;
+    }
+    if (!promotion.live_primary.empty()) {
+      fmt::print("{} is healthy and shipping every log: use `harbor switchover`, or add --force.\n",
+                 promotion.live_primary);
+    }
+    if (dry_run_) {
+      fmt::print("Nothing was changed.\n");
+      return;
+    }
+    if (consistent_) {
+      fmt::print("Exported {} to {}.\n",
+                 CountText(promotion.exported, "later write", "later writes"), export_path_);
+    }
+    fmt::print("{} is now the primary. Point clients at it.\n", name);
+    if (promotion.former_source.empty()) return;
+    fmt::print(
+        "Its log is kept for {0} to rejoin. If that cluster is gone for good, run:\n"
+        "  harbor peer remove -c {1} {0}\n",
+        promotion.former_source, path_);
+  }
+
+  std::string path_;
+  std::string export_path_;
+  bool json_ = false;
+  bool dry_run_ = false;
+  bool consistent_ = false;
+  bool yes_ = false;
+  bool force_ = false;
+};
+
+class SwitchoverVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    AddJsonFlag(app, json_);
+    to_.Declare(app, "--to", "The standby that becomes the primary");
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    const auto to = to_.Open(admin.config());
+    int64_t paused_ms = 0;
+    {
+      Progress progress("switchover");
+      progress.Show("waiting for the standby to catch up");
+      paused_ms = admin.Run(Switchover(admin.site(), to->site())) / 1ms;
+    }
+    if (json_) {
+      const nlohmann::json report{{"primary", to_.name()}, {"paused_ms", paused_ms}};
+      fmt::print("{}\n", report.dump());
+    } else {
+      fmt::print("{} is the primary and {} is its standby. Writes were paused for {}.\n",
+                 to_.name(), admin.config().name(), SpanText(paused_ms));
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  std::string path_;
+  OtherCluster to_;
+  bool json_ = false;
+};
+
+class RejoinVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    AddJsonFlag(app, json_);
+    from_.Declare(app, "--from", "The primary to follow");
+    app.add_option("--export", export_path_, "Where the writes that it lacks go, as JSON Lines")
+        ->type_name("FILE")
+        ->required();
+    app.add_flag("--reseed", reseed_, "Empty this cluster and copy everything anew");
+  }
+
+  int Run() override {
+    Admin admin(path_);
+    const auto from = from_.Open(admin.config());
+    ExportFile out(export_path_);
+    Rejoined rejoined;
+    {
+      Progress progress("rejoin");
+      progress.Show("exporting, and going back to the fork");
+      rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
+    }
+    if (json_) {
+      nlohmann::ordered_json report{{"exported", rejoined.exported}, {"rows", rejoined.rows}};
+      for (size_t id = 0; id < rejoined.logs.size(); ++id) {
+        const Rejoined::Log& log = rejoined.logs[id];
+        report["logs"].push_back({{"id", id}, {"last", log.last}, {"fork", log.fork}});
+      }
+      fmt::print("{}\n", report.dump());
+      return kExitSuccess;
+    }
+    const std::string writes = CountText(out.size(), "write", "writes");
+    if (out.rows() == 0) {
+      fmt::print("{} holds {} that {} never got.\n", export_path_, writes, from_.name());
+    } else {
+      fmt::print(
+          "{0} holds {1} from {2}'s, whose writes had left the log, and {3} from the log.\n"
+          "A row with \"certain\":false may just be older than {2}'s.\n",
+          export_path_, CountText(out.rows(), "row that differs", "rows that differ"), from_.name(),
+          writes);
+    }
+    fmt::print("{} is a standby of {}, and is catching up.\n", admin.config().name(), from_.name());
+    return kExitSuccess;
+  }
+
+ private:
+  std::string path_;
+  std::string export_path_;
+  OtherCluster from_;
+  bool json_ = false;
+  bool reseed_ = false;
+};
+
+const RegisterVerb<PromoteVerb> kPromote(
+    {.name = "promote",
+     .summary = "Make a standby the primary, without the old one",
+     .example = "harbor promote -c demo/dr.toml --dry-run\nharbor promote -c demo/dr.toml --yes"});
+
+const RegisterVerb<SwitchoverVerb> kSwitchover(
+    {.name = "switchover",
+     .summary = "Swap the roles of the primary and a standby, losing nothing",
+     .example = "harbor switchover -c demo/primary.toml --to dr"});
+
+const RegisterVerb<RejoinVerb> kRejoin(
+    {.name = "rejoin",
+     .summary = "Make an old primary a standby, exporting the writes that only it has",
+     .example = "harbor rejoin -c demo/primary.toml --from dr --export lost.jsonl"});
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,40 @@
+#include "cli/verbs/setup.h"
+
+#include <openssl/rand.h>
+
+namespace harbor {
+
+void NodePlacement::Declare(CLI::App& app) {
+  app.add_option("--hosts", hosts_, "The machines, each HOST or HOST/DOMAIN; by default this one")
+      ->delimiter(',');
+  app.add_option("--nodes", nodes_, "How many nodes to deal out to the machines")
+      ->check(InRange(1, 10'000));
+  app.add_flag("--domain-per-node", domain_per_node_,
+               "For tests: count each node as a failure domain, even if it shares a machine");
+  app.add_option("--base-port", base_port_,
+                 fmt::format("Each machine's ports start here; by default as in the file, or at {}",
+                             kDefaultBasePort))
+      ->check(InRange(1, 65535));
+}
+
+std::vector<Machine> NodePlacement::Machines() const {
+  std::vector<Machine> machines;
+  for (const std::string& host : hosts_) {
+    machines.push_back(ParseMachine(host));
+    if (domain_per_node_) machines.back().domain.clear();
+  }
+  return machines;
+}
+
+void NodePlacement::AddTo(Config& config, size_t default_count) const {
+  const size_t count = nodes_ != 0 ? nodes_ : std::max(default_count, hosts_.size());
+  AddNodes(config, Machines(), count, BasePortFor(config));
+}
+
+std::string NewPassword() {
+  std::array<unsigned char, 32> random{};
+  HARBOR_CHECK(RAND_priv_bytes(random.data(), random.size()) == 1);
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+}  // namespace harbor

@@ -1,0 +1,33 @@
+#pragma once
+
+// What the verbs that write a cluster's file share.
+
+#include <optional>
+
+#include "cli/verbs/verb.h"
+#include "front/config/machines.h"
+
+namespace harbor {
+
+// The options that say where new nodes go.
+class NodePlacement {
+ public:
+  void Declare(CLI::App& app);
+  std::vector<Machine> Machines() const;
+  // Adds `default_count` nodes if no number was given, or one for each machine if that is more.
+  void AddTo(Config& config, size_t default_count) const;
+  uint16_t BasePortFor(const Config& config) const {
+    return base_port_.value_or(BasePortOf(config));
+  }
+
+ private:
+  std::vector<std::string> hosts_ = {"127.0.0.1"};
+  size_t nodes_ = 0;
+  bool domain_per_node_ = false;
+  std::optional<uint16_t> base_port_;
+};
+
+// 256 random bits, as text.
+std::string NewPassword();
+
+}  // namespace harbor

@@ -1,0 +1,132 @@
+// The verbs that change the users in a cluster's file. Nodes notice the change themselves.
+
+#include "cli/verbs/setup.h"
+#include "core/system/posix_disk.h"
+#include "front/config/print.h"
+#include "front/config/units.h"
+
+namespace harbor {
+namespace {
+
+CLI::Option* AddAccessOption(CLI::App& app, std::string& access) {
+  return app.add_option("--access", access, "read-only, read-write or admin");
+}
+
+CLI::Option* AddPasswordOption(CLI::App& app, std::string& file) {
+  return app
+      .add_option("--password-file", file,
+                  "Its first line is the password. If it is missing, it is made with a random one")
+      ->type_name("FILE");
+}
+
+std::string HashOfPasswordIn(const std::string& file) {
+  if (!std::filesystem::exists(file)) {
+    WriteWholeFile(std::filesystem::absolute(file), NewPassword() + "\n", 0600);
+  }
+  const Bytes lines = ReadWholeFile(file);
+  const std::string password = lines.substr(0, lines.find_first_of("\r\n"));
+  if (password.empty()) Fail(Fault::kInvalid, "the first line of {} is empty", file);
+  return HashPassword(password);
+}
+
+class UserVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("name", name_, "The user's name")->required();
+  }
+
+ protected:
+  User Existing(const std::vector<User>& users) const {
+    const User* user = FindUser(users, name_);
+    if (user == nullptr) Fail(Fault::kNotFound, "{} has no user named '{}'", path_, name_);
+    return *user;
+  }
+
+  int Save(std::string_view text, std::string_view done) const {
+    SaveConfig(path_, text);
+    fmt::print("{} the user {}. Each node follows once its copy of {} has the change.\n", done,
+               name_, path_);
+    return kExitSuccess;
+  }
+
+  std::string path_;
+  std::string name_;
+};
+
+class UserAdd : public UserVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    UserVerb::Declare(app);
+    AddAccessOption(app, access_)->required();
+    AddPasswordOption(app, password_file_)->required();
+  }
+
+  int Run() override {
+    User user{.name = ParseName(name_), .access = ParseAccess(access_)};
+    if (FindUser(LoadConfig(path_).clients.users, name_) != nullptr) {
+      Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
+    }
+    user.password_hash = HashOfPasswordIn(password_file_);
+    return Save(ReadWholeFile(path_) + UserText(user), "Added");
+  }
+
+ private:
+  std::string access_;
+  std::string password_file_;
+};
+
+class UserSet : public UserVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    UserVerb::Declare(app);
+    AddAccessOption(app, access_);
+    AddPasswordOption(app, password_file_);
+  }
+
+  int Run() override {
+    if (access_.empty() && password_file_.empty()) {
+      Fail(Fault::kInvalid, "give --access, --password-file or both");
+    }
+    User user = Existing(LoadConfig(path_).clients.users);
+    if (!access_.empty()) user.access = ParseAccess(access_);
+    if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
+    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, UserText(user)), "Changed");
+  }
+
+ private:
+  std::string access_;
+  std::string password_file_;
+};
+
+class UserRemove : public UserVerb {
+ public:
+  int Run() override {
+    const std::vector<User> users = LoadConfig(path_).clients.users;
+    Existing(users);
+    if (users.size() == 1) {
+      Fail(Fault::kRefused,
+           "'{}' is the last user, and a node that starts with none asks for no "
+           "password; add another first",
+           name_);
+    }
+    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, ""), "Removed");
+  }
+};
+
+const RegisterVerb<UserAdd> kAdd(
+    {.name = "user add",
+     .summary = "Add a client user to a cluster's file",
+     .example = "harbor user add -c primary.toml payments --access read-write --password-file pw"});
+
+const RegisterVerb<UserSet> kSet(
+    {.name = "user set",
+     .summary = "Change a user's password or access; nodes close its connections",
+     .example = "harbor user set -c primary.toml payments --password-file new-pw"});
+
+const RegisterVerb<UserRemove> kRemove({.name = "user remove",
+                                        .summary = "Remove a user; nodes close its connections",
+                                        .example = "harbor user remove -c primary.toml payments"});
+
+}  // namespace
+}  // namespace harbor

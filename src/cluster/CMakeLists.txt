@@ -1,1 +1,0 @@
-harbor_layer(cluster USES runtime TEST_USES sim)

@@ -1,0 +1,1 @@
+harbor_layer(etcd USES system members)

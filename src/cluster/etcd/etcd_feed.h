@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/etcd/etcd_gateway.h"
+#include "cluster/members/meta_store.h"
+
+namespace harbor {
+
+// Follows one prefix with a watch stream, from member to member, and keeps each changed key's
+// latest record.
+class EtcdFeed {
+ public:
+  using Revision = MetaStore::Revision;
+
+  EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since);
+
+  // Whether it has, or will have, all changes after `since`.
+  bool Covers(Revision since) const { return since >= start_ && !Abandoned(); }
+
+  // Waits some seconds for changes after `since`. Yields nothing if the feed has ended because it
+  // may have missed some. Throws if no member serves the watch.
+  Task<std::optional<MetaStore::Changes>> ChangesAfter(Revision since);
+
+ private:
+  // Whether nobody has asked for long. The feed then ends, to spare etcd.
+  bool Abandoned() const;
+  Task<> Follow();
+  // Returns when changes may have been missed, or the feed is abandoned.
+  Task<> Stream(size_t member);
+
+  EtcdGateway& gateway_;
+  const std::string prefix_;
+  const Revision start_;
+  Revision through_;
+  Revision last_change_ = 0;
+  std::map<std::string, MetaStore::Record> records_;
+  Instant last_heard_ = Now();
+  Instant last_asked_ = Now();
+  std::optional<Error> problem_;  // Why there is no stream now.
+  bool ended_ = false;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor

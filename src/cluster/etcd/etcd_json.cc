@@ -1,0 +1,161 @@
+#include "cluster/etcd/etcd_json.h"
+
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+namespace harbor::etcd_json {
+namespace {
+
+using nlohmann::json;
+using Record = MetaStore::Record;
+
+std::string ToBase64(BytesView bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()),
+                  reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  return text;
+}
+
+Bytes FromBase64(std::string_view text) {
+  Bytes bytes(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()),
+                                   reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  if (size < 0) throw std::invalid_argument("bad base64");
+  bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
+  return bytes;
+}
+
+// The gateway leaves out fields that are zero or empty, and writes 64-bit numbers as strings.
+int64_t Number(const json& object, const char* name) { return std::stoll(object.value(name, "0")); }
+
+const json& List(const json& object, const char* name) {
+  static const json kEmpty = json::array();
+  return object.contains(name) ? object[name] : kEmpty;
+}
+
+MetaStore::Revision RevisionOf(const json& response) {
+  return Number(response.at("header"), "revision");
+}
+
+Record ToRecord(const json& pair) {
+  return {FromBase64(pair.value("key", "")), FromBase64(pair.value("value", "")),
+          Number(pair, "mod_revision")};
+}
+
+json KeysUnder(const std::string& prefix) {
+  const std::string unbounded(1, '\0');
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (!end.empty()) ++end.back();
+  return {{"key", ToBase64(prefix.empty() ? unbounded : prefix)},
+          {"range_end", ToBase64(end.empty() ? unbounded : end)}};
+}
+
+template <class Convert>
+auto Parse(BytesView text, Convert convert) {
+  try {
+    return convert(json::parse(text));
+  } catch (const json::exception& error) {
+    Fail(Fault::kUnreachable, "etcd sent an unexpected response: {}", error.what());
+  } catch (const std::logic_error& error) {
+    Fail(Fault::kUnreachable, "etcd sent an unexpected value: {}", error.what());
+  }
+}
+
+}  // namespace
+
+std::string TransactionRequest(const MetaStore::Transaction& transaction) {
+  json compare = json::array();
+  for (const auto& [key, revision] : transaction.expect) {
+    compare.push_back({{"key", ToBase64(key)},
+                       {"target", "MOD"},
+                       {"result", "EQUAL"},
+                       {"mod_revision", std::to_string(revision)}});
+  }
+  json gets = json::array();
+  for (const std::string& key : transaction.get) {
+    gets.push_back({{"request_range", {{"key", ToBase64(key)}}}});
+  }
+
+  json success = json::array();
+  for (const auto& [key, value] : transaction.put) {
+    success.push_back({{"request_put", {{"key", ToBase64(key)}, {"value", ToBase64(value)}}}});
+  }
+  success.insert(success.end(), gets.begin(), gets.end());
+  // etcd 3.4.23 keeps plain reads out of its log, and can then answer from the past after a pause.
+  // Deleting a key that never exists takes the transaction through the log, and changes nothing.
+  json failure = std::move(gets);
+  if (transaction.put.empty()) {
+    failure.push_back({{"request_delete_range", {{"key", ToBase64("?")}}}});
+  }
+  return json{{"compare", compare}, {"success", success}, {"failure", failure}}.dump();
+}
+
+MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response) {
+  return Parse(response, [&](const json& parsed) {
+    MetaStore::Outcome outcome{parsed.value("succeeded", false), RevisionOf(parsed)};
+    size_t index = outcome.applied ? transaction.put.size() : 0;
+    for (const std::string& key : transaction.get) {
+      const json& found = List(parsed.at("responses").at(index++).at("response_range"), "kvs");
+      outcome.got.push_back(found.empty() ? Record{key} : ToRecord(found.at(0)));
+    }
+    return outcome;
+  });
+}
+
+std::string RangeRequest(const std::string& prefix) { return KeysUnder(prefix).dump(); }
+
+std::string PastRangeRequest(const std::string& key, MetaStore::Revision at) {
+  json range = KeysUnder(key);
+  if (!key.ends_with('/')) range.erase("range_end");
+  range["revision"] = std::to_string(at);
+  return range.dump();
+}
+
+MetaStore::Changes ParseRange(BytesView response) {
+  return Parse(response, [](const json& parsed) {
+    MetaStore::Changes changes{RevisionOf(parsed)};
+    for (const json& pair : List(parsed, "kvs")) {
+      changes.records.push_back(ToRecord(pair));
+    }
+    return changes;
+  });
+}
+
+std::string WatchRequest(const std::string& prefix, MetaStore::Revision since) {
+  json create = KeysUnder(prefix);
+  create["start_revision"] = std::to_string(since + 1);
+  create["progress_notify"] = true;
+  create["filters"] = json::array({"NODELETE"});
+  return json{{"create_request", create}}.dump();
+}
+
+WatchMessage ParseWatchMessage(BytesView line) {
+  using Kind = WatchMessage::Kind;
+  return Parse(line, [line](const json& parsed) -> WatchMessage {
+    if (!parsed.contains("result")) Fail(Fault::kUnreachable, "{}", ParseErrorText(line));
+    const json& result = parsed["result"];
+    if (Number(result, "compact_revision") != 0) return {Kind::kCompacted};
+    if (result.value("canceled", false)) {
+      Fail(Fault::kUnreachable, "it cancelled the watch: {}", result.value("cancel_reason", ""));
+    }
+    if (result.value("created", false)) return {Kind::kCreated, RevisionOf(result)};
+    WatchMessage message{Kind::kProgress, RevisionOf(result)};
+    for (const json& event : List(result, "events")) {
+      message.kind = Kind::kEvents;
+      message.records.push_back(ToRecord(event.at("kv")));
+    }
+    return message;
+  });
+}
+
+std::string ParseErrorText(BytesView response) {
+  const json parsed = json::parse(response, nullptr, /*allow_exceptions=*/false);
+  for (const auto& place : {"/message"_json_pointer, "/error/message"_json_pointer}) {
+    if (parsed.contains(place) && parsed[place].is_string()) return parsed[place];
+  }
+  constexpr size_t kLongestText = 200;
+  return std::string(response.substr(0, kLongestText));
+}
+
+}  // namespace harbor::etcd_json

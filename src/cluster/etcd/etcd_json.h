@@ -1,0 +1,30 @@
+#pragma once
+
+// The gateway's JSON. Functions that parse throw kUnreachable for anything else.
+
+#include "cluster/members/meta_store.h"
+
+namespace harbor::etcd_json {
+
+std::string TransactionRequest(const MetaStore::Transaction& transaction);
+MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response);
+
+std::string RangeRequest(const std::string& prefix);
+// For one key, or for all under it if it ends in a slash.
+std::string PastRangeRequest(const std::string& key, MetaStore::Revision at);
+MetaStore::Changes ParseRange(BytesView response);
+
+struct WatchMessage {
+  enum class Kind { kCreated, kProgress, kEvents, kCompacted };
+  Kind kind;
+  MetaStore::Revision revision;  // The member's, which may be beyond the events.
+  std::vector<MetaStore::Record> records;
+};
+
+std::string WatchRequest(const std::string& prefix, MetaStore::Revision since);
+WatchMessage ParseWatchMessage(BytesView line);
+
+// The text of an error response.
+std::string ParseErrorText(BytesView response);
+
+}  // namespace harbor::etcd_json

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/members/checked_store.h"
+#include "core/system/tls_credentials.h"
+
+namespace harbor {
+
+class AsioLoop;
+class EtcdGateway;
+class EtcdFeed;
+
+// The real etcd, through its JSON gateway and mutual TLS.
+class EtcdStore final : public CheckedStore {
+ public:
+  // Endpoints are "host:port" or "https://host:port", and each member's certificate must name its
+  // host. `loop` and `credentials` must outlive the store. Connects when first used.
+  EtcdStore(AsioLoop& loop, TlsCredentials& credentials, std::vector<std::string> endpoints);
+  ~EtcdStore() override;
+
+  void SwitchMember() override;
+
+ private:
+  Task<Outcome> CommitStored(Transaction transaction) override;
+  Task<Changes> WatchStored(std::string prefix, Revision since) override;
+  Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) override;
+  std::vector<std::string> MemberNames() const override;
+  Task<Changes> ReadAll(std::string prefix);
+
+  std::unique_ptr<EtcdGateway> gateway_;
+  std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
+  std::map<std::string, std::shared_ptr<EtcdFeed>> feeds_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,56 @@
+#include "cluster/members/clock.h"
+
+#include <cstdlib>
+
+namespace harbor {
+namespace {
+
+constexpr int64_t kRoundingMs = 2;
+constexpr Duration kAgreementWait = 2s;
+constexpr Duration kPeerMemory = 10min;
+
+}  // namespace
+
+Duration AgeOfStamp(WallMs stamp_ms, WallMs now_ms, Instant first_seen) {
+  if (stamp_ms > now_ms + kClockToleranceMs) return Now() - first_seen;
+  return 1ms * std::max<int64_t>(now_ms - stamp_ms, 0);
+}
+
+WallMs ClusterClock::Steady() const {
+  const WallMs by_machine = WallNow() - settings_.clock_steps_ms;
+  if (!over_monotonic_ms_) return by_machine;
+  const WallMs steady = MonotonicMs() + *over_monotonic_ms_;
+  // Where the machines' clocks are right, rounding must not reorder the entries of two nodes.
+  return std::abs(by_machine - steady) <= kRoundingMs ? by_machine : steady;
+}
+
+SiteTime ClusterClock::Read() const {
+  const WallMs steady = Steady();
+  const int64_t steps = settings_.clock_steps_ms;
+  return {steady, steady + steps, steady + machines_ahead_ms_.value_or(steps)};
+}
+
+Task<> ClusterClock::AwaitAgreed() {
+  for (const Instant give_up = Now() + kAgreementWait; !agreed_;) {
+    if (Now() >= give_up) Fail(Fault::kUnavailable, "too few nodes answer to agree on the time");
+    co_await set_.Wait(give_up);
+  }
+}
+
+void ClusterClock::HearPeer(SiteTime time) {
+  peer_ = time;
+  peer_heard_at_ = Now();
+}
+
+std::optional<SiteTime> ClusterClock::Peer() const {
+  if (!peer_ || Now() - peer_heard_at_ > kPeerMemory) return std::nullopt;
+  return peer_->Plus((Now() - peer_heard_at_) / 1ms);
+}
+
+void ClusterClock::Set(WallMs steady_ms, bool agreed) {
+  over_monotonic_ms_ = steady_ms - MonotonicMs();
+  agreed_ = agreed;
+  set_.Notify();
+}
+
+}  // namespace harbor

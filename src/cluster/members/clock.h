@@ -1,0 +1,65 @@
+#pragma once
+
+#include "cluster/members/view.h"
+#include "core/runtime/signal.h"
+
+namespace harbor {
+
+// Clocks that are closer than this agree, and the gap is closed by slewing.
+constexpr int64_t kClockToleranceMs = 1000;
+
+constexpr bool ClocksAgree(WallMs one, WallMs other) {
+  return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;
+}
+
+// A site's times at one moment.
+struct SiteTime {
+  WallMs steady_ms = 0;
+  WallMs civil_ms = 0;
+  WallMs machines_ms = 0;  // By most of its machines' own clocks.
+
+  SiteTime Plus(int64_t ms) const { return {steady_ms + ms, civil_ms + ms, machines_ms + ms}; }
+  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms);
+};
+
+// The time that a cluster's nodes agree on. No one machine's clock moves it; ClockKeeper does.
+class ClusterClock {
+ public:
+  explicit ClusterClock(const Settings& settings) : settings_(settings) {}
+
+  // Runs on monotonic time, and ignores every step of the machines' clocks. For ages and expiry.
+  WallMs Steady() const;
+  // The date: steady time, plus the steps that the cluster has come to believe.
+  WallMs Civil() const { return Steady() + settings_.clock_steps_ms; }
+  SiteTime Read() const;
+
+  // Until it is, the time is only this node's guess, and nothing may be written by it.
+  bool agreed() const { return agreed_; }
+  // Throws kUnavailable after some seconds.
+  Task<> AwaitAgreed();
+
+  // Notes another site's times as of now, as a witness for or against a step.
+  void HearPeer(SiteTime time);
+  // The same as they would be now, if they were heard lately.
+  std::optional<SiteTime> Peer() const;
+
+  // These are the keeper's.
+  void Set(WallMs steady_ms, bool agreed);
+  void SetMachinesAhead(int64_t of_steady_ms) { machines_ahead_ms_ = of_steady_ms; }
+
+ private:
+  const Settings& settings_;
+  std::optional<int64_t> over_monotonic_ms_;  // With no keeper, it follows the machine.
+  std::optional<int64_t> machines_ahead_ms_;
+  bool agreed_ = true;
+  Signal set_;
+  std::optional<SiteTime> peer_;
+  Instant peer_heard_at_{};
+};
+
+// The age of a stored time. One that is still to come was wrong, and counts from `first_seen`.
+Duration AgeOfStamp(WallMs stamp_ms, WallMs now_ms, Instant first_seen);
+
+inline int64_t MonotonicMs() { return Now().time_since_epoch() / 1ms; }
+
+}  // namespace harbor

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/members/callee.h"
+#include "cluster/members/clock.h"
+
+namespace harbor {
+
+// This node's window on its cluster: the view, and calls to members.
+class Cluster {
+ public:
+  Cluster(Network& network, MetaStore& meta, NodeId self, View view)
+      : network_(network), meta_(meta), self_(self), view_(std::move(view)) {}
+
+  Network& network() { return network_; }
+  MetaStore& meta() { return meta_; }
+  NodeId self() const { return self_; }
+  const View& view() const { return view_; }
+  const Settings& settings() const { return view_.settings; }
+  ClusterClock& clock() { return clock_; }
+  // Notified when the view changes, and when a call to a healthy node fails.
+  Signal& changed() { return changed_; }
+
+  void Learn(const MetaStore::Record& record);
+  // Starts afresh, as after etcd's contents were rebuilt.
+  void Reset(View view);
+  // Commits a transaction, and learns the watched records that it read. Does nothing, and throws
+  // kUnavailable, if etcd no longer has the contents that the view was read from.
+  Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
+
+  // Notes that a call to a node just failed, so that this one goes round it for a few seconds.
+  void NoteFailure(NodeId node);
+  // Up, and has not just failed a call.
+  bool Healthy(NodeId node) const;
+  // Alive in the view, and not restarted since that incarnation.
+  bool StillRuns(NodeId node, Incarnation incarnation) const;
+  // Whether this node saw a later process take that one's place.
+  bool Superseded(const Party& party) const;
+  // Whether the view has it as slow, and so shunned.
+  bool Slow(NodeId node) const;
+  // When a call to its present process last failed, if one has.
+  Instant LastFailure(NodeId node) const;
+
+  template <class Request>
+  Task<typename Request::Reply> Call(NodeId node, const Request& request,
+                                     CallOptions options = {}) {
+    return CallPacked<Request>(node, Pack(request), options);
+  }
+  template <class Request>
+  Task<typename Request::Reply> CallPacked(NodeId node, Bytes request, CallOptions options) {
+    const Member* member = view_.Find(node);
+    if (member == nullptr) return NoSuchNode<typename Request::Reply>(node);
+    const Callee callee{member->address, {settings().id, node, member->incarnation}};
+    return network_.CallPacked<Request>(callee, std::move(request), options);
+  }
+
+  std::string NameOf(NodeId node) const;
+
+ private:
+  template <class Reply>
+  static Task<Reply> NoSuchNode(NodeId node) {
+    Fail(Fault::kUnreachable, "node {:08x} is not a member", Raw(node));
+    co_return Reply{};
+  }
+
+  struct Failure {
+    Incarnation incarnation;
+    Instant at;
+  };
+
+  Network& network_;
+  MetaStore& meta_;
+  NodeId self_;
+  View view_;
+  ClusterClock clock_{view_.settings};
+  Signal changed_;
+  std::map<NodeId, Failure> failures_;
+  std::map<NodeId, Incarnation> superseded_;  // The last of each node.
+};
+
+}  // namespace harbor

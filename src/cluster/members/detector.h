@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+
+#include "cluster/members/cluster.h"
+#include "cluster/members/detector_options.h"
+#include "cluster/members/pulse.h"
+
+namespace harbor {
+
+// Yields the generation that the node has joined.
+struct Ping {
+  static constexpr std::string_view kMethod = "cluster.ping";
+  using Reply = uint32_t;
+
+  // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
+  uint32_t hold_ms = 0;
+  HARBOR_FIELDS(hold_ms);
+};
+
+Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping);
+
+struct Testimony {
+  bool reached = false;
+  int64_t noise_us =
+      0;  // How late the witness, or most of those that it watches, have lately been.
+  HARBOR_FIELDS(reached, noise_us);
+};
+
+// Asks for a second opinion on a silent node.
+struct Witness {
+  static constexpr std::string_view kMethod = "cluster.witness";
+  using Reply = Testimony;
+
+  NodeId node{};
+  HARBOR_FIELDS(node);
+};
+
+// Keeps each member's `up` current. Every node pings the next few in id order and marks them down
+// in etcd, so a killed node is noticed without waiting out a lease. Silence is judged against how
+// late other nodes are. Being wrong costs only time.
+class Detector {
+ public:
+  Detector(Cluster& cluster, const Pulse& pulse, DetectorOptions options)
+      : cluster_(cluster), pulse_(pulse), options_(options) {}
+
+  // Ends on meeting a node of a later generation.
+  Task<> Run();
+  Task<Testimony> Testify(Witness request);
+  // How late the latest pings of most watched nodes were, or are.
+  Duration lateness() const;
+
+ private:
+  static constexpr size_t kWatched = 3;
+
+  struct Watched {
+    NodeId node{};  // 0 if there are too few.
+    Instant due = kNever;
+    Duration lateness{};
+    RecentPeak peak;
+  };
+
+  const Member& Self() const { return *cluster_.view().Find(cluster_.self()); }
+  Duration least_silence() const { return options_.silence_limit / 5; }
+  Duration longest_silence() const { return 4 * options_.silence_limit; }
+  // The last two thirds of the least silence are spent on asking witnesses.
+  Duration round() const { return 2 * least_silence() / 3; }
+  Duration Noise() const;
+  std::vector<NodeId> UpAfterSelf(size_t most, bool backwards = false) const;
+  Duration HoldFor(NodeId node, size_t place) const;
+
+  Task<> WatchSuccessor(size_t place);
+  // Yields the node's generation, or nothing if it is to be marked down.
+  Task<std::optional<uint32_t>> Probe(Watched& watched, Duration hold);
+  Task<> KeepPinging(NodeId node, Gather<uint32_t>& pings, std::optional<uint32_t>& generation);
+  Task<> OutlastPatience(const Watched& watched);
+  Task<Duration> PatienceOfWitnesses(NodeId node);
+  Task<> MarkDown(Member seen);
+  Task<> DisputeBeingDown();
+  Task<bool> ReachesOthers();
+
+  Cluster& cluster_;
+  const Pulse& pulse_;
+  DetectorOptions options_;
+  std::array<Watched, kWatched> watched_;
+};
+
+}  // namespace harbor

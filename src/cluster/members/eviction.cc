@@ -1,0 +1,31 @@
+#include "cluster/members/eviction.h"
+
+#include <set>
+
+#include "cluster/members/record_upkeep.h"
+
+namespace harbor {
+
+Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
+  while (true) {
+    const View view = co_await ReadView(meta);
+    MetaStore::Transaction eviction;
+    for (const std::string& name : std::set(names.begin(), names.end())) {
+      const Member* found = view.Find(NodeIdOf(name));
+      if (found == nullptr || found->name != name) {
+        Fail(Fault::kNotFound, "cluster {} has no node named {}", view.settings.name, name);
+      }
+      if (found->Alive()) {
+        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", name);
+      }
+      Member member = *found;
+      member.duty = Duty::kEvicted;
+      eviction.expect.emplace_back(MemberKey(name), view.RevisionOf(MemberKey(name)));
+      eviction.put.emplace_back(MemberKey(name), PackMeta(member));
+    }
+    RequireUpgraded(view);
+    if ((co_await meta.Commit(std::move(eviction))).applied) co_return;
+  }
+}
+
+}  // namespace harbor

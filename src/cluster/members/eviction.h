@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/members/view.h"
+
+namespace harbor {
+
+// Evicts all of these nodes in one transaction, since that cannot be undone. Evicts none, and
+// throws kRefused, if one is up, or kNotFound, if one is unknown.
+Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names);
+
+}  // namespace harbor

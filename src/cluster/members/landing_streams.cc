@@ -1,0 +1,88 @@
+#include "cluster/members/landing_streams.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "cluster/members/health.h"
+
+namespace harbor {
+namespace {
+
+// At 5,000 writes a second each, they keep a lander's loop about a quarter busy.
+constexpr uint32_t kLogsPerStream = 28;
+
+uint32_t StreamCount(uint32_t logs) {
+  return std::max<uint32_t>(2, (logs + kLogsPerStream - 1) / kLogsPerStream);
+}
+
+bool Exists(const View& view, LogId stream) { return view.OwnerOf(stream).epoch != Epoch{}; }
+
+std::vector<LogId> PossibleStreams(uint32_t logs) {
+  std::vector<LogId> streams;
+  for (uint32_t i = 0; i < StreamCount(logs); ++i) {
+    streams.push_back(LogId{kFirstLandingStream + i});
+  }
+  return streams;
+}
+
+}  // namespace
+
+std::vector<LogId> LogsAndPossibleStreams(uint32_t logs) {
+  std::vector<LogId> all;
+  for (uint32_t log = 0; log < logs; ++log) {
+    all.push_back(LogId{log});
+  }
+  std::ranges::copy(PossibleStreams(logs), std::back_inserter(all));
+  return all;
+}
+
+std::vector<LogId> StreamsFor(const Settings& settings, LogId log) {
+  const uint32_t count = StreamCount(settings.logs);
+  const uint32_t first = Raw(log) % count;
+  // The logs of a dead lander spread over all the others.
+  const uint32_t second = (first + 1 + Raw(log) / count % (count - 1)) % count;
+  return {LogId{kFirstLandingStream + first}, LogId{kFirstLandingStream + second}};
+}
+
+std::vector<LogId> LogsAndStreams(const View& view) {
+  std::vector<LogId> all = LogsAndPossibleStreams(view.settings.logs);
+  std::erase_if(all, [&view](LogId log) { return IsLandingStream(log) && !Exists(view, log); });
+  return all;
+}
+
+std::vector<Move> PlanStreamMoves(const View& view, bool create) {
+  std::vector<Move> moves;
+  const FitOwners fit(view);
+  std::map<NodeId, size_t> on_node;
+  std::map<std::string_view, size_t> in_domain;
+  const auto count = [&](const Member& member) {
+    ++on_node[member.id()];
+    ++in_domain[member.domain];
+  };
+  for (const LogId stream : PossibleStreams(view.settings.logs)) {
+    if (!Exists(view, stream) && !(create && view.settings.role == Role::kStandby)) continue;
+    const Member* owner = view.Find(view.OwnerOf(stream).node);
+    if (owner != nullptr && fit.MayKeep(*owner)) {
+      count(*owner);
+    } else {
+      moves.push_back({stream, owner != nullptr && owner->Alive() ? owner->id() : NodeId{}});
+    }
+  }
+  for (Move& move : moves) {
+    // Logs go to the lowest ids first, so streams go to the highest.
+    const auto rank = [&](const Member& member) {
+      return std::tuple(in_domain[member.domain], on_node[member.id()], ~Raw(member.id()));
+    };
+    const Member* best = nullptr;
+    for (const NodeId node : fit.nodes()) {
+      const Member& member = *view.Find(node);
+      if (best == nullptr || rank(member) < rank(*best)) best = &member;
+    }
+    if (best == nullptr) return {};
+    move.to = best->id();
+    count(*best);
+  }
+  return moves;
+}
+
+}  // namespace harbor

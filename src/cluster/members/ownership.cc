@@ -1,0 +1,129 @@
+#include "cluster/members/ownership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cluster/members/health.h"
+#include "cluster/members/record_check.h"
+
+namespace harbor {
+
+Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
+  const View& view = cluster.view();
+  const uint64_t generation_start = uint64_t{view.settings.generation} << kGenerationShift;
+  Claim claim(cluster, log, Epoch{std::max(Raw(view.OwnerOf(log).epoch), generation_start) + 1});
+  const std::string key = OwnerKey(log);
+  // Expecting the settings too means that a new owner never starts from stale ones.
+  MetaStore::Transaction win{
+      .expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
+      .put = {{key, PackMeta(Owner{cluster.self(), claim.epoch_})}},
+      .get = {PointerKey(log), key, SettingsKey()}};
+  // The two records begin together, so that a lost one cannot make the log look new.
+  if (view.RevisionOf(key) == 0) {
+    win.expect.emplace_back(PointerKey(log), 0);
+    win.put.emplace_back(PointerKey(log), "");
+  }
+  const auto outcome = co_await cluster.Commit(std::move(win));
+  claim.pointer_ = outcome.got.at(0);
+  const bool has_owner = outcome.got.at(1).revision != 0;
+  if (has_owner != (claim.pointer_.revision != 0)) cluster.meta().SwitchMember();
+  if (!has_owner && claim.pointer_.revision != 0) {
+    spdlog::error("{}", DescribeDamage(key));
+    throw Error(Fault::kCorrupt, DescribeDamage(key));
+  }
+  if (!outcome.applied) Fail(Fault::kRefused, "log {} changed before it was claimed", Raw(log));
+  claim.owner_revision_ = outcome.revision;
+  co_return claim;
+}
+
+const Bytes& Claim::pointer() const {
+  if (pointer_.revision == 0 || pointer_.check == MetaStore::Check::kFailed) {
+    throw Error(Fault::kRefused, DescribeDamage(PointerKey(log_)));
+  }
+  return pointer_.value;
+}
+
+void Claim::CheckOwner(const MetaStore::Record& owner) const {
+  if (owner.check == MetaStore::Check::kFailed) {
+    throw Error(Fault::kCorrupt, DescribeDamage(owner.key));
+  }
+  if (owner.revision != owner_revision_ || UnpackMeta<Owner>(owner.value).epoch != epoch_) {
+    Fail(Fault::kFenced, "log {} has a later owner", Raw(log_));
+  }
+}
+
+Task<> Claim::MovePointer(Bytes pointer) {
+  while (pointer_.value != pointer) {
+    // Expecting the old pointer keeps a delayed earlier try from moving it back.
+    auto outcome = co_await Try(cluster_->Commit(
+        {.expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
+         .put = {{PointerKey(log_), pointer}},
+         .get = {OwnerKey(log_), PointerKey(log_)}}));
+    if (!outcome.ok()) {
+      co_await Sleep(100ms);
+      continue;
+    }
+    CheckOwner(outcome->got.at(0));
+    pointer_ = outcome->got.at(1);
+  }
+}
+
+Task<> Claim::Confirm() {
+  const auto outcome = co_await cluster_->Commit({.get = {OwnerKey(log_)}});
+  CheckOwner(outcome.got.at(0));
+}
+
+Task<> Claim::HandTo(NodeId node) {
+  const Owner next{node, Epoch{Raw(epoch_) + 1}};
+  co_await cluster_->Commit({.expect = {{OwnerKey(log_), owner_revision_}},
+                             .put = {{OwnerKey(log_), PackMeta(next)}},
+                             .get = {OwnerKey(log_)}});
+}
+
+std::vector<Move> PlanMoves(const View& view, bool balance) {
+  const FitOwners fit(view);
+  std::map<NodeId, std::vector<LogId>> owned;
+  for (const NodeId node : fit.nodes()) {
+    owned[node];
+  }
+  if (owned.empty()) return {};
+
+  std::vector<Move> moves;
+  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+    const LogId log{number};
+    const NodeId node = view.OwnerOf(log).node;
+    const Member* owner = view.Find(node);
+    if (owner == nullptr || !owner->Alive()) {
+      moves.push_back({.log = log});
+    } else if (!fit.MayKeep(*owner)) {
+      moves.push_back({.log = log, .from = node});
+    } else if (owned.contains(node)) {
+      owned[node].push_back(log);
+    }
+  }
+
+  std::set<std::pair<size_t, NodeId>> by_load;
+  for (const auto& [id, logs] : owned) {
+    by_load.emplace(logs.size(), id);
+  }
+  const auto give_to_lightest = [&by_load] {
+    const auto [load, node] = by_load.extract(by_load.begin()).value();
+    by_load.emplace(load + 1, node);
+    return node;
+  };
+  for (Move& move : moves) {
+    move.to = give_to_lightest();
+  }
+  if (!balance || !moves.empty()) return moves;
+
+  while (by_load.rbegin()->first >= by_load.begin()->first + 2) {
+    const auto [load, node] = by_load.extract(std::prev(by_load.end())).value();
+    moves.push_back({.log = owned[node].back(), .from = node, .to = give_to_lightest()});
+    owned[node].pop_back();
+    by_load.emplace(load - 1, node);
+  }
+  return moves;
+}
+
+}  // namespace harbor

@@ -1,0 +1,109 @@
+#include "cluster/members/ownership.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+class Planning : public testing::Test {
+ protected:
+  Planning() {
+    view_.settings.logs = 12;
+    for (const char* name : {"a", "b", "c"}) {
+      Join(name);
+    }
+  }
+
+  void Join(const std::string& name) { view_.members[NodeIdOf(name)] = {.name = name, .up = true}; }
+  Member& member(std::string_view name) { return view_.members.at(NodeIdOf(name)); }
+
+  // Makes one move at a time, and expects the rest of the plan to stand.
+  std::vector<Move> CarryOut(bool balance) {
+    const std::vector<Move> plan = PlanMoves(view_, balance);
+    for (size_t i = 0; i < plan.size(); ++i) {
+      const Move next = PlanMoves(view_, balance).at(0);
+      EXPECT_EQ(std::tie(next.log, next.from, next.to),
+                std::tie(plan[i].log, plan[i].from, plan[i].to));
+      view_.Merge({OwnerKey(next.log), PackMeta(Owner{next.to}), ++revision_});
+    }
+    EXPECT_TRUE(PlanMoves(view_, balance).empty());
+    return plan;
+  }
+
+  size_t LogsOf(std::string_view name) const {
+    size_t logs = 0;
+    for (uint32_t log = 0; log < view_.settings.logs; ++log) {
+      logs += view_.OwnerOf(LogId{log}).node == NodeIdOf(name) ? 1 : 0;
+    }
+    return logs;
+  }
+
+  View view_;
+  MetaStore::Revision revision_ = 0;
+};
+
+TEST_F(Planning, EmptiesASlowNodeUntilTooFewOthersAreLeft) {
+  CarryOut(false);
+  member("a").slow = true;
+  EXPECT_EQ(CarryOut(false).size(), 4);
+  EXPECT_TRUE(CarryOut(true).empty());
+  EXPECT_EQ(LogsOf("a"), 0);
+  member("b").up = member("c").up = false;
+  CarryOut(false);
+  EXPECT_EQ(LogsOf("a"), 12);
+}
+
+TEST_F(Planning, ANodeThatWarmsUpKeepsItsLogsAndGetsNoMore) {
+  CarryOut(false);
+  member("a").warming = true;
+  member("b").up = false;
+  CarryOut(false);
+  EXPECT_TRUE(CarryOut(true).empty());
+  EXPECT_EQ(LogsOf("a"), 4);
+  member("a").warming = false;
+  CarryOut(true);
+  EXPECT_EQ(LogsOf("a"), 6);
+}
+
+TEST_F(Planning, SpreadsNewLogsEvenly) {
+  EXPECT_EQ(CarryOut(false).size(), 12);
+  EXPECT_EQ(LogsOf("a"), 4);
+  EXPECT_EQ(LogsOf("b"), 4);
+}
+
+TEST_F(Planning, MovesOnlyADeadNodesLogsAndDoesNotWaitForIt) {
+  CarryOut(false);
+  member("c").up = false;
+  const std::vector<Move> moves = CarryOut(true);
+  EXPECT_EQ(moves.size(), 4);
+  EXPECT_EQ(std::ranges::count(moves, NodeId{}, &Move::from), 4);
+  EXPECT_EQ(LogsOf("a"), 6);
+}
+
+TEST_F(Planning, HasALeavingNodeLetGoFirst) {
+  CarryOut(false);
+  member("b").duty = Duty::kDraining;
+  member("c").stopping = true;
+  EXPECT_EQ(std::ranges::count(CarryOut(false), NodeId{}, &Move::from), 0);
+  EXPECT_EQ(LogsOf("a"), 12);
+}
+
+TEST_F(Planning, GivesANewNodeItsShareOnlyWhenAskedToBalance) {
+  CarryOut(false);
+  Join("d");
+  EXPECT_TRUE(PlanMoves(view_, false).empty());
+  EXPECT_EQ(CarryOut(true).size(), 3);
+  EXPECT_EQ(LogsOf("d"), 3);
+}
+
+TEST_F(Planning, PlansNothingWhenNoNodeTakesWork) {
+  for (auto& [id, node] : view_.members) {
+    node.stopping = true;
+  }
+  EXPECT_TRUE(PlanMoves(view_, true).empty());
+}
+
+}  // namespace
+}  // namespace harbor

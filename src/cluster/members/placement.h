@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/members/cluster.h"
+
+namespace harbor {
+
+// Every choice below is of distinct nodes that take work, with at most m in one failure domain.
+// Nodes in `avoid`, warming, full or not Healthy are used only when there are too few others.
+// Slow nodes are left out while AvoidsSlowNodes.
+// Throws kUnavailable when there are too few at all.
+
+// The k+m holders of a table extent: one of a fixed set of groups, picked by `seed`.
+std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed);
+
+// The k+m holders of a log or directory extent. The same for all of this node's logs, so that their
+// commits share connections, and starting with this node, which saves a message.
+std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid = {});
+
+// `nodes` and up to `extras` more, next along the ring. All of those are healthy, warm and quick,
+// with room.
+std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes, size_t extras,
+                              std::span<const NodeId> avoid = {});
+
+// One more holder to stand beside `others`.
+NodeId PlaceReplacement(const Cluster& cluster, std::span<const NodeId> others, uint64_t seed);
+
+// Whether the slow nodes are few, and the others can hold a stripe spread over domains as widely as
+// usual. It is all or none, since one slow holder delays a commit as much as two do.
+bool AvoidsSlowNodes(const Cluster& cluster);
+
+// False if an extent could be placed only by using full nodes.
+bool HasRoom(const Cluster& cluster);
+// The same for nodes whose reserve is spent.
+bool HasReserve(const Cluster& cluster);
+// And for those whose reserve is exhausted.
+bool HasRoomForDeletes(const Cluster& cluster);
+
+}  // namespace harbor

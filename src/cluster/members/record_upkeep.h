@@ -1,0 +1,24 @@
+#pragma once
+
+#include "cluster/members/cluster.h"
+
+namespace harbor {
+
+// Never ends. One node at a time compares etcd's members, and writes again each record that is
+// damaged on any of them or has no checksum yet, from a sound copy of the same revision.
+Task<> KeepRecordsWhole(Cluster& cluster);
+
+// etcd's contents, as far as they can be read. A damaged record counts as an empty one.
+struct Salvage {
+  View view;
+  bool damaged = false;  // Or a record that must exist is missing.
+};
+Task<Salvage> SalvageView(MetaStore& meta);
+// Only for after a rebuild, which has written every record that is needed.
+Task<> BlankDamagedRecords(MetaStore& meta);
+
+// Throws kRefused if only release 0.1.0 has written this view. Its nodes may still be running, and
+// would close their logs at the first record with a checksum.
+void RequireUpgraded(const View& view);
+
+}  // namespace harbor

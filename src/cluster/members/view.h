@@ -1,0 +1,162 @@
+#pragma once
+
+// What etcd holds about a cluster, and the keys it is held under.
+
+#include <map>
+
+#include "cluster/members/meta_store.h"
+#include "cluster/members/reign.h"
+#include "core/base/fullness.h"
+#include "core/erasure/stripe.h"
+#include "core/runtime/rpc.h"
+
+namespace harbor {
+
+enum class Role : uint8_t {
+  kStandby = 1,
+  kPrimary = 2,
+  kDeposed = 3,  // Was the primary. Serves reads and ships, but takes neither writes nor batches.
+};
+
+// The keys that a copy holds: those with any of these prefixes, or all if there are none.
+struct Filter {
+  std::vector<Bytes> prefixes;
+
+  bool Keeps(BytesView key) const;
+  // Whether this keeps every key that `other` does.
+  bool Covers(const Filter& other) const;
+  bool operator==(const Filter&) const = default;
+  HARBOR_FIELDS(prefixes);
+};
+
+// A cluster that this one ships to.
+struct Peer {
+  std::string name;                // The peer's own cluster name.
+  std::vector<Address> addresses;  // Link addresses of some of its nodes.
+  Filter filter;
+  uint64_t bytes_per_second = 0;  // For each server; 0 is unlimited.
+  bool paused = false;
+
+  bool operator==(const Peer&) const = default;
+  HARBOR_FIELDS(name, addresses, filter, bytes_per_second, paused);
+};
+
+// Binds a log once that log has committed it to its directory.
+struct Settings {
+  uint64_t version = 0;  // Grows with each change.
+  ClusterId id{};
+  std::string name;
+  Code code;
+  uint32_t logs = 0;
+  uint32_t generation = 0;  // How often etcd's contents were rebuilt.
+  Role role = Role::kStandby;
+  uint64_t era = 0;  // Grows with each promotion. A later era supersedes an earlier one.
+  std::vector<Peer> peers;
+  WallMs cut_ms = 0;       // Set while a consistent promotion is going back to this time.
+  uint64_t demotions = 0;  // How often it has become a standby, which does not change the era.
+  // The history of all its logs, and the latest promotion in it that this cluster has joined, made
+  // or yielded to. Empty until the first of those.
+  Reign followed;
+  int64_t clock_steps_ms = 0;  // The date less the cluster's steady time. See ClusterClock.
+
+  // Of the history in which a primary begins an empty log.
+  ClusterId founder() const { return followed.empty() ? id : followed.founder; }
+  const Peer* FindPeer(std::string_view peer_name) const;
+  HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
+                followed, clock_steps_ms);
+};
+
+enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
+
+// What makes a node slow.
+enum class Symptom : uint8_t { kDisk = 1, kCpu = 2, kNetwork = 3 };
+
+struct Member {
+  std::string name;
+  std::string domain;    // Its failure domain.
+  Address address;       // For its own cluster.
+  Address link_address;  // For other clusters.
+  Address client_address;
+  Address http_address;
+  Incarnation incarnation{};
+  bool up = false;
+  WallMs since_ms = 0;    // When `up` last changed.
+  bool stopping = false;  // Handing its logs over before it exits.
+  Fullness fullness = Fullness::kRoomy;
+  Duty duty = Duty::kServing;
+  bool slow = false;                 // Much slower than the others, and so shunned.
+  Symptom symptom = Symptom::kDisk;  // Why, while it is slow.
+  bool warming = false;              // Has returned, and has not yet been seen to be quick.
+
+  NodeId id() const;
+  bool Full() const { return fullness >= Fullness::kFull; }
+  bool Alive() const { return up && duty != Duty::kEvicted; }
+  // Whether it can be given logs and new extents.
+  bool TakesWork() const { return up && !stopping && duty == Duty::kServing; }
+  // Whether it should be, while there is a choice.
+  bool Fit() const { return TakesWork() && !slow && !warming; }
+  HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
+                since_ms, stopping, fullness, duty, slow, symptom, warming);
+};
+
+struct Owner {
+  NodeId node{};  // 0 before the first claim.
+  Epoch epoch{};
+  HARBOR_FIELDS(node, epoch);
+};
+
+NodeId NodeIdOf(std::string_view name);
+
+// Every node watches the keys under this prefix.
+inline constexpr std::string_view kViewPrefix = "harbor/view/";
+std::string SettingsKey();
+// Written once, with the first settings of a generation. Revisions start again in an etcd that was
+// replaced, so only this key tells that a revision is of the same contents.
+std::string LineageKey(const Settings& settings);
+std::string MemberKey(std::string_view name);
+std::string OwnerKey(LogId log);
+std::string CompleteKey();
+// Outside the watched prefix, since only a log's owner reads it.
+std::string PointerKey(LogId log);
+
+constexpr uint8_t kMetaVersion = 1;
+
+template <class T>
+Bytes PackMeta(const T& value) {
+  return PackVersioned(kMetaVersion, value);
+}
+
+template <class T>
+T UnpackMeta(BytesView bytes) {
+  return UnpackVersioned<T>(kMetaVersion, "a record in etcd", bytes);
+}
+
+// A copy of the watched keys. It may be stale, so it decides only when and where to act.
+class View {
+ public:
+  Settings settings;  // Version 0 if the cluster does not exist.
+  std::map<NodeId, Member> members;
+  WallMs complete_ms = 0;  // On a standby: every log is known to hold all entries before this time.
+
+  // Keeps the newer of each record. Returns whether anything changed.
+  bool Merge(const MetaStore::Record& record);
+
+  const Member* Find(NodeId node) const;
+  Owner OwnerOf(LogId log) const;
+  MetaStore::Revision RevisionOf(const std::string& key) const;
+  const std::map<std::string, MetaStore::Record>& records() const { return records_; }
+
+ private:
+  std::map<LogId, Owner> owners_;
+  std::map<std::string, MetaStore::Record> records_;
+};
+
+// Reads the whole view, linearizably.
+Task<View> ReadView(MetaStore& meta);
+
+// Reads, changes and writes one record until no other writer comes between. `change` may throw,
+// may run more than once, and must be safe to apply to its own result.
+Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change);
+Task<Member> UpdateMember(MetaStore& meta, std::string name, std::function<void(Member&)> change);
+
+}  // namespace harbor

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/members/cluster.h"
+
+namespace harbor {
+
+// Waits briefly for view records changed after `since`.
+struct GetViewChanges {
+  static constexpr std::string_view kMethod = "cluster.changes";
+  using Reply = MetaStore::Changes;
+
+  uint32_t generation = 0;
+  MetaStore::Revision since = 0;
+  HARBOR_FIELDS(generation, since);
+};
+
+// Keeps the view current. A few nodes watch etcd and relay to the rest, so that etcd's work for a
+// change does not grow with the cluster.
+class ViewFollower {
+ public:
+  explicit ViewFollower(Cluster& cluster) : cluster_(cluster) {}
+
+  // Also takes its turn at mending etcd's records.
+  // Ends when etcd's contents have been rebuilt, which makes the view meaningless.
+  Task<> Run();
+  Task<MetaStore::Changes> Relay(GetViewChanges request);
+
+ private:
+  std::optional<NodeId> PickRelay(size_t failures) const;
+  Task<> Follow();
+  // Waits while etcd lacks what the view has. Yields whether it was rebuilt, or has it after all.
+  Task<bool> AwaitRebuildOrReturn();
+  bool IsContinuedBy(const MetaStore::Changes& all) const;
+
+  Cluster& cluster_;
+  MetaStore::Revision through_ = 0;
+  bool watching_etcd_ = false;
+  Signal advanced_;
+};
+
+}  // namespace harbor

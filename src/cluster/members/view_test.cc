@@ -1,0 +1,61 @@
+#include "cluster/members/view.h"
+
+#include "testing/fakes/test_bytes.h"
+#include "testing/fakes/test_errors.h"
+
+namespace harbor {
+namespace {
+
+// Running clusters depend on these. If one must change, so must the version and docs/formats.md.
+TEST(EtcdRecords, GoldenKeys) {
+  EXPECT_EQ(SettingsKey(), "harbor/view/settings");
+  EXPECT_EQ(LineageKey({.id = ClusterId{0xab}, .generation = 2}),
+            "harbor/view/lineage/00000000000000ab/2");
+  EXPECT_EQ(MemberKey("n1"), "harbor/view/member/n1");
+  EXPECT_EQ(OwnerKey(LogId{7}), "harbor/view/owner/7");
+  EXPECT_EQ(CompleteKey(), "harbor/view/complete");
+  EXPECT_EQ(PointerKey(LogId{7}), "harbor/pointer/7");
+  EXPECT_EQ(NodeIdOf("123456789"), NodeId{0xe3069283});
+}
+
+TEST(EtcdRecords, GoldenBytes) {
+  const Peer peer{"dr", {"h:1"}, {{"k"}}, 7, true};
+  const Settings settings{3, ClusterId{4},          "p", {10, 4}, 400,
+                          5, Role::kPrimary,        6,   {peer},  8,
+                          9, {ClusterId{10}, 6, 11}};
+  EXPECT_EQ(Hex(PackMeta(settings)),
+            "019d0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b00");
+  const Member member{"n",
+                      "r",
+                      "a",
+                      "l",
+                      "c",
+                      "h",
+                      Incarnation{9},
+                      true,
+                      5,
+                      false,
+                      Fullness::kExhausted,
+                      Duty::kDraining};
+  EXPECT_EQ(Hex(PackMeta(member)), "019fa16ea172a161a16ca163a16809c305c20302c201c2");
+  // As an earlier release wrote it, with no symptom and no warming.
+  Bytes earlier = PackMeta(member);
+  earlier.resize(earlier.size() - 2);
+  earlier[1] = '\x9d';
+  EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
+  EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));
+  EXPECT_EQ(Hex(PackMeta(Owner{NodeId{300}, Epoch{2}})), "0192cd012c02");
+  EXPECT_EQ(Hex(PackMeta(WallMs{300})), "01cd012c");
+}
+
+TEST(EtcdRecords, OfAnUnknownVersionAreRefusedAndLeaveTheViewAsItWas) {
+  for (const auto& key : {SettingsKey(), MemberKey("n"), OwnerKey(LogId{0}), CompleteKey()}) {
+    View view;
+    EXPECT_TRUE(FailedWith(Attempt([&] { view.Merge({key, PackVersioned(2, Empty{}), 1}); }),
+                           Fault::kRefused, "format version 2; this build reads version 1"));
+    EXPECT_TRUE(view.records().empty());
+  }
+}
+
+}  // namespace
+}  // namespace harbor

@@ -1,2 +1,0 @@
-find_package(tomlplusplus REQUIRED)
-harbor_layer(config USES cluster resp system tomlplusplus::tomlplusplus)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace harbor {
+
+// An open file. Thread-safe. Calls block, and throw kIo or kNoSpace.
+class File {
+ public:
+  virtual ~File() = default;
+  // Appends to `out`. Short only at the end of the file.
+  virtual void ReadOnto(Bytes& out, uint64_t offset, size_t size) = 0;
+  Bytes Read(uint64_t offset, size_t size) {
+    Bytes bytes;
+    ReadOnto(bytes, offset, size);
+    return bytes;
+  }
+  // Fills `out` if the system has those bytes in memory. Never waits for them, and never throws.
+  virtual bool ReadCached(std::span<char> out, uint64_t offset) = 0;
+  virtual uint64_t Size() = 0;
+  virtual void Write(uint64_t offset, BytesView bytes) = 0;
+  // Makes the contents durable, but not the name.
+  virtual void Sync() = 0;
+};
+
+// A node's data folder; paths are relative to it. Thread-safe. Calls block, and throw kIo or
+// kNoSpace. The simulator replaces it.
+class Disk {
+ public:
+  struct Listed {
+    std::string name;
+    uint64_t size;
+  };
+
+  virtual ~Disk() = default;
+  // Without `create`, a missing file is kNotFound.
+  virtual std::shared_ptr<File> Open(const std::string& path, bool create) = 0;
+  // A missing file is no error.
+  virtual void Remove(const std::string& path) = 0;
+  virtual void Rename(const std::string& from, const std::string& to) = 0;
+  // Durable on return. An existing folder is no error.
+  virtual void MakeFolder(const std::string& path) = 0;
+  // Makes the folder's creations, renames and removals durable. "." is the data folder.
+  virtual void SyncFolder(const std::string& path) = 0;
+  virtual std::vector<Listed> List(const std::string& folder) = 0;
+  virtual uint64_t FreeBytes() = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/types.h"
+
+namespace harbor {
+
+// A node's one protocol thread, with its clocks and randomness. The simulator replaces it.
+// Unless a header says otherwise, every object belongs to one loop and takes no locks.
+class Loop {
+ public:
+  using Callback = std::function<void()>;
+  enum class TimerId : uint64_t {};
+
+  virtual ~Loop() = default;
+
+  virtual Instant Now() = 0;
+  virtual WallMs WallNow() = 0;
+  virtual uint64_t Random() = 0;
+
+  // Runs `callback` on the loop later, in the order posted.
+  virtual void Post(Callback callback) = 0;
+  // The same, and the only method that other threads may call.
+  virtual void PostFromThread(Callback callback) = 0;
+  // Runs `callback` once the work posted so far has sent its messages, and waiting ones are read.
+  virtual void PostNextTurn(Callback callback) = 0;
+
+  virtual TimerId At(Instant when, Callback callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void Cancel(TimerId timer) = 0;
+
+  // Runs `work`, which may block, on another thread, and then `then` on the loop, where both are
+  // destroyed. Work never waits for a thread behind other work, since that may be waiting for it.
+  virtual void Offload(Callback work, Callback then) = 0;
+
+  // The loop that is running on this thread.
+  static inline thread_local Loop* current = nullptr;
+};
+
+inline Instant Now() { return Loop::current->Now(); }
+inline WallMs WallNow() { return Loop::current->WallNow(); }
+inline uint64_t Random() { return Loop::current->Random(); }
+
+constexpr Instant kNever = Instant::max();
+
+}  // namespace harbor

@@ -1,0 +1,43 @@
+#include "core/runtime/rpc.h"
+
+#include "core/runtime/other_disk.h"
+
+namespace harbor {
+namespace {
+
+template <class Id>
+bool Mismatch(Id named, Id actual) {
+  return named != Id{} && named != actual;
+}
+
+}  // namespace
+
+void RpcServer::CheckEnvelope(const Envelope& envelope, std::string_view method) const {
+  const auto& [from, to] = envelope;
+  if (Mismatch(to.node, self_.node)) Fail(Fault::kUnreachable, "another node has its address");
+  if (Mismatch(to.cluster, self_.cluster)) {
+    if (self_.cluster == ClusterId{}) Fail(Fault::kUnreachable, "it has not joined yet");
+    Fail(Fault::kUnreachable, "{}", kOtherDisk);
+  }
+  if (Mismatch(to.incarnation, self_.incarnation)) Fail(Fault::kUnreachable, "it has restarted");
+  if (CrossesClusters(method) || from.node == NodeId{} || from.node == self_.node) return;
+  if (from.cluster != self_.cluster) Fail(Fault::kUnreachable, "the caller is of another cluster");
+  if (is_superseded_ && is_superseded_(from)) {
+    Fail(Fault::kUnreachable, "a later process has taken the caller's place");
+  }
+}
+
+Task<Bytes> RpcServer::Dispatch(Envelope envelope, std::string method, Bytes body,
+                                bool from_own_cluster) {
+  if (!from_own_cluster && !CrossesClusters(method)) {
+    Fail(Fault::kRefused, "a peer cluster's certificate may not call {}", method);
+  }
+  CheckEnvelope(envelope, method);
+  const auto found = methods_.find(method);
+  if (found == methods_.end()) Fail(Fault::kUnavailable, "this node does not serve {}", method);
+  Task<Bytes> reply = found->second(body);
+  Bytes().swap(body);
+  co_return co_await reply;
+}
+
+}  // namespace harbor

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/runtime/future.h"
+
+namespace harbor {
+
+// Runs a check for many callers at once. Each gets the outcome of a round that began after it
+// asked.
+class SharedRounds {
+ public:
+  explicit SharedRounds(std::function<Task<>()> round) : round_(std::move(round)) {
+    scope_.Spawn(Run());
+  }
+
+  Task<> Join() {
+    const Future<> outcome = waiting_.emplace_back();
+    asked_.Notify();
+    co_await outcome.Get();
+  }
+
+ private:
+  Task<> Run() {
+    while (true) {
+      while (waiting_.empty()) {
+        co_await asked_.Wait();
+      }
+      const std::vector<Future<>> sharing = std::exchange(waiting_, {});
+      const Result<> outcome = co_await Try(round_());
+      for (const Future<>& future : sharing) {
+        future.Set(outcome);
+      }
+    }
+  }
+
+  std::function<Task<>()> round_;
+  std::vector<Future<>> waiting_;
+  Signal asked_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,189 @@
+#include "core/system/rpc_caller.h"
+
+#include <unordered_map>
+
+#include "core/system/rpc_connection.h"
+
+namespace harbor {
+namespace {
+
+// How long a connection may stay silent after a call has timed out and a ping has been sent.
+constexpr Duration kPingLimit = 1s;
+constexpr Duration kBulkIdleLimit = 15s;
+constexpr Duration kUrgentIdleLimit = 2min;
+
+}  // namespace
+
+Error TimeoutError(const Address& to, Duration timeout) {
+  return Error(Fault::kTimeout, fmt::format("{}: no answer in {} ms", to, timeout / 1ms));
+}
+
+class RpcCaller::Connection final : public RpcConnection {
+ public:
+  Connection(RpcCaller& caller, Traffic traffic, Address address, HostPort to)
+      : RpcConnection(caller.loop_, caller.credentials_),
+        caller_(caller),
+        traffic_(traffic),
+        address_(std::move(address)) {
+    channel_->Connect(std::move(to), /*check_host=*/false);
+  }
+
+  ~Connection() override {
+    if (ping_timer_) loop_.Cancel(*ping_timer_);
+    FailAll(Error(Fault::kUnreachable, "this side closed the connection"));
+  }
+
+  void Start(WireMessage request, Duration timeout, Future<Bytes> reply) {
+    const bool for_peers_too = CrossesClusters(request.method);
+    if (trust_ == Trust::kPeerCluster && !for_peers_too) return reply.Set(ForeignServerError());
+    if (!HasRoomFor(request.body.size())) {
+      return reply.Set(Describe(Fault::kUnavailable, "too many bytes are waiting to be sent"));
+    }
+    const uint64_t id = request.call = ++last_id_;
+    last_used_ = loop_.Now();
+    const Instant deadline = last_used_ + std::min(timeout, kNever - last_used_);
+    const auto timer = loop_.At(deadline, [this, id] { OnTimeout(id); });
+    calls_.emplace(
+        id, Call{std::move(reply), timer, last_used_, timeout, request.priority, for_peers_too});
+    Send(std::move(request));
+  }
+
+  bool busy() const { return !calls_.empty(); }
+
+  bool IsIdle() const {
+    const Duration limit = traffic_ == kBulk ? kBulkIdleLimit : kUrgentIdleLimit;
+    return !busy() && loop_.Now() - std::max(last_used_, channel_->last_heard()) > limit;
+  }
+
+ private:
+  struct Call {
+    Future<Bytes> reply;
+    Loop::TimerId timer;
+    Instant started;
+    Duration timeout;
+    Priority priority;
+    bool for_peers_too;
+  };
+  using Calls = std::unordered_map<uint64_t, Call>;
+
+  // Nothing has been sent yet, so a server of another cluster never sees what is not for it.
+  void OnTrusted() override {
+    if (trust_ == Trust::kOwnCluster) return;
+    for (auto next = calls_.begin(); next != calls_.end();) {
+      const auto call = next++;
+      if (!call->second.for_peers_too) Abandon(call, ForeignServerError());
+    }
+  }
+
+  void OnMessage(WireMessage message) override {
+    if (message.kind == FrameKind::kRequest) Fail(Fault::kUnreachable, "a server sent a request");
+    const auto call = calls_.find(message.call);
+    if (call == calls_.end()) return;  // It timed out.
+    if (message.kind == FrameKind::kReply) return Finish(call, std::move(message.body));
+    Finish(call, Error(message.fault, message.body));
+  }
+
+  void OnClosed(const Error& why) override {
+    FailAll(why);
+    auto& traffic = caller_.by_traffic_[traffic_];
+    const auto entry = traffic.find(address_);
+    if (entry != traffic.end() && entry->second.get() == this) {
+      traffic.erase(entry);
+    } else {
+      caller_.retired_.remove_if([this](const auto& old) { return old.get() == this; });
+    }
+  }
+
+  void OnTimeout(uint64_t id) {
+    const auto call = calls_.find(id);
+    if (channel_->last_heard() <= call->second.started) Ping();
+    Abandon(call, TimeoutError(address_, call->second.timeout));
+  }
+
+  // After a partition TCP retries only rarely, whereas a new connection works at once. The ping
+  // spares a connection whose handlers are merely slow.
+  void Ping() {
+    if (ping_timer_) return;
+    SendSignal(FrameKind::kPing);
+    const Instant sent = loop_.Now();
+    ping_timer_ = loop_.At(sent + kPingLimit, [this, sent] {
+      ping_timer_.reset();
+      if (channel_->last_heard() < sent) Drop(Error(Fault::kTimeout, "the connection fell silent"));
+    });
+  }
+
+  void Finish(Calls::iterator call, Result<Bytes> result) {
+    loop_.Cancel(call->second.timer);
+    call->second.reply.Set(std::move(result));
+    calls_.erase(call);
+  }
+
+  void Abandon(Calls::iterator call, Error error) {
+    writer_.Withdraw(call->second.priority, call->first);
+    Finish(call, std::move(error));
+  }
+
+  void FailAll(const Error& why) {
+    while (!calls_.empty()) {
+      Finish(calls_.begin(), Describe(why.fault(), why.what()));
+    }
+  }
+
+  Error Describe(Fault fault, std::string_view problem) const {
+    return Error(fault, fmt::format("{}: {}", address_, problem));
+  }
+
+  Error ForeignServerError() const {
+    return Describe(Fault::kRefused, "it belongs to a peer cluster, and gets only mirror.* calls");
+  }
+
+  RpcCaller& caller_;
+  const Traffic traffic_;
+  const Address address_;
+  Calls calls_;
+  uint64_t last_id_ = 0;
+  Instant last_used_;
+  std::optional<Loop::TimerId> ping_timer_;
+};
+
+RpcCaller::RpcCaller(AsioLoop& loop, TlsCredentials& credentials)
+    : loop_(loop), credentials_(credentials) {}
+
+RpcCaller::~RpcCaller() = default;
+
+void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
+                     Future<Bytes> reply) {
+  Traffic traffic = kBulk;
+  if (request.priority == Priority::kCommit) traffic = kCommits;
+  if (request.priority == Priority::kRead) traffic = kReads;
+  auto found = by_traffic_[traffic].find(to);
+  if (found == by_traffic_[traffic].end()) {
+    try {
+      auto connection = std::make_unique<Connection>(*this, traffic, to, ParseHostPort(to));
+      found = by_traffic_[traffic].emplace(to, std::move(connection)).first;
+    } catch (const Error& bad_address) {
+      return reply.Set(bad_address);
+    }
+  }
+  found->second->Start(std::move(request), timeout, std::move(reply));
+}
+
+void RpcCaller::Tidy(bool credentials_changed) {
+  for (auto& traffic : by_traffic_) {
+    for (auto next = traffic.begin(); next != traffic.end();) {
+      const auto entry = next++;
+      if (credentials_changed) entry->second->ReviewTrust();
+      if (!entry->second->distrusted() && !entry->second->IsIdle()) continue;
+      retired_.push_back(std::move(entry->second));
+      traffic.erase(entry);
+    }
+  }
+  std::erase_if(retired_, [](const auto& old) { return !old->busy() || old->MustEnd(); });
+}
+
+size_t RpcCaller::connections() const {
+  return by_traffic_[kCommits].size() + by_traffic_[kReads].size() + by_traffic_[kBulk].size() +
+         retired_.size();
+}
+
+}  // namespace harbor

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "core/runtime/rpc.h"
+#include "core/system/frames.h"
+#include "core/system/tls_credentials.h"
+
+namespace harbor {
+
+class AsioLoop;
+
+// A network's outgoing connections: for each address, one for commits, one for reads and one for
+// bulk, each made when first needed.
+class RpcCaller {
+ public:
+  RpcCaller(AsioLoop& loop, TlsCredentials& credentials);
+  ~RpcCaller();
+
+  void Send(const Address& to, WireMessage request, Duration timeout, Future<Bytes> reply);
+  // Closes connections that have long been idle, and those that are no longer trusted.
+  void Tidy(bool credentials_changed);
+  size_t connections() const;
+
+ private:
+  class Connection;
+  enum Traffic { kCommits, kReads, kBulk, kKinds };
+
+  AsioLoop& loop_;
+  TlsCredentials& credentials_;
+  std::array<std::map<Address, std::unique_ptr<Connection>>, kKinds> by_traffic_;
+  // These take no new calls, and close when theirs are done.
+  std::list<std::unique_ptr<Connection>> retired_;
+};
+
+// The error of a call that had no answer in time.
+Error TimeoutError(const Address& to, Duration timeout);
+
+}  // namespace harbor

@@ -1,0 +1,59 @@
+#include "core/system/thread_pool.h"
+
+#include <utility>
+
+namespace harbor {
+
+ThreadPool::~ThreadPool() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  for (const auto& worker : idle_) {
+    worker->wake.notify_one();
+  }
+  thread_ended_.wait(lock, [this] { return threads_ == 0; });
+}
+
+void ThreadPool::Run(std::function<void()> work, std::function<void()> report) {
+  Job job{std::move(work), std::move(report)};
+  std::unique_lock lock(mutex_);
+  if (idle_.empty()) {
+    std::thread(&ThreadPool::Work, this, std::move(job)).detach();
+    ++threads_;
+    return;
+  }
+  const std::shared_ptr<Worker> worker = std::move(idle_.back());
+  idle_.pop_back();
+  worker->next = std::move(job);
+  lock.unlock();
+  worker->wake.notify_one();
+}
+
+size_t ThreadPool::threads() {
+  const std::lock_guard lock(mutex_);
+  return threads_;
+}
+
+void ThreadPool::Work(Job job) {
+  const auto self = std::make_shared<Worker>();
+  while (true) {
+    job.work();
+    {
+      const std::lock_guard lock(mutex_);
+      idle_.push_back(self);
+    }
+    job.report();
+    job = {};
+
+    std::unique_lock lock(mutex_);
+    self->wake.wait_for(lock, idle_limit_, [&] { return self->next.work || stopping_; });
+    if (!self->next.work) {
+      std::erase(idle_, self);
+      --threads_;
+      thread_ended_.notify_all();
+      return;
+    }
+    job = std::exchange(self->next, {});
+  }
+}
+
+}  // namespace harbor

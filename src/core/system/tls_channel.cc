@@ -1,0 +1,294 @@
+#include "core/system/tls_channel.h"
+
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/x509v3.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl/context.hpp>
+
+namespace harbor {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+// The most that one connection reads or writes before the others have their turn.
+constexpr size_t kBurstBytes = 64 * kKiB;
+// Leaves room for the headers of TLS and TCP, so that a burst makes one of the kernel's packets.
+constexpr size_t kPlainBytesPerWrite = kBurstBytes - kKiB;
+// TCP's own retries back off, and would notice a healed network late.
+constexpr Duration kRedialAfter = 1s;
+constexpr Duration kUnacknowledgedLimit = 3s;
+// One AES-GCM key is good for some 2^24 records (RFC 8446, 5.5), and OpenSSL does not count them.
+constexpr size_t kWritesPerKey = 4096;
+
+// Shared by a thread's channels, and meaningful only within one step of one channel.
+struct Scratch {
+  std::unique_ptr<char[]> received{new char[kBurstBytes]};
+  std::unique_ptr<char[]> record{new char[SSL3_RT_MAX_PLAIN_LENGTH]};
+  Bytes to_send;
+  Bytes spare;  // Empty. A channel borrows its room for ciphertext.
+};
+thread_local Scratch scratch;
+
+void SetOptions(int socket) {
+  const auto set = [socket](int level, int name, int value) {
+    setsockopt(socket, level, name, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Leaves the backlog with the user, who can still reorder it.
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * kBurstBytes);
+  // Drops a connection that a partition has stalled, since its own retries would resume late.
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimit / 1ms);
+  // Frees the connections of machines that have vanished.
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+}
+
+}  // namespace
+
+TlsChannel::TlsChannel(AsioLoop& loop, TlsCredentials& credentials, User& user)
+    : loop_(loop),
+      credentials_(credentials),
+      user_(&user),
+      socket_(loop.context()),
+      last_heard_(loop.Now()) {}
+
+void TlsChannel::Connect(HostPort to, bool check_host) {
+  if (check_host) expected_host_ = to.host;
+  error_code not_numeric;
+  const auto address = asio::ip::make_address(to.host, not_numeric);
+  if (not_numeric) return Resolve(to);
+  Dial({{address, to.port}});
+}
+
+// Asio's asynchronous resolver has one thread, on which a slow name would hold up all others.
+void TlsChannel::Resolve(const HostPort& to) {
+  struct Answer {
+    Endpoints endpoints;
+    error_code error;
+  };
+  const auto answer = std::make_shared<Answer>();
+  const auto look_up = [&context = loop_.context(), to, answer] {
+    tcp::resolver resolver(context);
+    const auto found = resolver.resolve(to.host, std::to_string(to.port),
+                                        tcp::resolver::numeric_service, answer->error);
+    answer->endpoints.assign(found.begin(), found.end());
+  };
+  loop_.Offload(look_up, [this, self = shared_from_this(), answer] {
+    if (user_ == nullptr) return;
+    if (!answer->error) return Dial(std::move(answer->endpoints));
+    Break(Error(Fault::kUnreachable, "cannot resolve the name: " + answer->error.message()));
+  });
+}
+
+void TlsChannel::Dial(Endpoints endpoints) {
+  redial_ = loop_.At(loop_.Now() + kRedialAfter, [this] {
+    error_code ignored;
+    std::ignore = socket_.close(ignored);
+  });
+  auto connected = [this, self = shared_from_this(), endpoints](const error_code& error,
+                                                                const tcp::endpoint&) mutable {
+    if (user_ == nullptr) return;
+    loop_.Cancel(redial_);
+    if (error == asio::error::operation_aborted || (!error && !socket_.is_open())) {
+      std::ranges::rotate(endpoints, endpoints.begin() + 1);
+      return Dial(std::move(endpoints));
+    }
+    if (error) return Break(Error(Fault::kUnreachable, error.message()));
+    StartTls(/*as_server=*/false);
+    Guarded(&TlsChannel::Handshake);
+  };
+  asio::async_connect(socket_, endpoints, std::move(connected));
+}
+
+void TlsChannel::Accept(Socket socket) {
+  socket_ = std::move(socket);
+  StartTls(/*as_server=*/true);
+}
+
+void TlsChannel::StartTls(bool as_server) {
+  SetOptions(socket_.native_handle());
+  ssl_.reset(SSL_new(credentials_.MutualContext()->native_handle()));
+  BIO* bio = BIO_new(BioMethod());
+  HARBOR_CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  // This takes IP addresses too.
+  if (!expected_host_.empty()) HARBOR_CHECK(SSL_set1_host(ssl_.get(), expected_host_.c_str()));
+  if (as_server) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    SSL_set_connect_state(ssl_.get());
+  }
+  AwaitReadable();
+}
+
+// OpenSSL reads from `received_` and writes to `unsent_`, so that many records share a system call.
+const BIO_METHOD* TlsChannel::BioMethod() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "channel");
+    BIO_meth_set_read(method, [](BIO* bio, char* out, int room) {
+      BytesView& received = static_cast<TlsChannel*>(BIO_get_data(bio))->received_;
+      BIO_clear_retry_flags(bio);
+      if (received.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t count = received.copy(out, room);
+      received.remove_prefix(count);
+      return static_cast<int>(count);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<TlsChannel*>(BIO_get_data(bio))->unsent_.append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  return kMethod;
+}
+
+TlsChannel::Trust TlsChannel::trust() const {
+  const auto* chain = SSL_get0_verified_chain(ssl_.get());
+  if (sk_X509_num(chain) <= 0) return Trust::kNone;
+  return credentials_.TrustIn(sk_X509_value(chain, sk_X509_num(chain) - 1));
+}
+
+void TlsChannel::AwaitReadable() {
+  socket_.async_wait(Socket::wait_read, [this, self = shared_from_this()](const error_code&) {
+    Guarded(&TlsChannel::Read);
+    if (user_ != nullptr) AwaitReadable();
+  });
+}
+
+void TlsChannel::Read() {
+  const ssize_t count =
+      recv(socket_.native_handle(), scratch.received.get(), kBurstBytes, MSG_DONTWAIT);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count < 0) Fail(Fault::kUnreachable, "{}", std::generic_category().message(errno));
+  if (count == 0) Fail(Fault::kUnreachable, "the other side closed the connection");
+  last_heard_ = loop_.Now();
+  received_ = BytesView(scratch.received.get(), count);
+  if (!secured_) Handshake();
+  if (secured_) Decrypt();
+}
+
+void TlsChannel::Handshake() {
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) FailTls();
+    return SendCiphertext();
+  }
+  secured_ = true;
+  user_->OnSecured();
+  if (user_ != nullptr) Write();
+}
+
+void TlsChannel::Decrypt() {
+  while (user_ != nullptr && !received_.empty()) {
+    ERR_clear_error();
+    const int count = SSL_read(ssl_.get(), scratch.record.get(), SSL3_RT_MAX_PLAIN_LENGTH);
+    if (count > 0) {
+      user_->OnBytes(BytesView(scratch.record.get(), count));
+    } else if (SSL_get_error(ssl_.get(), count) != SSL_ERROR_WANT_READ) {
+      FailTls();
+    }
+  }
+}
+
+void TlsChannel::WantToWrite() {
+  wants_to_write_ = true;
+  if (!secured_ || socket_full_ || std::exchange(write_scheduled_, true)) return;
+  loop_.AtEndOfTurn([this, self = shared_from_this()] {
+    write_scheduled_ = false;
+    Guarded(&TlsChannel::Write);
+  });
+}
+
+void TlsChannel::Write() {
+  if (socket_full_) return;
+  if (wants_to_write_ && secured_ && unsent_.size() < kBurstBytes / 2) {
+    Bytes& plain = scratch.to_send;
+    plain.clear();
+    wants_to_write_ = user_->Fill(plain, kPlainBytesPerWrite);
+    if (!plain.empty()) Encrypt(plain);
+  }
+  SendCiphertext();
+  if (wants_to_write_) WantToWrite();
+}
+
+void TlsChannel::Encrypt(BytesView plain) {
+  constexpr size_t kRoomForRecordHeaders = 512;
+  if (unsent_.empty()) unsent_.swap(scratch.spare);
+  unsent_.reserve(unsent_.size() + plain.size() + kRoomForRecordHeaders);
+  ERR_clear_error();
+  if (++writes_under_key_ > kWritesPerKey &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    writes_under_key_ = 0;
+  }
+  if (SSL_write(ssl_.get(), plain.data(), plain.size()) <= 0) FailTls();
+}
+
+void TlsChannel::SendCiphertext() {
+  if (unsent_.empty() || socket_full_) return;
+  const ssize_t count =
+      send(socket_.native_handle(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  // Reading reports a broken connection, and first finds the alert that says why it broke.
+  const bool broken = count < 0 && errno != EAGAIN && errno != EINTR;
+  if (broken) shutdown(socket_.native_handle(), SHUT_RDWR);
+  if (broken || count == std::ssize(unsent_)) {
+    unsent_.clear();
+    if (unsent_.capacity() > scratch.spare.capacity()) unsent_.swap(scratch.spare);
+    return Bytes().swap(unsent_);
+  }
+
+  unsent_.erase(0, std::max<ssize_t>(count, 0));
+  socket_full_ = true;
+  socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](const error_code&) {
+    socket_full_ = false;
+    Guarded(&TlsChannel::Write);
+  });
+}
+
+void TlsChannel::FailTls() {
+  const bool hung_up = SSL_get_error(ssl_.get(), 0) == SSL_ERROR_ZERO_RETURN;
+  std::string reason = TakeOpenSslError();
+  if (hung_up) Fail(Fault::kUnreachable, "the other side closed the connection");
+  tls_failed_ = true;
+  const long verdict = SSL_get_verify_result(ssl_.get());
+  if (verdict != X509_V_OK) {
+    reason =
+        fmt::format("its certificate is not trusted: {}", X509_verify_cert_error_string(verdict));
+  }
+  SendCiphertext();  // The alert, which tells the other side why.
+  Fail(Fault::kUnreachable, "TLS failed: {}", reason);
+}
+
+void TlsChannel::Guarded(void (TlsChannel::*step)()) {
+  if (user_ == nullptr) return;
+  try {
+    (this->*step)();
+  } catch (const Error& error) {
+    Break(error);
+  }
+}
+
+void TlsChannel::Break(const Error& why) {
+  User* user = user_;
+  Close();
+  if (user != nullptr) user->OnClosed(why);
+}
+
+void TlsChannel::Close() {
+  user_ = nullptr;
+  loop_.Cancel(redial_);
+  error_code ignored;
+  std::ignore = socket_.close(ignored);
+}
+
+}  // namespace harbor

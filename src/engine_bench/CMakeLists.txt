@@ -1,2 +1,0 @@
-add_executable(engine_bench main.cc)
-target_link_libraries(engine_bench PRIVATE rocks system load jemalloc)

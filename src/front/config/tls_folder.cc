@@ -1,0 +1,124 @@
+#include "front/config/tls_folder.h"
+
+#include <openssl/pem.h>
+
+#include <algorithm>
+
+#include "core/system/certificates.h"
+#include "core/system/posix_disk.h"
+
+namespace harbor {
+namespace {
+
+namespace fs = std::filesystem;
+
+KeyPairFiles PairAt(const Config& config, const std::string& stem) {
+  return {config.tls_dir / (stem + ".crt"), config.tls_dir / (stem + ".key")};
+}
+
+TlsFiles TlsFilesAt(const Config& config, const std::string& stem) {
+  const KeyPairFiles pair = PairAt(config, stem);
+  return {.certificate = pair.certificate,
+          .key = pair.key,
+          .authority = PairAt(config, "ca").certificate,
+          .peers_folder = config.tls_dir / "peers"};
+}
+
+bool HoldsCertificate(const Bytes& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(pem.data(), pem.size()),
+                                                        BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  return certificate != nullptr;
+}
+
+}  // namespace
+
+TlsFiles AdminTlsFiles(const Config& config) { return TlsFilesAt(config, "admin"); }
+
+TlsFiles MemberTlsFiles(const Config& config, const std::string& name) {
+  return TlsFilesAt(config, "members/" + name);
+}
+
+void CreateClusterAuthority(const Config& config) {
+  CreateAuthority(config.name(), PairAt(config, "ca"));
+}
+
+void IssueAdminCertificate(const Config& config, int days) {
+  IssueCertificate(PairAt(config, "ca"),
+                   {.use = CertificateUse::kAdmin, .name = "admin", .days = days},
+                   PairAt(config, "admin"));
+}
+
+void IssueMemberCertificate(const Config& config, const std::string& name, int days) {
+  const bool is_etcd = std::ranges::count(config.etcd, name, &EtcdMember::name) > 0;
+  CertificateRequest request{.use = is_etcd ? CertificateUse::kEtcd : CertificateUse::kNode,
+                             .name = name,
+                             .hosts = {is_etcd ? config.Etcd(name).host : config.Node(name).host},
+                             .days = days};
+  IssueCertificate(PairAt(config, "ca"), request, PairAt(config, "members/" + name));
+}
+
+void IssueAllCertificates(const Config& config, int days) {
+  IssueAdminCertificate(config, days);
+  for (const EtcdMember& member : config.etcd) {
+    IssueMemberCertificate(config, member.name, days);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    IssueMemberCertificate(config, node.name, days);
+  }
+}
+
+void TrustPeer(const Config& config, const std::string& peer, const fs::path& authority) {
+  const Bytes pem = ReadWholeFile(authority);
+  if (!HoldsCertificate(pem)) {
+    Fail(Fault::kInvalid, "{} is not a PEM certificate; give the peer's ca.crt",
+         authority.string());
+  }
+  if (pem == ReadWholeFile(PairAt(config, "ca").certificate)) {
+    Fail(Fault::kInvalid, "{} is this cluster's own authority", authority.string());
+  }
+  fs::create_directories(config.tls_dir / "peers");
+  WriteWholeFile(PairAt(config, "peers/" + peer).certificate, pem);
+}
+
+void TrustEachOther(const Config& one, const Config& other) {
+  TrustPeer(one, other.name(), PairAt(other, "ca").certificate);
+  TrustPeer(other, one.name(), PairAt(one, "ca").certificate);
+}
+
+void ExportForHost(const Config& config, const std::string& host, const fs::path& folder) {
+  std::vector<std::string> names;
+  for (const EtcdMember& member : config.etcd) {
+    if (member.host == host) names.push_back(member.name);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.host == host) names.push_back(node.name);
+  }
+  if (names.empty()) {
+    Fail(Fault::kInvalid, "{} has nothing on the host '{}'", config.path.string(), host);
+  }
+  const fs::path tls_dir = config.tls_dir.lexically_relative(config.path.parent_path());
+  if (*tls_dir.begin() == "..") {
+    Fail(Fault::kInvalid, "the TLS folder must be beside or below {}", config.path.string());
+  }
+
+  const auto copy = [&](const fs::path& file, mode_t mode) {
+    const fs::path target =
+        fs::absolute(folder) / file.lexically_relative(config.path.parent_path());
+    fs::create_directories(target.parent_path());
+    WriteWholeFile(target, ReadWholeFile(file), mode);
+  };
+  copy(PairAt(config, "ca").certificate, 0644);
+  for (const std::string& name : names) {
+    copy(MemberTlsFiles(config, name).certificate, 0644);
+    copy(MemberTlsFiles(config, name).key, 0600);
+  }
+  std::error_code no_peers;
+  for (const auto& peer : fs::directory_iterator(config.tls_dir / "peers", no_peers)) {
+    copy(peer.path(), 0644);
+  }
+  WriteWholeFile(fs::absolute(folder) / "cluster.toml", ReadWholeFile(config.path), 0640);
+}
+
+}  // namespace harbor

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/runtime/future.h"
+#include "front/resp/login_log.h"
+#include "front/resp/users.h"
+
+namespace harbor::resp {
+
+// Checks passwords. The slow hash runs off the loop, one at a time, and a password that has passed
+// once skips it. So guessing costs the node one core at most, and delays no returning user.
+class Authenticator {
+ public:
+  explicit Authenticator(std::vector<User> users) { SetUsers(std::move(users)); }
+
+  // Throws kInvalid for a malformed hash. Once there has been a user, a login stays required.
+  void SetUsers(std::vector<User> users);
+
+  const std::vector<User>& users() const { return users_; }
+  bool required() const { return required_; }
+  // Empty for a wrong password or an unknown user, which is logged with the caller's `address`.
+  Task<std::optional<User>> Check(BytesView name, BytesView password, std::string address);
+
+ private:
+  Task<std::optional<User>> Prove(BytesView name, BytesView password);
+  // The user, if it has passed with this password before.
+  std::optional<User> Recall(BytesView name, BytesView password) const;
+  static Task<> Hash(Mutex::Guard turn, Bytes password, std::string hash, Future<bool> matches);
+
+  std::vector<User> users_;
+  bool required_ = false;
+  // For a stored hash, a quick hash of its password, once that has been seen.
+  std::map<std::string, Bytes> proven_;
+  LoginLog log_;
+  Mutex hashing_;
+  Scope scope_;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "core/base/types.h"
+
+namespace harbor::resp {
+
+// The bytes that a node holds for its clients.
+//
+// A connection may always hold a little, so small requests never wait for greedy ones. Past that it
+// waits while the node is at its limit. Connections that each hold half of a large request could
+// then wait for ever, so one at a time may overdraw.
+class Budget {
+ public:
+  class Account;
+
+  explicit Budget(size_t limit) : limit_(limit) {}
+
+  size_t used() const { return used_; }
+  void SetLimit(size_t limit, bool takes_large_values);
+  // For jobs, on any thread.
+  bool TryTake(size_t bytes);
+  void Give(size_t bytes) { used_ -= bytes; }
+
+ private:
+  void WakeWaiting();
+
+  std::atomic<size_t> limit_;
+  std::atomic<size_t> used_ = 0;
+  bool takes_large_values_ = true;
+  Account* overdrawn_ = nullptr;
+  std::list<Account*> waiting_;
+};
+
+// One connection's share.
+class Budget::Account {
+ public:
+  static constexpr size_t kAllowanceBytes = 64 * kKiB;
+  static constexpr size_t kLargeValueBytes = 1 * kMiB;
+
+  // `wake` is called when a refused MayGrow is worth asking again. It must only schedule work.
+  Account(Budget& budget, std::function<void()> wake) : budget_(budget), wake_(std::move(wake)) {}
+  Account(const Account&) = delete;
+  ~Account();
+
+  // States all that the connection holds now.
+  void Hold(size_t bytes);
+  bool MayGrow(size_t by_bytes);
+  // The same, for an argument that is arriving.
+  bool MayReceive(size_t bytes);
+  // Whether it may take on more that it may not give back soon. That gets half of the limit at
+  // most, so that a silent peer cannot starve other clients. A refusal leads to no `wake`.
+  bool MayHoldForLong() const {
+    return held_ <= kAllowanceBytes || budget_.used_ < budget_.limit_ / 2;
+  }
+  // Whether others are waiting for room while this one holds more than its allowance.
+  bool in_the_way() const { return held_ > kAllowanceBytes && !budget_.waiting_.empty(); }
+
+ private:
+  friend class Budget;
+
+  void JoinLine();
+
+  Budget& budget_;
+  std::function<void()> wake_;
+  size_t held_ = 0;
+  std::optional<std::list<Account*>::iterator> place_in_line_;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,68 @@
+#include "front/resp/client.h"
+
+#include "core/base/slots.h"
+
+namespace harbor::resp {
+
+void Client::Reset() {
+  protocol = Protocol::kResp2;
+  user = "default";
+  access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
+  name.clear();
+  multi.reset();
+  watching = {};
+}
+
+std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
+  std::optional<uint16_t> slot;
+  command.ForEachKey(args, [&](BytesView key) {
+    if (key.size() > kMaxKeyBytes) Reject("ERR key exceeds the limit of 64 KiB");
+    const uint16_t own = SlotOf(key);
+    if (slot && slot != own) RejectCrossSlot();
+    slot = own;
+  });
+  return slot;
+}
+
+uint16_t Client::UseKeys(const Command& command, Args args) {
+  const std::optional<uint16_t> slot = SlotOfKeys(command, args);
+  command.ForEachKey(args, [&](BytesView key) { used_keys.Add(key, node.view().settings.peers); });
+  return slot ? *slot : NearestSlot();
+}
+
+uint16_t Client::NearestSlot() const {
+  const uint32_t logs = node.view().settings.logs;
+  for (uint32_t log = 0; log < logs; ++log) {
+    if (node.RouteOf(LogId{log}).here) return FirstSlot(log, logs);
+  }
+  return 0;
+}
+
+std::string Client::Redirect(uint16_t slot, const Member& owner) {
+  if (!Watches(node.LogOf(slot))) return node.Moved(slot, owner);
+  // A library would follow MOVED unseen, and then send the transaction where nothing is watched.
+  watching = {.failed = true};
+  return "ERR a watched key has moved to another node; start the transaction again from WATCH";
+}
+
+Task<> Client::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work) {
+  const LogId log = node.LogOf(slot);
+  Instant give_up = kNever;
+  while (true) {
+    if (const Route route = node.RouteOf(log); route.elsewhere) {
+      throw Rejection(Redirect(slot, *route.elsewhere));
+    } else if (route.here) {
+      Result<> result = co_await Try(work(route.here));
+      if (result.ok()) co_return;
+      if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome)) {
+        throw Error(result.error());
+      }
+      if (route.here->closed()) continue;
+    }
+    give_up = std::min(give_up, Now() + node.options.handoff_hold);
+    if (Now() >= give_up) throw Rejection(node.NoOwner(log));
+    co_await node.router.changed().WaitFor(Node::kRetryPause);
+  }
+}
+
+}  // namespace harbor::resp

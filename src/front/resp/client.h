@@ -1,0 +1,75 @@
+#pragma once
+
+#include "front/resp/pipeline.h"
+#include "front/resp/used_keys.h"
+
+namespace harbor::resp {
+
+// A transaction between MULTI and EXEC.
+struct OpenMulti {
+  // Of the latest keys, if there are any.
+  std::optional<uint16_t> slot;
+  bool crosses_slots = false;
+  // It must run in some log, even if it has no keys.
+  bool has_script = false;
+  // A command was refused, so EXEC will be.
+  bool spoiled = false;
+  RequestList commands;
+};
+
+// What WATCH has set up for the next EXEC.
+struct Watching {
+  std::optional<uint16_t> slot;
+  // A key could not be watched, or its log has moved, so it counts as changed.
+  bool failed = false;
+  size_t bytes = 0;
+  std::vector<std::shared_ptr<KeyWatch>> watches;
+};
+
+// What commands know of a connection.
+struct Client {
+  Node& node;
+  Pipeline& pipeline;
+  const uint64_t id;
+  const std::string address;
+  // Closes the connection soon, whatever it is doing.
+  const std::function<void()> kill;
+
+  const Instant connected = Now();
+  Protocol protocol = Protocol::kResp2;
+  std::string user;
+  Access access = Access::kNone;
+  std::string name;
+  std::string library;
+  std::string library_version;
+  std::optional<OpenMulti> multi;
+  Watching watching;
+  UsedKeys used_keys;
+  // Take no more requests, and close after the replies so far.
+  bool quitting = false;
+
+  // Returns it to the state of a new connection.
+  void Reset();
+  // The slot in which a request runs. Notes its keys as used, and throws as SlotOfKeys does.
+  uint16_t UseKeys(const Command& command, Args args);
+  // Where a script without keys runs: in a log of this node, if it has one.
+  uint16_t NearestSlot() const;
+  bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }
+  // The error for a request whose log is elsewhere.
+  std::string Redirect(uint16_t slot, const Member& owner);
+  // Runs `work`, which must be safe to repeat, on the slot's log, holding it through a handoff.
+  // Throws a Rejection if the log is elsewhere.
+  Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
+};
+
+// The slot of a request's keys, if it has any. Throws a Rejection if they are in several, or one is
+// too long.
+std::optional<uint16_t> SlotOfKeys(const Command& command, Args args);
+
+// Adds a request to the client's open transaction. Throws a Rejection if it cannot be part of one.
+void QueueInMulti(Client& client, const Command& command, Args args);
+
+// Answers "<group> HELP".
+void ReplyHelp(Client& client, Args args, Reply& reply);
+
+}  // namespace harbor::resp

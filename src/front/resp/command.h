@@ -1,0 +1,130 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "front/resp/arguments.h"
+#include "front/resp/reply.h"
+#include "front/resp/users.h"
+#include "log/state/transaction.h"
+
+namespace harbor::resp {
+
+struct Client;
+class Cursors;
+class Scripts;
+
+// A command on one log's keys. It may run on any thread.
+struct Call {
+  Transaction& data;
+  Args args;
+  Reply& reply;
+  Cursors& cursors;
+  Scripts& scripts;
+  // What the request's scripts have taken so far. Those of a transaction share one limit.
+  Duration& script_time;
+  // Set by a script that names a key which it did not declare.
+  bool& undeclared_keys;
+
+  // Throws a Rejection if the key exists with another type.
+  Transaction::Key Get(BytesView key, Transaction::Type type) const;
+};
+
+// The keys of EVAL and the like, which follow their count. Throws a Rejection if that is wrong.
+Args CountedKeys(Args args);
+
+// A row of the command table. A handler that throws a Rejection has changed nothing and written no
+// reply.
+struct Command {
+  // Which arguments are keys. A negative `last` counts from the end.
+  struct Keys {
+    int first = 0;
+    int last = 0;
+    int step = 0;
+    bool counted = false;  // See CountedKeys.
+  };
+
+  std::string_view name;  // In lower case. A subcommand is "group|name".
+  std::string_view usage;
+  int arity = 0;  // The number of words, or if negative the least.
+  Access access = Access::kReadOnly;
+  Keys keys;
+
+  // Runs in a job of the keys' log.
+  void (*on_keys)(const Call&) = nullptr;
+  // Runs on the loop, as soon as it is parsed.
+  void (*at_once)(Client&, Args, Reply&) = nullptr;
+  // Runs on the loop after the connection's earlier requests, and holds up the later ones. Within
+  // MULTI, `at_once` stands in for it.
+  Task<> (*alone)(Client&, Args, Reply&) = nullptr;
+
+  // Runs on the loop, as soon as it is parsed, and gives the command to run in its place.
+  const Command& (*choose)(Client&, Args) = nullptr;
+
+  // Whether these arguments need no reads.
+  bool (*blind)(Args) = nullptr;
+  // Not queued by MULTI.
+  bool steers_multi = false;
+  // `alone` may make a large reply, so it starts only once the node has room for the largest.
+  bool prepaid = false;
+  // `alone` waits for a peer. It starts as soon as it is parsed, awaits the earlier requests
+  // itself, and holds up only the replies of later ones.
+  bool overlaps = false;
+
+  // Filled in by the table.
+  std::string_view group;
+  std::vector<Command> subcommands;
+
+  bool writes() const { return access == Access::kReadWrite; }
+  bool Takes(int words) const { return arity > 0 ? words == arity : words >= -arity; }
+
+  template <class Visit>
+  void ForEachKey(Args args, Visit visit) const {
+    if (keys.counted) std::ranges::for_each(CountedKeys(args), visit);
+    if (keys.first == 0) return;
+    const int last = keys.last < 0 ? args.size() + keys.last : keys.last;
+    for (int i = keys.first; i <= last; i += keys.step) {
+      visit(args[i]);
+    }
+  }
+};
+
+constexpr Command::Keys kOneKey = {1, 1, 1};
+constexpr Command::Keys kAllKeys = {1, -1, 1};
+
+inline Command AtOnce(std::string_view name, std::string_view usage, int arity, Access access,
+                      decltype(Command::at_once) handler) {
+  return {.name = name, .usage = usage, .arity = arity, .access = access, .at_once = handler};
+}
+
+inline Command Alone(std::string_view name, std::string_view usage, int arity, Access access,
+                     decltype(Command::alone) handler, Command::Keys keys = {}) {
+  return {name, usage, arity, access, keys, nullptr, nullptr, handler};
+}
+
+// A command that is only its subcommands.
+inline Command Group(std::string_view name) { return {name, "subcommand [argument ...]", -2}; }
+
+using Commands = std::vector<Command>;
+
+// Every top-level command.
+const Commands& CommandTable();
+// By the name in the table, in any case. Null if there is none.
+const Command* FindCommand(BytesView name);
+// The command or subcommand of a request. Throws a Rejection if there is none, or the number of
+// arguments is wrong.
+const Command& ResolveCommand(Args args);
+
+// The table's rows. Each stands beside its handlers, and a group before its subcommands.
+Commands StringCommands();
+Commands HashCommands();
+Commands KeyCommands();
+Commands ScanCommands();
+Commands MultiCommands();
+Commands ScriptCommands();
+Commands LogCommands();
+Commands ConnectionCommands();
+Commands ClusterCommands();
+Commands InfoCommands();
+
+}  // namespace harbor::resp

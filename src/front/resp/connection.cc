@@ -1,0 +1,179 @@
+#include "front/resp/connection.h"
+
+namespace harbor::resp {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+// The read buffer follows the traffic, so that thousands of quiet clients cost little.
+constexpr size_t kLeastReadBytes = 2 * kKiB;
+constexpr size_t kMostReadBytes = 64 * kKiB;
+constexpr size_t kLeastPaceBytes = 256 * kKiB;
+constexpr Duration kLinger = 500ms;
+// How long a waiting command is kept for a client that has stopped sending, and may be gone.
+constexpr Duration kAbandonedWait = 1s;
+
+std::string RemoteAddress(const Connection::Socket& socket) {
+  error_code ignored;
+  const auto remote = socket.remote_endpoint(ignored);
+  return fmt::format("{}:{}", remote.address().to_string(), remote.port());
+}
+
+}  // namespace
+
+Connection::Connection(Node& node, Socket socket, TlsContext tls, std::function<void()> on_closed)
+    : node_(node),
+      socket_(std::move(socket)),
+      tls_context_(std::move(tls)),
+      on_closed_(std::move(on_closed)),
+      input_(kLeastReadBytes, '\0') {
+  error_code ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket_.set_option(asio::socket_base::keep_alive(true), ignored);
+  if (tls_context_) tls_.emplace(socket_, *tls_context_);
+}
+
+void Connection::Start() {
+  const auto begin = [this, self = shared_from_this()](const error_code& error) {
+    if (error || closed_) return Close();
+    session_.emplace(node_, RemoteAddress(socket_), [this] { Wake(); });
+    Turn();
+  };
+  tls_ ? tls_->async_handshake(asio::ssl::stream_base::server, begin) : begin({});
+}
+
+void Connection::Finish() {
+  if (!session_) return lingering_since_ ? void() : Close();
+  session_->EndInput();
+  Wake();
+}
+
+void Connection::Close() {
+  if (std::exchange(closed_, true)) return;
+  const auto self = shared_from_this();
+  session_.reset();
+  error_code ignored;
+  socket_.close(ignored);
+  on_closed_();
+}
+
+void Connection::Wake() {
+  if (std::exchange(woken_, true)) return;
+  // Through Asio's queue, so that a busy connection waits its turn behind other sockets.
+  asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
+    woken_ = false;
+    Turn();
+  });
+}
+
+void Connection::Turn() {
+  if (!session_) return;
+  if (session_->killed()) return Close();
+  session_->Step();
+  ever_logged_in_ |= session_->logged_in();
+  if (output_.empty()) {
+    output_ = session_->TakeOutput();
+    if (output_.empty() && session_->finished()) return Linger();
+    if (!output_.empty()) {
+      last_written_ = Now();
+      Write();
+    }
+  }
+  if (!reading_ && session_->WantsInput()) Read();
+}
+
+void Connection::Read() {
+  reading_ = true;
+  last_progress_ = Now();
+  const auto done = [this, self = shared_from_this()](const error_code& error, size_t size) {
+    OnRead(error, size);
+  };
+  const auto buffer = asio::buffer(input_);
+  tls_ ? tls_->async_read_some(buffer, done) : socket_.async_read_some(buffer, done);
+}
+
+void Connection::OnRead(const error_code& error, size_t size) {
+  reading_ = false;
+  if (closed_) return;
+  if (lingering_since_) return error ? Close() : Read();
+  if (error == asio::error::eof) {
+    input_ended_ = Now();
+    session_->EndInput();
+    return Turn();
+  }
+  if (error) return Close();
+  node_.counters.bytes_in += size;
+  paced_bytes_ += size;
+  session_->Feed(BytesView(input_.data(), size));
+  const size_t wanted = std::clamp(2 * size, kLeastReadBytes, kMostReadBytes);
+  if (wanted > input_.size() || 8 * wanted < input_.size()) Bytes(wanted, '\0').swap(input_);
+  Turn();
+}
+
+void Connection::Write() {
+  const auto done = [this, self = shared_from_this()](const error_code& error, size_t size) {
+    OnWritten(error, size);
+  };
+  const auto buffer = asio::buffer(output_) + output_sent_;
+  tls_ ? tls_->async_write_some(buffer, done) : socket_.async_write_some(buffer, done);
+}
+
+void Connection::OnWritten(const error_code& error, size_t size) {
+  if (error || closed_) return Close();
+  node_.counters.bytes_out += size;
+  paced_bytes_ += size;
+  last_written_ = last_progress_ = Now();
+  output_sent_ += size;
+  if (output_sent_ < output_.size()) return Write();
+  Bytes().swap(output_);
+  output_sent_ = 0;
+  session_->OutputSent();
+  Turn();
+}
+
+// Closing a socket with unread input resets it, which can cost the client its last replies.
+void Connection::Linger() {
+  session_.reset();
+  lingering_since_ = Now();
+  error_code error;
+  socket_.shutdown(Socket::shutdown_send, error);
+  if (error || input_ended_) return Close();
+  if (!reading_) Read();
+}
+
+void Connection::CheckTimeouts(Instant now) {
+  if (lingering_since_) {
+    if (now - *lingering_since_ > kLinger) Close();
+  } else if (input_ended_ && session_->blocked() && now - *input_ended_ > kAbandonedWait) {
+    Close();
+  } else if (TimedOut(now) || Dawdles(now)) {
+    ++node_.counters.connections_timed_out;
+    Close();
+  }
+}
+
+bool Connection::TimedOut(Instant now) const {
+  const RespOptions& options = node_.options;
+  if (!ever_logged_in_) return now - accepted_ > options.login_timeout;
+  if (!output_.empty()) return now - last_written_ > options.stall_timeout;
+  const Duration quiet = now - last_progress_;
+  if (AwaitsRequest() && session_->expects_more()) return quiet > options.stall_timeout;
+  // With no read under way, the end of a waiting client would never be noticed.
+  const bool unwatched = session_->blocked() && !reading_;
+  return (AwaitsRequest() || unwatched) && options.idle_timeout != 0s &&
+         quiet > options.idle_timeout;
+}
+
+// While others wait for the memory that a client holds, a trickle does not count as progress.
+bool Connection::Dawdles(Instant now) {
+  const bool in_the_way = session_ && session_->in_the_way() &&
+                          (!output_.empty() || AwaitsRequest() || session_->awaits_peer());
+  if (!in_the_way || paced_bytes_ >= kLeastPaceBytes) {
+    paced_since_ = now;
+    paced_bytes_ = 0;
+  }
+  return now - paced_since_ > node_.options.stall_timeout / 5;
+}
+
+}  // namespace harbor::resp

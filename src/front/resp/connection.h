@@ -1,0 +1,68 @@
+#pragma once
+
+// clang-format off
+#include "core/system/asio_loop.h"  // Before any other Asio header.
+// clang-format on
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+
+#include "front/resp/session.h"
+
+namespace harbor::resp {
+
+// Moves bytes between a socket and its session. Pending socket operations keep it alive; after
+// Close it touches nothing else.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+  using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+
+  // `tls` may be null. `on_closed` is called once, from Close.
+  Connection(Node& node, Socket socket, TlsContext tls, std::function<void()> on_closed);
+
+  void Start();
+  // Takes no more requests, and closes after the replies.
+  void Finish();
+  void Close();
+  // Closes the connection if it has run out of time.
+  void CheckTimeouts(Instant now);
+  bool ever_logged_in() const { return ever_logged_in_; }
+
+ private:
+  void Wake();
+  void Turn();
+  void Read();
+  void OnRead(const boost::system::error_code& error, size_t size);
+  void Write();
+  void OnWritten(const boost::system::error_code& error, size_t size);
+  void Linger();
+  bool AwaitsRequest() const { return reading_ && session_->idle(); }
+  bool TimedOut(Instant now) const;
+  bool Dawdles(Instant now);
+
+  Node& node_;
+  Socket socket_;
+  const TlsContext tls_context_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  const std::function<void()> on_closed_;
+  std::optional<Session> session_;  // From the handshake until the last reply is sent.
+
+  Bytes input_;
+  Bytes output_;
+  size_t output_sent_ = 0;
+  bool woken_ = false;
+  bool reading_ = false;
+  bool closed_ = false;
+  bool ever_logged_in_ = false;
+
+  const Instant accepted_ = Now();
+  Instant last_progress_ = accepted_;
+  Instant last_written_ = accepted_;
+  Instant paced_since_ = accepted_;
+  size_t paced_bytes_ = 0;
+  std::optional<Instant> input_ended_;
+  std::optional<Instant> lingering_since_;
+};
+
+}  // namespace harbor::resp

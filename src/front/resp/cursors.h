@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <random>
+#include <unordered_map>
+
+#include "core/base/types.h"
+
+namespace harbor::resp {
+
+// Scans go in byte order, so their place is a key, but clients take only an integer. This node-wide
+// table stands between. Thread-safe.
+class Cursors {
+ public:
+  struct Place {
+    Bytes subject;    // What is being scanned.
+    size_t part = 0;  // For SCAN, which of the node's logs.
+    Bytes from;
+  };
+
+  explicit Cursors(uint64_t seed, size_t byte_limit = 16 * kMiB)
+      : byte_limit_(byte_limit), random_(seed) {}
+
+  // A new cursor, never 0, that follows on from `previous`. The oldest go when the table is full.
+  uint64_t Save(Place place, uint64_t previous);
+  // Throws a Rejection if the cursor is unknown. A cursor may be used again until its successor has
+  // been, so that a client can repeat a call whose reply it lost.
+  Place Load(uint64_t cursor);
+
+ private:
+  struct Saved {
+    uint64_t cursor;
+    uint64_t previous;
+    Place place;
+    size_t bytes() const { return 192 + place.subject.size() + place.from.size(); }
+  };
+
+  void Forget(uint64_t cursor);
+
+  const size_t byte_limit_;
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+  std::list<Saved> oldest_first_;
+  std::unordered_map<uint64_t, std::list<Saved>::iterator> by_cursor_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace harbor::resp

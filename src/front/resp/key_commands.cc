@@ -1,0 +1,148 @@
+#include <algorithm>
+
+#include "front/resp/values.h"
+
+namespace harbor::resp {
+namespace {
+
+using Key = Transaction::Key;
+using enum Transaction::Type;
+
+void Del(const Call& call) {
+  const auto deletes = [&](BytesView key) { return call.data.Delete(key); };
+  call.reply.Integer(std::ranges::count_if(call.args.subspan(1), deletes));
+}
+
+void Exists(const Call& call) {
+  const auto exists = [&](BytesView key) { return call.data.Get(key).type != kNone; };
+  call.reply.Integer(std::ranges::count_if(call.args.subspan(1), exists));
+}
+
+void Type(const Call& call) { call.reply.Status(TypeName(call.data.Get(call.args[1]).type)); }
+
+// An entry can be applied without reads, so it must hold every field again.
+void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms) {
+  std::vector<std::pair<Bytes, Bytes>> fields;
+  size_t bytes = 0;
+  call.data.ScanFields(from, "", [&](BytesView field, BytesView value) {
+    bytes += sizeof(fields[0]) + to.size() + field.size() + value.size();
+    fields.emplace_back(field, value);
+    return bytes <= kMaxEntryBytes;
+  });
+  if (bytes > kMaxEntryBytes) Reject("ERR hash exceeds the limit of 32 MiB for an entry");
+  call.data.Delete(to);
+  for (const auto& [field, value] : fields) {
+    call.data.SetField(to, field, value);
+  }
+  if (expires_ms != 0) call.data.SetExpiry(to, expires_ms);
+}
+
+// Returns false, having changed nothing, if `only_new` and the new name is taken.
+bool Move(const Call& call, bool only_new) {
+  const BytesView from = call.args[1];
+  const BytesView to = call.args[2];
+  const Key key = call.data.Get(from);
+  if (key.type == kNone) Reject("ERR no such key");
+  if (from == to || (only_new && call.data.Get(to).type != kNone)) return false;
+  key.type == kHash ? CopyHash(call, from, to, key.expires_ms)
+                    : call.data.SetString(to, key.value, key.expires_ms);
+  return call.data.Delete(from);
+}
+
+void Rename(const Call& call) {
+  Move(call, /*only_new=*/false);
+  call.reply.Ok();
+}
+
+void RenameNx(const Call& call) { call.reply.Integer(Move(call, /*only_new=*/true)); }
+
+struct ExpiryCondition {
+  bool without = false;
+  bool with = false;
+  bool later = false;
+  bool earlier = false;
+
+  // No expiry counts as the latest one.
+  bool Holds(WallMs old_ms, WallMs new_ms) const {
+    if (old_ms == 0) return !with && !later;
+    return !without && (!later || new_ms > old_ms) && (!earlier || new_ms < old_ms);
+  }
+};
+
+ExpiryCondition ParseCondition(Args words) {
+  ExpiryCondition condition;
+  for (const BytesView word : words) {
+    if (Is(word, "nx")) {
+      condition.without = true;
+    } else if (Is(word, "xx")) {
+      condition.with = true;
+    } else if (Is(word, "gt")) {
+      condition.later = true;
+    } else if (Is(word, "lt")) {
+      condition.earlier = true;
+    } else {
+      Reject("ERR Unsupported option {}", Quotable(word));
+    }
+  }
+  if (condition.without && (condition.with || condition.later || condition.earlier)) {
+    Reject("ERR NX and XX, GT or LT options at the same time are not compatible");
+  }
+  if (condition.later && condition.earlier) {
+    Reject("ERR GT and LT options at the same time are not compatible");
+  }
+  return condition;
+}
+
+template <TimeUnit kUnit>
+void Expire(const Call& call) {
+  const BytesView name = call.args[1];
+  const ExpiryCondition condition = ParseCondition(call.args.subspan(3));
+  const WallMs when = ExpiryTime(call, IntegerArg(call.args[2]), kUnit);
+  const Key key = call.data.Get(name);
+  if (key.type == kNone || !condition.Holds(key.expires_ms, when)) return call.reply.Integer(0);
+  when <= call.data.now_ms() ? call.data.Delete(name) : call.data.SetExpiry(name, when);
+  call.reply.Integer(1);
+}
+
+void Persist(const Call& call) {
+  const bool expires = call.data.Get(call.args[1]).expires_ms != 0;
+  if (expires) call.data.SetExpiry(call.args[1], 0);
+  call.reply.Integer(expires);
+}
+
+template <TimeUnit kUnit>
+void Ttl(const Call& call) {
+  const Key key = call.data.Get(call.args[1]);
+  if (key.type == kNone) return call.reply.Integer(-2);
+  if (key.expires_ms == 0) return call.reply.Integer(-1);
+  const WallMs origin = kUnit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms;
+  const uint64_t ms = key.expires_ms > origin ? static_cast<uint64_t>(key.expires_ms) - origin : 0;
+  call.reply.Integer((ms + kUnit.milliseconds / 2) / kUnit.milliseconds);
+}
+
+}  // namespace
+
+Commands KeyCommands() {
+  using enum Access;
+  constexpr std::string_view kSeconds = "key seconds [NX|XX|GT|LT]";
+  constexpr std::string_view kMilliseconds = "key milliseconds [NX|XX|GT|LT]";
+  return {
+      {"exists", "key [key ...]", -2, kReadOnly, kAllKeys, Exists},
+      {"type", "key", 2, kReadOnly, kOneKey, Type},
+      {"ttl", "key", 2, kReadOnly, kOneKey, Ttl<kInSeconds>},
+      {"pttl", "key", 2, kReadOnly, kOneKey, Ttl<kInMilliseconds>},
+      {"expiretime", "key", 2, kReadOnly, kOneKey, Ttl<kAtSecond>},
+      {"pexpiretime", "key", 2, kReadOnly, kOneKey, Ttl<kAtMillisecond>},
+      {"del", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
+      {"unlink", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
+      {"rename", "key newkey", 3, kReadWrite, {1, 2, 1}, Rename},
+      {"renamenx", "key newkey", 3, kReadWrite, {1, 2, 1}, RenameNx},
+      {"expire", kSeconds, -3, kReadWrite, kOneKey, Expire<kInSeconds>},
+      {"pexpire", kMilliseconds, -3, kReadWrite, kOneKey, Expire<kInMilliseconds>},
+      {"expireat", kSeconds, -3, kReadWrite, kOneKey, Expire<kAtSecond>},
+      {"pexpireat", kMilliseconds, -3, kReadWrite, kOneKey, Expire<kAtMillisecond>},
+      {"persist", "key", 2, kReadWrite, kOneKey, Persist},
+  };
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,220 @@
+// Commands about logs and their peers: WAIT, WAITAOF and HARBOR.*.
+
+#include <algorithm>
+
+#include "core/base/slots.h"
+#include "front/resp/peer_wait.h"
+
+namespace harbor::resp {
+namespace {
+
+using Log = std::shared_ptr<ServedLog>;
+
+constexpr size_t kLogPageBytes = kMiB;
+// Longer timeouts are for ever, which keeps the arithmetic from overflowing.
+constexpr std::chrono::milliseconds kLongestTimeout = 100 * 365 * 24h;
+
+// A timeout of 0 is for ever.
+Instant DeadlineArg(BytesView text) {
+  const std::optional<int64_t> ms = ParseInteger(text);
+  if (!ms) Reject("ERR timeout is not an integer or out of range");
+  if (*ms < 0) Reject("ERR timeout is negative");
+  const std::chrono::milliseconds timeout(*ms);
+  return *ms == 0 || timeout > kLongestTimeout ? kNever : Now() + timeout;
+}
+
+uint64_t CountArg(BytesView text) {
+  const int64_t value = IntegerArg(text);
+  if (value < 0) Reject("ERR value is out of range, must be positive");
+  return value;
+}
+
+std::string PeerArg(const Node& node, BytesView name) {
+  if (node.view().settings.FindPeer(name) == nullptr) {
+    Reject("ERR no peer is named '{}'; see 'harbor peer list'", Quotable(name));
+  }
+  return std::string(name);
+}
+
+// The last two arguments of WAIT and WAITAOF.
+std::pair<int64_t, Instant> ParseWait(const Node& node, Args args) {
+  if (node.view().settings.role == Role::kStandby) {
+    Reject("ERR {} cannot be used with replica instances.", args.size() == 3 ? "WAIT" : "WAITAOF");
+  }
+  const int64_t wanted = IntegerArg(args[args.size() - 2]);
+  if (args.size() == 4 && CountArg(args[1]) > 1) {
+    Reject("ERR value is out of range, value must between 0 and 1");
+  }
+  return {wanted, DeadlineArg(args.back())};
+}
+
+void ReplyWait(Args args, int64_t peers, Reply& reply) {
+  if (args.size() == 4) {
+    reply.Array(2);
+    reply.Integer(1);  // Every acknowledged write is synced in this cluster.
+  }
+  reply.Integer(peers);
+}
+
+Task<> Wait(Client& client, Args args, Reply& reply) {
+  const auto [wanted, deadline] = ParseWait(client.node, args);
+  ReplyWait(args, co_await AwaitPeers(client, wanted, deadline), reply);
+}
+
+// It cannot wait there, and writes still in flight are held by no peer.
+void WaitInMulti(Client& client, Args args, Reply& reply) {
+  ParseWait(client.node, args);
+  ReplyWait(args, 0, reply);
+}
+
+Task<> ReplyPosition(Log log, LogId id, Reply& reply) {
+  const Position last = co_await log->ConfirmLast();
+  reply.Array(2);
+  reply.Integer(Raw(id));
+  reply.Integer(last);
+}
+
+Task<> HarborPosition(Client& client, Args args, Reply& reply) {
+  const uint16_t slot = SlotOf(args[1]);
+  const LogId id = client.node.LogOf(slot);
+  co_await client.WithLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
+}
+
+Task<> HarborWait(Client& client, Args args, Reply& reply) {
+  if (args.size() > 4) RejectArity("harbor.wait");
+  std::optional<std::string> peer;
+  if (args.size() == 4) peer = PeerArg(client.node, args[2]);
+  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, DeadlineArg(args.back())));
+}
+
+Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
+                      Reply& reply) {
+  const Position last = log->committed();
+  co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
+  const std::optional<Position> watermark = log->Watermark(peer);
+  reply.Array(3);
+  reply.Integer(Raw(id));
+  reply.Integer(last);
+  watermark ? reply.Integer(*watermark) : reply.Nil();
+}
+
+Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
+  const bool waits = args.size() == 5;
+  if (!waits && args.size() != 3) RejectSyntax();
+  const std::string peer = PeerArg(client.node, args[2]);
+  const Position wanted = waits ? CountArg(args[3]) + 1 : 0;
+  const Instant deadline = waits ? DeadlineArg(args[4]) : kNever;
+  const uint16_t slot = SlotOf(args[1]);
+  const LogId id = client.node.LogOf(slot);
+  co_await client.pipeline.AwaitEarlier(id);
+  co_await client.WithLog(
+      slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
+}
+
+void ReplyEffect(const Effect& effect, Reply& reply) {
+  const auto list = [&](std::initializer_list<BytesView> words,
+                        std::initializer_list<int64_t> numbers = {}) {
+    reply.Array(words.size() + numbers.size());
+    std::ranges::for_each(words, [&](BytesView word) { reply.Bulk(word); });
+    std::ranges::for_each(numbers, [&](int64_t number) { reply.Integer(number); });
+  };
+  switch (effect.kind) {
+    case EffectKind::kPutString:
+      return list({"set", effect.key, effect.value}, {effect.expires_ms});
+    case EffectKind::kDeleteString:
+      return list({"del", effect.key});
+    case EffectKind::kPutHash:
+      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.expires_ms});
+    case EffectKind::kDeleteHash:
+      return list({"delhash", effect.key});
+    case EffectKind::kPutField:
+      return list({"hset", effect.key, effect.field, effect.value});
+    case EffectKind::kDeleteField:
+      return list({"hdel", effect.key, effect.field});
+    case EffectKind::kDeleteFields:
+      return list({"hclear", effect.key});
+    case EffectKind::kPutRange:
+      return list({"setrange", effect.key, effect.value},
+                  {int64_t(effect.offset), effect.expires_ms});
+    case EffectKind::kPutExpiry:
+      return list({"expire", effect.key}, {effect.expires_ms});
+    case EffectKind::kPutDeadline:
+    case EffectKind::kDeleteDeadline:
+    case EffectKind::kPutFiledBelow:
+      HARBOR_CHECK(!IsBookkeeping(effect.kind));
+  }
+}
+
+void ReplyEntry(Position position, Entry entry, Reply& reply) {
+  std::vector<Effect> effects;
+  while (const std::optional<Effect> effect = TakeEffect(entry.effects)) {
+    if (!IsBookkeeping(effect->kind)) effects.push_back(*effect);
+  }
+  reply.Array(3);
+  reply.Integer(position);
+  reply.Integer(entry.time_ms);
+  reply.Array(effects.size());
+  for (const Effect& effect : effects) {
+    ReplyEffect(effect, reply);
+  }
+}
+
+Task<> ReplyEntries(Log log, Position from, uint64_t count, Reply& reply) {
+  // A former owner must not pass its own end off as the log's.
+  if (co_await log->ConfirmLast() < from || count == 0) co_return reply.Array(0);
+  const auto runs = co_await log->ReadLog(from, kLogPageBytes, Priority::kRead);
+  std::vector<Entry> entries;
+  for (const auto& run : runs) {
+    BytesView rest = run->entries;
+    for (Position at = run->first; at <= run->last && entries.size() < count; ++at) {
+      const std::optional<Entry> entry = TakeEntry(rest);
+      if (!entry || at > from + entries.size()) Fail(Fault::kCorrupt, "entry {} is missing", at);
+      if (at >= from) entries.push_back(*entry);
+    }
+  }
+  reply.Array(entries.size());
+  for (const Entry& entry : entries) {
+    ReplyEntry(from++, entry, reply);
+  }
+}
+
+Task<> HarborLog(Client& client, Args args, Reply& reply) {
+  const uint32_t logs = client.node.view().settings.logs;
+  const uint64_t id = CountArg(args[1]);
+  if (id >= logs) Reject("ERR no such log: this cluster has logs 0 to {}", logs - 1);
+  const Position from = CountArg(args[2]);
+  if (from == 0) Reject("ERR positions start at 1");
+  const uint64_t count = CountArg(args[3]);
+  co_await client.WithLog(FirstSlot(id, logs),
+                          [&](Log log) { return ReplyEntries(log, from, count, reply); });
+}
+
+Command Overlapping(Command command) {
+  command.overlaps = true;
+  return command;
+}
+
+}  // namespace
+
+Commands LogCommands() {
+  using enum Access;
+  return {
+      Overlapping({"wait", "peers milliseconds", 3, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
+      Overlapping(
+          {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
+      Alone("harbor.position", "key", 2, kReadOnly, HarborPosition, kOneKey),
+      Overlapping(
+          Alone("harbor.wait", "key [peer] milliseconds", -3, kReadOnly, HarborWait, kOneKey)),
+      Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
+                        HarborWatermark, kOneKey)),
+      // The log holds values that have since been deleted.
+      {.name = "harbor.log",
+       .usage = "log from count",
+       .arity = 4,
+       .access = kAdmin,
+       .alone = HarborLog,
+       .prepaid = true},
+  };
+}
+
+}  // namespace harbor::resp

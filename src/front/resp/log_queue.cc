@@ -1,0 +1,244 @@
+#include "front/resp/log_queue.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+namespace {
+
+constexpr size_t kFullListBytes = 512 * kKiB;
+// Past this, requests gather in the open list.
+constexpr size_t kMaxFlights = 32;
+
+bool RefusesWrites(Fault fault) {
+  return fault == Fault::kReadOnly || fault == Fault::kNoSpace || fault == Fault::kUnavailable;
+}
+
+}  // namespace
+
+bool LogQueue::Flight::outcome_unknown() const {
+  if (!outcome || outcome->ok() || !work.submits()) return false;
+  return !outcome->Is(Fault::kNotOwner) && !RefusesWrites(outcome->error().fault());
+}
+
+bool LogQueue::Flight::may_have_written() const {
+  return outcome_unknown() || (succeeded() && job->answers().writes > 0);
+}
+
+RequestList& LogQueue::OpenList() {
+  ++added_;
+  if (waiting_.empty() || !waiting_.back().open ||
+      waiting_.back().list->bytes() >= kFullListBytes) {
+    waiting_.push_back({std::make_shared<RequestList>(), Now()});
+  }
+  return *waiting_.back().list;
+}
+
+void LogQueue::Land() {
+  while (!flying_.empty() && flying_.front().succeeded() && flying_.front().job->complete()) {
+    Accept(flying_.front());
+    flying_.pop_front();
+  }
+  recovering_ = !flying_.empty() && flying_.front().outcome;
+  const auto landed = [](const Flight& flight) { return flight.outcome.has_value(); };
+  if (recovering_ && !broken_ && std::ranges::all_of(flying_, landed)) Recover();
+  if (flying_.empty()) served_.reset();
+}
+
+// All in flight have landed, and the first has failed or stopped early. A job may run again only if
+// no later one wrote, or it would see its own future.
+void LogQueue::Recover() {
+  size_t settled = flying_.size();
+  while (settled > 0 && !flying_[settled - 1].may_have_written()) {
+    --settled;
+  }
+  std::vector<Work> again;
+  for (size_t i = 0; i < flying_.size(); ++i) {
+    Flight& flight = flying_[i];
+    if (flight.outcome_unknown()) {
+      ++node_.counters.unknown_outcomes;
+      broken_ = true;
+      return;
+    }
+    bool finished = false;
+    if (!flight.succeeded()) {
+      finished = SettleFailure(flight, /*may_retry=*/i >= settled);
+    } else if (again.empty()) {
+      finished = flight.job->complete();
+      Accept(flight);
+    }
+    if (!finished) again.push_back(std::move(flight.work));
+  }
+  waiting_.insert(waiting_.begin(), again.begin(), again.end());
+  flying_.clear();
+  recovering_ = false;
+}
+
+// Returns whether the flight's requests are now answered.
+bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
+  Work& work = flight.work;
+  const Error& error = flight.outcome->error();
+  const bool lost_log =
+      error.fault() == Fault::kNotOwner || error.fault() == Fault::kUnknownOutcome;
+  if (!may_retry || (flight.reading && !lost_log)) {
+    AnswerAll(work, [&](uint16_t) { return ErrorText(error); });
+    return true;
+  }
+  if (!lost_log) {
+    work.refusal = ErrorText(error);
+    return false;
+  }
+  work.give_up = std::min(work.give_up, Now() + node_.options.handoff_hold);
+  if (!served_->closed()) Hold();
+  return false;
+}
+
+void LogQueue::Accept(Flight& flight) {
+  Answers& answers = flight.job->answers();
+  flight.work.first += answers.ends.size();
+  flight.work.starved = flight.job->starved();
+  used_undeclared_keys_ |= answers.undeclared_keys;
+  // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
+  const Settings& settings = served_->settings();
+  if (answers.writes > 0 || settings.role != Role::kStandby) {
+    seen_ = **flight.outcome;
+    if (!first_reign_) first_reign_.emplace(settings);
+  }
+  if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
+  Keep(std::move(answers));
+}
+
+void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error) {
+  Answers answers;
+  for (const RequestList::Request& request : std::span(work.list->requests()).subspan(work.first)) {
+    Reply reply(answers.text, request.protocol);
+    request.Refuse(error(request.slot), reply);
+    answers.errors += reply.errors();
+    answers.ends.push_back(answers.text.size());
+  }
+  Keep(std::move(answers));
+}
+
+void LogQueue::Keep(Answers answers) {
+  if (answers.ends.empty()) return;
+  node_.counters.errors += answers.errors;
+  answered_ += answers.ends.size();
+  answers_.push_back(std::move(answers));
+  answered_more_.Notify();
+}
+
+Task<> LogQueue::AwaitAnswered(uint64_t count) {
+  while (answered_ < count) {
+    co_await answered_more_.Wait();
+  }
+}
+
+void LogQueue::Launch() {
+  // Replies that wait for another queue's must not pile up.
+  while (!waiting_.empty() && !recovering_ && !holding_ &&
+         (answers_.empty() || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
+    waiting_.pop_front();
+  }
+}
+
+// Returns whether the first waiting list was sent or answered.
+bool LogQueue::LaunchFirst() {
+  Work& work = waiting_.front();
+  if (flying_.empty()) {
+    if (!work.refusal.empty() && work.list->only_writes()) {
+      AnswerAll(work, [&](uint16_t) { return work.refusal; });
+      return true;
+    }
+    if (!FindLog()) return !holding_;
+    if (!halt_ || *halt_) halt_ = std::make_shared<std::atomic<bool>>(false);
+  } else if (flying_.front().reading || flying_.size() == kMaxFlights || *halt_ ||
+             !work.refusal.empty()) {
+    return false;
+  }
+  if (work.starved && !account_.MayGrow(node_.options.max_reply_bytes)) return false;
+
+  work.open = false;
+  const bool reading = flying_.empty() && !work.submits();
+  auto job = std::make_shared<RequestJob>(
+      RequestJob::Plan{work.list, work.first, work.refusal, work.starved}, node_.jobs, halt_);
+  Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
+  scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
+  return true;
+}
+
+// Finds the log for the first waiting list. Failing that, answers the list or starts to hold.
+bool LogQueue::FindLog() {
+  const Work& work = waiting_.front();
+  Route route = node_.RouteOf(log_);
+  if (route.elsewhere) {
+    AnswerAll(work, [&](uint16_t slot) { return redirect_(slot, *route.elsewhere); });
+  } else if (work.give_up != kNever && Now() >= work.give_up) {
+    AnswerAll(work, [&](uint16_t) { return node_.NoOwner(log_); });
+  } else if (route.here) {
+    served_ = std::move(route.here);
+    return true;
+  } else {
+    Hold();
+  }
+  return false;
+}
+
+void LogQueue::Hold() {
+  for (Work& work : waiting_) {
+    work.open = false;
+    work.give_up = std::min(work.give_up, Now() + node_.options.handoff_hold);
+  }
+  if (!std::exchange(holding_, true)) scope_.Spawn(AwaitChange());
+}
+
+Task<> LogQueue::AwaitChange() {
+  co_await node_.router.changed().WaitFor(Node::kRetryPause);
+  holding_ = false;
+  wake_();
+}
+
+Task<> LogQueue::AwaitOutcome(Flight& flight, Future<Position> future) {
+  flight.outcome.emplace(co_await future.Outcome());
+  wake_();
+}
+
+size_t LogQueue::TakeReplies(size_t count, Bytes& out) {
+  size_t taken = 0;
+  while (taken < count && !answers_.empty()) {
+    const Answers& answers = answers_.front();
+    const size_t begin = answers_taken_ == 0 ? 0 : answers.ends[answers_taken_ - 1];
+    const size_t now = std::min(count - taken, answers.ends.size() - answers_taken_);
+    answers_taken_ += now;
+    taken += now;
+    out.append(answers.text, begin, answers.ends[answers_taken_ - 1] - begin);
+    if (answers_taken_ == answers.ends.size()) {
+      answers_.pop_front();
+      answers_taken_ = 0;
+    }
+  }
+  return taken;
+}
+
+bool LogQueue::UsedInFormerRole() const {
+  return first_reign_ && first_reign_->EndedBy(node_.view().settings);
+}
+
+size_t LogQueue::request_bytes() const {
+  size_t bytes = 0;
+  for (const Work& work : waiting_) {
+    bytes += work.list->bytes();
+  }
+  for (const Flight& flight : flying_) {
+    bytes += flight.work.list->bytes() + (flight.work.starved ? node_.options.max_reply_bytes : 0);
+  }
+  return bytes;
+}
+
+size_t LogQueue::reply_bytes() const {
+  size_t bytes = 0;
+  for (const Answers& answers : answers_) {
+    bytes += answers.text.size();
+  }
+  return bytes;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+
+#include "front/resp/node.h"
+
+namespace harbor::resp {
+
+// Gives the error for a request whose log is elsewhere.
+using Redirector = std::function<std::string(uint16_t slot, const Member& owner)>;
+
+// One connection's requests for one log. They take effect, and are answered, in the order added.
+//
+// In flight there is either one Read or any number of Submits, all on one ServedLog. So a read
+// behind a write goes through Submit, a write never passes a read, and reads never go back in time.
+// When a job fails or stops early, nothing more is sent until all in flight have landed.
+class LogQueue {
+ public:
+  // `wake` asks for Land and Launch to be called soon.
+  LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
+           const Redirector& redirect)
+      : node_(node), log_(log), account_(account), wake_(wake), redirect_(redirect) {}
+
+  // The list to which the next request must be added.
+  RequestList& OpenList();
+  // Takes in the jobs that have finished.
+  void Land();
+  // Sends what may be sent.
+  void Launch();
+  // Appends the next replies, at most `count`, and returns how many.
+  size_t TakeReplies(size_t count, Bytes& out);
+
+  // How many requests have been added so far.
+  uint64_t added() const { return added_; }
+  // Returns once that many have their replies, whether or not those have been taken.
+  Task<> AwaitAnswered(uint64_t count);
+
+  bool idle() const { return waiting_.empty() && flying_.empty(); }
+  // A write's outcome is unknown. It, and all behind it, will never be answered.
+  bool broken() const { return broken_; }
+  // The log's position after the last command that was not answered as a standby, or 0.
+  Position seen() const { return seen_; }
+  // Whether the cluster has been a standby, or been promoted, since the first such command.
+  bool UsedInFormerRole() const;
+  bool used_undeclared_keys() const { return used_undeclared_keys_; }
+  size_t request_bytes() const;
+  size_t reply_bytes() const;
+
+ private:
+  // What is left of a list.
+  struct Work {
+    std::shared_ptr<RequestList> list;
+    Instant received;
+    size_t first = 0;
+    std::string refusal;  // The error for its writes, once the log has refused them.
+    bool open = true;
+    bool starved = false;
+    Instant give_up = kNever;
+
+    bool submits() const { return list->writes() && refusal.empty(); }
+  };
+
+  struct Flight {
+    Work work;
+    std::shared_ptr<RequestJob> job;
+    bool reading = false;
+    std::optional<Result<Position>> outcome;
+
+    bool succeeded() const { return outcome && outcome->ok(); }
+    bool outcome_unknown() const;
+    bool may_have_written() const;
+  };
+
+  bool LaunchFirst();
+  bool FindLog();
+  void Hold();
+  Task<> AwaitChange();
+  Task<> AwaitOutcome(Flight& flight, Future<Position> future);
+  void Recover();
+  bool SettleFailure(Flight& flight, bool may_retry);
+  void Accept(Flight& flight);
+  void Keep(Answers answers);
+  void AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error);
+
+  Node& node_;
+  const LogId log_;
+  Budget::Account& account_;
+  const std::function<void()>& wake_;
+  const Redirector& redirect_;
+
+  std::deque<Work> waiting_;
+  std::deque<Flight> flying_;
+  std::shared_ptr<ServedLog> served_;        // While anything is in flight.
+  std::shared_ptr<std::atomic<bool>> halt_;  // Shared by the jobs in flight.
+  std::deque<Answers> answers_;
+  size_t answers_taken_ = 0;  // From the first Answers.
+  uint64_t added_ = 0;
+  uint64_t answered_ = 0;
+  Signal answered_more_;
+  Position seen_ = 0;
+  std::optional<Reign> first_reign_;
+  bool used_undeclared_keys_ = false;
+  bool recovering_ = false;
+  bool holding_ = false;
+  bool broken_ = false;
+  Scope scope_;
+};
+
+}  // namespace harbor::resp

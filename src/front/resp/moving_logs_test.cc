@@ -1,0 +1,109 @@
+// What transactions and scans answer while logs move between nodes.
+
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class MovingLogsTest : public SessionTest {
+ protected:
+  void MoveAway(uint32_t log) {
+    router.Close(log);
+    router.SetOwner(log, "there");
+  }
+
+  Caller& caller = Connect();
+};
+
+TEST_F(MovingLogsTest, AWatchedTransactionIsNeverRedirected) {
+  caller.Ask("WATCH b");
+  MoveAway(0);
+  EXPECT_EQ(caller.Ask("MULTI;SET b 1;EXEC"), "+OK +QUEUED *-1");
+  EXPECT_THAT(caller.Ask("MULTI;SET b 1;EXEC"), StartsWith("+OK -MOVED"));
+}
+
+TEST_F(MovingLogsTest, NorIsOneThatIsQueuedOrAlreadyOnItsWay) {
+  Caller& flying = Connect();
+  caller.Ask("WATCH b;MULTI;SET b 1");
+  flying.Ask("WATCH b");
+  router.log(0).manual = true;
+  flying.Ask("MULTI;SET b 1;EXEC");
+  MoveAway(0);
+  EXPECT_EQ(caller.Ask("EXEC"), "*-1");
+  world.RunFor(Node::kRetryPause);
+  EXPECT_EQ(flying.Replies(), "*-1");
+}
+
+TEST_F(MovingLogsTest, AWatchedTransactionGetsNoErrorThatLibrariesRetry) {
+  caller.Ask("WATCH b");
+  router.log(0).refusal = Fault::kUnavailable;
+  EXPECT_THAT(caller.Ask("MULTI;SET b 1;EXEC"), StartsWith("+OK +QUEUED -EXECABORT"));
+  EXPECT_THAT(caller.Ask("MULTI;SET b 1;EXEC"), StartsWith("+OK +QUEUED -CLUSTERDOWN"));
+}
+
+TEST_F(MovingLogsTest, AReadUnderWatchDoesNotLeadTheClientAwayUnseen) {
+  Caller& has_read = Connect();
+  has_read.Ask("WATCH b;GET b");
+  caller.Ask("WATCH b");
+  MoveAway(0);
+  for (Caller* watcher : {&caller, &has_read}) {
+    EXPECT_THAT(watcher->Ask("GET b"), StartsWith("-ERR a watched key has moved"));
+    EXPECT_THAT(watcher->Ask("WATCH b"), StartsWith("-MOVED"));
+    EXPECT_EQ(watcher->Ask("MULTI;SET b 1;EXEC"), "+OK +QUEUED *-1");
+  }
+}
+
+TEST_F(MovingLogsTest, ScanRefusesWhileALogIsDueToMove) {
+  caller.Ask("SET b 1");
+  const auto refused = StartsWith("-ERR logs are moving");
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the other node is due to get one";
+  MoveAway(1);
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the client may not know that node yet";
+  world.RunFor(1s);
+  EXPECT_EQ(caller.Ask("SCAN 0"), "*2 $1 0 *1 $1 b");
+  router.SetDuty("there", Duty::kDraining);
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused);
+  router.SetDuty("there", Duty::kServing);
+  MoveAway(0);
+  router.SetUp("here", false);
+  world.RunFor(2s);
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "this node has started, but is not yet marked up";
+}
+
+TEST_F(MovingLogsTest, TheClusterScanFindsEachKeyOnceThoughLogsMoveAtEveryPage) {
+  std::multiset<std::string> keys;
+  for (int i = 0; i < 100; ++i) {
+    keys.insert(fmt::format("k{}", i));
+    caller.Ask(fmt::format(fmt::runtime(i % 3 ? "SET k{} v" : "HSET k{} f v"), i));
+  }
+  std::multiset<std::string> found;
+  std::string cursor = "0";
+  do {
+    const std::string request = "HARBOR.SCAN " + cursor + " COUNT 4";
+    MoveAway(0);
+    MoveAway(1);
+    EXPECT_THAT(caller.Ask(request), StartsWith(cursor == "0" ? "*2" : "-MOVED"));
+    router.Open(0);
+    router.Open(1);
+    Node another(router, options);
+    std::istringstream words(Caller(world, another).Ask(request));
+    std::string skipped;
+    words >> skipped >> skipped >> cursor >> skipped;
+    for (std::string key; words >> skipped >> key;) {
+      found.insert(key);
+    }
+  } while (cursor != "0");
+  EXPECT_EQ(found, keys);
+}
+
+TEST_F(MovingLogsTest, TheClusterScanRefusesCursorsThatItDidNotMake) {
+  for (const std::string cursor : {"17", "{", "{}", "{1", "{x}", "{1}f", "{1}zz"}) {
+    EXPECT_THAT(caller.Ask("HARBOR.SCAN " + cursor), HasSubstr("invalid cursor")) << cursor;
+  }
+}
+
+}  // namespace
+}  // namespace harbor::resp

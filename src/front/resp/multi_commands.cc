@@ -1,0 +1,178 @@
+#include "front/resp/client.h"
+
+namespace harbor::resp {
+namespace {
+
+// An entry of the largest size, with room for the bookkeeping of many small commands.
+constexpr size_t kMaxMultiBytes = kMaxEntryBytes + 8 * kMiB;
+constexpr size_t kMaxWatchedBytes = 256 * kKiB;
+constexpr size_t kBytesPerWatch = 64;
+
+class WatchJob final : public Job {
+ public:
+  explicit WatchJob(Args keys) : keys_(keys.begin(), keys.end()) {}
+
+  void Run(Transaction& transaction) override {
+    for (const Bytes& key : keys_) {
+      watches.push_back(transaction.Watch(key));
+    }
+  }
+
+  void Foresee(std::vector<ReadHint>& hints) const override {
+    for (const Bytes& key : keys_) {
+      hints.push_back({key});
+    }
+  }
+
+  std::vector<std::shared_ptr<KeyWatch>> watches;
+
+ private:
+  const std::vector<Bytes> keys_;
+};
+
+Task<> AddWatches(std::shared_ptr<ServedLog> log, Args keys, Watching& watching) {
+  const auto job = std::make_shared<WatchJob>(keys);
+  co_await log->Submit(job).Get();
+  watching.watches.insert(watching.watches.end(), job->watches.begin(), job->watches.end());
+}
+
+Task<> Watch(Client& client, Args args, Reply& reply) {
+  if (client.multi) Reject("ERR WATCH inside MULTI is not allowed");
+  Node& node = client.node;
+  Watching& watching = client.watching;
+  const uint16_t slot = client.UseKeys(ResolveCommand(args), args);
+  if (const Member* owner = node.RouteOf(node.LogOf(slot)).elsewhere) {
+    throw Rejection(client.Redirect(slot, *owner));
+  }
+  // An EXEC may already be on its way. If this fails, that must not run unguarded.
+  const bool failed_before = std::exchange(watching.failed, true);
+  if (watching.slot && !client.Watches(node.LogOf(slot))) RejectCrossSlot();
+  const Args keys = args.subspan(1);
+  for (const BytesView key : keys) {
+    watching.bytes += key.size() + kBytesPerWatch;
+  }
+  if (watching.bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
+  co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
+  watching.slot = slot;
+  watching.failed = failed_before;
+  reply.Ok();
+}
+
+void Unwatch(Client& client, Args /*args*/, Reply& reply) {
+  // Within MULTI it takes effect at EXEC, which has checked the watches by then.
+  if (!client.multi) client.watching = {};
+  reply.Ok();
+}
+
+void Begin(Client& client, Args /*args*/, Reply& reply) {
+  // Not a Rejection, which would spoil the open transaction.
+  if (client.multi) return reply.Error("ERR MULTI calls can not be nested");
+  client.multi.emplace();
+  reply.Ok();
+}
+
+void Discard(Client& client, Args /*args*/, Reply& reply) {
+  if (!client.multi) Reject("ERR DISCARD without MULTI");
+  client.multi.reset();
+  client.watching = {};
+  reply.Ok();
+}
+
+void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
+  std::vector<BytesView> scratch;
+  reply.Array(commands.requests().size());
+  for (const RequestList::Request& request : commands.requests()) {
+    reply.Encoded(commands.ArgsOf(request, scratch)[0]);
+  }
+}
+
+void Exec(Client& client, Args args, Reply& reply) {
+  // Checked here and not by the table, since even a malformed EXEC ends the transaction.
+  if (args.size() > 1) {
+    client.multi.reset();
+    client.watching = {};
+    Reject(
+        "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
+  }
+  if (!client.multi) Reject("ERR EXEC without MULTI");
+  OpenMulti open = *std::exchange(client.multi, std::nullopt);
+  Watching watching = std::exchange(client.watching, {});
+  if (open.crosses_slots) RejectCrossSlot();
+  if (open.spoiled) Reject("EXECABORT Transaction discarded because of previous errors.");
+  if (watching.failed) return reply.NilArray();
+  std::optional<uint16_t> slot = open.slot ? open.slot : watching.slot;
+  if (!slot && open.has_script) slot = client.NearestSlot();
+  if (!slot) return ReplyWithoutKeys(open.commands, reply);
+  if (watching.slot && client.node.LogOf(*watching.slot) != client.node.LogOf(*slot)) {
+    RejectCrossSlot();
+  }
+  if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
+    return reply.NilArray();
+  }
+  auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
+  client.pipeline.Extend(*slot).Add(std::move(multi), *slot, client.protocol);
+}
+
+void QueueOnKeys(Client& client, const Command& command, Args args) {
+  const uint16_t slot = client.UseKeys(command, args);
+  const LogId log = client.node.LogOf(slot);
+  const Route route = client.node.RouteOf(log);
+  // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.
+  const bool guarded = client.watching.failed || client.Watches(log);
+  if (route.elsewhere && !guarded) throw Rejection(client.node.Moved(slot, *route.elsewhere));
+  if (command.writes() && route.here && route.here->settings().role != Role::kPrimary) {
+    throw Rejection(ErrorText(Error(Fault::kReadOnly, "")));
+  }
+  OpenMulti& multi = *client.multi;
+  multi.crosses_slots |= multi.slot && multi.slot != slot;
+  multi.slot = slot;
+  if (!multi.spoiled) multi.commands.Add(&command, args, slot, client.protocol);
+}
+
+// A command without keys has no place among the log's changes, so it runs now and its reply waits.
+void QueueReply(Client& client, const Command& command, Args args) {
+  Bytes text;
+  Reply reply(text, client.protocol);
+  try {
+    command.at_once(client, args, reply);
+  } catch (const Rejection& rejection) {
+    reply.Error(rejection.what());
+  }
+  const BytesView encoded[] = {text};
+  client.multi->commands.Add(nullptr, encoded, 0, client.protocol);
+}
+
+}  // namespace
+
+void QueueInMulti(Client& client, const Command& command, Args args) {
+  if (command.keys.counted && CountedKeys(args).empty()) {
+    client.multi->has_script = true;
+    client.multi->commands.Add(&command, args, 0, client.protocol);
+  } else if (command.on_keys) {
+    QueueOnKeys(client, command, args);
+  } else if (command.at_once) {
+    QueueReply(client, command, args);
+  } else {
+    Reject("ERR Command not allowed inside a transaction");
+  }
+  if (client.multi->commands.bytes() > kMaxMultiBytes) {
+    Reject("ERR transaction exceeds the limit of 32 MiB for an entry");
+  }
+}
+
+Commands MultiCommands() {
+  return {
+      {.name = "multi", .arity = 1, .at_once = Begin, .steers_multi = true},
+      {.name = "exec", .arity = -1, .at_once = Exec, .steers_multi = true},
+      {.name = "discard", .arity = 1, .at_once = Discard, .steers_multi = true},
+      {.name = "watch",
+       .usage = "key [key ...]",
+       .arity = -2,
+       .keys = kAllKeys,
+       .alone = Watch,
+       .steers_multi = true},
+      {.name = "unwatch", .arity = 1, .at_once = Unwatch},
+  };
+}
+
+}  // namespace harbor::resp

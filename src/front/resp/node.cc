@@ -1,0 +1,99 @@
+#include "front/resp/node.h"
+
+#include <algorithm>
+
+#include "core/base/slots.h"
+#include "core/system/host_port.h"
+#include "front/resp/client.h"
+
+namespace harbor::resp {
+
+Node::Node(LogRouter& logs, RespOptions resp_options)
+    : router(logs),
+      options(std::move(resp_options)),
+      jobs(new JobContext{options.max_reply_bytes, Budget(options.node_buffer_bytes),
+                          Cursors(Random()), Scripts(options.script_timeout)}),
+      authenticator(options.users) {
+  scope_.Spawn(FollowChanges());
+}
+
+LogId Node::LogOf(uint16_t slot) const { return LogOfSlot(slot, view().settings.logs); }
+
+Route Node::RouteOf(LogId log) const {
+  std::shared_ptr<ServedLog> here = router.Find(log);
+  if (here && !here->closed()) return {std::move(here)};
+  const NodeId owner = view().OwnerOf(log).node;
+  const Member* member = view().Find(owner);
+  const bool elsewhere = owner != router.self() && member != nullptr && member->up;
+  return {nullptr, elsewhere ? member : nullptr};
+}
+
+const Member* Node::ShownOwner(LogId log) const {
+  if (const Member* owner = view().Find(view().OwnerOf(log).node)) return owner;
+  // A hole is fatal to some clients. Any live node will hold the request, then redirect it.
+  for (const auto& [id, member] : view().members) {
+    if (member.up) return &member;
+  }
+  return view().Find(router.self());
+}
+
+std::string Node::Moved(uint16_t slot, const Member& owner) {
+  ++counters.redirects;
+  const HostPort address = ParseHostPort(owner.client_address);
+  return fmt::format("MOVED {} {}:{}", slot, address.host, address.port);
+}
+
+std::string Node::NoOwner(LogId log) const {
+  return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
+}
+
+void Node::SetUsers(const std::vector<User>& users) {
+  const std::vector<User> before = authenticator.users();
+  authenticator.SetUsers(users);
+  if (!authenticator.required()) return;
+  for (const auto& [id, client] : clients) {
+    const User* user = FindUser(before, client->user);
+    const bool unchanged = user != nullptr && std::ranges::count(users, *user) > 0;
+    if (client->access != Access::kNone && !unchanged) client->kill();
+  }
+}
+
+std::shared_ptr<ServedLog> Node::LastServed(LogId log) const {
+  if (std::shared_ptr<ServedLog> served = router.Find(log)) return served;
+  const auto last = last_served_.find(log);
+  return last == last_served_.end() ? nullptr : last->second;
+}
+
+void Node::CountWrites(uint32_t writes, Duration latency) {
+  const auto& bounds = RespCounters::kLatencyBounds;
+  counters.writes += writes;
+  counters.write_latency[std::ranges::lower_bound(bounds, latency) - bounds.begin()] += writes;
+  counters.write_latency_sum += writes * latency;
+}
+
+Task<> Node::FollowChanges() {
+  while (true) {
+    view_replies.clear();
+    const std::vector<LogId> before = std::exchange(own_logs_, {});
+    for (uint32_t number = 0; number < view().settings.logs; ++number) {
+      const LogId log{number};
+      const std::shared_ptr<ServedLog> served = router.Find(log);
+      if (served || view().OwnerOf(log).node == router.self()) own_logs_.push_back(log);
+      if (served && std::exchange(last_served_[log], served) != served) {
+        scope_.Spawn(FollowWatermarks(served));
+      }
+    }
+    if (!std::ranges::includes(own_logs_, before)) last_loss_ = Now();
+    news.Notify();
+    co_await router.changed().Wait();
+  }
+}
+
+Task<> Node::FollowWatermarks(std::shared_ptr<ServedLog> served) {
+  while (!served->closed()) {
+    co_await served->watermark_moved().Wait();
+    news.Notify();
+  }
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "front/resp/authenticator.h"
+#include "front/resp/counters.h"
+#include "front/resp/options.h"
+#include "front/resp/request_job.h"
+#include "log/owner/served_log.h"
+
+namespace harbor::resp {
+
+constexpr std::string_view kRedisVersion = "7.0.0";
+
+// Where a log's requests go. With neither set, the log is between owners.
+struct Route {
+  std::shared_ptr<ServedLog> here;
+  const Member* elsewhere = nullptr;
+};
+
+// While it lasts, no position of a log is used for a second entry.
+class Reign {
+ public:
+  explicit Reign(const Settings& settings) : era_(settings.era), demotions_(settings.demotions) {}
+
+  bool EndedBy(const Settings& now) const {
+    return now.role == Role::kStandby || now.era != era_ || now.demotions != demotions_;
+  }
+
+ private:
+  uint64_t era_;
+  uint64_t demotions_;
+};
+
+// What a node's connections share.
+class Node {
+ public:
+  // How soon a held request looks again if nothing is heard.
+  static constexpr Duration kRetryPause = 50ms;
+
+  Node(LogRouter& router, RespOptions options);
+
+  const View& view() const { return router.view(); }
+  LogId LogOf(uint16_t slot) const;
+  Route RouteOf(LogId log) const;
+  // Who the slot map shows for a log. Never null while the cluster has members.
+  const Member* ShownOwner(LogId log) const;
+
+  // The errors for a request whose log is elsewhere, and for one held too long.
+  std::string Moved(uint16_t slot, const Member& owner);
+  std::string NoOwner(LogId log) const;
+
+  // Closes each connection whose user is not in `users`, with the same password and access.
+  void SetUsers(const std::vector<User>& users);
+
+  // The log as it is served now, or else as it was when it last left this node; null if neither.
+  std::shared_ptr<ServedLog> LastServed(LogId log) const;
+  // The logs that it serves, or is about to.
+  const std::vector<LogId>& own_logs() const { return own_logs_; }
+  // When one of those last went to another node, if ever.
+  std::optional<Instant> last_loss() const { return last_loss_; }
+  void CountWrites(uint32_t writes, Duration latency);
+
+  LogRouter& router;
+  const RespOptions options;
+  const std::shared_ptr<JobContext> jobs;
+  const Instant started = Now();
+  Authenticator authenticator;
+  RespCounters counters;
+  // Notified when the view changes, a log opens or closes here, or a watermark moves.
+  Signal news;
+  uint64_t last_client_id = 0;
+  std::map<uint64_t, Client*> clients;
+  // Encoded replies that depend only on the view. Emptied when it changes.
+  std::map<std::pair<std::string_view, Protocol>, Bytes> view_replies;
+
+ private:
+  Task<> FollowChanges();
+  Task<> FollowWatermarks(std::shared_ptr<ServedLog> served);
+
+  std::vector<LogId> own_logs_;
+  std::optional<Instant> last_loss_;
+  // Without these, one old write to a log that has since left would fail every later WAIT on its
+  // connection.
+  std::map<LogId, std::shared_ptr<ServedLog>> last_served_;
+  Scope scope_;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "front/resp/users.h"
+
+namespace harbor {
+
+struct RespOptions {
+  // At the start. With none, every connection is an admin. `AUTH password` means the user
+  // "default".
+  std::vector<User> users;
+
+  bool tls = false;  // Set by the server, from how it listens.
+
+  size_t max_clients = 10000;
+  // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections
+  // take no new work until some is released.
+  size_t node_buffer_bytes = 256 * kMiB;
+  // The largest reply to one command or transaction.
+  size_t max_reply_bytes = 64 * kMiB;
+
+  // For the TLS handshake and AUTH together.
+  Duration login_timeout = 10s;
+  // Closes a connection with nothing in progress. Zero is never.
+  Duration idle_timeout = 1h;
+  // Closes a connection that leaves a request half sent, or replies unread, for this long.
+  Duration stall_timeout = 30s;
+  // How long a request waits for its log to find an owner.
+  Duration handoff_hold = 10s;
+  // How long the scripts of one command or transaction may run. Their log waits meanwhile.
+  Duration script_timeout = 1s;
+};
+
+}  // namespace harbor

@@ -1,0 +1,23 @@
+#pragma once
+
+// When a peer counts as holding a client's writes. These waits run beside a connection's later
+// commands, and first let its earlier ones finish.
+
+#include "front/resp/client.h"
+
+namespace harbor::resp {
+
+// For WAIT: how many peers hold all that the connection has seen and all that this node's logs
+// hold, once `wanted` do or at the deadline.
+Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
+
+// For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, holds
+// all that the key's log does.
+Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
+                          Instant deadline);
+
+// Whether `done`, which may depend on watermarks, holds by the deadline. Throws kNotOwner if the
+// log closes first.
+Task<bool> AwaitLog(ServedLog& log, Instant deadline, std::function<bool()> done);
+
+}  // namespace harbor::resp

@@ -1,0 +1,197 @@
+// Which peers a wait counts, and what goes on while it is pending.
+
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::StartsWith;
+
+std::string Times(size_t count, std::string_view text) {
+  return boost::replace_all_copy(Bytes(count, 'x'), "x", text);
+}
+
+class WaitTest : public SessionTest {
+ protected:
+  void CatchUp(const std::string& peer) {
+    for (const uint32_t log : {0, 1}) {
+      router.log(log).SetWatermark(peer, router.log(log).last());
+    }
+  }
+
+  // Sends the commands, lets the peer catch up, and lets waits of 50 ms time out.
+  std::string AskWithPeer(Caller& caller, const std::string& commands, const std::string& peer) {
+    caller.Send(commands);
+    CatchUp(peer);
+    world.RunFor(50ms);
+    return caller.Replies();
+  }
+
+  void FilterAudit() { router.settings().peers[1].filter = {{"pay:", "fee:"}}; }
+};
+
+TEST_F(WaitTest, CoversAllThatTheNodesLogsHeld) {
+  CatchUp("dr");
+  Connect().Ask("SET a 1");
+  Caller& caller = Connect();
+  EXPECT_EQ(caller.Ask("SET b 1;WAIT 1 0"), "+OK");
+  router.log(0).SetWatermark("dr", 1);
+  Connect().Ask("SET a 2");
+  EXPECT_EQ(caller.Replies(), "");
+  router.log(1).SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Replies(), ":1");
+}
+
+TEST_F(WaitTest, CountsNoPeerThatHasBeenSilentSinceTheCall) {
+  Caller& caller = Connect();
+  caller.Ask("SET b 1");
+  CatchUp("dr");
+  CatchUp("audit");
+  EXPECT_EQ(AskWithPeer(Connect(), "WAIT 1 50", "nobody"), ":0");
+  CatchUp("dr");
+  EXPECT_EQ(AskWithPeer(caller, "WAITAOF 0 2 50", "audit"), "*2 :1 :1");
+}
+
+TEST_F(WaitTest, ANodeWithoutLogsCountsNobody) {
+  for (const uint32_t log : {0, 1}) {
+    router.Close(log);
+    router.SetOwner(log, "there");
+  }
+  Caller& caller = Connect();
+  caller.Send("WAIT 0 0;WAIT 1 50;WAIT 1 0");
+  world.RunFor(50ms);
+  EXPECT_THAT(caller.Replies(), StartsWith(":0 :0 -UNBLOCKED"));
+}
+
+TEST_F(WaitTest, ADeposedPrimaryVouchesOnlyForWhatTheConnectionSaw) {
+  Connect().Ask("SET b 1");
+  router.settings().role = Role::kDeposed;
+  EXPECT_EQ(AskWithPeer(Connect(), "WAIT 1 50", "dr"), ":0");
+  EXPECT_EQ(AskWithPeer(Connect(), "GET b;WAIT 1 50", "dr"), "$1 1 :1");
+}
+
+TEST_F(WaitTest, AlsoCoversALogThatIsStillOpening) {
+  Connect().Ask("SET a 1");
+  CatchUp("dr");
+  router.Close(1);
+  Caller& caller = Connect();
+  caller.Ask("SET b 1;WAIT 1 0");
+  router.log(0).SetWatermark("dr", 1);
+  EXPECT_EQ(caller.Replies(), "");
+  router.Open(1);
+  EXPECT_EQ(caller.Replies(), "");
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), ":1");
+}
+
+TEST_F(WaitTest, NoWaitConfirmsAKeyThatTheFilterDrops) {
+  FilterAudit();
+  Caller& caller = Connect();
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "audit"), ":0");
+  for (int i = 0; i < 100; ++i) {
+    caller.Ask(fmt::format("SET pay:{0} 1;SET fee:{0} 1", i));
+  }
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50;SET other 1;WAIT 1 50", "audit"), ":1 +OK :0");
+  EXPECT_EQ(AskWithPeer(caller, "HARBOR.WAIT pay:1 audit 50;HARBOR.WAIT other 50", "audit"),
+            ":1 :0");
+  EXPECT_EQ(caller.Ask("HARBOR.WAIT other audit 0"),
+            "-ERR the filter of peer 'audit' drops this key");
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 2 50;HARBOR.WAIT other 50", "dr"), ":1 :1");
+}
+
+TEST_F(WaitTest, NoWaitConfirmsAScriptsUndeclaredKeyThatTheFilterDrops) {
+  FilterAudit();
+  Caller& caller = Connect();
+  const std::string set = R"lua(EVAL "return redis.call('SET', ARGV[1], 1)" 1 pay:{b} )lua";
+  EXPECT_EQ(AskWithPeer(caller, set + "pay:{b};WAIT 1 50", "audit"), "+OK :1");
+  EXPECT_EQ(AskWithPeer(caller, set + "other:{b};WAIT 1 50", "audit"), "+OK :0");
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "dr"), ":1");
+}
+
+TEST_F(WaitTest, AFilterAppliesToKeysFromBeforeItWasSet) {
+  Caller& kept = Connect();
+  Caller& dropped = Connect();
+  dropped.Ask("MULTI;SET other 1;EXEC");
+  for (int i = 0; i < 100; ++i) {
+    kept.Ask(fmt::format("SET pay:{} 1", i));
+    dropped.Ask(fmt::format("SET pay:{} 1", i));
+  }
+  FilterAudit();
+  EXPECT_EQ(AskWithPeer(kept, "WAIT 1 50", "audit"), ":1");
+  EXPECT_EQ(AskWithPeer(dropped, "WAIT 1 50", "audit"), ":0");
+}
+
+TEST_F(WaitTest, TheFilterOfThePeersCopyCountsAndNotTheOneAskedFor) {
+  router.log(0).copy_filter = Filter{{"pay:"}};
+  EXPECT_EQ(AskWithPeer(Connect(), "SET b 1;WAIT 1 50;HARBOR.WAIT b 50", "dr"), "+OK :0 :0");
+}
+
+TEST_F(WaitTest, WithNoNameAnyPeerWillDoEvenOneThatComesLater) {
+  router.settings().peers.clear();
+  Caller& caller = Connect();
+  EXPECT_EQ(AskWithPeer(caller, "SET b 1;HARBOR.WAIT b 50;HARBOR.WAIT b 0", "dr"), "+OK :0");
+  router.settings().peers = {{.name = "old-primary"}};
+  CatchUp("old-primary");
+  EXPECT_EQ(caller.Replies(), ":1");
+  EXPECT_THAT(caller.Ask("HARBOR.WAIT b old-primary 1 2"), StartsWith("-ERR wrong number"));
+}
+
+TEST_F(WaitTest, LaterCommandsRunMeanwhileAndRepliesKeepTheirOrder) {
+  Caller& caller = Connect();
+  EXPECT_EQ(caller.Ask("INCR b;HARBOR.WAIT b 0;PING;INCR a;WAIT 2 0;WATCH b;MULTI;INCR b;EXEC"),
+            ":1");
+  EXPECT_EQ(Connect().Ask("GET b;GET a"), "$1 2 $1 1");
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), ":1 +PONG :1");
+  CatchUp("audit");
+  EXPECT_EQ(caller.Replies(), ":2 +OK +OK +QUEUED *1 :2");
+  EXPECT_EQ(node().jobs->budget.used(), 0);
+}
+
+TEST_F(WaitTest, AWaitCoversAnEarlierWriteThatIsStillInFlight) {
+  CatchUp("dr");
+  router.log(0).manual = true;
+  Caller& caller = Connect();
+  EXPECT_EQ(caller.Ask("SET b 1;HARBOR.WAIT b 0;WAIT 1 0"), "");
+  CatchUp("dr");
+  router.log(0).RunNext();
+  EXPECT_EQ(caller.Replies(), "+OK");
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), ":1 :1");
+}
+
+TEST_F(WaitTest, TimeoutsRunSideBySide) {
+  EXPECT_EQ(AskWithPeer(Connect(), Times(20, "SET b 1;HARBOR.WAIT b 50;WAIT 1 50;") + "PING", "x"),
+            Times(20, "+OK :0 :0 ") + "+PONG");
+}
+
+TEST_F(WaitTest, AWriteInDoubtClosesTheConnectionBeforeItsWaitIsAnswered) {
+  router.log(0).manual = true;
+  Caller& caller = Connect();
+  caller.Send("SET b 1;HARBOR.WAIT b 0");
+  router.log(0).CommitAndLoseReply();
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), "");
+  EXPECT_TRUE(caller.session().finished());
+}
+
+TEST_F(WaitTest, PendingWaitsLeaveRoomForOtherClients) {
+  options.node_buffer_bytes = 8 * kMiB;
+  std::vector<Caller*> waiting;
+  for (int i = 0; i < 4; ++i) {
+    waiting.push_back(&Connect());
+    waiting.back()->SendBytes(Times(6000, "HARBOR.WAIT b 0\n"));
+  }
+  EXPECT_LT(node().jobs->budget.used(), 6 * kMiB);
+  Caller& other = Connect();
+  other.SendBytes(Encode({"SET", "a", Bytes(kMiB, 'v')}));
+  EXPECT_EQ(other.Replies(), "+OK");
+  CatchUp("dr");
+  for (Caller* caller : waiting) {
+    EXPECT_EQ(caller->Replies() + " ", Times(6000, ":1 "));
+  }
+  EXPECT_EQ(node().jobs->budget.used(), 0);
+}
+
+}  // namespace
+}  // namespace harbor::resp

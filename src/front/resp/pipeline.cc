@@ -1,0 +1,129 @@
+#include "front/resp/pipeline.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+
+RequestList& Pipeline::Extend(uint16_t slot) {
+  const LogId log = node_.LogOf(slot);
+  auto found = queues_.find(log);
+  if (found == queues_.end()) {
+    if (const Member* owner = node_.RouteOf(log).elsewhere) {
+      throw Rejection(redirect_(slot, *owner));
+    }
+    found = queues_.try_emplace(log, node_, log, account_, wake_, redirect_).first;
+  }
+  Expect(&found->second, 1);
+  return found->second.OpenList();
+}
+
+void Pipeline::AddReply(BytesView reply) {
+  if (reply.empty()) return;
+  ready_.append(reply);
+  Expect(nullptr, reply.size());
+}
+
+std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
+  order_.push_back({nullptr, 0});
+  late_bytes_ += bytes;
+  return late_.emplace_back(bytes).reply;
+}
+
+Task<> Pipeline::AwaitEarlier(LogId log) {
+  const auto found = queues_.find(log);
+  if (found != queues_.end()) co_await found->second.AwaitAnswered(found->second.added());
+}
+
+Task<> Pipeline::AwaitEarlier() {
+  std::vector<std::pair<LogQueue*, uint64_t>> busy;
+  for (auto& [log, queue] : queues_) {
+    if (!queue.idle()) busy.emplace_back(&queue, queue.added());
+  }
+  for (const auto& [queue, added] : busy) {
+    co_await queue->AwaitAnswered(added);
+  }
+}
+
+void Pipeline::Expect(LogQueue* queue, size_t count) {
+  if (order_.empty() || order_.back().queue != queue || order_.back().count == 0) {
+    order_.push_back({queue, 0});
+  }
+  order_.back().count += count;
+}
+
+void Pipeline::Advance(Bytes& out, size_t out_limit) {
+  for (auto& [log, queue] : queues_) {
+    queue.Land();
+  }
+  // Launching can answer requests with errors, and emitting those can let more be launched.
+  Emit(out);
+  for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
+    before = out.size();
+    for (auto& [log, queue] : queues_) {
+      queue.Launch();
+    }
+    Emit(out);
+  }
+}
+
+void Pipeline::Emit(Bytes& out) {
+  while (!order_.empty()) {
+    Stretch& next = order_.front();
+    if (next.count == 0) {
+      if (!late_.front().reply) break;
+      out += *late_.front().reply;
+      late_bytes_ -= late_.front().bytes;
+      late_.pop_front();
+    } else if (next.queue == nullptr) {
+      out.append(ready_, ready_taken_, next.count);
+      ready_taken_ += next.count;
+    } else {
+      next.count -= next.queue->TakeReplies(next.count, out);
+      if (next.count > 0) break;
+    }
+    order_.pop_front();
+  }
+  if (2 * ready_taken_ > ready_.size()) {
+    Bytes(ready_, std::exchange(ready_taken_, 0)).swap(ready_);
+  }
+}
+
+bool Pipeline::queues_idle() const {
+  return std::ranges::all_of(queues_, [](const auto& entry) { return entry.second.idle(); });
+}
+
+bool Pipeline::broken() const {
+  return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.broken(); });
+}
+
+bool Pipeline::stuck() const {
+  return !order_.empty() && order_.front().queue != nullptr && order_.front().queue->broken();
+}
+
+std::map<LogId, Position> Pipeline::Seen() const {
+  std::map<LogId, Position> seen;
+  for (const auto& [log, queue] : queues_) {
+    if (queue.seen() > 0) seen[log] = queue.seen();
+  }
+  return seen;
+}
+
+bool Pipeline::UsedInFormerRole() const {
+  return std::ranges::any_of(queues_,
+                             [](const auto& entry) { return entry.second.UsedInFormerRole(); });
+}
+
+bool Pipeline::UsedUndeclaredKeys() const {
+  return std::ranges::any_of(queues_,
+                             [](const auto& entry) { return entry.second.used_undeclared_keys(); });
+}
+
+size_t Pipeline::bytes() const {
+  size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
+  for (const auto& [log, queue] : queues_) {
+    bytes += queue.request_bytes() + queue.reply_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "front/resp/log_queue.h"
+
+namespace harbor::resp {
+
+// One connection's unanswered requests, over all logs. Puts their replies in order.
+class Pipeline {
+ public:
+  // `wake` asks for Advance to be called soon.
+  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect)
+      : node_(node), account_(account), wake_(std::move(wake)), redirect_(std::move(redirect)) {}
+
+  // The list to which the caller must add one request for `slot`. Throws a Rejection if the
+  // slot's log is elsewhere.
+  RequestList& Extend(uint16_t slot);
+  // A request that is already answered.
+  void AddReply(BytesView reply);
+  // A request that the caller will answer later, by filling the result. Until it is sent, it counts
+  // as `bytes`.
+  std::optional<Bytes>& AddLateReply(size_t bytes);
+
+  // These return once the requests added before the call have run: one log's, or all.
+  Task<> AwaitEarlier(LogId log);
+  Task<> AwaitEarlier();
+
+  // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
+  void Advance(Bytes& out, size_t out_limit);
+
+  bool empty() const { return order_.empty(); }
+  // Every request for a log has run, though its reply may be behind a late one.
+  bool queues_idle() const;
+  bool has_late_replies() const { return !late_.empty(); }
+  // A write's outcome is unknown, so nothing more should be added.
+  bool broken() const;
+  // That write's reply is the next one due.
+  bool stuck() const;
+  // For each log that the connection has used, the position after its last command.
+  std::map<LogId, Position> Seen() const;
+  // Whether the cluster has been a standby since one of its commands, so that what it saw may have
+  // been dropped.
+  bool UsedInFormerRole() const;
+  // Whether one of its scripts has named a key that it did not declare.
+  bool UsedUndeclaredKeys() const;
+  size_t bytes() const;
+
+ private:
+  // Consecutive replies from one queue, or with no queue, bytes of `ready_`. With no count either,
+  // the first of `late_`.
+  struct Stretch {
+    LogQueue* queue;
+    size_t count;
+  };
+
+  struct Late {
+    size_t bytes;
+    std::optional<Bytes> reply;
+  };
+
+  void Expect(LogQueue* queue, size_t count);
+  void Emit(Bytes& out);
+
+  Node& node_;
+  Budget::Account& account_;
+  const std::function<void()> wake_;
+  const Redirector redirect_;
+  std::map<LogId, LogQueue> queues_;
+  std::deque<Stretch> order_;
+  Bytes ready_;
+  size_t ready_taken_ = 0;
+  std::deque<Late> late_;
+  size_t late_bytes_ = 0;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,49 @@
+#include "front/resp/read_hints.h"
+
+#include <algorithm>
+#include <array>
+
+#include "log/state/job.h"
+
+namespace harbor::resp {
+namespace {
+
+bool ListsFields(const Command& command) {
+  constexpr std::array<std::string_view, 6> kNames = {"rename", "renamenx", "hgetall",
+                                                      "hkeys",  "hvals",    "hscan"};
+  // A script declares its keys, but not their fields.
+  return command.keys.counted || std::ranges::find(kNames, command.name) != kNames.end();
+}
+
+void AddForCommand(const Command& command, Args args, size_t most, std::vector<ReadHint>& hints) {
+  if (command.usage.starts_with("key field")) {
+    const size_t step = command.usage.starts_with("key field [field") ? 1 : 2;
+    for (size_t i = 2; i < args.size() && hints.size() < most; i += step) {
+      hints.push_back({.key = args[1], .field = args[i]});
+    }
+    return;
+  }
+  const bool replaces = command.blind != nullptr && command.blind(args);
+  const bool all_fields = ListsFields(command);
+  command.ForEachKey(args, [&](BytesView key) {
+    if (hints.size() == most) return;
+    hints.push_back({.key = key, .only_replaced = replaces, .all_fields = all_fields});
+  });
+}
+
+void AddUpTo(size_t most, const RequestList& list, size_t first, std::vector<ReadHint>& hints) {
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& request : std::span(list.requests()).subspan(first)) {
+    if (request.multi) AddUpTo(most, request.multi->commands, 0, hints);
+    if (request.command)
+      AddForCommand(*request.command, list.ArgsOf(request, scratch), most, hints);
+  }
+}
+
+}  // namespace
+
+void AddReadHints(const RequestList& list, size_t first, std::vector<ReadHint>& hints) {
+  AddUpTo(hints.size() + Job::kMostHints, list, first, hints);
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "front/resp/request_list.h"
+
+namespace harbor::resp {
+
+// Adds what the requests from `first` on will read, as far as their arguments tell.
+void AddReadHints(const RequestList& list, size_t first, std::vector<ReadHint>& hints);
+
+}  // namespace harbor::resp

@@ -1,0 +1,107 @@
+#include "front/resp/request_job.h"
+
+#include <algorithm>
+
+#include "front/resp/read_hints.h"
+
+namespace harbor::resp {
+namespace {
+
+// Replies up to this size need nothing from the node's budget.
+constexpr size_t kFreeBytes = 16 * kKiB;
+// Once its scripts have taken so long, a job lets other clients have a turn.
+constexpr Duration kScriptTurn = 20ms;
+
+}  // namespace
+
+void RequestJob::Foresee(std::vector<ReadHint>& hints) const {
+  AddReadHints(*plan_.list, plan_.first, hints);
+}
+
+void RequestJob::Run(Transaction& transaction) {
+  if (*halt_) return;
+  const auto requests =
+      std::span(plan_.list->requests()).subspan(plan_.first + answers_.ends.size());
+  answers_.ends.reserve(requests.size());
+  for (const RequestList::Request& request : requests) {
+    Answer(request, transaction);
+    time_in_scripts_ += std::exchange(script_time_, {});
+    if (starved_ || answers_.text.size() >= kFullBytes || ran_long() ||
+        (transaction.CommitIsFull() && !complete())) {
+      *halt_ = true;
+      return;
+    }
+  }
+}
+
+bool RequestJob::ran_long() const { return time_in_scripts_ >= kScriptTurn; }
+
+bool RequestJob::complete() const {
+  return plan_.first + answers_.ends.size() == plan_.list->requests().size();
+}
+
+void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
+  const bool writes = request.writes();
+  reply_start_ = answers_.text.size();
+  Reply reply(answers_.text, request.protocol, this);
+  const auto undo = [&] {
+    if (writes) transaction.AbandonEntry();
+    answers_.text.resize(reply_start_);
+  };
+  try {
+    if (writes && !plan_.refusal.empty()) {
+      request.Refuse(plan_.refusal, reply);
+    } else {
+      request.multi ? RunMulti(*request.multi, transaction, reply)
+                    : RunCommand(*plan_.list, request, transaction, reply);
+      if (writes) transaction.EndEntry();
+      answers_.writes += writes;
+    }
+  } catch (const Error& error) {
+    undo();
+    request.Refuse(ErrorText(error), reply);
+  } catch (const NeedsThread&) {
+    undo();
+    throw;
+  } catch (const Starved&) {
+    undo();
+    starved_ = true;
+    return;
+  }
+  answers_.errors += reply.errors();
+  answers_.ends.push_back(answers_.text.size());
+}
+
+void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
+  const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
+  if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
+  reply.Array(multi.commands.requests().size());
+  for (const RequestList::Request& request : multi.commands.requests()) {
+    RunCommand(multi.commands, request, transaction, reply);
+  }
+}
+
+void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
+                            Transaction& transaction, Reply& reply) {
+  const Args args = list.ArgsOf(request, args_);
+  if (request.command == nullptr) return reply.Encoded(args[0]);
+  try {
+    request.command->on_keys({transaction, args, reply, context_->cursors, context_->scripts,
+                              script_time_, answers_.undeclared_keys});
+  } catch (const Rejection& rejection) {
+    reply.Error(rejection.what());
+  }
+}
+
+void RequestJob::Allow(size_t buffer_bytes) {
+  if (buffer_bytes - reply_start_ > context_->max_reply_bytes) {
+    Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
+         context_->max_reply_bytes);
+  }
+  if (plan_.prepaid || buffer_bytes <= kFreeBytes + borrowed_bytes_) return;
+  const size_t more = buffer_bytes - borrowed_bytes_;
+  if (!context_->budget.TryTake(more)) throw Starved();
+  borrowed_bytes_ += more;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "front/resp/budget.h"
+#include "front/resp/cursors.h"
+#include "front/resp/request_list.h"
+#include "front/resp/scripts.h"
+#include "log/state/job.h"
+
+namespace harbor::resp {
+
+// The part of a node that jobs use, from any thread. It may outlive the server.
+struct JobContext {
+  const size_t max_reply_bytes;
+  Budget budget;
+  Cursors cursors;
+  Scripts scripts;
+};
+
+// The replies to consecutive requests.
+struct Answers {
+  Bytes text;
+  std::vector<size_t> ends;
+  uint32_t errors = 0;
+  uint32_t writes = 0;
+  bool undeclared_keys = false;
+};
+
+// One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit
+// or keep the log for slow scripts, and then so do the jobs behind it, so that the rest can be
+// tried again in order.
+class RequestJob final : public Job, private Reply::Bound {
+ public:
+  // After this many reply bytes a job starts no further request.
+  static constexpr size_t kFullBytes = kMiB;
+
+  struct Plan {
+    std::shared_ptr<const RequestList> list;
+    size_t first = 0;      // The requests before it are answered.
+    std::string refusal;   // If set, the error that answers each write.
+    bool prepaid = false;  // The caller has set aside room for the largest reply.
+  };
+
+  RequestJob(Plan plan, std::shared_ptr<JobContext> context,
+             std::shared_ptr<std::atomic<bool>> halt)
+      : plan_(std::move(plan)), context_(std::move(context)), halt_(std::move(halt)) {}
+  ~RequestJob() override { context_->budget.Give(borrowed_bytes_); }
+
+  void Run(Transaction& transaction) override;
+  bool blind() const override { return plan_.list->blind(); }
+  bool brief() const override { return !plan_.list->has_script(); }
+  bool ran_long() const override;
+  size_t input_bytes() const override { return plan_.list->bytes(); }
+  const void* sender() const override { return halt_.get(); }
+  void Foresee(std::vector<ReadHint>& hints) const override;
+
+  // These may be used once its future has succeeded.
+  Answers& answers() { return answers_; }
+  bool complete() const;
+  // Whether it stopped because the node had no room for a reply.
+  bool starved() const { return starved_; }
+
+ private:
+  struct Starved {};
+
+  void Answer(const RequestList::Request& request, Transaction& transaction);
+  void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
+  void RunCommand(const RequestList& list, const RequestList::Request& request,
+                  Transaction& transaction, Reply& reply);
+  void Allow(size_t buffer_bytes) override;
+
+  const Plan plan_;
+  const std::shared_ptr<JobContext> context_;
+  const std::shared_ptr<std::atomic<bool>> halt_;
+  Answers answers_;
+  std::vector<BytesView> args_;
+  size_t reply_start_ = 0;
+  size_t borrowed_bytes_ = 0;
+  Duration time_in_scripts_{};
+  Duration script_time_{};  // Of the present request.
+  bool starved_ = false;
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,269 @@
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+
+#include "cluster/members/ownership.h"
+#include "core/base/slots.h"
+#include "front/resp/client.h"
+#include "front/resp/values.h"
+
+namespace harbor::resp {
+namespace {
+
+using Type = Transaction::Type;
+
+// One page looks at no more than this, whatever COUNT says.
+constexpr size_t kMaxPageItems = 10000;
+constexpr size_t kMaxPageBytes = kMiB;
+// Redis returns a hash of this size in one page, and programs come to rely on it.
+constexpr size_t kSmallHashFields = 128;
+// A slot map that a client read just before a log left may lack the node that it went to.
+constexpr Duration kStaleMapTime = 1s;
+
+struct ScanOptions {
+  size_t count = 10;
+  Bytes pattern = "*";
+  std::optional<std::string> type;
+  bool values = true;
+};
+
+uint64_t CursorArg(BytesView text) {
+  uint64_t cursor = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), cursor);
+  if (error != std::errc() || end != text.end()) Reject("ERR invalid cursor");
+  return cursor;
+}
+
+ScanOptions ParseOptions(Args words, bool takes_type) {
+  ScanOptions options;
+  for (size_t taken = 0; !words.empty(); words = words.subspan(taken)) {
+    taken = Is(words[0], "novalues") ? 1 : 2;
+    if (taken == 1) {
+      if (takes_type) Reject("ERR NOVALUES option can only be used in HSCAN");
+      options.values = false;
+      continue;
+    }
+    if (words.size() < 2) RejectSyntax();
+    if (Is(words[0], "count")) {
+      const int64_t count = IntegerArg(words[1]);
+      if (count < 1) RejectSyntax();
+      options.count = std::min<size_t>(count, kMaxPageItems);
+    } else if (Is(words[0], "match")) {
+      options.pattern = PatternArg(words[1]);
+    } else if (takes_type && Is(words[0], "type")) {
+      options.type = Lower(Quotable(words[1]));
+    } else {
+      RejectSyntax();
+    }
+  }
+  return options;
+}
+
+template <class Cursor>
+void ReplyPage(Reply& reply, const Cursor& cursor, const std::vector<Bytes>& items) {
+  reply.Array(2);
+  reply.Bulk(fmt::to_string(cursor));
+  reply.Array(items.size());
+  for (const Bytes& item : items) {
+    reply.Bulk(item);
+  }
+}
+
+// Says when a page has looked at enough.
+class PageMeter {
+ public:
+  explicit PageMeter(size_t count) : items_left_(count) {}
+
+  // Counts an item in, unless the page is full.
+  bool Admit(size_t bytes) {
+    if (items_left_ == 0 || bytes_ >= kMaxPageBytes) return false;
+    --items_left_;
+    bytes_ += bytes;
+    return true;
+  }
+
+ private:
+  size_t items_left_;
+  size_t bytes_ = 0;
+};
+
+void HScan(const Call& call) {
+  const BytesView key = call.args[1];
+  const uint64_t cursor = CursorArg(call.args[2]);
+  const uint64_t size = call.Get(key, Type::kHash).field_count;
+  if (size == 0) return ReplyPage(call.reply, 0, {});
+  const ScanOptions options = ParseOptions(call.args.subspan(3), /*takes_type=*/false);
+  const Bytes subject = fmt::format("hash {}", key);
+  const Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : call.cursors.Load(cursor);
+  if (place.subject != subject) Reject("ERR invalid cursor: it is not for this key");
+
+  PageMeter meter(size <= kSmallHashFields ? kSmallHashFields : options.count);
+  std::vector<Bytes> items;
+  uint64_t next = 0;
+  call.data.ScanFields(key, place.from, [&](BytesView field, BytesView value) {
+    if (!meter.Admit(field.size() + value.size())) {
+      next = call.cursors.Save({subject, 0, Bytes(field)}, cursor);
+      return false;
+    }
+    if (!GlobMatches(options.pattern, field)) return true;
+    items.emplace_back(field);
+    if (options.values) items.emplace_back(value);
+    return true;
+  });
+  ReplyPage(call.reply, next, items);
+}
+
+// A page of one log's keys. Both types go forward together: one after the other would miss a key
+// that changes type in between.
+class KeyPage final : public Job {
+ public:
+  KeyPage(ScanOptions options, Bytes from) : options_(std::move(options)), from_(std::move(from)) {}
+
+  void Run(Transaction& transaction) override {
+    for (const Type type : {Type::kString, Type::kHash}) {
+      if (options_.type && options_.type != TypeName(type)) continue;
+      PageMeter meter(options_.count);
+      const auto visit = [&](BytesView key, Type /*type*/) {
+        if ((next && key >= *next) || !meter.Admit(key.size())) return false;
+        if (GlobMatches(options_.pattern, key)) keys.emplace_back(key);
+        return true;
+      };
+      const std::optional<Bytes> rest = transaction.ScanKeys(type, from_, visit);
+      if (rest && (!next || *rest < *next)) next = rest;
+    }
+    if (next) std::erase_if(keys, [&](const Bytes& key) { return key >= *next; });
+  }
+
+  std::vector<Bytes> keys;
+  std::optional<Bytes> next;
+
+ private:
+  const ScanOptions options_;
+  const Bytes from_;
+};
+
+Task<> RunPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
+  co_await log->Read(std::move(page)).Get();
+}
+
+Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
+                                        const Bytes& from) {
+  std::shared_ptr<KeyPage> page;
+  co_await client.WithLog(slot, [&](auto served) {
+    page = std::make_shared<KeyPage>(options, from);
+    return RunPage(served, page);
+  });
+  co_return page;
+}
+
+std::vector<uint32_t> ShownLogs(const Node& node) {
+  const Member* self = node.view().Find(node.router.self());
+  std::vector<uint32_t> logs;
+  for (uint32_t log = 0; log < node.view().settings.logs; ++log) {
+    if (node.ShownOwner(LogId{log}) == self) logs.push_back(log);
+  }
+  return logs;
+}
+
+[[noreturn]] void RejectMovedLogs() {
+  Reject("ERR invalid cursor: this node's slots have changed; start again from 0 on every node");
+}
+
+// A log could go from a node that the client has yet to scan to one that it has finished. The error
+// is none that libraries retry, since they would go on with this node alone.
+void CheckLogsStay(const Node& node) {
+  // A node that has just started gets logs once it is marked up.
+  const Member* self = node.view().Find(node.router.self());
+  const bool joined = self != nullptr && self->up && !self->stopping;
+  const bool just_lost = node.last_loss() && Now() < *node.last_loss() + kStaleMapTime;
+  // One that is warming up has no moves planned yet.
+  const bool any_warming = std::ranges::any_of(node.view().members, [](const auto& member) {
+    return member.second.TakesWork() && member.second.warming;
+  });
+  if (joined && !just_lost && !any_warming && PlanMoves(node.view(), /*balance=*/true).empty())
+    return;
+  Reject(
+      "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
+      "node, or use HARBOR.SCAN");
+}
+
+Task<> Scan(Client& client, Args args, Reply& reply) {
+  Node& node = client.node;
+  Cursors& cursors = node.jobs->cursors;
+  const uint64_t cursor = CursorArg(args[1]);
+  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  const std::vector<uint32_t> logs = ShownLogs(node);
+  const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
+  Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
+  if (place.subject != subject) RejectMovedLogs();
+  CheckLogsStay(node);
+
+  std::vector<Bytes> keys;
+  // Goes on to further logs until the page is full, so that a small node is scanned in one call.
+  while (place.part < logs.size() && keys.size() < options.count) {
+    const LogId log{logs[place.part]};
+    std::shared_ptr<KeyPage> page;
+    try {
+      const uint16_t slot = FirstSlot(Raw(log), node.view().settings.logs);
+      page = co_await ReadPage(client, slot, options, place.from);
+    } catch (const Rejection&) {
+      // A client that followed MOVED would take another node's keys for this one's.
+      if (node.RouteOf(log).elsewhere) RejectMovedLogs();
+      throw;
+    }
+    std::ranges::move(page->keys, std::back_inserter(keys));
+    place.from = page->next.value_or("");
+    if (page->next) break;
+    ++place.part;
+  }
+  ReplyPage(reply, place.part == logs.size() ? 0 : cursors.Save(place, cursor), keys);
+}
+
+// A cursor of HARBOR.SCAN is "{tag}from": a hash tag that leads clients to a log's owner as a key
+// would, and in hex the first key of the page. So no node has anything to remember.
+Bytes ClusterCursor(const Node& node, uint32_t log, const Bytes& from) {
+  if (log == node.view().settings.logs) return "0";
+  uint32_t tag = 0;
+  while (node.LogOf(SlotOf(fmt::to_string(tag))) != LogId{log}) {
+    ++tag;
+  }
+  return fmt::format("{{{}}}{}", tag, boost::algorithm::hex_lower(from));
+}
+
+Bytes FirstKeyOf(BytesView cursor) {
+  const size_t tag_end = cursor.find_first_not_of("0123456789", 1);
+  const bool tagged =
+      cursor.starts_with('{') && tag_end > 1 && tag_end < cursor.size() && cursor[tag_end] == '}';
+  if (!tagged) Reject("ERR invalid cursor");
+  try {
+    return boost::algorithm::unhex(Bytes(cursor.substr(tag_end + 1)));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    Reject("ERR invalid cursor");
+  }
+}
+
+Task<> ScanCluster(Client& client, Args args, Reply& reply) {
+  const Node& node = client.node;
+  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  if (args[1] == "0") co_return ReplyPage(reply, ClusterCursor(node, 0, ""), {});
+  const Bytes from = FirstKeyOf(args[1]);
+  const uint16_t slot = SlotOf(args[1]);
+  const auto page = co_await ReadPage(client, slot, options, from);
+  const uint32_t next_log = Raw(node.LogOf(slot)) + (page->next ? 0 : 1);
+  ReplyPage(reply, ClusterCursor(node, next_log, page->next.value_or("")), page->keys);
+}
+
+}  // namespace
+
+Commands ScanCommands() {
+  return {
+      {"hscan", "key cursor [MATCH pattern] [COUNT count] [NOVALUES]", -3, Access::kReadOnly,
+       kOneKey, HScan},
+      Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly,
+            Scan),
+      Alone("harbor.scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2,
+            Access::kReadOnly, ScanCluster, kOneKey),
+  };
+}
+
+}  // namespace harbor::resp

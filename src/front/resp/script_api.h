@@ -1,0 +1,18 @@
+#pragma once
+
+// What a script sees of Harbor: KEYS, ARGV and the library `redis`.
+
+#include "front/resp/command.h"
+#include "front/sandbox/lua.h"
+
+namespace harbor::resp {
+
+std::string Sha1Hex(BytesView text);
+
+int OpenRedisLibrary(lua_State* lua);
+
+// Calls the function on the stack for an EVAL or the like, and returns its encoded reply. Raises
+// the text of an error reply instead. Unless `refusal` is empty, that error answers each write.
+Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, std::string_view refusal);
+
+}  // namespace harbor::resp

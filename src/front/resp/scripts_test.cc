@@ -1,0 +1,140 @@
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::MatchesRegex;
+using testing::StartsWith;
+
+class ScriptsTest : public SessionTest {
+ protected:
+  std::string Ask(std::string commands) {
+    caller().Send(std::move(commands));
+    world.RunFor(1s);
+    return caller().Replies();
+  }
+
+  // With the one key "a".
+  std::string Eval(const Bytes& source, const Bytes& command = "EVAL") {
+    caller().SendBytes(Encode({command, source, "1", "a"}));
+    return caller().Replies();
+  }
+
+  Caller& caller() { return *(caller_ ? caller_ : caller_ = &Connect()); }
+
+ private:
+  Caller* caller_ = nullptr;
+};
+
+TEST_F(ScriptsTest, AScriptIsOneEntry) {
+  EXPECT_EQ(Eval("redis.call('SET', 'a', 1) redis.call('HSET', '{a}h', 'f', 2) "
+                 "return redis.call('INCR', KEYS[1])"),
+            ":2");
+  EXPECT_EQ(router.log(1).last(), 1);
+}
+
+TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
+  options.script_timeout = 200ms;
+  options.max_reply_bytes = 2 * kMiB;
+  const std::pair<Bytes, Bytes> failures[] = {
+      {"error('no')", "-ERR user_script:1: no"},
+      {"return redis.error_reply('DECLINED no funds')", "-DECLINED no funds"},
+      {"redis.call('HGET', 'a', 'f')", "-WRONGTYPE"},
+      {"redis.call('GET', 'b')", "-ERR Script attempted to access a key outside the slot"},
+      {"redis.call('EVAL', 'return 1', 0)", "-ERR This Redis command is not allowed"},
+      {"redis.call('CLIENT', 'LIST')", "-ERR This Redis command is not allowed"},
+      {"while true do pcall(redis.pcall, 'GET', 'a') end", "-ERR script exceeded the limit of 200"},
+      {"pcall(string.rep, 'x', 4e6)", "-ERR script exceeded the limit of memory"},
+      {"redis.call('SETRANGE', 'a', 4e6, 'x') pcall(redis.pcall, 'GET', 'a')",
+       "-ERR script exceeded the limit of memory"},
+      {"local t = {} for i = 1, 60 do t = {t, t} end return t", "-ERR script exceeded the limit"},
+      {"local t = {} t[1] = t return t", "-ERR script's reply is nested"}};
+  for (const auto& [failure, error] : failures) {
+    EXPECT_THAT(Eval("redis.call('SET', 'a', 1) " + failure), StartsWith(error));
+  }
+  EXPECT_EQ(router.log(1).last(), 0);
+}
+
+TEST_F(ScriptsTest, OneThatFailsInATransactionSparesTheRest) {
+  EXPECT_THAT(Ask("MULTI;HSET a f 1;EVAL \"redis.call('HSET', 'a', 'g', 2, 'h', 3) error()\" 1 a;"
+                  "HSET a i 4;EVAL 'return 5' 0;EXEC"),
+              MatchesRegex(".* [*]4 :1 -ERR .* :1 :5"));
+  EXPECT_EQ(Ask("HGETALL a"), "*4 $1 f $1 1 $1 i $1 4");
+  EXPECT_EQ(router.log(1).last(), 1);
+}
+
+TEST_F(ScriptsTest, AKeyThatCannotBeReadEndsItWhateverItCatches) {
+  router.store(1).rows->unreadable = true;
+  EXPECT_THAT(Eval("pcall(redis.pcall, 'GET', 'a') redis.call('SET', 'a', 0)"),
+              StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(router.log(1).last(), 0);
+}
+
+TEST_F(ScriptsTest, AReaderRunsThoseThatOnlyRead) {
+  options.users = {{"default", HashPassword("secret"), Access::kReadOnly}};
+  EXPECT_THAT(Eval("return 1"), StartsWith("-NOAUTH"));
+  EXPECT_EQ(Ask("AUTH secret"), "+OK");
+  EXPECT_EQ(Eval("return redis.call('EXISTS', 'a')"), ":0");
+  EXPECT_THAT(Eval("return redis.call('SET', 'a', 1)"), StartsWith("-NOPERM"));
+  EXPECT_THAT(Ask("SCRIPT FLUSH"), StartsWith("-NOPERM"));
+}
+
+TEST_F(ScriptsTest, AStandbyRunsThoseThatOnlyRead) {
+  router.settings().role = Role::kStandby;
+  router.log(1).refusal = Fault::kReadOnly;
+  EXPECT_EQ(Eval("return redis.call('EXISTS', 'a')"), ":0");
+  EXPECT_THAT(Eval("return redis.call('SET', 'a', 1)"), StartsWith("-READONLY"));
+}
+
+TEST_F(ScriptsTest, AnUnknownOneIsRedirectedFirstAndAKeylessOneStays) {
+  router.Close(0);
+  router.SetOwner(0, "there");
+  EXPECT_THAT(Ask("EVALSHA 0 1 b;EVALSHA 0 1 a;EVAL 'return 7' 0"),
+              MatchesRegex("-MOVED .* -NOSCRIPT .* :7"));
+}
+
+TEST_F(ScriptsTest, APipelineMayNameOneThatAnotherLogHasYetToRun) {
+  router.log(0).manual = true;
+  EXPECT_EQ(Ask("EVAL 'return 1' 1 b;EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 1 a"), "");
+  router.log(0).RunNext();
+  EXPECT_EQ(caller().Replies(), ":1 :1");
+}
+
+TEST_F(ScriptsTest, ASlowOneGivesUpTheLogBeforeTheNext) {
+  options.script_timeout = 30ms;
+  router.log(1).manual = true;
+  Ask("EVAL 'while true do end' 1 a;EVAL 'while true do end' 1 a");
+  router.log(1).RunNext();
+  EXPECT_THAT(caller().Replies(), MatchesRegex("-ERR [^-]*"));
+  EXPECT_EQ(router.log(1).pending.size(), 1);
+}
+
+TEST_F(ScriptsTest, OneThatFindsNoRoomRunsAgainAndCountsOnce) {
+  options.node_buffer_bytes = kMiB;
+  EXPECT_EQ(Eval("return redis.call('INCR', 'a') + #('x'):rep(4e6)"), ":4000001");
+  EXPECT_EQ(router.log(1).jobs, 2);
+  EXPECT_EQ(Ask("GET a"), "$1 1");
+}
+
+TEST_F(ScriptsTest, TheLeastUsedAreForgotten) {
+  const std::string first = Ask("SCRIPT LOAD 'return 1'").substr(4);
+  const std::string second = Ask("SCRIPT LOAD 'return 2'").substr(4);
+  for (int i = 0; i < 20; ++i) {
+    node().jobs->scripts.Add(std::make_shared<Script>(Bytes(kMiB - i, ' ')));
+    EXPECT_EQ(Eval(second, "EVALSHA"), ":2");
+  }
+  EXPECT_THAT(Eval(first, "EVALSHA"), StartsWith("-NOSCRIPT"));
+}
+
+// These came after Redis 7.0, with which tests/test_redis_parity.py compares the rest.
+TEST_F(ScriptsTest, ComparingCommandsNeedNoScript) {
+  EXPECT_EQ(Ask("SET a 1 IFEQ ''; SET a 1; SET a 2 IFEQ 0; SET a 3 IFEQ 1 GET; GET a"),
+            "$-1 +OK $-1 $1 1 $1 3");
+  EXPECT_EQ(Ask("SET a 4 IFEQ 3 XX; DELIFEQ a 1; DELIFEQ a 3; DELIFEQ a ''"),
+            "-ERR syntax error :0 :1 :0");
+  EXPECT_THAT(Ask("HSET a f v; HSCAN a 0 NOVALUES COUNT 5; SET a 1 IFEQ 1; DELIFEQ a 1"),
+              MatchesRegex(":1 [*]2 [$]1 0 [*]1 [$]1 f -WRONGTYPE .* -WRONGTYPE .*"));
+}
+
+}  // namespace
+}  // namespace harbor::resp

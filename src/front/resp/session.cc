@@ -1,0 +1,228 @@
+#include "front/resp/session.h"
+
+namespace harbor::resp {
+namespace {
+
+// One connection's turn on the loop.
+constexpr size_t kRequestsPerStep = 1024;
+constexpr size_t kReplyBytesPerStep = 256 * kKiB;
+
+// Past these, a connection's requests stay in its socket.
+constexpr size_t kPipelineBytes = 8 * kMiB;
+constexpr size_t kReadAheadBytes = 16 * kKiB;
+// Large, since many clients send a whole pipeline before they read any reply.
+constexpr size_t kOutputBytes = 64 * kMiB;
+constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
+// About what a pending wait holds besides its arguments: coroutine frames and a timer.
+constexpr size_t kBytesPerWait = 2 * kKiB;
+
+// A web page can make a browser post to a loopback port, with commands in the body.
+bool LooksLikeHttp(BytesView word) { return Is(word, "post") || Is(word, "host:"); }
+
+void CheckAccess(const Client& client, const Command& command) {
+  if (client.access >= command.access) return;
+  if (client.access == Access::kNone) Reject("NOAUTH Authentication required.");
+  Reject("NOPERM this user has no permissions to run the '{}' command", command.name);
+}
+
+}  // namespace
+
+Session::Session(Node& node, std::string address, std::function<void()> wake)
+    : node_(node),
+      wake_(std::move(wake)),
+      account_(node.jobs->budget, wake_),
+      pipeline_(
+          node, account_, wake_,
+          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); }),
+      client_{node, pipeline_, ++node.last_client_id, std::move(address), [this] {
+                killed_ = true;
+                wake_();
+              }} {
+  client_.Reset();
+  node_.clients[client_.id] = &client_;
+}
+
+Session::~Session() { node_.clients.erase(client_.id); }
+
+void Session::Feed(BytesView bytes) {
+  if (client_.quitting || input_ended_) return;
+  parser_.Feed(bytes);
+  out_of_input_ = false;
+}
+
+Bytes Session::TakeOutput() {
+  sending_bytes_ = output_.size();
+  return std::exchange(output_, {});
+}
+
+void Session::Step() {
+  Advance();
+  if (MayTakeRequests()) {
+    TakeRequests();
+    Advance();
+  }
+  if (lone_ && !lone_->started && pipeline_.queues_idle()) StartLone();
+}
+
+void Session::Advance() {
+  pipeline_.Advance(output_, OutputRoom());
+  pipeline_bytes_ = pipeline_.bytes();
+  UpdateAccount();
+}
+
+void Session::UpdateAccount() {
+  const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
+  const size_t input_bytes =
+      client_.quitting
+          ? 0
+          : parser_.buffered_bytes() + (parser_.has_room() ? parser_.awaited_bytes() : 0);
+  const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
+  account_.Hold(input_bytes + multi_bytes + lone_bytes + pipeline_bytes_ + output_.size() +
+                sending_bytes_);
+}
+
+size_t Session::OutputRoom() const {
+  const size_t limit = logged_in() ? kOutputBytes : kOutputBytesBeforeLogin;
+  return limit - std::min(limit, sending_bytes_);
+}
+
+bool Session::MayTakeRequests() {
+  if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
+  if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
+  if (awaits_peer()) return account_.MayHoldForLong();
+  // Taking a request only moves its bytes, but its reply may be much larger.
+  return (pipeline_.empty() && output_.empty() && sending_bytes_ == 0) || account_.MayGrow(0);
+}
+
+bool Session::WantsInput() {
+  if (input_ended_) return false;
+  // Reading on while a command waits is how a client that hangs up is noticed.
+  if (!out_of_input_ && parser_.buffered_bytes() >= kReadAheadBytes) return false;
+  if (parser_.has_room()) return true;
+  // A large argument waits for room for all of it, or parts of many would fill the node and then
+  // finish one at a time. Its header alone claims nothing.
+  const bool large = parser_.awaited_bytes() > Budget::Account::kAllowanceBytes &&
+                     parser_.buffered_bytes() >= kReadAheadBytes;
+  if (!account_.MayReceive(large ? parser_.awaited_bytes() : 0)) return false;
+  if (large) {
+    parser_.MakeRoom();
+    UpdateAccount();
+  }
+  return true;
+}
+
+bool Session::finished() const {
+  if (!output_.empty()) return false;
+  if (pipeline_.stuck()) return true;
+  return pipeline_.empty() && !lone_ && (client_.quitting || (input_ended_ && out_of_input_));
+}
+
+bool Session::expects_more() const {
+  return parser_.within_request() ||
+         (client_.multi && client_.multi->commands.bytes() > Budget::Account::kAllowanceBytes);
+}
+
+void Session::TakeRequests() {
+  Bytes text;
+  size_t reply_bytes = 0;
+  for (size_t taken = 0; taken < kRequestsPerStep && reply_bytes < kReplyBytesPerStep; ++taken) {
+    const Parser::Found found = parser_.Next(logged_in());
+    out_of_input_ = found == Parser::Found::kNothing;
+    if (out_of_input_) return;
+    ++node_.counters.commands;
+    text.clear();
+    Reply reply(text, client_.protocol);
+    if (found == Parser::Found::kRequest) {
+      Dispatch(parser_.args(), reply);
+    } else {
+      Refuse(parser_.error(), reply);
+      client_.quitting = found == Parser::Found::kBroken;
+    }
+    node_.counters.errors += reply.errors();
+    pipeline_.AddReply(text);
+    reply_bytes += text.size() + (awaits_peer() ? kBytesPerWait : 0);
+    if (lone_ || client_.quitting) return;
+  }
+  wake_();
+}
+
+void Session::Dispatch(Args args, Reply& reply) {
+  if (LooksLikeHttp(args[0])) {
+    client_.quitting = true;
+    return reply.Error("ERR this port speaks the Redis protocol, not HTTP");
+  }
+  try {
+    const Command& named = ResolveCommand(args);
+    CheckAccess(client_, named);
+    const Command& command = named.choose ? named.choose(client_, args) : named;
+    if (client_.multi && !command.steers_multi) {
+      QueueInMulti(client_, command, args);
+      reply.Status("QUEUED");
+    } else if (command.on_keys) {
+      const uint16_t slot = client_.UseKeys(command, args);
+      pipeline_.Extend(slot).Add(&command, args, slot, client_.protocol);
+    } else if (command.overlaps) {
+      StartWait(command, args);
+    } else if (command.alone) {
+      lone_ = Lone{&command, {args.begin(), args.end()}};
+    } else {
+      command.at_once(client_, args, reply);
+    }
+  } catch (const Rejection& rejection) {
+    Refuse(rejection.what(), reply);
+  }
+}
+
+void Session::Refuse(std::string_view error, Reply& reply) {
+  if (client_.multi) client_.multi = OpenMulti{.spoiled = true};
+  reply.Error(error);
+}
+
+size_t Session::PrepaidBytes() const {
+  return lone_->command->prepaid ? node_.options.max_reply_bytes : 0;
+}
+
+void Session::StartLone() {
+  if (PrepaidBytes() > 0 && !account_.MayGrow(PrepaidBytes())) return;
+  lone_->started = true;
+  Advance();
+  scope_.Spawn(RunLone());
+}
+
+Task<> Session::RunLone() {
+  pipeline_.AddReply(co_await Answer(*lone_->command, lone_->args));
+  lone_.reset();
+  wake_();
+}
+
+void Session::StartWait(const Command& command, Args args) {
+  size_t bytes = kBytesPerWait;
+  for (const BytesView arg : args) {
+    bytes += sizeof(Bytes) + arg.size();
+  }
+  scope_.Spawn(RunWait(command, {args.begin(), args.end()}, pipeline_.AddLateReply(bytes)));
+}
+
+Task<> Session::RunWait(const Command& command, std::vector<Bytes> args,
+                        std::optional<Bytes>& late_reply) {
+  late_reply = co_await Answer(command, args);
+  wake_();
+}
+
+Task<Bytes> Session::Answer(const Command& command, const std::vector<Bytes>& words) {
+  const std::vector<BytesView> args(words.begin(), words.end());
+  Bytes text;
+  Reply reply(text, client_.protocol);
+  try {
+    co_await command.alone(client_, args, reply);
+  } catch (const Rejection& rejection) {
+    reply.Error(rejection.what());
+  } catch (const Error& error) {
+    text.clear();
+    reply.Error(ErrorText(error));
+  }
+  node_.counters.errors += reply.errors();
+  co_return text;
+}
+
+}  // namespace harbor::resp

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "front/resp/client.h"
+#include "front/resp/parser.h"
+
+namespace harbor::resp {
+
+// One connection without its socket: bytes in, bytes out.
+class Session {
+ public:
+  // `wake` asks for Step to be called soon, and must not call it itself.
+  Session(Node& node, std::string address, std::function<void()> wake);
+  ~Session();
+
+  // Follow each of these three with Step.
+  void Feed(BytesView bytes);
+  // No more will be fed. The requests that are complete still run.
+  void EndInput() { input_ended_ = true; }
+  // What TakeOutput last gave has been sent.
+  void OutputSent() { sending_bytes_ = 0; }
+
+  // Does a bounded amount of work, and calls `wake` if there is more.
+  void Step();
+
+  // The next bytes to send. They count as held until OutputSent.
+  Bytes TakeOutput();
+  // If not, it will call `wake`, or it waits for its output to be taken.
+  bool WantsInput();
+  // All that will ever be sent has been taken.
+  bool finished() const;
+  bool killed() const { return killed_; }
+  bool logged_in() const { return client_.access != Access::kNone; }
+  // It has nothing to do until the client sends more.
+  bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_; }
+  // A command that may wait for ever is running.
+  bool blocked() const { return lone_running() || pipeline_.has_late_replies(); }
+  // It holds memory for a request or a large transaction that the client has yet to finish.
+  bool expects_more() const;
+  bool in_the_way() const { return account_.in_the_way(); }
+  // Replies are held up behind a wait for a peer, which may be cut off for hours.
+  bool awaits_peer() const { return pipeline_.has_late_replies(); }
+
+ private:
+  // A command that runs by itself.
+  struct Lone {
+    const Command* command;
+    std::vector<Bytes> args;
+    bool started = false;
+  };
+
+  bool lone_running() const { return lone_ && lone_->started; }
+  bool MayTakeRequests();
+  void TakeRequests();
+  void Dispatch(Args args, Reply& reply);
+  void Refuse(std::string_view error, Reply& reply);
+  size_t PrepaidBytes() const;
+  void StartLone();
+  Task<> RunLone();
+  void StartWait(const Command& command, Args args);
+  Task<> RunWait(const Command& command, std::vector<Bytes> args, std::optional<Bytes>& late_reply);
+  Task<Bytes> Answer(const Command& command, const std::vector<Bytes>& words);
+  void Advance();
+  void UpdateAccount();
+  size_t OutputRoom() const;
+
+  Node& node_;
+  const std::function<void()> wake_;
+  Budget::Account account_;
+  Parser parser_;
+  Pipeline pipeline_;
+  Client client_;
+  std::optional<Lone> lone_;
+  Bytes output_;
+  size_t sending_bytes_ = 0;
+  size_t pipeline_bytes_ = 0;
+  bool out_of_input_ = true;
+  bool input_ended_ = false;
+  bool killed_ = false;
+  Scope scope_;
+};
+
+}  // namespace harbor::resp

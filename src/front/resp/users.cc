@@ -1,0 +1,68 @@
+#include "front/resp/users.h"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <regex>
+
+#include "core/base/error.h"
+
+namespace harbor {
+namespace {
+
+constexpr int kRounds = 100'000;
+constexpr size_t kSaltBytes = 16;
+constexpr size_t kDigestBytes = 32;
+
+struct StoredHash {
+  int rounds;
+  Bytes salt;
+  Bytes digest;
+};
+
+unsigned char* Unsigned(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+
+Bytes Derive(std::string_view password, Bytes salt, int rounds) {
+  Bytes digest(kDigestBytes, '\0');
+  const int done = PKCS5_PBKDF2_HMAC(password.data(), password.size(), Unsigned(salt), salt.size(),
+                                     rounds, EVP_sha256(), digest.size(), Unsigned(digest));
+  HARBOR_CHECK(done == 1);
+  return digest;
+}
+
+StoredHash Parse(std::string_view hash) {
+  static const std::regex kForm("pbkdf2-sha256:([1-9][0-9]{0,6}):([0-9a-f]{32}):([0-9a-f]{64})");
+  std::cmatch parts;
+  if (!std::regex_match(hash.begin(), hash.end(), parts, kForm)) {
+    Fail(Fault::kInvalid, "a password hash must look like pbkdf2-sha256:<rounds>:<salt>:<hash>");
+  }
+  return {std::stoi(parts[1]), boost::algorithm::unhex(parts[2].str()),
+          boost::algorithm::unhex(parts[3].str())};
+}
+
+}  // namespace
+
+const User* FindUser(const std::vector<User>& users, std::string_view name) {
+  const auto found = std::ranges::find(users, name, &User::name);
+  return found == users.end() ? nullptr : &*found;
+}
+
+std::string HashPassword(std::string_view password) {
+  Bytes salt(kSaltBytes, '\0');
+  HARBOR_CHECK(RAND_bytes(Unsigned(salt), salt.size()) == 1);
+  return fmt::format("pbkdf2-sha256:{}:{}:{}", kRounds, boost::algorithm::hex_lower(salt),
+                     boost::algorithm::hex_lower(Derive(password, salt, kRounds)));
+}
+
+void CheckPasswordHash(std::string_view hash) { Parse(hash); }
+
+bool PasswordMatches(std::string_view password, std::string_view hash) {
+  const StoredHash stored = Parse(hash);
+  const Bytes digest = Derive(password, stored.salt, stored.rounds);
+  return CRYPTO_memcmp(digest.data(), stored.digest.data(), kDigestBytes) == 0;
+}
+
+}  // namespace harbor

@@ -1,0 +1,79 @@
+#include "front/server/etcd_member.h"
+
+#include <unistd.h>
+
+#include <cstring>
+
+#include "cluster/etcd/etcd_flags.h"
+#include "core/system/asio_loop.h"
+#include "front/config/tls_folder.h"
+#include "front/server/etcd_joining.h"
+#include "front/server/listeners.h"
+
+namespace harbor {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& self, bool rejoining) {
+  std::vector<std::string> members;
+  for (const EtcdMember& member : config.etcd) {
+    members.push_back(member.name + "=" + EtcdUrl(member.peer_address()));
+  }
+  const std::string ip = ListenIp(config, self.host);
+  std::vector<std::string> flags = {
+      "--name=" + self.name,
+      "--data-dir=" + self.data_dir.string(),
+      "--listen-client-urls=" + EtcdUrl(JoinAddress(ip, self.port)),
+      "--advertise-client-urls=" + EtcdUrl(self.address()),
+      "--listen-peer-urls=" + EtcdUrl(JoinAddress(ip, self.peer_port)),
+      "--initial-advertise-peer-urls=" + EtcdUrl(self.peer_address()),
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      "--initial-cluster-token=harbor-" + config.name(),
+      fmt::format("--initial-cluster-state={}", rejoining ? "existing" : "new"),
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10m",
+      "--log-level=warn",
+  };
+  const TlsFiles tls = MemberTlsFiles(config, self.name);
+  for (const std::string side : {"--", "--peer-"}) {
+    flags.push_back(side + "client-cert-auth");
+    flags.push_back(side + "trusted-ca-file=" + tls.authority.string());
+    flags.push_back(side + "cert-file=" + tls.certificate.string());
+    flags.push_back(side + "key-file=" + tls.key.string());
+  }
+  return flags;
+}
+
+// The release bundle has its own etcd beside harbor.
+std::string EtcdProgram() {
+  const fs::path bundled = fs::read_symlink("/proc/self/exe").parent_path() / "etcd";
+  return fs::exists(bundled) ? bundled.string() : "etcd";
+}
+
+}  // namespace
+
+bool HasEtcdData(const EtcdMember& member) { return fs::exists(member.data_dir / "member/wal"); }
+
+void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name, bool all_new) {
+  const EtcdMember& self = config.Etcd(name);
+  RequireFreePorts(config, self);
+  std::string program = EtcdProgram();
+  std::vector<std::string> flags = EtcdFlagsFor(program);
+  const bool rejoining = !all_new && !HasEtcdData(self) &&
+                         loop.Run(PrepareToJoinEtcd(loop, config, self)) == EtcdEntry::kReplacement;
+
+  fs::create_directories(self.data_dir);
+  fs::permissions(self.data_dir, fs::perms::owner_all);
+  std::ranges::move(MemberFlags(config, self, rejoining), std::back_inserter(flags));
+  std::vector<char*> argv = {program.data()};
+  for (std::string& flag : flags) {
+    argv.push_back(flag.data());
+  }
+  argv.push_back(nullptr);
+  closefrom(STDERR_FILENO + 1);  // Asio leaves its sockets open across exec.
+  execvp(argv[0], argv.data());
+  Fail(Fault::kIo, "cannot run {}: {}", program, std::strerror(errno));
+}
+
+}  // namespace harbor

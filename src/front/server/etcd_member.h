@@ -1,0 +1,17 @@
+#pragma once
+
+#include "front/config/config.h"
+
+namespace harbor {
+
+class AsioLoop;
+
+// Whether the member's folder holds etcd's data.
+bool HasEtcdData(const EtcdMember& member);
+
+// Turns this process into etcd, as the member `name`. A member with no data first asks the others
+// whether it has run before, unless `all_new` says that none has.
+[[noreturn]] void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name,
+                                bool all_new);
+
+}  // namespace harbor

@@ -1,0 +1,189 @@
+#include "front/server/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <ctime>
+
+#include "cluster/etcd/etcd_store.h"
+#include "core/runtime/promise.h"
+#include "core/system/asio_loop.h"
+#include "core/system/posix_disk.h"
+#include "core/system/tls_network.h"
+#include "front/config/tls_folder.h"
+#include "front/resp/server.h"
+#include "front/server/allocator.h"
+#include "front/server/listeners.h"
+#include "front/server/memory_governor.h"
+#include "front/server/user_watch.h"
+#include "front/web/server.h"
+#include "log/rocks/rocks_engine.h"
+#include "node/core.h"
+#include "storage/blocks/local_cache.h"
+
+namespace harbor {
+namespace {
+
+std::string SafeListenIp(const Config& config, const NodeConfig& node) {
+  std::string ip = ListenIp(config, node.host);
+  if (!IsLoopbackIp(ip) && (!config.client_tls || config.clients.users.empty())) {
+    Fail(Fault::kInvalid,
+         "{} would listen on {}, beyond loopback, which needs 'clients = true' under [tls] and a "
+         "user (see 'harbor user add') in {}",
+         node.name, ip, config.path.string());
+  }
+  return ip;
+}
+
+CoreOptions OptionsFor(const Config& config, const NodeConfig& node,
+                       std::shared_ptr<LocalCache> cache) {
+  CoreOptions options = config.core;
+  options.blocks.cache = std::move(cache);
+  options.self = node.AsMember();
+  options.open_log.all_tails_bytes = config.memory_bytes / 16;
+  // A commit is held about ten times over, by its owner and its holders.
+  size_t& commit_bytes = options.open_log.commit_bytes;
+  commit_bytes = std::min(commit_bytes, config.memory_bytes / 256);
+  return options;
+}
+
+RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
+  RespOptions options = config.clients;
+  options.max_clients = limits.clients;
+  options.node_buffer_bytes = std::min(options.node_buffer_bytes, config.memory_bytes / 4);
+  return options;
+}
+
+// RocksDB gets half of the memory. The rest is for log tails, batches and clients.
+RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> cache) {
+  const size_t memory = config.memory_bytes / 2;
+  return {.memory_bytes = memory,
+          .buffer_bytes = std::min(config.flush_bytes, memory / 4),
+          .compaction_threads = static_cast<int>(config.compaction_threads),
+          .local_cache = std::move(cache)};
+}
+
+Duration ProcessCpuTime() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec / 1000 * 1us;
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
+      : io_(loop.context()),
+        config_(config),
+        node_(node),
+        ip_(std::move(ip)),
+        limits_(FitToFileLimit({config.clients.max_clients, WebOptions{}.max_connections},
+                               config.nodes.size())),
+        users_(config.clients.users),
+        signals_(io_, SIGTERM, SIGINT),
+        credentials_(MemberTlsFiles(config, node.name)),
+        disk_(std::make_shared<PosixDisk>(node.data_dir)),
+        cache_(std::make_shared<LocalCache>(disk_)),
+        network_(loop, credentials_),
+        etcd_(loop, credentials_, config.EtcdAddresses()),
+        engines_(RocksOptionsFor(config, cache_)) {}
+
+  Task<> Run() {
+    // A sanitizer replaces the allocator, and its own memory would count.
+    if (TuneAllocator()) {
+      scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
+    }
+    network_.Listen(JoinAddress(ip_, node_.port), node_.address());
+    // First, so that health checks are answered while the node waits for etcd.
+    web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
+    scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
+    AwaitSignal();
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime},
+                                 OptionsFor(config_, node_, cache_));
+    clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
+                                  ClientOptionsFor(config_, limits_), ClientTls());
+    // They may have changed while the node waited for etcd.
+    clients_->SetUsers(users_);
+    web_->Attach(*core_, clients_->counters());
+    spdlog::info("{} serves clients on {}", node_.name, node_.client_address());
+
+    co_await FirstOf(UntilSignal(), core_->UntilDismissed());
+    spdlog::info("{} is handing its logs over", node_.name);
+    co_await core_->Leave();
+    co_await clients_->Drain();
+    spdlog::info("{} has stopped", node_.name);
+  }
+
+ private:
+  Task<> UntilSignal() { co_await stop_.Wait(); }
+
+  void Share(MemoryShares shares) {
+    engines_.ScaleMemory(shares.cache, shares.write_buffers);
+    if (clients_) clients_->ScaleBuffers(shares.clients, shares.takes_large_values);
+  }
+
+  void SetUsers(const std::vector<User>& users) {
+    users_ = users;
+    web_->SetUsers(users);
+    if (clients_) clients_->SetUsers(users);
+  }
+
+  WebOptions WebOptionsFor() {
+    return {.users = config_.clients.users,
+            .certificate_expiry = [this] { return credentials_.Expiry(); },
+            .max_connections = limits_.http};
+  }
+
+  RespServer::TlsSource ClientTls() {
+    if (!config_.client_tls) return {};
+    return [this] { return credentials_.ServerContext(); };
+  }
+
+  void AwaitSignal() {
+    signals_.async_wait([this](boost::system::error_code error, int) {
+      if (error) return;
+      // Exiting at once is as safe as a crash, and there is nothing to hand over before the start.
+      if (clients_ == nullptr || std::exchange(stopping_, true)) std::_Exit(EXIT_SUCCESS);
+      stop_.Notify();
+      AwaitSignal();
+    });
+  }
+
+  boost::asio::io_context& io_;
+  const Config& config_;
+  const NodeConfig& node_;
+  const std::string ip_;
+  const ConnectionLimits limits_;
+  std::vector<User> users_;
+  boost::asio::signal_set signals_;
+  bool stopping_ = false;
+  Signal stop_;
+
+  TlsCredentials credentials_;
+  std::shared_ptr<Disk> disk_;
+  std::shared_ptr<LocalCache> cache_;
+  TlsNetwork network_;
+  EtcdStore etcd_;
+  RocksEngineFactory engines_;
+  std::unique_ptr<Core> core_;
+  std::unique_ptr<RespServer> clients_;
+  std::unique_ptr<WebServer> web_;
+  Scope scope_;
+};
+
+}  // namespace
+
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
+  const NodeConfig& node = config.Node(name);
+  const std::string ip = SafeListenIp(config, node);
+  // Before it joins: a node that announced itself and then failed would fence its running twin.
+  RequireFreePorts(config, node);
+  spdlog::info("{} of {} is starting, version {}, in {}", name, config.name(), HARBOR_VERSION,
+               node.data_dir.string());
+  // A write past `ulimit -f` is then an error of the disk's like any other.
+  std::signal(SIGXFSZ, SIG_IGN);
+  NodeProcess process(loop, config, node, ip);
+  loop.Run(process.Run());
+}
+
+}  // namespace harbor

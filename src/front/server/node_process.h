@@ -1,0 +1,13 @@
+#pragma once
+
+#include "front/config/config.h"
+
+namespace harbor {
+
+class AsioLoop;
+
+// Runs the node `name` until SIGTERM or SIGINT, then hands its logs over and drains its clients. A
+// second signal ends it at once. Throws if it cannot start.
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name);
+
+}  // namespace harbor

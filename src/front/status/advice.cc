@@ -1,0 +1,375 @@
+#include "front/status/advice.h"
+
+#include <algorithm>
+#include <list>
+
+#include "front/status/clock_advice.h"
+#include "front/status/words.h"
+
+namespace harbor {
+namespace {
+
+constexpr int64_t kDiskWarningSeconds = 6 * 3600;
+constexpr int64_t kDiskCriticalSeconds = 3600;
+// Past this, lag is an outage of the mirror and no longer a hiccup.
+constexpr int64_t kLagCriticalMs = 60'000;
+
+using AdviceList = std::list<Advice>;
+
+// Some logs, each with a reason. Logs with the same reason are told together.
+class LogGroup {
+ public:
+  void Add(const LogReport& log, const std::string& reason) {
+    ids_.push_back(std::to_string(Raw(log.id)));
+    ++reasons_[reason];
+  }
+
+  bool empty() const { return ids_.empty(); }
+
+  // "logs 3, 7".
+  std::string Names() const {
+    return fmt::format("{} {}", ids_.size() == 1 ? "log" : "logs", ListText(ids_));
+  }
+
+  // The most common one.
+  std::string Reason() const {
+    const auto most = std::ranges::max_element(reasons_, {}, [](auto& r) { return r.second; });
+    if (reasons_.size() == 1) return most->first;
+    return fmt::format("{} ({} of them; --json has the rest)", most->first, most->second);
+  }
+
+ private:
+  std::vector<std::string> ids_;
+  std::map<std::string, size_t> reasons_;
+};
+
+std::vector<std::string> NodesWhere(const Report& report,
+                                    std::function<bool(const NodeReport&)> test) {
+  std::vector<std::string> names;
+  for (const NodeReport& node : report.nodes) {
+    if (node.state != NodeState::kEvicted && test(node)) names.push_back(node.name);
+  }
+  return names;
+}
+
+Severity SeverityOf(const Lag& lag) {
+  return lag.worst_known_ms > kLagCriticalMs ? Severity::kCritical : Severity::kWarning;
+}
+
+void AdviseOnRole(const Report& report, AdviceList& advice) {
+  if (report.role == Role::kDeposed) {
+    advice.push_back({Severity::kCritical, "deposed",
+                      "This cluster is no longer the primary, and takes no writes.",
+                      "Send clients to the new primary. Then run `harbor rejoin` here, or run an "
+                      "unfinished `harbor switchover` again."});
+  }
+  if (report.role == Role::kPrimary && report.peers.empty()) {
+    advice.push_back({Severity::kWarning, "no-peer", "No other cluster holds a copy of this one.",
+                      "Add one with `harbor peer add`."});
+  }
+  LogGroup undecided;
+  for (const LogReport& log : report.logs) {
+    if (log.open && log.role != report.role) undecided.Add(log, std::string(NameOf(*log.role)));
+  }
+  if (undecided.empty()) return;
+  advice.push_back({Severity::kWarning, "role",
+                    fmt::format("The cluster's role is {}, but that of {} is {}.",
+                                NameOf(report.role), undecided.Names(), undecided.Reason()),
+                    "If this lasts, run the verb that changed the role again."});
+}
+
+void AdviseOnLogs(const Report& report, AdviceList& advice) {
+  LogGroup unowned;
+  LogGroup opening;
+  LogGroup troubled;
+  std::vector<LogReport> all = report.logs;
+  all.insert(all.end(), report.streams.begin(), report.streams.end());
+  for (const LogReport& log : all) {
+    if (!log.owner) {
+      unowned.Add(log, *log.problem);
+    } else if (!log.open) {
+      opening.Add(log, log.problem.value_or("opening"));
+    } else if (log.problem) {
+      troubled.Add(log, *log.problem);
+    }
+  }
+  if (!unowned.empty()) {
+    advice.push_back({Severity::kCritical, "no-owner",
+                      fmt::format("No node serves {}: {}.", unowned.Names(), unowned.Reason()),
+                      report.etcd_answers
+                          ? "A live node adopts a log within seconds. If none does, "
+                            "start the nodes that are down."
+                          : "No node can adopt a log until etcd is back."});
+  }
+  if (!opening.empty()) {
+    advice.push_back(
+        {Severity::kCritical, "takeover",
+         fmt::format("The takeover of {} is not done: {}.", opening.Names(), opening.Reason()),
+         "If it waits for nodes, start them. Use `harbor nodes evict` only for a disk that is gone "
+         "for good."});
+  }
+  if (!troubled.empty()) {
+    advice.push_back({Severity::kWarning, "log",
+                      fmt::format("Trouble with {}: {}.", troubled.Names(), troubled.Reason()),
+                      "It clears by itself once the cause is gone."});
+  }
+}
+
+void AdviseOnStalls(const Report& report, AdviceList& advice) {
+  LogGroup stalled;
+  int64_t longest_ms = 0;
+  for (const LogReport& log : report.logs) {
+    if (log.stalled_ms.value_or(0) == 0) continue;
+    stalled.Add(log, log.problem.value_or(fmt::format("a commit on {} does not end", *log.owner)));
+    longest_ms = std::max(longest_ms, *log.stalled_ms);
+  }
+  if (stalled.empty()) return;
+  advice.push_back({Severity::kCritical, "stalled",
+                    fmt::format("Nothing could be written to {} for up to {}: {}.", stalled.Names(),
+                                SpanText(longest_ms), stalled.Reason()),
+                    "Mend the nodes and disks that are named here. If none is, read the owner's "
+                    "log; restarting it moves its logs to other nodes."});
+}
+
+void AdviseOnLaggingPeer(const Report& report, const std::string& name, const LogGroup& stuck,
+                         AdviceList& advice) {
+  const PeerReport& peer = report.peers.at(name);
+  std::string problem = fmt::format(
+      "{} is {} behind", name,
+      peer.lag.logs_behind > 0 ? SpanText(*peer.lag.worst_known_ms) : "an unknown time");
+  if (!stuck.empty()) problem += fmt::format(" on {}: {}", stuck.Names(), stuck.Reason());
+  problem += ". The log that it lacks is kept, and takes disk space here.";
+
+  const bool limited =
+      peer.limit_bytes_per_second && peer.bytes_per_second > 0.9 * *peer.limit_bytes_per_second;
+  const std::string_view action =
+      limited ? "Shipping is at its rate limit. Raise it with `harbor peer set`."
+              : "Check the link, and `harbor status` there. If that cluster is gone for good, "
+                "`harbor peer remove` frees the space.";
+  advice.push_back({SeverityOf(peer.lag), "lag", problem, std::string(action)});
+}
+
+void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& advice) {
+  const PeerReport& peer = report.peers.at(name);
+  std::map<Obstacle, LogGroup> by_obstacle;
+  for (const LogReport& log : report.logs) {
+    const LogPeerReport& shipping = log.peers.at(name);
+    if (shipping.problem) by_obstacle[shipping.obstacle].Add(log, *shipping.problem);
+  }
+  const LogGroup& forked = by_obstacle[Obstacle::kFork];
+  const LogGroup& unseeded = by_obstacle[Obstacle::kNeedsSeed];
+  const LogGroup& stuck = by_obstacle[Obstacle::kOther];
+  if (!forked.empty()) {
+    advice.push_back({Severity::kCritical, "fork",
+                      fmt::format("{} refuses {}: {}.", name, forked.Names(), forked.Reason()),
+                      "Run `harbor rejoin` on the cluster that is to be the standby. It exports "
+                      "the writes that it drops."});
+  } else if (!unseeded.empty()) {
+    advice.push_back({peer.lag.current ? Severity::kNote : Severity::kCritical, "seed",
+                      fmt::format("{}, {}: {}.", name, unseeded.Names(), unseeded.Reason()),
+                      "Run `harbor rejoin --reseed` on that cluster."});
+  } else if (peer.paused) {
+    advice.push_back({Severity::kWarning, "paused",
+                      fmt::format("Shipping to {} is paused, so the log cannot be trimmed.", name),
+                      "Run `harbor peer resume`, or `harbor peer remove` to free the space."});
+  } else if (peer.lag.logs_seeding > 0) {
+    advice.push_back({Severity::kNote, "seeding",
+                      fmt::format("{} is being seeded, with {} to go.", name,
+                                  CountText(peer.lag.logs_seeding, "log", "logs")),
+                      "It cannot be promoted until that is done."});
+  } else if (peer.lag.logs_behind > 0 || (!peer.lag.current && !stuck.empty())) {
+    AdviseOnLaggingPeer(report, name, stuck, advice);
+  } else if (!stuck.empty()) {
+    advice.push_back({Severity::kNote, "peer",
+                      fmt::format("Shipping {} to {}: {}.", stuck.Names(), name, stuck.Reason()),
+                      "That peer is current for now."});
+  }
+}
+
+bool CannotStore(const AdviceList& advice) {
+  return std::ranges::any_of(advice, [](const Advice& one) {
+    return one.topic == "too-few-nodes" || one.topic == "disk-full" || one.topic == "log" ||
+           one.topic == "stalled";
+  });
+}
+
+void AdviseOnSource(const Report& report, AdviceList& advice) {
+  const SourceReport& source = *report.source;
+  const bool any_open = std::ranges::any_of(report.logs, &LogReport::open);
+  const std::string name = source.name.value_or("The source");
+  if (source.lag.logs_seeding > 0) {
+    advice.push_back({Severity::kNote, "seeding",
+                      fmt::format("This standby is being seeded, with {} to go.",
+                                  CountText(source.lag.logs_seeding, "log", "logs")),
+                      "It cannot be promoted until that is done."});
+  } else if (source.lag.logs_behind > 0 && CannotStore(advice)) {
+    // The source may be well, so this must not read as a reason to promote.
+    advice.push_back({SeverityOf(source.lag), "lag",
+                      fmt::format("This copy is {} behind.", SpanText(*source.lag.worst_known_ms)),
+                      "It cannot catch up until this cluster can store entries again."});
+  } else if (source.lag.logs_behind > 0 && source.bytes_per_second > 0) {
+    advice.push_back({SeverityOf(source.lag), "lag",
+                      fmt::format("{} is shipping, but this copy is {} behind.", name,
+                                  SpanText(*source.lag.worst_known_ms)),
+                      "If that does not shrink, run `harbor status` there, and compare both sites' "
+                      "clocks."});
+  } else if (source.lag.logs_behind > 0) {
+    advice.push_back({SeverityOf(source.lag), "source",
+                      fmt::format("{} is silent, and this copy is {} behind.", name,
+                                  SpanText(*source.lag.worst_known_ms)),
+                      "Check the link and the primary. If the primary is lost, `harbor promote "
+                      "--dry-run` shows what this copy holds."});
+  } else if (!source.name && any_open) {
+    advice.push_back({Severity::kWarning, "source", "No cluster is known to ship to this standby.",
+                      "Check the link and the primary, or run `harbor peer add` there."});
+  }
+}
+
+void AdviseOnNodes(const Report& report, AdviceList& advice) {
+  if (!report.etcd_answers) {
+    advice.push_back({Severity::kCritical, "etcd",
+                      "etcd does not answer. Running logs go on, but none can change its owner.",
+                      "Start etcd. If its data is lost, run `harbor recover`."});
+  }
+  const auto up = NodesWhere(report, [](auto& node) { return node.state == NodeState::kUp; });
+  const auto away = NodesWhere(report, [](auto& node) { return node.state != NodeState::kUp; });
+  if (up.size() < report.code.width()) {
+    advice.push_back({Severity::kCritical, "too-few-nodes",
+                      fmt::format("Storing a stripe takes {} nodes, and {} up.",
+                                  report.code.width(), CountText(up.size(), "is", "are")),
+                      "Start or add nodes. Nothing new is stored until then."});
+  }
+  if (away.empty()) return;
+  const std::string_view action =
+      report.stripes.unreadable > 0u
+          ? "Start what is down."
+          : "Start what is down. If a disk is gone for good, `harbor nodes evict` rebuilds it now "
+            "instead of after the repair delay.";
+  advice.push_back({Severity::kWarning, "nodes",
+                    fmt::format("{} not up: {}.", CountText(away.size(), "node is", "nodes are"),
+                                ListText(away)),
+                    std::string(action)});
+}
+
+void AdviseOnStripes(const Report& report, AdviceList& advice) {
+  const StripeReport& stripes = report.stripes;
+  if (stripes.unreadable > 0u) {
+    advice.push_back({Severity::kCritical, "unreadable",
+                      fmt::format("{} too few blocks in reach to be read.",
+                                  CountText(*stripes.unreadable, "stripe has", "stripes have")),
+                      "Bring back the nodes that are down, with their disks. Do not evict them."});
+  }
+  if (const auto last = stripes.by_blocks_remaining.find(report.code.k);
+      last != stripes.by_blocks_remaining.end()) {
+    advice.push_back(
+        {Severity::kCritical, "no-margin",
+         fmt::format("{} cannot lose another block.", CountText(last->second, "stripe", "stripes")),
+         "Stop no more nodes. Repair takes these first."});
+  }
+}
+
+void AdviseOnDisks(const Report& report, AdviceList& advice) {
+  std::string action = "Add nodes or disk space, or run `harbor checkpoint`.";
+  for (const auto& [name, peer] : report.peers) {
+    if (peer.lag.current) continue;
+    action = fmt::format(
+        "The log is kept until {} has it. Let it catch up, add space, or as a last "
+        "resort run `harbor peer remove`.",
+        name);
+  }
+  const auto full = NodesWhere(report, &NodeReport::full);
+  const std::optional<int64_t> seconds = report.storage.seconds_until_full;
+  if (!full.empty()) {
+    advice.push_back({Severity::kCritical, "disk-full",
+                      fmt::format("{} full: {}.", CountText(full.size(), "disk is", "disks are"),
+                                  ListText(full)),
+                      action});
+  } else if (seconds && *seconds < kDiskWarningSeconds) {
+    advice.push_back({*seconds < kDiskCriticalSeconds ? Severity::kCritical : Severity::kWarning,
+                      "disk-filling",
+                      fmt::format("At this rate the disk of {} is full in {}.",
+                                  *report.storage.first_to_fill, SpanText(*seconds * 1000)),
+                      action});
+  }
+}
+
+void AdviseOnSlowDisks(const Report& report, AdviceList& advice) {
+  const auto slow = NodesWhere(report, &NodeReport::slow);
+  if (slow.empty()) return;
+  advice.push_back(
+      {Severity::kWarning, "disk-slow",
+       fmt::format("{} slow: {}.", CountText(slow.size(), "disk is", "disks are"), ListText(slow)),
+       "Logs and new data go to other nodes if there are enough, until the disk recovers. If it "
+       "does not, "
+       "run `harbor nodes drain` and replace it."});
+}
+
+void AdviseOnSlowNodes(const Report& report, AdviceList& advice) {
+  std::vector<std::string> slow;
+  for (const NodeReport& node : report.nodes) {
+    if (node.shunned && !node.slow)
+      slow.push_back(fmt::format("{} ({})", node.name, *node.shunned));
+  }
+  if (slow.empty()) return;
+  advice.push_back({Severity::kWarning, "node-slow",
+                    fmt::format("{} slow, and shunned: {}.",
+                                CountText(slow.size(), "node is", "nodes are"), ListText(slow)),
+                    "Logs and new data go to other nodes if there are enough, until it recovers. "
+                    "Look for other users of its machine or its network."});
+}
+
+void AdviseOnUnwritableDisks(const Report& report, AdviceList& advice) {
+  const auto unwritable = [](const NodeReport& node) { return node.unwritable == true; };
+  const auto names = NodesWhere(report, unwritable);
+  if (names.empty()) return;
+  advice.push_back(
+      {Severity::kCritical, "unwritable",
+       fmt::format("{} to write: {} ({}).", CountText(names.size(), "disk fails", "disks fail"),
+                   ListText(names), *std::ranges::find_if(report.nodes, unwritable)->problem),
+       "New data goes to other nodes if there are enough. Mend the file system and "
+       "restart the node, or run `harbor nodes drain` and replace it."});
+}
+
+void AdviseOnCertificates(const Report& report, AdviceList& advice) {
+  WallMs first_ms = report.time_ms + kCertificateWarningMs;
+  std::vector<std::string> names;
+  for (const NodeReport& node : report.nodes) {
+    const std::optional<WallMs> expiry_ms = node.certificate_expiry_ms;
+    if (!expiry_ms || *expiry_ms >= report.time_ms + kCertificateWarningMs) continue;
+    names.push_back(node.name);
+    first_ms = std::min(first_ms, *expiry_ms);
+  }
+  if (names.empty()) return;
+  const bool urgent = first_ms < report.time_ms + kCertificateCriticalMs;
+  advice.push_back({urgent ? Severity::kCritical : Severity::kWarning, "certificate",
+                    fmt::format("{} about to expire, the first at {}: {}.",
+                                CountText(names.size(), "certificate is", "certificates are"),
+                                TimeText(first_ms), ListText(names)),
+                    "No connection to such a node can be made after that. Renew them with `harbor "
+                    "certs issue`, and those of etcd and the operator too."});
+}
+
+}  // namespace
+
+std::vector<Advice> Advise(const Report& report) {
+  AdviceList advice;
+  AdviseOnRole(report, advice);
+  AdviseOnStripes(report, advice);
+  AdviseOnNodes(report, advice);
+  AdviseOnUnwritableDisks(report, advice);
+  AdviseOnLogs(report, advice);
+  AdviseOnStalls(report, advice);
+  for (const auto& [name, peer] : report.peers) {
+    AdviseOnPeer(report, name, advice);
+  }
+  AdviseOnDisks(report, advice);
+  AdviseOnSlowDisks(report, advice);
+  AdviseOnSlowNodes(report, advice);
+  advice.splice(advice.end(), AdviseOnClocks(report));
+  AdviseOnCertificates(report, advice);
+  if (report.source) AdviseOnSource(report, advice);
+  advice.sort([](const Advice& a, const Advice& b) { return a.severity < b.severity; });
+  return {advice.begin(), advice.end()};
+}
+
+}  // namespace harbor

@@ -1,0 +1,163 @@
+#pragma once
+
+// One cluster at one moment. An empty optional is a figure that is not known. A count that covers
+// only part of the cluster is a lower bound, and is left empty if that bound is 0.
+
+#include "front/status/survey.h"
+
+namespace harbor {
+
+// DR is current while no log is further behind than this: the time to notice a silent node.
+constexpr int64_t kCurrentWithinMs = 3000;
+// Before a certificate expires.
+constexpr int64_t kCertificateWarningMs = 30 * 24h / 1ms;
+constexpr int64_t kCertificateCriticalMs = 7 * 24h / 1ms;
+
+enum class NodeState : uint8_t {
+  kUp,
+  kSuspect,  // Answers, but its cluster counts it as down.
+  kSilent,   // Does not answer in time, but its cluster counts it as up.
+  kDown,
+  kEvicted,
+};
+
+struct NodeReport {
+  std::string name;
+  std::string domain;
+  NodeState state = NodeState::kDown;
+  Duty duty = Duty::kServing;
+  bool full = false;
+  bool slow = false;                   // Its disk.
+  std::optional<std::string> shunned;  // What of it is slow.
+  bool warming = false;
+  std::optional<int64_t> down_for_ms;
+  std::optional<std::string> problem;
+  std::optional<int64_t> clock_ahead_ms;  // Of the cluster's date.
+  std::optional<int64_t> peer_ahead_ms;   // The same, for the clocks of a site that it hears.
+  std::optional<size_t> logs;
+  std::optional<uint64_t> disk_bytes;
+  std::optional<uint64_t> free_bytes;
+  std::optional<int64_t> seconds_until_full;  // Empty too if its disk is not filling.
+  std::optional<bool> unwritable;             // If so, `problem` has the error.
+  std::optional<WallMs> certificate_expiry_ms;
+};
+
+struct LogPeerReport {
+  std::optional<Position> watermark;
+  std::optional<int64_t> lag_ms;
+  std::optional<bool> seeding;
+  std::optional<std::string> problem;
+  Obstacle obstacle = Obstacle::kOther;
+};
+
+struct LogReport {
+  LogId id{};
+  std::optional<std::string> owner;
+  bool open = false;
+  std::optional<std::string> problem;
+  std::optional<Epoch> epoch;
+  std::optional<Role> role;
+  std::optional<bool> writable;
+  std::optional<int64_t> stalled_ms;
+  std::optional<bool> seeding;
+  std::optional<Position> first;
+  std::optional<Position> last;
+  std::optional<Position> applied;
+  std::optional<WallMs> last_time_ms;
+  std::optional<uint64_t> log_bytes;
+  std::optional<std::string> source;
+  std::optional<int64_t> staleness_ms;
+  std::map<std::string, LogPeerReport> peers;
+};
+
+// How far one copy is behind another, over all logs.
+struct Lag {
+  bool current = false;
+  std::optional<int64_t> worst_ms;        // Empty if any log's is unknown.
+  std::optional<int64_t> worst_known_ms;  // Of the other logs.
+  std::optional<LogId> worst_log;
+  size_t logs_behind = 0;
+  size_t logs_unknown = 0;
+  size_t logs_seeding = 0;
+};
+
+struct PeerReport {
+  Lag lag;
+  bool paused = false;
+  std::optional<uint64_t> entries_behind;  // What would be lost now.
+  std::optional<double> bytes_per_second;
+  std::optional<uint64_t> limit_bytes_per_second;  // For all servers together, if there is one.
+};
+
+// The cluster that ships to this standby.
+struct SourceReport {
+  std::optional<std::string> name;
+  Lag lag;
+  std::optional<double> bytes_per_second;
+};
+
+struct StripeReport {
+  std::optional<uint64_t> healthy;
+  std::optional<uint64_t> degraded;
+  std::optional<uint64_t> unreadable;
+  std::map<size_t, uint64_t> by_blocks_remaining;  // Only the counts above 0.
+  size_t logs_unsurveyed = 0;
+};
+
+struct RepairReport {
+  // Since each node that answers started.
+  std::optional<uint64_t> bytes_read;
+  std::optional<uint64_t> bytes_rebuilt;
+  std::optional<uint64_t> bytes_left;
+  std::optional<uint64_t> bytes_waiting;  // Of those left: their nodes may yet return.
+  std::optional<double> bytes_per_second;
+  std::optional<double> progress;       // From 0 to 1, while there is something left.
+  std::optional<int64_t> seconds_left;  // For what is not waiting. Empty if all is.
+};
+
+struct StorageReport {
+  std::optional<uint64_t> data_bytes;
+  std::optional<uint64_t> log_bytes;
+  // Of the nodes that answer.
+  std::optional<uint64_t> disk_bytes;
+  std::optional<uint64_t> free_bytes;
+  std::optional<std::string> first_to_fill;
+  std::optional<int64_t> seconds_until_full;
+};
+
+enum class Severity : uint8_t { kCritical, kWarning, kNote };
+
+struct Advice {
+  Severity severity = Severity::kNote;
+  std::string topic;  // A fixed word, for programs.
+  std::string problem;
+  std::string action;
+};
+
+struct Report {
+  std::string cluster;
+  Role role = Role::kStandby;
+  Code code;
+  WallMs time_ms = 0;
+  bool etcd_answers = false;
+  // A primary's peers, of which it has some, are all current; or a standby is.
+  bool current = false;
+  std::optional<WallMs> complete_through_ms;
+  std::optional<double> entries_per_second;
+  std::map<std::string, PeerReport> peers;
+  std::optional<SourceReport> source;
+  StripeReport stripes;
+  RepairReport repair;
+  StorageReport storage;
+  std::vector<NodeReport> nodes;  // By name, with numbers in order.
+  std::vector<LogReport> logs;
+  std::vector<LogReport> streams;  // Of landing.
+  std::vector<Advice> advice;      // Most urgent first.
+};
+
+Report BuildReport(const Survey& survey);
+
+// Until a log is surveyed, this leaves out its stripes with no known loss: they may not be whole.
+std::map<size_t, uint64_t> StripesByBlocksRemaining(Code code, const LogStatus& log);
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(owner USES repair state stream zstd TEST_USES sim)

@@ -1,0 +1,61 @@
+#pragma once
+
+// What passes between a log's owner and the owners of its landing streams, the landers.
+
+#include "cluster/members/cluster.h"
+#include "log/owner/chunk.h"
+#include "log/owner/grant.h"
+
+namespace harbor {
+
+struct Collected {
+  Epoch context{};  // The lander's epoch.
+  bool open = false;
+  std::vector<Chunk> chunks;  // In any order, and perhaps with gaps and repeats.
+  HARBOR_FIELDS(context, open, chunks);
+};
+
+// Fetches what has landed under a grant, frees what the log has stored, and opens or closes the
+// grant. A lander keeps that only in memory, so after a takeover every grant is closed.
+struct Collect {
+  static constexpr std::string_view kMethod = "landing.collect";
+  using Reply = Collected;
+
+  LogId stream{};
+  LogId log{};
+  // The owner's epoch, and a count of its requests. One that arrives after a later one changes
+  // nothing.
+  std::pair<Epoch, uint64_t> order;
+  GrantId grant;  // Or the next one, if there is none. All earlier ones are finished.
+  TermId term{};
+  // Opens the grant if this is the lander's epoch. The owner has proved its ownership since it
+  // heard of that epoch, so any successor's revocation will reach this lander or fence it.
+  Epoch open_at{};
+  bool close = false;
+  bool linearizable = false;
+  Position shown = 0;  // The owner has all through here.
+  Position stored = 0;
+  uint16_t remind_ms = 0;  // How soon it wants to hear of more.
+  HARBOR_FIELDS(stream, log, order, grant, term, open_at, close, linearizable, shown, stored,
+                remind_ms);
+};
+
+// Asks a log's owner to collect.
+struct Remind {
+  static constexpr std::string_view kMethod = "landing.remind";
+  using Reply = Empty;
+
+  LogId log{};
+  HARBOR_FIELDS(log);
+};
+
+// Asks the stream's present owner, once. Gives up if it changes.
+Task<Collected> CollectOnce(Cluster& cluster, Collect request);
+// Asks until a lander answers. Throws kFenced.
+Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request);
+
+// Removes from `pool`, and yields in order, the chunks that carry a log on from `last` with no gap.
+// They may overlap it and each other.
+std::vector<Chunk> TakeFollowing(std::vector<Chunk>& pool, Position last);
+
+}  // namespace harbor

@@ -1,0 +1,156 @@
+#include "log/owner/directory.h"
+
+#include "cluster/members/placement.h"
+#include "core/runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+// A longer stripe would keep the holders' other commits waiting.
+constexpr size_t kMaxStripeBytes = 1 * kMiB;
+// Byte for byte, edits take a few times longer to replay than a snapshot takes to read.
+constexpr uint64_t kSnapshotBytesPerEditByte = 4;
+
+}  // namespace
+
+Duration MarkInterval(const Settings& settings) {
+  const Duration mean = std::max<Duration>(200ms, 20ms * settings.logs);
+  return mean * 3 / 4 + Duration(Random() % (mean / 2).count());
+}
+
+Directory::Directory(LogContext& context, DirectoryState state, std::optional<Extent> inherited)
+    : context_(context),
+      state_(std::make_shared<DirectoryState>(std::move(state))),
+      scope_(context.CloseOnError()) {
+  if (inherited) former_.push_back(std::move(*inherited));
+}
+
+Task<> Directory::Establish() {
+  co_await MoveToNewExtent(Pack(std::vector<Edit>{}));
+  scope_.Spawn(CommitEdits());
+  scope_.Spawn(WatchHolders());
+}
+
+Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
+  if (!context_.writable) return Failed<Done>(Fault::kUnavailable, context_.problem);
+  edit.committed = context_.committed;
+  queue_.push_back({std::move(edit), std::move(drafts), {}});
+  queue_.back().committed.MayTakeEffect();
+  work_.Notify();
+  return queue_.back().committed.future();
+}
+
+Task<> Directory::RecordMark() {
+  const auto turn = co_await moving_pointer_.Lock();
+  // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
+  if (former_.empty()) co_await MovePointer();
+}
+
+Task<> Directory::MovePointer() {
+  const Pointer pointer{.directory = writer_->extent(), .committed = context_.committed};
+  co_await context_.claim.MovePointer(PackMeta(pointer));
+}
+
+std::vector<Extent> Directory::extents() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->extent());
+  return extents;
+}
+
+std::vector<Extent> Directory::ExtentsToCheck() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->ToCheck());
+  return extents;
+}
+
+Task<> Directory::CommitEdits() {
+  while (true) {
+    while (queue_.empty() && !move_now_) {
+      co_await work_.Wait();
+    }
+    // They stay in the queue meanwhile, so their drafts are held even if this task fails.
+    std::vector<Edit> edits;
+    for (Pending& pending : queue_) {
+      edits.push_back(std::move(pending.edit));
+    }
+    const Bytes record = Pack(edits);
+    if (move_now_ || !co_await AppendRecord(record)) co_await MoveOnceThereAreNodes(record);
+    for (const Edit& edit : edits) {
+      std::vector<Holder> unused = state_->Apply(edit);
+      queue_.front().committed.Set(Done{});
+      queue_.pop_front();
+      if (!unused.empty()) context_.Release(std::move(unused));
+    }
+    changed_.Notify();
+  }
+}
+
+size_t Directory::StripeBytes() const {
+  return std::min(context_.options.directory_bytes, kMaxStripeBytes);
+}
+
+Task<bool> Directory::AppendRecord(BytesView record) {
+  while (!record.empty()) {
+    if (!co_await writer_->Append(TakeDirectoryStripe(record, StripeBytes()))) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
+  while (true) {
+    auto moved = co_await Try(MoveToNewExtent(edits));
+    if (!moved.Is(Fault::kUnavailable)) {
+      *moved;
+      co_return;
+    }
+    co_await context_.cluster.changed().WaitFor(1s);
+  }
+}
+
+Task<> Directory::MoveToNewExtent(BytesView edits) {
+  // Spares the packing while the caller waits for nodes.
+  PlaceNearSelf(context_.cluster);
+  // Only the caller changes the state, so it stands still.
+  const Bytes snapshot = co_await Blocking([state = state_] { return PackSnapshot(*state); });
+  while (true) {
+    BytesView rest;
+    const auto first_stripe = [&](const Extent& self) {
+      rest = snapshot;
+      return TakeDirectoryStripe(rest, StripeBytes(), self);
+    };
+    auto fresh = co_await context_.OpenExtent(StreamKind::kDirectory, {}, first_stripe);
+    if (writer_) former_.push_back(writer_->extent());
+    writer_ = std::move(fresh);
+    if (!co_await AppendRecord(rest)) continue;
+    snapshot_bytes_ = writer_->extent().payload_bytes;
+    {
+      const auto turn = co_await moving_pointer_.Lock();
+      co_await MovePointer();
+    }
+    if (co_await AppendRecord(edits)) break;
+  }
+  abandoned_ = move_now_ = false;
+  for (Extent& extent : std::exchange(former_, {})) {
+    context_.Release(std::move(extent.holders));
+  }
+}
+
+Task<> Directory::WatchHolders() {
+  while (true) {
+    co_await SleepUntil(NextTick(250ms));
+    const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
+    const bool too_long = edit_bytes > std::max(context_.options.directory_bytes,
+                                                snapshot_bytes_ / kSnapshotBytesPerEditByte);
+    if (move_now_ || !former_.empty() || !(too_long || abandoned_ || !writer_->Sound())) continue;
+    // A move that cannot finish would stop edits that can still be committed here.
+    if (!context_.FullWidth()) continue;
+    const CopyId in_use = writer_->extent().id;
+    auto owner = co_await Try(context_.claim.Confirm());
+    if (owner.Is(Fault::kFenced)) *owner;
+    if (!owner.ok() || writer_->extent().id != in_use) continue;
+    move_now_ = true;
+    work_.Notify();
+  }
+}
+
+}  // namespace harbor

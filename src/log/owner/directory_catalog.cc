@@ -1,0 +1,56 @@
+#include "log/owner/directory_catalog.h"
+
+namespace harbor {
+
+std::vector<Extent> DirectoryCatalog::open() const {
+  const DirectoryState& state = directory_.state();
+  std::vector<Extent> extents = directory_.ExtentsToCheck();
+  const Extent* in_use = writer_.open();
+  for (const std::optional<Extent>& recorded : {state.open, state.spare}) {
+    if (!recorded) continue;
+    const bool is_in_use = in_use != nullptr && in_use->id == recorded->id;
+    extents.push_back(is_in_use ? writer_.OpenToCheck() : *recorded);
+  }
+  std::ranges::move(context_.unfinished.List(), std::back_inserter(extents));
+  return extents;
+}
+
+void DirectoryCatalog::Abandon(const CopyId& extent) {
+  if (directory_.extents().back().id == extent) directory_.Abandon();
+  writer_.Abandon(extent);
+  context_.unfinished.Abandon(extent);
+}
+
+Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Draft draft) {
+  const Edit::ReplaceHolder replace{extent, static_cast<uint32_t>(index), holder};
+  co_await directory_.Commit({.replace_holder = replace}, {std::move(draft)}).Get();
+}
+
+void DirectoryCatalog::ExpectTrimThrough(Position position) {
+  trim_expected_ = position;
+  fading_.reset();
+}
+
+bool DirectoryCatalog::Fading(const CopyId& extent) const {
+  if (!fading_) fading_ = FindFading();
+  return fading_->contains(extent);
+}
+
+std::set<CopyId> DirectoryCatalog::FindFading() const {
+  const DirectoryState& state = directory_.state();
+  std::set<CopyId> fading;
+  for (const Segment& segment : state.segments) {
+    if (segment.last > trim_expected_) break;
+    fading.insert(segment.extent);
+  }
+  for (size_t i = 0; i + 1 < state.checkpoints.size(); ++i) {
+    if (state.checkpoints[i + 1].low > trim_expected_) break;
+    for (const auto& [name, file] : state.checkpoints[i].differences) {
+      if (!file || state.files.contains(name)) continue;
+      fading.insert(file->extents.begin(), file->extents.end());
+    }
+  }
+  return fading;
+}
+
+}  // namespace harbor

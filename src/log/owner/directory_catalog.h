@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "log/owner/log_writer.h"
+#include "storage/repair/catalog.h"
+
+namespace harbor {
+
+// Shows a log's directory to repair.
+class DirectoryCatalog final : public Catalog {
+ public:
+  DirectoryCatalog(LogContext& context, Directory& directory, LogWriter& writer)
+      : context_(context), directory_(directory), writer_(writer) {}
+
+  CopyIds& ids() override { return context_.ids; }
+  const ExtentTable& sealed() const override { return directory_.state().extents; }
+  std::vector<Extent> open() const override;
+  void Abandon(const CopyId& extent) override;
+  bool Fading(const CopyId& extent) const override;
+  Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
+  bool writable() const override { return context_.writable && !context_.closed; }
+
+  // Notes which extents will be gone once the log is trimmed through `position`.
+  void ExpectTrimThrough(Position position);
+
+ private:
+  std::set<CopyId> FindFading() const;
+
+  LogContext& context_;
+  Directory& directory_;
+  LogWriter& writer_;
+  Position trim_expected_ = 0;
+  mutable std::optional<std::set<CopyId>> fading_;  // Found only when repair asks.
+};
+
+}  // namespace harbor

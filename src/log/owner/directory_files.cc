@@ -1,0 +1,101 @@
+#include "log/owner/directory_files.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// So that an extent is stored again before the next one loses a holder too.
+constexpr uint64_t kRewriteSpeedup = 4;
+
+class Table final : public FileStore::TableWriter {
+ public:
+  Table(LogContext& context, Directory& directory, DirectoryFiles::Pace pace)
+      : context_(context), directory_(directory), pace_(std::move(pace)) {}
+
+  Task<> Add(Bytes part, Priority priority) override {
+    priority_ = priority;
+    parts_.push_back(co_await Store(std::move(part), 1));
+    co_await Mend();
+  }
+
+  Task<> Finish(std::string name) override {
+    co_await Mend();
+    Edit::WriteFile write{.name = std::move(name)};
+    std::vector<Draft> drafts;
+    for (const Held& part : std::exchange(parts_, {})) {
+      write.extents.push_back(part->stored.extent);
+      drafts.push_back(part->stored.draft);
+    }
+    co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts)).Get();
+  }
+
+ private:
+  using Held = std::shared_ptr<UnfinishedExtents::Entry>;
+
+  Task<Held> Store(Bytes payload, uint64_t speedup) {
+    const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };
+    DraftExtent stored = co_await WriteTableExtent(
+        context_.cluster, context_.ids, std::move(payload), priority_, Layout::kLayeredCells, pace);
+    co_return context_.unfinished.Add(std::move(stored));
+  }
+
+  // Repair cannot rebuild an unfinished table, which may take minutes. Its first extents could
+  // lose one holder after another, and then take the place of tables that are whole.
+  Task<> Mend() {
+    while (Held* part = FindWeakened()) {
+      co_await Rewrite(*part);
+    }
+  }
+
+  // A holder that has restarted may have done so on a new disk.
+  Held* FindWeakened() {
+    const auto has_left = [this](const Holder& holder) {
+      return !context_.cluster.StillRuns(holder.node, holder.incarnation);
+    };
+    for (Held& part : parts_) {
+      if (part->abandoned || std::ranges::any_of(part->stored.extent.holders, has_left))
+        return &part;
+    }
+    return nullptr;
+  }
+
+  // Throws if too much is lost. The engine then starts again from the files that it had.
+  Task<> Rewrite(Held& part) {
+    const Extent old = part->stored.extent;
+    Bytes payload = co_await ReadTableExtent(context_.cluster, old, 0, old.payload_bytes, priority_,
+                                             context_.ReportDamage());
+    part = co_await Store(std::move(payload), kRewriteSpeedup);
+    context_.Release(old.holders);
+  }
+
+  LogContext& context_;
+  Directory& directory_;
+  DirectoryFiles::Pace pace_;
+  Priority priority_ = Priority::kFlush;
+  std::vector<Held> parts_;
+};
+
+}  // namespace
+
+Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
+  Edit::WriteFile write{std::move(name), std::move(bytes), append};
+  co_await directory_.Commit({.write_file = std::move(write)}).Get();
+}
+
+std::unique_ptr<FileStore::TableWriter> DirectoryFiles::NewTable() {
+  return std::make_unique<Table>(context_, directory_, pace_);
+}
+
+Task<> DirectoryFiles::Rename(std::string from, std::string to) {
+  Find(from);
+  Forget(from);
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(from), std::move(to)}}).Get();
+}
+
+Task<> DirectoryFiles::Remove(std::string name) {
+  Forget(name);
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(name)}}).Get();
+}
+
+}  // namespace harbor

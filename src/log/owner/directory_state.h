@@ -1,0 +1,181 @@
+#pragma once
+
+// What a log's directory holds, and the edits that change it. No I/O.
+
+#include <deque>
+#include <map>
+
+#include "log/owner/grant.h"
+#include "log/owner/history.h"
+#include "log/state/engine.h"
+#include "storage/stream/extent_table.h"
+
+namespace harbor {
+
+// The entries in one log extent.
+struct Segment {
+  CopyId extent;
+  Position first = 0;
+  Position last = 0;  // first - 1 while it has none.
+  WallMs first_time_ms = 0;
+  WallMs last_time_ms = 0;
+
+  bool empty() const { return last < first; }
+  HARBOR_FIELDS(extent, first, last, first_time_ms, last_time_ms);
+};
+
+// One of the engine's files: either small, and held here, or a table, held in extents.
+struct StoredFile {
+  Bytes small;
+  std::vector<CopyId> extents;
+  uint64_t size = 0;
+  HARBOR_FIELDS(small, extents, size);
+};
+
+using StoredFiles = std::map<std::string, StoredFile>;
+
+// The engine's files at one moment. They hold the state at some position from `low` to `high`, so
+// with the log from `low` they give the state at any position from `high` on.
+struct Checkpoint {
+  Position low = 0;
+  Applied high;
+  WallMs taken_ms = 0;
+  // The files that differ in the next checkpoint, or in the present, as they were in this one.
+  // Empty for one that did not exist.
+  std::map<std::string, std::optional<StoredFile>> differences;
+  HARBOR_FIELDS(low, high, taken_ms, differences);
+};
+
+// A copy that began from another cluster's rows instead of from the first entry.
+struct Seed {
+  bool copying = false;
+  ClusterId source{};
+  uint64_t source_era = 0;
+  Bytes next_row;         // The rows before this one are in files.
+  Position ready_at = 0;  // The rows are of mixed ages until the log reaches this position.
+  TermId ready_term{};    // Of the entry there. Release 0.1.0 did not record it.
+
+  // Whether a cluster in `era`, whose log has `term` at `ready_at`, has every entry that the rows
+  // came from. Replaying any other log would leave rows that it never had.
+  bool EndsIn(TermId term, ClusterId cluster, uint64_t era) const {
+    return ready_term != TermId{} ? term == ready_term : cluster == source && era <= source_era;
+  }
+  HARBOR_FIELDS(copying, source, source_era, next_row, ready_at, ready_term);
+};
+
+// What a standby knows about where its entries come from.
+struct Origin {
+  std::string name;
+  std::vector<Address> addresses;  // So that shipping can be reversed after a promotion.
+  Filter filter;                   // The keys that this copy holds.
+  HARBOR_FIELDS(name, addresses, filter);
+};
+
+// A filtered copy that is promoted takes any key from then on, but lacks older ones.
+struct Widening {
+  Filter before;
+  Position at = 0;  // The first entry that is not filtered.
+  HARBOR_FIELDS(before, at);
+};
+
+// Any of its parts may be set. They apply together.
+struct Edit {
+  // Seals the open extent, if `sealed` is set, and names the log's open and spare extents.
+  struct Roll {
+    std::optional<Extent> sealed;
+    Segment segment;
+    Extent open;
+    Extent spare;
+    HARBOR_FIELDS(sealed, segment, open, spare);
+  };
+  struct WriteFile {
+    std::string name;
+    Bytes small;
+    bool append = false;
+    std::vector<Extent> extents;
+    HARBOR_FIELDS(name, small, append, extents);
+  };
+  // With no `to`, removes the file.
+  struct MoveFile {
+    std::string from;
+    std::optional<std::string> to;
+    HARBOR_FIELDS(from, to);
+  };
+  struct ReplaceHolder {
+    CopyId extent;
+    uint32_t index = 0;
+    Holder holder;
+    HARBOR_FIELDS(extent, index, holder);
+  };
+  // Void if the settings have changed since it was decided.
+  struct Trim {
+    uint64_t settings_version = 0;
+    uint32_t checkpoints = 0;  // How many of the oldest to drop.
+    Position through = 0;
+    HARBOR_FIELDS(settings_version, checkpoints, through);
+  };
+
+  std::optional<Settings> settings;
+  std::optional<Term> term;
+  std::optional<Roll> roll;
+  std::optional<WriteFile> write_file;
+  std::optional<MoveFile> move_file;
+  std::optional<ReplaceHolder> replace_holder;
+  std::optional<Checkpoint> checkpoint;  // Its files are those that exist when it applies.
+  std::optional<Trim> trim;
+  std::optional<Origin> origin;
+  std::optional<Applied> start_after;  // Makes an empty log begin after this entry, for a seed.
+  std::optional<Seed> seed;
+  std::optional<Position> rewind_to;
+  Position committed = 0;      // How far the log had come. The directory fills it in.
+  std::optional<Grant> grant;  // An empty one revokes.
+  HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
+                origin, start_after, seed, rewind_to, committed, grant);
+};
+
+// An edit costs in proportion to what it changes, however many files and extents there are.
+struct DirectoryState {
+  static constexpr size_t kMaxCheckpoints = 3;
+
+  Settings settings;
+  History history;
+  Origin origin;
+  Seed seed;
+  ExtentTable extents;  // All sealed ones, of the log and of tables.
+  Applied trimmed;      // The entry before the first that is kept.
+  std::deque<Segment> segments;
+  std::optional<Extent> open;  // Goes on after the segments. Its length is a floor.
+  std::optional<Extent> spare;
+  StoredFiles files;
+  std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
+  std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
+  std::optional<Widening> widening;
+  Position committed = 0;  // The log may never be found to end before this.
+  Grant grant;
+
+  // These follow from the rest, and are not stored.
+  uint64_t log_bytes = 0;  // Of the segments.
+  // For each table, by its first extent: how many files and checkpoints' differences name it.
+  std::map<CopyId, uint32_t> table_uses;
+
+  // Yields the copies that nothing needs any more.
+  std::vector<Holder> Apply(const Edit& edit);
+  void AddTerm(const Term& term);
+  // Forgets the terms that have no entries in a log that ends at `last`.
+  void DropTermsAfter(Position last);
+  // Does nothing for a segment with no entries.
+  void PushSegment(const Extent& extent, const Segment& segment);
+  Extent PopSegment();
+  // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
+  void RestoreCheckpoint(Position last);
+  // Sets the fields that are not stored.
+  void Recount();
+  // The last entry of the sealed extents.
+  Applied SealedEnd() const;
+
+  // The extents are stored apart, in a denser form.
+  HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
+                rewind_to, widening, committed, grant);
+};
+
+}  // namespace harbor

@@ -1,0 +1,96 @@
+#include <algorithm>
+
+#include "log/owner/executor.h"
+#include "log/owner/takeover.h"
+#include "log/state/large_rows.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kNodeReadsAtOnce = 64;
+constexpr size_t kLeastReadsAtOnce = 8;
+// Reads share the time of a commit in flight for this long.
+constexpr Duration kStuckCommit = 1s;
+
+Error ExpiryIsNotCommitted() {
+  return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
+}
+
+}  // namespace
+
+// A standby has only its entries. A primary that cannot write still shows no key past its deadline.
+WallMs Executor::TimeForRead() {
+  if (!IsPrimary()) return 0;
+  if (WhyNotWritable()) return clock_.Now();
+  if (uncommitted_.empty()) return Tick();
+  const bool stuck = clock_.Now() > uncommitted_.front() + kStuckCommit / 1ms;
+  return stuck ? clock_.Now() : uncommitted_.front();
+}
+
+// Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
+Task<Counted> Executor::AwaitReadTurn() {
+  const size_t limit = std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs);
+  if (reads_ >= limit || read_line_.locked()) {
+    const Mutex::Guard first_in_line = co_await read_line_.Lock();
+    while (reads_ >= limit) {
+      co_await read_ended_.Wait();
+    }
+  }
+  co_return Counted(reads_, read_ended_);
+}
+
+Task<Position> Executor::Read(std::shared_ptr<Job> job) {
+  const auto check_whole = [this](Position position) {
+    // A copy with no entries is yet to be seeded, or was emptied for a new seed.
+    const bool awaits_source = position == 0 && directory_.state().settings.role != Role::kPrimary;
+    if (awaits_source || !IsWhole(directory_.state(), position)) {
+      Fail(Fault::kUnavailable, "the log is being seeded");
+    }
+    const Term* term = directory_.state().history.At(position);
+    if (term != nullptr && directory_.state().settings.followed.IsForeignTo({term->founder})) {
+      Fail(Fault::kUnavailable, "the log lacks this cluster's data; run `harbor rejoin --reseed`");
+    }
+  };
+  check_whole(entries_.last());
+  ClusterClock& time = context_.cluster.clock();
+  if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
+  const Position last = entries_.last();
+  const WallMs clock_ms = TimeForRead();
+  // Every entry after `last` will be at least as new as this.
+  const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
+  co_await proof_.Prove();
+  const Counted reading_now = co_await AwaitReadTurn();
+  auto snapshot = co_await applier_.SnapshotFrom(last);
+  const Applied at = snapshot->applied();
+  // A seed may have begun meanwhile.
+  check_whole(at.position);
+  const WallMs now_ms = std::max(clock_ms, at.time_ms);
+  const WallMs expiry_ms = co_await Blocking(
+      [job, snapshot = std::move(snapshot), now_ms, ahead_ms = clock_.AheadOfDate()] {
+        const LargeRowTurn turn;
+        const auto reading = Reading::Create(snapshot, now_ms);
+        reading->transaction().ahead_of_date_ms = ahead_ms;
+        PrefetchFor(*job, reading->transaction());
+        job->Run(reading->transaction());
+        return reading->latest_expiry_seen();
+      });
+  // A commit under way may yet renew the key.
+  if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
+  co_await ReachTime(expiry_ms);
+  co_return at.position;
+}
+
+Task<> Executor::ReachTime(WallMs time_ms) {
+  while (entries_.end().time_ms < time_ms) {
+    const std::optional<Error> refusal = WhyNotWritable();
+    if (refusal && refusal->fault() != Fault::kUnavailable)
+      Fail(Fault::kNotOwner, "{}", refusal->what());
+    needed_time_ms_ = std::max(needed_time_ms_, time_ms);
+    work_.Notify();
+    if (refusal || !co_await batch_ended_.WaitFor(5s)) {
+      throw ExpiryIsNotCommitted();
+    }
+  }
+}
+
+}  // namespace harbor

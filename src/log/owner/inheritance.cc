@@ -1,0 +1,236 @@
+#include "log/owner/inheritance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/owner/collection.h"
+#include "log/owner/directory_format.h"
+#include "storage/stream/recovery.h"
+
+namespace harbor {
+namespace {
+
+using Stripes = std::vector<Stripe>;
+
+constexpr size_t kMaxPayloadInEtcd = 256 * kKiB;
+constexpr Duration kLookAgainInterval = 2s;
+
+Pointer::End EndOf(const Stripes& stripes) {
+  if (stripes.empty()) return {};
+  const Stripe& last = stripes.back();
+  Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
+  if (stripes.size() > 1 && last.payload.size() <= kMaxPayloadInEtcd) {
+    end.last_payload = last.payload;
+  }
+  return end;
+}
+
+void NoteLoss(LogContext& context, std::string_view what, std::string_view flag = "") {
+  std::string problem = fmt::format(
+      "{}; start every node that still has its disk, or give up what is lost with `harbor "
+      "accept-loss{}`",
+      what, flag);
+  if (problem != context.problem) spdlog::error("log {}: {}", Raw(context.claim.log()), problem);
+  context.problem = std::move(problem);
+  context.has_lost = true;
+}
+
+// One look at the holders.
+class Search {
+ public:
+  explicit Search(LogContext& context) : context_(context) {}
+
+  // Yields false if not even the directory's snapshot is left.
+  Task<bool> Run(Pointer pointer) {
+    const Pointer::End* recorded = pointer.ends ? &pointer.ends->directory : nullptr;
+    Stripes stripes = co_await Recover(pointer.directory, recorded);
+    found.pointer = {pointer.directory, {{.directory = EndOf(stripes)}}, pointer.committed};
+    DirectoryReplay replay = co_await Blocking([stripes = std::move(stripes)] {
+      DirectoryReplay all;
+      for (const Stripe& stripe : stripes) {
+        all.Add(stripe);
+      }
+      return all;
+    });
+    if (replay.records() == 0) co_return false;
+    found.state = std::move(replay.directory().state);
+    co_await RecoverLog(pointer.ends);
+    co_return true;
+  }
+
+  Inheritance found;
+  bool vouched = true;   // For every end.
+  bool gave_up = false;  // On a committed stripe, with the operator's consent.
+
+ private:
+  bool OnWait(const RecoveryWait& wait) {
+    context_.awaited = wait.unheard;
+    if (wait.hopeless) {
+      gave_up = context_.accepted_loss != AcceptedLoss::kNone;
+      if (!gave_up)
+        NoteLoss(context_, "more blocks of a committed stripe are lost than the code can bear");
+      return gave_up;
+    }
+    std::vector<std::string> names;
+    for (const NodeId node : wait.unheard) {
+      names.push_back(context_.cluster.NameOf(node));
+    }
+    context_.problem = fmt::format("waiting for {}", fmt::join(names, ", "));
+    context_.has_lost = false;
+    return false;
+  }
+
+  Task<Stripes> Recover(Extent extent, const Pointer::End* recorded) {
+    const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
+    ExtentEnd end;
+    if (recorded != nullptr) {
+      extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
+      end.recorded = recorded->length;
+    }
+    auto [stripes, is_vouched] =
+        co_await RecoverExtent(context_.cluster, context_.claim.epoch(), std::move(extent), end,
+                               std::bind_front(&Search::OnWait, this));
+    vouched &= is_vouched;
+    // An extent that is still waiting says so again.
+    context_.awaited.clear();
+    if (last_in_etcd && !stripes.empty() && stripes.back().next_offset == recorded->last_offset) {
+      stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
+    }
+    co_return std::move(stripes);
+  }
+
+  Task<> RecoverLog(std::optional<Pointer::Ends> recorded) {
+    DirectoryState& state = found.state;
+    Pointer::Ends& ends = *found.pointer->ends;
+    Extent open = *std::exchange(state.open, std::nullopt);
+    const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
+
+    Gather<Stripes> open_stripes;
+    open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr));
+    Stripes stripes;
+    if (spare) {
+      stripes = co_await Recover(*spare, recorded ? &recorded->spare : nullptr);
+      ends.spare = EndOf(stripes);
+    }
+    if (stripes.size() > 1) {
+      // The writer had moved on, and said where the open extent ends.
+      const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
+      HARBOR_CHECK(before && before->segment.extent == open.id);
+      open.length = before->length;
+      open.payload_bytes = before->payload_bytes;
+      open.stripes = before->stripes;
+      open.KeepOnly(before->whole);
+      state.PushSegment(open, before->segment);
+      SealAfter(state, *spare, stripes);
+    } else {
+      stripes = std::move(*(co_await open_stripes.Next())->result);
+      ends.open = EndOf(stripes);
+      SealAfter(state, open, stripes);
+    }
+    if (stripes.size() > 1) found.last_stripes = std::move(stripes);
+  }
+
+  LogContext& context_;
+};
+
+// The furthest that anything within reach knows the log to have come.
+Task<Recollection> Recall(const Search& search, const AskPeers& ask_peers) {
+  const Inheritance& found = search.found;
+  Recollection best{"etcd", found.pointer->committed};
+  if (found.state.committed > best.committed) best = {"its directory", found.state.committed};
+  // A peer may have forgotten what a log that is going back has already given up.
+  if (search.vouched || !ask_peers || found.state.rewind_to) co_return best;
+  const Recollection peer = co_await ask_peers(found.state);
+  co_return peer.committed > best.committed ? peer : best;
+}
+
+Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState& state) {
+  const Position stored = state.SealedEnd().position;
+  Gather<Collected> answers;
+  for (const LogId stream : state.grant.streams) {
+    const Collect request{.stream = stream,
+                          .log = context.claim.log(),
+                          .order = {context.claim.epoch(), 0},
+                          .grant = state.grant.id,
+                          .linearizable = true,
+                          .shown = stored};
+    answers.Add(0, CollectUntilAnswered(context.cluster, request));
+  }
+  std::vector<Chunk> pool;
+  while (answers.pending() > 0) {
+    if (auto answer = co_await answers.Next(Now() + 1s)) {
+      std::ranges::move(answer->result->chunks, std::back_inserter(pool));
+    } else if (!context.has_lost) {
+      context.problem = "its landing streams are not open";
+    }
+  }
+  co_return TakeFollowing(pool, stored);
+}
+
+// The tables may hold entries that are lost, so the state is built again from a checkpoint.
+bool GoBackToEnd(DirectoryState& state) {
+  const Position last = std::min(state.SealedEnd().position, state.rewind_to.value_or(UINT64_MAX));
+  if (state.checkpoints.empty() || state.checkpoints.front().high.position > last) return false;
+  state.rewind_to = last;
+  state.grant = {};
+  return true;
+}
+
+// Yields nothing, having said why, if committed entries are missing.
+Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeers& ask_peers) {
+  Search search(context);
+  const bool has_directory = co_await search.Run(UnpackMeta<Pointer>(context.claim.pointer()));
+  Recollection known;
+  if (has_directory) known = co_await Recall(search, ask_peers);
+  // Only now, since a source may still be landing entries.
+  std::vector<Chunk>& landed = search.found.landed;
+  landed = co_await CollectLanded(context, search.found.state);
+  const Position last =
+      landed.empty() ? search.found.state.SealedEnd().position : landed.back().last;
+  if (has_directory && !search.gave_up && last >= known.committed) {
+    co_return std::move(search.found);
+  }
+  if (context.accepted_loss == AcceptedLoss::kWholeLog) {
+    spdlog::warn("log {} starts again empty, as an operator agreed", Raw(context.claim.log()));
+    co_return Inheritance{};
+  }
+  if (context.accepted_loss == AcceptedLoss::kNone) {
+    NoteLoss(context,
+             fmt::format("it is lost after position {}, but {} knows that {} was committed", last,
+                         known.cluster, known.committed));
+  } else if (!has_directory || !GoBackToEnd(search.found.state)) {
+    NoteLoss(context, "too little of it is left to go on from", " --empty");
+  } else {
+    spdlog::warn("log {} ends at {}, as an operator agreed", Raw(context.claim.log()),
+                 *search.found.state.rewind_to);
+    landed.clear();
+    co_return std::move(search.found);
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes) {
+  Segment segment = SegmentAfter(extent.id, state.SealedEnd());
+  for (const Stripe& stripe : stripes) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      Extend(segment, chunk);
+    }
+  }
+  EndExtentAfter(extent, stripes);
+  state.PushSegment(extent, segment);
+}
+
+Task<Inheritance> Inherit(LogContext& context, AskPeers ask_peers) {
+  if (context.claim.pointer().empty()) co_return {};
+  while (true) {
+    if (std::optional<Inheritance> found = co_await TryToInherit(context, ask_peers)) {
+      context.problem.clear();
+      context.has_lost = false;
+      co_return std::move(*found);
+    }
+    co_await Sleep(kLookAgainInterval);
+  }
+}
+
+}  // namespace harbor

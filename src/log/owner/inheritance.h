@@ -1,0 +1,36 @@
+#pragma once
+
+// Finding out what a log's previous owner left.
+
+#include "log/owner/formats.h"
+#include "log/owner/log_context.h"
+
+namespace harbor {
+
+// Every log extent is sealed where it was found to end.
+struct Inheritance {
+  std::optional<Pointer> pointer;  // With the ends that were found. Empty for a new log.
+  DirectoryState state;
+  std::vector<Stripe> last_stripes;  // Of the last segment, if its final stripe is uncertain.
+  std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
+};
+
+// How far another cluster knows a log to have come here.
+struct Recollection {
+  std::string cluster;
+  Position committed = 0;
+};
+
+// Asks the clusters that a log with this directory ships to or from. Returns soon, even if none
+// answers.
+using AskPeers = std::function<Task<Recollection>(const DirectoryState&)>;
+
+// Fences the directory and the log, and reads their tails. Never yields a log that ends before an
+// entry which a holder, the directory, etcd or a peer knows to be committed: it waits, with
+// `context.has_lost` set, until disks return or an operator accepts the loss. Throws kFenced.
+Task<Inheritance> Inherit(LogContext& context, AskPeers ask_peers);
+
+// Adds `extent` to the sealed segments, ending after these stripes.
+void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes);
+
+}  // namespace harbor

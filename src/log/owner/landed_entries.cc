@@ -1,0 +1,196 @@
+#include "log/owner/landed_entries.h"
+
+#include <algorithm>
+
+#include "cluster/members/landing_streams.h"
+#include "log/owner/takeover.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kRelayInterval = 10ms;
+constexpr Duration kCatchUpPatience = 5s;
+constexpr Duration kGrantRetryInterval = 200ms;
+// Compressed. Less is quicker to unpack than to hand to another thread.
+constexpr size_t kInlineCollectedBytes = 2 * kInlineBytes;
+
+Task<> FailAfter(Duration patience) {
+  co_await Sleep(patience);
+  Fail(Fault::kUnavailable, "a landing stream with this log's newest entries is not served");
+}
+
+template <class T>
+Task<> Finish(Task<T> task) {
+  co_await task;
+}
+
+}  // namespace
+
+LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntries& entries,
+                             Applier& applier, OwnershipProof& proof, Mutex& turn)
+    : context_(context),
+      directory_(directory),
+      entries_(entries),
+      applier_(applier),
+      proof_(proof),
+      turn_(turn),
+      offered_(grant()),
+      catching_up_([this] { return CatchUpOnce(); }),
+      scope_(context.CloseOnError()) {
+  scope_.Spawn(Run());
+}
+
+Task<> LandedEntries::CatchUp() {
+  if (grant()) co_await catching_up_.Join();
+}
+
+Task<> LandedEntries::CatchUpOnce() {
+  auto done =
+      co_await Try(FirstOf(Finish(CollectAll(Round::kLinearizable)), FailAfter(kCatchUpPatience)));
+  if (done.Is(Fault::kFenced)) {
+    context_.Close(done.error());
+    throw Error(Fault::kNotOwner, done.error().what());
+  }
+  *done;
+}
+
+Task<> LandedEntries::CatchUpTo(Position position) {
+  if (entries_.last() < position) co_await FirstOf(CatchUp(), UntilReached(position));
+}
+
+Task<> LandedEntries::UntilReached(Position position) {
+  while (entries_.last() < position) {
+    co_await entries_.grew().Wait();
+  }
+}
+
+void LandedEntries::Remind() {
+  reminded_ = true;
+  work_.Notify();
+}
+
+Grant LandedEntries::Offer() {
+  HARBOR_CHECK(turn_.locked() && !revoking_);
+  if (offered_) return grant();
+  wants_grant_ = context_.options.landing;
+  if (wants_grant_) work_.Notify();
+  return {};
+}
+
+Task<> LandedEntries::Revoke() {
+  HARBOR_CHECK(turn_.locked());
+  if (!grant()) co_return;
+  revoking_ = true;
+  offered_ = false;
+  co_await CollectAll(Round::kLinearizable);
+  co_await entries_.Store();
+  co_await directory_.Commit({.grant = Grant{}}).Get();
+  ++next_serial_;
+  revoking_ = false;
+}
+
+Task<> LandedEntries::Run() {
+  while (true) {
+    while (!reminded_ && !wants_grant_) {
+      co_await work_.Wait();
+    }
+    // The landers then fill up and refuse batches, which slows the source.
+    co_await applier_.CatchUpTo(kMaxUnappliedBytes);
+    reminded_ = false;
+    const bool all_answered = co_await CollectAll(Round::kBackground);
+    // A stream that was never created could not be taken over below full width, and so nor could
+    // this log.
+    if (wants_grant_ && all_answered) co_await MakeGrant();
+    if (grant() && proven_ != heard_) {
+      const std::map<LogId, Epoch> heard = heard_;
+      if ((co_await Try(proof_.Prove())).ok()) {
+        proven_ = heard;
+        reminded_ = true;
+      }
+    }
+    if (wants_grant_ && !reminded_) co_await Sleep(kGrantRetryInterval);
+    wants_grant_ = false;
+  }
+}
+
+bool LandedEntries::MayGrant() const {
+  const DirectoryState& state = directory_.state();
+  // A takeover forgets a term that has no entries in the log's own extents.
+  return context_.writable && state.settings.role == Role::kStandby &&
+         IsWhole(state, entries_.last()) && entries_.stored() > state.trimmed.position &&
+         state.history.terms.back().first <= entries_.stored();
+}
+
+Task<> LandedEntries::MakeGrant() {
+  const auto turn = co_await turn_.Lock();
+  if (grant() || !MayGrant()) co_return;
+  const DirectoryState& state = directory_.state();
+  Grant made{{context_.claim.epoch(), next_serial_},
+             state.history.terms.back().id,
+             StreamsFor(state.settings, context_.claim.log())};
+  co_await directory_.Commit({.grant = std::move(made)}).Get();
+  reminded_ = true;
+}
+
+Collect LandedEntries::RequestFor(LogId stream, Round round) {
+  const Epoch epoch = context_.claim.epoch();
+  const bool live = grant() && !revoking_;
+  const auto proven = proven_.find(stream);
+  const Duration remind =
+      is_relayed && is_relayed() ? kRelayInterval : context_.options.store_interval;
+  return {.stream = stream,
+          .log = context_.claim.log(),
+          .order = {epoch, ++requests_},
+          .grant = grant() ? grant().id : GrantId{epoch, next_serial_},
+          .term = grant().term,
+          .open_at = live && proven != proven_.end() ? proven->second : Epoch{},
+          .close = !live,
+          .linearizable = round == Round::kLinearizable,
+          .shown = entries_.last(),
+          // Below full width the last stripe may be on only k holders.
+          .stored = context_.writable ? entries_.stored() : 0,
+          .remind_ms = static_cast<uint16_t>(remind / 1ms)};
+}
+
+Task<bool> LandedEntries::CollectAll(Round round) {
+  const Grant asked = grant();
+  const std::vector<LogId> streams =
+      asked ? asked.streams : StreamsFor(directory_.state().settings, context_.claim.log());
+  const auto collect = round == Round::kLinearizable ? CollectUntilAnswered : CollectOnce;
+  Gather<Collected> answers;
+  for (size_t i = 0; i < streams.size(); ++i) {
+    answers.Add(i, collect(context_.cluster, RequestFor(streams[i], round)));
+  }
+  size_t answered = 0;
+  size_t open = 0;
+  std::vector<Chunk> pool;
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.Is(Fault::kFenced)) *answer->result;
+    if (!answer->result.ok()) continue;
+    Collected& collected = *answer->result;
+    ++answered;
+    open += collected.open ? 1 : 0;
+    heard_[streams[answer->tag]] = collected.context;
+    std::ranges::move(collected.chunks, std::back_inserter(pool));
+    if (grant() == asked) co_await Absorb(TakeFollowing(pool, entries_.last()));
+  }
+  if (open == streams.size() && grant() == asked && !revoking_) offered_ = true;
+  co_return answered == streams.size();
+}
+
+Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
+  size_t bytes = 0;
+  for (const Chunk& chunk : chunks) {
+    bytes += chunk.bytes.size();
+  }
+  const GrantId under = grant().id;
+  std::vector<Unpacked> landed = co_await BlockingIf(
+      bytes > kInlineCollectedBytes,
+      [chunks = std::move(chunks)]() mutable { return UnpackChunks(std::move(chunks)); });
+  // After a revocation the log may go on in another term.
+  if (!grant() || grant().id != under) co_return;
+  bytes_collected_ += bytes;
+  entries_.Absorb(std::move(landed));
+}
+
+}  // namespace harbor

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "log/owner/applier.h"
+#include "log/owner/collection.h"
+#include "log/owner/ownership_proof.h"
+
+namespace harbor {
+
+// The owner's side of landing: makes and revokes the log's grant, and brings what has landed under
+// it into the log.
+class LandedEntries {
+ public:
+  // `turn` is held by whoever is adding batches to the log or changing who may.
+  LandedEntries(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
+                OwnershipProof& proof, Mutex& turn);
+
+  // Returns once the log has every entry that a watermark covered at the call, if this node owned
+  // it then. Throws kUnavailable if a lander does not answer for some seconds.
+  Task<> CatchUp();
+  // Returns once the log reaches `position`, or has caught up and does not.
+  Task<> CatchUpTo(Position position);
+  // Collects soon.
+  void Remind();
+
+  // The grant that a source may use, if there is one. If not, one is made soon. Needs the turn.
+  Grant Offer();
+  // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
+  // the turn.
+  Task<> Revoke();
+
+  // Whether the log ships on to another cluster, which then waits for each collection.
+  std::function<bool()> is_relayed;
+  uint64_t bytes_collected() const { return bytes_collected_; }
+
+ private:
+  enum class Round : uint8_t { kBackground, kLinearizable };
+
+  const Grant& grant() const { return directory_.state().grant; }
+  Task<> Run();
+  Task<> MakeGrant();
+  bool MayGrant() const;
+  Task<> CatchUpOnce();
+  // Yields whether every lander answered.
+  Task<bool> CollectAll(Round round);
+  Collect RequestFor(LogId stream, Round round);
+  Task<> Absorb(std::vector<Chunk> chunks);
+  Task<> UntilReached(Position position);
+
+  LogContext& context_;
+  Directory& directory_;
+  LogEntries& entries_;
+  Applier& applier_;
+  OwnershipProof& proof_;
+  Mutex& turn_;
+  std::map<LogId, Epoch> heard_;   // Each lander's epoch.
+  std::map<LogId, Epoch> proven_;  // The same, as heard before the last proof of ownership.
+  uint64_t requests_ = 0;
+  uint64_t next_serial_ = 0;
+  bool offered_ = false;
+  bool revoking_ = false;
+  bool reminded_ = false;
+  bool wants_grant_ = false;
+  uint64_t bytes_collected_ = 0;
+  Signal work_;
+  SharedRounds catching_up_;
+  Scope scope_;
+};
+
+}  // namespace harbor

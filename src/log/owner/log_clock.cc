@@ -1,0 +1,63 @@
+#include "log/owner/log_clock.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/owner/takeover.h"
+
+namespace harbor {
+
+LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
+    : context_(context),
+      directory_(directory),
+      entries_(entries),
+      opened_at_(harbor::Now()),
+      end_when_opened_ms_(entries.end().time_ms) {}
+
+int64_t LogClock::Lead() const {
+  const Settings& bound = directory_.state().settings;
+  const Term& term = NextTerm();
+  const bool own = bound.role == Role::kPrimary && term.era == bound.era;
+  const int64_t lead = own ? term.lead_ms : term.LeadIn(context_.cluster.settings().clock_steps_ms);
+  // Two sites' dates say how their times compare, unless a measurement shows one to be wrong.
+  return heard_lead_ms_ && !ClocksAgree(*heard_lead_ms_, lead) ? *heard_lead_ms_ : lead;
+}
+
+int64_t LogClock::AheadOfDate() const {
+  if (directory_.state().settings.role != Role::kPrimary) return NextTerm().AheadOfDate();
+  return Lead() - context_.cluster.settings().clock_steps_ms;
+}
+
+int64_t LogClock::AgeMs(WallMs time_ms) const {
+  const WallMs at_least = end_when_opened_ms_ + (harbor::Now() - opened_at_) / 1ms;
+  return std::max({Now(), at_least, time_ms}) - time_ms;
+}
+
+std::optional<int64_t> LogClock::StalenessMs() const {
+  const WallMs end_ms = entries_.end().time_ms;
+  const bool from_the_future = end_ms > Now() + kClockToleranceMs;
+  if (from_the_future || !context_.cluster.clock().agreed()) return std::nullopt;
+  return AgeMs(end_ms);
+}
+
+int64_t LogClock::LeadToReach(WallMs reached_ms) const {
+  const int64_t behind_ms = std::max(reached_ms, entries_.end().time_ms) - Now();
+  return Lead() + (behind_ms > kClockToleranceMs ? behind_ms : 0);
+}
+
+bool LogClock::Aligned(WallMs reached_ms) const {
+  return LeadToReach(reached_ms) == NextTerm().lead_ms &&
+         context_.cluster.settings().clock_steps_ms == NextTerm().clock_steps_ms;
+}
+
+Task<> LogClock::Align(WallMs reached_ms) {
+  const DirectoryState& state = directory_.state();
+  Term term = NewTerm(state.settings, state.history, entries_.last());
+  term.lead_ms = LeadToReach(reached_ms);
+  term.clock_steps_ms = context_.cluster.settings().clock_steps_ms;
+  spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
+               term.AheadOfDate());
+  co_await directory_.Commit({.term = std::move(term)}).Get();
+  heard_lead_ms_.reset();
+}
+
+}  // namespace harbor

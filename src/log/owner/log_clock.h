@@ -1,0 +1,42 @@
+#pragma once
+
+#include "log/owner/log_entries.h"
+
+namespace harbor {
+
+// A log's time, in which its entries and its keys' deadlines are written: the cluster's steady time
+// plus the lead of the log's term. So it neither jumps nor stands still, whatever the date does.
+class LogClock {
+ public:
+  LogClock(LogContext& context, Directory& directory, LogEntries& entries);
+
+  // On a standby, the time that its source has reached.
+  WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
+  int64_t Lead() const;
+  // The log's time less the date.
+  int64_t AheadOfDate() const;
+  // How long ago the log's time was this.
+  int64_t AgeMs(WallMs time_ms) const;
+  // The age of the last entry, unless nothing tells it.
+  std::optional<int64_t> StalenessMs() const;
+
+  // The lead over this cluster's steady time, as a source has measured it.
+  void HearLead(int64_t lead_ms) { heard_lead_ms_ = lead_ms; }
+  // Whether a primary may write in its present term. If the date has stepped, or the time is well
+  // before `reached_ms`, it must first call Align, in the log's turn, which starts another.
+  bool Aligned(WallMs reached_ms) const;
+  Task<> Align(WallMs reached_ms);
+
+ private:
+  int64_t LeadToReach(WallMs reached_ms) const;
+  const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
+
+  LogContext& context_;
+  Directory& directory_;
+  LogEntries& entries_;
+  const Instant opened_at_;
+  const WallMs end_when_opened_ms_;
+  std::optional<int64_t> heard_lead_ms_;
+};
+
+}  // namespace harbor

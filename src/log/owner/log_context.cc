@@ -1,0 +1,75 @@
+#include "log/owner/log_context.h"
+
+#include "cluster/members/placement.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kAttemptsWithExtras = 3;
+
+// Holders for a new extent. Leaves out the `missing` nodes, if k+m others remain.
+std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId> missing,
+                                 std::vector<NodeId> avoid, size_t extras) {
+  const size_t width = cluster.settings().code.width();
+  avoid.insert(avoid.end(), missing.begin(), missing.end());
+  std::vector<NodeId> nodes = PlaceNearSelf(cluster, avoid);
+  if (extras > 0) nodes = AddExtras(cluster, std::move(nodes), extras + missing.size(), avoid);
+  for (const NodeId node : missing) {
+    if (nodes.size() > width) std::erase(nodes, node);
+  }
+  nodes.resize(std::min(nodes.size(), width + extras));
+  return nodes;
+}
+
+}  // namespace
+
+Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
+    StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {
+  const FeedOptions feeding{Priority::kCommit, options.slow_holder,
+                            std::min(options.hand_over_after, options.slow_holder / 2)};
+  std::vector<NodeId> missing;  // From the attempts so far.
+  size_t attempts = 0;
+  for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {
+    // Extra holders get little time. Where someone is late every time, it does without them.
+    const size_t extras =
+        attempts++ < kAttemptsWithExtras ? MostExtras(cluster.settings().code) : 0;
+    const std::vector<NodeId> nodes = PlaceWithout(cluster, missing, avoid, extras);
+    auto writer =
+        std::make_unique<ExtentWriter>(cluster, NewExtent(cluster, ids, kind, nodes), feeding);
+    const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
+    if (late.empty()) co_return writer;
+    if (extras > 0) missing.insert(missing.end(), late.begin(), late.end());
+    std::vector<Holder> copies = writer->extent().holders;
+    writer.reset();
+    Release(std::move(copies));
+    co_await Sleep(pause);
+  }
+}
+
+bool LogContext::FullWidth() const {
+  try {
+    PlaceNearSelf(cluster);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+DamageReport LogContext::ReportDamage() {
+  return [this](const CopyId& extent, const Holder& holder) {
+    if (repair != nullptr) repair->ReportDamage(extent, holder);
+  };
+}
+
+// NOLINTNEXTLINE(readability-make-member-function-const): it deletes copies.
+void LogContext::Release(std::vector<Holder> copies) {
+  if (repair != nullptr) repair->Release(std::move(copies));
+}
+
+void LogContext::Close(const Error& reason) {
+  if (closed) return;
+  closed = reason;
+  closing.Notify();
+}
+
+}  // namespace harbor

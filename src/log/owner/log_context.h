@@ -1,0 +1,59 @@
+#pragma once
+
+#include "cluster/members/ownership.h"
+#include "log/owner/accepted_loss.h"
+#include "log/owner/node_share.h"
+#include "log/owner/options.h"
+#include "log/owner/unfinished_extents.h"
+#include "storage/repair/repairer.h"
+#include "storage/stream/extent_reader.h"
+#include "storage/stream/extent_writer.h"
+
+namespace harbor {
+
+// What all the parts of an open log share, for one epoch.
+struct LogContext {
+  LogContext(Cluster& own_cluster, const LogOptions& own_options, Claim won)
+      : cluster(own_cluster),
+        options(own_options),
+        claim(std::move(won)),
+        ids(claim.log(), claim.epoch(), cluster.settings().id) {}
+
+  // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes until it works,
+  // and throws kUnavailable if there are too few.
+  Task<std::unique_ptr<ExtentWriter>> OpenExtent(StreamKind kind, std::vector<NodeId> avoid,
+                                                 std::function<Bytes(const Extent&)> first_stripe);
+  // Whether there are enough nodes for a new extent.
+  bool FullWidth() const;
+  size_t TailBytes() const {
+    return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
+  }
+  // These reach repair, if the log is open.
+  DamageReport ReportDamage();
+  void Release(std::vector<Holder> copies);
+
+  // Ends this owner's epoch. Only the first reason counts.
+  void Close(const Error& reason);
+  // For the scopes of the log's parts.
+  std::function<void(const Error&)> CloseOnError() {
+    return [this](const Error& error) { Close(error); };
+  }
+
+  Cluster& cluster;
+  const LogOptions options;
+  Claim claim;
+  CopyIds ids;
+  UnfinishedExtents unfinished;
+  std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
+  bool writable = true;         // False if it was taken over below full width.
+  std::string problem;          // What it is waiting for, for operators.
+  std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
+  bool has_lost = false;        // Its takeover waits for committed data that no node has.
+  AcceptedLoss accepted_loss = AcceptedLoss::kNone;
+  Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
+  LogRepair* repair = nullptr;  // Set while the log is open.
+  std::optional<Error> closed;
+  Signal closing;
+};
+
+}  // namespace harbor

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "log/owner/directory_catalog.h"
+#include "log/owner/ownership_proof.h"
+#include "log/owner/takeover.h"
+#include "storage/repair/repairer.h"
+
+namespace harbor {
+
+// What a log and a landing stream share once taken over: the directory, the open extent, and the
+// upkeep of both.
+class LogStore {
+ public:
+  LogId id() const { return context.claim.log(); }
+  const DirectoryState& state() const { return directory->state(); }
+
+  LogContext& context;
+  const std::unique_ptr<Directory> directory;
+  const std::unique_ptr<LogWriter> writer;
+  DirectoryCatalog catalog;
+  const std::unique_ptr<LogRepair> repair;
+  OwnershipProof proof;
+
+ protected:
+  // `last_change` gives the end of the last commit with more than heartbeats in it.
+  LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer,
+           std::function<Position()> last_change);
+  ~LogStore();
+
+ private:
+  Task<> KeepMark(std::function<Position()> last_change);
+  Task<> CloseOnceWritable();
+
+  Scope upkeep_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,174 @@
+#include "log/owner/open_log.h"
+
+namespace harbor {
+
+class OpenLog::Served final : public ServedLog {
+ public:
+  explicit Served(OpenLog& open_log) : open_log_(&open_log) {}
+
+  void Detach() {
+    last_settings_ = open_log_->state().settings;
+    last_position_ = open_log_->entries.last();
+    last_watermarks_ = open_log_->watermarks;
+    last_filters_ = open_log_->peer_filters;
+    open_log_ = nullptr;
+    watermark_moved_.Notify();
+  }
+
+  Future<Position> Submit(std::shared_ptr<Job> job) override {
+    return closed() ? Gone<Position>() : open_log_->executor.Submit(std::move(job));
+  }
+
+  Future<Position> Read(std::shared_ptr<Job> job) override {
+    if (closed()) return Gone<Position>();
+    return Start(open_log_->scope, ReadCaughtUp(std::move(job)));
+  }
+
+  Position committed() const override {
+    return closed() ? last_position_ : open_log_->entries.last();
+  }
+
+  Task<Position> ConfirmLast() override {
+    if (closed()) return Gone<Position>().Get();
+    return Start(open_log_->scope, open_log_->ConfirmLast()).Get();
+  }
+
+  Task<std::vector<RunPtr>> ReadLog(Position from, size_t byte_limit, Priority priority) override {
+    if (closed()) return Gone<std::vector<RunPtr>>().Get();
+    return Start(open_log_->scope, ReadConfirmed(from, byte_limit, priority)).Get();
+  }
+
+  std::optional<Position> Watermark(std::string_view peer) const override {
+    return WatermarkOf(closed() ? last_watermarks_ : open_log_->watermarks, peer);
+  }
+
+  const Filter& FilterAt(const Peer& peer) const override {
+    const auto& told = closed() ? last_filters_ : open_log_->peer_filters;
+    const auto found = told.find(peer.name);
+    return found == told.end() ? peer.filter : found->second;
+  }
+
+  bool Beat() override { return !closed() && open_log_->executor.Beat(); }
+
+  const Settings& settings() const override {
+    return closed() ? last_settings_ : open_log_->state().settings;
+  }
+  bool closed() const override { return open_log_ == nullptr; }
+  Signal& watermark_moved() override { return watermark_moved_; }
+
+ private:
+  template <class T>
+  static Future<T> Gone() {
+    return Failed<T>(Fault::kNotOwner, "the log has moved to another node");
+  }
+
+  Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
+    co_await open_log_->landed.CatchUp();
+    co_return co_await open_log_->executor.Read(std::move(job));
+  }
+
+  Task<std::vector<RunPtr>> ReadConfirmed(Position from, size_t byte_limit, Priority priority) {
+    // A former owner would show the log ending too early.
+    co_await open_log_->ConfirmLast();
+    co_return co_await open_log_->entries.Read(from, byte_limit, priority);
+  }
+
+  OpenLog* open_log_;
+  Settings last_settings_;
+  Position last_position_ = 0;
+  Watermarks last_watermarks_;
+  std::map<std::string, Filter> last_filters_;
+  Signal watermark_moved_;
+};
+
+OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engines,
+                 Repairer& repairer)
+    : LogStore(own_context, taken, repairer, [this] { return entries.last_change(); }),
+      entries(context, *directory, *writer, std::move(taken.landed)),
+      applier(context, *directory, entries, engines),
+      landed(context, *directory, entries, applier, proof, turn),
+      executor(context, *directory, entries, applier, proof, turn),
+      trimmer(context, *directory, *writer, entries, applier, catalog, watermarks),
+      scope(context.CloseOnError()),
+      served_(std::make_shared<Served>(*this)) {
+  if (context.writable) scope.Spawn(BindSettings());
+}
+
+OpenLog::~OpenLog() {
+  scope.Cancel();
+  served_->Detach();
+}
+
+std::shared_ptr<ServedLog> OpenLog::served() const { return served_; }
+
+uint64_t OpenLog::era() const {
+  const Term* term = state().history.At(entries.last());
+  const uint64_t own = state().settings.role == Role::kPrimary ? state().settings.era : 0;
+  return std::max(own, term != nullptr ? term->era : 0);
+}
+
+void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> position) {
+  if (position) {
+    watermarks[peer] = *position;
+  } else {
+    watermarks.erase(peer);
+  }
+  served_->watermark_moved().Notify();
+}
+
+Task<Position> OpenLog::ConfirmLast() {
+  co_await landed.CatchUp();
+  co_await proof.Prove();
+  co_return entries.last();
+}
+
+Task<> OpenLog::Checkpoint() {
+  co_await landed.CatchUp();
+  if (context.writable) co_await entries.Store();
+  co_await trimmer.CheckpointNow();
+  co_await repair->CollectGarbage();
+}
+
+Task<> OpenLog::BindSettings() {
+  while (true) {
+    while (context.cluster.settings().version <= state().settings.version) {
+      co_await context.cluster.changed().Wait();
+    }
+    const auto in_turn = co_await turn.Lock();
+    co_await landed.Revoke();
+    Edit edit{.settings = context.cluster.settings()};
+    const Settings& bound = state().settings;
+    const bool promoted = bound.role != Role::kPrimary || bound.era != edit.settings->era;
+    if (edit.settings->role == Role::kPrimary && promoted && whole()) {
+      edit.term = NewTerm(*edit.settings, state().history, entries.last());
+    }
+    co_await directory->Commit(std::move(edit)).Get();
+  }
+}
+
+Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
+  const auto in_turn = co_await turn.Lock();
+  // The version keeps a delayed request from dropping entries that came later.
+  if (state().settings.role != Role::kDeposed || state().settings.version != settings_version) {
+    Fail(Fault::kRefused, "the cluster's settings changed while log {} was to go back", Raw(id()));
+  }
+  if (last >= entries.last() && (last > 0 || !state().seed.copying)) {
+    co_await proof.Prove();
+    co_return;
+  }
+  const auto no_trimming = co_await trimmer.turn().Lock();
+  if (last > 0 && (!whole() || last < state().checkpoints.front().high.position)) {
+    Fail(Fault::kRefused, "log {} has no checkpoint as old as position {}", Raw(id()), last);
+  }
+  executor.Stop();
+  co_await directory->Commit({.rewind_to = last}).Get();
+  context.Close(Error(Fault::kNotOwner, fmt::format("going back to position {}", last)));
+  Fail(Fault::kNotOwner, "log {} is going back; ask again", Raw(id()));
+}
+
+Task<> OpenLog::Quiesce() {
+  executor.Stop();
+  quiesced_ = co_await turn.Lock();
+}
+
+}  // namespace harbor

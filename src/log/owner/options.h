@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace harbor {
+
+struct LogOptions {
+  Duration retention = 60s;  // How long entries stay readable when no peer needs them.
+  Duration heartbeat_interval = 1s;
+  Duration commit_interval = 800us;    // While writes overlap, commits start this far apart.
+  Duration flush_interval = 10min;     // How long a quiet log keeps entries only in memory.
+  Duration slow_holder = 300ms;        // How far a holder may trail the others before it is left.
+  Duration store_interval = 500ms;     // Between the commits that store a log's landed entries.
+  Duration hand_over_after = 0s;       // See FeedOptions.
+  size_t commit_bytes = 2 * kMiB;      // A commit takes no more entries once it is this large.
+  size_t extent_bytes = 4 * kMiB;      // Of log. Takeover reads the open extent whole.
+  size_t directory_bytes = 1 * kMiB;   // Of edits, before the directory is written afresh.
+  size_t tail_bytes = 16 * kMiB;       // Of recent entries kept in memory.
+  size_t all_tails_bytes = 64 * kMiB;  // Shared equally by the logs of a node.
+  // Whether a standby lets landers confirm small batches. Without, its reads are quicker, but each
+  // batch waits for its log's owner and costs k+m messages. See journal/landing.md.
+  bool landing = true;
+};
+
+}  // namespace harbor

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cluster/members/view.h"
+#include "log/state/job.h"
+
+namespace harbor {
+
+// A log that this node owns, as clients use it. It may close at any time; calls then fail with
+// kNotOwner if nothing was done, and otherwise with kUnknownOutcome.
+class ServedLog {
+ public:
+  virtual ~ServedLog() = default;
+
+  // Runs a job that may write, after all that its sender submitted before it. Yields, once its
+  // entries are committed and all it read is certain, the log's position after it. Also fails, with
+  // nothing done, with kReadOnly, kNoSpace or kUnavailable. Once one fails with kNotOwner, so do
+  // all later ones. Callers bound the bytes they have waiting.
+  virtual Future<Position> Submit(std::shared_ptr<Job> job) = 0;
+
+  // Runs a job that only reads, beside other jobs, on a state that has all committed before the
+  // call.
+  virtual Future<Position> Read(std::shared_ptr<Job> job) = 0;
+
+  // The last position that this owner has committed, with no proof that it still is the owner.
+  virtual Position committed() const = 0;
+  // The last committed position, linearizably.
+  virtual Task<Position> ConfirmLast() = 0;
+
+  // Committed entries from `from` on: about `byte_limit` at most, at least one if there is one.
+  // Throws kNotFound below the first retained entry.
+  virtual Task<std::vector<std::shared_ptr<const Run>>> ReadLog(Position from, size_t byte_limit,
+                                                                Priority priority) = 0;
+
+  // Empty until the peer has answered this owner. A closed log keeps its last.
+  virtual std::optional<Position> Watermark(std::string_view peer) const = 0;
+  // The keys that the peer's watermark speaks for. Its copy may be narrower than the settings ask.
+  virtual const Filter& FilterAt(const Peer& peer) const = 0;
+  // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
+  virtual bool Beat() = 0;
+  virtual const Settings& settings() const = 0;
+  virtual bool closed() const = 0;
+  // Notified when a watermark moves, and on closing.
+  virtual Signal& watermark_moved() = 0;
+};
+
+// The logs of this node.
+class LogRouter {
+ public:
+  virtual ~LogRouter() = default;
+
+  // Null unless this node serves the log now.
+  virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
+  virtual const View& view() const = 0;
+  virtual NodeId self() const = 0;
+  // The date by which keys expire.
+  virtual WallMs Date() const = 0;
+  // Notified when the view changes, and when a log opens or closes here.
+  virtual Signal& changed() = 0;
+};
+
+}  // namespace harbor

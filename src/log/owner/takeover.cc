@@ -1,0 +1,135 @@
+#include "log/owner/takeover.h"
+
+#include "storage/stream/recovery.h"
+
+namespace harbor {
+namespace {
+
+using Stripes = std::vector<Stripe>;
+
+// Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
+// there, to be written again.
+std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
+  Extent extent = state.PopSegment();
+  std::vector<Chunk> tail;
+  size_t kept = stripes.size();
+  while (tail.empty() || tail.front().first > last) {
+    HARBOR_CHECK(kept > 1);
+    tail = UnpackStripe<LogStripe>(stripes[--kept]).chunks;
+  }
+  extent.KeepOnly(UnpackStripe<LogStripe>(stripes[kept]).whole);
+  SealAfter(state, extent, stripes.first(kept));
+  std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
+  if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));
+  return tail;
+}
+
+// Goes back to the newest checkpoint that is not past `last`, and drops the entries after `last`.
+Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Position last) {
+  state.rewind_to.reset();
+  if (last == 0) {
+    state = {.settings = state.settings};
+    co_return {};
+  }
+  state.RestoreCheckpoint(last);
+  while (!state.segments.empty() && state.segments.back().first > last) {
+    state.PopSegment();
+  }
+  if (state.segments.empty()) co_return {};
+  const Extent extent = state.extents.at(state.segments.back().extent);
+  Stripes stripes;
+  for (uint64_t offset = 0; offset < extent.length; offset = stripes.back().next_offset) {
+    Stripes more =
+        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
+                             Priority::kRead, context.ReportDamage());
+    std::ranges::move(more, std::back_inserter(stripes));
+  }
+  co_return CutTail(state, stripes, last);
+}
+
+Task<std::unique_ptr<ExtentWriter>> OpenWithTail(LogContext& context, std::vector<Chunk> tail) {
+  LogStripe stripe{.chunks = std::move(tail)};
+  while (true) {
+    auto open = co_await context.OpenExtent(StreamKind::kLog, {},
+                                            [](const Extent&) { return PackStripe(LogStripe{}); });
+    stripe.whole = open->Whole().to_ullong();
+    if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
+  }
+}
+
+Task<std::vector<Unpacked>> UnpackLanded(std::vector<Chunk> landed) {
+  const bool any = !landed.empty();
+  return BlockingIf(any,
+                    [all = std::move(landed)]() mutable { return UnpackChunks(std::move(all)); });
+}
+
+Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
+  context.writable = false;
+  context.problem = "too few nodes are up to write a stripe; only reads are served";
+  if (!found.pointer || found.state.rewind_to) {
+    Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
+  }
+  co_await context.claim.MovePointer(PackMeta(*found.pointer));
+  const Segment end = SegmentAfter({}, found.state.SealedEnd());
+  found.state.DropTermsAfter(end.last);
+  auto directory =
+      std::make_unique<Directory>(context, std::move(found.state), found.pointer->directory);
+  auto writer = std::make_unique<LogWriter>(context, *directory, nullptr, end);
+  co_return {std::move(directory), std::move(writer),
+             co_await UnpackLanded(std::move(found.landed))};
+}
+
+}  // namespace
+
+Term NewTerm(const Settings& settings, const History& history, Position last) {
+  const Term* before = history.At(last);
+  const Term& times = history.TimesAt(last);
+  return {
+      .first = last + 1,
+      .id = TermId{Random() | 1},
+      .founder = before != nullptr ? before->founder : settings.founder(),
+      .era = settings.era,
+      .stamp = settings.followed.stamp,
+      .lead_ms = times.era == settings.era ? times.lead_ms : times.LeadIn(settings.clock_steps_ms),
+      .clock_steps_ms = settings.clock_steps_ms};
+}
+
+Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
+  Inheritance found = co_await Inherit(context, std::move(ask_peers));
+  if (!context.FullWidth()) co_return co_await ServeReadsOnly(context, std::move(found));
+
+  DirectoryState& state = found.state;
+  std::vector<Chunk> tail;
+  if (state.rewind_to) {
+    tail = co_await Rewind(context, state, *state.rewind_to);
+  } else if (!found.last_stripes.empty()) {
+    tail = CutTail(state, found.last_stripes, state.SealedEnd().position);
+  }
+  Segment segment = SegmentAfter({}, state.SealedEnd());
+  for (const Chunk& chunk : tail) {
+    Extend(segment, chunk);
+  }
+  auto open = co_await OpenWithTail(context, std::move(tail));
+  segment.extent = open->extent().id;
+  state.open = open->extent();
+  context.committed = state.committed =
+      found.landed.empty() ? segment.last : found.landed.back().last;
+
+  state.DropTermsAfter(segment.last);
+  const Settings& latest = context.cluster.settings();
+  // With a grant, the open log binds them, after revoking it.
+  if (latest.version > state.settings.version && !state.grant) state.settings = latest;
+  if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
+    state.AddTerm(NewTerm(state.settings, state.history, segment.last));
+  }
+
+  std::optional<Extent> inherited;
+  if (found.pointer) inherited = found.pointer->directory;
+  auto directory = std::make_unique<Directory>(context, std::move(state), std::move(inherited));
+  co_await directory->Establish();
+  auto writer = std::make_unique<LogWriter>(context, *directory, std::move(open), segment);
+  co_return {std::move(directory), std::move(writer),
+             co_await UnpackLanded(std::move(found.landed))};
+}
+
+}  // namespace harbor

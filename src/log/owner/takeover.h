@@ -1,0 +1,29 @@
+#pragma once
+
+#include "log/owner/inheritance.h"
+#include "log/owner/log_writer.h"
+
+namespace harbor {
+
+struct TakenOver {
+  std::unique_ptr<Directory> directory;
+  std::unique_ptr<LogWriter> writer;
+  std::vector<Unpacked> landed;  // Entries after the writer's, from landing streams.
+};
+
+// Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes
+// the uncertain tail again at full width, and records the end by moving the pointer. Below full
+// width it records the end in etcd instead, and clears `context.writable`. Creates a log that was
+// never written. Waits, with `context.has_lost` set, rather than end the log before an entry that
+// is known to be committed. Throws kFenced, and kUnavailable if nodes go away meanwhile.
+Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers = {});
+
+// The term that a primary starts after `last`.
+Term NewTerm(const Settings& settings, const History& history, Position last);
+
+// Whether a log with this directory, ending at `last`, has all of its seed.
+inline bool IsWhole(const DirectoryState& state, Position last) {
+  return !state.seed.copying && last >= state.seed.ready_at;
+}
+
+}  // namespace harbor

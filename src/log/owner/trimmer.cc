@@ -1,0 +1,187 @@
+#include "log/owner/trimmer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/members/placement.h"
+#include "log/owner/takeover.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kTidyInterval = 1s;
+// How long a requested checkpoint waits for peers, and a standby's other logs, to pass it.
+constexpr Duration kPeerWait = 3s;
+// Between tries to free space in a log that has only had heartbeats since the last.
+constexpr Duration kLongestRest = 10min;
+
+}  // namespace
+
+Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter& writer, LogEntries& entries,
+                 Applier& applier, DirectoryCatalog& catalog, const Watermarks& watermarks)
+    : context_(context),
+      directory_(directory),
+      writer_(writer),
+      entries_(entries),
+      applier_(applier),
+      catalog_(catalog),
+      watermarks_(watermarks),
+      scope_(context.CloseOnError()) {
+  if (!context.writable) return;
+  scope_.Spawn(Run());
+  scope_.Spawn(FlushNowAndThen());
+  scope_.Spawn(FreeSpaceWhileFull());
+}
+
+Position Trimmer::LowestWatermark() const {
+  Position lowest = entries_.last();
+  for (const Peer& peer : directory_.state().settings.peers) {
+    lowest = std::min(lowest, WatermarkOf(watermarks_, peer.name).value_or(0));
+  }
+  return lowest;
+}
+
+Task<> Trimmer::Run() {
+  while (true) {
+    co_await Sleep(kTidyInterval);
+    entries_.Forget(std::min(LowestWatermark(), applier_.applied()));
+    const auto turn = co_await turn_.Lock();
+    if (IsWhole(directory_.state(), entries_.last())) co_await Tidy();
+  }
+}
+
+Duration Trimmer::AgeOf(const Checkpoint& checkpoint) const {
+  return AgeOfStamp(checkpoint.taken_ms, context_.cluster.clock().Steady(), started_at_);
+}
+
+Task<> Trimmer::Tidy() {
+  // When disks are full, only what a peer needs is worth keeping.
+  const bool room = HasRoom(context_.cluster);
+  co_await Trim(room ? Keep::kForRetention : Keep::kForPeers);
+  const auto& checkpoints = directory_.state().checkpoints;
+  const Duration age = AgeOf(checkpoints.back());
+  const bool due =
+      checkpoints.size() == 1 || (checkpoints.size() < DirectoryState::kMaxCheckpoints &&
+                                  2 * age >= context_.options.retention &&
+                                  checkpoints.back().high.position <= LowestWatermark());
+  if (due && FilesMovedOn()) co_await TakeCheckpoint();
+  catalog_.ExpectTrimThrough(std::min(LowestWatermark(), checkpoints.back().low));
+}
+
+// Entries that are only in memory can be neither trimmed nor quickly replayed.
+Task<> Trimmer::FlushNowAndThen() {
+  Instant last_flush = Now();
+  Position flushed = 0;
+  while (true) {
+    co_await Sleep(kTidyInterval);
+    if (std::exchange(flushed, applier_.flushed()) != applier_.flushed()) last_flush = Now();
+    if (flushed >= entries_.last() || Now() - last_flush < context_.options.flush_interval)
+      continue;
+    co_await context_.node->quiet_flushes.AwaitTurn();
+    const Instant began = Now();
+    const auto done = co_await Try(applier_.Flush());
+    context_.node->quiet_flushes.NoteFlushTook(Now() - began);
+    if (done.ok()) last_flush = Now();
+  }
+}
+
+Task<> Trimmer::FreeSpaceWhileFull() {
+  Position tried_at = 0;
+  Instant rest_until{};
+  Duration rest{};
+  while (true) {
+    const Position last = entries_.last();
+    co_await Sleep(kTidyInterval);
+    // What a peer lacks stays, with the tables beneath it, so a try would only use up the reserve.
+    if (HasRoom(context_.cluster) || LowestWatermark() < last) continue;
+    if (!IsWhole(directory_.state(), entries_.last())) continue;
+    // Heartbeats count too, though less and less often, since keys expire by their times.
+    const bool changed = entries_.last_change() > tried_at;
+    if (!changed && Now() < rest_until) continue;
+    tried_at = entries_.last();
+    co_await FreeSpace();
+    rest = changed ? kTidyInterval : std::min(2 * rest + kTidyInterval, kLongestRest);
+    rest_until = Now() + rest;
+  }
+}
+
+Task<> Trimmer::FreeSpace() {
+  co_await writer_.Seal();
+  if (!(co_await Try(applier_.Flush())).ok()) co_return;
+  // Time for Tidy to checkpoint and then trim, which is often enough and costs far less.
+  co_await Sleep(3 * kTidyInterval);
+  if (HasRoom(context_.cluster) || (co_await Try(applier_.Reclaim())).ok()) co_return;
+  // The closed engine leaves half-written tables.
+  co_await Sleep(kTidyInterval);
+  std::ignore = co_await Try(context_.repair->CollectGarbage());
+}
+
+bool Trimmer::FilesMovedOn() const {
+  const DirectoryState& state = directory_.state();
+  const Checkpoint& newest = state.checkpoints.back();
+  const auto came_or_went = [&state](const auto& difference) {
+    return difference.second.has_value() != state.files.contains(difference.first);
+  };
+  return applier_.flushed() > newest.low || std::ranges::any_of(newest.differences, came_or_went);
+}
+
+Task<> Trimmer::TakeCheckpoint() {
+  // Files never go back, and any that the edit will see were made from entries committed by now.
+  const Position low = std::max(applier_.flushed(), directory_.state().checkpoints.back().low);
+  const WallMs now_ms = context_.cluster.clock().Steady();
+  co_await directory_.Commit({.checkpoint = Checkpoint{low, entries_.end(), now_ms}}).Get();
+}
+
+bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
+  return directory_.state().settings.role != Role::kStandby ||
+         checkpoint.high.time_ms < context_.cluster.view().complete_ms +
+                                       directory_.state().history.TimesAt(entries_.last()).lead_ms;
+}
+
+Task<> Trimmer::Trim(Keep keep) {
+  const DirectoryState& state = directory_.state();
+  // It takes no entries, and an operator may be about to take it back to what it holds now.
+  if (state.settings.role == Role::kDeposed) co_return;
+  const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
+    if (checkpoint.high.position > LowestWatermark()) return false;
+    if (keep >= Keep::kForPromotion && !PrecedesCut(checkpoint)) return false;
+    return keep < Keep::kForRetention || AgeOf(checkpoint) >= context_.options.retention;
+  };
+  uint32_t drop = state.checkpoints.size() - 1;
+  while (drop > 0 && !may_be_oldest(state.checkpoints[drop])) {
+    --drop;
+  }
+  const Position through = std::min(state.checkpoints[drop].low, LowestWatermark());
+  const bool frees_log = !state.segments.empty() && state.segments.front().last <= through;
+  if (drop == 0 && !frees_log) co_return;
+  co_await directory_.Commit({.trim = Edit::Trim{state.settings.version, drop, through}}).Get();
+}
+
+Task<> Trimmer::CheckpointNow() {
+  if (!context_.writable) throw Error(Fault::kUnavailable, context_.problem);
+  if (!IsWhole(directory_.state(), entries_.last()))
+    Fail(Fault::kRefused, "the log is being seeded");
+  co_await writer_.Seal();
+  co_await applier_.Flush();
+  // Otherwise the checkpoint would keep tables that a compaction is about to replace.
+  co_await applier_.Settle();
+  const auto turn = co_await turn_.Lock();
+  if (!IsWhole(directory_.state(), entries_.last())) Fail(Fault::kRefused, "a seed has just begun");
+  co_await TakeCheckpoint();
+  const auto passed = [this] {
+    const Checkpoint& taken = directory_.state().checkpoints.back();
+    return taken.high.position <= LowestWatermark() && PrecedesCut(taken);
+  };
+  for (Instant give_up = Now() + kPeerWait; !passed() && Now() < give_up;) {
+    const WallMs complete_ms = context_.cluster.view().complete_ms;
+    co_await Sleep(20ms);
+    // Other logs that lag but are catching up will pass it.
+    const bool catching_up = context_.cluster.view().complete_ms > complete_ms;
+    if (catching_up && !PrecedesCut(directory_.state().checkpoints.back())) {
+      give_up = Now() + kPeerWait;
+    }
+  }
+  co_await Trim(Keep::kForPromotion);
+}
+
+}  // namespace harbor

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "log/owner/applier.h"
+#include "log/owner/directory_catalog.h"
+
+namespace harbor {
+
+// The positions that peers have reported to this owner, by name.
+using Watermarks = std::map<std::string, Position, std::less<>>;
+
+inline std::optional<Position> WatermarkOf(const Watermarks& watermarks, std::string_view peer) {
+  const auto found = watermarks.find(peer);
+  if (found == watermarks.end()) return std::nullopt;
+  return found->second;
+}
+
+// Takes checkpoints and trims the log, keeping one checkpoint at or below the lowest watermark and
+// all entries from there. A peer that has not answered holds everything.
+class Trimmer {
+ public:
+  Trimmer(LogContext& context, Directory& directory, LogWriter& writer, LogEntries& entries,
+          Applier& applier, DirectoryCatalog& catalog, const Watermarks& watermarks);
+
+  // Flushes, and trims all that neither a peer nor a consistent promotion needs, whatever the
+  // retention time.
+  Task<> CheckpointNow();
+  // While it is held, the checkpoints stay as they are.
+  Mutex& turn() { return turn_; }
+
+ private:
+  // What a trim leaves. Each keeps all that the one before it does.
+  enum class Keep : uint8_t { kForPeers, kForPromotion, kForRetention };
+
+  Task<> Run();
+  Task<> Tidy();
+  Duration AgeOf(const Checkpoint& checkpoint) const;
+  Task<> FlushNowAndThen();
+  Task<> FreeSpaceWhileFull();
+  Task<> FreeSpace();
+  Position LowestWatermark() const;
+  bool FilesMovedOn() const;
+  Task<> TakeCheckpoint();
+  // Whether a standby that has this checkpoint can go back to the time through which all of its
+  // logs are complete. Other roles never do.
+  bool PrecedesCut(const Checkpoint& checkpoint) const;
+  Task<> Trim(Keep keep);
+
+  LogContext& context_;
+  Directory& directory_;
+  LogWriter& writer_;
+  LogEntries& entries_;
+  Applier& applier_;
+  DirectoryCatalog& catalog_;
+  const Watermarks& watermarks_;
+  Mutex turn_;
+  const Instant started_at_ = Now();
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,337 @@
+#include "log/rocks/database.h"
+
+#include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/snapshot.h>
+
+#include "log/rocks/flushed_rows.h"
+#include "log/rocks/thread_role.h"
+#include "log/rocks/tuning.h"
+#include "log/state/large_rows.h"
+
+namespace harbor {
+namespace {
+
+using rocksdb::Slice;
+
+// Above kAppliedKey.
+constexpr BytesView kFirstRowKey = "A";
+
+constexpr size_t kDeletedRowsPerGap = 1000;
+constexpr size_t kLargeValueBytes = 2 * kMiB;
+constexpr size_t kMinManifestRollBytes = 256 * kKiB;
+constexpr size_t kManifestRollBytesPerTable = 512;
+
+// Small, since the manifest is part of the directory, which each takeover writes afresh. But
+// RocksDB counts the list of tables against this, and rewrites a longer list at every change. The
+// list has two keys for each table, so the manifest's present size matters too.
+size_t ManifestRollBytes(const StoredFiles& stored) {
+  const size_t present = stored.manifest ? stored.manifest->size() : 0;
+  return std::max(kMinManifestRollBytes + kManifestRollBytesPerTable * stored.tables->All().size(),
+                  present * 3 / 2);
+}
+
+class ExpiryFilter final : public rocksdb::CompactionFilter {
+ public:
+  explicit ExpiryFilter(WallMs time_ms) : time_ms_(time_ms) {}
+
+  const char* Name() const override { return "ExpiryFilter"; }
+  bool Filter(int, const Slice& key, const Slice& value, std::string*, bool*) const override {
+    TableCuts::NoteRow(key.ToStringView(), value.size());
+    return IsDroppable(key.ToStringView(), value.ToStringView(), time_ms_);
+  }
+
+ private:
+  const WallMs time_ms_;
+};
+
+}  // namespace
+
+// What the database knows of one snapshot. Few get a snapshot in RocksDB: while one exists,
+// compaction cannot clear sequence numbers, and later rewrites the whole last level to do so.
+struct Database::Reader {
+  const Applied flushed;
+  const uint64_t stores;
+  std::atomic<const rocksdb::Snapshot*> pin = nullptr;  // Set before it is overtaken.
+  std::atomic<bool> dropped = false;
+};
+
+class Database::ExpiryFilters final : public rocksdb::CompactionFilterFactory {
+ public:
+  explicit ExpiryFilters(Database& database) : database_(database) {}
+
+  const char* Name() const override { return "ExpiryFilters"; }
+  std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
+      const rocksdb::CompactionFilter::Context&) override {
+    return std::make_unique<ExpiryFilter>(database_.ExpiryHorizon());
+  }
+
+ private:
+  Database& database_;
+};
+
+class Database::TableSnapshot final : public Snapshot {
+ public:
+  TableSnapshot(std::shared_ptr<Database> database, std::shared_ptr<Reader> reader)
+      : database_(std::move(database)), reader_(std::move(reader)) {}
+  ~TableSnapshot() override { reader_->dropped = true; }
+
+  Applied applied() const override { return reader_->flushed; }
+
+  std::optional<Bytes> Get(BytesView row_key) const override {
+    const ScopedRole role(ThreadRole::kReader);
+    std::optional<Bytes> value;
+    CheckRead(TryGet(row_key, value));
+    return value;
+  }
+
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    Walk(from, to, visit, nullptr);
+  }
+
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    from = std::max(from, kFirstRowKey);
+    if (!to.empty() && to <= from) return;
+    const auto open = database_->Use();
+    const ScopedRole role(ThreadRole::kReader);
+    const Slice end(to);
+    rocksdb::ReadOptions options;
+    if (!to.empty()) options.iterate_upper_bound = &end;
+    const std::optional<BytesView> hash = FieldsPrefix(from);
+    options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
+    options.total_order_seek = !options.prefix_same_as_start;
+    if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
+    uint64_t failures = failed_table_reads;
+    std::unique_ptr<rocksdb::Iterator> row;
+    ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
+      row.reset(database_->db_->NewIterator(pinned));
+    });
+    for (Bytes start(from);;) {
+      for (row->Seek(start); row->Valid() && failed_table_reads == failures; row->Next()) {
+        if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
+        failures = failed_table_reads;  // `visit` may have read too.
+      }
+      if (!row->status().IsIncomplete() || failed_table_reads != failures) break;
+      CheckRead(row->GetProperty("rocksdb.iterator.internal-key", &start));
+      if (!gap(start, kDeletedRowsPerGap)) return;
+    }
+    CheckRead(Distrusted(row->status(), failures));
+  }
+
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetMany(std::move(row_keys));
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetCached(std::move(row_keys));
+  }
+
+ private:
+  rocksdb::Status TryGet(BytesView row_key, std::optional<Bytes>& value) const {
+    if (row_key < kFirstRowKey) return rocksdb::Status::OK();
+    const std::shared_lock open(database_->open_mutex_);
+    if (!database_->db_) return rocksdb::Status::ShutdownInProgress();
+    const uint64_t failures = failed_table_reads;
+    rocksdb::Status status;
+    rocksdb::PinnableSlice row(&value.emplace());
+    ReadAtPin({}, [&](const rocksdb::ReadOptions& options) {
+      row.Reset();
+      status = database_->db_->Get(options, database_->db_->DefaultColumnFamily(), row_key, &row);
+    });
+    if (status.ok() && row.IsPinned()) {
+      LargeRowTurn::Await(row.size());
+      value->assign(row.data(), row.size());
+    }
+    status = Distrusted(status, failures);
+    if (!status.IsNotFound()) return status;
+    value.reset();
+    return rocksdb::Status::OK();
+  }
+
+  // Reads again if the pin appeared meanwhile, since the read may then have seen too much.
+  template <class Read>
+  void ReadAtPin(rocksdb::ReadOptions options, Read read) const {
+    do {
+      options.snapshot = reader_->pin;
+      read(options);
+    } while (options.snapshot != reader_->pin);
+  }
+
+  // An answer counts only if no read has failed since the count stood at `failures`.
+  static rocksdb::Status Distrusted(const rocksdb::Status& status, uint64_t failures) {
+    if (failed_table_reads == failures || status.IsIOError()) return status;
+    return rocksdb::Status::IOError("a read failed");
+  }
+
+  static void CheckRead(const rocksdb::Status& status) {
+    if (!status.ok()) Fail(Fault::kUnavailable, "cannot read a table: {}", status.ToString());
+  }
+
+  const std::shared_ptr<Database> database_;
+  const std::shared_ptr<Reader> reader_;
+  mutable RowFetcher fetcher_{
+      [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
+      *database_->bridge_, *database_->helpers_};
+};
+
+Applied Database::Open(StoredFiles stored) {
+  const ScopedRole role(ThreadRole::kOpener);
+  const std::lock_guard lock(open_mutex_);
+  bridge_->Check();
+  options_.create_if_missing = !stored.manifest;
+  const bool writable = stored.writable;
+  options_.max_manifest_file_size = ManifestRollBytes(stored);
+  options_.compaction_filter_factory = std::make_shared<ExpiryFilters>(*this);
+  options_.sst_partitioner_factory = cuts_;
+  env_ = rocksdb::NewCompositeEnv(NewStoreFileSystem(bridge_, std::move(stored)));
+  options_.env = env_.get();
+
+  rocksdb::DB* db = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
+  db_.reset(db);
+  Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
+  bridge_->NoteOpened();
+  const Applied applied = ReadApplied();
+  if (writable) {
+    compactor_.emplace(*db_, *bridge_, *cuts_, shape_, [this] { return ExpiryHorizon(); }, gauges_);
+  }
+  return applied;
+}
+
+Applied Database::ReadApplied() {
+  uint64_t table_bytes = 0;
+  HARBOR_CHECK(db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes));
+  if (table_bytes == 0) return {};
+  Bytes record;
+  const rocksdb::Status status = db_->Get({}, kAppliedKey, &record);
+  Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt,
+        "read the tables' position");
+  return UnpackVersioned<Applied>(kRowFormatVersion, "the log's state", record);
+}
+
+void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Snapshot> tables,
+                     Applied applied, FlushGates& gates, size_t largest_value) {
+  const ScopedRole role(ThreadRole::kFlusher);
+  const auto open = Use();
+  compactor_->BeforeFlush();
+  std::optional<ByteGate::Pass> pass;
+  if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
+  FlushWriter writer(FlushOptions(options_), gates.lone_tables);
+  const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
+  ++stores_;
+  PinOvertakenReaders();
+  IngestTables(writer.paths());
+  compactor_->AfterFlush(flushed);
+}
+
+void Database::IngestTables(const std::vector<std::string>& paths) {
+  // Unless a snapshot exists, a database's first table gets sequence number 0. With a snapshot at 0
+  // taken after that, compaction drops every row of that table.
+  std::optional<rocksdb::ManagedSnapshot> force_numbering;
+  if (db_->GetLatestSequenceNumber() == 0) force_numbering.emplace(db_.get());
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.failed_move_fall_back_to_copy = false;
+  options.write_global_seqno = false;
+  Check(db_->IngestExternalFile(paths, options), Fault::kUnavailable, "add a table");
+}
+
+void Database::Settle() {
+  const auto open = Use();
+  compactor_->Settle();
+  compactor_->RemoveObsoleteTables();
+  bridge_->AwaitRemovals();
+}
+
+void Database::Reclaim() {
+  const auto open = Use();
+  compactor_->Reclaim();
+  compactor_->RemoveObsoleteTables();
+  bridge_->AwaitRemovals();
+}
+
+Compactor::Flushed Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
+                                         std::shared_ptr<const Snapshot> tables, Applied applied) {
+  const auto check = [this](const rocksdb::Status& status) {
+    Check(status, Fault::kUnavailable, "write a table");
+  };
+  check(writer.Add(kAppliedKey, PackVersioned(kRowFormatVersion, applied)));
+  uint64_t bytes = 1;
+  uint64_t squares = 0;
+  const auto add = [&](BytesView key, RowLayer::Value value, bool may_stand_alone) {
+    const uint64_t size = key.size() + (value ? value->size() : 0);
+    const bool alone = value && may_stand_alone && cuts_->FitsAlone(*db_, key, size);
+    check(alone ? writer.AddAlone(key, *value) : writer.Add(key, value));
+    bytes += size;
+    squares += size * size;
+  };
+  const std::vector<Bytes> deleted_prefixes = VisitFlushedRows(changes, std::move(tables), add);
+  for (const Bytes& prefix : deleted_prefixes) {
+    check(writer.DeletePrefix(prefix));
+  }
+  check(writer.Finish());
+  return {.has_rows = squares > 0 || !deleted_prefixes.empty(),
+          .table_bytes = writer.bytes(),
+          .typical_row_bytes = squares / bytes};
+}
+
+void Database::Close() {
+  const std::lock_guard lock(open_mutex_);
+  if (!db_) return;
+  rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
+  compactor_.reset();
+  std::unique_lock readers_lock(readers_mutex_);
+  const auto readers = std::exchange(readers_, {});
+  readers_lock.unlock();
+  for (const auto& reader : readers) {
+    db_->ReleaseSnapshot(reader->pin);
+  }
+  db_.reset();
+}
+
+std::shared_lock<std::shared_mutex> Database::Use() {
+  std::shared_lock lock(open_mutex_);
+  if (!db_) Fail(Fault::kUnavailable, "the log's state is closed");
+  return lock;
+}
+
+void Database::Check(const rocksdb::Status& status, Fault fault, std::string_view doing) const {
+  if (status.ok()) return;
+  bridge_->Check();  // The first failure says more, such as that the log was fenced.
+  Fail(fault, "cannot {}: {}", doing, status.ToString());
+}
+
+std::shared_ptr<const Snapshot> Database::TakeSnapshot(Applied flushed, uint64_t stores) {
+  const std::lock_guard lock(readers_mutex_);
+  return std::make_shared<TableSnapshot>(shared_from_this(),
+                                         readers_.emplace_back(new Reader{flushed, stores}));
+}
+
+// Also releases the pins of snapshots that are gone. They cannot do that themselves, as they may
+// go on the loop, and RocksDB holds its lock across some reads.
+void Database::PinOvertakenReaders() {
+  std::unique_lock lock(readers_mutex_);
+  const auto readers = readers_;
+  lock.unlock();
+  for (const auto& reader : readers) {
+    if (reader->dropped) {
+      db_->ReleaseSnapshot(reader->pin);
+      const std::lock_guard erasing(readers_mutex_);
+      std::erase(readers_, reader);
+    } else if (reader->stores < stores_ && reader->pin == nullptr) {
+      reader->pin = db_->GetSnapshot();
+    }
+  }
+}
+
+WallMs Database::ExpiryHorizon() {
+  const std::lock_guard lock(readers_mutex_);
+  std::optional<WallMs> earliest;
+  for (const auto& reader : readers_) {
+    const WallMs time_ms = reader->flushed.time_ms;
+    if (!reader->dropped) earliest = std::min(earliest.value_or(time_ms), time_ms);
+  }
+  return earliest.value_or(0);
+}
+
+}  // namespace harbor

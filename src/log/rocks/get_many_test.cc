@@ -1,0 +1,97 @@
+#include "log/rocks/read_window.h"
+#include "log/rocks/rocks_engine.h"
+#include "testing/fakes/engine_fixture.h"
+
+namespace harbor {
+namespace {
+
+// Each row has a block of its own, and none is cached.
+class ColdRows : public EngineFixture {
+ protected:
+  void Write(size_t rows, size_t bytes) {
+    for (size_t i = 0; i < rows; ++i) {
+      const Bytes key = std::to_string(keys_.size());
+      Bytes value(bytes, '\0');
+      std::ranges::generate(value, std::ref(random_));
+      loop_.Run(
+          engine_->Apply({Append({{.kind = EffectKind::kPutString, .key = key, .value = value}})}));
+      keys_.push_back(RowKey(RowKind::kString, key));
+    }
+    loop_.Run(engine_->Flush());
+  }
+
+  Task<FetchedRows> StartGetMany() {
+    return Blocking(
+        [this, snapshot = engine_->TakeSnapshot()] { return snapshot->GetMany(keys_); });
+  }
+
+  void ExpectRight(const FetchedRows& rows) {
+    const auto model = Overlay(EmptySnapshot(), log_, log_.size());
+    for (const auto& [key, value] : rows) {
+      EXPECT_TRUE(value == model->Get(key)) << key;
+    }
+  }
+
+  RocksEngineFactory factory_{{}};
+  std::unique_ptr<Engine> engine_ = loop_.Run(factory_.Open(store_));
+  std::vector<Bytes> keys_;
+};
+
+TEST_F(ColdRows, AreAskedForAllAtOnceAndEachOnce) {
+  Write(30, 20 * kKiB);
+  const uint64_t before = store_.reads;
+  store_.reads_wait_from = 0;
+  Task<FetchedRows> getting = StartGetMany();
+  // More than there are threads to help. The first shares a block that is cached already.
+  RunUntil([&] { return store_.waiting >= 29; });
+  store_.reads_wait_from.reset();
+  store_.released.Notify();
+  const FetchedRows rows = loop_.Run(std::move(getting));
+  EXPECT_EQ(rows.size(), 30);
+  ExpectRight(rows);
+  EXPECT_LE(store_.reads - before, 30);
+}
+
+TEST_F(ColdRows, ComeInSeveralBatchesAndBesideLargeOnes) {
+  Write(150, 17 * kKiB);
+  Write(5, 100 * kKiB);
+  const FetchedRows rows = loop_.Run(StartGetMany());
+  EXPECT_EQ(rows.size(), 155);
+  ExpectRight(rows);
+}
+
+TEST_F(ColdRows, AreLeftOutAfterAFailedReadAndNeverTakenForMissing) {
+  Write(30, 20 * kKiB);
+  store_.failing_read = store_.reads + 10;
+  const FetchedRows rows = loop_.Run(StartGetMany());
+  EXPECT_EQ(rows.size(), 29);
+  ExpectRight(rows);
+  EXPECT_EQ(loop_.Run(StartGetMany()).size(), 30);
+}
+
+TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
+  Write(30, 20 * kKiB);
+  store_.reads_wait_from = 0;
+  Task<FetchedRows> getting = StartGetMany();
+  RunUntil([&] { return store_.waiting >= 29; });
+  engine_.reset();
+  const FetchedRows rows = loop_.Run(std::move(getting));
+  EXPECT_LE(rows.size(), 1);
+  ExpectRight(rows);
+}
+
+TEST(ReadWindow, NarrowsQuicklyWhenBatchesAreSlowAndWidensSlowly) {
+  ReadWindow window;
+  const auto note = [&window](int batches, Duration took) {
+    for (; batches > 0; --batches) {
+      window.NoteBatch(took);
+    }
+    return window.blocks();
+  };
+  EXPECT_EQ(note(1000, 1ms), ReadWindow::kMost);
+  EXPECT_EQ(note(8, 50ms), ReadWindow::kLeast);
+  EXPECT_LT(note(8, 1ms), 2 * ReadWindow::kLeast);
+}
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,293 @@
+#include "log/rocks/merge_plan.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "core/base/error.h"
+
+namespace harbor {
+namespace {
+
+// With level 0, a slice's output and the estimate's lag, this keeps tables within 1.5 times the
+// live data.
+constexpr double kWastefulShare = 0.2;
+// A slice writes at most about this many tables before it frees any. When the tree is wasteful
+// already, a slice takes a twelfth of it or the smaller number.
+constexpr uint64_t kTablesInSmallSlice = 8;
+constexpr uint64_t kTablesInLargeSlice = 40;
+// Enough for the whole first tier, which then needs no sweep.
+constexpr uint64_t kTablesTakenWithLevel0 = 16;
+// A run joins a sweep only if the older ones are at most this many times its size.
+constexpr uint64_t kLikeRunsFactor = 12;
+constexpr int kLevelsKeptFree = 16;
+constexpr int kLeastMoveDown = 4;
+// Tables grow with their run, up to a point, to keep the manifest short at terabytes.
+constexpr uint64_t kTablesInLargeRun = 1024;
+constexpr uint64_t kMostTableGrowth = 8;
+
+struct Sizes {
+  uint64_t bytes = 0;
+  uint64_t dead_bytes = 0;
+  size_t runs = 0;
+
+  void Add(std::span<const TreeTable> tables) {
+    runs += !tables.empty();
+    for (const TreeTable& table : tables) {
+      bytes += table.bytes;
+      dead_bytes += table.dead_bytes;
+    }
+  }
+  double dead_share() const { return static_cast<double>(dead_bytes) / (bytes + 1); }
+};
+
+Sizes SizesOf(const Tree& tree, int top, int bottom) {
+  Sizes sizes;
+  for (int level = top; level <= bottom; ++level) {
+    sizes.Add(tree[level]);
+  }
+  return sizes;
+}
+
+uint64_t BytesOf(const Tree& tree, int level) { return SizesOf(tree, level, level).bytes; }
+
+// Some tables of one run, and all that they overlap in the runs added since.
+class Slice {
+ public:
+  explicit Slice(std::span<const TreeTable> tables)
+      : first_key_(tables.front().first_key), last_key_(tables.back().last_key) {
+    sizes_.Add(tables);
+  }
+
+  void AddRun(const Level& run) {
+    const auto begin = std::ranges::lower_bound(run, first_key_, {}, &TreeTable::last_key);
+    const auto end = std::ranges::upper_bound(run, last_key_, {}, &TreeTable::first_key);
+    if (begin >= end) return;
+    sizes_.Add({begin, end});
+    first_key_ = std::min<BytesView>(first_key_, begin->first_key);
+    last_key_ = std::max<BytesView>(last_key_, (end - 1)->last_key);
+  }
+
+  const Sizes& sizes() const { return sizes_; }
+
+ private:
+  BytesView first_key_;
+  BytesView last_key_;
+  Sizes sizes_;
+};
+
+Sizes SliceSizes(const Tree& tree, std::span<const TreeTable> tables, int level, int bottom) {
+  Slice slice(tables);
+  while (level < bottom) {
+    slice.AddRun(tree[++level]);
+  }
+  return slice.sizes();
+}
+
+std::vector<uint64_t> NumbersOf(std::span<const TreeTable> tables) {
+  std::vector<uint64_t> numbers;
+  for (const TreeTable& table : tables) {
+    numbers.push_back(table.number);
+  }
+  return numbers;
+}
+
+}  // namespace
+
+bool MergePlan::IsWasteful(const Tree& tree, uint64_t least_dead_bytes) {
+  const Sizes sizes = SizesOf(tree, 1, kLastLevel);
+  return sizes.dead_bytes >= least_dead_bytes && sizes.dead_share() >= kWastefulShare;
+}
+
+void MergePlan::Clean(Cleaning cleaning) {
+  wanted_ = std::max(wanted_, cleaning);
+  DrainLevel0();
+}
+
+MergePlan::Cleaning MergePlan::cleaning() const {
+  Cleaning most = wanted_;
+  for (const Sweep& sweep : sweeps_) {
+    most = std::max(most, sweep.cleaning);
+  }
+  return most;
+}
+
+std::optional<Merge> MergePlan::Next(const Tree& tree) {
+  HARBOR_CHECK(tree.size() == kLevels);
+  if (tree[0].empty()) drain_level0_ = false;
+  if (wanted_ != Cleaning::kNone) StartCleaning(tree);
+  if (wanted_ == Cleaning::kNone) {
+    // Sweeps come first, or a busy level 0 could keep the runs that they need.
+    do {
+      if (auto merge = NextOfAnySweep(tree)) return merge;
+    } while (StartSweepOfLikeRuns(tree));
+  }
+  return NextOfLevel0(tree);
+}
+
+void MergePlan::Finished(const Merge& merge) {
+  if (merge.from_level == 0) {
+    level0_merges_to_.reset();
+    draining_level0_ = false;
+    return;
+  }
+  const auto sweep = std::ranges::find(sweeps_, merge.from_level, &Sweep::level);
+  HARBOR_CHECK(sweep != sweeps_.end() && sweep->merging);
+  sweep->merging = false;
+}
+
+bool MergePlan::IsTaken(int level) const {
+  return level <= level0_merges_to_.value_or(0) ||
+         std::ranges::any_of(sweeps_, [level](const Sweep& sweep) {
+           return sweep.level <= level && level <= sweep.bottom;
+         });
+}
+
+// A merge's output goes as deep as it can, which keeps the levels at the top free.
+int MergePlan::LastEmptyBelow(const Tree& tree, int level) const {
+  while (level < kLastLevel && tree[level + 1].empty() && !IsTaken(level + 1)) {
+    ++level;
+  }
+  return level;
+}
+
+// Runs that arrive during a sweep are left above the levels that it empties. So are all the runs of
+// a tree that was made with fewer levels.
+bool MergePlan::ShouldMoveDown(const Tree& tree, int level) const {
+  return level < kLevelsKeptFree && LastEmptyBelow(tree, level) >= level + kLeastMoveDown;
+}
+
+void MergePlan::StartSweep(const Tree& tree, int top, int bottom, Cleaning cleaning) {
+  Sweep sweep{.level = top, .bottom = bottom, .cleaning = cleaning};
+  sweep.table_bytes = std::clamp(SizesOf(tree, top, bottom).bytes / kTablesInLargeRun,
+                                 shape_.table_bytes, kMostTableGrowth * shape_.table_bytes);
+  for (const TreeTable& table : tree[bottom]) {
+    sweep.last_old_table = std::max(sweep.last_old_table, table.number);
+  }
+  sweeps_.push_back(std::move(sweep));
+}
+
+void MergePlan::StartCleaning(const Tree& tree) {
+  std::erase_if(sweeps_, [](const Sweep& sweep) { return !sweep.merging; });
+  const int top = level0_merges_to_.value_or(0) + 1;
+  if (!sweeps_.empty() || drain_level0_ || draining_level0_ || top > kLastLevel) return;
+  StartSweep(tree, top, kLastLevel, std::exchange(wanted_, Cleaning::kNone));
+}
+
+bool MergePlan::StartSweepOfLikeRuns(const Tree& tree) {
+  for (int top = 1; top < kLastLevel; ++top) {
+    if (tree[top].empty() || IsTaken(top)) continue;
+    const uint64_t top_bytes = BytesOf(tree, top);
+    const uint64_t most_bytes =
+        std::max(kLikeRunsFactor * top_bytes, kTablesInSmallSlice * shape_.table_bytes);
+    const int oldest = OldestDue(tree, top, most_bytes, 0);
+    // The next merge of level 0 moves small runs down.
+    const bool is_large = top_bytes > kTablesInSmallSlice * shape_.table_bytes / 2;
+    if (oldest == top && !(is_large && ShouldMoveDown(tree, top))) continue;
+    StartSweep(tree, top, LastEmptyBelow(tree, oldest), Cleaning::kNone);
+    return true;
+  }
+  return false;
+}
+
+int MergePlan::OldestDue(const Tree& tree, int top, uint64_t most_bytes,
+                         uint64_t small_bytes) const {
+  const uint64_t top_bytes = BytesOf(tree, top);
+  int oldest = top;
+  bool follows_due = false;
+  Sizes older;
+  for (int level = top + 1; level <= kLastLevel && !IsTaken(level); ++level) {
+    if (tree[level].empty()) continue;
+    const uint64_t newer_bytes = top_bytes + older.bytes;
+    const uint64_t bytes = BytesOf(tree, level);
+    older.Add(tree[level]);
+    if (older.bytes > most_bytes || (top == 0 && older.runs >= most_runs_)) break;
+    // A run left beneath a much larger one would soon have that one rewritten for its sake.
+    follows_due = older.bytes <= small_bytes || newer_bytes >= shape_.merge_ratio * bytes ||
+                  (follows_due && newer_bytes >= bytes * 3 / 2) || ShouldMoveDown(tree, level);
+    if (follows_due) oldest = level;
+  }
+  return oldest;
+}
+
+std::optional<Merge> MergePlan::NextOfLevel0(const Tree& tree) {
+  const uint64_t level0_bytes = BytesOf(tree, 0);
+  const bool due = tree[0].size() >= shape_.level0_tables || level0_bytes >= shape_.level0_bytes;
+  if (level0_merges_to_ || IsTaken(1) || !(due || drain_level0_)) return std::nullopt;
+
+  // Runs that are small, or that would be due next, are taken along.
+  const uint64_t small_bytes =
+      wanted_ != Cleaning::kNone ? shape_.level0_bytes : shape_.table_bytes / 8;
+  const int oldest = OldestDue(tree, 0, kTablesTakenWithLevel0 * shape_.table_bytes, small_bytes);
+  level0_merges_to_ = std::max(LastEmptyBelow(tree, oldest), 1);
+  draining_level0_ = std::exchange(drain_level0_, false);
+  return Merge{NumbersOf(tree[0]), 0, *level0_merges_to_, shape_.table_bytes};
+}
+
+std::optional<Merge> MergePlan::NextOfAnySweep(const Tree& tree) {
+  for (auto sweep = sweeps_.begin(); sweep != sweeps_.end();) {
+    if (sweep->merging) {
+      ++sweep;
+    } else if (auto merge = NextSlice(tree, *sweep)) {
+      sweep->merging = true;
+      return merge;
+    } else {
+      sweep = sweeps_.erase(sweep);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Merge> MergePlan::NextSlice(const Tree& tree, Sweep& sweep) const {
+  const auto is_wanted = [&](const TreeTable& table) {
+    if (sweep.done_through && table.first_key <= *sweep.done_through) return false;
+    // Tables at the bottom are rewritten in place, and only to clean them.
+    const bool in_place = sweep.level == sweep.bottom;
+    if (in_place && (sweep.cleaning == Cleaning::kNone || table.number > sweep.last_old_table)) {
+      return false;
+    }
+    return sweep.cleaning != Cleaning::kDeadSlices ||
+           SliceSizes(tree, {&table, 1}, sweep.level, sweep.bottom).dead_share() >=
+               (in_place ? kWastefulShare : kWastefulShare / 2);
+  };
+  for (; sweep.level <= sweep.bottom; ++sweep.level, sweep.done_through.reset()) {
+    const Level& run = tree[sweep.level];
+    const auto first = std::ranges::find_if(run, is_wanted);
+    if (first != run.end()) return SliceFrom(tree, sweep, first);
+  }
+  return std::nullopt;
+}
+
+Merge MergePlan::SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator first) const {
+  // Small neighbours are joined.
+  auto end = first + 1;
+  while (end != tree[sweep.level].end() &&
+         SliceSizes(tree, {first, end + 1}, sweep.level, sweep.bottom).bytes <=
+             2 * sweep.table_bytes) {
+    ++end;
+  }
+  sweep.done_through = (end - 1)->last_key;
+
+  // A small run's table spans too much of a large run. It stops on the way, as narrower tables.
+  uint64_t most_bytes = kTablesInLargeSlice * sweep.table_bytes;
+  if (sweep.cleaning != Cleaning::kNone) {
+    most_bytes = std::clamp(SizesOf(tree, 1, kLastLevel).bytes / 12,
+                            kTablesInSmallSlice * sweep.table_bytes, most_bytes);
+  }
+  Slice slice({first, end});
+  int to_level = sweep.level;
+  for (bool has_met_run = false; to_level < sweep.bottom; ++to_level) {
+    const Level& run = tree[to_level + 1];
+    slice.AddRun(run);
+    const bool too_large = slice.sizes().bytes > most_bytes || slice.sizes().runs > most_runs_;
+    if (too_large && has_met_run) break;
+    has_met_run |= !run.empty();
+  }
+  // It joins the last run that it met, and does not start one in an empty level.
+  while (to_level < sweep.bottom && tree[to_level].empty()) {
+    --to_level;
+  }
+  return {NumbersOf({first, end}), sweep.level, to_level, sweep.table_bytes};
+}
+
+}  // namespace harbor

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "log/rocks/tree.h"
+
+namespace harbor {
+
+// One compaction. It also takes the tables that overlap these, down to `to_level`.
+struct Merge {
+  std::vector<uint64_t> tables;
+  int from_level = 0;
+  int to_level = 0;
+  uint64_t table_bytes = 0;
+};
+
+// Chooses a log's compactions. Runs of like size are merged, so a row is rewritten about once each
+// time that the data around it grows by the merge ratio. All runs are merged when much of the tree
+// is dead. Either is a *sweep*, which takes one slice of keys at a time and so needs little spare
+// disk. Nothing here is stored: the tree that a takeover finds is enough to go on from.
+class MergePlan {
+ public:
+  enum class Cleaning { kNone, kDeadSlices, kEverySlice };
+
+  explicit MergePlan(TreeShape shape) : shape_(shape) {}
+
+  // A merge that can start beside those not yet finished. `tree` must show all that have finished.
+  std::optional<Merge> Next(const Tree& tree);
+  void Finished(const Merge& merge);
+
+  // Asks for a sweep of level 0 and all runs, which replaces the other sweeps.
+  void Clean(Cleaning cleaning);
+  // The sweep of that kind that is wanted or under way.
+  Cleaning cleaning() const;
+  // Whether so much is dead that it should be asked for.
+  static bool IsWasteful(const Tree& tree, uint64_t least_dead_bytes);
+
+  // Has the next merge take level 0 however little it holds.
+  void DrainLevel0() { drain_level0_ = true; }
+  // A merge holds a row of each input in memory.
+  void LimitRunsInAMerge(size_t runs) { most_runs_ = runs; }
+
+ private:
+  // It has the levels from `level` to `bottom` to itself.
+  struct Sweep {
+    int level = 0;
+    int bottom = 0;
+    uint64_t table_bytes = 0;
+    Cleaning cleaning = Cleaning::kNone;
+    uint64_t last_old_table = 0;
+    std::optional<Bytes> done_through;  // In `level`.
+    bool merging = false;
+  };
+
+  bool IsTaken(int level) const;
+  int LastEmptyBelow(const Tree& tree, int level) const;
+  bool ShouldMoveDown(const Tree& tree, int level) const;
+  void StartSweep(const Tree& tree, int top, int bottom, Cleaning cleaning);
+  void StartCleaning(const Tree& tree);
+  bool StartSweepOfLikeRuns(const Tree& tree);
+  // The deepest level to merge with `top`, or else `top`. The runs beneath it total at most
+  // `most_bytes`, and are all due while they total at most `small_bytes`.
+  int OldestDue(const Tree& tree, int top, uint64_t most_bytes, uint64_t small_bytes) const;
+  std::optional<Merge> NextOfLevel0(const Tree& tree);
+  std::optional<Merge> NextOfAnySweep(const Tree& tree);
+  std::optional<Merge> NextSlice(const Tree& tree, Sweep& sweep) const;
+  Merge SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator first) const;
+
+  const TreeShape shape_;
+  std::list<Sweep> sweeps_;
+  std::optional<int> level0_merges_to_;
+  Cleaning wanted_ = Cleaning::kNone;
+  bool drain_level0_ = false;
+  bool draining_level0_ = false;
+  size_t most_runs_ = kLevels;
+};
+
+}  // namespace harbor

@@ -1,0 +1,145 @@
+#include "log/rocks/merge_plan.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "log/rocks/rocks_engine.h"
+#include "log/rocks/tuning.h"
+
+namespace harbor {
+namespace {
+
+// A tree of new, evenly spread keys, in which merges take time. A run's tables split the keys into
+// equal parts, a power of two of them, so that they line up as TableCuts has them do.
+class ModelTree {
+ public:
+  static constexpr uint64_t kFlushBytes = 12 * kMiB;
+
+  // Each merge writes `speed` times as fast as flushes do.
+  ModelTree(double merge_ratio, uint64_t speed)
+      : plan_(ShapeOf(LogId{}, 64 * kMiB, merge_ratio)), speed_(speed) {}
+
+  void Flush() {
+    Add(0, 0, kKeys, kFlushBytes);
+    StartMerges();
+    for (uint64_t step = 0; step < speed_; ++step) {
+      const size_t ended = std::erase_if(running_, [this](Running& running) {
+        running.written += kFlushBytes;
+        if (running.written < running.bytes) return false;
+        Install(running);
+        return true;
+      });
+      if (ended > 0) StartMerges();
+    }
+    const auto is_used = [](const Level& level) { return !level.empty(); };
+    most_runs = std::max<size_t>(most_runs, std::ranges::count_if(tree_, is_used));
+    most_in_level0 = std::max(most_in_level0, tree_[0].size());
+  }
+
+  uint64_t compacted = 0;
+  uint64_t largest_merge = 0;
+  size_t most_runs = 0;
+  size_t most_in_level0 = 0;
+
+ private:
+  static constexpr uint64_t kKeys = 1 << 24;
+
+  struct Running {
+    Merge merge;
+    std::vector<TreeTable> inputs;
+    uint64_t bytes = 0;
+    uint64_t written = 0;
+  };
+
+  void Add(int level, uint64_t first, uint64_t end, uint64_t bytes) {
+    Level& run = tree_[level];
+    const TreeTable table{++tables_, std::to_string(kBase + first), std::to_string(kBase + end - 1),
+                          bytes};
+    run.insert(std::ranges::upper_bound(run, table.first_key, {}, &TreeTable::first_key), table);
+  }
+
+  void StartMerges() {
+    while (const std::optional<Merge> merge = plan_.Next(tree_)) {
+      Running& running = running_.emplace_back(*merge);
+      Bytes first = "9";
+      Bytes last;
+      for (int level = merge->from_level; level <= merge->to_level; ++level) {
+        for (const TreeTable& table : tree_[level]) {
+          const bool taken = level == merge->from_level
+                                 ? std::ranges::count(merge->tables, table.number) > 0
+                                 : table.first_key <= last && first <= table.last_key;
+          if (!taken) continue;
+          EXPECT_TRUE(ever_taken_.insert(table.number).second);
+          running.inputs.push_back(table);
+          running.bytes += table.bytes;
+          first = std::min(first, table.first_key);
+          last = std::max(last, table.last_key);
+        }
+      }
+    }
+  }
+
+  void Install(const Running& running) {
+    uint64_t first = kKeys;
+    uint64_t end = 0;
+    for (const TreeTable& input : running.inputs) {
+      first = std::min<uint64_t>(first, std::stoull(input.first_key) - kBase);
+      end = std::max<uint64_t>(end, std::stoull(input.last_key) - kBase + 1);
+      for (Level& level : tree_) {
+        std::erase_if(level, [&](const TreeTable& table) { return table.number == input.number; });
+      }
+    }
+    uint64_t width = kKeys;
+    const auto bytes_of = [&](uint64_t keys) { return running.bytes * keys / (end - first); };
+    while (bytes_of(width) > running.merge.table_bytes) {
+      width /= 2;
+    }
+    for (uint64_t from = first, to = 0; from < end; from = to) {
+      to = std::min(end, (from / width + 1) * width);
+      Add(running.merge.to_level, from, to, bytes_of(to - from));
+    }
+    compacted += running.bytes;
+    largest_merge = std::max(largest_merge, running.bytes);
+    plan_.Finished(running.merge);
+  }
+
+  static constexpr uint64_t kBase = 100'000'000;  // So that all keys have as many digits.
+  MergePlan plan_;
+  const uint64_t speed_;
+  Tree tree_ = Tree(kLevels);
+  std::list<Running> running_;
+  std::set<uint64_t> ever_taken_;
+  uint64_t tables_ = 0;
+};
+
+constexpr int kFlushes = 6000;
+
+double RewritesOf(ModelTree& tree) {
+  for (int flush = 0; flush < kFlushes; ++flush) {
+    tree.Flush();
+  }
+  return static_cast<double>(tree.compacted) / (kFlushes * ModelTree::kFlushBytes);
+}
+
+// Slow merges overlap, and so leave runs above empty levels.
+TEST(MergePlan, TiersKeepTheirShapeHoweverLongMergesTake) {
+  for (const uint64_t speed : {6, 10, 50}) {
+    ModelTree tree(RocksOptions().merge_ratio, speed);
+    EXPECT_LT(RewritesOf(tree), 4.5) << speed;
+    EXPECT_LE(tree.most_runs, 24) << speed;
+    EXPECT_LE(tree.most_in_level0, 32) << speed;
+    EXPECT_LT(tree.largest_merge, 2 * kGiB) << speed;
+  }
+}
+
+TEST(MergePlan, LevelsHaveFewerRunsAndRewriteMore) {
+  ModelTree tiered(RocksOptions().merge_ratio, 50);
+  ModelTree leveled(0.25, 50);
+  EXPECT_GT(RewritesOf(leveled), 1.5 * RewritesOf(tiered));
+  EXPECT_LT(leveled.most_runs, tiered.most_runs);
+}
+
+}  // namespace
+}  // namespace harbor

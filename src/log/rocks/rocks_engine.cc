@@ -1,0 +1,357 @@
+#include "log/rocks/rocks_engine.h"
+
+#include <cmath>
+#include <future>
+
+#include "core/runtime/future.h"
+#include "log/rocks/database.h"
+#include "log/rocks/table_keeper.h"
+#include "log/rocks/tuning.h"
+#include "storage/stream/table_extent.h"
+
+namespace harbor {
+
+struct RocksNode {
+  rocksdb::Options database_options;
+  size_t buffer_bytes = 0;
+  size_t all_buffers_bytes = 0;
+  size_t part_bytes = 0;
+  double merge_ratio = 0;
+  std::shared_ptr<LocalCache> local_cache;
+  std::shared_ptr<Mutex> decoding = std::make_shared<Mutex>();
+  std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
+  // Well below what a holder queues for one connection.
+  std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
+  std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
+  size_t engines = 0;
+  size_t frozen_bytes = 0;  // Of all engines.
+  Signal thawed;
+  std::vector<std::future<void>> closing;
+};
+
+namespace {
+
+constexpr size_t kMinMemoryBytes = 8 * kMiB;
+// Up to here, applying takes less of the loop's time than a client would notice, and usually less
+// than handing it to another thread.
+constexpr size_t kMaxInlineBytes = 256 * kKiB;
+// The range of the limit on a log's entries, in bytes a second.
+constexpr double kFastestIntake = 512 * kMiB;
+constexpr double kSlowestIntake = 1 * kMiB;
+constexpr double kLateMemoryShare = 0.75;
+
+// Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
+// the active buffer over the frozen ones over the tables.
+class RocksEngine final : public Engine {
+ public:
+  RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
+      : node_(std::move(node)),
+        bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
+        database_(std::make_shared<Database>(
+            node_->database_options, ShapeOf(files.log(), node_->buffer_bytes, node_->merge_ratio),
+            node_->read_helpers, bridge_)) {
+    ++node_->engines;
+  }
+
+  ~RocksEngine() override {
+    scope_.Cancel();
+    keeper_.reset();
+    bridge_->Close();
+    --node_->engines;
+    Thaw(frozen_bytes_);
+    std::erase_if(node_->closing, [](const std::future<void>& closed) {
+      return closed.wait_for(0s) == std::future_status::ready;
+    });
+    node_->closing.push_back(std::async(std::launch::async, &Database::Close, database_));
+  }
+
+  Task<> Open(FileStore& files) {
+    StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
+    if (node_->local_cache) keeper_.emplace(files, bridge_, stored.tables, *node_->decoding);
+    writable_ = stored.writable;
+    applied_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
+      return database->Open(std::move(stored));
+    });
+    RenewTables(applied_);
+    StartBuffer(0);
+    scope_.Spawn(StoreFrozen());
+  }
+
+  Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
+    for (auto next = runs.begin(); next != runs.end();) {
+      if ((*next)->entries.size() > kFullCommitBytes) co_await AwaitNodeRoom();
+      co_await AwaitTurn();
+      std::vector<std::shared_ptr<const Run>> group;
+      Applied end = applied_;
+      size_t bytes = 0;
+      // Tiny rows take several times their encoded size, so a group stays well below a buffer.
+      for (; next != runs.end() && bytes <= BufferLimit() / 16; ++next) {
+        const Run& run = *group.emplace_back(std::move(*next));
+        HARBOR_CHECK(run.first == end.position + 1);
+        end = {run.last, run.last_time_ms};
+        bytes += run.entries.size();
+      }
+      co_await Write(bytes, end, [buffer = active_, group = std::move(group)] {
+        for (const auto& run : group) {
+          buffer->Apply(run->entries);
+        }
+      });
+    }
+  }
+
+  bool HasRoomForLargeRun() const override {
+    return node_->frozen_bytes < NodeRoom() && !IsFull(/*after_bytes=*/kMaxValueBytes + kMiB);
+  }
+
+  Task<> Load(Rows rows, Applied at) override {
+    co_await AwaitTurn();
+    size_t bytes = 0;
+    for (const auto& [key, value] : rows) {
+      bytes += key.size() + value.size();
+    }
+    co_await Write(bytes, at, [buffer = active_, rows = std::move(rows)] {
+      for (const auto& [key, value] : rows) {
+        ParseRow(key, value);
+        buffer->Put(key, value);
+      }
+    });
+  }
+
+  Applied applied() const override { return applied_; }
+  Applied flushed() const override { return tables_->applied(); }
+  uint64_t compaction_backlog() const override { return database_->gauges().backlog; }
+
+  // The limit falls by equal factors, so it comes to rest at whatever rate the disks can sustain.
+  uint64_t intake_limit() const override {
+    const double lateness = std::max(database_->gauges().lateness.load(), FlushLateness());
+    if (lateness == 0) return 0;
+    return static_cast<uint64_t>(kFastestIntake *
+                                 std::pow(kSlowestIntake / kFastestIntake, lateness));
+  }
+
+  Task<> Flush() override {
+    bridge_->Check();
+    if (dirty_ && !writable_) Fail(Fault::kUnavailable, "the log's files cannot be written");
+    const uint64_t target = buffers_stored_ + frozen_.size() + (dirty_ ? 1 : 0);
+    freeze_wanted_ = dirty_;
+    FreezeIfDue();
+    while (buffers_stored_ < target) {
+      co_await changed_.Wait();
+      bridge_->Check();
+    }
+  }
+
+  Task<> Settle() override {
+    if (writable_) co_await Blocking([database = database_] { database->Settle(); });
+  }
+
+  Task<> Reclaim() override {
+    if (writable_) co_await Blocking([database = database_] { database->Reclaim(); });
+  }
+
+  std::shared_ptr<const Snapshot> TakeSnapshot() override {
+    if (!snapshot_) {
+      std::shared_ptr<const Snapshot> below = tables_;
+      for (const Frozen& frozen : frozen_) {
+        below = Layered(std::move(below), frozen.view, frozen.applied);
+      }
+      snapshot_ = Layered(std::move(below), active_view_, applied_);
+    }
+    return snapshot_;
+  }
+
+ private:
+  struct Frozen {
+    std::shared_ptr<const WriteBuffer::View> view;
+    Applied applied;
+    size_t bytes;
+    size_t largest_value;
+  };
+
+  size_t MemoryShare() const { return node_->all_buffers_bytes / node_->engines; }
+  // Logs with equal loads would otherwise all flush at the same moment, every time.
+  static size_t RandomFill() { return 60 + Random() % 41; }
+
+  size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
+
+  // An engine that cannot write has no frozen buffer, and holds all that it replays.
+  bool IsFull(size_t after_bytes = 0) const {
+    return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
+  }
+
+  // Rises from 0 to 1 as the last of the log's memory fills behind a flush.
+  double FlushLateness() const {
+    if (frozen_.empty()) return 0;
+    const double used = static_cast<double>(frozen_bytes_ + active_bytes_) / MemoryShare();
+    return std::clamp((used - kLateMemoryShare) / (1 - kLateMemoryShare), 0.0, 1.0);
+  }
+
+  Task<> AwaitTurn() {
+    bridge_->Check();
+    while (writing_ || IsFull()) {
+      co_await changed_.Wait();
+      bridge_->Check();
+    }
+  }
+
+  // A large write can exceed a log's whole share, so it waits while the node's frozen buffers hold
+  // this much.
+  size_t NodeRoom() const { return node_->all_buffers_bytes / 4 + BufferLimit(); }
+
+  // A commit has found room beforehand, but another log may have frozen a buffer since.
+  Task<> AwaitNodeRoom() {
+    while (node_->frozen_bytes >= NodeRoom() + BufferLimit()) {
+      co_await node_->thawed.Wait();
+      bridge_->Check();
+    }
+  }
+
+  void Thaw(size_t bytes) {
+    frozen_bytes_ -= bytes;
+    node_->frozen_bytes -= bytes;
+    node_->thawed.Notify();
+  }
+
+  // `fill` adds about `bytes` to the active buffer, and owns all it touches.
+  template <class Fill>
+  Task<> Write(size_t bytes, Applied end, Fill fill) {
+    writing_ = true;  // It stays set after an error, so that half of a write is never stored.
+    try {
+      if (bytes <= kMaxInlineBytes) {
+        fill();
+      } else {
+        co_await Blocking(std::move(fill));
+        changed_.Notify();
+      }
+    } catch (const Error& error) {
+      Break(error);
+      throw;
+    }
+    writing_ = false;
+    dirty_ = true;
+    applied_ = end;
+    active_bytes_ = active_->bytes();
+    active_view_ = active_->TakeView();
+    snapshot_.reset();
+    FreezeIfDue();
+  }
+
+  void FreezeIfDue() {
+    if (writing_ || !dirty_ || !writable_) return;
+    if (!freeze_wanted_ && active_->bytes() < BufferLimit() / 100 * fill_percent_) return;
+    fill_percent_ = RandomFill();
+    frozen_.push_back({active_view_, applied_, active_->bytes(), active_->largest_value()});
+    frozen_bytes_ += active_->bytes();
+    node_->frozen_bytes += active_->bytes();
+    // The index of the next buffer is made large enough at once, but never a large part of it.
+    StartBuffer(std::min(active_->rows(), BufferLimit() / 128));
+    RenewTables(flushed());
+    changed_.Notify();
+  }
+
+  void RenewTables(Applied flushed) {
+    tables_ = database_->TakeSnapshot(flushed, buffers_stored_ + frozen_.size());
+    snapshot_.reset();
+  }
+
+  void StartBuffer(size_t expected_rows) {
+    active_ = std::make_shared<WriteBuffer>(expected_rows);
+    active_view_ = active_->TakeView();
+    active_bytes_ = 0;
+    dirty_ = freeze_wanted_ = false;
+  }
+
+  Task<> StoreFrozen() {
+    while (true) {
+      while (frozen_.empty()) {
+        co_await changed_.Wait();
+      }
+      co_await Blocking([database = database_, frozen = frozen_.front(), tables = tables_,
+                         gates = node_->flush_gates]() mutable {
+        database->Store(*frozen.view, std::move(tables), frozen.applied, *gates,
+                        frozen.largest_value);
+      });
+      const Applied flushed = frozen_.front().applied;
+      Thaw(frozen_.front().bytes);
+      frozen_.pop_front();
+      ++buffers_stored_;
+      RenewTables(flushed);
+      changed_.Notify();
+    }
+  }
+
+  void Break(const Error& error) {
+    bridge_->Break(error);
+    changed_.Notify();
+    node_->thawed.Notify();
+  }
+
+  const std::shared_ptr<RocksNode> node_;
+  const std::shared_ptr<FileBridge> bridge_;
+  const std::shared_ptr<Database> database_;
+  std::optional<TableKeeper> keeper_;
+  bool writable_ = false;
+
+  std::shared_ptr<const Snapshot> tables_;
+  std::deque<Frozen> frozen_;  // Oldest first.
+  size_t frozen_bytes_ = 0;
+  uint64_t buffers_stored_ = 0;
+
+  std::shared_ptr<WriteBuffer> active_;
+  std::shared_ptr<const WriteBuffer::View> active_view_;  // At `applied_`.
+  size_t active_bytes_ = 0;                               // Likewise.
+  Applied applied_;
+  bool writing_ = false;
+  bool dirty_ = false;  // Whether `active_` has taken a write, even one with no rows.
+  bool freeze_wanted_ = false;
+  size_t fill_percent_ = RandomFill();
+
+  std::shared_ptr<const Snapshot> snapshot_;  // Made when first asked for.
+  Signal changed_;
+  Scope scope_{[this](const Error& error) { Break(error); }};
+};
+
+}  // namespace
+
+RocksEngineFactory::RocksEngineFactory(RocksOptions options)
+    : half_bytes_(options.memory_bytes / 2) {
+  if (options.memory_bytes < kMinMemoryBytes) {
+    Fail(Fault::kInvalid, "the engine needs at least {} MiB of memory", kMinMemoryBytes / kMiB);
+  }
+  if (options.compaction_threads < 1) Fail(Fault::kInvalid, "the engine needs a compaction thread");
+  const size_t buffer_bytes = std::min(options.buffer_bytes, half_bytes_ / 2);
+  node_ = std::make_shared<RocksNode>(RocksNode{
+      .database_options = TunedOptions(half_bytes_, buffer_bytes, options.compaction_threads),
+      .buffer_bytes = buffer_bytes,
+      .all_buffers_bytes = half_bytes_,
+      // Each flush and compaction holds a part, and then its coded copies too.
+      .part_bytes = std::clamp(options.memory_bytes / 24, 2 * kMiB, kMaxTableExtentBytes),
+      .merge_ratio = options.merge_ratio,
+      .local_cache = std::move(options.local_cache),
+  });
+}
+
+RocksEngineFactory::~RocksEngineFactory() { node_->closing.clear(); }
+
+void RocksEngineFactory::ScaleMemory(double cache_share, double buffers_share) {
+  const auto half = static_cast<double>(half_bytes_);
+  CacheOf(node_->database_options).SetCapacity(static_cast<size_t>(half * cache_share));
+  node_->all_buffers_bytes = static_cast<size_t>(half * buffers_share);
+}
+
+Task<std::unique_ptr<Engine>> RocksEngineFactory::Open(FileStore& files) {
+  auto engine = std::make_unique<RocksEngine>(node_, files);
+  co_await engine->Open(files);
+  co_return engine;
+}
+
+Task<> RocksEngineFactory::Warm(FileStore& files) {
+  if (!node_->local_cache) co_return;
+  const auto bridge = std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes);
+  const std::unique_ptr<FileBridge, decltype([](FileBridge* open) { open->Close(); })> closing(
+      bridge.get());
+  const StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
+  co_await FetchTails(bridge, stored.tables);
+}
+
+}  // namespace harbor

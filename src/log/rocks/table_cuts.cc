@@ -1,0 +1,103 @@
+#include "log/rocks/table_cuts.h"
+
+#include <algorithm>
+
+#include "core/base/error.h"
+
+namespace harbor {
+namespace {
+
+// Bounds the slice that merges a table with the next run, however large that run is.
+constexpr ptrdiff_t kMostTablesBeneath = 16;
+
+// The keys of the last two large rows that this thread met. No row has an empty key.
+thread_local Bytes latest_key;
+thread_local Bytes earlier_key;
+
+bool IsLarge(BytesView key) { return key == latest_key || key == earlier_key; }
+
+}  // namespace
+
+class TableCuts::Partitioner final : public rocksdb::SstPartitioner {
+ public:
+  Partitioner(std::shared_ptr<const Guide> guide, bool large_rows_alone)
+      : guide_(std::move(guide)), large_rows_alone_(large_rows_alone) {}
+
+  const char* Name() const override { return "TableCuts"; }
+
+  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
+    const BytesView before = request.prev_user_key->ToStringView();
+    const BytesView after = request.current_user_key->ToStringView();
+    const std::vector<Bytes>& starts = guide_->starts_beneath;
+    if (!table_start_) table_start_ = next_ = std::ranges::upper_bound(starts, before);
+    const auto passed = next_;
+    while (next_ != starts.end() && *next_ <= after) {
+      ++next_;
+    }
+    const uint64_t bytes = request.current_output_file_size;
+    const bool at_start = next_ != passed && (bytes >= guide_->table_bytes / 2 ||
+                                              next_ - *table_start_ >= kMostTablesBeneath);
+    const bool full = bytes >= guide_->table_bytes * (starts.empty() ? 1 : 2);
+    const bool large = large_rows_alone_ && (IsLarge(before) || IsLarge(after));
+    // The versions of one row stay together.
+    if (!(at_start || full || large) || before == after) return rocksdb::kNotRequired;
+    table_start_ = next_;
+    return rocksdb::kRequired;
+  }
+
+  bool CanDoTrivialMove(const rocksdb::Slice&, const rocksdb::Slice&) override { return true; }
+
+ private:
+  const std::shared_ptr<const Guide> guide_;
+  const bool large_rows_alone_;
+  // The first of the starts beneath that lie after the last key, and after this table's first.
+  std::vector<Bytes>::const_iterator next_;
+  std::optional<std::vector<Bytes>::const_iterator> table_start_;
+};
+
+void TableCuts::NoteRow(BytesView key, size_t value_bytes) {
+  if (value_bytes < kLargeRowBytes) return;
+  earlier_key.swap(latest_key);
+  latest_key = key;
+}
+
+bool TableCuts::FitsAlone(rocksdb::DB& db, BytesView key, size_t value_bytes) const {
+  if (value_bytes < kLargeRowBytes || !has_room_) return false;
+  rocksdb::ColumnFamilyMetaData tree;
+  db.GetColumnFamilyMetaData(&tree);
+  return std::ranges::none_of(tree.levels.back().files, [key](const auto& table) {
+    return table.smallestkey != table.largestkey && table.smallestkey <= key &&
+           key <= table.largestkey;
+  });
+}
+
+void TableCuts::Prepare(const Tree& tree, const Merge& merge) {
+  Guide guide{.table_bytes = merge.table_bytes};
+  // A run that is half merged leaves some keys to the next.
+  std::optional<std::pair<BytesView, BytesView>> covered;
+  for (int level = merge.to_level + 1; level < kLevels; ++level) {
+    const Level& run = tree[level];
+    if (run.empty()) continue;
+    for (const TreeTable& table : run) {
+      if (covered && covered->first <= table.first_key && table.first_key <= covered->second) {
+        continue;
+      }
+      guide.starts_beneath.push_back(table.first_key);
+    }
+    if (!covered) covered.emplace(run.front().first_key, run.back().last_key);
+    covered = {std::min<BytesView>(covered->first, run.front().first_key),
+               std::max<BytesView>(covered->second, run.back().last_key)};
+  }
+  std::ranges::sort(guide.starts_beneath);
+  const std::lock_guard lock(mutex_);
+  guides_[merge.to_level] = std::make_shared<const Guide>(std::move(guide));
+}
+
+std::unique_ptr<rocksdb::SstPartitioner> TableCuts::CreatePartitioner(
+    const rocksdb::SstPartitioner::Context& context) const {
+  const std::lock_guard lock(mutex_);
+  HARBOR_CHECK(guides_[context.output_level] != nullptr);
+  return std::make_unique<Partitioner>(guides_[context.output_level], has_room_);
+}
+
+}  // namespace harbor

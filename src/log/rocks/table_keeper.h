@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "log/rocks/local_table.h"
+
+namespace harbor {
+
+// Brings the tails that are not on this node's disk there, newest first. Yields whether all are.
+Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables);
+
+// Decides what of an engine's tables is on this node's disk: every tail, and a stand-in for each
+// lost range that clients keep reading. For the loop.
+class TableKeeper {
+ public:
+  // A node's keepers take turns at `decoding`, since a decode holds ten times its size.
+  TableKeeper(FileStore& files, std::shared_ptr<FileBridge> bridge,
+              std::shared_ptr<LocalTables> tables, Mutex& decoding);
+  ~TableKeeper() { bridge_->on_client_read = nullptr; }
+
+ private:
+  Task<> KeepTails();
+  void NoteRead(const FileRange& read);
+  Task<> KeepStandIns();
+  Task<> FetchStandIn(FileRange lost);
+  Task<> DropNeedlessStandIns();
+
+  FileStore& files_;
+  const std::shared_ptr<FileBridge> bridge_;
+  const std::shared_ptr<LocalTables> tables_;
+  Mutex& decoding_;
+
+  std::map<FileRange, size_t> reads_of_lost_;
+  Instant counting_since_ = Now();
+  std::deque<FileRange> wanted_;
+  Signal wanted_more_;
+  std::set<FileRange> stand_ins_;
+  Scope scope_;
+};
+
+}  // namespace harbor

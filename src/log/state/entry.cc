@@ -1,0 +1,117 @@
+#include "log/state/entry.h"
+
+#include <limits>
+
+#include "core/base/varint.h"
+#include "log/state/field_names.h"
+
+namespace harbor {
+namespace {
+
+constexpr uint8_t kExpiresFlag = 0x80;
+constexpr uint8_t kNamesFlag = 0x40;
+constexpr uint64_t kMaxNumber = std::numeric_limits<int64_t>::max();
+
+uint64_t TakePositive(BytesView& in, std::string_view what) {
+  const uint64_t value = TakeVarint(in, kMaxNumber, what);
+  if (value == 0) Fail(Fault::kCorrupt, "{} is 0", what);
+  return value;
+}
+
+BytesView TakeNames(BytesView& in, uint64_t field_count) {
+  const BytesView names = TakeSized(in, kMaxFieldNamesBytes, "the length of a hash's names");
+  if (names.empty()) Fail(Fault::kCorrupt, "a hash's names are missing");
+  CheckFieldNames(names, field_count);
+  return names;
+}
+
+void TakeRange(BytesView& in, Effect& effect) {
+  if (effect.kind == EffectKind::kPutRange)
+    effect.offset = TakeVarint(in, kMaxValueBytes, "an offset");
+  effect.size = TakeVarint(in, kMaxValueBytes, "a string's size");
+  if (effect.offset + effect.value.size() > effect.size) {
+    Fail(Fault::kCorrupt, "a range lies outside its string");
+  }
+}
+
+constexpr bool HasDueTime(EffectKind kind) {
+  return kind == EffectKind::kPutDeadline || kind == EffectKind::kDeleteDeadline;
+}
+
+}  // namespace
+
+void AppendEffect(Bytes& effects, const Effect& effect) {
+  HARBOR_CHECK(effect.expires_ms >= 0);
+  const bool expires = MayExpire(effect.kind) && effect.expires_ms != 0;
+  const bool named = effect.kind == EffectKind::kPutHash && !effect.names.empty();
+  effects.push_back(static_cast<char>(Raw(effect.kind) | (expires ? kExpiresFlag : 0) |
+                                      (named ? kNamesFlag : 0)));
+  AppendSized(effects, effect.key);
+  if (HasField(effect.kind)) AppendSized(effects, effect.field);
+  if (HasValue(effect.kind)) AppendSized(effects, effect.value);
+  if (effect.kind == EffectKind::kPutHash) AppendVarint(effects, effect.field_count);
+  if (named) AppendSized(effects, effect.names);
+  if (effect.kind == EffectKind::kPutRange) AppendVarint(effects, effect.offset);
+  if (IsPatch(effect.kind)) AppendVarint(effects, effect.size);
+  if (HasDueTime(effect.kind)) AppendVarint(effects, effect.due_ms);
+  if (expires) AppendVarint(effects, effect.expires_ms);
+}
+
+void AppendEntry(Bytes& run, WallMs time_ms, BytesView effects) {
+  HARBOR_CHECK(time_ms >= 0);
+  AppendVarint(run, time_ms);
+  AppendSized(run, effects);
+}
+
+std::optional<Entry> TakeEntry(BytesView& run) {
+  if (run.empty()) return std::nullopt;
+  BytesView rest = run;
+  Entry entry;
+  entry.time_ms = TakeVarint(rest, kMaxNumber, "an entry's time");
+  entry.effects = TakeSized(rest, kMaxEffectsBytes, "an entry's length");
+  entry.encoded = run.substr(0, run.size() - rest.size());
+  run = rest;
+  return entry;
+}
+
+std::optional<Effect> TakeEffect(BytesView& effects) {
+  if (effects.empty()) return std::nullopt;
+  const auto tag = static_cast<uint8_t>(effects[0]);
+  const bool expires = (tag & kExpiresFlag) != 0;
+  const bool named = (tag & kNamesFlag) != 0;
+  Effect effect{.kind = static_cast<EffectKind>(tag & ~(kExpiresFlag | kNamesFlag))};
+  if (effect.kind < EffectKind::kPutString || effect.kind > EffectKind::kPutFiledBelow ||
+      (expires && !MayExpire(effect.kind)) || (named && effect.kind != EffectKind::kPutHash)) {
+    Fail(Fault::kCorrupt, "an effect has the unknown kind {}", tag);
+  }
+  BytesView rest = effects.substr(1);
+  effect.key = TakeSized(rest, kMaxKeyBytes, "a key's length");
+  if (HasField(effect.kind)) effect.field = TakeSized(rest, kMaxFieldBytes, "a field's length");
+  if (HasValue(effect.kind)) effect.value = TakeSized(rest, kMaxValueBytes, "a value's length");
+  if (effect.kind == EffectKind::kPutHash) effect.field_count = TakePositive(rest, "a field count");
+  if (named) effect.names = TakeNames(rest, effect.field_count);
+  if (IsPatch(effect.kind)) TakeRange(rest, effect);
+  if (HasDueTime(effect.kind)) effect.due_ms = TakePositive(rest, "a deadline");
+  if (expires) effect.expires_ms = TakePositive(rest, "an expiry time");
+  effects = rest;
+  return effect;
+}
+
+Run ParseRun(Position first, Bytes entries) {
+  if (entries.empty()) Fail(Fault::kCorrupt, "a run has no entries");
+  Run run{.first = first, .last = first - 1};
+  BytesView rest = entries;
+  while (auto entry = TakeEntry(rest)) {
+    if (entry->time_ms < run.last_time_ms) {
+      Fail(Fault::kCorrupt, "entry {} is older than the one before it", run.last + 1);
+    }
+    if (++run.last == first) run.first_time_ms = entry->time_ms;
+    run.last_time_ms = entry->time_ms;
+    while (TakeEffect(entry->effects)) {
+    }
+  }
+  run.entries = std::move(entries);
+  return run;
+}
+
+}  // namespace harbor

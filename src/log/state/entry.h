@@ -1,0 +1,110 @@
+#pragma once
+
+// An entry is the effects of one command or transaction, with a time. Applying it needs no reads,
+// and applying a run of entries again, in order, changes nothing. One with no effects is a
+// heartbeat or was filtered. Encoded entries are self-contained, so runs are cut and joined as
+// plain bytes.
+//
+//   entry   time_ms, length of the effects, the effects
+//   effect  kind (one byte, plus 0x80 if it expires, plus 0x40 if it has names), key, [field],
+//           [value], [field_count], [names], [offset], [size], [due_ms], [expires_ms]
+//
+// Numbers are varints, and strings follow their lengths. Whatever carries entries has the version.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace harbor {
+
+constexpr size_t kMaxFieldBytes = kMaxKeyBytes;
+// The most effects that keep a whole entry, with its time and length, within kMaxEntryBytes.
+constexpr size_t kMaxEffectsBytes = kMaxEntryBytes - 16;
+
+enum class EffectKind : uint8_t {
+  kPutString = 1,  // key, value, expires_ms
+  kDeleteString = 2,
+  kPutHash = 3,     // key, field_count, names, expires_ms: the hash's header only
+  kDeleteHash = 4,  // key: the header only; its fields are deleted by effects of their own
+  kPutField = 5,    // key, field, value
+  kDeleteField = 6,
+  kDeleteFields = 7,  // key: every field
+  // These two change a string that exists, and give its size afterwards. See log/state/patch.h.
+  kPutRange = 8,   // key, value, offset, size, expires_ms
+  kPutExpiry = 9,  // key, size, expires_ms
+  // These three keep the index of hashes that expire. See log/state/rows.h.
+  kPutDeadline = 10,     // key, due_ms
+  kDeleteDeadline = 11,  // key, due_ms
+  kPutFiledBelow = 12,   // value; its key is empty
+};
+
+constexpr bool HasField(EffectKind kind) {
+  return kind == EffectKind::kPutField || kind == EffectKind::kDeleteField;
+}
+constexpr bool HasValue(EffectKind kind) {
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutField ||
+         kind == EffectKind::kPutRange || kind == EffectKind::kPutFiledBelow;
+}
+constexpr bool IsPatch(EffectKind kind) {
+  return kind == EffectKind::kPutRange || kind == EffectKind::kPutExpiry;
+}
+constexpr bool MayExpire(EffectKind kind) {
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash || IsPatch(kind);
+}
+// Such effects change no key, and users are not shown them.
+constexpr bool IsBookkeeping(EffectKind kind) { return kind >= EffectKind::kPutDeadline; }
+
+struct Effect {
+  EffectKind kind{};
+  BytesView key;
+  BytesView field;
+  BytesView value;
+  uint64_t field_count = 0;
+  WallMs expires_ms = 0;  // Absolute; 0 is never.
+  BytesView names;        // See log/state/field_names.h.
+  size_t offset = 0;
+  size_t size = 0;
+  WallMs due_ms = 0;
+};
+
+// Points into the run it was read from.
+struct Entry {
+  WallMs time_ms = 0;
+  BytesView effects;  // Encoded.
+  BytesView encoded;  // The whole entry.
+};
+
+void AppendEffect(Bytes& effects, const Effect& effect);
+void AppendEntry(Bytes& run, WallMs time_ms, BytesView effects);
+
+// These take one item off the front, or yield nothing at the end. They throw kCorrupt.
+// TakeEntry does not look inside the effects.
+std::optional<Entry> TakeEntry(BytesView& run);
+std::optional<Effect> TakeEffect(BytesView& effects);
+
+// Consecutive entries of one log. Immutable once shared.
+struct Run {
+  Position first = 0;
+  Position last = 0;
+  WallMs first_time_ms = 0;
+  WallMs last_time_ms = 0;
+  Bytes entries;
+};
+
+// Checks every entry and effect, that there is an entry, and that times never decrease. Throws
+// kCorrupt.
+Run ParseRun(Position first, Bytes entries);
+
+// Calls `visit(const Effect&)` for each effect of some encoded entries.
+template <class Visit>
+void ForEachEffect(BytesView entries, Visit visit) {
+  while (auto entry = TakeEntry(entries)) {
+    while (const auto effect = TakeEffect(entry->effects)) {
+      visit(*effect);
+    }
+  }
+}
+
+}  // namespace harbor

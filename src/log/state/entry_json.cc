@@ -1,0 +1,81 @@
+#include "log/state/entry_json.h"
+
+#include <openssl/evp.h>
+
+#include <boost/locale/utf.hpp>
+
+namespace harbor {
+namespace {
+
+bool IsUtf8(BytesView bytes) {
+  namespace utf = boost::locale::utf;
+  for (auto next = bytes.begin(); next != bytes.end();) {
+    const utf::code_point point = utf::utf_traits<char>::decode(next, bytes.end());
+    if (point == utf::illegal || point == utf::incomplete) return false;
+  }
+  return true;
+}
+
+std::string Base64(BytesView bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
+  text.resize(EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()),
+                              reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
+  return text;
+}
+
+const char* NameOf(EffectKind kind) {
+  switch (kind) {
+    case EffectKind::kPutString:
+      return "set";
+    case EffectKind::kDeleteString:
+      return "delete";
+    case EffectKind::kPutHash:
+      return "set_hash";
+    case EffectKind::kDeleteHash:
+      return "delete_hash";
+    case EffectKind::kPutField:
+      return "set_field";
+    case EffectKind::kDeleteField:
+      return "delete_field";
+    case EffectKind::kDeleteFields:
+      return "delete_fields";
+    case EffectKind::kPutRange:
+      return "set_range";
+    case EffectKind::kPutExpiry:
+      return "set_expiry";
+    case EffectKind::kPutDeadline:
+    case EffectKind::kDeleteDeadline:
+    case EffectKind::kPutFiledBelow:
+      break;
+  }
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+void SetBytesMember(nlohmann::ordered_json& object, const std::string& name, BytesView bytes) {
+  if (IsUtf8(bytes)) {
+    object[name] = bytes;
+  } else {
+    object[name + "_base64"] = Base64(bytes);
+  }
+}
+
+nlohmann::ordered_json EntryToJson(Position position, const Entry& entry) {
+  auto effects = nlohmann::ordered_json::array();
+  BytesView rest = entry.effects;
+  while (const auto effect = TakeEffect(rest)) {
+    if (IsBookkeeping(effect->kind)) continue;
+    nlohmann::ordered_json& object = effects.emplace_back();
+    object["op"] = NameOf(effect->kind);
+    SetBytesMember(object, "key", effect->key);
+    if (HasField(effect->kind)) SetBytesMember(object, "field", effect->field);
+    if (effect->kind == EffectKind::kPutRange) object["offset"] = effect->offset;
+    if (HasValue(effect->kind)) SetBytesMember(object, "value", effect->value);
+    if (effect->kind == EffectKind::kPutHash) object["field_count"] = effect->field_count;
+    if (effect->expires_ms != 0) object["expires_ms"] = effect->expires_ms;
+  }
+  return {{"position", position}, {"time_ms", entry.time_ms}, {"effects", std::move(effects)}};
+}
+
+}  // namespace harbor

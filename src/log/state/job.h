@@ -1,0 +1,42 @@
+#pragma once
+
+#include "log/state/transaction.h"
+
+namespace harbor {
+
+// Some commands for one log. It runs at most once, on any thread, so it owns all it touches. Its
+// replies may be shown only after its future succeeds.
+class Job {
+ public:
+  // Foresee may stop at this many.
+  static constexpr size_t kMostHints = 8192;
+
+  virtual ~Job() = default;
+
+  // May throw kUnavailable from a read, if it has ended no entry yet.
+  virtual void Run(Transaction& transaction) = 0;
+
+  // True if Run only calls SetString and EndEntry.
+  virtual bool blind() const { return false; }
+
+  // True if Run does little besides reading and writing, so that it may start on the loop. It must
+  // then let NeedsThread pass, and when called again go on after the last entry that it ended.
+  virtual bool brief() const { return blind(); }
+
+  // Whether Run kept the log for so long that its batch should end.
+  virtual bool ran_long() const { return false; }
+
+  // The size of its arguments, which is about the most that it usually writes.
+  virtual size_t input_bytes() const { return 0; }
+
+  // Tells one client's jobs from another's. Only those of one client must run in order.
+  virtual const void* sender() const { return this; }
+
+  // Adds the keys that Run is likely to use. Called on any thread, never beside Run.
+  virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}
+};
+
+// Has the transaction fetch the job's rows side by side.
+void PrefetchFor(const Job& job, Transaction& transaction);
+
+}  // namespace harbor

@@ -1,0 +1,79 @@
+#include "log/state/key_reader.h"
+
+#include "log/state/scan_page.h"
+
+namespace harbor {
+
+bool KeyReader::Hides(WallMs expires_ms) {
+  if (!HasExpired(expires_ms, now_ms_)) return false;
+  latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
+  return true;
+}
+
+Transaction::Key KeyReader::StoredString(BytesView key) {
+  const Bytes row_key = RowKey(RowKind::kString, key);
+  std::optional<Bytes> stored = rows().Get(row_key);
+  if (!stored) return {};
+  const Row row = ParseRow(row_key, *stored);
+  stored->erase(0, stored->size() - row.value.size());
+  return {.type = Type::kString, .expires_ms = row.expires_ms, .value = std::move(*stored)};
+}
+
+Transaction::Key KeyReader::StoredHash(BytesView key) {
+  if (!MayHaveHashes()) return {};
+  if (last_hash_ && last_hash_key_ == key) return *last_hash_;
+  const Bytes row_key = RowKey(RowKind::kHash, key);
+  Key hash;
+  if (const std::optional<Bytes> stored = rows().Get(row_key)) {
+    const Row row = ParseRow(row_key, *stored);
+    hash = {.type = Type::kHash,
+            .expires_ms = row.expires_ms,
+            .field_count = row.field_count,
+            .field_names = Bytes(row.names)};
+  }
+  last_hash_key_ = key;
+  return last_hash_.emplace(hash);
+}
+
+Transaction::Key KeyReader::Get(BytesView key) {
+  if (Key string = StoredString(key); IsLive(string)) return string;
+  if (Key hash = StoredHash(key); IsLive(hash)) return hash;
+  return {};
+}
+
+std::optional<Bytes> KeyReader::GetField(BytesView key, BytesView field) {
+  return rows().Get(RowKey(RowKind::kField, key, field));
+}
+
+void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
+  const Bytes prefix = RowKey(RowKind::kField, key);
+  rows().Scan(RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
+              [&](BytesView row_key, BytesView value) {
+                return visit(row_key.substr(prefix.size()), value);
+              });
+}
+
+std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
+  constexpr size_t kMostRows = 10'000;
+  constexpr size_t kMostBytes = kMiB;
+  HARBOR_CHECK(type != Type::kNone);
+  const RowKind kind = type == Type::kString ? RowKind::kString : RowKind::kHash;
+  size_t bytes = 0;
+  const auto look = [&](BytesView row_key, BytesView value) {
+    if (bytes >= kMostBytes) return false;
+    bytes += row_key.size() + value.size();
+    const Row row = ParseRow(row_key, value);
+    return Hides(row.expires_ms) || visit(row.key, type);
+  };
+  const auto next =
+      ScanPage(rows(), RowKey(kind, from), PrefixEnd(RowKey(kind, "")), kMostRows, look);
+  if (!next) return std::nullopt;
+  return next->substr(1);
+}
+
+void KeyReader::Prefetch(std::span<const ReadHint> hints) {
+  // One key gains nothing by it.
+  base().Fetch(hints.size() > 1 ? hints : hints.first(0), MayHaveHashes());
+}
+
+}  // namespace harbor

@@ -1,0 +1,27 @@
+#pragma once
+
+// A patch changes a string's row without holding all of it. It is a run of steps:
+//
+//   step  expires_ms, size, offset, sized bytes
+//
+// A step pads the string with zeros up to `size`, writes the bytes at `offset` and sets the expiry.
+// None of that depends on what the string held, so steps may be replayed over a row that has them.
+// A row that does not exist stays so.
+
+#include "log/state/entry.h"
+
+namespace harbor {
+
+// Appends the step for this effect, up to its bytes, which are the effect's value.
+void AppendStepHead(Bytes& patch, const Effect& effect);
+
+// Appends `later`, and now and then condenses the whole.
+void ExtendPatch(Bytes& patch, BytesView later);
+// The same change in the fewest steps.
+Bytes Condensed(BytesView patch);
+// The size of the string after the first step.
+size_t PatchedSize(BytesView patch);
+
+void ApplyPatch(BytesView patch, Bytes& row_value);
+
+}  // namespace harbor

@@ -1,0 +1,152 @@
+#include "log/state/prefetched.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "log/state/rows.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kRowOverheadBytes = 96;
+// Larger hashes are not fetched whole, and none is once this much has been fetched.
+constexpr uint64_t kMostFields = 128;
+constexpr size_t kMostHashBytes = 64 * kKiB;
+constexpr size_t kFullBytes = 4 * kMiB;
+
+Rows::const_iterator FirstFrom(const Rows& rows, BytesView from) {
+  return std::ranges::lower_bound(rows, from, {}, [](auto& row) { return BytesView(row.first); });
+}
+
+}  // namespace
+
+std::vector<bool> Prefetched::Fetch(const Snapshot& snapshot, std::span<const ReadHint> hints,
+                                    bool may_have_hashes, Reach reach) {
+  position_ = std::min(position_, snapshot.applied().position);
+  time_ms_ = std::max(time_ms_, snapshot.applied().time_ms);
+  try {
+    return FetchOrThrow(snapshot, hints, may_have_hashes, reach);
+  } catch (const Error&) {
+    // After one failure more are likely, and each may take long.
+    return std::vector<bool>(hints.size(), true);
+  }
+}
+
+std::vector<bool> Prefetched::FetchOrThrow(const Snapshot& snapshot,
+                                           std::span<const ReadHint> hints, bool may_have_hashes,
+                                           Reach reach) {
+  std::vector<bool> lacking(hints.size());
+  std::vector<size_t> open(hints.size());
+  std::iota(open.begin(), open.end(), 0);
+  // A key's string, its hash and a field: each is asked for only if the one before calls for it.
+  while (!open.empty()) {
+    std::vector<size_t> asking;
+    std::vector<Bytes> row_keys;
+    for (const size_t i : std::exchange(open, {})) {
+      if (std::optional<Bytes> row_key = NextLacking(hints[i], may_have_hashes)) {
+        asking.push_back(i);
+        row_keys.push_back(std::move(*row_key));
+      }
+    }
+    if (asking.empty()) break;
+    FetchedRows got =
+        reach == Reach::kAll ? snapshot.GetMany(row_keys) : snapshot.GetCached(row_keys);
+    for (const auto& [key, value] : got) {
+      bytes_ += kRowOverheadBytes + key.size() + (value ? value->size() : 0);
+    }
+    rows_.merge(got);
+    for (size_t i = 0; i < asking.size(); ++i) {
+      if (rows_.contains(row_keys[i])) {
+        open.push_back(asking[i]);
+      } else {
+        lacking[asking[i]] = true;
+      }
+    }
+  }
+  for (size_t i = 0; may_have_hashes && i < hints.size(); ++i) {
+    if (!WantsAllFields(hints[i])) continue;
+    if (reach == Reach::kAll) FetchAllFields(snapshot, hints[i].key);
+    if (WantsAllFields(hints[i])) lacking[i] = true;
+  }
+  return lacking;
+}
+
+std::optional<Bytes> Prefetched::NextLacking(const ReadHint& hint, bool may_have_hashes) {
+  bool is_string = false;
+  if (!hint.only_replaced) {
+    Bytes string_key = RowKey(RowKind::kString, hint.key);
+    const auto string = rows_.find(string_key);
+    if (string == rows_.end()) return string_key;
+    is_string = may_have_hashes && string->second &&
+                !HasExpired(ParseRow(string_key, *string->second).expires_ms, time_ms_);
+  }
+  if (!may_have_hashes) return std::nullopt;
+
+  // Only an expired string can have a hash beside it, and only a hash has fields.
+  Bytes hash_key = RowKey(RowKind::kHash, hint.key);
+  const auto hash = is_string ? rows_.try_emplace(hash_key).first : rows_.find(hash_key);
+  if (hash == rows_.end()) return hash_key;
+  if (!hash->second && (hint.field || hint.all_fields) && !hint.only_replaced) {
+    hashes_.try_emplace(RowKey(RowKind::kField, hint.key));
+  }
+  if (!hint.field) return std::nullopt;
+  Bytes field_key = RowKey(RowKind::kField, hint.key, *hint.field);
+  return Find(field_key) ? std::nullopt : std::optional(std::move(field_key));
+}
+
+bool Prefetched::WantsAllFields(const ReadHint& hint) const {
+  if (!hint.all_fields) return false;
+  const auto hash = rows_.find(RowKey(RowKind::kHash, hint.key));
+  return hash != rows_.end() && hash->second &&
+         ParseRow(hash->first, *hash->second).field_count <= kMostFields &&
+         !hashes_.contains(RowKey(RowKind::kField, hint.key));
+}
+
+void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {
+  if (bytes_ >= kFullBytes) return;
+  const Bytes prefix = RowKey(RowKind::kField, key);
+  Rows fields;
+  size_t bytes = 0;
+  snapshot.Scan(prefix, PrefixEnd(prefix), [&](BytesView row_key, BytesView value) {
+    bytes += kRowOverheadBytes + row_key.size() + value.size();
+    if (bytes <= kMostHashBytes) fields.emplace_back(row_key, value);
+    return bytes <= kMostHashBytes;
+  });
+  if (bytes > kMostHashBytes) return;
+  bytes_ += bytes;
+  hashes_.emplace(prefix, std::move(fields));
+}
+
+void Prefetched::Merge(Prefetched other) {
+  rows_.merge(other.rows_);
+  hashes_.merge(other.hashes_);
+  position_ = std::min(position_, other.position_);
+  time_ms_ = std::max(time_ms_, other.time_ms_);
+  bytes_ += other.bytes_;
+}
+
+const Rows* Prefetched::HashOf(BytesView row_key) const {
+  const std::optional<BytesView> prefix = FieldsPrefix(row_key);
+  const auto found = prefix ? hashes_.find(*prefix) : hashes_.end();
+  return found != hashes_.end() ? &found->second : nullptr;
+}
+
+std::optional<RowLayer::Value> Prefetched::Find(BytesView row_key) const {
+  if (const auto row = rows_.find(row_key); row != rows_.end()) return RowLayer::Value(row->second);
+  const Rows* fields = HashOf(row_key);
+  if (fields == nullptr) return std::nullopt;
+  const auto field = FirstFrom(*fields, row_key);
+  const bool exists = field != fields->end() && field->first == row_key;
+  return exists ? RowLayer::Value(field->second) : RowLayer::Value();
+}
+
+bool Prefetched::Scan(BytesView from, BytesView to, const RowVisitor& visit) const {
+  const Rows* fields = HashOf(from);
+  if (fields == nullptr || to.empty() || to > PrefixEnd(*FieldsPrefix(from))) return false;
+  for (auto row = FirstFrom(*fields, from); row != fields->end() && row->first < to; ++row) {
+    if (!visit(row->first, row->second)) break;
+  }
+  return true;
+}
+
+}  // namespace harbor

@@ -1,0 +1,151 @@
+#include "log/state/row_layer.h"
+
+#include "log/state/large_rows.h"
+#include "log/state/patch.h"
+#include "log/state/rows.h"
+
+namespace harbor {
+namespace {
+
+// For one call of GetMany. What is left out can be read at once anyway.
+constexpr size_t kMostCopiedBytes = 256 * kKiB;
+
+void PatchRow(const RowLayer& layer, BytesView row_key, std::optional<Bytes>& value) {
+  if (!value) return;
+  if (const Bytes patch = layer.PatchOf(row_key); !patch.empty()) ApplyPatch(patch, *value);
+}
+
+class LayeredSnapshot final : public Snapshot {
+ public:
+  LayeredSnapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const RowLayer> layer,
+                  Applied applied)
+      : base_(std::move(base)), layer_(std::move(layer)), applied_(applied) {}
+
+  Applied applied() const override { return applied_; }
+  std::optional<Bytes> Get(BytesView row_key) const override {
+    return layer_->GetOver(*base_, row_key);
+  }
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    layer_->ScanOver(*base_, from, to, visit);
+  }
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    layer_->ScanOver(*base_, from, to, visit, gap);
+  }
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    return GetEach(std::move(row_keys), &Snapshot::GetMany);
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return GetEach(std::move(row_keys), &Snapshot::GetCached);
+  }
+
+ private:
+  FetchedRows GetEach(std::vector<Bytes> row_keys,
+                      FetchedRows (Snapshot::*get)(std::vector<Bytes>) const) const {
+    FetchedRows here;
+    size_t bytes = 0;
+    std::erase_if(row_keys, [&](const Bytes& key) {
+      const std::optional<RowLayer::Value> found = layer_->Find(key);
+      if (!found && !layer_->DeletedPrefixOf(key)) return false;
+      const RowLayer::Value value = found.value_or(std::nullopt);
+      const size_t size = value ? value->size() : 0;
+      if (bytes + size <= kMostCopiedBytes && here.try_emplace(key, value).second) bytes += size;
+      return true;
+    });
+    FetchedRows rows = row_keys.empty() ? FetchedRows() : ((*base_).*get)(std::move(row_keys));
+    if (rows.size() < here.size()) rows.swap(here);
+    rows.merge(here);
+    for (auto& [key, value] : rows) {
+      PatchRow(*layer_, key, value);
+    }
+    return rows;
+  }
+
+  std::shared_ptr<const Snapshot> base_;
+  std::shared_ptr<const RowLayer> layer_;
+  Applied applied_;
+};
+
+class NoRows final : public Snapshot {
+ public:
+  Applied applied() const override { return {}; }
+  std::optional<Bytes> Get(BytesView) const override { return std::nullopt; }
+  void Scan(BytesView, BytesView, const RowVisitor&) const override {}
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    FetchedRows rows;
+    for (Bytes& key : row_keys) {
+      rows.try_emplace(std::move(key));
+    }
+    return rows;
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return GetMany(std::move(row_keys));
+  }
+};
+
+// Visits the cursor's rows below `end`, or all if it is empty. False if asked to stop.
+bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit,
+                const GapVisitor& gap) {
+  for (; cursor.valid() && (end.empty() || cursor.key() < end); cursor.Next()) {
+    const RowLayer::Value value = cursor.value();
+    if (value ? !visit(cursor.key(), *value) : gap && !gap(cursor.key(), 1)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<Bytes> RowLayer::GetOver(const Snapshot& base, BytesView row_key) const {
+  std::optional<Bytes> value;
+  if (const auto found = Find(row_key)) {
+    if (*found) LargeRowTurn::Await((*found)->size());
+    value = *found;
+  } else if (!DeletedPrefixOf(row_key)) {
+    value = base.Get(row_key);
+  }
+  PatchRow(*this, row_key, value);
+  return value;
+}
+
+void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit,
+                        const GapVisitor& gap) const {
+  const RowVisitor visit_patched = [&](BytesView key, BytesView value) {
+    const Bytes patch = PatchOf(key);
+    if (patch.empty()) return visit(key, value);
+    Bytes patched(value);
+    ApplyPatch(patch, patched);
+    return visit(key, patched);
+  };
+  const std::unique_ptr<Cursor> cursor = Seek(from, to);
+  bool wanted = true;
+  // The scan of `base` starts afresh after each deleted prefix, however many rows that hides.
+  std::optional<Bytes> restart(from);
+  const RowVisitor on_row = [&](BytesView key, BytesView value) {
+    wanted = VisitBelow(*cursor, key, visit_patched, gap);
+    if (!wanted) return false;
+    if (const auto prefix = DeletedPrefixOf(key)) {
+      restart = PrefixEnd(*prefix);
+      return false;
+    }
+    if (!cursor->valid() || cursor->key() != key) wanted = visit_patched(key, value);
+    return wanted;
+  };
+  const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
+    wanted = VisitBelow(*cursor, key, visit_patched, gap) && gap(key, deleted);
+    return wanted;
+  };
+  while (restart && (to.empty() || *restart < to)) {
+    const Bytes start = *std::exchange(restart, std::nullopt);
+    gap ? base.Walk(start, to, on_row, on_gap) : base.Scan(start, to, on_row);
+  }
+  if (wanted) VisitBelow(*cursor, to, visit_patched, gap);
+}
+
+std::shared_ptr<const Snapshot> Layered(std::shared_ptr<const Snapshot> base,
+                                        std::shared_ptr<const RowLayer> layer, Applied applied) {
+  return std::make_shared<LayeredSnapshot>(std::move(base), std::move(layer), applied);
+}
+
+std::shared_ptr<const Snapshot> EmptySnapshot() { return std::make_shared<NoRows>(); }
+
+}  // namespace harbor

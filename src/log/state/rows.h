@@ -1,0 +1,89 @@
+#pragma once
+
+// A log's state is an ordered map of rows. Numbers are varints.
+//
+//   'e', due_ms in 8 bytes, key  ->  nothing
+//   'f', key length, key, field  ->  value
+//   'h', key                     ->  expires_ms, field_count, [field names]
+//   'i'                          ->  a row key
+//   's', key                     ->  expires_ms, value
+//
+// A hash that expires has a deadline row, 'e', by which it is found when its time has come. Harbor
+// 0.1.0 wrote none; 'i' says below which header they have all been filed since.
+//
+// Each effect overwrites or deletes rows, or bytes of one, without reading any. So a copy whose
+// rows were taken at different positions becomes exact once the log is replayed from before the
+// first of them.
+
+#include "log/state/entry.h"
+
+namespace harbor {
+
+// Whatever stores or sends rows names this.
+constexpr uint8_t kRowFormatVersion = 1;
+
+enum class RowKind : char {
+  kDeadline = 'e',
+  kField = 'f',
+  kHash = 'h',
+  kFiledBelow = 'i',
+  kString = 's'
+};
+
+// Such rows belong to no user's key, and are not exported.
+constexpr bool IsBookkeeping(RowKind kind) {
+  return kind == RowKind::kDeadline || kind == RowKind::kFiledBelow;
+}
+
+constexpr bool HasExpired(WallMs expires_ms, WallMs now_ms) {
+  return expires_ms != 0 && expires_ms <= now_ms;
+}
+
+// Deadlines are rounded up to this. A hash that is renewed often then seldom moves its row, and
+// those due together are read in order.
+constexpr WallMs kDeadlineStepMs = 1000;
+// The time in the deadline row of a hash with this expiry, or 0 if it has none.
+WallMs DueTime(WallMs expires_ms);
+Bytes DeadlineRowKey(WallMs due_ms, BytesView key);
+
+// `field` counts only for kField.
+Bytes RowKey(RowKind kind, BytesView key, BytesView field = {});
+// The first row key above all that start with `prefix`, which starts with a RowKind.
+Bytes PrefixEnd(BytesView prefix);
+// The start of a field's row key that all fields of its hash share. Nothing for other keys.
+std::optional<BytesView> FieldsPrefix(BytesView row_key);
+
+// Points into the row it was read from.
+struct Row {
+  RowKind kind{};
+  BytesView key;  // The user's.
+  BytesView field;
+  BytesView value;
+  uint64_t field_count = 0;
+  WallMs expires_ms = 0;  // 0 for a field, which lasts as long as its hash's row.
+  BytesView names;
+  WallMs due_ms = 0;
+};
+
+// Rejects all malformed rows, with kCorrupt.
+Row ParseRow(BytesView row_key, BytesView row_value);
+
+// Whether an engine may drop this row once its files reach `time_ms`. Two copies of one state may
+// differ in such rows, and in no others.
+bool IsDroppable(BytesView row_key, BytesView row_value, WallMs time_ms);
+
+// What one effect does to the rows. Reuse one to spare allocations.
+struct RowChange {
+  enum class Op : uint8_t { kPut, kDelete, kDeletePrefix, kPatch };
+
+  // Keeps a view of the effect's value.
+  void Assign(const Effect& effect);
+
+  Op op{};
+  Bytes key;  // No deleted prefix starts with another.
+  // The row's value, or the patch, is these two, joined.
+  Bytes value_head;
+  BytesView value_tail;
+};
+
+}  // namespace harbor

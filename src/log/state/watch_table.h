@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "log/state/transaction.h"
+
+namespace harbor {
+
+// May be dropped on any thread.
+struct KeyWatch {
+  Bytes key;
+  WallMs expires_ms = 0;  // Of the key, when the watch began.
+  std::shared_ptr<const uint64_t> changes;
+  uint64_t changes_at_start = 0;
+};
+
+// Counts the changes to the keys that are being watched.
+class WatchTable {
+ public:
+  std::shared_ptr<KeyWatch> Watch(BytesView key, WallMs expires_ms);
+  // True also for a watch from another table.
+  bool Changed(const KeyWatch& watch) const;
+  void NoteEffects(BytesView effects);
+  // Forgets keys that nobody watches any more, in amortized constant time.
+  void Tidy();
+
+ private:
+  std::map<Bytes, std::weak_ptr<uint64_t>, std::less<>> changes_;
+  size_t calls_until_tidy_ = 0;
+};
+
+}  // namespace harbor

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <limits>
+
+#include "log/state/prefetched.h"
+
+namespace harbor {
+
+// A Transaction that only reads.
+class Reading {
+ public:
+  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms);
+  virtual ~Reading() = default;
+
+  virtual Transaction& transaction() = 0;
+  // The latest expiry time that hid a key, or 0. The log must reach that time before a reply is
+  // shown, or an owner with a slower clock could bring the key back.
+  virtual WallMs latest_expiry_seen() const = 0;
+};
+
+// Where a primary's writes become entries, one batch after another. Remembers entries until the
+// engine has applied them. Used by one thread at a time.
+class Workspace {
+ public:
+  // `snapshot` is at the end of the log. Blocks.
+  static std::unique_ptr<Workspace> Create(const Snapshot& snapshot);
+  virtual ~Workspace() = default;
+
+  // Starts a batch after the last one. `now_ms` never decreases. Entries after `oldest_fetch`
+  // stay remembered even if they are applied.
+  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
+                             Position oldest_fetch) = 0;
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) {
+    return Begin(std::move(snapshot), now_ms, std::numeric_limits<Position>::max());
+  }
+  // Reads from `rows` where it can, until the next call or batch. False if they are null, or older
+  // than what it remembers.
+  virtual bool Use(std::shared_ptr<const Prefetched> rows) = 0;
+  // While it is set, a read that could wait or take long throws NeedsThread.
+  virtual void SetOnLoop(bool on_loop) = 0;
+  // While it is set, entries may only delete and change expiry times.
+  virtual void SetDisksFull(bool full) = 0;
+  // Whether SetString would now neither read nor block.
+  virtual bool SetsAreBlind() const = 0;
+  // The last entry ended, and the bytes of this batch so far.
+  virtual Position last() const = 0;
+  virtual size_t batch_bytes() const = 0;
+  // As Reading's, for this batch.
+  virtual WallMs latest_expiry_seen() const = 0;
+  // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
+  virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
+};
+
+}  // namespace harbor

@@ -1,1 +1,0 @@
-harbor_layer(status USES cluster TEST_USES sim)

@@ -1,0 +1,118 @@
+#include "storage/blocks/copy_files.h"
+
+#include <charconv>
+
+namespace harbor {
+namespace {
+
+std::string PathOf(Folder folder) {
+  return fmt::format("{}/{}{}", kBlocksFolder, Raw(folder.log), folder.tables ? "/tables" : "");
+}
+
+std::string NameOf(const CopyId& copy) {
+  const char* kind = copy.kind == StreamKind::kDirectory ? "dir"
+                     : copy.kind == StreamKind::kLog     ? "log"
+                                                         : "table";
+  return fmt::format("{}-{}.{}", Raw(copy.epoch), copy.serial, kind);
+}
+
+// The number at the start of `text`, or 0.
+uint64_t LeadingNumber(std::string_view text) {
+  uint64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
+std::optional<CopyId> ParseName(LogId log, std::string_view name) {
+  const Epoch epoch{LeadingNumber(name)};
+  const uint64_t serial = LeadingNumber(name.substr(name.find('-') + 1));
+  for (const StreamKind kind : {StreamKind::kTable, StreamKind::kLog, StreamKind::kDirectory}) {
+    const CopyId copy{log, epoch, serial, kind};
+    if (NameOf(copy) == name) return copy;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string PathOf(const CopyId& copy) { return PathOf(Folder::Of(copy)) + "/" + NameOf(copy); }
+
+std::shared_ptr<File> CopyFiles::Find(const CopyId& copy) {
+  try {
+    return disk_->Open(PathOf(copy), false);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kNotFound) throw;
+    return nullptr;
+  }
+}
+
+std::shared_ptr<File> CopyFiles::OpenToWrite(const CopyId& copy, uint64_t offset) {
+  if (offset > 0) {
+    auto file = Find(copy);
+    if (file && !file->Read(offset - 1, 1).empty()) return file;
+    Fail(Fault::kRefused, "{} was removed or cut short", PathOf(copy));
+  }
+  if (HasFolders(copy.log)) {
+    try {
+      return disk_->Open(PathOf(copy), true);
+    } catch (const Error&) {
+      // The folder may have been wiped since.
+    }
+  }
+  MakeFolders(copy.log);
+  return disk_->Open(PathOf(copy), true);
+}
+
+void CopyFiles::SyncNames(Folder folder) { disk_->SyncFolder(PathOf(folder)); }
+
+std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
+  std::vector<uint64_t> sizes;
+  for (const CopyId& copy : copies) {
+    const auto file = IsTable(copy) ? Find(copy) : nullptr;
+    sizes.push_back(file ? file->Size() : 0);
+    disk_->Remove(PathOf(copy));
+  }
+  return sizes;
+}
+
+std::vector<LogId> CopyFiles::ListLogs() {
+  disk_->MakeFolder(kBlocksFolder);
+  std::vector<LogId> logs;
+  for (const Disk::Listed& entry : disk_->List(kBlocksFolder)) {
+    const auto log = static_cast<uint32_t>(LeadingNumber(entry.name));
+    if (std::to_string(log) == entry.name) logs.push_back(LogId{log});
+  }
+  return logs;
+}
+
+CopyFiles::Lengths CopyFiles::List(Folder folder) {
+  std::vector<Disk::Listed> entries;
+  try {
+    entries = disk_->List(PathOf(folder));
+  } catch (const Error&) {
+    MakeFolders(folder.log);  // It may have been wiped.
+    entries = disk_->List(PathOf(folder));
+  }
+  Lengths lengths;
+  for (const Disk::Listed& entry : entries) {
+    const auto copy = ParseName(folder.log, entry.name);
+    if (copy && Folder::Of(*copy) == folder) lengths[*copy] = entry.size;
+  }
+  return lengths;
+}
+
+// A log's two folders are made together, so that listing needs no room on the disk.
+void CopyFiles::MakeFolders(LogId log) {
+  disk_->MakeFolder(kBlocksFolder);
+  disk_->MakeFolder(PathOf(Folder{log, false}));
+  disk_->MakeFolder(PathOf(Folder{log, true}));
+  const std::lock_guard lock(mutex_);
+  folders_.insert(log);
+}
+
+bool CopyFiles::HasFolders(LogId log) {
+  const std::lock_guard lock(mutex_);
+  return folders_.contains(log);
+}
+
+}  // namespace harbor

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "core/erasure/stripe.h"
+#include "core/runtime/disk.h"
+
+namespace harbor {
+
+inline const std::string kBlocksFolder = "blocks";
+
+inline bool IsTable(const CopyId& copy) { return copy.kind == StreamKind::kTable; }
+
+// Where a log's copies are. Tables are apart, so that the others can be listed quickly.
+struct Folder {
+  LogId log{};
+  bool tables = false;
+
+  static Folder Of(const CopyId& copy) { return {copy.log, IsTable(copy)}; }
+  auto operator<=>(const Folder&) const = default;
+};
+
+// blocks/<log>/<epoch>-<serial>.<kind>, or blocks/<log>/tables/<epoch>-<serial>.table
+std::string PathOf(const CopyId& copy);
+
+// The files of copies. Thread-safe. Calls block, and throw as Disk does.
+class CopyFiles {
+ public:
+  using Lengths = std::map<CopyId, uint64_t>;
+
+  explicit CopyFiles(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
+
+  Disk& disk() { return *disk_; }
+
+  // Null if there is no such file.
+  std::shared_ptr<File> Find(const CopyId& copy);
+  // Creates the file only for offset 0. Throws kRefused if it is gone or ends before `offset`.
+  std::shared_ptr<File> OpenToWrite(const CopyId& copy, uint64_t offset);
+  // Makes the creations and removals of the folder's files durable.
+  void SyncNames(Folder folder);
+  // Yields the size that each table had, and 0 for the rest.
+  std::vector<uint64_t> Remove(std::span<const CopyId> copies);
+
+  // Files with other names are left alone.
+  std::vector<LogId> ListLogs();
+  Lengths List(Folder folder);
+
+ private:
+  void MakeFolders(LogId log);
+  bool HasFolders(LogId log);
+
+  std::shared_ptr<Disk> disk_;
+  std::mutex mutex_;
+  std::set<LogId> folders_;  // Made since the start. Making one costs a sync.
+};
+
+}  // namespace harbor

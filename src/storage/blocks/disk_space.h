@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/blocks/block_store.h"
+
+namespace harbor {
+
+// Keeps count of a disk's space, and says who may use the rest.
+class DiskSpace {
+ public:
+  explicit DiskSpace(const BlockStoreOptions& options)
+      : limit_(options.disk_limit == 0 ? UINT64_MAX : options.disk_limit),
+        fixed_reserve_(options.disk_reserve),
+        used_(2 * options.journal_bytes) {}
+
+  uint64_t used() const { return used_; }
+  uint64_t free() const { return std::min(device_free_, UnderLimit()); }
+  // Compactions grow with the data, until tables reach their largest size. The disk's own size says
+  // nothing: it may be full of other things.
+  uint64_t reserve() const {
+    const uint64_t fitting =
+        std::max(kLeastAutomaticReserve, std::min(used_ / 8, 8 * kGiB + used_ / 100));
+    return std::min(fixed_reserve_ > 0 ? fixed_reserve_ : fitting, limit_ / 2);
+  }
+  // As the reserve goes, work stops in an order that leaves a way out. In sixteenths of it:
+  //   16  full       new values and repair
+  //    4  spent      a compaction's next extent, and at 3 the one under way
+  //    2  exhausted  deletes, which a compaction must never shut out
+  //    1             flushes, which free the log that deletes wrote
+  Fullness fullness() const {
+    if (free() <= Sixteenths(2)) return Fullness::kExhausted;
+    if (free() <= Sixteenths(4)) return Fullness::kSpent;
+    return free() <= reserve() ? Fullness::kFull : Fullness::kRoomy;
+  }
+
+  // The last of the reserve is for commits alone, since a takeover needs those. They are left to
+  // find out from the device itself whether they fit there.
+  bool Admits(Priority priority, uint64_t bytes) const {
+    if (priority < Priority::kFlush) return bytes <= UnderLimit();
+    if (priority == Priority::kFlush) return bytes + Sixteenths(1) <= free();
+    return bytes + (priority == Priority::kCompaction ? Sixteenths(3) : reserve()) <= free();
+  }
+
+  void Take(uint64_t bytes) {
+    used_ += bytes;
+    device_free_ -= std::min(device_free_, bytes);
+  }
+  void GiveBack(uint64_t bytes) {
+    used_ -= bytes;
+    device_free_ += bytes;
+  }
+  // For bytes that were miscounted, and so change nothing on the device.
+  void Correct(uint64_t counted, uint64_t actual) { used_ += actual - counted; }
+  void SetDeviceFree(uint64_t bytes) { device_free_ = bytes; }
+
+  // The local cache gets half of the room above the reserve, so it is gone before the disk is full.
+  uint64_t CacheLimit() const {
+    const uint64_t room = free() + cached_;
+    return (room - std::min(room, reserve())) / 2;
+  }
+  void SetCached(uint64_t bytes) { Correct(std::exchange(cached_, bytes), bytes); }
+
+ private:
+  uint64_t Sixteenths(uint64_t count) const { return reserve() / 16 * count; }
+  uint64_t UnderLimit() const { return limit_ - std::min(limit_, used_); }
+
+  uint64_t limit_;
+  uint64_t fixed_reserve_;
+  uint64_t used_;
+  uint64_t device_free_ = 0;
+  uint64_t cached_ = 0;  // Part of `used_`.
+};
+
+}  // namespace harbor

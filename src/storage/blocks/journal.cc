@@ -1,0 +1,169 @@
+#include "storage/blocks/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// Above this, writing the bytes twice costs more than a sync of their own.
+constexpr size_t kMaxJournaledBytes = 128 * kKiB;
+// How long a lap may get while the other side is being freed: for each copy there, and in all.
+constexpr size_t kStretchBytesPerCopy = 16 * kKiB;
+constexpr size_t kMaxStretchedBytes = 16 * kMiB;
+constexpr Duration kRetryPause = 1s;
+// So many syncs may come in a burst, so that a light load never waits.
+constexpr int kBurstSyncs = 8;
+// A sync that takes this many intervals is a stall, after which syncs are spaced for a while.
+constexpr int kStallIntervals = 10;
+constexpr Duration kSpacingTime = 2min;
+
+size_t CostOf(const JournalRecord& record) { return record.bytes.size() + kJournalRecordOverhead; }
+
+}  // namespace
+
+Task<> Journal::Recover() {
+  if (recovered_) co_return;
+  co_await Blocking([files = files_, bytes = journal_bytes_] { RecoverJournal(*files, bytes); });
+  recovered_ = true;
+  sides_.fill({State::kFree});
+}
+
+bool Journal::Takes(size_t size) const {
+  return size <= kMaxJournaledBytes && size + kJournalRecordOverhead <= journal_bytes_ / 4;
+}
+
+Task<Done> Journal::Add(JournalRecord& record) {
+  const Future<> stored;
+  waiting_.push_back({&record, stored});
+  if (!writing_) scope_.Spawn(WriteGroups());
+  return stored.Get();
+}
+
+bool Journal::Holds(const CopyId& copy) const {
+  return std::ranges::any_of(sides_, [&](const Side& side) { return side.unsynced.Has(copy); });
+}
+
+void Journal::Distrust() {
+  for (Side& side : sides_) {
+    if (side.state != State::kFree) side.distrusted = true;
+  }
+}
+
+Task<> Journal::CheckFiles() {
+  const auto found = co_await Try(Blocking(
+      [files = files_, side = current_] { files->disk().Open(JournalPath(side), false); }));
+  if (!found.Is(Fault::kNotFound)) co_return;
+  removed_ = true;
+  (void)co_await Try(Blocking([files = files_] { files->disk().MakeFolder(kBlocksFolder); }));
+}
+
+Task<> Journal::WriteGroups() {
+  writing_ = true;
+  // Appends that arrived together with the first share its sync.
+  const Future<> turn;
+  Loop::current->Post([turn] { turn.Set(Done{}); });
+  co_await turn.Get();
+
+  while (!waiting_.empty()) {
+    co_await AwaitTurnToSync();
+    if (std::exchange(removed_, false) || CostOf(*waiting_.front().record) > Room()) EndLap();
+    if (lap_ || co_await StartLap()) {
+      co_await WriteGroup();
+      continue;
+    }
+    for (const Waiting& waiting : std::exchange(waiting_, {})) {
+      waiting.stored.Set(Error(Fault::kIo, "the block journal cannot be reused yet"));
+    }
+  }
+  writing_ = false;
+}
+
+// A disk with a budget of operations stalls for tens of milliseconds once that is spent. One that
+// has done so gets fewer syncs, each shared by more logs.
+Task<> Journal::AwaitTurnToSync() {
+  // A log has one commit in flight, so one that is alone has nothing to wait for.
+  const bool several_logs = std::ranges::any_of(
+      waiting_, [this](const Waiting& waiting) { return waiting.record->copy.log != last_log_; });
+  if (several_logs && Now() < spaced_until_ && Now() < next_sync_) co_await SleepUntil(next_sync_);
+  next_sync_ = std::clamp(next_sync_, Now() - kBurstSyncs * sync_interval_, Now()) + sync_interval_;
+}
+
+// Freeing a side takes a sync for each of its copies, so seconds for hundreds of logs on a busy
+// disk. Rather than wait for that, the lap outgrows its file, and so shares those syncs more
+// widely.
+size_t Journal::Room() const {
+  const Side& other = sides_[1 - current_];
+  const size_t syncing = other.state == State::kSyncing ? other.unsynced.size() : 0;
+  const size_t stretched = std::min(syncing * kStretchBytesPerCopy, kMaxStretchedBytes);
+  const size_t limit = std::max(journal_bytes_, stretched);
+  return limit - std::min(limit, lap_bytes_);
+}
+
+Task<bool> Journal::StartLap() {
+  Side& next = sides_[1 - current_];
+  while (next.state == State::kSyncing) {
+    co_await side_changed_.Wait();
+  }
+  if (next.state == State::kStuck) co_return false;
+  current_ = 1 - current_;
+  next.state = State::kWriting;
+  lap_ = std::make_shared<JournalLap>(files_, current_, journal_bytes_, Random());
+  lap_bytes_ = 0;
+  co_return true;
+}
+
+void Journal::EndLap() {
+  if (std::exchange(lap_, nullptr)) scope_.Spawn(Free(current_));
+}
+
+Task<> Journal::WriteGroup() {
+  std::vector<Waiting> group;
+  const auto records = std::make_shared<std::vector<JournalRecord>>();
+  while (!waiting_.empty() && (group.empty() || CostOf(*waiting_.front().record) <= Room())) {
+    JournalRecord& record = *waiting_.front().record;
+    lap_bytes_ += CostOf(record);
+    sides_[current_].unsynced.Note(record);
+    last_log_ = record.copy.log;
+    records->push_back(std::move(record));
+    group.push_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+
+  const Instant start = Now();
+  auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  if (Now() - start > kStallIntervals * sync_interval_) spaced_until_ = Now() + kSpacingTime;
+  if (!errors.ok()) EndLap();
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (errors.ok() && !errors->contains(i)) {
+      group[i].stored.Set(Done{});
+      continue;
+    }
+    *group[i].record = std::move((*records)[i]);
+    group[i].stored.Set(errors.ok() ? errors->at(i) : errors.error());
+  }
+}
+
+Task<> Journal::Free(size_t side) {
+  Side& freed = sides_[side];
+  freed.state = State::kSyncing;
+  auto synced = co_await Try(
+      Blocking([files = files_, unsynced = freed.unsynced] { unsynced.Sync(*files); }));
+  if (!synced.ok()) {
+    spdlog::warn("cannot sync the copies in the block journal: {}", synced.error().what());
+    Distrust();
+  }
+  while (std::exchange(freed.distrusted, false)) {
+    synced = co_await Try(Blocking([files = files_, side] { RewriteCopies(*files, side); }));
+    if (synced.ok()) continue;
+    freed.state = State::kStuck;
+    side_changed_.Notify();
+    Distrust();
+    co_await Sleep(kRetryPause);
+  }
+  freed = {State::kFree};
+  side_changed_.Notify();
+}
+
+}  // namespace harbor

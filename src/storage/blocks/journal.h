@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "core/runtime/future.h"
+#include "storage/blocks/journal_files.h"
+
+namespace harbor {
+
+// Gives the small appends of all copies one sync. Each is also written to its copy's file, which is
+// synced in the background once the journal has moved on to its other side.
+class Journal {
+ public:
+  Journal(std::shared_ptr<CopyFiles> files, size_t journal_bytes, Duration sync_interval)
+      : files_(std::move(files)), journal_bytes_(journal_bytes), sync_interval_(sync_interval) {}
+
+  // Replays what an earlier run left. Until that has succeeded, all records are refused.
+  Task<> Recover();
+
+  // Whether an append of this size belongs here.
+  bool Takes(size_t size) const;
+  // Records are stored in the order added. `record` is moved from, and given back if it fails; it
+  // must live until then.
+  Task<Done> Add(JournalRecord& record);
+
+  // Whether some of the copy's bytes may be durable only here.
+  bool Holds(const CopyId& copy) const;
+  // Says that a sync of some copy failed, which may have lost what this journal wrote there.
+  void Distrust();
+  // Notices a journal file that was removed.
+  Task<> CheckFiles();
+
+ private:
+  enum class State { kFree, kWriting, kSyncing, kStuck };
+
+  struct Side {
+    State state = State::kStuck;
+    UnsyncedCopies unsynced;
+    bool distrusted = false;
+  };
+
+  struct Waiting {
+    JournalRecord* record;
+    Future<> stored;
+  };
+
+  Task<> WriteGroups();
+  Task<> AwaitTurnToSync();
+  size_t Room() const;
+  Task<bool> StartLap();
+  void EndLap();
+  Task<> WriteGroup();
+  Task<> Free(size_t side);
+
+  std::shared_ptr<CopyFiles> files_;
+  size_t journal_bytes_;
+  Duration sync_interval_;
+  Instant next_sync_{};
+  Instant spaced_until_{};
+  LogId last_log_{};  // Of the last record written.
+  std::array<Side, 2> sides_;
+  size_t current_ = 1;
+  std::shared_ptr<JournalLap> lap_;  // Null between laps.
+  size_t lap_bytes_ = 0;
+  bool recovered_ = false;
+  bool removed_ = false;
+  std::deque<Waiting> waiting_;
+  bool writing_ = false;
+  Signal side_changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor

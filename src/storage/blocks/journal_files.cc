@@ -1,0 +1,145 @@
+#include "storage/blocks/journal_files.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kMaxOpenCopies = 256;
+
+// A sync is twice as fast when it need not record new space, and cannot run out of it.
+void Blank(Disk& disk, File& journal, size_t journal_bytes) {
+  disk.SyncFolder(kBlocksFolder);  // First, so that a file of full size has a durable name.
+  // In small writes, or the system may cache the file in large pages and sync those whole.
+  const Bytes zeros(4 * kKiB, '\0');
+  for (size_t at = 0; at < journal_bytes; at += zeros.size()) {
+    journal.Write(at, BytesView(zeros).substr(0, journal_bytes - at));
+  }
+  journal.Sync();
+}
+
+std::vector<JournalRecord> ReadSide(Disk& disk, size_t side) {
+  Bytes bytes;
+  try {
+    const auto file = disk.Open(JournalPath(side), false);
+    for (Bytes more; !(more = file->Read(bytes.size(), kMiB)).empty();) {
+      bytes += more;
+    }
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kNotFound) throw;
+  }
+  return ParseJournal(bytes);
+}
+
+// Bytes never change once written, so the order of the sides does not matter, nor a second replay.
+void Replay(CopyFiles& files, std::vector<JournalRecord> records, bool create) {
+  std::map<CopyId, std::vector<JournalRecord>> by_copy;
+  for (JournalRecord& record : records) {
+    by_copy[record.copy].push_back(std::move(record));
+  }
+  std::set<CopyId> written;
+  for (auto& [copy, appends] : by_copy) {
+    if (std::ranges::any_of(appends, &JournalRecord::deletes)) continue;
+    std::ranges::sort(appends, {}, &JournalRecord::offset);
+    const auto file =
+        create && appends[0].offset == 0 ? files.OpenToWrite(copy, 0) : files.Find(copy);
+    if (!file) continue;
+    for (const JournalRecord& append : appends) {
+      // A hole would make a short copy look whole.
+      if (append.offset > 0 && file->Read(append.offset - 1, 1).empty()) break;
+      file->Write(append.offset, append.bytes);
+    }
+    written.insert(copy);
+  }
+  SyncCopies(files, written);
+}
+
+}  // namespace
+
+std::string JournalPath(size_t side) { return fmt::format("{}/journal.{}", kBlocksFolder, side); }
+
+void RecoverJournal(CopyFiles& files, size_t journal_bytes) {
+  Disk& disk = files.disk();
+  disk.MakeFolder(kBlocksFolder);
+  std::vector<JournalRecord> records = ReadSide(disk, 0);
+  std::ranges::move(ReadSide(disk, 1), std::back_inserter(records));
+  Replay(files, std::move(records), true);
+  for (const size_t side : {0, 1}) {
+    try {
+      Blank(disk, *disk.Open(JournalPath(side), true), journal_bytes);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace) throw;  // A lap tries again when it starts.
+    }
+  }
+}
+
+void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies) {
+  std::set<Folder> folders;
+  for (const CopyId& copy : copies) {
+    if (const auto file = files.Find(copy)) {
+      file->Sync();
+      folders.insert(Folder::Of(copy));
+    }
+  }
+  for (const Folder folder : folders) {
+    files.SyncNames(folder);
+  }
+}
+
+void UnsyncedCopies::Note(const JournalRecord& record) {
+  if (record.deletes) return;
+  if (record.offset == 0) {
+    created_.insert(record.copy);
+  } else if (!created_.contains(record.copy)) {
+    grown_.insert(record.copy);
+  }
+}
+
+void UnsyncedCopies::Sync(CopyFiles& files) const {
+  SyncCopies(files, created_);
+  // Their names were synced with their first bytes.
+  for (const CopyId& copy : grown_) {
+    if (const auto file = files.Find(copy)) file->Sync();
+  }
+}
+
+void RewriteCopies(CopyFiles& files, size_t side) {
+  Replay(files, ReadSide(files.disk(), side), false);
+}
+
+std::map<size_t, Error> JournalLap::Commit(const std::vector<JournalRecord>& records) {
+  if (!journal_) {
+    Disk& disk = files_->disk();
+    journal_ = disk.Open(JournalPath(side_), true);
+    if (journal_->Read(journal_bytes_ - 1, 1).empty()) Blank(disk, *journal_, journal_bytes_);
+  }
+  std::map<size_t, Error> errors;
+  for (size_t i = 0; i < records.size(); ++i) {
+    try {
+      WriteToCopy(records[i]);
+    } catch (const Error& error) {
+      open_.erase(records[i].copy);
+      errors.emplace(i, error);
+    }
+  }
+  const Bytes group = EncodeGroup(lap_, records);
+  journal_->Write(end_, group);
+  journal_->Sync();
+  end_ += group.size();
+  return errors;
+}
+
+void JournalLap::WriteToCopy(const JournalRecord& record) {
+  if (record.deletes) {
+    open_.erase(record.copy);  // An open file keeps its space.
+    return;
+  }
+  auto found = open_.find(record.copy);
+  if (found == open_.end()) {
+    if (open_.size() == kMaxOpenCopies) open_.erase(open_.begin());
+    found = open_.emplace(record.copy, files_->OpenToWrite(record.copy, record.offset)).first;
+  }
+  found->second->Write(record.offset, record.bytes);
+}
+
+}  // namespace harbor

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "storage/stream/copy_ids.h"
+#include "storage/stream/extent_table.h"
+
+namespace harbor {
+
+// One log's extents, as its owner's committed directory has them.
+class Catalog {
+ public:
+  virtual ~Catalog() = default;
+
+  virtual CopyIds& ids() = 0;
+  // All that are still needed. May change whenever the caller waits.
+  virtual const ExtentTable& sealed() const = 0;
+  // The directory's own extent, the log's open and spare ones at their committed lengths, and those
+  // of unfinished tables. These are never rebuilt: Abandon moves their writers on, which seals or
+  // drops them.
+  virtual std::vector<Extent> open() const = 0;
+  virtual void Abandon(const CopyId& extent) = 0;
+  // Whether only a checkpoint or the log's retention time keeps this extent, so it will go soon.
+  virtual bool Fading(const CopyId& extent) const = 0;
+
+  // Commits that `holder` now stores block `index`. Does nothing if the extent is gone.
+  virtual Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) = 0;
+
+  // Whether this owner may delete copies now. Drafts and the copies listed above are never garbage.
+  virtual bool writable() const = 0;
+};
+
+}  // namespace harbor

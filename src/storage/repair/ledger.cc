@@ -1,0 +1,326 @@
+#include "storage/repair/ledger.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/base/checksum.h"
+#include "core/runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kTick = 500ms;
+constexpr size_t kExtentsPerSlice = 512;
+constexpr Duration kReviewPausePerExtent = 500us;
+// With no margin left, a node gets this fraction of the delay to come back.
+constexpr int kNoMarginDivisor = 10;
+constexpr Duration kFadingGrace = 5s;
+constexpr Duration kFirstRetry = 250ms;
+constexpr size_t kMaxRetryDoublings = 7;
+
+// Stands for the holders that are not members, as after etcd's contents were rebuilt.
+constexpr NodeId kStranger{};
+
+}  // namespace
+
+Task<> VisitSealed(const Catalog& catalog, std::function<void(const Extent&)> visit) {
+  size_t visited = 0;
+  for (const Extent& extent : catalog.sealed()) {
+    visit(extent);
+    if (++visited % kExtentsPerSlice == 0) co_await Sleep(500us);
+  }
+}
+
+Ledger::Ledger(Cluster& cluster, Catalog& catalog, Duration delay)
+    : cluster_(cluster), catalog_(catalog), delay_(delay) {
+  health_.stripes_by_lost.resize(cluster.settings().code.width() + 1);
+  members_ = ReadMembers();
+  scope_.Spawn(Watch());
+}
+
+StripeHealth Ledger::health() const {
+  StripeHealth health = health_;
+  std::vector<uint64_t>& by_lost = health.stripes_by_lost;
+  const uint64_t degraded = std::accumulate(by_lost.begin() + 1, by_lost.end(), uint64_t{0});
+  by_lost[0] = stripes_ - std::min(stripes_, degraded);
+  health.surveyed = reviewed_ && unsurveyed_.empty() && members_ == ReadMembers();
+  return health;
+}
+
+Task<> Ledger::Watch() {
+  co_await Sleep(0s);  // The catalog's owner may still be under construction.
+  Instant next_review{};
+  while (true) {
+    if (Members members = ReadMembers(); members != members_) {
+      members_ = std::move(members);
+      ++members_version_;
+      reviewed_ = false;
+      std::erase_if(unsurveyed_,
+                    [this](NodeId node) { return members_[node].first > Condition::kDraining; });
+    }
+    FollowOpenExtents();
+    if (!reviewed_ || Now() >= next_review) {
+      co_await Review();
+      reviewed_ = true;
+      next_review = Now() + static_cast<int64_t>(catalog_.sealed().size()) * kReviewPausePerExtent;
+    }
+    while (!deferred_.empty() && deferred_.begin()->first <= Now()) {
+      Reassess(CopyId(deferred_.begin()->second));
+    }
+    co_await cluster_.changed().Wait(NextTick(kTick));
+  }
+}
+
+Ledger::Members Ledger::ReadMembers() const {
+  const auto absent_for = [this](Duration time) {
+    if (time >= delay_) return Condition::kGone;
+    return time >= delay_ / kNoMarginDivisor ? Condition::kDown : Condition::kJustDown;
+  };
+  Members members;
+  members[kStranger].first = absent_for(Now() - started_at_);
+  for (const auto& [id, member] : cluster_.view().members) {
+    Condition condition = member.duty == Duty::kDraining ? Condition::kDraining : Condition::kUp;
+    if (!member.up) {
+      condition = absent_for(AgeOfStamp(member.since_ms, cluster_.clock().Civil(), started_at_));
+    }
+    if (member.duty == Duty::kEvicted) condition = Condition::kGone;
+    members.emplace_hint(members.end(), id, std::pair(condition, member.incarnation));
+  }
+  return members;
+}
+
+// An extent that was open a moment ago is assessed at once, so its losses never drop out of sight.
+void Ledger::FollowOpenExtents() {
+  const auto were_open = std::exchange(open_, {});
+  for (Extent& extent : catalog_.open()) {
+    open_[extent.id] = std::move(extent);
+  }
+  for (const auto& [id, extent] : were_open) {
+    if (!open_.contains(id)) Reassess(id);
+  }
+  for (const auto& [id, extent] : open_) {
+    Reassess(id);
+  }
+}
+
+Task<> Ledger::Review() {
+  uint64_t stripes = 0;
+  uint64_t data_bytes = 0;
+  const auto visit = [&](const Extent& extent) {
+    stripes += extent.stripes;
+    data_bytes += extent.payload_bytes;
+    Assess(extent.id, &extent);
+  };
+  co_await VisitSealed(catalog_, visit);
+  FollowOpenExtents();
+  for (const auto& [id, extent] : open_) {
+    visit(extent);
+  }
+  stripes_ = stripes;
+  health_.data_bytes = data_bytes;
+
+  std::vector<CopyId> gone;
+  for (const auto& [id, wound] : wounds_) {
+    if (!Find(id)) gone.push_back(id);
+  }
+  for (const CopyId& id : gone) {
+    Assess(id, nullptr);
+  }
+}
+
+std::optional<Extent> Ledger::Find(const CopyId& extent) const {
+  if (auto sealed = catalog_.sealed().Find(extent)) return sealed;
+  const auto open = open_.find(extent);
+  return open == open_.end() ? std::nullopt : std::optional(open->second);
+}
+
+void Ledger::Reassess(const CopyId& extent) {
+  const std::optional<Extent> current = Find(extent);
+  Assess(extent, current ? &*current : nullptr);
+}
+
+void Ledger::Assess(const CopyId& id, const Extent* extent) {
+  if (const auto damage = damage_.find(id); damage != damage_.end()) {
+    std::erase_if(damage->second, [extent](const Damage& known) {
+      return extent == nullptr || std::ranges::count(extent->holders, known.holder) == 0;
+    });
+    if (damage->second.empty()) damage_.erase(damage);
+  }
+
+  Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
+  if (extent == nullptr || wound.lost.any() || wound.due.any()) moves_.erase(id);
+  if (const auto move = moves_.find(id); move != moves_.end()) wound.due.set(move->second.first);
+  if (auto old = wounds_.extract(id)) {
+    Wound& before = old.mapped();
+    Withdraw(id, before);
+    wound.running = before.running;
+    if (wound.due.any()) wound.due_since = before.due_since;
+    wound.failures = before.failures;
+    // Any change in the members may be what a failed rebuild was waiting for.
+    wound.failed_with = before.failed_with;
+    if (wound.failed_with == members_version_) wound.retry_at = before.retry_at;
+  }
+  if (extent == nullptr || (wound.lost.none() && wound.due.none() && !wound.running)) return;
+  Enter(*extent, wounds_[id] = wound);
+}
+
+Ledger::Wound Ledger::Examine(const Extent& extent) {
+  Wound wound{.stripes = std::max<uint64_t>(extent.stripes, 1), .length = extent.length};
+  BlockSet down_a_while;
+  size_t unreachable = 0;
+  const auto damage = damage_.find(extent.id);
+  for (size_t i = 0; i < extent.holders.size(); ++i) {
+    const Holder& holder = extent.holders[i];
+    const auto member = members_.find(holder.node);
+    const auto [condition, incarnation] =
+        member != members_.end() ? member->second : members_[kStranger];
+    const bool damaged =
+        damage != damage_.end() && std::ranges::count(damage->second, holder, &Damage::holder) > 0;
+    const bool live = condition <= Condition::kDraining;
+    wound.lost[i] = damaged || !live;
+    wound.due[i] = damaged || condition == Condition::kDraining || condition == Condition::kGone;
+    down_a_while[i] = condition == Condition::kDown;
+    unreachable += live ? 0 : 1;
+    if (live && NeedsSurvey(holder, incarnation) && unsurveyed_.insert(holder.node).second) {
+      changed_.Notify();
+    }
+  }
+  // Extra holders may be lost before a stripe is short of any block.
+  for (size_t i = 0, extras = extent.extras(); extras > 0 && wound.lost.any(); ++i) {
+    extras -= wound.lost[i] ? 1 : 0;
+    wound.lost.reset(i);
+  }
+  if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while;
+  if (unreachable > extent.code.m + extent.extras()) wound.due.reset();
+  return wound;
+}
+
+bool Ledger::NeedsSurvey(const Holder& holder, Incarnation incarnation) const {
+  const bool inherited = holder.copy.epoch < catalog_.ids().epoch();
+  if (!inherited && holder.incarnation == incarnation) return false;
+  const auto survey = surveys_.find(holder.node);
+  if (survey == surveys_.end() || survey->second.incarnation != incarnation) return true;
+  // A copy that was still a draft during the survey was not looked for.
+  return !inherited && !std::ranges::binary_search(survey->second.serials, holder.copy.serial);
+}
+
+void Ledger::Enter(const Extent& extent, Wound& wound) {
+  const CopyId& id = extent.id;
+  const size_t lost = wound.lost.count();
+  health_.stripes_by_lost.at(lost) += wound.stripes;
+  health_.bytes_to_rebuild += (wound.lost | wound.due).count() * wound.length;
+  health_.bytes_waiting += (wound.lost & ~wound.due).count() * wound.length;
+  if (wound.due.none() || wound.running) return;
+  if (!catalog_.sealed().contains(id)) return catalog_.Abandon(id);
+
+  if (!wound.due_since) wound.due_since = Now();
+  const bool thin = 2 * lost > extent.code.m;
+  const bool fading = !thin && impatient_ == 0 && catalog_.Fading(id);
+  const Instant start = std::max(wound.retry_at, fading ? *wound.due_since + kFadingGrace : Now());
+  if (start > Now()) {
+    wound.deferred_until = start;
+    deferred_.emplace(start, id);
+    return;
+  }
+  // Neighbouring extents of a log share their holders, so the order is shuffled to spread the
+  // reads.
+  wound.rank = {kMaxWidth - lost, fading, Mix(id.serial), id};
+  ready_.insert(*wound.rank);
+  changed_.Notify();
+}
+
+void Ledger::Withdraw(const CopyId& id, Wound& wound) {
+  health_.stripes_by_lost[wound.lost.count()] -= wound.stripes;
+  health_.bytes_to_rebuild -= (wound.lost | wound.due).count() * wound.length;
+  health_.bytes_waiting -= (wound.lost & ~wound.due).count() * wound.length;
+  if (wound.rank) ready_.erase(*wound.rank);
+  if (wound.deferred_until) deferred_.erase({*wound.deferred_until, id});
+}
+
+bool Ledger::NoteDamage(const CopyId& extent, const Holder& holder, Harm harm) {
+  if (!catalog_.sealed().contains(extent)) FollowOpenExtents();
+  const std::optional<Extent> current = Find(extent);
+  if (!current || std::ranges::count(current->holders, holder) == 0) return false;
+  std::vector<Damage>& known = damage_[extent];
+  if (std::ranges::count(known, holder, &Damage::holder) == 0) {
+    known.push_back({holder, harm});
+    Assess(extent, &*current);
+  }
+  return true;
+}
+
+void Ledger::NotePresent(const CopyId& extent, const Holder& holder) {
+  const auto found = damage_.find(extent);
+  if (found == damage_.end()) return;
+  const auto disproved = [&holder](const Damage& known) {
+    return known.holder == holder && known.harm == Harm::kMissing;
+  };
+  if (std::erase_if(found->second, disproved) > 0) Reassess(extent);
+}
+
+size_t Ledger::DamagedCopies(const CopyId& extent) const {
+  const auto found = damage_.find(extent);
+  return found == damage_.end() ? 0 : found->second.size();
+}
+
+size_t Ledger::LostBlocks(const CopyId& extent) const {
+  const auto found = wounds_.find(extent);
+  return found == wounds_.end() ? 0 : found->second.lost.count();
+}
+
+size_t Ledger::FailedRebuilds(const CopyId& extent) const {
+  const auto found = wounds_.find(extent);
+  return found == wounds_.end() ? 0 : found->second.failures;
+}
+
+void Ledger::NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials) {
+  std::ranges::sort(serials);
+  surveys_[node] = {incarnation, std::move(serials)};
+  const auto member = members_.find(node);
+  if (member != members_.end() && member->second.second == incarnation) unsurveyed_.erase(node);
+}
+
+bool Ledger::ProposeMove(const CopyId& extent, size_t index, NodeId target) {
+  if (wounds_.contains(extent)) return false;
+  moves_[extent] = {index, target};
+  Reassess(extent);
+  return moves_.contains(extent);
+}
+
+std::optional<size_t> Ledger::Worst() {
+  while (!ready_.empty()) {
+    // The catalog changes without notice, and the extent may be gone or fading by now.
+    const Rank first = *ready_.begin();
+    const CopyId& id = std::get<CopyId>(first);
+    Reassess(id);
+    if (!ready_.empty() && *ready_.begin() == first) return wounds_.at(id).lost.count();
+  }
+  return std::nullopt;
+}
+
+std::optional<Ledger::Job> Ledger::StartJob() {
+  if (!Worst()) return std::nullopt;
+  const CopyId id = std::get<CopyId>(*ready_.begin());
+  Wound& wound = wounds_.at(id);
+  Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.failures > 0};
+  if (auto move = moves_.extract(id)) job.move_to = move.mapped().second;
+  wound.running = true;
+  Reassess(id);
+  return job;
+}
+
+void Ledger::EndJob(const CopyId& extent, bool succeeded) {
+  if (const auto found = wounds_.find(extent); found != wounds_.end()) {
+    Wound& wound = found->second;
+    wound.running = false;
+    if (!succeeded) {
+      const int64_t factor = int64_t{1} << std::min(wound.failures++, kMaxRetryDoublings);
+      wound.retry_at = Now() + factor * kFirstRetry;
+      wound.failed_with = members_version_;
+    }
+  }
+  Reassess(extent);
+  changed_.Notify();
+}
+
+}  // namespace harbor

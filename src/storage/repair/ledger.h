@@ -1,0 +1,126 @@
+#pragma once
+
+#include <set>
+
+#include "storage/repair/repairer.h"
+
+namespace harbor {
+
+// Calls `visit` for each sealed extent, letting other work run now and then.
+Task<> VisitSealed(const Catalog& catalog, std::function<void(const Extent&)> visit);
+
+// Knows which of a log's blocks are lost, and which extent to rebuild next. Damage and rebuilds
+// touch one extent each; all are looked at when a member changes, and otherwise rarely.
+class Ledger {
+ public:
+  struct Job {
+    Extent extent;
+    BlockSet lost;
+    BlockSet due;  // To be rebuilt or moved.
+    bool retry = false;
+    std::optional<NodeId> move_to;  // Set if the one due block is only being moved there.
+  };
+
+  enum class Harm : uint8_t { kMissing, kCorrupt };
+
+  Ledger(Cluster& cluster, Catalog& catalog, Duration delay);
+
+  StripeHealth health() const;
+  // Notified when there may be a new job or a node to survey, and when a job ends.
+  Signal& changed() { return changed_; }
+  uint64_t bytes_to_rebuild() const { return health_.bytes_to_rebuild; }
+  // Brings everything up to date with the catalog.
+  Task<> Review();
+  // The extent may have changed or gone.
+  void Reassess(const CopyId& extent);
+
+  // Ignored, giving false, unless the extent still has this holder.
+  bool NoteDamage(const CopyId& extent, const Holder& holder, Harm harm);
+  // The copy is listed at its full length, which says nothing about its contents.
+  void NotePresent(const CopyId& extent, const Holder& holder);
+  size_t DamagedCopies(const CopyId& extent) const;
+  size_t LostBlocks(const CopyId& extent) const;
+  size_t FailedRebuilds(const CopyId& extent) const;
+
+  // Live nodes with copies that may have been lost unseen.
+  const std::set<NodeId>& unsurveyed() const { return unsurveyed_; }
+  // `serials` are the copies of this epoch from earlier incarnations that were looked for.
+  void NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials);
+
+  bool idle() const { return wounds_.empty(); }
+  // Asks for one try at moving a block, after all repairs. Ignored, giving false, if the extent
+  // needs anything else; and forgotten if it comes to.
+  bool ProposeMove(const CopyId& extent, size_t index, NodeId target);
+
+  // The blocks lost in the worst extent that is due, if any is.
+  std::optional<size_t> Worst();
+  // That extent, which is not offered again before EndJob.
+  std::optional<Job> StartJob();
+  void EndJob(const CopyId& extent, bool succeeded);
+  // While someone waits for repairs, fading extents get no time to go by themselves.
+  size_t& impatient() { return impatient_; }
+
+ private:
+  enum class Condition : uint8_t { kUp, kDraining, kJustDown, kDown, kGone };
+  using Members = std::map<NodeId, std::pair<Condition, Incarnation>>;
+  using Rank = std::tuple<size_t, bool, uint64_t, CopyId>;  // Margin, fading, a shuffle.
+
+  struct Wound {
+    BlockSet lost;
+    BlockSet due;
+    uint64_t stripes = 0;
+    uint64_t length = 0;
+    std::optional<Instant> due_since;
+    size_t failures = 0;
+    uint64_t failed_with = 0;  // A version of the members.
+    Instant retry_at{};
+    bool running = false;
+    // Its place in `ready_` or `deferred_`.
+    std::optional<Rank> rank;
+    std::optional<Instant> deferred_until;
+  };
+
+  struct Damage {
+    Holder holder;
+    Harm harm;
+  };
+
+  struct Survey {
+    Incarnation incarnation{};
+    std::vector<uint64_t> serials;
+  };
+
+  Task<> Watch();
+  Members ReadMembers() const;
+  void FollowOpenExtents();
+  std::optional<Extent> Find(const CopyId& extent) const;
+  void Assess(const CopyId& id, const Extent* extent);
+  Wound Examine(const Extent& extent);
+  bool NeedsSurvey(const Holder& holder, Incarnation incarnation) const;
+  void Enter(const Extent& extent, Wound& wound);
+  void Withdraw(const CopyId& id, Wound& wound);
+
+  Cluster& cluster_;
+  Catalog& catalog_;
+  Duration delay_;
+  const Instant started_at_ = Now();
+  Members members_;
+  uint64_t members_version_ = 0;
+  bool reviewed_ = false;  // Since `members_` last changed.
+  std::map<CopyId, Extent> open_;
+  std::map<CopyId, std::vector<Damage>> damage_;
+  std::map<CopyId, std::pair<size_t, NodeId>> moves_;
+  std::map<NodeId, Survey> surveys_;
+  std::set<NodeId> unsurveyed_;
+
+  std::map<CopyId, Wound> wounds_;
+  std::set<Rank> ready_;
+  std::set<std::pair<Instant, CopyId>> deferred_;
+  size_t impatient_ = 0;
+  StripeHealth health_;
+  uint64_t stripes_ = 0;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor

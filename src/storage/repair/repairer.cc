@@ -1,0 +1,92 @@
+#include "storage/repair/repairer.h"
+
+#include "storage/repair/balancer.h"
+#include "storage/repair/rebuilder.h"
+#include "storage/repair/scrubber.h"
+#include "storage/repair/surveyor.h"
+#include "storage/repair/worker.h"
+
+namespace harbor {
+namespace {
+
+class OneLog final : public LogRepair {
+ public:
+  OneLog(Cluster& cluster, Catalog& catalog, LoadGauge& gauge, Pacer& pacer,
+         const RepairOptions& options)
+      : gauge_(gauge),
+        ledger_(cluster, catalog, options.delay),
+        collector_(cluster, catalog),
+        surveyor_(cluster, catalog, ledger_, collector_),
+        rebuilder_(cluster, catalog, ledger_, collector_, pacer),
+        scrubber_(cluster, catalog, ledger_, options.scrub_period),
+        balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {
+    gauge_.Add(ledger_);
+  }
+  ~OneLog() override { gauge_.Remove(ledger_); }
+
+  StripeHealth health() const override { return ledger_.health(); }
+
+  void ReportDamage(const CopyId& extent, const Holder& holder) override {
+    if (ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) surveyor_.Doubt(holder.node);
+  }
+
+  void Release(std::vector<Holder> holders) override {
+    for (const Holder& holder : holders) {
+      collector_.Discard(holder.node, holder.copy);
+    }
+  }
+
+  Task<> CollectGarbage() override {
+    co_await surveyor_.SurveyAll();
+    co_await collector_.Flush();
+    co_await ledger_.Review();
+  }
+
+  Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }
+
+ private:
+  LoadGauge& gauge_;
+  Ledger ledger_;
+  Collector collector_;
+  Surveyor surveyor_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_;
+  Balancer balancer_;
+};
+
+class NodeRepairer final : public Repairer {
+ public:
+  NodeRepairer(Cluster& cluster, RpcServer& server, BlockStore& store,
+               std::function<Duration()> lag, const RepairOptions& options)
+      : cluster_(cluster),
+        store_(store),
+        options_(options),
+        gauge_(store, std::move(lag)),
+        pacer_(cluster, gauge_, options),
+        worker_(cluster, server, store, gauge_) {}
+
+  std::unique_ptr<LogRepair> Adopt(Catalog& catalog) override {
+    return std::make_unique<OneLog>(cluster_, catalog, gauge_, pacer_, options_);
+  }
+
+  RepairCounters counters() const override {
+    return {store_.usage().bytes_read_for_repair, worker_.bytes_rebuilt()};
+  }
+
+ private:
+  Cluster& cluster_;
+  BlockStore& store_;
+  RepairOptions options_;
+  LoadGauge gauge_;
+  Pacer pacer_;
+  RepairWorker worker_;
+};
+
+}  // namespace
+
+std::unique_ptr<Repairer> Repairer::Create(Cluster& cluster, RpcServer& server, BlockStore& store,
+                                           std::function<Duration()> lag, RepairOptions options) {
+  return std::make_unique<NodeRepairer>(cluster, server, store, std::move(lag), options);
+}
+
+}  // namespace harbor

@@ -1,0 +1,119 @@
+#include "storage/repair/surveyor.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+constexpr size_t kNodesPerBatch = 32;
+constexpr Duration kRetryPause = 250ms;
+constexpr Duration kSweepPause = 2s;
+constexpr Duration kPausePerExtent = 100us;
+constexpr int kSweepSlowdown = 10;
+
+}  // namespace
+
+Surveyor::Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector)
+    : cluster_(cluster), catalog_(catalog), ledger_(ledger), collector_(collector) {
+  scope_.Spawn(SurveyNewcomers());
+  scope_.Spawn(Sweep());
+}
+
+// A survey walks the whole catalog, so a large log rests longer between them.
+Duration Surveyor::Pause(Duration least) const {
+  return std::max(least, static_cast<int64_t>(catalog_.sealed().size()) * kPausePerExtent);
+}
+
+Task<> Surveyor::SurveyNewcomers() {
+  while (true) {
+    while (ledger_.unsurveyed().empty()) {
+      co_await ledger_.changed().Wait();
+    }
+    co_await Survey({ledger_.unsurveyed().begin(), ledger_.unsurveyed().end()});
+    co_await Sleep(Pause(kRetryPause));
+  }
+}
+
+// One node at a time at a fixed pace, so a larger cluster takes longer but works no harder.
+// Draining nodes are in every round, since an operator is waiting for them to be empty.
+Task<> Surveyor::Sweep() {
+  auto last = static_cast<NodeId>(Random());
+  co_await Sleep(kSweepPause);
+  while (true) {
+    const std::map<NodeId, Member>& members = cluster_.view().members;
+    const auto next = members.upper_bound(last);
+    if (!members.empty()) last = (next == members.end() ? members.begin() : next)->first;
+    std::vector<NodeId> nodes;
+    for (const auto& [id, member] : members) {
+      const bool doubted = doubted_.erase(id) > 0 || !cluster_.Healthy(id);
+      if (!member.Alive()) continue;
+      if (id == last || doubted || member.duty == Duty::kDraining) nodes.push_back(id);
+    }
+    co_await Survey(std::move(nodes));
+    co_await Sleep(kSweepSlowdown * Pause(kSweepPause / kSweepSlowdown));
+  }
+}
+
+Task<> Surveyor::SurveyAll() {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, member] : cluster_.view().members) {
+    if (member.Alive()) nodes.push_back(id);
+  }
+  return Survey(std::move(nodes));
+}
+
+Task<> Surveyor::Survey(std::vector<NodeId> nodes) {
+  for (size_t at = 0; at < nodes.size(); at += kNodesPerBatch) {
+    co_await SurveyBatch(std::span(nodes).subspan(at, std::min(kNodesPerBatch, nodes.size() - at)));
+  }
+}
+
+Task<> Surveyor::SurveyBatch(std::span<const NodeId> nodes) {
+  // Taken before the nodes are asked, so that all of it was stored by the time they answer.
+  std::map<NodeId, std::vector<Expected>> expected;
+  for (const NodeId node : nodes) {
+    expected[node] = {};
+  }
+  const auto expect = [&expected](const Extent& extent) {
+    for (const Holder& holder : extent.holders) {
+      const auto found = expected.find(holder.node);
+      if (found != expected.end()) found->second.push_back({extent.id, holder, extent.length});
+    }
+  };
+  std::ranges::for_each(catalog_.open(), expect);
+  co_await VisitSealed(catalog_, expect);
+
+  Gather<CopyList> lists;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    lists.Add(i,
+              cluster_.Call(nodes[i], ListCopies{catalog_.ids().log()}, {Priority::kFlush, 10s}));
+  }
+  while (auto list = co_await lists.Next()) {
+    if (list->result.ok()) Compare(nodes[list->tag], expected[nodes[list->tag]], *list->result);
+  }
+}
+
+void Surveyor::Compare(NodeId node, std::span<const Expected> expected, const CopyList& list) {
+  std::vector<bool> wanted(list.copies.size());
+  std::vector<uint64_t> serials;
+  for (const auto& [extent, holder, length] : expected) {
+    const auto copy = std::ranges::lower_bound(list.copies, holder.copy, {}, &StoredCopy::id);
+    const bool listed = copy != list.copies.end() && copy->id == holder.copy;
+    if (listed) wanted[copy - list.copies.begin()] = true;
+    if ((listed ? copy->length : 0) >= length) {
+      ledger_.NotePresent(extent, holder);
+    } else {
+      ledger_.NoteDamage(extent, holder, Ledger::Harm::kMissing);
+    }
+    if (holder.copy.epoch == catalog_.ids().epoch() && holder.incarnation != list.incarnation) {
+      serials.push_back(holder.copy.serial);
+    }
+  }
+  table_bytes_[node] = list.table_bytes;
+  ledger_.NoteSurvey(node, list.incarnation, std::move(serials));
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (!wanted[i]) collector_.Discard(node, list.copies[i].id);
+  }
+}
+
+}  // namespace harbor

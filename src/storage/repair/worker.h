@@ -1,0 +1,43 @@
+#pragma once
+
+#include "storage/blocks/block_store.h"
+#include "storage/repair/load_gauge.h"
+#include "storage/repair/messages.h"
+#include "storage/stream/extent_reader.h"
+
+namespace harbor {
+
+// Serves storage/repair/messages.h.
+class RepairWorker {
+ public:
+  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store, const LoadGauge& gauge);
+
+  uint64_t bytes_rebuilt() const { return bytes_rebuilt_; }
+
+ private:
+  bool HasRoom() const;
+  Task<RebuildReply> Rebuild(RebuildCopies request);
+  Task<> RebuildTable(const RebuildCopies& request, DamageReport report);
+  Task<> RebuildBlocks(const RebuildCopies& request, DamageReport report);
+  Task<std::vector<Bytes>> NextBlocks(const RebuildCopies& request, uint64_t offset,
+                                      DamageReport report);
+  Task<> StoreAll(const RebuildCopies& request, uint64_t offset, std::vector<Bytes> pieces);
+  Task<> Store(Holder holder, uint64_t offset, Bytes bytes);
+
+  Task<bool> Check(CheckCopy request);
+  Task<> CheckTable(const Extent& extent, size_t index);
+  Task<> CheckBlocks(const Extent& extent, size_t index);
+  Task<Bytes> ReadLocal(CopyId copy, uint64_t offset, size_t size);
+
+  Cluster& cluster_;
+  BlockStore& store_;
+  const LoadGauge& gauge_;
+  Intake intake_;
+  ByteWindow outflow_;
+  uint64_t bytes_rebuilt_ = 0;
+  size_t rebuilds_running_ = 0;
+  size_t rebuilds_waiting_ = 0;
+  Signal rebuild_ended_;
+};
+
+}  // namespace harbor

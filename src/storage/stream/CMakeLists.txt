@@ -1,0 +1,1 @@
+harbor_layer(stream USES blocks members erasure TEST_USES sim)

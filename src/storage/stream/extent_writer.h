@@ -1,0 +1,67 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/members/cluster.h"
+#include "storage/stream/copy_ids.h"
+#include "storage/stream/holder_feeds.h"
+
+namespace harbor {
+
+// An empty extent on these nodes, in their present incarnations.
+DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
+                      std::span<const NodeId> nodes);
+
+// Appends `blocks[i]` to holder i of a table extent at its length, and returns once all have
+// synced. Throws as HolderFeeds::Append does.
+Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
+                       std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
+
+// Writes a log or directory extent. A stripe is committed once any k+m holders have synced it, and
+// only then is the next one sent. So any block of a stripe proves that the one before is committed.
+class ExtentWriter {
+ public:
+  ExtentWriter(Cluster& cluster, DraftExtent fresh, FeedOptions options);
+
+  // At its committed length, with all of its holders.
+  const Extent& extent() const { return fresh_.extent; }
+  const Draft& draft() const { return fresh_.draft; }
+  std::vector<NodeId> nodes() const;
+  // The holders that have synced every committed stripe: k+m or more, once there is one.
+  BlockSet Whole() const { return feeds_.Having(extent().length); }
+  // The same, less as many of those that are not worth keeping as can be spared.
+  BlockSet BestWhole() const;
+  // The extent as it would be sealed now.
+  Extent Sealed() const;
+  // What repair should check: every copy, since a later commit may count on any. But one that is
+  // only late would look damaged, so then it is the sealed form.
+  Extent ToCheck() const {
+    return Whole().count() == extent().holders.size() ? extent() : Sealed();
+  }
+
+  // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
+  // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
+  Task<std::vector<NodeId>> Open(Bytes payload);
+  // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
+  Task<bool> Append(Bytes payload);
+  bool failed() const { return failed_; }
+  // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
+  // or needlessly full or slow, and it has the extra holders that it could have.
+  bool Sound();
+
+ private:
+  bool Fit(size_t place) const;
+  bool CouldHaveMoreHolders();
+
+  Cluster& cluster_;
+  DraftExtent fresh_;
+  HolderFeeds feeds_;
+  bool failed_ = false;
+  bool could_have_more_ = false;
+  Instant look_for_more_at_;
+};
+
+// Whether k+m holders say that the extent's epoch is still unfenced. Throws kFenced.
+Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout);
+
+}  // namespace harbor

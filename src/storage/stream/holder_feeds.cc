@@ -1,0 +1,212 @@
+#include "storage/stream/holder_feeds.h"
+
+#include <algorithm>
+
+#include "core/runtime/future.h"
+#include "storage/blocks/messages.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kViewCheckInterval = 200ms;
+constexpr int kLongPatienceFactor = 4;
+// Of payload, so a holder's share is a k-th of each.
+constexpr size_t kMostQueuedBytes = 8 * kMiB;
+constexpr size_t kMostHeldBackBytes = 256 * kKiB;
+constexpr size_t kMostJoinedBytes = 1 * kMiB;
+
+CallOptions AppendOptions(Priority priority, size_t bytes) {
+  const Duration base = priority == Priority::kCommit ? 5s : 30s;
+  // Other logs' commits would queue behind a long block, and might take its holder to be slow.
+  return {bytes > kLongStripeBytes ? std::max(priority, Priority::kFlush) : priority,
+          base + bytes / kMiB * 500ms};
+}
+
+// Whether a new extent could do without these nodes. If many others have failed lately too, all are
+// overloaded, and moving would only add to that.
+bool HasBetterNodes(const Cluster& cluster, std::span<const NodeId> stragglers) {
+  size_t healthy = 0;
+  size_t failed = 0;
+  for (const auto& [id, member] : cluster.view().members) {
+    if (!member.TakesWork() || std::ranges::count(stragglers, id) > 0) continue;
+    ++(cluster.Healthy(id) ? healthy : failed);
+  }
+  const Code code = cluster.settings().code;
+  return healthy >= code.width() && failed <= code.m;
+}
+
+}  // namespace
+
+HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions options)
+    : cluster_(cluster), code_(extent.code), options_(options), end_(extent.length) {
+  for (const Holder& holder : extent.holders) {
+    feeds_.push_back({.holder = holder, .synced = extent.length});
+  }
+}
+
+Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
+  HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
+  end_ += blocks[0].size();
+  caught_up_ = 0;
+  started_ = Now();
+  trailing_from_.reset();
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    Queue(place, std::move(blocks[place]));
+  }
+
+  Instant hand_over = started_ + options_.hand_over_after;
+  if (hand_over > started_) SendToQuickest();
+  while (true) {
+    if (fenced_) throw Error(*fenced_);
+    if (caught_up_ >= code_.width()) co_return;
+    if (feeds_.size() - dropped_.count() < code_.width()) Fail(Fault::kUnavailable, "{}", problem_);
+    if (hand_over != kNever && (Now() >= hand_over || dropped_.any())) {
+      hand_over = kNever;
+      SendToAll();
+      continue;
+    }
+    const Instant look = Now() + std::min(kViewCheckInterval, ShortPatience());
+    const bool notified = co_await settled_.Wait(std::min(hand_over, look));
+    if (!notified && caught_up_ < code_.width()) DropUnhelpful();
+  }
+}
+
+Task<bool> HolderFeeds::AwaitAll() {
+  const Instant deadline = TrailingTime() + ShortPatience();
+  SendToAll();
+  while (caught_up_ + dropped_.count() < feeds_.size() && Now() < deadline) {
+    co_await settled_.Wait(deadline);
+  }
+  co_return caught_up_ == feeds_.size();
+}
+
+BlockSet HolderFeeds::Having(uint64_t length) const {
+  BlockSet having;
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    having[place] = feeds_[place].synced >= length;
+  }
+  return having;
+}
+
+void HolderFeeds::Queue(size_t place, Bytes block) {
+  Feed& feed = feeds_[place];
+  if (feed.queued_bytes * code_.k > kMostQueuedBytes) Drop(place, "is too far behind");
+  if (dropped_[place]) return;
+  feed.queued_bytes += block.size();
+  feed.queue.push_back(std::move(block));
+}
+
+// Those that lack only this block go first, so a holder that was late last time stands by.
+void HolderFeeds::SendToQuickest() {
+  size_t chosen = 0;
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    const Feed& feed = feeds_[place];
+    const bool quick = chosen < code_.width() && !feed.sending && feed.queue.size() == 1;
+    chosen += quick ? 1 : 0;
+    if (quick || feed.queued_bytes * code_.k > kMostHeldBackBytes) Send(place);
+  }
+}
+
+void HolderFeeds::SendToAll() {
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    Send(place);
+  }
+}
+
+void HolderFeeds::Send(size_t place) {
+  Feed& feed = feeds_[place];
+  if (feed.sending || feed.queue.empty()) return;
+  feed.sending = true;
+  scope_.Spawn(Drain(place));
+}
+
+Task<> HolderFeeds::Drain(size_t place) {
+  Feed& feed = feeds_[place];
+  while (!feed.queue.empty()) {
+    AppendBlocks append{feed.holder.copy, feed.holder.incarnation, feed.synced, options_.priority,
+                        TakePiece(feed)};
+    const size_t size = append.bytes.size();
+    const bool large = options_.priority == Priority::kCommit && size * code_.k > kLongStripeBytes;
+    Bytes request =
+        co_await BlockingIf(large, [append = std::move(append)] { return Pack(append); });
+    const auto synced = co_await Try(cluster_.CallPacked<AppendBlocks>(
+        feed.holder.node, std::move(request), AppendOptions(options_.priority, size)));
+    if (dropped_[place]) break;
+    if (synced.Is(Fault::kFenced)) {
+      fenced_ = synced.error();
+      settled_.Notify();
+      co_return;
+    }
+    if (!synced.ok()) {
+      Drop(place, synced.error().what());
+      break;
+    }
+    feed.synced += size;
+    if (feed.synced == end_) NoteCaughtUp();
+  }
+  feed.sending = false;
+}
+
+Bytes HolderFeeds::TakePiece(Feed& feed) {
+  Bytes piece = std::move(feed.queue.front());
+  feed.queue.pop_front();
+  while (!feed.queue.empty() &&
+         (piece.size() + feed.queue.front().size()) * code_.k <= kMostJoinedBytes) {
+    piece += feed.queue.front();
+    feed.queue.pop_front();
+  }
+  feed.queued_bytes -= piece.size();
+  return piece;
+}
+
+void HolderFeeds::NoteCaughtUp() {
+  ++caught_up_;
+  // Slowness is judged against the other holders, so that an overload of all is no failure.
+  if (caught_up_ == code_.width() / 2 + 1) trailing_from_ = TrailingTime();
+  if (caught_up_ >= code_.width()) settled_.Notify();
+}
+
+void HolderFeeds::Drop(size_t place, std::string_view why) {
+  Feed& feed = feeds_[place];
+  dropped_.set(place);
+  feed.queue.clear();
+  feed.queued_bytes = 0;
+  // A node that has restarted since is not to blame.
+  const Holder& holder = feed.holder;
+  if (cluster_.StillRuns(holder.node, holder.incarnation)) cluster_.NoteFailure(holder.node);
+  problem_ = fmt::format("{}: {}", cluster_.NameOf(holder.node), why);
+  settled_.Notify();
+}
+
+void HolderFeeds::DropUnhelpful() {
+  const bool late = IsOutOfPatience();
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    const Holder& holder = feeds_[place].holder;
+    if (!IsAwaited(place)) continue;
+    if (!cluster_.StillRuns(holder.node, holder.incarnation)) {
+      Drop(place, "is down");
+    } else if (late) {
+      Drop(place, "is slow");
+    }
+  }
+}
+
+bool HolderFeeds::IsOutOfPatience() const {
+  if (!trailing_from_ || Now() < *trailing_from_ + ShortPatience()) return false;
+  std::vector<NodeId> stragglers;
+  for (size_t place = 0; place < feeds_.size(); ++place) {
+    if (IsAwaited(place)) stragglers.push_back(feeds_[place].holder.node);
+  }
+  const auto healthy = [this](NodeId node) { return cluster_.Healthy(node); };
+  Duration patience = options_.slow_holder;
+  if (!HasBetterNodes(cluster_, stragglers)) {
+    patience *= kLongPatienceFactor;
+  } else if (options_.priority == Priority::kCommit && std::ranges::none_of(stragglers, healthy)) {
+    // A log's spare and directory often share the holders that it has just left. Waiting for those
+    // nodes in full each time would triple the stall.
+    patience = ShortPatience();
+  }
+  return Now() >= *trailing_from_ + patience;
+}
+
+}  // namespace harbor

@@ -1,0 +1,208 @@
+#include "storage/stream/recovery.h"
+
+#include <algorithm>
+
+#include "core/runtime/other_disk.h"
+#include "storage/blocks/messages.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kReadBytes = 4 * kMiB;
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kAskAgainInterval = 3s;
+
+// What one fenced holder has.
+struct Answer {
+  bool restarted = false;          // Since the extent was opened.
+  std::optional<uint64_t> length;  // Empty if it does not know the extent.
+  Bytes copy;
+};
+
+Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
+  const CallOptions fence_options{Priority::kCommit, 2s};
+  auto reply = co_await Try(cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options));
+  // That is one lost disk, and says no more and no less than an empty one.
+  if (!reply.ok() && HasOtherDisk(reply.error())) co_return Answer{.restarted = true};
+  const FenceReply fenced = *reply;
+  Answer answer{.restarted = fenced.incarnation != holder.incarnation, .length = fenced.length};
+  if (answer.length) {
+    // Only the process that was fenced speaks for the copy.
+    Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(holder.node));
+    callee.party.incarnation = fenced.incarnation;
+    answer.copy = co_await ReadWholeCopy(cluster.network(), callee, holder.copy);
+  }
+  co_return answer;
+}
+
+Task<Answer> AskAfter(Duration pause, Cluster& cluster, Epoch epoch, Holder holder) {
+  if (pause > 0s) co_await Sleep(pause);
+  co_return co_await FenceAndRead(cluster, epoch, holder);
+}
+
+// Decides, from the answers so far, how far the extent goes.
+class Judge {
+ public:
+  Judge(const Cluster& cluster, const Extent& extent, ExtentEnd end)
+      : cluster_(cluster),
+        extent_(extent),
+        end_(end),
+        answers_(extent.holders.size()),
+        tried_(extent.holders.size()) {}
+
+  void Hear(size_t index, std::optional<Answer> answer) {
+    tried_[index] = true;
+    if (answer) answers_[index] = std::move(answer);
+  }
+
+  // A committed stripe may never have reached s holders, where s is the number of extra ones.
+  //
+  //  The next stripe is below the recorded length, or a block follows it     committed: wait
+  //  s+1 holders that have not restarted never took it                       drop
+  //  A holder that is up has not been heard, and may know better             wait
+  //  An earlier takeover dropped it                                          drop
+  //  m+s+1 lack it or are evicted, and s+1 that lack it know the extent      drop
+  //  Otherwise                                                               wait
+  bool Decided() {
+    while (!AtRecordedEnd() && KeepNextStripe()) {
+    }
+    if (offset_ < extent_.length || IsFollowed()) return false;
+    if (IsAbsent()) return true;
+    return TriedAllThatAreUp() && (AtRecordedEnd() || TooManyLackIt());
+  }
+
+  RecoveredExtent TakeKept() { return {std::move(kept_), IsAbsent()}; }
+
+  RecoveryWait Wait() const {
+    RecoveryWait wait{.hopeless = true};
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (answers_[i]) continue;
+      wait.unheard.push_back(extent_.holders[i].node);
+      wait.hopeless &= IsEvicted(i);
+    }
+    return wait;
+  }
+
+ private:
+  bool AtRecordedEnd() const { return end_.recorded && offset_ >= extent_.length; }
+  // Where the first stripe that does not count would start.
+  uint64_t Cut() const { return std::max(offset_, end_.recorded.value_or(0)); }
+
+  const Member* MemberAt(size_t index) const {
+    return cluster_.view().Find(extent_.holders[index].node);
+  }
+  bool IsEvicted(size_t index) const {
+    return MemberAt(index) != nullptr && MemberAt(index)->duty == Duty::kEvicted;
+  }
+
+  std::optional<Block> NextBlock(size_t index) const {
+    const std::optional<Answer>& answer = answers_[index];
+    if (!answer || answer->copy.size() <= offset_) return std::nullopt;
+    return ParseBlock(BytesView(answer->copy).substr(offset_), {extent_.id, offset_}, index);
+  }
+
+  bool KeepNextStripe() {
+    std::vector<Block> blocks;
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (auto block = NextBlock(i)) blocks.push_back(*block);
+    }
+    if (blocks.size() < extent_.code.k) return false;
+    const uint64_t next = offset_ + blocks[0].stored.size();
+    HARBOR_CHECK(next > offset_);
+    kept_.push_back({offset_, next, DecodeStripe(extent_.code, {extent_.id, offset_}, blocks)});
+    offset_ = next;
+    return true;
+  }
+
+  bool IsFollowed() const {
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (answers_[i] && HasBlockAfter(answers_[i]->copy, extent_.id, i, Cut())) return true;
+    }
+    return false;
+  }
+
+  bool IsAbsent() const {
+    const size_t absent =
+        std::ranges::count_if(answers_, [this](const std::optional<Answer>& answer) {
+          return answer && answer->length && !answer->restarted && *answer->length <= Cut();
+        });
+    return absent > extent_.extras();
+  }
+
+  bool TriedAllThatAreUp() const {
+    for (size_t i = 0; i < tried_.size(); ++i) {
+      if (!tried_[i] && MemberAt(i) != nullptr && MemberAt(i)->Alive()) return false;
+    }
+    return true;
+  }
+
+  bool TooManyLackIt() const {
+    size_t witnesses = 0;
+    size_t lacking = 0;
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (answers_[i] ? !NextBlock(i) : IsEvicted(i)) ++lacking;
+      if (answers_[i] && answers_[i]->length && !NextBlock(i)) ++witnesses;
+    }
+    return lacking > extent_.code.m + extent_.extras() && witnesses > extent_.extras();
+  }
+
+  const Cluster& cluster_;
+  const Extent& extent_;
+  ExtentEnd end_;
+  std::vector<std::optional<Answer>> answers_;
+  std::vector<bool> tried_;
+  std::vector<Stripe> kept_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace
+
+Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
+  Bytes bytes;
+  while (true) {
+    auto piece = co_await Try(network.Call(node, ReadBlocks{copy, bytes.size(), kReadBytes}));
+    if (piece.Is(Fault::kNotFound)) co_return bytes;
+    bytes += *piece;
+    if (piece->size() < kReadBytes) co_return bytes;
+  }
+}
+
+Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
+                                    WaitReport waiting) {
+  HARBOR_CHECK(extent.left_out == 0);
+  Judge judge(cluster, extent, end);
+  Gather<Answer> answers;
+  const auto ask = [&](size_t i, Duration pause) {
+    answers.Add(i, AskAfter(pause, cluster, epoch, extent.holders[i]));
+  };
+  for (size_t i = 0; i < extent.holders.size(); ++i) {
+    ask(i, 0s);
+  }
+  Instant report_at = Now() + kReportInterval;
+  while (!judge.Decided()) {
+    if (auto answer = co_await answers.Next(report_at)) {
+      if (answer->result.Is(Fault::kFenced)) *answer->result;
+      const bool ok = answer->result.ok();
+      judge.Hear(answer->tag, ok ? std::optional(std::move(*answer->result)) : std::nullopt);
+      // A disk that comes back may have more than the one that answered.
+      ask(answer->tag, ok ? kAskAgainInterval : kRetryInterval);
+      if (Now() < report_at) continue;
+    }
+    const RecoveryWait wait = judge.Wait();
+    if (waiting(wait) && wait.hopeless) break;
+    report_at = Now() + kReportInterval;
+  }
+  co_return judge.TakeKept();
+}
+
+void EndExtentAfter(Extent& extent, std::span<const Stripe> stripes) {
+  extent.length = stripes.empty() ? 0 : stripes.back().next_offset;
+  extent.stripes = stripes.size();
+  extent.payload_bytes = 0;
+  for (const Stripe& stripe : stripes) {
+    extent.payload_bytes += stripe.payload.size();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "storage/stream/extent_reader.h"
+
+namespace harbor {
+
+// Why a recovery cannot end yet.
+struct RecoveryWait {
+  std::vector<NodeId> unheard;
+  bool hopeless = false;  // Those are all evicted, so only a disk that comes back can help.
+};
+
+// Yields true to give up a hopeless wait, and end the extent where it stops decoding.
+using WaitReport = std::function<bool(const RecoveryWait&)>;
+
+// The stripes below an extent's length must decode. That length is only a floor, unless an earlier
+// takeover has recorded where the extent ends. Then no stripe past the length is read.
+struct ExtentEnd {
+  std::optional<uint64_t> recorded;
+};
+
+struct RecoveredExtent {
+  // These include every committed one. The last may be stored at less than full width.
+  std::vector<Stripe> stripes;
+  // Holders that have run ever since the extent opened vouch for the end. Otherwise it is right
+  // only if at most m disks have lost data.
+  bool vouched = false;
+};
+
+// Fences an extent whose writer is gone, and finds where it ends. Waits for as long as it cannot
+// tell. Throws kFenced. testing/model/takeover.pml checks the rule.
+Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
+                                    WaitReport waiting);
+
+// All that a node has of a copy, which may be nothing.
+Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy);
+
+// Makes `extent` end after these stripes, which start at its beginning.
+void EndExtentAfter(Extent& extent, std::span<const Stripe> stripes);
+
+}  // namespace harbor

@@ -1,0 +1,92 @@
+#include "storage/stream/small_reads.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/stream/holder_read.h"
+#include "testing/fakes/store_rig.h"
+
+namespace harbor {
+namespace {
+
+class SmallReads : public testing::TestWithParam<Code> {
+ protected:
+  SmallReads() {
+    rig_.world.fabric().intercept = [this](const sim::Fabric::Message& message) {
+      if (message.reply) ++answers_[std::string(message.method)];
+      return sim::Fabric::Fate{};
+    };
+  }
+
+  // Reads random ranges and checks them. Yields how many failed.
+  size_t Read(size_t count) {
+    const Bytes& payload = written_.payloads[0];
+    std::vector<ExtentRange> ranges;
+    for (size_t i = 0; i < count; ++i) {
+      const uint64_t offset = rig_.world.rng().Below(payload.size());
+      ranges.push_back(
+          {extent_, offset, std::min(1 + rig_.world.rng().Below(5000), payload.size() - offset)});
+    }
+    const auto report = [this](const CopyId&, const Holder& holder) {
+      reported_.insert(holder.node);
+    };
+    auto read = rig_.world.Run(ReadSmallRanges(rig_.cluster, ranges, hedges_, report));
+    size_t failed = 0;
+    for (size_t i = 0; i < count; ++i) {
+      failed += !read[i].ok();
+      EXPECT_TRUE(!read[i].ok() || *read[i] == payload.substr(ranges[i].offset, ranges[i].size));
+    }
+    return failed;
+  }
+
+  Duration TimeToRead(size_t count) {
+    const Duration start = rig_.world.elapsed();
+    EXPECT_EQ(Read(count), 0);
+    return rig_.world.elapsed() - start;
+  }
+
+  StoreRig rig_{GetParam(), GetParam().width()};
+  const StoreRig::Written written_ = rig_.WriteTable(3'000'000);
+  const Extent& extent_ = written_.extent();
+  HedgePolicy hedges_;
+  std::map<std::string, size_t> answers_;
+  std::set<NodeId> reported_;
+};
+
+TEST_P(SmallReads, ShareOneMessageForEachHolder) {
+  EXPECT_EQ(Read(30), 0);
+  EXPECT_LE(answers_[std::string(ReadCopies::kMethod)], GetParam().k);
+  // Those that span two copies.
+  EXPECT_LE(answers_[std::string(ReadRanges::kMethod)], 4);
+}
+
+TEST_P(SmallReads, GoRoundLostAndForeignCopiesAndReportThem) {
+  rig_.Kill(rig_.HolderOf(extent_, 0));
+  rig_.Overwrite(extent_, 1, rig_.CopyOf(extent_, 2));
+  EXPECT_EQ(Read(200), 0);
+  EXPECT_EQ(reported_, std::set({extent_.holders[1].node}));
+}
+
+TEST_P(SmallReads, FailWhenTooMuchIsLost) {
+  for (size_t block = 0; block <= GetParam().m; ++block) {
+    rig_.Kill(rig_.HolderOf(extent_, block));
+  }
+  EXPECT_GT(Read(100), 0);
+}
+
+TEST_P(SmallReads, HedgeEarlyOnlyAsFarAsEarlierReadsHavePaidFor) {
+  const Duration slow = HedgeDelay(Priority::kRead, 0);
+  for (int i = 0; i < 50; ++i) {
+    Read(50);
+  }
+  rig_.HolderOf(extent_, 0).machine.Pause();
+  EXPECT_LT(TimeToRead(100), slow / 2);
+  hedges_ = {};
+  const Duration unpaid = TimeToRead(200);
+  EXPECT_GE(unpaid, slow);
+  EXPECT_LT(unpaid, 2 * slow);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codes, SmallReads, testing::Values(Code{1, 2}, Code{10, 4}));
+
+}  // namespace
+}  // namespace harbor

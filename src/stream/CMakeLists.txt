@@ -1,1 +1,0 @@
-harbor_layer(stream USES blocks cluster erasure TEST_USES sim)

@@ -1,0 +1,416 @@
+/* Where a log ends after its writer dies: the rule of src/storage/stream/recovery.cc, with the commit and
+ * read rules of src/storage/stream/extent_writer.cc. docs/testing.md says how to run it.
+ *
+ * An extent has K+M holders and S extra ones. A stripe commits on any K+M, and the others catch up in
+ * order, or never. The next stripe names those K+M, and the extent is sealed with them alone.
+ *
+ * The writer has one stripe uncommitted, and may stop anywhere or go on as a zombie. With SPARE it may
+ * also leave its extent at any time for a spare one on other nodes, whose first stripe names the
+ * final length of the first. Any message may be delayed for ever. Holders restart any number of
+ * times, which forgets their fences. In each extent up to LOSSES of them hang, are wiped, are rolled
+ * back or rot, and cannot tell. The recoverer may be replaced at any step.
+ *
+ * Each of these weakenings must fail:
+ *   QUORUM_COMMIT      commit with one block missing
+ *   QUORUM_READ        prove ownership with one holder missing
+ *   NO_FENCE           read the tails without fencing
+ *   NO_INCARNATION     a restarted holder goes on taking appends
+ *   UNKNOWN_IS_ABSENT  a restarted holder may say "absent"
+ *   ROT_IS_ABSENT      a bad block counts as "absent"
+ *   ONLY_ABSENT        no m+1 clause
+ *   EVICT_SLOW         a live holder may be evicted
+ *   NO_REWRITE         the last stripe is not written again
+ *   SERVE_EARLY        serve before the end is recorded
+ *   IGNORE_SPARE       with SPARE: take over the open extent only
+ *   NO_OVERRIDE        with SPARE: keep the open extent's tail although the spare is in use
+ *   NO_WITNESS         with WIPES_ONLY and LOSSES above m: m+1 empty disks end the log
+ *   ONE_ABSENT         with S: one "absent" drops a stripe
+ *   FEW_LACKING        with S: m+1 that lack a stripe drop it
+ *   ONE_WITNESS        with S, WIPES_ONLY and LOSSES above m: one that knows the extent is enough
+ *   SEAL_BY_GUESS      with S: seal with holders that the writer did not name
+ *
+ * Assumed, not checked: the directory is an atomic register that refuses old epochs; the rewritten
+ * stripe goes to fresh nodes; a fence waits for the appends queued before it. Stripe 0, which opens
+ * an extent, is on all its holders before the directory names the extent, so the model starts after it.
+ */
+
+#ifndef K
+#define K 1
+#endif
+#ifndef M
+#define M 2
+#endif
+#ifndef S
+#define S 0
+#endif
+#ifndef APPENDS
+#define APPENDS 2
+#endif
+#ifndef LOSSES
+#define LOSSES M
+#endif
+#ifdef SPARE
+#define EXTENTS 2
+#else
+#define EXTENTS 1
+#endif
+#ifndef RECOVERERS
+#define RECOVERERS 2
+#endif
+#define N (K + M + S)
+#if APPENDS > 3
+#error "a holder has room for three stripes"
+#endif
+
+#ifdef QUORUM_COMMIT
+#define ACKS_NEEDED (K + M - 1)
+#else
+#define ACKS_NEEDED (K + M)
+#endif
+
+#ifdef QUORUM_READ
+#define VOUCHERS_NEEDED (K + M - 1)
+#else
+#define VOUCHERS_NEEDED (K + M)
+#endif
+
+#ifdef ONE_ABSENT
+#define ABSENT_NEEDED 1
+#else
+#define ABSENT_NEEDED (S + 1)
+#endif
+
+#ifdef FEW_LACKING
+#define LACKING_NEEDED (M + 1)
+#else
+#define LACKING_NEEDED (M + S + 1)
+#endif
+
+#if defined(NO_WITNESS)
+#define WITNESSES_NEEDED 0
+#elif defined(ONLY_ABSENT)
+#define WITNESSES_NEEDED (N + 1)
+#elif defined(ONE_WITNESS)
+#define WITNESSES_NEEDED 1
+#else
+#define WITNESSES_NEEDED (S + 1)
+#endif
+
+#ifdef IGNORE_SPARE
+#define RECOVERED_EXTENTS 1
+#else
+#define RECOVERED_EXTENTS EXTENTS
+#endif
+
+/* A holder, and what the current recoverer has heard from it, packed so that holders can be sorted. */
+int holder[EXTENTS * N];
+#define TAKEN       0  /* 2 bits: stripes that it has synced and acknowledged */
+#define ABSENT_FROM 2  /* 2 bits: it said that it never took any stripe after this one */
+#define INTACT      3  /* + stripe: has a good block */
+#define HEARD_HAS   6  /* + stripe */
+#define FENCED      10
+#define RESTARTED   11
+#define LOST        12 /* counts against LOSSES */
+#define HUNG        13 /* never answers a recoverer, but may still hear the writer */
+#define BLANK       14 /* has no record of the extent */
+#define HEARD       15
+#define HEARD_TRUST 16 /* may say "absent" */
+#define HEARD_KNOWS 17 /* knew the extent */
+#define EVICTED     18
+#define LEFT_OUT    18 /* + stripe: not among the K+M on which the writer committed it */
+#define ANSWER_BITS ((3 << ABSENT_FROM) | (7 << (HEARD_HAS + 1)) | (15 << HEARD))
+
+#define Is(h, flag)      ((holder[h] >> (flag)) & 1)
+#define Get(h, field)    ((holder[h] >> field) & 3)
+#define Set(h, flag)     holder[h] = holder[h] | (1 << (flag))
+#define Clear(h, flag)   holder[h] = holder[h] & ~(1 << (flag))
+#define Put(h, field, v) holder[h] = (holder[h] & ~(3 << field)) | ((v) << field)
+#define Blocks(h)        ((holder[h] >> (INTACT + 1)) & 7)
+#define Lacks(h, stripe) (Is(h, HEARD) && ((stripe) > APPENDS || !Is(h, HEARD_HAS + (stripe))))
+#define HoldersOf(e)     (e) * N .. (e) * N + N - 1
+
+byte losses[EXTENTS];
+
+/* The writer. */
+byte current;
+byte sent[EXTENTS], committed[EXTENTS];
+
+/* The newest recoverer. */
+mtype = { Idle, Reading, Decided, Rewritten, Recorded };
+mtype phase = Idle;
+byte epoch;
+byte kept[EXTENTS];
+byte copied[EXTENTS];  /* the stripe that it wrote again, or 0 */
+bool serving;
+byte served[EXTENTS];  /* the most that any recoverer has shown */
+
+/* Scratch, zero between steps. */
+byte e, i, j, count, decodes, absent, witness;
+bool followed, may_end;
+bool nothing_dropped, nothing_twice, no_stale_read, still_decodes, not_stuck; /* named for failures */
+int swap;
+
+/* Judge in recovery.cc: may the recoverer end extent e on what it has heard, and where? */
+inline Judge() {
+  decodes = 0; absent = 0; witness = 0; followed = false;
+  for (j : 1 .. APPENDS) {
+    count = 0;
+    for (i : HoldersOf(e)) { count = count + Is(i, HEARD_HAS + j) }
+    decodes = (count >= K && decodes == j - 1 -> j : decodes);
+    followed = followed || (count > 0 && j > decodes + 1)
+  }
+  count = 0;
+  for (i : HoldersOf(e)) {
+#ifdef ROT_IS_ABSENT
+    absent = absent + (Is(i, HEARD_TRUST) && Lacks(i, decodes + 1));
+#else
+    absent = absent + (Is(i, HEARD_TRUST) && Get(i, ABSENT_FROM) <= decodes);
+#endif
+    witness = witness + (Lacks(i, decodes + 1) && Is(i, HEARD_KNOWS));
+    count = count + (Lacks(i, decodes + 1) || Is(i, EVICTED))
+  }
+  may_end = !followed &&
+    (absent >= ABSENT_NEEDED || (count >= LACKING_NEEDED && witness >= WITNESSES_NEEDED))
+}
+
+/* Some weakenings switch off a check that would fire first and hide the loss that they cause. */
+inline CheckExtent() {
+  /* The recorded end covers all that was ever acknowledged or shown, even by a zombie afterwards. */
+  nothing_dropped = phase != Recorded || (kept[e] >= committed[e] && kept[e] >= served[e]);
+  assert(nothing_dropped);
+
+#if LOSSES <= M
+#ifndef SERVE_EARLY
+  /* All that was acknowledged or shown still decodes, here or where it was written again. */
+  for (j : 1 .. APPENDS) {
+    count = 0;
+    for (i : HoldersOf(e)) { count = count + (Is(i, INTACT + j) && !Is(i, HUNG)) }
+    still_decodes = (j > committed[e] && j > served[e]) || count >= K || j == copied[e];
+    assert(still_decodes)
+  }
+#endif
+
+  /* A recoverer that has heard all that it ever will can finish. */
+  count = 0;
+  for (i : HoldersOf(e)) { count = count + (Is(i, HEARD) || (Is(i, HUNG) && Is(i, EVICTED))) }
+  if
+  :: count == N -> Judge(); not_stuck = may_end; assert(not_stuck)
+  :: else
+  fi;
+#endif
+  skip
+}
+
+inline Check() {
+  for (e : 0 .. EXTENTS - 1) { CheckExtent() }
+
+#ifdef SPARE
+  /* The spare starts with the entries of the stripe that the writer gave up on. */
+  nothing_twice = phase != Recorded || kept[1] == 0 || kept[0] == committed[0];
+  assert(nothing_twice);
+#endif
+
+#if !defined(NO_FENCE) && !defined(NO_INCARNATION) && !defined(UNKNOWN_IS_ABSENT)
+  /* Once a successor serves, the old owner cannot prove that it owns the log. */
+  count = 0;
+  for (i : HoldersOf(current)) { count = count + (!Is(i, FENCED) && !Is(i, RESTARTED)) }
+  no_stale_read = !serving || count < VOUCHERS_NEEDED;
+  assert(no_stale_read);
+#endif
+  skip
+}
+
+/* Clears what no later step reads, so that equivalent states merge. */
+inline Simplify(h) {
+#ifndef NO_INCARNATION
+  holder[h] = holder[h] & ~(Is(h, RESTARTED) << FENCED);
+#endif
+  if
+  :: Is(h, HUNG) -> Clear(h, BLANK); holder[h] = holder[h] & ~(7 << (INTACT + 1))
+  :: else
+  fi
+}
+
+/* Ends every step. An extent's holders are interchangeable, so sorting merges symmetric states.
+ * UNSORTED gives readable counterexamples. */
+inline Settle() {
+  Check();
+  for (i : 0 .. EXTENTS * N - 1) { Simplify(i) }
+#ifndef UNSORTED
+  for (j : 1 .. N - 1) {
+    for (i : 1 .. EXTENTS * N - 1) {
+      if
+      :: i % N != 0 && holder[i - 1] > holder[i] ->
+         swap = holder[i]; holder[i] = holder[i - 1]; holder[i - 1] = swap
+      :: else
+      fi
+    }
+  }
+#endif
+  e = 0; i = 0; j = 0; count = 0; decodes = 0; swap = 0;
+  absent = 0; witness = 0; followed = false; may_end = false;
+  nothing_dropped = false; nothing_twice = false; no_stale_read = false;
+  still_decodes = false; not_stuck = false
+}
+
+#define MayLose(h) (Is(h, LOST) || losses[h / N] < LOSSES)
+inline Lose(h) { losses[h / N] = losses[h / N] + !Is(h, LOST); Set(h, LOST) }
+inline Restart(h) { Set(h, RESTARTED); Clear(h, FENCED) }
+
+inline ForgetAnswers() {
+  for (i : 0 .. EXTENTS * N - 1) { holder[i] = holder[i] & ~ANSWER_BITS }
+  skip
+}
+
+#ifdef NO_INCARNATION
+#define Accepts(h) (!Is(h, FENCED))
+#else
+#define Accepts(h) (!Is(h, FENCED) && !Is(h, RESTARTED))
+#endif
+
+#ifdef EVICT_SLOW
+#define Evictable(h) true
+#else
+#define Evictable(h) Is(h, HUNG)
+#endif
+
+inline Answer(h) {
+#ifndef NO_FENCE
+  Set(h, FENCED);
+#endif
+  Set(h, HEARD);
+  holder[h] = holder[h] | (Blocks(h) << (HEARD_HAS + 1)) | (!Is(h, BLANK) << HEARD_KNOWS);
+  if
+  :: !Is(h, RESTARTED) -> Set(h, HEARD_TRUST); Put(h, ABSENT_FROM, Get(h, TAKEN))
+#ifdef UNKNOWN_IS_ABSENT
+  :: Is(h, BLANK) -> Set(h, HEARD_TRUST)
+#endif
+  :: else
+  fi;
+  printf("holder %d answers: blocks %d, trusted %d\n", h, Blocks(h), Is(h, HEARD_TRUST))
+}
+
+/* A rollback is a restart and the loss of the latest blocks, so it needs no step of its own. */
+#define me _pid
+#define MayRot(stripe) (MayLose(me) && Is(me, INTACT + stripe))
+inline Rot(stripe) {
+  Lose(me); Clear(me, INTACT + stripe); printf("holder %d loses stripe %d\n", me, stripe)
+}
+
+active [EXTENTS * N] proctype Holder() {
+  do
+  :: d_step { Accepts(me) && Get(me, TAKEN) < sent[me / N] ->
+       Put(me, TAKEN, Get(me, TAKEN) + 1); Set(me, INTACT + Get(me, TAKEN));
+       printf("holder %d syncs stripe %d\n", me, Get(me, TAKEN)); Settle() }
+  :: d_step { phase == Reading && me / N < RECOVERED_EXTENTS && !Is(me, HUNG) && !Is(me, HEARD) &&
+       !Is(me, EVICTED) -> Answer(me); Settle() }
+  :: d_step { Restart(me); printf("holder %d restarts\n", me); Settle() }
+  :: d_step { MayLose(me) ->
+       Lose(me); Restart(me); Set(me, BLANK); holder[me] = holder[me] & ~(7 << (INTACT + 1));
+       printf("holder %d is wiped\n", me); Settle() }
+#ifndef WIPES_ONLY
+  :: d_step { MayLose(me) -> Lose(me); Set(me, HUNG); printf("holder %d hangs\n", me); Settle() }
+  :: d_step { MayRot(1) -> Rot(1); Settle() }
+  :: d_step { MayRot(2) -> Rot(2); Settle() }
+  :: d_step { MayRot(3) -> Rot(3); Settle() }
+  :: d_step { phase == Reading && Evictable(me) && !Is(me, HEARD) -> Set(me, EVICTED);
+       printf("holder %d is evicted\n", me); Settle() }
+#endif
+  od
+}
+
+inline NameHolders() {
+#if S > 0
+  count = 0;
+  for (i : HoldersOf(current)) {
+    if
+    :: Get(i, TAKEN) == sent[current] && count < K + M -> count++
+    :: else -> Set(i, LEFT_OUT + sent[current])
+    fi
+  }
+#endif
+  skip
+}
+
+/* Never told of the takeover. A crash is any run in which it takes no further step. */
+active proctype Writer() {
+  do
+  :: d_step { sent[current] == committed[current] && sent[current] < APPENDS -> sent[current]++;
+       printf("writer sends stripe %d of extent %d\n", sent[current], current); Settle() }
+  :: d_step { committed[current] < sent[current] ->
+       for (i : HoldersOf(current)) { count = count + (Get(i, TAKEN) == sent[current]) }
+       if
+       :: count >= ACKS_NEEDED -> committed[current]++; NameHolders()
+       :: else
+       fi;
+       printf("writer has committed %d\n", committed[current]); Settle() }
+  :: d_step { current + 1 < EXTENTS -> current++; printf("writer moves to the spare\n"); Settle() }
+  od
+}
+
+inline Decide() {
+  phase = Decided;
+  for (e : 0 .. RECOVERED_EXTENTS - 1) {
+    Judge();
+    kept[e] = decodes;
+    phase = (may_end -> phase : Reading)
+  }
+#if defined(SPARE) && !defined(NO_OVERRIDE)
+  kept[0] = (kept[1] > 0 && committed[0] < kept[0] -> committed[0] : kept[0]);
+#endif
+  if
+  :: phase == Decided -> ForgetAnswers(); printf("recoverer keeps %d\n", kept[0])
+  :: else -> for (e : 0 .. EXTENTS - 1) { kept[e] = 0 }
+  fi;
+  skip
+}
+
+/* Only the very last stripe can be short of full width. */
+inline Rewrite() {
+  e = (kept[EXTENTS - 1] > 0 -> EXTENTS - 1 : 0);
+#ifndef NO_REWRITE
+  copied[e] = kept[e];
+#endif
+  phase = Rewritten
+}
+
+/* Each extent is sealed before the stripe that was written again, and its other copies are deleted. */
+inline Seal() {
+#if S > 0 && LOSSES <= M
+  for (e : 0 .. EXTENTS - 1) {
+    j = kept[e] - (copied[e] > 0);
+    for (i : HoldersOf(e)) {
+      if
+#ifdef SEAL_BY_GUESS
+      :: j > 0 && i % N < S ->
+#else
+      :: j > 0 && Is(i, LEFT_OUT + j) ->
+#endif
+         holder[i] = holder[i] & ~(7 << (INTACT + 1))
+      :: else
+      fi
+    }
+  }
+#endif
+  phase = Recorded
+}
+
+active proctype Recoverer() {
+  do
+  :: d_step { epoch < RECOVERERS && phase != Recorded ->
+       epoch++; phase = Reading; ForgetAnswers();
+       for (e : 0 .. EXTENTS - 1) { kept[e] = 0; copied[e] = 0 }
+       printf("recoverer %d starts\n", epoch); Settle() }
+  :: d_step { phase == Reading -> Decide(); Settle() }
+  :: d_step { phase == Decided -> Rewrite(); Settle() }
+  :: d_step { phase == Rewritten -> Seal(); printf("recoverer records the end\n"); Settle() }
+#ifdef SERVE_EARLY
+  :: d_step { phase == Rewritten || phase == Recorded ->
+#else
+  :: d_step { phase == Recorded ->
+#endif
+       serving = true;
+       for (e : 0 .. EXTENTS - 1) { served[e] = (kept[e] > served[e] -> kept[e] : served[e]) }
+       printf("recoverer serves\n"); Settle() }
+  od
+}

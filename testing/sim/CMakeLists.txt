@@ -1,0 +1,1 @@
+harbor_layer(sim USES members fakes)

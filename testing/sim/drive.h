@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "core/runtime/disk.h"
+#include "testing/sim/sim_loop.h"
+
+namespace harbor::sim {
+
+// A machine's storage, which outlives its processes. It knows what is synced and what is not.
+class Drive {
+ public:
+  // What a power loss does to each unsynced write, and to each unsynced change of a name.
+  enum class Unsynced { kRandom, kLost, kKept };
+
+  struct Image {
+    std::set<std::string> folders;
+    std::map<std::string, Bytes> files;
+  };
+
+  explicit Drive(Rng& rng) : rng_(rng) {}
+
+  // The drive as one process sees it. Every call fails once `loop` has stopped.
+  std::shared_ptr<Disk> Mount(SimLoop& loop);
+
+  static constexpr uint64_t kCapacity = 64 * kGiB;
+  static constexpr Duration kSyncTime = 300us;
+
+  uint64_t capacity = kCapacity;
+  Duration sync_time = kSyncTime;
+  double error_chance = 0;  // Of kIo, for each call.
+  bool read_only = false;   // Every change fails.
+
+  // Calls `trip` just before the change (write, sync, create, rename or remove) that follows
+  // `changes` more. If it stops the process, that change and the rest of the work never happen.
+  void SetTripwire(size_t changes, std::function<void()> trip);
+
+  void LosePower(Unsynced unsynced = Unsynced::kRandom);
+  // What would be left if everything unsynced were lost.
+  Image SyncedImage() const;
+  void Restore(const Image& image);
+  void Wipe() { Restore({}); }
+
+  // Paths and sizes, synced or not.
+  std::map<std::string, uint64_t> Files() const;
+  uint64_t UsedBytes() const;
+  size_t bits_flipped() const { return bits_flipped_; }
+  void FlipBit(const std::string& path, uint64_t offset);
+  // Flips a bit in a random file whose path starts with `prefix`. Returns the path, or "" if none.
+  std::string Rot(std::string_view prefix = "");
+
+ private:
+  class Mounted;
+  class OpenFile;
+
+  struct Write {
+    uint64_t offset;
+    Bytes bytes;
+  };
+
+  struct Inode {
+    Bytes current;
+    Bytes synced;
+    std::vector<Write> unsynced;
+  };
+
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // The names that one call changed, all or none. A null inode removes a name.
+  void ChangeNames(Names change);
+  void SyncNames(const std::string& folder);
+  void Tear(Inode& inode);
+  // Each call of a process starts with one of these.
+  void Admit(const SimLoop& loop);
+  void AdmitChange(const SimLoop& loop);
+
+  Rng& rng_;
+  std::set<std::string> folders_;
+  Names names_;
+  Names synced_names_;
+  std::vector<Names> unsynced_names_;
+  size_t bits_flipped_ = 0;
+  size_t changes_to_trip_ = 0;
+  std::function<void()> trip_;
+};
+
+}  // namespace harbor::sim

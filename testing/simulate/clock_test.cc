@@ -1,0 +1,254 @@
+#include <gtest/gtest.h>
+
+#include "testing/simulate/operator.h"
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+// Runs a function as a job. The ledgers do not follow its keys, so these tests never settle.
+class FunctionJob final : public Job {
+ public:
+  explicit FunctionJob(std::function<void(Transaction&)> run) : run_(std::move(run)) {}
+  void Run(Transaction& transaction) override {
+    run_(transaction);
+    transaction.EndEntry();
+  }
+
+ private:
+  std::function<void(Transaction&)> run_;
+};
+
+Task<Position> Perform(Node& node, std::shared_ptr<Job> job, bool writes) {
+  const auto log = node.Find(Scenario::kLog);
+  if (!log) Fail(Fault::kNotOwner, "the log has moved");
+  co_return co_await (writes ? log->Submit(job) : log->Read(job)).Get();
+}
+
+Plan TwoLogs(Topology topology = Topology::kPair) {
+  Plan plan = MakePlan(topology);
+  plan.logs = 2;
+  return plan;
+}
+
+class Clocks : public Scenario {
+ public:
+  explicit Clocks(Plan plan = TwoLogs()) : Scenario(std::move(plan)) {
+    Write();
+    RunFor(3s);
+  }
+
+  Result<Position> Try(Site& site, bool writes, std::function<void(Transaction&)> run) {
+    Node& owner = Owner(site);
+    const auto job = std::make_shared<FunctionJob>(std::move(run));
+    return Attempt(owner.machine.Call(Perform(owner, job, writes)));
+  }
+  void Do(Site& site, bool writes, const std::function<void(Transaction&)>& run) {
+    Await("an answer", [&] { return Try(site, writes, run).ok(); });
+  }
+  void SetFor(Site& site, const Bytes& key, Duration life) {
+    Do(site, true, [&](Transaction& data) { data.SetString(key, "", data.now_ms() + life / 1ms); });
+  }
+  void SetUntil(Site& site, const Bytes& key, WallMs date) {
+    Do(site, true,
+       [&](Transaction& data) { data.SetString(key, "", date + data.ahead_of_date_ms); });
+  }
+  bool Has(Site& site, const Bytes& key) {
+    bool found = false;
+    Do(site, false,
+       [&](Transaction& data) { found = data.Get(key).type != Transaction::Type::kNone; });
+    return found;
+  }
+
+  // Keys last as long as asked, by a span or by a date on clocks that are `skew` from the truth.
+  void ExpectKeysExpireOnTime(Site& site, Duration skew = {}) {
+    SetFor(site, "span", 3s);
+    SetUntil(site, "date", WallNow() + (skew + 3s) / 1ms);
+    RunFor(1s);
+    EXPECT_TRUE(Has(site, "span"));
+    EXPECT_TRUE(Has(site, "date"));
+    RunFor(3s);
+    EXPECT_FALSE(Has(site, "span"));
+    EXPECT_FALSE(Has(site, "date"));
+  }
+
+  void ExpectLagToShowACutLink() {
+    RunFor(3s);
+    EXPECT_LT(Status(dr()).staleness_ms.value(), 2000);
+    world().fabric().Cut("primary", "dr");
+    RunFor(20s);
+    EXPECT_NEAR(Status(primary()).peers["dr"].lag_ms.value(), 20'000, 2000);
+    EXPECT_NEAR(Status(dr()).staleness_ms.value(), 20'000, 2000);
+    world().fabric().Heal();
+  }
+
+  static void Skew(Site& site, Duration skew) {
+    for (Node& node : site.nodes()) {
+      node.machine.SetWallSkew(skew);
+    }
+  }
+
+  // After a new boot, the nodes have only their machines' clocks to go by.
+  void Restart(Site& site, bool new_boot) {
+    for (Node& node : site.nodes()) {
+      if (new_boot) {
+        const auto entered = node.machine.Enter();
+        node.machine.disk()->Remove("clock");
+      }
+      node.machine.Crash();
+    }
+    site.BootStopped();
+    RunFor(3s);
+  }
+};
+
+class Jump : public testing::TestWithParam<Duration> {};
+
+TEST_P(Jump, OfAnOwnerForGoodChangesNothingEvenThroughARestart) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  Node& owner = clocks.Owner(clocks.primary());
+  owner.machine.SetWallSkew(GetParam());
+  clocks.ExpectKeysExpireOnTime(clocks.primary());
+  owner.machine.Crash();
+  clocks.primary().Boot(owner);
+  clocks.RunFor(60s);
+  clocks.ExpectKeysExpireOnTime(clocks.primary());
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+  clocks.ExpectLagToShowACutLink();
+}
+
+TEST_P(Jump, OfAWholeSiteIsNotBelievedAgainstTheOtherSite) {
+  for (const char* name : {"primary", "dr"}) {
+    Clocks clocks;
+    clocks.SetFor(clocks.primary(), "lease", 1h);
+    clocks.RunFor(3s);
+    clocks.Skew(clocks.site(name), GetParam());
+    clocks.RunFor(60s);
+    EXPECT_EQ(clocks.site(name).view().settings.clock_steps_ms, 0);
+    clocks.Restart(clocks.site(name), /*new_boot=*/false);
+    clocks.ExpectKeysExpireOnTime(clocks.primary());
+    EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+    clocks.ExpectLagToShowACutLink();
+  }
+}
+
+TEST_P(Jump, ThatLastsMovesTheDateAndExpiresNoKey) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 1h);
+  for (const Duration skew : {GetParam(), Duration{}}) {
+    clocks.Skew(site, skew);
+    clocks.RunFor(40s);
+    clocks.ExpectKeysExpireOnTime(site, skew);
+    clocks.Restart(site, /*new_boot=*/true);
+    clocks.ExpectKeysExpireOnTime(site, skew);
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+  }
+}
+
+TEST_P(Jump, OfOneMachineIsOutvotedWhenTheSiteBoots) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.Owner(clocks.primary()).machine.SetWallSkew(GetParam());
+  clocks.Restart(clocks.primary(), /*new_boot=*/true);
+  clocks.ExpectKeysExpireOnTime(clocks.primary());
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+}
+
+TEST_P(Jump, UnderWhichTheStandbyBootedSpoilsNeitherLagNorAPromotion) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.Skew(clocks.dr(), GetParam());
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(5s);
+  clocks.ExpectLagToShowACutLink();
+  Operator user(clocks);
+  ASSERT_TRUE(clocks.Attempt(user.Promote(clocks.dr(), false)).ok());
+  clocks.ExpectKeysExpireOnTime(clocks.dr(), GetParam());
+  EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+// The last boot finds the logs' times a day from the clocks, with no record of why.
+TEST_P(Jump, UnderWhichThePrimaryBootedLeavesItsLogsWorking) {
+  for (const bool boots_again : {false, true}) {
+    Plan plan = TwoLogs();
+    plan.options.open_log.retention = 2s;
+    plan.options.open_log.flush_interval = 2s;
+    plan.options.open_log.extent_bytes = 8 * kKiB;
+    Clocks clocks(plan);
+    clocks.Skew(clocks.primary(), GetParam());
+    clocks.Restart(clocks.primary(), /*new_boot=*/true);
+    clocks.RunFor(10s);
+    clocks.Skew(clocks.primary(), {});
+    if (boots_again) clocks.Restart(clocks.primary(), /*new_boot=*/true);
+    clocks.RunFor(6s);
+    clocks.ExpectKeysExpireOnTime(clocks.primary());
+    const Position old = clocks.Status(clocks.primary()).last;
+    clocks.Await("trims on both sites", [&] {
+      clocks.Do(clocks.primary(), true,
+                [](Transaction& data) { data.SetString("a", std::to_string(Random()), 0); });
+      return clocks.Status(clocks.primary()).first > old && clocks.Status(clocks.dr()).first > old;
+    });
+    clocks.SetFor(clocks.primary(), "paid", 1h);
+    clocks.ExpectLagToShowACutLink();
+    Operator user(clocks);
+    ASSERT_TRUE(clocks.Attempt(user.Promote(clocks.dr(), true)).ok());
+    EXPECT_TRUE(clocks.Has(clocks.dr(), "paid"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clock, Jump, testing::Values(Duration(24h), Duration(-24h)));
+
+TEST(Clock, FollowsASmallStepBySlewing) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  clocks.Skew(clocks.primary(), 800ms);
+  const auto ahead_ms = [&] { return clocks.Status(clocks.primary()).last_time_ms - WallNow(); };
+  clocks.RunFor(5s);
+  clocks.Write();
+  EXPECT_LT(ahead_ms(), 100);
+  clocks.RunFor(90s);
+  clocks.Write();
+  EXPECT_NEAR(ahead_ms(), 800, 100);
+}
+
+TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {
+  for (const bool owner_dies : {false, true}) {
+    Plan plan = MakePlan(Topology::kAlone);
+    plan.sites[0].nodes = 4;
+    Clocks clocks(plan);
+    Site& site = clocks.primary();
+    clocks.SetFor(site, "token", 4s);
+    clocks.SetFor(site, "lease", 1h);
+    Node& owner = clocks.Owner(site);
+    if (owner_dies) owner.machine.Crash();
+    int others = owner_dies ? 1 : 2;
+    for (Node& node : site.nodes()) {
+      if (&node != &owner && others-- > 0) node.machine.Crash();
+    }
+    clocks.RunFor(20s);
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+    const auto read = clocks.Try(site, false, [](Transaction& data) { data.Get("token"); });
+    EXPECT_TRUE(read.Is(Fault::kUnavailable));
+    site.BootStopped();
+    EXPECT_FALSE(clocks.Has(site, "token"));
+  }
+}
+
+TEST(Clock, TheLagOfAFormerPrimaryCountsFromThePromotion) {
+  Clocks clocks;
+  clocks.RunFor(50s);
+  clocks.world().fabric().Cut("primary", "dr");
+  Operator user(clocks);
+  ASSERT_TRUE(clocks.Attempt(user.Promote(clocks.dr(), false)).ok());
+  const Instant promoted = Now();
+  for (int run = 0; run < 2; ++run) {
+    clocks.RunFor(5s);
+    EXPECT_NEAR(clocks.Status(clocks.dr()).peers["primary"].lag_ms.value(),
+                (Now() - promoted) / 1ms, 1500);
+    clocks.Restart(clocks.dr(), /*new_boot=*/false);
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,230 @@
+#include <gtest/gtest.h>
+
+#include "cluster/members/landing_streams.h"
+#include "log/owner/collection.h"
+#include "mirror/messages.h"
+#include "storage/blocks/messages.h"
+#include "testing/simulate/operator.h"
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+constexpr Code kWide{10, 4};
+constexpr LogId kLog = Scenario::kLog;
+constexpr LogId kFirstStream{kFirstLandingStream};
+
+Plan QuietPair(Code code = {2, 2}, size_t nodes = 12) {
+  Plan plan = MakePlan(Topology::kPair, code);
+  plan.sites[1].nodes = nodes;
+  plan.options.open_log.heartbeat_interval = 24h;
+  return plan;
+}
+
+bool IsRequest(const Message& message, std::string_view method) {
+  return message.method == method && message.reply == nullptr;
+}
+
+// Writes until a batch needs nothing from the sink.
+void AwaitLanding(Scenario& scenario) {
+  size_t direct = 0;
+  scenario.intercept = [&](const Message& message) {
+    direct += IsRequest(message, Batch::kMethod) ? 1 : 0;
+    return Fate{};
+  };
+  for (size_t in_a_row = 0; in_a_row < 10;
+       in_a_row = std::exchange(direct, 0) > 0 ? 0 : in_a_row + 1) {
+    scenario.AwaitWatermark(scenario.Write());
+    ASSERT_LT(scenario.world().elapsed(), 60s);
+  }
+  scenario.intercept = nullptr;
+}
+
+// Yields the end of some writes that only a landing stream holds.
+Position LandUncollected(Scenario& scenario) {
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Remind::kMethod)};
+  };
+  scenario.RunFor(100ms);
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  EXPECT_LT(scenario.Status(scenario.dr()).last, last);
+  return last;
+}
+
+Duration WorstLagOfWrites(Scenario& scenario, size_t count) {
+  Duration worst{};
+  for (size_t i = 0; i < count; ++i) {
+    const Position last = scenario.Write();
+    const Duration began = scenario.world().elapsed();
+    EXPECT_TRUE(scenario.RunUntil([&] { return scenario.Watermark() >= last; }, 10s));
+    worst = std::max(worst, scenario.world().elapsed() - began);
+  }
+  return worst;
+}
+
+// All that is sent to the node is lost, but for the blocks that it holds and its pings.
+void Deafen(Scenario& scenario, const Node& node) {
+  scenario.intercept = [&node](const Message& message) {
+    const bool of_mirror =
+        message.method.starts_with("mirror.") || message.method.starts_with("landing.");
+    return Fate{.lost = of_mirror && message.to.name == node.name()};
+  };
+}
+
+TEST(Landing, AWatermarkWaitsForNoOwner) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Duration healthy = WorstLagOfWrites(scenario, 10);
+  Deafen(scenario, scenario.Owner(scenario.dr()));
+  EXPECT_LT(WorstLagOfWrites(scenario, 40), healthy + 20ms);
+  scenario.Finish();
+}
+
+TEST(Landing, ASilentLanderCostsOneMoreTrip) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Duration healthy = WorstLagOfWrites(scenario, 10);
+  Deafen(scenario, *scenario.dr().Owner(kFirstStream));
+  EXPECT_LT(WorstLagOfWrites(scenario, 40), 2 * healthy + 20ms);
+  scenario.Finish();
+}
+
+TEST(Landing, WithBothLandersSilentTheSinkTakesTheBatches) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Land::kMethod)};
+  };
+  EXPECT_LT(WorstLagOfWrites(scenario, 10), 1s);
+  scenario.Finish();
+}
+
+TEST(Landing, AReadHasWhatOnlyALanderHolds) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+TEST(Landing, WhatLandedOutlivesBothOwnersAndThePrimary) {
+  Scenario scenario(QuietPair(kWide, 18));
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  for (Node& node : scenario.primary().nodes()) {
+    node.machine.LosePower();
+  }
+  for (Node* node : {scenario.dr().Owner(kFirstStream), &scenario.Owner(scenario.dr())}) {
+    scenario.dr().Destroy(*node);
+  }
+  Operator user(scenario);
+  user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+}
+
+TEST(Landing, WhatLandedIsReadBelowFullWidth) {
+  Scenario scenario(QuietPair(kWide, 14));
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  scenario.dr().Owner(kFirstStream)->machine.LosePower();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Owner(scenario.dr()).machine.LosePower();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+// The torn stripe is kept by a lander that cannot write it again, and collected by an owner that
+// was opened at full width.
+TEST(Landing, WhatALanderShowsBelowFullWidthIsNotClaimed) {
+  Scenario scenario(QuietPair({1, 2}, 3));
+  AwaitLanding(scenario);
+  Node& lander = *scenario.dr().Owner(kFirstStream);
+  ASSERT_NE(&lander, &scenario.Owner(scenario.dr()));
+  scenario.intercept = [&](const Message& message) {
+    const bool appends = IsRequest(message, AppendBlocks::kMethod) && message.to.site == "dr";
+    return Fate{.lost = appends && message.to.name == lander.name()};
+  };
+  const Position last = scenario.Write();
+  scenario.RunFor(30ms);
+  lander.machine.Crash();
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.RunFor(10s);
+  EXPECT_LT(scenario.Watermark(), last);
+  scenario.Finish();
+}
+
+// The second batch lands, and is dropped by a revocation that finds a gap before it.
+TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  const Position held_back = scenario.Status(scenario.primary()).last + 1;
+  scenario.intercept = [&](const Message& message) {
+    if (IsRequest(message, Land::kMethod)) {
+      return Fate{.lost = Unpack<Land>(message.request).chunk.first == held_back};
+    }
+    return Fate{.delay = IsRequest(message, Batch::kMethod) ? 400ms : 0ms};
+  };
+  scenario.Write();
+  scenario.RunFor(30ms);
+  const Position last = scenario.Write();
+  scenario.RunFor(100ms);
+  ASSERT_LT(scenario.Watermark(), held_back);
+  scenario.dr().ChangeSettings([](Settings& settings) { ++settings.version; });
+  scenario.AwaitWatermark(last);
+  EXPECT_GE(*scenario.TryOnce(scenario.dr(), Clients::Request::kReadAll), last);
+  scenario.Finish();
+}
+
+TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.RunFor(5s);
+  std::map<std::string, std::vector<std::string>> asked;
+  scenario.intercept = [&](const Message& message) {
+    if (CrossesLink(message)) asked[message.from.name].emplace_back(message.method);
+    return Fate{};
+  };
+  scenario.Owner(scenario.primary()).machine.Crash();
+  scenario.AwaitWatermark(scenario.Write());
+  const std::vector<std::string>& by_heir = asked[scenario.Owner(scenario.primary()).name()];
+  ASSERT_GE(by_heir.size(), 2);
+  EXPECT_EQ(by_heir[0], Probe::kMethod);
+  EXPECT_EQ(by_heir[1], Batch::kMethod);
+  scenario.Finish();
+}
+
+TEST(Landing, AStuckLogDoesNotKeepItsStreamFromBeingTrimmed) {
+  Plan plan = QuietPair();
+  plan.logs = 3;
+  plan.options.open_log.extent_bytes = 2 * kKiB;
+  Scenario scenario(plan);
+  AwaitLanding(scenario);
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Remind::kMethod) &&
+                        Unpack<Remind>(message.request).log == kLog};
+  };
+  const Position last = scenario.Write(3);
+  const auto stream = [&] {
+    const Node& lander = *scenario.dr().Owner(kFirstStream);
+    const auto entered = lander.machine.Enter();
+    return lander.core->Status().streams.at(0);
+  };
+  scenario.AwaitWatermark(last);
+  const Position pinned = stream().last;
+  for (int writes = 0; stream().first <= pinned; ++writes) {
+    ASSERT_LT(writes, 2000);
+    AwaitAnswer(scenario, scenario.primary(), LogId{2}, Clients::Request::kBlindWrite);
+    scenario.RunFor(20ms);
+  }
+  ASSERT_LT(scenario.Status(scenario.dr()).last, last);
+  scenario.dr().Owner(kFirstStream)->machine.Crash();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,180 @@
+#include "testing/simulate/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "cluster/members/landing_streams.h"
+#include "log/owner/formats.h"
+#include "mirror/lander.h"
+#include "testing/simulate/deployment.h"
+
+namespace harbor::simulate {
+namespace {
+
+NodeId NodeAt(Site& site, const std::string& host) {
+  for (const Node& twin : site.twins()) {
+    if (twin.machine.name() == host) return twin.id();
+  }
+  return NodeIdOf(host);
+}
+
+}  // namespace
+
+void Monitor::SawMessage(const sim::Fabric::Message& message) {
+  if (message.reply != nullptr && !message.reply->ok()) {
+    spdlog::trace("{} from {} fails: {}", message.method, message.to.name,
+                  message.reply->error().what());
+  }
+  if (message.method == RewindLog::kMethod && message.reply != nullptr && message.reply->ok()) {
+    const auto rewind = Unpack<RewindLog>(message.request);
+    Rewind(deployment_.site(message.from.site), rewind.log) = rewind.last;
+  }
+  if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
+    return;
+  }
+  const auto append = Unpack<AppendBlocks>(message.request);
+  const CopyId& copy = append.copy;
+  spdlog::trace("synced {} bytes at {} of {}/{}-{}.{}", append.bytes.size(), append.offset,
+                Raw(copy.log), Raw(copy.epoch), copy.serial, Raw(copy.kind));
+  if (copy.kind == StreamKind::kTable) return;
+
+  Site& site = deployment_.site(message.from.site);
+  SyncedBlocks& synced = Stored(site, copy.log).synced;
+  for (const Stripe& stripe :
+       synced.Add(site.plan().code, NodeAt(site, message.from.name), append)) {
+    SawStripe(site, copy.log, stripe, copy);
+  }
+}
+
+void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
+  if (IsLandingStream(log)) {
+    if (extent.kind != StreamKind::kLog) return;
+    for (const auto& [piece, record] : PiecesIn(stripe)) {
+      SawEntries(site, piece.log, piece.chunk);
+    }
+    return;
+  }
+  if (extent.kind == StreamKind::kLog) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      SawEntries(site, log, chunk);
+    }
+    return;
+  }
+  DirectoryReplay& replay = Stored(site, log).directories[extent];
+  if (stripe.offset != replay.offset()) return;  // A repeat.
+  const DirectoryState& state = replay.directory().state;
+  const Position trimmed = state.trimmed.position;
+  const std::vector<Peer> peers = state.settings.peers;
+  replay.Add(stripe);
+  CheckLastSeals(site, log, state);
+  if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
+
+  // A peer binds the log just until its removal is stored, which may be between two polls.
+  const auto removed = [&state](const Peer& peer) {
+    return std::ranges::count(state.settings.peers, peer.name, &Peer::name) == 0;
+  };
+  for (const Peer& peer : peers) {
+    if (removed(peer)) {
+      std::erase_if(Stored(site, log).peers, removed);
+    } else if (state.trimmed.position > trimmed && !state.seed.copying && !excused_) {
+      RequireFullWidth(deployment_.site(peer.name), log, state.trimmed.position,
+                       "a stored trim at its source");
+    }
+  }
+}
+
+void Monitor::SawEntries(Site& site, LogId log, const Chunk& chunk) {
+  spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
+  StoredLog& stored = Stored(site, log);
+  stored.ahead[chunk.first] = std::max(stored.ahead[chunk.first], chunk.last);
+  while (!stored.ahead.empty() && stored.ahead.begin()->first <= stored.through + 1) {
+    stored.through = std::max(stored.through, stored.ahead.extract(stored.ahead.begin()).mapped());
+  }
+}
+
+// A takeover may seal two extents at once.
+void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state) {
+  for (const Segment& segment : state.segments | std::views::reverse | std::views::take(2)) {
+    deployment_.verdict().Require(
+        Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent)),
+        "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
+        Raw(log), segment.last);
+  }
+}
+
+// A copy that began from a seed has the entries before it in tables.
+void Monitor::SawSeed(Site& site, LogId log, Position start) {
+  StoredLog& stored = Stored(site, log);
+  stored.through = std::max(stored.through, start);
+  stored.first = std::max(stored.first, start + 1);
+}
+
+void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
+                               std::string_view claim) {
+  const Position through = FullWidthThrough(site, log);
+  deployment_.verdict().Require(position <= through,
+                                "{} log {}: {} covers {}, but only {} is on k+m synced disks",
+                                site.name(), Raw(log), claim, position, through);
+}
+
+void Monitor::ExcuseWatermarks(bool excused) {
+  excused_ = excused;
+  ++excuses_;
+  for (auto& [log, highest] : watermarks_) {
+    highest.clear();
+  }
+}
+
+Task<> Monitor::WatchNode(Site& site, Node& node) {
+  std::map<LogId, std::shared_ptr<ServedLog>> watched;
+  Scope watchers;
+  while (true) {
+    for (const LogId log : deployment_.logs()) {
+      const std::shared_ptr<ServedLog> served = node.Find(log);
+      if (!served || std::exchange(watched[log], served) == served) continue;
+      watchers.Spawn(WatchWatermarks(site, log, served));
+    }
+    CheckTrims(site, node);
+    co_await node.core->logs().changed().WaitFor(250ms);
+  }
+}
+
+Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served) {
+  auto& highest = watermarks_[{site.name(), log}];
+  // A former owner may still be running, so only what came before this one binds it.
+  std::map<std::string, Position> least = highest;
+  size_t excuses = excuses_;
+  while (!served->closed()) {
+    if (std::exchange(excuses, excuses_) != excuses_) least.clear();
+    for (const Peer& peer : served->settings().peers) {
+      const std::optional<Position> watermark = served->Watermark(peer.name);
+      if (!watermark || excused_) continue;
+      deployment_.verdict().Require(*watermark >= least[peer.name],
+                                    "{} log {}: the watermark of {} fell from {} to {}",
+                                    site.name(), Raw(log), peer.name, least[peer.name], *watermark);
+      least[peer.name] = *watermark;
+      highest[peer.name] = std::max(highest[peer.name], *watermark);
+      Site& sink = deployment_.site(peer.name);
+      RequireFullWidth(sink, log, *watermark, "a watermark");
+      sink.ledger(log).Promise(*watermark);
+    }
+    co_await served->watermark_moved().Wait();
+  }
+}
+
+void Monitor::CheckTrims(Site& site, Node& node) {
+  for (const LogStatus& status : node.core->Status().logs) {
+    const std::shared_ptr<ServedLog> served = node.Find(status.id);
+    StoredLog& stored = Stored(site, status.id);
+    if (!served || status.first < stored.first) continue;
+    const bool trimmed = std::exchange(stored.first, status.first) < status.first;
+    for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
+      if (!trimmed || excused_) break;
+      RequireFullWidth(deployment_.site(peer.name), status.id, status.first - 1,
+                       "a trim at its source");
+    }
+  }
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "log/owner/directory_format.h"
+#include "testing/simulate/site.h"
+#include "testing/simulate/synced_blocks.h"
+
+namespace harbor::simulate {
+
+// Holds acknowledgements, watermarks and trims to what the disks have confirmed. It learns that
+// from the messages between nodes, and not from the writers.
+class Monitor {
+ public:
+  explicit Monitor(Deployment& deployment) : deployment_(deployment) {}
+
+  void SawMessage(const sim::Fabric::Message& message);
+  // Runs on a node for as long as it lives.
+  Task<> WatchNode(Site& site, Node& node);
+
+  // Every entry through this position has been in a stripe that k+m nodes synced.
+  Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
+  void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
+
+  // Watermarks may fall, and promise nothing, while an operator drops a peer or takes one back.
+  void ExcuseWatermarks(bool excused);
+  // The position that the log was last told to go back to, if it was.
+  std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
+
+ private:
+  struct StoredLog {
+    Position through = 0;
+    std::map<Position, Position> ahead;  // Ranges beyond a gap, which have landed.
+    std::optional<Position> rewind;
+    Position first = 1;
+    std::vector<Peer> peers;  // That bound it when `first` was noted.
+    SyncedBlocks synced;
+    std::map<CopyId, DirectoryReplay> directories;
+  };
+
+  StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
+  void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
+  void SawEntries(Site& site, LogId log, const Chunk& chunk);
+  void CheckLastSeals(Site& site, LogId log, const DirectoryState& state);
+  void SawSeed(Site& site, LogId log, Position start);
+  Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
+  void CheckTrims(Site& site, Node& node);
+
+  Deployment& deployment_;
+  bool excused_ = false;
+  size_t excuses_ = 0;
+  std::map<std::pair<std::string, LogId>, StoredLog> stored_;
+  // The highest watermark so far, by site, log and peer.
+  std::map<std::pair<std::string, LogId>, std::map<std::string, Position>> watermarks_;
+};
+
+}  // namespace harbor::simulate

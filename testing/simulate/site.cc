@@ -1,0 +1,190 @@
+#include "testing/simulate/site.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/members/landing_streams.h"
+#include "core/runtime/promise.h"
+#include "testing/simulate/deployment.h"
+#include "testing/simulate/watched_engines.h"
+
+namespace harbor::simulate {
+namespace {
+
+std::string NodeName(const std::string& site, size_t number) {
+  return fmt::format("{}-{}", site, number);
+}
+
+template <class T>
+void ChangeRecord(sim::Etcd& etcd, const std::string& key, const std::function<void(T&)>& change) {
+  const MetaStore::Record record = etcd.Get(key);
+  if (record.revision == 0) return;
+  auto value = UnpackMeta<T>(record.value);
+  change(value);
+  etcd.Apply({.put = {{key, PackMeta(value)}}});
+}
+
+}  // namespace
+
+std::shared_ptr<ServedLog> Node::Find(LogId log) const {
+  if (core == nullptr || !machine.running()) return nullptr;
+  const auto entered = machine.Enter();
+  return core->logs().Find(log);
+}
+
+Site::Site(Deployment& deployment, SitePlan plan)
+    : deployment_(deployment),
+      plan_(std::move(plan)),
+      admin_(deployment.world().AddMachine(name() + "-admin", name())) {
+  for (const LogId log : deployment.logs()) {
+    const auto timeline = deployment.sites().empty()
+                              ? std::make_shared<Timeline>()
+                              : deployment.sites().front().ledger(log).timeline();
+    ledgers_.emplace_back(deployment.verdict(), fmt::format("{} log {}", name(), Raw(log)),
+                          plan_.filter, timeline);
+  }
+}
+
+Node& Site::node(NodeId id) { return *std::ranges::find(nodes_, id, &Node::id); }
+
+sim::Etcd& Site::etcd() { return deployment_.world().etcd(name()); }
+
+View Site::view() {
+  View view;
+  for (const auto& [key, record] : etcd().records()) {
+    view.Merge(record);
+  }
+  return view;
+}
+
+Node* Site::Owner(LogId log) {
+  const MetaStore::Record record = etcd().Get(OwnerKey(log));
+  if (record.revision == 0) return nullptr;
+  const auto owner =
+      std::ranges::find(nodes_, UnpackMeta<harbor::Owner>(record.value).node, &Node::id);
+  if (owner == nodes_.end() || owner->core == nullptr) return nullptr;
+  if (!IsLandingStream(log)) return owner->Find(log) ? &*owner : nullptr;
+  const auto entered = owner->machine.Enter();
+  const auto is_open = [log](const LogStatus& stream) { return stream.id == log && stream.open; };
+  return std::ranges::any_of(owner->core->Status().streams, is_open) ? &*owner : nullptr;
+}
+
+std::optional<LogStatus> Site::Status(LogId log) {
+  const Node* owner = Owner(log);
+  if (owner == nullptr) return std::nullopt;
+  const auto entered = owner->machine.Enter();
+  for (LogStatus& status : owner->core->Status().logs) {
+    if (status.id == log && status.open) return std::move(status);
+  }
+  return std::nullopt;
+}
+
+Node& Site::AddNode() {
+  sim::Machine& machine = deployment_.world().AddMachine(NodeName(name(), nodes_.size()), name());
+  Boot(nodes_.emplace_back(machine));
+  return nodes_.back();
+}
+
+void Site::Boot(Node& node) {
+  node.machine.Start();
+  node.machine.Spawn(RunNode(node));
+}
+
+Node& Site::BootTwin(const Node& original) {
+  const std::string host = fmt::format("{}-twin-{}", name(), twins_.size());
+  Node& twin = twins_.emplace_back(deployment_.world().AddMachine(host, name()));
+  twin.original = &original;
+  twin.machine.drive().Restore(original.machine.drive().SyncedImage());
+  Boot(twin);
+  return twin;
+}
+
+void Site::BootStopped() {
+  for (Node& node : nodes_) {
+    if (!node.gone && !node.machine.running()) Boot(node);
+  }
+}
+
+void Site::Destroy(Node& node) {
+  node.gone = true;
+  node.machine.LosePower();
+  node.machine.drive().Wipe();
+}
+
+void Site::ReplaceGoneNodes() {
+  const View known = view();
+  size_t serving = 0;
+  for (const Node& node : nodes_) {
+    if (node.gone) SetDuty(node, Duty::kEvicted);
+    const Member* member = known.Find(node.id());
+    if (!node.gone && (member == nullptr || member->duty == Duty::kServing)) ++serving;
+  }
+  for (; serving < plan_.nodes; ++serving) {
+    AddNode();
+  }
+}
+
+void Site::SetDuty(const Node& node, Duty duty) {
+  ChangeRecord<Member>(etcd(), MemberKey(node.name()), [=](Member& member) { member.duty = duty; });
+}
+
+void Site::ChangeSettings(const std::function<void(Settings&)>& change) {
+  ChangeRecord<Settings>(etcd(), SettingsKey(), [&](Settings& settings) {
+    change(settings);
+    ++settings.version;
+  });
+}
+
+void Site::PausePeers(bool paused) {
+  ChangeSettings([paused](Settings& settings) {
+    for (Peer& peer : settings.peers) {
+      peer.paused = paused;
+    }
+  });
+}
+
+Peer Site::PeerFor(const std::string& site) const {
+  const SitePlan& plan = *std::ranges::find(deployment_.plan().sites, site, &SitePlan::name);
+  Peer peer{.name = site,
+            .filter = plan.filter,
+            .bytes_per_second = deployment_.plan().ship_bytes_per_second};
+  for (size_t number = 0; number < plan.nodes; ++number) {
+    peer.addresses.push_back(NodeName(site, number) + ":2");
+  }
+  return peer;
+}
+
+CoreOptions Site::OptionsFor(const Node& node) const {
+  const Plan& plan = deployment_.plan();
+  CoreOptions options = plan.options;
+  options.self = {.name = node.name(),
+                  .domain = node.name(),
+                  .address = node.machine.address(),
+                  .link_address = node.machine.address(2)};
+  options.listed_nodes = plan_.nodes;
+  options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};
+  options.initial.role = name() == plan.sites.front().name ? Role::kPrimary : Role::kStandby;
+  for (const std::string& site : plan_.ships_to) {
+    options.initial.peers.push_back(PeerFor(site));
+  }
+  return options;
+}
+
+Task<> Site::RunNode(Node& node) {
+  const Result<> ended = co_await Try(ServeAs(node));
+  spdlog::warn("exits: {}", ended.error().what());
+  deployment_.world().After(0s, [&machine = node.machine, loop = &node.machine.loop()] {
+    if (&machine.loop() == loop) machine.Crash();
+  });
+}
+
+Task<> Site::ServeAs(Node& node) {
+  sim::Machine& machine = node.machine;
+  EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
+  std::unique_ptr<Core> core = co_await Core::Start(
+      {machine.network(), machine.disk(), machine.meta(), engines}, OptionsFor(node));
+  node.core = &machine.Own(std::move(core));
+  const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });
+  co_await FirstOf(deployment_.monitor().WatchNode(*this, node), node.core->UntilDismissed());
+}
+
+}  // namespace harbor::simulate

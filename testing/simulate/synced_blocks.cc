@@ -1,0 +1,52 @@
+#include "testing/simulate/synced_blocks.h"
+
+#include <algorithm>
+
+namespace harbor::simulate {
+
+std::vector<Stripe> SyncedBlocks::Add(Code code, NodeId node, const AppendBlocks& append) {
+  uint64_t& length = lengths_[{append.copy, node}];
+  length = std::max(length, append.offset + append.bytes.size());
+
+  // A holder that catches up takes several blocks at once.
+  std::vector<Stripe> stripes;
+  for (BytesView rest = append.bytes;;) {
+    const StripeId id{append.copy, append.offset + append.bytes.size() - rest.size()};
+    const std::optional<Block> block = ParseAnyBlock(rest, id);
+    if (!block) return stripes;
+    rest.remove_prefix(block->stored.size());
+    auto& blocks = partial_[{id.extent, id.offset}];
+    blocks[node] = block->stored;
+    if (blocks.size() < code.width()) continue;
+    std::vector<BytesView> copies;
+    for (const auto& [holder, bytes] : blocks) {
+      copies.push_back(bytes);
+    }
+    if (auto stripe = DecodeFullWidth(code, id, copies)) stripes.push_back(std::move(*stripe));
+    partial_.erase({id.extent, id.offset});
+  }
+}
+
+bool SyncedBlocks::IsRightlySealed(const Extent& extent) const {
+  return extent.extras() == 0 && std::ranges::all_of(extent.holders, [&](const Holder& holder) {
+           const auto found = lengths_.find({holder.copy, holder.node});
+           return holder.copy != extent.id ||
+                  (found != lengths_.end() && found->second >= extent.length);
+         });
+}
+
+std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
+                                      std::span<const BytesView> copies) {
+  std::vector<Block> blocks;
+  BlockSet indices;
+  for (const BytesView copy : copies) {
+    const std::optional<Block> block = ParseAnyBlock(copy, id);
+    if (!block) continue;
+    blocks.push_back(*block);
+    indices.set(block->index);
+  }
+  if (indices.count() < code.width()) return std::nullopt;
+  return Stripe{id.offset, id.offset + blocks[0].stored.size(), DecodeStripe(code, id, blocks)};
+}
+
+}  // namespace harbor::simulate

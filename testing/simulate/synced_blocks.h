@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "storage/blocks/messages.h"
+#include "storage/stream/extent_reader.h"
+
+namespace harbor::simulate {
+
+// What the holders of one log's stripes have confirmed.
+class SyncedBlocks {
+ public:
+  // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
+  std::vector<Stripe> Add(Code code, NodeId node, const AppendBlocks& append);
+  // Whether it has k+m holders, and each that is not a rebuilt one has confirmed all of it.
+  bool IsRightlySealed(const Extent& extent) const;
+
+ private:
+  // The blocks of stripes that too few holders have confirmed, by extent and offset.
+  std::map<std::pair<CopyId, uint64_t>, std::map<NodeId, Bytes>> partial_;
+  std::map<std::pair<CopyId, NodeId>, uint64_t> lengths_;
+};
+
+// The stripe at the start of these copies, given in any order. Empty unless k+m distinct blocks are
+// there.
+std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,
+                                      std::span<const BytesView> copies);
+
+}  // namespace harbor::simulate

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "log/state/entry.h"
+
+namespace harbor::simulate {
+
+// What a key holds.
+struct Cell {
+  uint32_t checksum = 0;
+  WallMs expires_ms = 0;
+  bool operator==(const Cell&) const = default;
+};
+
+// The entries of one log from position 1, and the value of every key at every position.
+class Timeline {
+ public:
+  struct Version {
+    Position position = 0;
+    std::optional<Cell> cell;
+  };
+
+  Position last() const { return entries_.size(); }
+  Entry At(Position position) const;
+  // The change to `key` that is in force at `position`.
+  Version VersionAt(const Bytes& key, Position position) const;
+  const std::map<Bytes, std::vector<Version>>& keys() const { return keys_; }
+
+  void Append(const Entry& entry);
+  // Runs `check` as soon as the timeline reaches `position`.
+  void WhenKnown(Position position, std::function<void()> check);
+
+ private:
+  void Note(const Effect& effect);
+
+  std::vector<Bytes> entries_;
+  std::map<Bytes, std::vector<Version>> keys_;
+  std::map<Bytes, Bytes> strings_;  // The latest value of each.
+  std::multimap<Position, std::function<void()>> waiting_;
+};
+
+}  // namespace harbor::simulate
