@@ -14,7 +14,7 @@ file that logs instantiate and optimise all of fmt's formatting. `cmake/shared_f
 precompiled header was left out, since ccache only caches such builds with relaxed checks.
 
 **A mistake.** libfmt exports that function, so at first the project had no copy. But libfmt is built by
-GCC, which mangles the name differently, and nothing that logged would link. `src/base/shared_fmt.cc`
+GCC, which mangles the name differently, and nothing that logged would link. `src/core/base/shared_fmt.cc`
 now has the one copy.
 
 ## Lazy packing

@@ -8,7 +8,7 @@ no lease shorter than 2 s, and a lease cannot tell a killed process from a slow 
 | A lease for each node (not built) | 2 s or more | 2 s or more | A keep-alive from every node |
 | Each node pings its next three, and marks them down in etcd | 20 to 70 ms | 1.5 s | None |
 
-Silence is now [judged against other nodes](health.md#silence), and takes under 0.4 s.
+Silence is now [judged against other nodes](shunning.md), and takes under 0.4 s.
 
 **Chosen:** pings. Times are from the logs of 60 nodes on 15 machines: from the first broken connection to "marked
 down". The takeover then took 47 to 130 ms. The worst log's lag, seen by clients, peaked at 366 ms for a killed primary

@@ -10,7 +10,7 @@ and compacted tables. Lag was 149 ms before the rebuild began.
 ## Options
 
 - **Mark it.** A node that sees its commits wait far longer than other nodes' says so in etcd, and new data keeps off it
-  (47e386e, 5257e40, b1ddcd2). It has since become part of [one view of health](health.md).
+  (47e386e, 5257e40, b1ddcd2). It has since become part of [one view of health](shunning.md).
 - **Hold back bulk writes.** For 10 s after a late commit, a node writes tables and new copies 256 KiB at a time, with the disk idle in between.
   It needs no agreement between nodes. Commit 96dfe7a has it behind `HARBOR_HOLD_BACK=1`, and `storage.slow_disk=1h` turns marking off there.
 

@@ -1,1 +1,1 @@
-harbor_layer(operate USES node state)
+harbor_layer(operate USES node state TEST_USES etcd)

@@ -1,1 +1,1 @@
-harbor_layer(server USES config etcd node rocks web TEST_USES operate)
+harbor_layer(server USES config etcd node rocks web)

@@ -1,0 +1,32 @@
+"""Includes point only downward, as the table of layers in docs/architecture.md has them."""
+
+import re
+
+from harness import ROOT
+
+LAYERS = ["core", "cluster", "storage", "log", "mirror", "node", "front", "cli"]
+SOURCES = [path for path in (ROOT / "src").rglob("*") if path.suffix in (".cc", ".h")]
+
+
+def includes():
+    """Each source file, with its layer and the first folder of each header that it includes."""
+    assert len(SOURCES) > 100
+    for path in SOURCES:
+        for folder in re.findall(r'^#include "([^"/]+)/', path.read_text(), re.MULTILINE):
+            yield path, path.relative_to(ROOT / "src").parts[0], folder
+
+
+def test_the_docs_list_every_layer_in_order():
+    assert sorted(folder.name for folder in (ROOT / "src").iterdir()) == sorted(LAYERS)
+    section = (ROOT / "docs/architecture.md").read_text().split("## Layers")[1].split("\n## ")[0]
+    assert re.findall(r"^\| `(\w+)` \|", section, re.MULTILINE) == LAYERS
+
+
+def test_no_include_points_upward():
+    assert [(path, folder) for path, layer, folder in includes()
+            if folder in LAYERS[LAYERS.index(layer) + 1:]] == []
+
+
+def test_only_tests_include_from_outside_src():
+    assert [(path, folder) for path, _, folder in includes()
+            if folder not in LAYERS and not path.name.endswith("_test.cc")] == []
