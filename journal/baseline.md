@@ -1,7 +1,7 @@
 # The baseline
 
 Commit 7516622 is the version that later ones are measured against. Each comparison alternates the two builds three times, on the kind of
-machine that [performance](../docs/performance.md) describes. Both take their load from the later `harbor bench`, and every write is
+machine that [0.1.0's results](results-one-machine.md) describes. Both take their load from the later `harbor bench`, and every write is
 read back: `bench/compare.py --systems harbor --harbor BUILD --client NEW --pipelines 8000`. All runs are shown, in order.
 
 ## Against 0d883a8

@@ -7,7 +7,7 @@ one core. Level 0 had reached its limit of 24 tables, behind one compaction on o
 64 MB of new tables into a level of up to 300 MB, at 1.45 µs a row. Both sites do the same work. Lag grew whenever the standby stalled first.
 
 Unless stated, figures are from a shared 32-core machine with a load average of 20 to 45: both sites on 11 cores, unpaced, one run of 48 s each.
-[Performance](../docs/performance.md) and [baseline](baseline.md) have those from a quiet one.
+[The results](results-one-machine.md) and [baseline](baseline.md) have those from a quiet one.
 
 | Option | Writes a second, second half | Worst lag, max | Bytes written per write, second half |
 | --- | ---: | ---: | ---: |

@@ -9,7 +9,7 @@ Decoding was 2% and setting up its matrices 1.4%. Repair was not running.
 
 **Method.** 4 + 18 nodes and the client on 7 cores of a shared machine (load average 12 to 55), 4 logs, and 1,000 `GET`s in flight for each log, with every
 answer checked. Builds took turns on the same data and lost the same nodes. The figures are single runs of 4 s, which vary by about 15%.
-[Today's figures](../docs/workloads.md#reads) are from `bench/wide.py misses`.
+[0.1.0's figures](results-workloads.md#reads) are from `bench/wide.py misses`.
 
 ## Fewer bytes, and fewer wake-ups
 

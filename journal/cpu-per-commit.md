@@ -5,7 +5,7 @@ We looked for a cheap gain in each, and found none. Nothing changed in the produ
 
 ## Latency
 
-We suspected [commit pacing](commit-pacing.md). Three alternating runs of 8 s, on the quiet machine of [performance](../docs/performance.md),
+We suspected [commit pacing](commit-pacing.md). Three alternating runs of 8 s, on the quiet machine of [0.1.0's results](results-one-machine.md),
 at 63156c8: `bench/compare.py --systems harbor --rows write-p99 light-cpu --set log.commit_interval=T`. The host was busy in the third.
 
 | `log.commit_interval` | Write p99, ms | CPU µs per write |

@@ -18,7 +18,7 @@ and flushes come every 5, so each copy was to fresh pages. A host that backs mem
 
 ## Options
 
-On the quiet machine of [performance](../docs/performance.md): `trial/turns 50000 64 SWITCHES...` at 1be4f2a, three times in rotation.
+On the quiet machine of [0.1.0's results](results-one-machine.md): `trial/turns 50000 64 SWITCHES...` at 1be4f2a, three times in rotation.
 
 | | Worst lag p99; max, ms | Write p99; p99.9, ms | CPU µs | Largest node, MiB |
 | --- | --- | --- | --- | --- |

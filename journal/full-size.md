@@ -1,6 +1,6 @@
 # What bent at full size
 
-The figures are in [scale](../docs/scale.md). This is what the runs changed, and what they left open.
+The figures are in [scale](results-at-scale.md). This is what the runs changed, and what they left open.
 
 ## Shipping resumed seconds after a link healed
 
@@ -35,7 +35,7 @@ See [repair's pace](repair-pace.md#on-separate-machines).
 The first was on 64955fb, with 594 cores and commits on the primary spaced by 8 ms. During rebuilds the worst log's lag was 334 ms at p99, 7 of 21 killed
 machines cost over 1 s, and destroyed ones up to 3.5 s. All 400 logs had rewritten their initial data at once, which took 110 s and nearly all of the
 primary machines' CPU. Then came [staggered compactions](table-pacing.md#compactions), [early moves](hiccups.md) and [held requests](failure-detection.md).
-The machines differ, so not all of the gain in [the next two runs](../docs/scale.md#the-full-run) is the code's.
+The machines differ, so not all of the gain in [the next two runs](results-at-scale.md#the-full-run) is the code's.
 
 Each of those found something that no smaller test had:
 

@@ -8,4 +8,4 @@
 Several stripes in flight were not built: a takeover relies on any block proving the stripe before it.
 
 Each part's own gain was not recorded. The tick alone has not given the halving of CPU that a fixed 5 ms tick gave in a trial: it is 0.8 ms while commits are quick, to keep a write's
-p99 under 5 ms. [Performance](../docs/performance.md) has the result of all parts together: with extra holders too, the primary's CPU rose from 59 to 69 µs a write.
+p99 under 5 ms. [The results](results-one-machine.md) have that of all parts together: with extra holders too, the primary's CPU rose from 59 to 69 µs a write.

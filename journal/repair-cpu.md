@@ -2,7 +2,7 @@
 
 **Problem.** The target is four times SeaweedFS's MB rebuilt per CPU-second. Harbor did 26 against 14 to 21, on rebuilds of 90 MB.
 
-**Result: 2.8 times, a miss.** [The docs](../docs/repair.md#cpu) have the figures and what they count. All figures here are MB per
+**Result: 2.8 times, a miss.** [The results](results-repair.md#cpu) have the figures and what they count. All figures here are MB per
 CPU-second from `bench/repair.py`, for a node that restarts empty.
 
 ## A claim that was wrong

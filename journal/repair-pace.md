@@ -33,7 +33,7 @@ over the target. Bursts hurt, at three scales, and each needed its own bound. On
 | | Each extent read evenly, and growth only below half the target (4c458d3) | peaks of 197, 265, 229; and 649 when a machine stalled | 30 |
 | | Growth only below a third of the target (64955fb) | p99 334, in [the first full run](full-size.md#runs-of-ten-minutes) | 21 |
 
-![Steering alone, on 20 machines](../docs/images/rebuild-before.png)
+![Steering alone, on 20 machines](images/rebuild-before.png)
 
 At 200 nodes the peaks were on a few logs, and lag per write stayed under 142 ms. An owner sees two logs of 400, so most saw nothing wrong
 and kept raising their rates. We took the cause to be machines whose five workers all ran at their windows' full speed at once.

@@ -15,7 +15,7 @@ commit of each. With its disk capped at 3,000 operations a second, write p99 was
 
 Spaced syncs start `storage.sync_interval` apart, 800 µs, after a burst of 8. A lone log never waits, since it has nobody to share with.
 
-Commit 2d61f3a, with the machine and command of [capped disks](../docs/performance.md#capped-disks): runs of 15 s, one pair for each
+Commit 2d61f3a, with the machine and command of [capped disks](results-one-machine.md#capped-disks): runs of 15 s, one pair for each
 setting. `--set storage.sync_interval=0s` turns spacing off.
 
 | Cap | Spacing | Write p50, ms | Write p99, ms | Worst log's lag, p99 ms | Writes a second on a primary disk |

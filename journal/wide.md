@@ -1,6 +1,6 @@
 # Going wide: large values and memory
 
-`bench/wide.py` times every feature; [docs/workloads.md](../docs/workloads.md) has the figures. The operations met
+`bench/wide.py` times every feature; [the results](results-workloads.md) has the figures. The operations met
 their targets by 8x or more at first try. The worst gaps were all in large values and memory. Every figure here is from
 one run on a shared 32-core machine, with a load average between 10 and 130.
 

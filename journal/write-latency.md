@@ -6,7 +6,7 @@ settings blindly, and found nothing.
 ## The trace
 
 Commit 31d3c96 stamps each stage of every write, in the client and on all nodes. `trial/light A=1` there prints the rows below, and its
-first argument sets the switches named further down. One run of 8 s, on the quiet machine of [performance](../docs/performance.md).
+first argument sets the switches named further down. One run of 8 s, on the quiet machine of [0.1.0's results](results-one-machine.md).
 
 | Stage, µs | A median write | A write at p99 | The same, with replies first |
 | --- | ---: | ---: | ---: |

@@ -1,5 +1,5 @@
 // Measures what a log's metadata costs at sizes whose data cannot be stored on one machine.
-// docs/capacity.md has the method and the results.
+// journal/results-capacity.md has the method and the results.
 
 #include <spdlog/spdlog.h>
 

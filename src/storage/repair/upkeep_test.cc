@@ -124,7 +124,7 @@ TEST(Sweep, OneMissingCopyBringsItsNodeForward) {
   EXPECT_TRUE(rig.Whole());
 }
 
-// Prints what a log of Tidewater's size costs to watch, for docs/repair.md.
+// Prints what a log of Tidewater's size costs to watch.
 TEST(Sweep, DISABLED_CostOfALargeLog) {
   RepairRig rig(kWide, 200, {.delay = 1000h, .scrub_period = 0s});
   // The extents are empty, so the nodes have all that is expected of them.

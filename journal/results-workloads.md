@@ -1,7 +1,6 @@
-# Workloads
+# Results for each feature of 0.1.0
 
-How each feature performs, on small and large inputs. Plain `SET` beside other systems is in
-[performance](performance.md). The figures are of release 0.1.0.
+[Performance](../docs/performance.md) has the current figures.
 
 ```sh
 bench/wide.py                      # every case, in about twenty minutes; needs 12 GB of disk
@@ -53,7 +52,7 @@ ranges of four runs with `--seconds 8`. Rates include the wait until DR has ever
 | `blobs-flood-16`: 64 connections, 16 logs, 64 keys | 64 to 78 | 11 to 14 / 18 to 22 | 1.4 to 2.7 | 878 to 900 / 344 to 401 |
 
 Valkey and Kvrocks mirror about as much as one log does. They acknowledge up to twice as fast, and fall further behind. These are three
-alternating runs of `blobs-flood`'s load for 8 s, on 6 cores of an overloaded machine, with the [usual settings](performance.md):
+alternating runs of `blobs-flood`'s load for 8 s, on 6 cores of an overloaded machine, with the [usual settings](results-one-machine.md):
 
 | | MiB/s, until mirrored | Slowest write, s | Lag p99, s | Largest process, MiB |
 | --- | ---: | ---: | ---: | ---: |
@@ -146,7 +145,7 @@ The disks did not grow in the 10 s measured.
 
 ## Memory
 
-[Capacity](capacity.md#memory) says how a node keeps to `storage.memory`.
+[Capacity](../docs/tuning.md#memory) says how a node keeps to `storage.memory`.
 
 | Case | `storage.memory`, MiB | Peak of a primary node | Of a DR node | Writes, MiB/s | Reads on DR |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -175,8 +174,8 @@ compress sixteenfold, so that they fit a small disk; the others do not compress.
   took 5 to 8 s in five runs, with the disks in memory. Most of that is a wait for compaction.
 - **One log takes about four 16 MiB values a second.** Its owner sends each value seven times, on one thread: to three holders for the log, three
   for the table, and the peer. A value whose key lies among small ones is compacted too, and is slower.
-  [The journal](../journal/large-values.md) has the method.
-- **A read of a lost block costs the holders [17 to 30 reads of their disks](repair.md).** With the tables of `misses` dropped from the page cache ten times a second,
+  [The journal](large-values.md) has the method.
+- **A read of a lost block costs the holders [17 to 30 reads of their disks](../docs/repair.md).** With the tables of `misses` dropped from the page cache ten times a second,
   DR served 21,000 reads a second, and 8,000 with 4 nodes down. On disks with a budget of operations, expect about a seventh of the healthy rate
   while 4 of 18 nodes are down; that is arithmetic. If they will not return, `harbor nodes evict` starts the rebuild at once.
-  [The journal](../journal/cold-reads.md) has the method.
+  [The journal](cold-reads.md) has the method.

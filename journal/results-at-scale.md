@@ -1,7 +1,9 @@
-# Scale
+# Results on separate machines: 0.1.0, and early in 0.2.0
+
+[Performance](../docs/performance.md) has the current figures.
 
 The target is 400 primary servers and 200 DR nodes at 2 million writes a second. For rebuilds on 20 machines see
-[repair](repair.md#lag-during-a-rebuild), and for 8 TB a node, [capacity](capacity.md). Each figure here is from one run.
+[repair](results-repair.md#lag-during-a-rebuild), and for 8 TB a node, [capacity](../docs/capacity.md). Each figure here is from one run.
 
 [`testing/fleet`](../testing/fleet/README.md) runs such a test on your own machines.
 
@@ -56,7 +58,7 @@ harbor bench -c primary.toml --rate 2000000 --seconds 602 --burst-ms 5 --clients
 | 600 | The whole primary is cut off, and 4 more DR nodes are killed. DR is promoted two seconds later, and read back while they stay dead. |
 
 It was run twice, on different machines; the second set needed a fifth more CPU for the same load. **The second run lost data** on DR, through a
-[bug in compaction](../journal/unfinished-tables.md) that is fixed since. The fix has run only at [a fifth of this size](#the-same-on-120-nodes).
+[bug in compaction](unfinished-tables.md) that is fixed since. The fix has run only at [a fifth of this size](#the-same-on-120-nodes).
 
 | What | Commit 42dfa14 | Commit 2d61f3a | Target | Met |
 | --- | --- | --- | --- | --- |

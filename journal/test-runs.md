@@ -1,0 +1,190 @@
+# Runs of the audit, the simulator and the model
+
+[Testing](../docs/testing.md) says how to repeat them.
+
+## The audit
+
+[`testing/audit`](../testing/audit/README.md) records what clients send and get back, and checks that against
+[each promise](../docs/guarantees.md). A model that wrote none of the server ran it, working from the requirements and these docs.
+No person has reviewed it. **It found no violation** in any of the runs below, and no process crashed. On one machine it found
+a stall of large writes, and three of the fifteen rounds [failed at first](#results-of-the-rounds).
+
+| Promise | One machine, 0d883a8 and e4d9b6e | Separate machines, b407f9b |
+| --- | ---: | ---: |
+| `watermark` | 206,907 | 148,492 |
+| `prefix` | 902,932 | 606,186 |
+| `log-order` | 4,206,295 | 6,778,683 |
+| `exactly-once` | 286,267 | 278,430 |
+| `exact-bytes` | 860,341 | 776,209 |
+| `never-waits` | 6,187 | 10,811 |
+| `no-early-trim` | 3,383 | 6,641 |
+| `durable` | 50,679 | 52,824 |
+| `linearizable` | 234,952 | 181,149 |
+| `transactions` | 217,447 | 174,975 |
+| `refusals` | 19,403 | 5,855 |
+| `pipeline-order` | 4,651 | 2,096 |
+| `expiry` | 3,068 | 1,276 |
+| `wait` | 102,792 | 71,386 |
+| `wait-read` | 52,426 | 38,864 |
+| `harbor-wait` | 95,459 | 67,809 |
+| `read-only` | 6,273 | 1,642 |
+| `slot-map` | 5,493 | 2,191 |
+| `scan` | 398 | 231 |
+| `converged` | 192 | 144 |
+| `promotion` | 4,461 | 2,908 |
+| `export` | 3,937 | 1,845 |
+
+The figures count observations. An observation is one comparison, and the same read serves several.
+
+The audit can fail. `tests/test_audit.py` plants a violation of each promise in a record. A build from before `WAIT` covered
+reads fails `wait-read`, one from before [the last fix of `WAIT`](waits.md) fails the round `promote-back`, and a DR site whose `fsync` does nothing fails `watermark` after a power loss.
+
+It can also miss. The runs stored a few gigabytes at most, so compactions and rebuilds were short. An earlier audit passed code
+that then [lost an extent at full size](unfinished-tables.md), in a compaction that outlasted five of its holders. The audit
+does not try bit rot, rolled-back disks, seeding, filters or a third cluster. [Other tests do](../testing/audit/README.md#what-it-leaves-to-other-tests).
+
+### The audit on one machine
+
+```sh
+make
+python3 -m testing.testbed.fault_rounds /dev/shm/bed out                      # as root; all rounds, in about 50 minutes
+python3 -m testing.testbed.fault_rounds /dev/shm/bed out2 --rounds blackout   # one round
+grep -E 'VIOLATED|UNOBSERVED|PASS|FAIL' out/*/faults.txt
+python3 -m testing.testbed /dev/shm/bed down                                  # only after a failure
+```
+
+Runs with different folders can go side by side, with about 8 free cores and 20 GB of memory each. On fewer cores the recorder
+may starve, and a round then fails with a promise unobserved.
+
+Each round starts a new pair on [the testbed](../testing/testbed/README.md): 6 primary and 18 DR hosts unless noted, with TLS, passwords,
+8 logs and a 40 ms link. `log.retention=0`, `storage.flush_size=4MiB` and `repair.delay=15s` make trims, tables and rebuilds
+frequent. Beside the recorder, `harbor bench` offers 16,000 writes a second. A power loss drops unsynced writes. A round ends
+with `verify` and a scrub of both sites. The seconds are for a round that has cores to spare.
+
+| Round | Seconds | Faults |
+| --- | ---: | --- |
+| `processes` | 205 | Kills, power loss and clean stops of an owner, alone and with m-1 others; pauses; power loss of heirs as they prepare |
+| `partitions` | 225 | Two-way and one-way partitions within each site and across the link; checkpoints and power loss behind a cut |
+| `lost-disks` | 220 | With 19 DR hosts and 1 GB of blobs: m disks and an etcd member wiped on each site, then replaced or evicted; power loss of an owner during the rebuild |
+| `whole-sites` | 140 | Power loss of each site and of both; 5 DR hosts down; two etcd members down; etcd emptied, and `recover` |
+| `slow-disks` | 210 | With 8 and 30 hosts: disks capped at 20 to 100 IOPS, and stalled holders; power loss of an owner meanwhile. The run had 953 early moves and 24 marks of a slow disk. |
+| `slow-machines` | 140 | An owner and another host stutter, run at half speed or get slow paths, while the link's delay changes and a third host loses power |
+| `busy-log` | 240 | One log at 40 MB/s, whose owners are killed or stopped while threads share a compaction; then a scan of it |
+| `switchover` | 80 | `switchover`, and power loss of the new primary |
+| `disaster` | 90 | Some logs cut off; the primary and 4 DR disks lost; `promote`; writes on both sites; `rejoin` |
+| `consistent` | 90 | The same with `promote --consistent`, and a minute's retention |
+| `promote-back` | 240 | 4 logs. Five forced promotions back and forth, three of them behind a cut, each with a `rejoin`; between them an owner loses power. Eight new connections a second on each site write or read a key, and then keep asking `WAIT`, `WAITAOF` or `HARBOR.WAIT`. A confirmed key must be on the peer at once, and on both sites at the end. The recorder stops after the first `rejoin`. |
+| `blackout` | 180 | At half the load, all DR loses power and 4 hosts stay off, until a log waits for them; they are started. Then the same with the primary lost too: `promote` must fail and name them; they are evicted and never return; `promote`; `rejoin`. |
+| `full-disks` | 440 | Disks of 768 MiB, 4 logs and 2,000 writes a second. Values of 1 MiB fill the primary, twice; a third are deleted while an owner loses power. Then another file takes every byte of 15 DR disks, and the primary fills and deletes again. Every value and every delete is read back on both sites. |
+| `large-values` | 350 | 2 logs and 2,000 writes a second. Four clients set, overwrite and delete strings and fields of 1 to 16 MiB among small ones, and check their reads on both sites. 16 owners are killed or lose power just after they start a thread, as a flush of a large row does. Every key is read on both sites three times: then; after a power cut of both, with m disks of each wiped; and after the rebuild and another cut. |
+| `mixed-pipelines` | 120 | One log and 4,000 writes a second. Six clients pipeline writes of 16 bytes to 16 MiB and reads, each of one key, and check their order. The owner is killed, stopped or loses power, six times. |
+| `cold-reads` | 170 | 14 DR hosts, so that nothing can be rebuilt; 2 logs. After 200,000 values of 1 KiB among large ones, DR loses power, and every value is read with 4 hosts down. Then again, while the last two are paused and lost. |
+
+### Results of the rounds
+
+Two rounds ran at a time, with the disks in memory, on a busy 32-core machine. Each had 6 cores, or 8 and 14 for `busy-log`, whose idle time
+went to a build. e4d9b6e differs from 0d883a8 only in the pace of tables while a large write waits. The counts above are of the 17 runs that passed.
+
+| Rounds | 0d883a8 | e4d9b6e |
+| --- | --- | --- |
+| `processes`, `partitions`, `lost-disks`, `whole-sites`, `slow-disks`, `switchover`, `disaster`, `consistent`, `full-disks` | Pass | Not run |
+| `blackout` | Passes. In its two power cuts, 2 and 1 of the 8 logs waited. | Not run |
+| `large-values` | Passes, with 214 large writes | Passes, with 207 |
+| `mixed-pipelines` | Passes, with 188 pipelines answered | Passes, with 191 |
+| `promote-back` | **Its first try failed**, since the round gave `harbor bench` the wrong peer. It then passed: 445 connections waited for a dropped write, 147 of them until a promotion back, and none was confirmed. | Passes |
+| `cold-reads` | **Fails** before its first fault: two large writes got no answer in 15 s. One landed later, between the check's reads of the two sites. | Passes, with 10 blocks left in every stripe |
+| `busy-log` | **Fails with `scan` unobserved**, and no violation. No scan finished between two faults. | Passes, now that it [ends with a scan](test-changes.md#three-new-rounds-and-two-failures) |
+
+In the runs that passed, and in the failed `busy-log`, `verify` and the scrubs found nothing. `harbor bench --check` found all 41 million
+writes that it was owed.
+
+**e4d9b6e does not end the stall.** With default settings and one log, four clients set values of 16 MiB through a 10 s burst of 4 KiB values
+at 60 MB/s. The slowest took 13.9 s on 0d883a8 and 9.0 s on e4d9b6e, in one run each on 6 shared cores. ff90df6 bounds the wait for room,
+and [what remains](results-workloads.md#limits) is mostly a wait for compaction.
+
+**On ff90df6, 13 of the 15 rounds ran, once each, and all passed with no violation.** `partitions` and `busy-log` did not run on it.
+A second model that wrote none of the server ran them three at a time, on 6 cores each, with the disks in memory.
+Each of the 22 promises was observed, though these runs are not in the counts above. `verify` and the scrubs found nothing, and
+`harbor bench --check` found all 33.7 million writes that it was owed. These runs did not measure the stall.
+
+| Rounds | ff90df6 |
+| --- | --- |
+| `processes`, `lost-disks`, `whole-sites`, `slow-disks`, `switchover`, `disaster`, `consistent`, `promote-back`, `full-disks` | Pass |
+| `blackout` | Passes. In its two power cuts, 3 and 1 of the 8 logs waited. |
+| `large-values` | Passes, with 217 large writes |
+| `mixed-pipelines` | Passes, with 185 pipelines answered |
+| `cold-reads` | Passes, with 10 blocks left in every stripe |
+
+### The audit on separate machines
+
+The bundle ran on 5 primary and 18 DR virtual machines of 4 cores, with TLS, passwords, 12 logs and a 40 ms link.
+`log.retention=0`, `storage.flush_size=4MiB` and `repair.delay=15s` made trims, tables and rebuilds frequent. Beside the
+recorder, `harbor bench` offered 8,000 writes a second. Six rounds, each run once, took 12 minutes on the same data. A power
+loss dropped unsynced writes.
+
+| Round | Faults |
+| --- | --- |
+| 1, recorded from both sites | Power loss of single machines, of 4 DR machines together, and of one and two etcd members; a 36 s cut with checkpoints; minority and one-way partitions; pauses; 4 DR and 2 primary disks wiped, with an etcd member on each site; all of etcd killed |
+| 2 | Power loss of all DR, twice, once just after 4 disks were wiped; 5 DR machines down; DR's etcd emptied, and `recover` |
+| 3 | Clocks moved by an hour on 14 machines and by 20 s on one, and back; two power losses meanwhile. Expiry was judged by log time only. |
+| 4 | Power loss of the whole primary, twice, the second time behind a cut; 4 DR machines destroyed; `promote`; writes on both sites; `rejoin` |
+| 5 | `switchover`, which dropped nothing |
+| 6 | The whole primary lost for good while shipping; `promote` on the 14 DR nodes left |
+
+`harbor bench --check` found all 4.7 million writes that it was owed. Users were changed on all 23 running nodes, and their
+connections closed within a second.
+
+## The simulator
+
+### The long run
+
+These ran on one 32-core machine, beside other work. The server of 42f794a is that of d796342.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `harbor_sim --count 100000` | 42f794a | Every seed passes, in 18 minutes on 8 cores |
+| `harbor_sim --count 20000` | 0d883a8, and e4d9b6e | Every seed passes |
+| `ctest` under ASan with UBSan | 0d883a8 | All 23 suites pass |
+| `ctest` under TSan | 0d883a8 | 22 suites pass. `simulate` **timed out** at 900 s, on 6 cores shared with the ASan run, with no report. Split over 24 processes, all its tests pass. |
+| The round `large-values`, under ASan with UBSan | 6b9c5af | Passes, with 141 large writes and no report |
+| `harbor chaos --seed 7 --seconds 120`, under ASan with UBSan | 0d883a8 | Passes, with 287 handoffs |
+| The same under TSan | 0d883a8 | Passes, with 242 handoffs |
+| `harbor chaos --seed 7 --logs 256 --handoffs 5000 --round-seconds 50` | d796342 | Stopped after 7 minutes and 1,897 handoffs, with every promise held |
+
+`taskset -c 0-3 harbor chaos --logs 256 --seconds 40` saturates both clusters. On e6520f7 it passed all eight runs: five with seed 7, and one each
+with 8, 9 and 10. Most recorded writes outlast their client's 150 ms there. [The journal](overload.md) has every run.
+
+### Planted bugs
+
+`testing/plant_bugs.py` edits one bug at a time into a copy of the tree, and runs seeds from 1 until one fails.
+
+| Bug | First failing seed | Shows as |
+| --- | --- | --- |
+| Commit at k+m-1 blocks | 1 | An acknowledgement that is not on k+m disks |
+| An early move counts as a commit | 6 | The same |
+| A takeover ignores the spare | 191 | A stale answer |
+| No fence | 44 | A stale answer |
+| No duplicate check at the sink | 13 | Two entries at one position |
+| Trim above the watermark | 1 | A trim of entries that DR lacks |
+| Unverified rebuild | 527 | Repair never finishes |
+| A block acknowledged before its sync | 1 | A log never answers again |
+| A restarted holder may say *absent* | 7 | Two entries at one position |
+| The uncertain tail is not written again | 2 | An acknowledgement that is not on k+m disks |
+| A tail shown below full width is not kept in etcd | 1 | A watermark never moves again |
+| Reads prove no ownership | 41 | A stale answer |
+| Expiry by the wall clock alone | 1,918 | An expired key comes back |
+| A table is finished whatever became of its holders | 232 | A table on a restarted holder |
+| Unfinished copies count as garbage | 255 | A log never answers again |
+
+These are for commit 861077b. The seed numbers change with the code.
+
+## The takeover model
+
+| `testing/model/check.py` | States | Result |
+| --- | --- | --- |
+| `K=1 M=2 APPENDS=3` | 852,830 | holds |
+| `K=2 M=2 APPENDS=3` | 4,355,575 | holds |
+| `K=1 M=2 S=1 RECOVERERS=1` | 2,008,526 | holds |
+| `K=1 M=1 S=2 RECOVERERS=1` | 512,412 | holds |
+| `K=1 M=1 APPENDS=1 SPARE` | 1,475,124 | holds |
+| `K=1 M=1 APPENDS=2 RECOVERERS=1 SPARE` | 3,849,422 | holds |
