@@ -6,17 +6,25 @@ namespace {
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 constexpr CallOptions kLandCall{Priority::kCommit, 5s};
-// After a large batch more are likely, and each change of way repeats some bytes or costs the sink
-// a collection.
+// A log that ships more than this makes good stripes by itself, and landing would write them twice.
+// The backlog of a short stall still lands, since a fault is no time to depend on the sink.
+constexpr size_t kMostLandedPerSecond = 6 * kMiB;
+constexpr Duration kLongestBurst = 100ms;
+// Each change of way repeats some bytes or costs the sink a collection.
 constexpr Duration kStayWithSink = 500ms;
 // Two landers that are both this many times overdue are no better than the sink.
 constexpr int kGiveUpFactor = 4;
+// For sending again if the sink moves. A larger batch is read from the log again.
+constexpr size_t kMostKeptBytes = kMiB;
 
 }  // namespace
 
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, std::optional<Counted> large_turn) {
   const Position last = batch.chunk.last;
-  if (batch.chunk.bytes.size() > kMaxLandingBytes || raw_bytes > kMiB) {
+  const size_t bytes = batch.chunk.bytes.size();
+  paid_until_ = std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
+                Duration(bytes * 1'000'000 / kMostLandedPerSecond);
+  if (bytes > kMaxLandingBytes || raw_bytes > kMiB || paid_until_ > Now() + kLongestBurst) {
     land_from_ = Now() + kStayWithSink;
   }
   std::optional<LogId> stream;
@@ -34,7 +42,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, std::optional<Counted>
   }
 }
 
-Task<Empty> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogId stream) {
+Task<Landed> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogId stream) {
   bytes_sent_ += batch.chunk.bytes.size();
   const Land request{batch.route, stream, grant, batch.term.id, batch.lag_ms, batch.chunk};
   return network_.Call(landers_.AddressOf(stream), request, kLandCall);
@@ -43,14 +51,13 @@ Task<Empty> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogId
 Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   const Grant grant = grant_;
   std::vector<std::pair<LogId, Instant>> asked;
-  Gather<Empty> answers;
+  Gather<Landed> answers;
   const auto ask = [&](LogId lander) {
     answers.Add(asked.size(), CallLander(*flying->batch, grant.id, lander));
     asked.emplace_back(lander, Now());
   };
   const auto other = [&] {
-    return asked.size() == 1 && flying->batch ? landers_.Choose(grant.streams, stream)
-                                              : std::nullopt;
+    return asked.size() == 1 ? landers_.Choose(grant.streams, stream) : std::nullopt;
   };
   flying->landing = true;
   ask(stream);
@@ -59,12 +66,15 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   while (answers.pending() > 0 && !flying->landed) {
     auto answer = co_await answers.Next(std::min(hedge_at, give_up_at));
     if (answer && answer->result.ok()) {
-      landers_.NoteReceipt(Now() - asked[answer->tag].second);
+      const Duration round_trip = Now() - asked[answer->tag].second;
+      landers_.NoteReceipt(round_trip);
+      flying->sent.on_link = round_trip - std::min(round_trip, 1us * answer->result->held_us);
       flying->landed = grant.id;
     } else if (answer) {
       landers_.NoteFailure(asked[answer->tag].first, answer->result.error());
-      // A grant that one lander refuses has most likely been revoked.
-      if (other() && !answer->result.Is(Fault::kRefused)) ask(*other());
+      if (other()) ask(*other());
+      // The grant may have been revoked, or may not be open yet at a new lander.
+      if (answer->result.Is(Fault::kRefused)) SendToSinkThrough(flying->sent.last);
     } else if (std::exchange(hedge_at, kNever) != kNever) {
       landers_.NoteLate(stream);
       if (other() && landers_.SpendHedge()) ask(*other());
@@ -82,17 +92,29 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
 void BatchesInFlight::SendToSinkThrough(Position last) {
   for (const FlyingPtr& flying : flying_) {
     if (flying->sent.last > last) break;
-    if (!flying->batch || HasLanded(*flying)) continue;
-    const Batch batch = *std::exchange(flying->batch, std::nullopt);
-    bytes_sent_ += batch.chunk.bytes.size();
-    scope_.Spawn(AwaitReceipt(flying, network_.Call(sink_.owner, batch, kBatchCall)));
+    if (HasLanded(*flying) || std::exchange(flying->at_sink, true)) continue;
+    bytes_sent_ += flying->batch->chunk.bytes.size();
+    flying->batch->route.pass_on = IsDoor(sink_);
+    sink_calls_.Spawn(AwaitReceipt(flying, network_.Call(sink_.owner, *flying->batch, kBatchCall)));
+    if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
   }
 }
 
+void BatchesInFlight::SendAgainToSink() {
+  sink_calls_.Cancel();
+  Position through = 0;
+  for (const FlyingPtr& flying : flying_) {
+    if (!flying->at_sink || flying->sent.receipt) continue;
+    if (!flying->batch) Fail(Fault::kNotOwner, "the log has a new owner at the peer");
+    flying->at_sink = false;
+    flying->failure.reset();
+    through = flying->sent.last;
+  }
+  SendToSinkThrough(through);
+}
+
 Task<> BatchesInFlight::AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call) {
-  ++calls_to_sink_;
   auto receipt = co_await Try(std::move(call));
-  --calls_to_sink_;
   if (receipt.ok()) {
     flying->sent.receipt = std::move(*receipt);
   } else {

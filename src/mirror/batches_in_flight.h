@@ -14,9 +14,10 @@ class BatchesInFlight {
     size_t raw_bytes = 0;
     Instant at{};
     std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
+    std::optional<Duration> on_link;      // The round trip, less the time spent at the lander.
   };
 
-  // `sink` may change between batches. Every byte that crosses the link is added to `bytes_sent`.
+  // Every byte that crosses the link is added to `bytes_sent`.
   BatchesInFlight(Network& network, const Location& sink, Landers& landers, uint64_t& bytes_sent)
       : network_(network), sink_(sink), landers_(landers), bytes_sent_(bytes_sent) {}
 
@@ -28,22 +29,26 @@ class BatchesInFlight {
   size_t raw_bytes() const { return raw_bytes_; }
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
   // Whether the sink itself has a batch that it has not answered.
-  bool awaits_sink() const { return calls_to_sink_ > 0; }
+  bool awaits_sink() const { return sink_calls_.size() > 0; }
+  // Once `sink` has changed: sends it what the former one has not answered. Throws kNotOwner if
+  // that includes a large batch.
+  void SendAgainToSink();
 
  private:
   struct Flying {
     Sent sent;
     std::optional<Counted> large_turn;
-    std::optional<Batch> batch;     // Kept until it is sent to the sink.
+    std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
     bool landing = false;
+    bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
   };
   using FlyingPtr = std::shared_ptr<Flying>;
 
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
   Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
-  Task<Empty> CallLander(const Batch& batch, GrantId grant, LogId stream);
+  Task<Landed> CallLander(const Batch& batch, GrantId grant, LogId stream);
   void SendToSinkThrough(Position last);
   Task<> AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call);
 
@@ -53,10 +58,11 @@ class BatchesInFlight {
   uint64_t& bytes_sent_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
-  size_t calls_to_sink_ = 0;
   Grant grant_;
+  Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
   Instant land_from_{};
   Signal answered_;
+  Scope sink_calls_;
   Scope scope_;
 };
 

@@ -8,8 +8,8 @@ namespace {
 
 // Some seconds of a busy log. Beyond that its owner is stuck, and its source should know.
 constexpr size_t kMaxRawBytesOfLog = 16 * kMiB;
-// A record must be small enough for etcd to keep, if it is the last below full width.
-constexpr size_t kRecordBytes = 192 * kKiB;
+// One commit takes all that came during the last, or slow commits would cap the stream's rate.
+constexpr size_t kRecordBytes = 1 * kMiB;
 // A takeover reads them all.
 constexpr size_t kMaxSealedExtents = 8;
 constexpr Duration kRemindTick = 10ms;
@@ -88,12 +88,12 @@ void Lander::CheckTakes(const Land& batch) {
     Fail(Fault::kRefused, "the grant is not open");
   }
   if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog ||
-      hold_.bytes() + waiting_bytes_ > context.options.all_tails_bytes / 2) {
+      hold_.bytes() + waiting_bytes_ > context.options.all_tails_bytes) {
     Fail(Fault::kUnavailable, "the logs' owners are not keeping up");
   }
 }
 
-Future<Empty> Lander::Take(Land batch) {
+Future<Landed> Lander::Take(Land batch) {
   CheckTakes(batch);
   // The owner could never get past a piece that it cannot read.
   const RunPtr run = CheckedRunOf(batch.chunk);
@@ -106,7 +106,7 @@ Future<Empty> Lander::Take(Land batch) {
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
   const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
   waiting_.push_back(
-      {{batch.route.log, batch.grant, raw_bytes, std::move(batch.chunk)}, batch.term});
+      {{batch.route.log, batch.grant, raw_bytes, std::move(batch.chunk)}, batch.term, Now()});
   arrived_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -141,7 +141,8 @@ Task<> Lander::CommitBatches() {
       for (Piece& piece : pieces) {
         // A revocation that came meanwhile has not waited for this commit.
         if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
-          waiting_.front().receipt.Set(Empty{});
+          const Duration held = std::min<Duration>(Now() - waiting_.front().arrived_at, 1min);
+          waiting_.front().receipt.Set(Landed{static_cast<uint32_t>(held / 1us)});
         } else {
           waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
         }

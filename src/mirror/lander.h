@@ -15,7 +15,7 @@ class Lander : public LogStore {
 
   // kRefused: the grant is not open here. kUnavailable: too much is held. Either may come after the
   // batch was committed, which then counts for nothing.
-  Future<Empty> Take(Land batch);
+  Future<Landed> Take(Land batch);
   Future<Collected> Answer(Collect request);
 
   // The worst lag that a source reported a moment ago, or 0.
@@ -27,7 +27,8 @@ class Lander : public LogStore {
   struct Waiting {
     Piece piece;
     TermId term{};
-    Promise<Empty> receipt;
+    Instant arrived_at{};
+    Promise<Landed> receipt;
   };
 
   Task<> Replay();

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kLateFor = 1s;
 constexpr Duration kFailedFor = 250ms;
-constexpr Duration kLocateWait = 500ms;
 constexpr Duration kFirstPatience = 250ms;
 // A commit that just misses the one before it takes about this much longer.
 constexpr Duration kLeastMargin = 8ms;
@@ -74,15 +73,11 @@ void Landers::StartLocating(LogId stream) {
 
 Task<> Landers::Locate(LogId stream) {
   Known& known = known_.at(stream);
-  const Instant next_try = Now() + kFailedFor;
   const Epoch past = known.address.empty() ? Epoch{} : known.epoch;
-  auto found = co_await Try(link_.Find(peer_, {stream, past, kLocateWait / 1ms}));
-  if (found.ok() && !found->owner.empty() && found->epoch > past) {
-    co_await link_.Connect(found->owner);
-    known = {.address = found->owner, .epoch = found->epoch};
-    co_return;
+  if (const auto heir = (co_await link_.AwaitMove(peer_, stream, past)).heir) {
+    co_await link_.Connect(heir->owner);
+    known = {.address = heir->owner, .epoch = heir->epoch};
   }
-  co_await SleepUntil(next_try);
   known.locating = false;
 }
 

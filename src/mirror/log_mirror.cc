@@ -50,6 +50,16 @@ std::map<std::string, PeerStatus> LogMirror::status() const {
   return peers;
 }
 
+Task<> LogMirror::AwaitShipped() {
+  const auto served = open_log_.served();
+  const auto is_behind = [&](const auto& one) {
+    return one.second->streaming() && served->Watermark(one.first) < served->committed();
+  };
+  while (std::ranges::any_of(shippers_, is_behind)) {
+    co_await served->watermark_moved().Wait();
+  }
+}
+
 bool LogMirror::IsShippingTo(const std::string& peer) const {
   const auto found = shippers_.find(peer);
   return found != shippers_.end() && found->second->shipping();

@@ -15,6 +15,8 @@ class LogMirror {
   // Drops the peer's watermark, and any answers from it that are on their way.
   void Forget(const std::string& peer);
   std::map<std::string, PeerStatus> status() const;
+  // Returns once every peer to which entries are flowing holds them all.
+  Task<> AwaitShipped();
   bool IsShippingTo(const std::string& peer) const;
   // The worst lag that this log's traffic shows, in either direction.
   Duration active_lag() const;

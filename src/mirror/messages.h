@@ -107,14 +107,19 @@ struct Batch {
   HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time);
 };
 
-// Of a batch that is sent to a lander. A larger one makes a good stripe by itself.
-constexpr size_t kMaxLandingBytes = 32 * kKiB;
+// Of a batch that is sent to a lander.
+constexpr size_t kMaxLandingBytes = 192 * kKiB;
+
+struct Landed {
+  uint32_t held_us = 0;  // By the lander. The rest of the round trip was spent on the link.
+  HARBOR_FIELDS(held_us);
+};
 
 // Consecutive entries of a grant's term, for a landing stream's owner to commit. They count once
 // all before them do. The same entries may land twice, and go to the sink as well.
 struct Land {
   static constexpr std::string_view kMethod = "mirror.land";
-  using Reply = Empty;
+  using Reply = Landed;
 
   Route route;
   LogId stream{};

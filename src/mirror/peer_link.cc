@@ -10,6 +10,7 @@ constexpr Duration kAskAnother = 250ms;
 // Long enough for a new connection over a slow link.
 constexpr Duration kLocateTimeout = 1500ms;
 constexpr Duration kDoorInterval = 3s;
+constexpr Duration kMoveWait = 400ms;
 
 }  // namespace
 
@@ -23,6 +24,17 @@ std::vector<Address> SomeLinkAddresses(const View& view, NodeId first) {
     ++next;
   }
   return addresses;
+}
+
+Origin OriginFrom(const Cluster& cluster) {
+  return {cluster.settings().name, SomeLinkAddresses(cluster.view(), cluster.self())};
+}
+
+Probe ProbeFrom(const Cluster& cluster, const Route& route) {
+  Origin origin = OriginFrom(cluster);
+  return {.route = route,
+          .source_name = std::move(origin.name),
+          .source_addresses = std::move(origin.addresses)};
 }
 
 Task<Location> PeerLink::Find(Peer peer, Locate request) {
@@ -55,6 +67,28 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
     learned_ = location.others;
     co_return location;
   }
+}
+
+Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
+  const Instant next_try = Now() + kSinkIsLate;
+  auto found = co_await Try(Find(std::move(peer), {log, past, kMoveWait / 1ms}));
+  if (found.ok() && !found->owner.empty() && found->epoch > past) co_return {true, *found};
+  co_await SleepUntil(next_try);
+  co_return {.answered = found.ok()};
+}
+
+void PeerLink::ProbeEarly(LogId log) {
+  early_probes_.erase(log);
+  if (!door_) return;
+  const Probe probe = ProbeFrom(cluster_, {log, cluster_.settings().id, door_->id, true});
+  Task<SinkState> call =
+      cluster_.network().Call(door_->owner, probe, {Priority::kCommit, 2 * kSinkIsLate});
+  early_probes_.emplace(log, EarlyProbe{door_->id, Now(), Start(scope_, std::move(call))});
+}
+
+std::optional<EarlyProbe> PeerLink::TakeEarlyProbe(LogId log) {
+  const auto found = early_probes_.extract(log);
+  return found ? std::optional(found.mapped()) : std::nullopt;
 }
 
 Task<> PeerLink::RefreshDoor(Peer peer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/cluster.h"
+#include "core/runtime/promise.h"
 #include "log/owner/turns.h"
 #include "mirror/messages.h"
 #include "mirror/peer_addresses.h"
@@ -13,6 +14,24 @@ std::vector<Address> SomeLinkAddresses(const View& view, NodeId first);
 // Throws kRefused unless what answered is `peer`: another cluster, of that name and this shape.
 void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location);
 
+// A sink whose answer takes this long may have died.
+constexpr Duration kSinkIsLate = 250ms;
+
+// This cluster, as a sink is told of it.
+Origin OriginFrom(const Cluster& cluster);
+Probe ProbeFrom(const Cluster& cluster, const Route& route);
+
+inline bool IsDoor(const Location& location) {
+  return location.epoch == Epoch{} && !location.owner.empty();
+}
+
+// Sent while the log was still being taken over.
+struct EarlyProbe {
+  ClusterId peer{};
+  Instant asked_at{};
+  Future<SinkState> answer;
+};
+
 // This server's way to one peer, shared by all of its logs: where the peer's nodes are, and one
 // rate budget.
 class PeerLink {
@@ -21,11 +40,22 @@ class PeerLink {
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
   Task<Location> Find(Peer peer, Locate request);
+  struct Move {
+    bool answered = false;
+    std::optional<Location> heir;
+  };
+  // Waits at the peer, for some hundred milliseconds, until the log has a live owner of a later
+  // epoch than `past`.
+  Task<Move> AwaitMove(Peer peer, LogId log, Epoch past);
   // A node of the peer to which this one has a connection, with epoch 0 and as if it were the
   // owner: it passes probes and batches on. So a log's heir ships at once, where finding the sink
   // and connecting to it would take three more round trips.
   const std::optional<Location>& door() const { return door_; }
   Task<> RefreshDoor(Peer peer);
+  // Asks through the door where a log that this node has just claimed stands, so that the round
+  // trip overlaps the takeover.
+  void ProbeEarly(LogId log);
+  std::optional<EarlyProbe> TakeEarlyProbe(LogId log);
   // These make the connections that shipping will need, which takes several round trips. A failure
   // is left for the shipper to find.
   Task<> Connect(Address node);
@@ -43,6 +73,8 @@ class PeerLink {
   uint64_t bytes_per_second_ = 0;
   Instant budget_free_at_{};
   Turns large_batches_{3};
+  std::map<LogId, EarlyProbe> early_probes_;
+  Scope scope_;
 };
 
 // This server's links, each made when it is first needed.

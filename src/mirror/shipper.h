@@ -1,13 +1,8 @@
 #pragma once
 
 #include "log/owner/open_log.h"
-#include "mirror/batches_in_flight.h"
-#include "mirror/clock_comparison.h"
-#include "mirror/lag_meter.h"
-#include "mirror/options.h"
-#include "mirror/peer_link.h"
+#include "mirror/batch_sender.h"
 #include "mirror/peer_status.h"
-#include "mirror/window.h"
 
 namespace harbor {
 
@@ -21,7 +16,7 @@ class Shipper {
   PeerStatus status() const;
   // Whether the sink takes this log's entries, as far as is known.
   bool shipping() const { return streaming() || (problem_.text.empty() && status().watermark); }
-  bool streaming() const { return in_flight_.has_value(); }
+  bool streaming() const { return sender_.running(); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
 
@@ -34,27 +29,18 @@ class Shipper {
   Task<> Run();
   void NoteProblem(Problem problem);
   Task<> Converse(Locate locate);
-  Task<> Ask(Position last, Reign to_join, SinkState& answer);
-  Task<> UntilSinkMoves();
-  Task<bool> CheckSinkStays();
+  Task<SinkState> FirstAnswer(Position last);
+  Task<SinkState> Ask(Position last, Reign to_join);
+  Task<> FailOnceSinkMoves();
   Task<bool> GetFollowed(SinkState sink);
+  bool HoldsEndOf(const SinkState& sink) const;
   Position SharedPosition(const SinkState& sink, Position asked_last);
   Position FirstShippable(const SinkState& sink) const;
   Filter ChooseFilter(const SinkState& sink);
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
   Task<> Seed(SinkState sink);
-  Task<> Send(Position held_when_asked);
-  Task<> GatherBatch(Instant last_sent);
-  bool WindowIsFull() const;
-  size_t FullBatchBytes() const;
-  Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
-  Task<> CollectReceipts();
-  Task<> CheckInWhileLanding();
-  Task<> FollowSink();
-  bool UsesDoor() const { return sink_ && sink_->epoch == Epoch{} && !sink_->owner.empty(); }
-  Task<> WatchForStall();
   void Advance(Position position);
-  std::optional<int64_t> LagMs() const;
+  Instant progress_at() const { return std::max(seeded_at_, sender_.receipt_at()); }
 
   OpenLog& open_log_;
   Cluster& cluster_;
@@ -62,29 +48,19 @@ class Shipper {
   PeerLink& link_;
   const MirrorOptions& options_;
 
-  Landers landers_{link_, peer_};
-  uint64_t bytes_sent_ = 0;
+  std::optional<EarlyProbe> early_;
+  BatchSender sender_;
+  uint64_t seed_bytes_ = 0;
+  Instant seeded_at_{};  // When the sink last took a piece.
 
   // Of the present conversation with the sink.
   std::optional<Location> sink_;
-  Address heir_;
   Route route_;
   Filter filter_;
-  Position ready_at_ = 0;  // A seeded sink claims nothing before this.
-  Position next_ = 0;
-  std::optional<BatchesInFlight> in_flight_;  // Set while entries are streaming.
-  bool changing_address_ = false;
-  bool landed_ = false;         // Since the last check-in.
-  bool link_is_quick_ = false;  // By the last large batch.
-  Duration pace_{};
-  Instant progress_at_{};
+  Position ready_at_ = 0;    // A seeded sink claims nothing before this.
+  Position shown_from_ = 0;  // No lower watermark is shown.
   Obstacle ended_by_ = Obstacle::kOther;
-  Signal window_changed_;
 
-  Window window_;
-  Duration patience_;  // For a receipt. Grows while the link is too slow to deliver one.
-  LagMeter lag_{open_log_, peer_.name};
-  ClockComparison clocks_{open_log_};
   bool seeding_ = false;
   Problem problem_;
   Instant logged_at_ = Instant::min();

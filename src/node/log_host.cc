@@ -17,14 +17,17 @@ constexpr Duration kSettleTime = 1s;
 constexpr size_t kMaxOpening = 16;
 constexpr Duration kHandOverWait = 3s;
 constexpr Duration kPrepareWait = 1s;
+constexpr Duration kLongestFarewell = 300ms;
+// For those who poll a watermark to see where it ended.
+constexpr Duration kLastPolls = 30ms;
 // For a source to hear of the heir and connect to it, which takes three round trips.
 constexpr Duration kSourceNotice = 200ms;
 
-// Changes when a node comes, goes or restarts.
+// Changes when a node comes, goes, restarts or is shunned.
 uint64_t FingerprintOfMembers(const View& view) {
   uint64_t sum = 0;
   for (const auto& [id, member] : view.members) {
-    if (member.TakesWork()) sum += Raw(member.incarnation);
+    if (member.TakesWork()) sum += Raw(member.incarnation) + (member.slow ? 1 : 0);
   }
   return sum;
 }
@@ -173,9 +176,13 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;
   co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held));
-  held.Close();
+  if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   co_await context.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
+  if (!held.open) co_return;
+  // Its last entries are committed, so they need not wait for the heir to ship them.
+  co_await FirstOf(held.open->mirror.AwaitShipped(), Pause(kLongestFarewell));
+  co_await Sleep(kLastPolls);
 }
 
 Task<> LogHost::Serve(Held& held) {
@@ -185,6 +192,11 @@ Task<> LogHost::Serve(Held& held) {
   if (IsLandingStream(log)) {
     held.lander = co_await Lander::Open(context, repairer_);
   } else {
+    if (view().settings.role == Role::kPrimary) {
+      for (const Peer& peer : view().settings.peers) {
+        links_.To(peer).ProbeEarly(log);
+      }
+    }
     const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
     held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
@@ -242,6 +254,12 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
   if (held == held_.end() || !held->second.open) return nullptr;
   const OpenLog& open_log = held->second.open->open_log;
   return open_log.context.closed || open_log.executor.stopped() ? nullptr : open_log.served();
+}
+
+std::shared_ptr<ServedLog> LogHost::FindLeaving(LogId log) {
+  const auto held = held_.find(log);
+  if (held == held_.end() || !held->second.open || held->second.heir == NodeId{}) return nullptr;
+  return held->second.open->open_log.served();
 }
 
 LogHost::Hosted& LogHost::Get(LogId log) {

@@ -79,10 +79,11 @@ Task<SinkState> OnProbe(LogHost& host, Probe request) {
 }
 
 Task<std::optional<SiteTime>> OnCheckIn(LogHost& host, CheckIn request) {
+  co_await host.WaitIfOpening(request.route.log);
   co_return SinkFor(host, request.route).Answer(request);
 }
 
-Task<Empty> OnLand(LogHost& host, Land request) {
+Task<Landed> OnLand(LogHost& host, Land request) {
   CheckRoute(host, request.route);
   Lander& lander = host.GetLander(request.stream);
   co_return co_await lander.Take(std::move(request)).Get();

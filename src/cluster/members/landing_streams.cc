@@ -8,8 +8,8 @@
 namespace harbor {
 namespace {
 
-// At 5,000 writes a second each, they keep a lander's loop about a quarter busy.
-constexpr uint32_t kLogsPerStream = 28;
+// At 5,000 writes a second each, a lander can carry these and its own logs at half speed.
+constexpr uint32_t kLogsPerStream = 16;
 
 uint32_t StreamCount(uint32_t logs) {
   return std::max<uint32_t>(2, (logs + kLogsPerStream - 1) / kLogsPerStream);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/members/health.h"
+#include "cluster/members/placement.h"
 #include "cluster/members/record_check.h"
 
 namespace harbor {
@@ -13,6 +14,7 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
   const View& view = cluster.view();
   const uint64_t generation_start = uint64_t{view.settings.generation} << kGenerationShift;
   Claim claim(cluster, log, Epoch{std::max(Raw(view.OwnerOf(log).epoch), generation_start) + 1});
+  claim.is_seized_ = view.OwnerOf(log).node != cluster.self();
   const std::string key = OwnerKey(log);
   // Expecting the settings too means that a new owner never starts from stale ones.
   MetaStore::Transaction win{
@@ -107,19 +109,30 @@ std::vector<Move> PlanMoves(const View& view, bool balance) {
   for (const auto& [id, logs] : owned) {
     by_load.emplace(logs.size(), id);
   }
-  const auto give_to_lightest = [&by_load] {
-    const auto [load, node] = by_load.extract(by_load.begin()).value();
+  // Of the lightest, the one that follows the last owner on the ring holds the log's open extent,
+  // and has connections to its other holders. The choice also stays put while other nodes die.
+  const auto give_to_lightest = [&](LogId log) {
+    const NodeId last = view.OwnerOf(log).node;
+    const auto heavier = by_load.lower_bound({by_load.begin()->first + 1, NodeId{}});
+    const auto distance = [last](const auto& one) {
+      return RingPlace(one.second) - RingPlace(last);
+    };
+    const auto heir = last == NodeId{}
+                          ? by_load.begin()
+                          : std::ranges::min_element(by_load.begin(), heavier, {}, distance);
+    const auto [load, node] = by_load.extract(heir).value();
     by_load.emplace(load + 1, node);
     return node;
   };
   for (Move& move : moves) {
-    move.to = give_to_lightest();
+    move.to = give_to_lightest(move.log);
   }
   if (!balance || !moves.empty()) return moves;
 
   while (by_load.rbegin()->first >= by_load.begin()->first + 2) {
     const auto [load, node] = by_load.extract(std::prev(by_load.end())).value();
-    moves.push_back({.log = owned[node].back(), .from = node, .to = give_to_lightest()});
+    const LogId log = owned[node].back();
+    moves.push_back({.log = log, .from = node, .to = give_to_lightest(log)});
     owned[node].pop_back();
     by_load.emplace(load - 1, node);
   }

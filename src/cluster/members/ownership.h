@@ -13,6 +13,8 @@ class Claim {
 
   LogId log() const { return log_; }
   Epoch epoch() const { return epoch_; }
+  // Whether etcd named another owner, or none, before.
+  bool is_seized() const { return is_seized_; }
   // Empty for a log that was never written. Throws kRefused if it is damaged or lost.
   const Bytes& pointer() const;
 
@@ -31,6 +33,7 @@ class Claim {
   Cluster* cluster_;
   LogId log_;
   Epoch epoch_;
+  bool is_seized_ = false;
   MetaStore::Revision owner_revision_ = 0;
   MetaStore::Record pointer_;
 };

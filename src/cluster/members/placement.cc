@@ -31,7 +31,7 @@ std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
   for (const auto& [id, member] : view.members) {
     if (member.duty != Duty::kEvicted) ring.push_back(id);
   }
-  std::ranges::sort(ring, {}, [shuffle](NodeId id) { return Mix(shuffle << 32 | Raw(id)); });
+  std::ranges::sort(ring, {}, [shuffle](NodeId id) { return RingPlace(id, shuffle); });
   return ring;
 }
 
@@ -163,6 +163,8 @@ bool CanPlaceBelow(const Cluster& cluster, Fullness limit) {
 }
 
 }  // namespace
+
+uint64_t RingPlace(NodeId node, uint64_t shuffle) { return Mix(shuffle << 32 | Raw(node)); }
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
   const size_t width = cluster.settings().code.width();

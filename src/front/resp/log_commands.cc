@@ -107,6 +107,9 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
   const uint16_t slot = SlotOf(args[1]);
   const LogId id = client.node.LogOf(slot);
   co_await client.pipeline.AwaitEarlier(id);
+  if (const Log leaving = client.node.router.FindLeaving(id)) {
+    if ((co_await Try(ReplyWatermark(leaving, id, peer, wanted, deadline, reply))).ok()) co_return;
+  }
   co_await client.WithLog(
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }

@@ -50,6 +50,8 @@ class LogRouter {
 
   // Null unless this node serves the log now.
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
+  // A log that is being handed over, and may take no more jobs. Its watermarks still move.
+  virtual std::shared_ptr<ServedLog> FindLeaving(LogId /*log*/) { return nullptr; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
   // The date by which keys expire.

@@ -47,13 +47,21 @@ Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Posi
   co_return CutTail(state, stripes, last);
 }
 
-Task<std::unique_ptr<ExtentWriter>> OpenWithTail(LogContext& context, std::vector<Chunk> tail) {
+using Writer = std::unique_ptr<ExtentWriter>;
+
+Task<Writer> OpenEmpty(LogContext& context) {
+  return context.OpenExtent(StreamKind::kLog, {},
+                            [](const Extent&) { return PackStripe(LogStripe{}); });
+}
+
+// `open` is an empty extent that may be stale, or null.
+Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<Chunk> tail) {
   LogStripe stripe{.chunks = std::move(tail)};
+  if (!open || !open->Sound()) open = co_await OpenEmpty(context);
   while (true) {
-    auto open = co_await context.OpenExtent(StreamKind::kLog, {},
-                                            [](const Extent&) { return PackStripe(LogStripe{}); });
     stripe.whole = open->Whole().to_ullong();
     if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
+    open = co_await OpenEmpty(context);
   }
 }
 
@@ -95,6 +103,9 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
 }
 
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
+  // The next extent opens while the last is read. Not on a retry, where each would be garbage.
+  Gather<Writer> opening;
+  if (context.claim.is_seized()) opening.Add(0, OpenEmpty(context));
   Inheritance found = co_await Inherit(context, std::move(ask_peers));
   if (!context.FullWidth()) co_return co_await ServeReadsOnly(context, std::move(found));
 
@@ -109,7 +120,10 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   for (const Chunk& chunk : tail) {
     Extend(segment, chunk);
   }
-  auto open = co_await OpenWithTail(context, std::move(tail));
+  Writer early;
+  if (auto opened = co_await opening.Next(); opened && opened->result.ok())
+    early = std::move(*opened->result);
+  auto open = co_await OpenWithTail(context, std::move(early), std::move(tail));
   segment.extent = open->extent().id;
   state.open = open->extent();
   context.committed = state.committed =

@@ -1,0 +1,237 @@
+#include "mirror/batch_sender.h"
+
+#include <algorithm>
+
+#include "core/runtime/stages.h"
+#include "core/runtime/ticks.h"
+#include "mirror/admission.h"
+#include "mirror/filtering.h"
+#include "mirror/following.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kMaxBatchesInFlight = 256;
+constexpr size_t kSmallBatchBytes = 24 * kKiB;
+constexpr int kTicksPerInterval = 3;
+constexpr Duration kMostPatience = 64s;
+constexpr Duration kQuickLargeBatch = 1s;
+constexpr Duration kDoorDrainTime = 500ms;
+constexpr Duration kCheckInInterval = 500ms;
+
+}  // namespace
+
+BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
+                         const MirrorOptions& options, std::function<void(Position)> confirmed)
+    : open_log_(open_log),
+      cluster_(open_log.context.cluster),
+      peer_(peer),
+      link_(link),
+      options_(options),
+      confirmed_(std::move(confirmed)),
+      window_(options.window_bytes) {}
+
+Task<> BatchSender::Run(Terms terms) {
+  terms_.emplace(std::move(terms));
+  in_flight_.emplace(cluster_.network(), terms_->sink, landers_, bytes_sent_);
+  window_.Restart();
+  link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
+  Result<> ended =
+      co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(), FollowSink()));
+  in_flight_.reset();
+  *ended;
+}
+
+bool BatchSender::WindowIsFull() const {
+  if (in_flight_->size() == 0) return false;
+  if (changing_address_) return true;
+  // One large batch would fill the window, and leave the link idle while the sink commits it.
+  const size_t oldest = in_flight_->oldest()->raw_bytes;
+  const size_t exempt = link_is_quick_ && oldest > kFullCommitBytes ? oldest : 0;
+  return in_flight_->raw_bytes() - exempt >= window_.bytes() ||
+         in_flight_->size() >= kMaxBatchesInFlight;
+}
+
+size_t BatchSender::FullBatchBytes() const {
+  return std::min(options_.batch_bytes, window_.bytes() / 2 + 1);
+}
+
+Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
+  std::vector<RunPtr> runs =
+      co_await open_log_.entries.Read(terms_->next, FullBatchBytes(), Priority::kRead);
+  std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
+  // A large run goes alone, or it would grow at each hop of a chain until it no longer fits.
+  if (runs.size() > 1 && runs.back()->entries.size() > kFullCommitBytes) runs.pop_back();
+  runs.back() = Slice(runs.back(), 0, term_end);
+  std::vector<Frames> stored;
+  size_t bytes_to_compress = 0;
+  for (const RunPtr& run : runs) {
+    stored.push_back(terms_->filter.prefixes.empty() ? open_log_.entries.FramesOf(run) : nullptr);
+    raw_bytes += run->entries.size();
+    if (!stored.back()) bytes_to_compress += run->entries.size();
+  }
+  auto make = [runs = std::move(runs), stored = std::move(stored), filter = terms_->filter] {
+    if (filter.prefixes.empty()) return JoinedChunk(runs, stored);
+    return CompressedChunk(JoinFiltered(runs, filter));
+  };
+  if (bytes_to_compress <= kInlineBytes) co_return make();
+  co_return co_await Blocking(std::move(make));
+}
+
+// A batch costs the sink k+m syncs whatever its size. So all logs ship on the same ticks of the
+// wall clock, which lets the sink's holders share those syncs, and a small batch skips some ticks.
+Task<> BatchSender::GatherBatch(Instant last_sent) {
+  const auto gathered = [this] { return open_log_.entries.BytesAfter(terms_->next - 1); };
+  if (gathered() >= FullBatchBytes()) co_return;
+  const Duration interval = options_.batch_interval;
+  const Duration tick = interval / kTicksPerInterval;
+  const bool was_idle = Now() >= last_sent + 2 * interval;
+  // The sink's pace is rounded to the nearest tick.
+  const Instant earliest = last_sent + pace_ - tick / 2;
+  if (Now() < earliest) co_await SleepUntil(earliest);
+  if (was_idle || tick == 0s) co_return;
+
+  const Instant latest = Now() + interval - 1ms * cluster_.clock().Civil() % interval;
+  for (Instant at = latest - (kTicksPerInterval - 1) * tick; at <= latest; at += tick) {
+    if (at <= Now()) continue;
+    co_await SleepUntil(at);
+    if (gathered() >= std::min(kSmallBatchBytes, FullBatchBytes())) co_return;
+  }
+}
+
+Task<> BatchSender::Send() {
+  LogEntries& log = open_log_.entries;
+  const History& history = open_log_.state().history;
+  Instant last_sent{};
+  while (true) {
+    while (WindowIsFull()) {
+      co_await window_changed_.Wait();
+    }
+    // Asking again now and then finds a sink that has lost entries while this log is quiet.
+    if (terms_->next > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
+      co_return;
+    co_await GatherBatch(last_sent);
+    std::optional<Counted> large_turn;
+    if (log.SeemsLargeAt(terms_->next)) large_turn.emplace(co_await link_.AwaitLargeTurn());
+    if (terms_->next > log.last()) continue;
+
+    Batch batch{terms_->route, history.IdAt(terms_->next - 1), *history.At(terms_->next),
+                terms_->filter};
+    // Entries go back to where they came from only once that cluster has said it lacks them.
+    if (terms_->next > terms_->held_when_asked &&
+        std::ranges::count(batch.term.tags, terms_->route.to) > 0)
+      co_return;
+    if (std::ranges::count(batch.term.tags, terms_->route.from) == 0) {
+      batch.term.tags.push_back(terms_->route.from);
+    }
+    size_t raw_bytes = 0;
+    last_sent = Now();
+    batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, log.last()), raw_bytes);
+    if (raw_bytes <= kFullCommitBytes) large_turn.reset();
+    co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
+    batch.reign = ReignOf(open_log_);
+    batch.lag_ms = LagForSink();
+    batch.time = clocks_.ForSink();
+    NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
+    terms_->next = std::max(terms_->next, batch.chunk.last + 1);
+    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
+  }
+}
+
+Task<> BatchSender::CollectReceipts() {
+  while (true) {
+    const BatchesInFlight::Sent sent = co_await in_flight_->TakeOldest();
+    const BatchReceipt receipt = sent.receipt.value_or(BatchReceipt{});
+    const bool same_history = sent.receipt && receipt.last <= open_log_.entries.last() &&
+                              open_log_.state().history.Has(receipt.last, receipt.last_term);
+    // The sink may be further on, with entries that came by another way.
+    const Position held = same_history ? receipt.last : sent.last;
+    terms_->next = std::max(terms_->next, held + 1);
+    confirmed_(held);
+    const Duration round_trip = Now() - sent.at;
+    NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
+    if (receipt.time) clocks_.HearSink(*receipt.time, round_trip);
+    if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
+    if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
+    window_.OnReceipt(sent.raw_bytes, sent.on_link.value_or(round_trip));
+    pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
+    landed_ |= !sent.receipt;
+    receipt_at_ = Now();
+    window_changed_.Notify();
+    if (std::exchange(heir_, receipt.heir) != receipt.heir && !heir_.empty()) {
+      scope_.Spawn(link_.Connect(heir_));
+    }
+  }
+}
+
+Task<> BatchSender::CheckInWhileLanding() {
+  while (true) {
+    co_await SleepUntil(NextTick(kCheckInInterval));
+    if (std::exchange(landed_, false)) sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner);
+  }
+}
+
+// Yields whether the log is open there.
+Task<bool> BatchSender::CheckInAt(Address sink) {
+  const CheckIn request{terms_->route, OriginFrom(cluster_), LagForSink(), clocks_.ForSink()};
+  const Instant sent_at = Now();
+  auto time =
+      co_await Try(cluster_.network().Call(sink, request, {Priority::kCommit, kLeastPatience / 2}));
+  // One that waited for a connection or a takeover says little about the clocks.
+  if (time.ok() && *time && sink == terms_->sink.owner) clocks_.HearSink(**time, Now() - sent_at);
+  co_return time.ok();
+}
+
+Duration BatchSender::StalledFor() const {
+  if (in_flight_->size() == 0) return {};
+  return Now() - std::max(receipt_at_, in_flight_->oldest()->at);
+}
+
+// While there is any doubt about the sink, a question waits at the peer for the log to move.
+// Batches go on landing meanwhile.
+Task<> BatchSender::FollowSink() {
+  Location& sink = terms_->sink;
+  while (true) {
+    while (!IsDoor(sink) && !sink_is_quiet_ && StalledFor() < kSinkIsLate) {
+      co_await SleepUntil(NextTick(kSinkIsLate));
+    }
+    auto [answered, heir] = co_await link_.AwaitMove(peer_, open_log_.id(), sink.epoch);
+    if (heir && heir->id != sink.id) Fail(Fault::kNotOwner, "the peer is another cluster now");
+    if (heir && co_await CheckInAt(heir->owner)) {
+      if (IsDoor(sink)) co_await DrainDoor();
+      sink = std::move(*heir);
+      terms_->route.pass_on = sink_is_quiet_ = false;
+      in_flight_->SendAgainToSink();
+    } else if (StalledFor() >= patience_) {
+      // If the peer still answers, the link may just be slow for a batch of this size.
+      if (answered) patience_ = std::min(2 * patience_, kMostPatience);
+      Fail(Fault::kTimeout, "the peer does not acknowledge batches");
+    } else if (heir) {
+      co_await Sleep(kSinkIsLate / 4);
+    }
+  }
+}
+
+// A batch that overtook one at the door would be refused. Once batches land none is there, and
+// otherwise they pause for a round trip.
+Task<> BatchSender::DrainDoor() {
+  const Instant pause_at = Now() + kDoorDrainTime;
+  while (in_flight_->awaits_sink()) {
+    if (StalledFor() >= 2 * kSinkIsLate) Fail(Fault::kUnreachable, "the peer's node is silent");
+    changing_address_ = Now() >= pause_at;
+    co_await window_changed_.WaitFor(kSinkIsLate);
+  }
+  changing_address_ = false;
+  window_changed_.Notify();
+}
+
+int64_t BatchSender::LagForSink() const {
+  return LagMs(/*seeding=*/!WatermarkOf(open_log_.watermarks, peer_.name)).value_or(0);
+}
+
+std::optional<int64_t> BatchSender::LagMs(bool seeding) const {
+  const BatchesInFlight::Sent* oldest = in_flight_ && !seeding ? in_flight_->oldest() : nullptr;
+  return lag_.LagMs(oldest != nullptr ? oldest->first_time_ms : 0);
+}
+
+}  // namespace harbor
