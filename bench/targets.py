@@ -151,7 +151,13 @@ class Pair:
             os.kill(node["pid"], signal.SIGCONT)
 
     def deaths(self) -> int:
-        return sum(len(re.findall(r"mark\w* \S+ down", log.read_text(errors="replace")))
+        return self.count_in_logs(r"mark\w* \S+ down")
+
+    def shunnings(self) -> int:
+        return self.count_in_logs("this node is shunned")
+
+    def count_in_logs(self, pattern: str) -> int:
+        return sum(len(re.findall(pattern, log.read_text(errors="replace")))
                    for log in (self.rig.folder / "logs").glob("*.log"))
 
 
@@ -230,7 +236,7 @@ class Rows:
     def overload(self) -> Figures:
         seconds = min(self.options.seconds, 20)
         with self.pair(20, 40, 0, fill=False) as pair:
-            deaths = pair.deaths()
+            deaths, shunnings = pair.deaths(), pair.shunnings()
             peak = max(pair.load(seconds, "--pipeline", in_flight)["acknowledged_per_second"]
                        for in_flight in IN_FLIGHT)
             # The backlog must press on the servers, and not wait in the client.
@@ -239,6 +245,7 @@ class Rows:
             yield "the peak, writes a second", peak
             yield "done at twice that, % of it", run["acknowledged_per_second"] / peak * 100
             yield "false deaths", pair.deaths() - deaths
+            yield "nodes shunned", pair.shunnings() - shunnings
             yield "unknown outcomes", run["unknown"]
             yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
             yield "stages", describe_worst(run["stages"])

@@ -1,5 +1,6 @@
 import os
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -71,3 +72,27 @@ def test_a_crowd_with_the_largest_values_stays_within_the_default_memory(start_p
         assert all(pool.map(lambda i: call("GET", f"blob:{i}") == value, range(READERS)))
         assert all(pool.map(lambda _: call("GET", "blob:63") == value, range(READERS)))
     assert peak_mib(owner) < 1024
+
+
+def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "256MiB"})
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    request = b"*1000001\r\n$3\r\nDEL\r\n" + b"$27\r\n%s\r\n" % (b"k" * 27) * 1_000_000
+    value = os.urandom(200_000)
+
+    def delete():
+        with Connection(owner["client"], timeout=300) as connection:
+            connection.socket.sendall(request)
+            return connection.read()
+
+    with Connection(owner["client"], timeout=300) as other, ThreadPoolExecutor(32) as pool:
+        other.call("SET", "other", value)
+        deletes = [pool.submit(delete) for _ in range(32)]
+        most_ahead = 0
+        while (done := sum(one.done() for one in deletes)) < len(deletes):
+            assert other.call("GET", "other") == value
+            most_ahead = max(most_ahead, sum(one.done() for one in deletes) - done)
+            time.sleep(0.02)
+    assert {one.result() for one in deletes} == {0}
+    assert peak_mib(owner) < 256
+    assert most_ahead < 8

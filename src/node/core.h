@@ -14,6 +14,8 @@ struct Surroundings {
   EngineFactory& engines;
   // How much CPU the process has used.
   std::function<Duration()> cpu_time = [] { return Duration{}; };
+  // How many bytes of clients' requests await their logs.
+  std::function<size_t()> backlog = [] { return size_t{0}; };
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

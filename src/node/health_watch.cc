@@ -49,12 +49,13 @@ Task<T> Ready(T value) {
 
 HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
                          const Detector& detector, BlockStore& store, std::shared_ptr<Disk> disk,
-                         const CoreOptions& options)
+                         std::function<size_t()> backlog, const CoreOptions& options)
     : cluster_(cluster),
       pulse_(pulse),
       detector_(detector),
       store_(store),
       disk_(std::move(disk)),
+      backlog_(std::move(backlog)),
       options_(options) {
   server.Handle<GetDelays>([this](GetDelays) { return Ready(delays_); });
   server.Handle<Echo>([](Echo echo) { return Ready(std::move(echo.bytes)); });
@@ -73,6 +74,7 @@ Task<> HealthWatch::TakeSamples() {
     co_await SleepUntil(NextTick(kSamplePeriod));
     const Pulse::Delays loop = pulse_.Take();
     delays_.Add(Symptom::kCpu, loop.starved);
+    delays_.AddBacklog(backlog_());
     // Answers wait for this node's loop too, and the latest may have come in the period before.
     const Duration own = std::max(loop.late, std::exchange(late_before, loop.late));
     delays_.Add(Symptom::kNetwork, std::max(detector_.lateness() - own, Duration{}));

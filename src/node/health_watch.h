@@ -35,7 +35,8 @@ struct Rehearse {
 class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
-              BlockStore& store, std::shared_ptr<Disk> disk, const CoreOptions& options);
+              BlockStore& store, std::shared_ptr<Disk> disk, std::function<size_t()> backlog,
+              const CoreOptions& options);
 
   // Never ends. The view must be filled.
   Task<> Run();
@@ -70,6 +71,7 @@ class HealthWatch {
   const Detector& detector_;
   BlockStore& store_;
   std::shared_ptr<Disk> disk_;
+  const std::function<size_t()> backlog_;
   const CoreOptions& options_;
   Delays delays_;
   Signal sampled_;

@@ -11,11 +11,13 @@ namespace harbor {
 // For each symptom, the longest delay in each of the latest periods, in µs and newest first.
 struct Delays {
   std::map<Symptom, std::vector<int64_t>> samples;
+  uint64_t backlogs = 0;  // A bit for each period in which clients' requests were piled up.
 
   void Add(Symptom symptom, Duration delay);
+  void AddBacklog(size_t request_bytes);
   // The delay that `count` of the `latest` samples have reached. 0 if there are too few.
   Duration Reached(Symptom symptom, size_t count, size_t latest) const;
-  HARBOR_FIELDS(samples);
+  HARBOR_FIELDS(samples, backlogs);
 };
 
 // A fellow's delays. Empty if it did not answer, which counts as slow.

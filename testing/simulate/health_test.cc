@@ -170,6 +170,23 @@ TEST(Health, NobodyIsShunnedOrDownWhenAllStutterOrAllPathsAreSlow) {
   fleet.Finish();
 }
 
+TEST(Health, ASaturatedClusterShunsOnlyANodeThatIsVerySlow) {
+  Fleet fleet(8);
+  fleet.clients().Start(100ms);
+  fleet.primary().backlog_bytes = kMiB;
+  fleet.Delay(3, 20ms);
+  fleet.Stutter(6);
+  EXPECT_FALSE(fleet.RecordsChangeIn(20s));
+  fleet.node(5).machine.drive().sync_time = 900ms;
+  fleet.RunFor(10s);
+  EXPECT_EQ(fleet.Shunned(), (Symptoms{{5, Symptom::kDisk}}));
+  fleet.node(5).machine.drive().sync_time = sim::Drive::kSyncTime;
+  fleet.primary().backlog_bytes = 0;
+  fleet.RunFor(4s);
+  EXPECT_TRUE(fleet.Shunned().contains(3) && fleet.Shunned().contains(6));
+  fleet.Finish();
+}
+
 TEST(Health, OnlyABoundedShareIsShunned) {
   Fleet fleet(24);
   for (size_t index = 0; index < 8; ++index) {

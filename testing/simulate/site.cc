@@ -180,8 +180,10 @@ Task<> Site::RunNode(Node& node) {
 Task<> Site::ServeAs(Node& node) {
   sim::Machine& machine = node.machine;
   EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
-  std::unique_ptr<Core> core = co_await Core::Start(
-      {machine.network(), machine.disk(), machine.meta(), engines}, OptionsFor(node));
+  std::unique_ptr<Core> core =
+      co_await Core::Start({machine.network(), machine.disk(), machine.meta(), engines,
+                            [] { return Duration{}; }, [this] { return backlog_bytes; }},
+                           OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });
   co_await FirstOf(deployment_.monitor().WatchNode(*this, node), node.core->UntilDismissed());

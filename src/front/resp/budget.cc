@@ -28,20 +28,27 @@ Budget::Account::~Account() {
   Hold(0);
 }
 
+size_t Budget::Account::ModestPart(size_t held) {
+  return held > kAllowanceBytes && held <= kLargeValueBytes ? held - kAllowanceBytes : 0;
+}
+
 void Budget::Account::Hold(size_t bytes) {
   if (bytes == held_ && budget_.overdrawn_ != this) return;
   const bool shrank = bytes < held_;
+  const bool frees_reserve = ModestPart(bytes) < ModestPart(held_);
+  budget_.modest_ += ModestPart(bytes) - ModestPart(held_);
   budget_.used_ += bytes - std::exchange(held_, bytes);
   const bool has_room = budget_.used_ < budget_.limit_;
   const bool repaid = budget_.overdrawn_ == this && (has_room || held_ <= kAllowanceBytes);
   if (repaid) budget_.overdrawn_ = nullptr;
-  if (!repaid && !(shrank && has_room)) return;
-  budget_.WakeWaiting();
+  if (repaid || frees_reserve || (shrank && has_room)) budget_.WakeWaiting();
 }
 
 bool Budget::Account::MayGrow(size_t by_bytes) {
   if (held_ + by_bytes <= kAllowanceBytes) return true;
   if (budget_.used_ + by_bytes < budget_.limit_) return true;
+  const bool modest = by_bytes > 0 && held_ + by_bytes <= kLargeValueBytes;
+  if (modest && budget_.modest_ + by_bytes <= budget_.reserve_) return true;
   if (budget_.overdrawn_ == nullptr) budget_.overdrawn_ = this;
   if (budget_.overdrawn_ == this) return true;
   JoinLine();

@@ -5,7 +5,7 @@
 #include <list>
 #include <optional>
 
-#include "core/base/types.h"
+#include "core/runtime/window.h"
 
 namespace harbor::resp {
 
@@ -13,12 +13,13 @@ namespace harbor::resp {
 //
 // A connection may always hold a little, so small requests never wait for greedy ones. Past that it
 // waits while the node is at its limit. Connections that each hold half of a large request could
-// then wait for ever, so one at a time may overdraw.
+// then wait for ever, so one at a time may overdraw. The line moves at the pace of the largest
+// requests, so modest ones have a reserve beyond the limit.
 class Budget {
  public:
   class Account;
 
-  explicit Budget(size_t limit) : limit_(limit) {}
+  explicit Budget(size_t limit) : limit_(limit), reserve_(limit / 16) {}
 
   size_t used() const { return used_; }
   void SetLimit(size_t limit, bool takes_large_values);
@@ -31,6 +32,8 @@ class Budget {
 
   std::atomic<size_t> limit_;
   std::atomic<size_t> used_ = 0;
+  const size_t reserve_;
+  size_t modest_ = 0;  // Held beyond their allowances by accounts that are not large.
   bool takes_large_values_ = true;
   Account* overdrawn_ = nullptr;
   std::list<Account*> waiting_;
@@ -50,7 +53,7 @@ class Budget::Account {
   // States all that the connection holds now.
   void Hold(size_t bytes);
   bool MayGrow(size_t by_bytes);
-  // The same, for an argument that is arriving.
+  // The same, for a request that is arriving.
   bool MayReceive(size_t bytes);
   // Whether it may take on more that it may not give back soon. That gets half of the limit at
   // most, so that a silent peer cannot starve other clients. A refusal leads to no `wake`.
@@ -60,14 +63,30 @@ class Budget::Account {
   // Whether others are waiting for room while this one holds more than its allowance.
   bool in_the_way() const { return held_ > kAllowanceBytes && !budget_.waiting_.empty(); }
 
+  // Past this many bytes of unanswered requests, more stay in the socket.
+  size_t window() const { return window_.width(); }
+  void NoteAnswered(size_t request_bytes, Duration took) {
+    window_.NoteReturn(request_bytes, took, /*was_full=*/2 * held_ >= window());
+  }
+
  private:
   friend class Budget;
 
+  // A longer queue would get no more done, but all that follow would wait for it.
+  static constexpr Window::Shape kIntake{.least = kAllowanceBytes,
+                                         .first = 256 * kKiB,
+                                         .most = 8 * kMiB,
+                                         .prompt = 500ms,
+                                         .widening = 0.5,
+                                         .narrowing = 0.5};
+
+  static size_t ModestPart(size_t held);
   void JoinLine();
 
   Budget& budget_;
   std::function<void()> wake_;
   size_t held_ = 0;
+  Window window_{kIntake};
   std::optional<std::list<Account*>::iterator> place_in_line_;
 };
 

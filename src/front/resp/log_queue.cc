@@ -95,7 +95,10 @@ bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
 void LogQueue::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
   flight.work.first += answers.ends.size();
-  flight.work.starved = flight.job->starved();
+  flight.work.prepaid_bytes = flight.job->room_wanted();
+  if (flight.job->complete()) {
+    account_.NoteAnswered(flight.work.list->bytes(), Now() - flight.work.received);
+  }
   used_undeclared_keys_ |= answers.undeclared_keys;
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
   const Settings& settings = served_->settings();
@@ -154,12 +157,12 @@ bool LogQueue::LaunchFirst() {
              !work.refusal.empty()) {
     return false;
   }
-  if (work.starved && !account_.MayGrow(node_.options.max_reply_bytes)) return false;
+  if (work.prepaid_bytes > 0 && !account_.MayGrow(work.prepaid_bytes)) return false;
 
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
   auto job = std::make_shared<RequestJob>(
-      RequestJob::Plan{work.list, work.first, work.refusal, work.starved}, node_.jobs, halt_);
+      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes}, node_.jobs, halt_);
   Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
   return true;
@@ -228,7 +231,7 @@ size_t LogQueue::request_bytes() const {
     bytes += work.list->bytes();
   }
   for (const Flight& flight : flying_) {
-    bytes += flight.work.list->bytes() + (flight.work.starved ? node_.options.max_reply_bytes : 0);
+    bytes += flight.work.list->bytes() + flight.work.prepaid_bytes;
   }
   return bytes;
 }

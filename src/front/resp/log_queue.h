@@ -54,7 +54,7 @@ class LogQueue {
     size_t first = 0;
     std::string refusal;  // The error for its writes, once the log has refused them.
     bool open = true;
-    bool starved = false;
+    size_t prepaid_bytes = 0;  // For replies, after the node had no room for them.
     Instant give_up = kNever;
 
     bool submits() const { return list->writes() && refusal.empty(); }

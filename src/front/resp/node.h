@@ -65,6 +65,7 @@ class Node {
   const Instant started = Now();
   Authenticator authenticator;
   RespCounters counters;
+  size_t backlog_bytes = 0;  // Of the requests that await their logs.
   // Notified when the view changes, a log opens or closes here, or a watermark moves.
   Signal news;
   uint64_t last_client_id = 0;

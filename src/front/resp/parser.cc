@@ -77,15 +77,34 @@ void Parser::Feed(BytesView bytes) {
   buffer_.append(bytes);
 }
 
-size_t Parser::awaited_bytes() const {
+size_t Parser::TakenBytes() const {
+  return buffered_bytes() + (args_left_ > 0 && !dropping_ ? places_.size() * kBytesPerArg : 0);
+}
+
+size_t Parser::BulkToCome() const {
   if (!bulk_left_ || dropping_) return 0;
   return *bulk_left_ - std::min(*bulk_left_, buffer_.size() - next_);
 }
 
+size_t Parser::LikelyTextToCome() const {
+  const size_t args_not_begun = args_left_ - (bulk_left_ ? 1 : 0);
+  const size_t sent = std::min(next_ - start_, kMaxRequestBytes);
+  // A little over the mean, since numbered keys grow.
+  const size_t each = sent * 4 / 3 / places_.size();
+  return BulkToCome() + std::min(args_not_begun * each, kMaxRequestBytes - sent);
+}
+
+size_t Parser::awaited_bytes() const {
+  if (args_left_ == 0 || dropping_ || places_.empty()) return 0;
+  const size_t likely = TakenBytes() + LikelyTextToCome() + args_left_ * kBytesPerArg;
+  return likely - std::min(likely, held_bytes());
+}
+
 void Parser::MakeRoom() {
+  room_bytes_ = held_bytes() + awaited_bytes();
   // The last read may bring the start of the next request too.
-  buffer_.reserve(buffer_.size() + awaited_bytes() + kKeptCapacityBytes);
-  has_room_ = true;
+  buffer_.reserve(buffer_.size() + LikelyTextToCome() + kKeptCapacityBytes);
+  places_.reserve(places_.size() + args_left_);
 }
 
 Parser::Found Parser::Next(bool trusted) {
@@ -168,7 +187,6 @@ std::optional<Parser::Found> Parser::TakeBulk() {
   }
   next_ += *bulk_left_;
   bulk_left_.reset();
-  has_room_ = false;
   if (buffer_[next_ - 2] != '\r' || buffer_[next_ - 1] != '\n') {
     return Break("a bulk string is longer than its stated length");
   }
@@ -193,7 +211,9 @@ Parser::Found Parser::AwaitLine(size_t limit, std::string_view too_long) {
 }
 
 Parser::Found Parser::Finish() {
+  room_bytes_ = 0;
   args_.clear();
+  args_.reserve(places_.size());
   for (const Place& place : places_) {
     args_.emplace_back(buffer_.data() + start_ + place.offset, place.size);
   }
@@ -203,6 +223,7 @@ Parser::Found Parser::Finish() {
 
 Parser::Found Parser::Drop(std::string_view why) {
   dropping_ = true;
+  room_bytes_ = 0;
   error_ = fmt::format("ERR {}", why);
   return Found::kTooLarge;
 }
@@ -214,11 +235,13 @@ Parser::Found Parser::Break(std::string_view why) {
 
 // One large request must not leave its connection large.
 void Parser::ReleaseMemory() {
-  if (has_room_ || buffer_.capacity() <= std::max(kKeptCapacityBytes, 4 * buffered_bytes())) return;
+  const size_t capacity = buffer_.capacity() + args_.capacity() * kBytesPerArg;
+  if (room_bytes_ > 0 || capacity <= std::max(kKeptCapacityBytes, 4 * buffered_bytes())) return;
   Bytes(buffer_, start_).swap(buffer_);
   next_ -= start_;
   start_ = 0;
-  if (args_left_ == 0) places_ = std::vector<Place>();
+  if (args_left_ == 0 || dropping_) places_.clear();
+  places_.shrink_to_fit();
   args_ = std::vector<BytesView>();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "front/resp/arguments.h"
@@ -27,17 +28,25 @@ class Parser {
   size_t buffered_bytes() const { return buffer_.size() - start_; }
   bool within_request() const { return args_left_ > 0 || buffered_bytes() > 0; }
 
-  // How much of the argument that is arriving is still to come.
+  // The memory of the request that is arriving, or the room made for it if that is more.
+  size_t held_bytes() const { return std::max(TakenBytes(), room_bytes_); }
+  // How much more it is likely to need, if its later arguments are like the earlier ones.
   size_t awaited_bytes() const;
-  // Makes room for that at once. It lasts until the argument is whole.
+  // Makes room for that at once. It lasts until the request is whole, or outgrows it.
   void MakeRoom();
-  bool has_room() const { return has_room_; }
+  bool has_room() const { return room_bytes_ >= TakenBytes() + BulkToCome() && room_bytes_ > 0; }
 
  private:
   struct Place {
     uint32_t offset;  // From start_.
     uint32_t size;
   };
+
+  static constexpr size_t kBytesPerArg = sizeof(Place) + sizeof(BytesView);
+
+  size_t TakenBytes() const;
+  size_t BulkToCome() const;
+  size_t LikelyTextToCome() const;
 
   // Each takes one step, and yields nothing if another should follow.
   std::optional<Found> TakeInline(bool trusted);
@@ -60,7 +69,7 @@ class Parser {
   int64_t args_left_ = 0;
   std::optional<size_t> bulk_left_;  // With its line end.
   bool dropping_ = false;
-  bool has_room_ = false;
+  size_t room_bytes_ = 0;
   std::vector<Place> places_;
   std::vector<Bytes> inline_words_;
   std::vector<BytesView> args_;

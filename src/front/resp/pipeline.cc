@@ -118,10 +118,18 @@ bool Pipeline::UsedUndeclaredKeys() const {
                              [](const auto& entry) { return entry.second.used_undeclared_keys(); });
 }
 
-size_t Pipeline::bytes() const {
+size_t Pipeline::request_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [log, queue] : queues_) {
+    bytes += queue.request_bytes();
+  }
+  return bytes;
+}
+
+size_t Pipeline::reply_bytes() const {
   size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
   for (const auto& [log, queue] : queues_) {
-    bytes += queue.request_bytes() + queue.reply_bytes();
+    bytes += queue.reply_bytes();
   }
   return bytes;
 }

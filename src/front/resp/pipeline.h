@@ -42,7 +42,8 @@ class Pipeline {
   bool UsedInFormerRole() const;
   // Whether one of its scripts has named a key that it did not declare.
   bool UsedUndeclaredKeys() const;
-  size_t bytes() const;
+  size_t request_bytes() const;
+  size_t reply_bytes() const;
 
  private:
   // Consecutive replies from one queue, or with no queue, bytes of `ready_`. With no count either,

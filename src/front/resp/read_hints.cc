@@ -35,8 +35,10 @@ void AddUpTo(size_t most, const RequestList& list, size_t first, std::vector<Rea
   std::vector<BytesView> scratch;
   for (const RequestList::Request& request : std::span(list.requests()).subspan(first)) {
     if (request.multi) AddUpTo(most, request.multi->commands, 0, hints);
-    if (request.command)
+    // The first rows of a very long one would gain it little, and take the room of others' rows.
+    if (request.command && request.arg_count <= 4 * Job::kMostHints) {
       AddForCommand(*request.command, list.ArgsOf(request, scratch), most, hints);
+    }
   }
 }
 

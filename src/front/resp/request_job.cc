@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kFreeBytes = 16 * kKiB;
 // Once its scripts have taken so long, a job lets other clients have a turn.
 constexpr Duration kScriptTurn = 20ms;
+// So many keys take as long. They may write nothing, and then would never fill a commit.
+constexpr size_t kArgsPerTurn = 32768;
 
 }  // namespace
 
@@ -26,15 +28,18 @@ void RequestJob::Run(Transaction& transaction) {
   for (const RequestList::Request& request : requests) {
     Answer(request, transaction);
     time_in_scripts_ += std::exchange(script_time_, {});
-    if (starved_ || answers_.text.size() >= kFullBytes || ran_long() ||
+    if (room_wanted_ > 0 || answers_.text.size() >= kFullBytes || time_in_scripts_ >= kScriptTurn ||
         (transaction.CommitIsFull() && !complete())) {
       *halt_ = true;
-      return;
+      break;
     }
   }
+  args_ = std::vector<BytesView>();
 }
 
-bool RequestJob::ran_long() const { return time_in_scripts_ >= kScriptTurn; }
+bool RequestJob::ran_long() const {
+  return time_in_scripts_ >= kScriptTurn || args_run_ >= kArgsPerTurn;
+}
 
 bool RequestJob::complete() const {
   return plan_.first + answers_.ends.size() == plan_.list->requests().size();
@@ -63,9 +68,10 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   } catch (const NeedsThread&) {
     undo();
     throw;
-  } catch (const Starved&) {
+  } catch (const Starved& starved) {
     undo();
-    starved_ = true;
+    const size_t twice = 2 * starved.buffer_bytes;
+    room_wanted_ = twice < Budget::Account::kLargeValueBytes ? twice : context_->max_reply_bytes;
     return;
   }
   answers_.errors += reply.errors();
@@ -84,6 +90,7 @@ void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& r
 void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
                             Transaction& transaction, Reply& reply) {
   const Args args = list.ArgsOf(request, args_);
+  args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
   try {
     request.command->on_keys({transaction, args, reply, context_->cursors, context_->scripts,
@@ -98,9 +105,10 @@ void RequestJob::Allow(size_t buffer_bytes) {
     Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
          context_->max_reply_bytes);
   }
-  if (plan_.prepaid || buffer_bytes <= kFreeBytes + borrowed_bytes_) return;
-  const size_t more = buffer_bytes - borrowed_bytes_;
-  if (!context_->budget.TryTake(more)) throw Starved();
+  const size_t paid = plan_.prepaid_bytes + borrowed_bytes_;
+  if (plan_.prepaid_bytes >= context_->max_reply_bytes || buffer_bytes <= kFreeBytes + paid) return;
+  const size_t more = buffer_bytes - paid;
+  if (!context_->budget.TryTake(more)) throw Starved{buffer_bytes};
   borrowed_bytes_ += more;
 }
 

@@ -35,9 +35,9 @@ class RequestJob final : public Job, private Reply::Bound {
 
   struct Plan {
     std::shared_ptr<const RequestList> list;
-    size_t first = 0;      // The requests before it are answered.
-    std::string refusal;   // If set, the error that answers each write.
-    bool prepaid = false;  // The caller has set aside room for the largest reply.
+    size_t first = 0;          // The requests before it are answered.
+    std::string refusal;       // If set, the error that answers each write.
+    size_t prepaid_bytes = 0;  // The room that the caller has set aside for replies.
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -56,11 +56,13 @@ class RequestJob final : public Job, private Reply::Bound {
   // These may be used once its future has succeeded.
   Answers& answers() { return answers_; }
   bool complete() const;
-  // Whether it stopped because the node had no room for a reply.
-  bool starved() const { return starved_; }
+  // If it stopped because the node had no room for a reply, what to set aside next time. Else 0.
+  size_t room_wanted() const { return room_wanted_; }
 
  private:
-  struct Starved {};
+  struct Starved {
+    size_t buffer_bytes;
+  };
 
   void Answer(const RequestList::Request& request, Transaction& transaction);
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
@@ -77,7 +79,8 @@ class RequestJob final : public Job, private Reply::Bound {
   size_t borrowed_bytes_ = 0;
   Duration time_in_scripts_{};
   Duration script_time_{};  // Of the present request.
-  bool starved_ = false;
+  size_t args_run_ = 0;
+  size_t room_wanted_ = 0;
 };
 
 }  // namespace harbor::resp

@@ -47,6 +47,7 @@ void RequestList::Push(Request request) {
 
 Args RequestList::ArgsOf(const Request& request, std::vector<BytesView>& scratch) const {
   scratch.clear();
+  scratch.reserve(request.arg_count);
   for (size_t i = request.first_arg; i < request.first_arg + request.arg_count; ++i) {
     scratch.emplace_back(text_.data() + arg_bounds_[i], arg_bounds_[i + 1] - arg_bounds_[i]);
   }

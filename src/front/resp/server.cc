@@ -35,6 +35,7 @@ class Server final : public RespServer {
 
   uint16_t port() const override { return port_; }
   const RespCounters& counters() const override { return node_.counters; }
+  size_t backlog_bytes() const override { return node_.backlog_bytes; }
   void SetUsers(const std::vector<User>& users) override { node_.SetUsers(users); }
 
   void ScaleBuffers(double share, bool takes_large_values) override {

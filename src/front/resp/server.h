@@ -32,6 +32,8 @@ class RespServer {
 
   virtual uint16_t port() const = 0;
   virtual const RespCounters& counters() const = 0;
+  // Of the requests that await their logs.
+  virtual size_t backlog_bytes() const = 0;
   // Closes the connections of users that are gone or changed. With no users left, nobody gets in.
   virtual void SetUsers(const std::vector<User>& users) = 0;
 

@@ -42,7 +42,10 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
   node_.clients[client_.id] = &client_;
 }
 
-Session::~Session() { node_.clients.erase(client_.id); }
+Session::~Session() {
+  node_.clients.erase(client_.id);
+  node_.backlog_bytes -= request_bytes_;
+}
 
 void Session::Feed(BytesView bytes) {
   if (client_.quitting || input_ended_) return;
@@ -66,16 +69,15 @@ void Session::Step() {
 
 void Session::Advance() {
   pipeline_.Advance(output_, OutputRoom());
-  pipeline_bytes_ = pipeline_.bytes();
+  node_.backlog_bytes -= std::exchange(request_bytes_, pipeline_.request_bytes());
+  node_.backlog_bytes += request_bytes_;
+  pipeline_bytes_ = request_bytes_ + pipeline_.reply_bytes();
   UpdateAccount();
 }
 
 void Session::UpdateAccount() {
   const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
-  const size_t input_bytes =
-      client_.quitting
-          ? 0
-          : parser_.buffered_bytes() + (parser_.has_room() ? parser_.awaited_bytes() : 0);
+  const size_t input_bytes = client_.quitting ? 0 : parser_.held_bytes();
   const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
   account_.Hold(input_bytes + multi_bytes + lone_bytes + pipeline_bytes_ + output_.size() +
                 sending_bytes_);
@@ -89,6 +91,7 @@ size_t Session::OutputRoom() const {
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
+  if (request_bytes_ >= account_.window()) return false;
   if (awaits_peer()) return account_.MayHoldForLong();
   // Taking a request only moves its bytes, but its reply may be much larger.
   return (pipeline_.empty() && output_.empty() && sending_bytes_ == 0) || account_.MayGrow(0);
@@ -99,7 +102,7 @@ bool Session::WantsInput() {
   // Reading on while a command waits is how a client that hangs up is noticed.
   if (!out_of_input_ && parser_.buffered_bytes() >= kReadAheadBytes) return false;
   if (parser_.has_room()) return true;
-  // A large argument waits for room for all of it, or parts of many would fill the node and then
+  // A large request waits for room for all of it, or parts of many would fill the node and then
   // finish one at a time. Its header alone claims nothing.
   const bool large = parser_.awaited_bytes() > Budget::Account::kAllowanceBytes &&
                      parser_.buffered_bytes() >= kReadAheadBytes;

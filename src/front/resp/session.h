@@ -73,6 +73,7 @@ class Session {
   Bytes output_;
   size_t sending_bytes_ = 0;
   size_t pipeline_bytes_ = 0;
+  size_t request_bytes_ = 0;  // The part of that which awaits its logs.
   bool out_of_input_ = true;
   bool input_ended_ = false;
   bool killed_ = false;

@@ -212,6 +212,65 @@ TEST_F(SessionTest, AStalledLogStopsTheReadingOfRequests) {
   EXPECT_EQ(caller.received.size(), 20000 * 5);
 }
 
+// A request of many small arguments takes several times its size.
+Bytes LongDel() {
+  std::vector<Bytes> words(200'000, "b");
+  words[0] = "DEL";
+  return Encode(words);
+}
+
+TEST_F(SessionTest, RequestsOfManyArgumentsWaitForRoomForAllOfThem) {
+  options.node_buffer_bytes = 8 * kMiB;
+  const Bytes request = LongDel();
+  std::vector<Caller*> callers;
+  size_t read_on = 0;
+  for (int i = 0; i < 8; ++i) {
+    callers.push_back(&Connect());
+    callers.back()->SendBytes(request.substr(0, request.size() / 2));
+    read_on += callers.back()->unsent_bytes() == 0;
+  }
+  EXPECT_EQ(read_on, 2);  // One fits, and one overdraws.
+  for (Caller* caller : callers) {
+    caller->SendBytes(request.substr(request.size() / 2));
+  }
+  for (Caller* caller : callers) {
+    EXPECT_EQ(caller->Replies(), ":0");
+  }
+  EXPECT_EQ(node().jobs->budget.used(), 0);
+}
+
+TEST_F(SessionTest, ModestRequestsAndRepliesPassTheLineOfLargeOnes) {
+  options.node_buffer_bytes = 8 * kMiB;
+  const Bytes large = Encode({"SET", "b", Bytes(10 * kMiB, 'v')});
+  Connect().SendBytes(large.substr(0, kMiB));
+  Connect().SendBytes(large.substr(0, kMiB));
+  Caller& modest = Connect();
+  modest.SendBytes(Encode({"SET", "b", Bytes(200'000, 'v')}));
+  EXPECT_EQ(modest.Replies(), "+OK");
+  EXPECT_THAT(modest.Ask("GET b"), StartsWith("$200000 vvv"));
+}
+
+TEST_F(SessionTest, TheQueueOfRequestsFollowsTheRateOfTheirLog) {
+  FakeLog& log = router.log(0);
+  log.manual = true;
+  Caller& caller = Connect();
+  const Bytes request = Encode({"SET", "b", Bytes(1000, 'v')});
+  caller.SendBytes(boost::replace_all_copy(Bytes(60000, 'x'), "x", request));
+  // Returns the most that was held in the last third.
+  const auto serve = [&](int jobs, Duration each) {
+    size_t most = 0;
+    for (int i = 0; i < jobs; ++i) {
+      world.RunFor(each);
+      if (3 * i > 2 * jobs) most = std::max(most, node().jobs->budget.used());
+      log.RunNext();
+    }
+    return most;
+  };
+  EXPECT_GT(serve(150, 1ms), 2 * kMiB);
+  // A job has 64 to 512 KiB.
+  EXPECT_LT(serve(150, 200ms), kMiB);
+}
+
 TEST_F(SessionTest, TheEndOfInputStillAnswersWhatWasComplete) {
   router.log(0).manual = true;
   Caller& caller = Connect();

@@ -98,7 +98,8 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime},
+    const auto backlog = [this] { return clients_ ? clients_->backlog_bytes() : 0; };
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime, backlog},
                                  OptionsFor(config_, node_, cache_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   ClientOptionsFor(config_, limits_), ClientTls());
