@@ -1,12 +1,15 @@
 #include "core/system/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "core/base/error.h"
 
@@ -54,7 +57,13 @@ class PosixFile final : public File {
 
   bool ReadCached(std::span<char> out, uint64_t offset) override {
     const iovec room{out.data(), out.size()};
-    return preadv2(descriptor_, &room, 1, offset, RWF_NOWAIT) == std::ssize(out);
+    const ssize_t count = preadv2(descriptor_, &room, 1, offset, in_memory_ ? 0 : RWF_NOWAIT);
+    if (count >= 0 || errno != EOPNOTSUPP || in_memory_) return count == std::ssize(out);
+    // tmpfs refuses the flag, but has no disk to wait for.
+    struct statfs system;
+    if (fstatfs(descriptor_, &system) != 0 || system.f_type != TMPFS_MAGIC) return false;
+    in_memory_ = true;
+    return ReadCached(out, offset);
   }
 
   uint64_t Size() override {
@@ -84,6 +93,7 @@ class PosixFile final : public File {
  private:
   const fs::path path_;
   const int descriptor_;
+  std::atomic<bool> in_memory_ = false;
 };
 
 void SyncFolderAt(const fs::path& folder) {

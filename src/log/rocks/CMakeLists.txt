@@ -1,1 +1,1 @@
-harbor_layer(rocks USES blocks state system rocksdb)
+harbor_layer(rocks USES blocks state system rocksdb zstd)

@@ -44,12 +44,13 @@ struct Job {
 }  // namespace
 
 Compactor::Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, TreeShape shape,
-                     std::function<WallMs()> horizon, Gauges& gauges)
+                     std::function<WallMs()> horizon, TreeListener on_tree, Gauges& gauges)
     : db_(db),
       bridge_(bridge),
       cuts_(cuts),
       shape_(shape),
       horizon_(std::move(horizon)),
+      on_tree_(std::move(on_tree)),
       gauges_(gauges),
       plan_(shape) {
   const std::lock_guard lock(mutex_);
@@ -147,6 +148,7 @@ void Compactor::StartWork() {
 void Compactor::ReadTree() {
   rocksdb::ColumnFamilyMetaData stored;
   db_.GetColumnFamilyMetaData(&stored);
+  on_tree_(stored);
   const WallMs horizon_ms = horizon_();
   auto earlier = std::exchange(probes_, {});
   tree_.assign(kLevels, {});

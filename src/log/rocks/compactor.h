@@ -13,9 +13,6 @@
 
 namespace harbor {
 
-// The row that says how far the tables reach. It is in every flush, and sorts before all others.
-constexpr BytesView kAppliedKey = "@";
-
 // Runs one log's compactions, as its MergePlan chooses them, on threads that the node's logs share.
 // It also looks up tables' samples, to learn how much is dead. A failure breaks the bridge.
 // Thread-safe. All calls may block, and throw once the bridge is broken.
@@ -35,9 +32,12 @@ class Compactor {
     uint64_t typical_row_bytes = 0;  // The mean, with each row weighted by its size.
   };
 
+  using TreeListener = std::function<void(const rocksdb::ColumnFamilyMetaData&)>;
+
   // All references outlive it. `horizon` gives the time by which compactions drop expired rows.
+  // `on_tree` is shown the tables after each flush and merge, in order.
   Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, TreeShape shape,
-            std::function<WallMs()> horizon, Gauges& gauges);
+            std::function<WallMs()> horizon, TreeListener on_tree, Gauges& gauges);
   // Call it after closing the bridge, which ends the work that it waits for.
   ~Compactor();
 
@@ -72,6 +72,7 @@ class Compactor {
   TableCuts& cuts_;
   const TreeShape shape_;
   const std::function<WallMs()> horizon_;
+  const TreeListener on_tree_;
   Gauges& gauges_;
 
   std::mutex mutex_;

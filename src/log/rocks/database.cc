@@ -14,9 +14,6 @@ namespace {
 
 using rocksdb::Slice;
 
-// Above kAppliedKey.
-constexpr BytesView kFirstRowKey = "A";
-
 constexpr size_t kDeletedRowsPerGap = 1000;
 constexpr size_t kLargeValueBytes = 2 * kMiB;
 constexpr size_t kMinManifestRollBytes = 256 * kKiB;
@@ -70,7 +67,7 @@ class Database::ExpiryFilters final : public rocksdb::CompactionFilterFactory {
   Database& database_;
 };
 
-class Database::TableSnapshot final : public Snapshot {
+class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot {
  public:
   TableSnapshot(std::shared_ptr<Database> database, std::shared_ptr<Reader> reader)
       : database_(std::move(database)), reader_(std::move(reader)) {}
@@ -79,6 +76,9 @@ class Database::TableSnapshot final : public Snapshot {
   Applied applied() const override { return reader_->flushed; }
 
   std::optional<Bytes> Get(BytesView row_key) const override {
+    if (FetchedRows easy = fetcher_.GetEasy(row_key); !easy.empty()) {
+      return std::move(easy.begin()->second);
+    }
     const ScopedRole role(ThreadRole::kReader);
     std::optional<Bytes> value;
     CheckRead(TryGet(row_key, value));
@@ -127,6 +127,15 @@ class Database::TableSnapshot final : public Snapshot {
   }
 
  private:
+  std::shared_ptr<const TreeSearch> Tree() const override {
+    const std::lock_guard lock(database_->readers_mutex_);
+    return database_->tree_stores_ <= reader_->stores ? database_->tree_ : nullptr;
+  }
+
+  bool GetHard(BytesView row_key, std::optional<Bytes>& value) const override {
+    return TryGet(row_key, value).ok();
+  }
+
   rocksdb::Status TryGet(BytesView row_key, std::optional<Bytes>& value) const {
     if (row_key < kFirstRowKey) return rocksdb::Status::OK();
     const std::shared_lock open(database_->open_mutex_);
@@ -169,9 +178,7 @@ class Database::TableSnapshot final : public Snapshot {
 
   const std::shared_ptr<Database> database_;
   const std::shared_ptr<Reader> reader_;
-  mutable RowFetcher fetcher_{
-      [this](BytesView key, std::optional<Bytes>& value) { return TryGet(key, value).ok(); },
-      *database_->bridge_, *database_->helpers_};
+  mutable RowFetcher fetcher_{*this, *database_->bridge_, *database_->helpers_};
 };
 
 Applied Database::Open(StoredFiles stored) {
@@ -183,6 +190,7 @@ Applied Database::Open(StoredFiles stored) {
   options_.max_manifest_file_size = ManifestRollBytes(stored);
   options_.compaction_filter_factory = std::make_shared<ExpiryFilters>(*this);
   options_.sst_partitioner_factory = cuts_;
+  tables_ = stored.tables;
   env_ = rocksdb::NewCompositeEnv(NewStoreFileSystem(bridge_, std::move(stored)));
   options_.env = env_.get();
 
@@ -193,7 +201,13 @@ Applied Database::Open(StoredFiles stored) {
   bridge_->NoteOpened();
   const Applied applied = ReadApplied();
   if (writable) {
-    compactor_.emplace(*db_, *bridge_, *cuts_, shape_, [this] { return ExpiryHorizon(); }, gauges_);
+    compactor_.emplace(
+        *db_, *bridge_, *cuts_, shape_, [this] { return ExpiryHorizon(); },
+        std::bind_front(&Database::NoteTree, this), gauges_);
+  } else {
+    rocksdb::ColumnFamilyMetaData tree;
+    db_->GetColumnFamilyMetaData(&tree);
+    NoteTree(tree);
   }
   return applied;
 }
@@ -216,7 +230,7 @@ void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Sna
   compactor_->BeforeFlush();
   std::optional<ByteGate::Pass> pass;
   if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
-  FlushWriter writer(FlushOptions(options_), gates.lone_tables);
+  FlushWriter writer(options_, gates.lone_tables);
   const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
   ++stores_;
   PinOvertakenReaders();
@@ -282,6 +296,7 @@ void Database::Close() {
   compactor_.reset();
   std::unique_lock readers_lock(readers_mutex_);
   const auto readers = std::exchange(readers_, {});
+  const auto tree = std::exchange(tree_, nullptr);
   readers_lock.unlock();
   for (const auto& reader : readers) {
     db_->ReleaseSnapshot(reader->pin);
@@ -305,6 +320,14 @@ std::shared_ptr<const Snapshot> Database::TakeSnapshot(Applied flushed, uint64_t
   const std::lock_guard lock(readers_mutex_);
   return std::make_shared<TableSnapshot>(shared_from_this(),
                                          readers_.emplace_back(new Reader{flushed, stores}));
+}
+
+// One call at a time.
+void Database::NoteTree(const rocksdb::ColumnFamilyMetaData& tree) {
+  auto search = std::make_shared<const TreeSearch>(tree, *tables_, helpers_->cache, tree_.get());
+  const std::lock_guard lock(readers_mutex_);
+  tree_.swap(search);
+  tree_stores_ = stores_;
 }
 
 // Also releases the pins of snapshots that are gone. They cannot do that themselves, as they may

@@ -58,6 +58,7 @@ class Database : public std::enable_shared_from_this<Database> {
                                  std::shared_ptr<const Snapshot> tables, Applied applied);
   void IngestTables(const std::vector<std::string>& paths);
 
+  void NoteTree(const rocksdb::ColumnFamilyMetaData& tree);
   void PinOvertakenReaders();
   // The earliest time that any snapshot stands at, which is never after the last flush.
   WallMs ExpiryHorizon();
@@ -72,10 +73,14 @@ class Database : public std::enable_shared_from_this<Database> {
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
 
-  uint64_t stores_ = 0;
+  std::shared_ptr<const LocalTables> tables_;
+  std::atomic<uint64_t> stores_ = 0;  // That have begun to add their tables.
 
   std::mutex readers_mutex_;  // Never held across a call to RocksDB.
   std::vector<std::shared_ptr<Reader>> readers_;
+  // It shows every Store that has returned, and none beyond `tree_stores_`. Null once closed.
+  std::shared_ptr<const TreeSearch> tree_;
+  uint64_t tree_stores_ = 0;
 
   Compactor::Gauges gauges_;
   std::optional<Compactor> compactor_;  // While open and writable.

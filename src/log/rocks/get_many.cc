@@ -5,7 +5,6 @@
 #include <mutex>
 #include <set>
 
-#include "log/rocks/cache_probe.h"
 #include "log/rocks/thread_role.h"
 
 namespace harbor {
@@ -13,50 +12,48 @@ namespace {
 
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
 constexpr int kMaxHelpers = 16;
-constexpr size_t kMinLoneReadsPerThread = 2;
+constexpr size_t kMinHardReadsPerThread = 2;
 // A lookup takes CPU, for its filters and to unpack its block, so many are shared among threads.
 constexpr size_t kMaxLookupThreads = 4;
 constexpr size_t kMinLookupsPerThread = 96;
-// A lookup may lack a filter in each run, and an index and a block in more than one.
-constexpr int kMaxRounds = 32;
 constexpr size_t kMaxRemembered = 4096;
-
-// A row that the caches cannot answer, and the block that would help.
-struct Cold {
-  Bytes key;
-  FileRange block;
-};
-
-struct ColdRows {
-  std::vector<Cold> local;
-  std::vector<Cold> remote;
-};
 
 }  // namespace
 
 class RowFetcher::Fetch {
  public:
-  Fetch(RowFetcher& owner, bool from_holders)
-      : owner_(owner), helpers_(owner.helpers_), from_holders_(from_holders) {}
+  enum class Effort : uint8_t { kThisNode, kEasyRows, kAllRows };
+
+  Fetch(RowFetcher& owner, Effort effort)
+      : owner_(owner), helpers_(owner.helpers_), tree_(owner.snapshot_.Tree()), effort_(effort) {}
 
   FetchedRows Run(std::vector<Bytes> row_keys) {
     std::ranges::sort(row_keys);
     row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
     fetched_.reserve(row_keys.size());
-    const size_t per_thread =
-        std::max(kMinLookupsPerThread, row_keys.size() / kMaxLookupThreads + 1);
-    Share(row_keys, per_thread, &Fetch::ReadInRounds);
-    if (from_holders_) Share(lone_, kMinLoneReadsPerThread, &Fetch::ReadInTurn);
+    if (tree_) {
+      const size_t per_thread =
+          std::max(kMinLookupsPerThread, row_keys.size() / kMaxLookupThreads + 1);
+      Share(row_keys, per_thread, &Fetch::ReadInRounds);
+    } else {
+      hard_ = std::move(row_keys);
+    }
+    if (effort_ == Effort::kAllRows) Share(hard_, kMinHardReadsPerThread, &Fetch::ReadInTurn);
     return std::move(fetched_);
   }
 
  private:
+  struct Unfinished {
+    std::vector<Lookup> local;
+    std::vector<Lookup> remote;
+  };
+
   // After one failure more are likely, and each may take long.
-  bool Stopped() const { return failed_ || bytes_ > kMaxFetchedBytes; }
+  bool GivenUp() const { return failed_ || bytes_ > kMaxFetchedBytes; }
 
   // Each thread takes one stretch of the sorted rows, since neighbours often share a block.
   void Share(std::span<Bytes> rows, size_t least_stretch, void (Fetch::*read)(std::span<Bytes>)) {
-    if (rows.empty() || Stopped()) return;
+    if (rows.empty() || GivenUp()) return;
     const size_t idle = std::max(0, kMaxHelpers - helpers_.busy);
     const size_t stretch = std::max(least_stretch, rows.size() / (idle + 1) + 1);
     const auto done = std::make_shared<std::latch>((rows.size() - 1) / stretch);
@@ -74,125 +71,126 @@ class RowFetcher::Fetch {
   }
 
   void ReadInRounds(std::span<Bytes> row_keys) {
-    ColdRows cold;
+    Unfinished left;
     for (Bytes& key : row_keys) {
-      if (std::optional<FileRange> block = Recall(key)) {
-        cold.remote.push_back({std::move(key), std::move(*block)});
+      if (std::optional<Lookup> stopped = Recall(key)) {
+        left.remote.push_back(std::move(*stopped));
       } else {
-        Probe(std::move(key), {}, nullptr, cold);
+        GoOn(Lookup(std::move(key)), nullptr, left);
       }
     }
-    for (int round = 0; round < kMaxRounds; ++round) {
-      // Local blocks come first, since those rows mostly go on to need a remote one.
-      if (cold.local.empty() && from_holders_) ReadRemote(std::exchange(cold.remote, {}), cold);
-      for (Cold& row : std::exchange(cold.local, {})) {
-        Probe(std::move(row.key), {}, &row.block, cold);
+    // Local blocks come first, since those rows mostly go on to need a remote one.
+    while (!left.local.empty() || (effort_ != Effort::kThisNode && !left.remote.empty())) {
+      if (left.local.empty()) ReadRemote(std::exchange(left.remote, {}), left);
+      for (Lookup& row : std::exchange(left.local, {})) {
+        GoOn(std::move(row), nullptr, left);
       }
     }
-    if (!from_holders_) Remember(std::exchange(cold.remote, {}));
-    for (std::vector<Cold>* left : {&cold.local, &cold.remote}) {
-      for (Cold& row : *left) {
-        LeaveAlone(std::move(row.key));
-      }
-    }
+    if (!left.remote.empty()) Remember(std::move(left.remote));
   }
 
-  void Remember(std::vector<Cold> rows) {
+  void Remember(std::vector<Lookup> rows) {
     const std::lock_guard lock(owner_.mutex_);
-    if (owner_.lacking_.size() >= kMaxRemembered) owner_.lacking_.clear();
-    for (Cold& row : rows) {
-      owner_.lacking_.emplace(std::move(row.key), std::move(row.block));
+    if (owner_.stopped_.size() >= kMaxRemembered) owner_.stopped_.clear();
+    for (Lookup& row : rows) {
+      Bytes key = row.key;
+      owner_.stopped_.emplace(std::move(key), Stopped{tree_, std::move(row)});
     }
   }
 
-  std::optional<FileRange> Recall(const Bytes& key) {
-    if (!from_holders_) return std::nullopt;
+  std::optional<Lookup> Recall(const Bytes& key) {
+    if (effort_ == Effort::kThisNode) return std::nullopt;
     const std::lock_guard lock(owner_.mutex_);
-    auto taken = owner_.lacking_.extract(key);
-    return taken ? std::optional(std::move(taken.mapped())) : std::nullopt;
+    auto taken = owner_.stopped_.extract(key);
+    if (!taken || taken.mapped().tree.lock() != tree_) return std::nullopt;
+    return std::move(taken.mapped().lookup);
   }
 
-  void ReadRemote(std::vector<Cold> all, ColdRows& still_cold) {
-    if (all.empty()) return;
+  void ReadRemote(std::vector<Lookup> all, Unfinished& left) {
     ++helpers_.fetching;
-    for (std::span<Cold> rows = all; !rows.empty() && !Stopped();) {
-      rows = rows.subspan(ReadBatch(rows, still_cold));
+    for (std::span<Lookup> rows = all; !rows.empty() && !GivenUp();) {
+      rows = rows.subspan(ReadBatch(rows, left));
     }
     --helpers_.fetching;
   }
 
   // Returns how many of the rows it has tried again.
-  size_t ReadBatch(std::span<Cold> rows, ColdRows& still_cold) {
+  size_t ReadBatch(std::span<Lookup> rows, Unfinished& left) {
     const size_t most = std::max<size_t>(1, helpers_.window.blocks() / helpers_.fetching);
     std::set<FileRange> wanted;
     size_t count = 0;
     for (; count < rows.size(); ++count) {
-      if (wanted.size() == most && !wanted.contains(rows[count].block)) break;
-      wanted.insert(rows[count].block);
+      if (wanted.size() == most && !wanted.contains(rows[count].lacking)) break;
+      wanted.insert(rows[count].lacking);
     }
     const auto start = std::chrono::steady_clock::now();
     const FileBlocks blocks = owner_.bridge_.ReadTogether({wanted.begin(), wanted.end()});
     helpers_.window.NoteBatch(
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
-    const size_t before = still_cold.remote.size();
-    for (Cold& row : rows.first(count)) {
-      Probe(std::move(row.key), blocks, nullptr, still_cold);
+    const size_t before = left.remote.size();
+    for (Lookup& row : rows.first(count)) {
+      GoOn(std::move(row), &blocks, left);
     }
     // A block that was not to be had is no failure if a compaction has just replaced its table.
-    for (const Cold& row : std::span(still_cold.remote).subspan(before)) {
-      if (wanted.contains(row.block)) failed_ = true;
+    for (const Lookup& row : std::span(left.remote).subspan(before)) {
+      if (wanted.contains(row.lacking)) failed_ = true;
     }
     return count;
   }
 
-  void Probe(Bytes key, const FileBlocks& blocks, const FileRange* awaited, ColdRows& cold) {
-    CacheProbe probe(blocks, awaited);
-    if (Stopped() || TryGet(key)) return;
-    if (std::optional<CacheProbe::Miss> miss = probe.TakeMiss()) {
-      (miss->local ? cold.local : cold.remote).push_back({std::move(key), std::move(miss->block)});
-    } else {
-      LeaveAlone(std::move(key));
+  void GoOn(Lookup row, const FileBlocks* fetched, Unfinished& left) {
+    using enum Lookup::Outcome;
+    if (GivenUp()) return;
+    switch (tree_->Search(row, {.fetched = fetched})) {
+      case kAbsent:
+      case kFound:
+        return Finish(std::move(row.key), std::move(row.value));
+      case kLacksLocal:
+        return left.local.push_back(std::move(row));
+      case kLacksRemote:
+        return left.remote.push_back(std::move(row));
+      case kHard:
+        const std::lock_guard lock(mutex_);
+        hard_.push_back(std::move(row.key));
     }
-  }
-
-  void LeaveAlone(Bytes key) {
-    const std::lock_guard lock(mutex_);
-    lone_.push_back(std::move(key));
   }
 
   void ReadInTurn(std::span<Bytes> row_keys) {
     const ScopedRole role(ThreadRole::kPrefetcher);
     for (Bytes& key : row_keys) {
-      if (Stopped() || !TryGet(key)) return;
+      std::optional<Bytes> value;
+      if (GivenUp() || !owner_.snapshot_.GetHard(key, value)) return;
+      Finish(std::move(key), std::move(value));
     }
   }
 
-  // Takes the key if it succeeds.
-  bool TryGet(Bytes& key) {
-    std::optional<Bytes> value;
-    if (!owner_.get_(key, value)) return false;
+  void Finish(Bytes key, std::optional<Bytes> value) {
     bytes_ += value ? value->size() : 0;
     const std::lock_guard lock(mutex_);
     fetched_.emplace(std::move(key), std::move(value));
-    return true;
   }
 
   RowFetcher& owner_;
   ReadHelpers& helpers_;
-  const bool from_holders_;
+  const std::shared_ptr<const TreeSearch> tree_;
+  const Effort effort_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<bool> failed_ = false;
   std::mutex mutex_;
   FetchedRows fetched_;
-  std::vector<Bytes> lone_;  // Rows that no batch can serve.
+  std::vector<Bytes> hard_;
 };
 
 FetchedRows RowFetcher::GetMany(std::vector<Bytes> row_keys) {
-  return Fetch(*this, /*from_holders=*/true).Run(std::move(row_keys));
+  return Fetch(*this, Fetch::Effort::kAllRows).Run(std::move(row_keys));
 }
 
 FetchedRows RowFetcher::GetCached(std::vector<Bytes> row_keys) {
-  return Fetch(*this, /*from_holders=*/false).Run(std::move(row_keys));
+  return Fetch(*this, Fetch::Effort::kThisNode).Run(std::move(row_keys));
+}
+
+FetchedRows RowFetcher::GetEasy(BytesView row_key) {
+  return Fetch(*this, Fetch::Effort::kEasyRows).Run({Bytes(row_key)});
 }
 
 }  // namespace harbor

@@ -7,41 +7,58 @@
 #include "core/system/thread_pool.h"
 #include "log/rocks/file_bridge.h"
 #include "log/rocks/read_window.h"
+#include "log/rocks/tree_search.h"
 
 namespace harbor {
 
-// Threads that wait for tables on behalf of readers. One for each node.
+// What a node's lookups share.
 struct ReadHelpers {
+  explicit ReadHelpers(std::shared_ptr<rocksdb::Cache> blocks)
+      : cache(std::make_shared<BlockCache>(std::move(blocks))) {}
+
+  const std::shared_ptr<BlockCache> cache;
   ThreadPool threads;
   std::atomic<int> busy = 0;
   std::atomic<size_t> fetching = 0;  // The threads that share the window.
   ReadWindow window;
 };
 
-// Sets `value` and returns true, or returns false if the row cannot be read.
-using TryGetRow = std::function<bool(BytesView row_key, std::optional<Bytes>& value)>;
+// One snapshot of tables.
+class SearchedSnapshot {
+ public:
+  virtual ~SearchedSnapshot() = default;
+  // Tables that read as the snapshot does, or null if there are none any more.
+  virtual std::shared_ptr<const TreeSearch> Tree() const = 0;
+  // By RocksDB. Sets `value` and returns true, or returns false if the row cannot be read.
+  virtual bool GetHard(BytesView row_key, std::optional<Bytes>& value) const = 0;
+};
 
-// Snapshot's GetMany and GetCached, for one snapshot of tables on a StoreFileSystem. Looks each row
-// up in the caches, fetches the small blocks that they lack together, and tries again. The rest
-// take a thread for each read. Thread-safe.
+// Snapshot's GetMany and GetCached. Looks each row up as far as this node can, fetches the blocks
+// that they lack together, and goes on. Hard rows take a thread for each read. Thread-safe.
 class RowFetcher {
  public:
-  RowFetcher(TryGetRow get, FileBridge& bridge, ReadHelpers& helpers)
-      : get_(std::move(get)), bridge_(bridge), helpers_(helpers) {}
+  RowFetcher(const SearchedSnapshot& snapshot, FileBridge& bridge, ReadHelpers& helpers)
+      : snapshot_(snapshot), bridge_(bridge), helpers_(helpers) {}
 
   FetchedRows GetMany(std::vector<Bytes> row_keys);
   FetchedRows GetCached(std::vector<Bytes> row_keys);
+  // Leaves out the row if it is hard or cannot be read.
+  FetchedRows GetEasy(BytesView row_key);
 
  private:
   class Fetch;
+  struct Stopped {
+    std::weak_ptr<const TreeSearch> tree;
+    Lookup lookup;
+  };
 
-  const TryGetRow get_;
+  const SearchedSnapshot& snapshot_;
   FileBridge& bridge_;
   ReadHelpers& helpers_;
 
-  // The block that GetCached found each row to lack, which spares GetMany its first try.
+  // The lookups that GetCached could not finish, for GetMany to go on with.
   std::mutex mutex_;
-  std::unordered_map<Bytes, FileRange> lacking_;
+  std::unordered_map<Bytes, Stopped> stopped_;
 };
 
 }  // namespace harbor

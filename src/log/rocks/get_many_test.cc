@@ -5,7 +5,7 @@
 namespace harbor {
 namespace {
 
-// Each row has a block of its own, and none is cached.
+// Each row has a block of its own, and only the first is cached, with its filter and index.
 class ColdRows : public EngineFixture {
  protected:
   void Write(size_t rows, size_t bytes) {
@@ -18,6 +18,7 @@ class ColdRows : public EngineFixture {
       keys_.push_back(RowKey(RowKind::kString, key));
     }
     loop_.Run(engine_->Flush());
+    OffLoop([this, snapshot = engine_->TakeSnapshot()] { snapshot->Get(keys_.front()); });
   }
 
   Task<FetchedRows> StartGetMany() {
@@ -42,7 +43,7 @@ TEST_F(ColdRows, AreAskedForAllAtOnceAndEachOnce) {
   const uint64_t before = store_.reads;
   store_.reads_wait_from = 0;
   Task<FetchedRows> getting = StartGetMany();
-  // More than there are threads to help. The first shares a block that is cached already.
+  // More than there are threads to help.
   RunUntil([&] { return store_.waiting >= 29; });
   store_.reads_wait_from.reset();
   store_.released.Notify();

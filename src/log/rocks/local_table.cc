@@ -30,6 +30,11 @@ std::optional<LocalTable::Range> LocalTable::RangeWith(uint64_t offset, size_t s
   return std::nullopt;
 }
 
+std::optional<TableEnd> LocalTable::KnownEnd() const {
+  const std::lock_guard lock(mutex_);
+  return end_;
+}
+
 bool LocalTable::Has(uint64_t offset, size_t size) const {
   return RangeWith(offset, size).has_value();
 }

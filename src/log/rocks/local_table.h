@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/rocks/file_bridge.h"
-#include "log/rocks/table_tail.h"
+#include "log/rocks/table_format.h"
 #include "storage/blocks/local_cache.h"
 
 namespace harbor {
@@ -16,6 +16,10 @@ class LocalTable {
 
   const std::string& name() const { return name_; }
   uint64_t size() const { return size_; }
+
+  // It is removed, or its end cannot be parsed.
+  bool given_up() const { return given_up_; }
+  std::optional<TableEnd> KnownEnd() const;
 
   bool Has(uint64_t offset, size_t size) const;
   // As LocalCache::Read, and false for a range that is not here.
@@ -49,7 +53,7 @@ class LocalTable {
 
   mutable std::mutex mutex_;  // Never held across a read.
   std::optional<TableEnd> end_;
-  bool given_up_ = false;  // It is removed, or its end cannot be parsed.
+  std::atomic<bool> given_up_ = false;
   Range tail_;
   std::map<uint64_t, Range> stand_ins_;
 };

@@ -19,7 +19,8 @@ struct RocksNode {
   double merge_ratio = 0;
   std::shared_ptr<LocalCache> local_cache;
   std::shared_ptr<Mutex> decoding = std::make_shared<Mutex>();
-  std::shared_ptr<ReadHelpers> read_helpers = std::make_shared<ReadHelpers>();
+  std::shared_ptr<ReadHelpers> read_helpers =
+      std::make_shared<ReadHelpers>(CacheOf(database_options));
   // Well below what a holder queues for one connection.
   std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
   std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
@@ -335,7 +336,7 @@ RocksEngineFactory::~RocksEngineFactory() { node_->closing.clear(); }
 
 void RocksEngineFactory::ScaleMemory(double cache_share, double buffers_share) {
   const auto half = static_cast<double>(half_bytes_);
-  CacheOf(node_->database_options).SetCapacity(static_cast<size_t>(half * cache_share));
+  CacheOf(node_->database_options)->SetCapacity(static_cast<size_t>(half * cache_share));
   node_->all_buffers_bytes = static_cast<size_t>(half * buffers_share);
 }
 

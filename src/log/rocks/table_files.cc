@@ -1,6 +1,5 @@
 #include "log/rocks/table_files.h"
 
-#include "log/rocks/cache_probe.h"
 #include "log/rocks/thread_role.h"
 
 namespace harbor {
@@ -41,10 +40,6 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
 
  private:
   IOStatus ReadInto(char* out, uint64_t offset, size_t size) const {
-    if (CacheProbe::current != nullptr) {
-      const bool cached = CacheProbe::current->Read(*table_, offset, {out, size});
-      return cached ? IOStatus::OK() : IOStatus::IOError("not cached");
-    }
     if (table_->Read(offset, {out, size}, /*may_wait=*/true)) return IOStatus::OK();
     if (thread_role == ThreadRole::kPrefetcher && size > kMaxPrefetchBytes) {
       return IOStatus::IOError("too large to prefetch");
@@ -137,7 +132,6 @@ Priority PriorityOfThread(const FileBridge& bridge) {
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> NewTableReader(
     std::shared_ptr<FileBridge> bridge, std::shared_ptr<const LocalTable> table) {
-  if (CacheProbe::current != nullptr) CacheProbe::current->NoteOpening();
   return std::make_unique<TableReader>(std::move(bridge), std::move(table));
 }
 

@@ -19,7 +19,7 @@ class TableOpener final : public rocksdb::TableFactory {
  public:
   explicit TableOpener(const rocksdb::BlockBasedTableOptions& options)
       : cache_(options.block_cache),
-        most_pinned_(cache_->GetCapacity() / 2),
+        most_pinned_(cache_->GetCapacity() / 8),
         pinning_(rocksdb::NewBlockBasedTableFactory(options)),
         unpinned_(rocksdb::NewBlockBasedTableFactory(Unpinned(options))) {}
 

@@ -6,6 +6,10 @@
 
 namespace harbor {
 
+// The row that says how far the tables reach. It is in every flush, and sorts before all others.
+constexpr BytesView kAppliedKey = "@";
+constexpr BytesView kFirstRowKey = "A";
+
 // Level 0 holds flushed tables, which overlap. Each other level that has tables is one sorted
 // *run*, and is newer than those beneath it. Most levels are empty, so that a new run finds room.
 constexpr int kLevels = 64;

@@ -7,8 +7,8 @@
 #include <rocksdb/table.h>
 
 #include "log/rocks/row_samples.h"
+#include "log/rocks/table_format.h"
 #include "log/rocks/table_opener.h"
-#include "log/rocks/table_tail.h"
 #include "log/state/large_rows.h"
 #include "log/state/rows.h"
 
@@ -56,7 +56,7 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   // A cold lookup fetches and unpacks one block.
   table.block_size = 4 * kKiB;
   // A lookup tries about ten tables, and each false positive is a read from another node.
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(FilterKey::kBitsPerKey));
   table.optimize_filters_for_memory = true;
   // Indexes and filters are cached in small pieces, so that memory does not grow with the data.
   table.cache_index_and_filter_blocks = true;
@@ -66,8 +66,6 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   // Among the fields of hashes RocksDB 7.8 can miss the count at which a piece of filter ends, and
   // goes on until the piece of index is full. Whole keys fill that sooner.
   table.index_shortening = rocksdb::BlockBasedTableOptions::IndexShorteningMode::kNoShortening;
-  // Every lookup tries each table of level 0. They are few and small.
-  table.pin_l0_filter_and_index_blocks_in_cache = true;
   return table;
 }
 
@@ -117,20 +115,11 @@ TreeShape ShapeOf(LogId log, size_t buffer_bytes, double merge_ratio) {
 int MostMergeThreads(const rocksdb::Options& options, uint64_t typical_row_bytes) {
   constexpr size_t kCacheBytesPerThread = 32 * kMiB;
   if (typical_row_bytes > options.compaction_readahead_size / 2) return 1;
-  return std::clamp<int>(CacheOf(options).GetCapacity() / kCacheBytesPerThread, 1, 4);
+  return std::clamp<int>(CacheOf(options)->GetCapacity() / kCacheBytesPerThread, 1, 4);
 }
 
-rocksdb::Cache& CacheOf(const rocksdb::Options& options) {
-  return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
-}
-
-rocksdb::Options FlushOptions(rocksdb::Options options) {
-  // A small table is searched faster with its index and filter each in one piece.
-  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
-  table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
-  table.partition_filters = false;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  return options;
+const std::shared_ptr<rocksdb::Cache>& CacheOf(const rocksdb::Options& options) {
+  return options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
 }
 
 }  // namespace harbor

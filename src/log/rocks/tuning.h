@@ -22,9 +22,6 @@ TreeShape ShapeOf(LogId log, size_t buffer_bytes, double merge_ratio);
 // of each input.
 int MostMergeThreads(const rocksdb::Options& options, uint64_t typical_row_bytes);
 
-rocksdb::Cache& CacheOf(const rocksdb::Options& options);
-
-// The settings for the tables that flushes write.
-rocksdb::Options FlushOptions(rocksdb::Options options);
+const std::shared_ptr<rocksdb::Cache>& CacheOf(const rocksdb::Options& options);
 
 }  // namespace harbor

@@ -1,0 +1,191 @@
+#include "log/rocks/table_search.h"
+
+#include <algorithm>
+
+#include "log/state/rows.h"
+
+namespace harbor {
+namespace {
+
+using Outcome = Lookup::Outcome;
+
+// Larger rows take turns for memory, which only RocksDB's reads do.
+constexpr size_t kMostUnpackedRowsBytes = 4 * kLargeReadBytes;
+// One in so many reads of a filter on the local disk brings its whole piece into memory. So busy
+// pieces are soon there, and filters that are too large for the cache do not churn it.
+constexpr uint32_t kLinesPerPiece = 32;
+
+bool IsTurnOfAPiece() {
+  thread_local uint32_t lines = 0;
+  return ++lines % kLinesPerPiece == 0;
+}
+
+std::vector<size_t> HashDeletedPrefixes(BytesView block) {
+  std::vector<size_t> hashes;
+  for (const auto& [from, to] : ListRangeDeletes(block)) {
+    const std::optional<BytesView> prefix = FieldsPrefix(from);
+    if (!prefix || to > PrefixEnd(*prefix)) Fail(Fault::kCorrupt, "a range delete is too wide");
+    hashes.push_back(BytesHash()(*prefix));
+  }
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
+}  // namespace
+
+// A step that cannot go on sets `stop_` to the reason.
+class TableSearch::Try {
+ public:
+  Try(TableSearch& search, Lookup& lookup, LookupReach reach)
+      : search_(search),
+        table_(*search.table_),
+        cache_(*search.cache_),
+        lookup_(lookup),
+        at_(lookup.at),
+        reach_(reach) {}
+
+  Outcome Run() {
+    if (!ReadEnd()) return *stop_;
+    if (!at_.passed_filter) {
+      if (MayBeInRangeDelete()) return stop_.value_or(Outcome::kHard);
+      if (!PassesFilter()) return stop_.value_or(Outcome::kAbsent);
+      at_.passed_filter = true;
+    }
+    if (!at_.rows && !FindRows()) return stop_.value_or(Outcome::kAbsent);
+    if (at_.rows->size > kLargeReadBytes) return Outcome::kHard;
+    const BlockCache::Held rows = Block(*at_.rows, kMostUnpackedRowsBytes);
+    if (!rows) return *stop_;
+    const std::optional<StoredRow> row = SeekInRows(rows.bytes(), lookup_.key);
+    if (row && !row->deleted) lookup_.value = row->value;
+    return row ? Outcome::kFound : Outcome::kAbsent;
+  }
+
+ private:
+  bool ReadEnd() {
+    if ((end_ = search_.end_.get()) != nullptr) return true;
+    std::optional<TableEnd> end = table_.KnownEnd();
+    if (!end) {
+      const size_t size = std::min(table_.size(), kTableEndBytes);
+      const std::optional<Bytes> bytes = Read(table_.size() - size, size);
+      if (!bytes) return false;
+      end = ParseTableEnd(*bytes, table_.size());
+    }
+    end_ = search_.end_.Set(std::move(*end));
+    return true;
+  }
+
+  bool MayBeInRangeDelete() {
+    const auto prefix = end_->range_deletes ? FieldsPrefix(lookup_.key) : std::nullopt;
+    if (!prefix) return false;
+    const std::vector<size_t>* deleted = search_.deleted_prefixes_.get();
+    if (deleted == nullptr) {
+      const BlockCache::Held block = Block(*end_->range_deletes);
+      if (!block) return true;
+      deleted = search_.deleted_prefixes_.Set(HashDeletedPrefixes(block.bytes()));
+    }
+    return std::ranges::binary_search(*deleted, BytesHash()(*prefix));
+  }
+
+  bool PassesFilter() {
+    if (!end_->filter) return true;
+    std::optional<BlockPlace>& piece = at_.filter;
+    if (!piece) {
+      piece = end_->filter_has_pieces ? SeekInKept(search_.filter_pieces_, *end_->filter)
+                                      : end_->filter;
+    }
+    if (!piece || piece->size <= FilterKey::kNoteBytes) return false;
+    BlockCache::Held whole = cache_.Find({search_.id_, piece->offset});
+    if (!whole) {
+      if (piece->size > kLargeReadBytes) return PassesByLine(*piece);
+      if (table_.Has(piece->offset, piece->size) && !IsTurnOfAPiece()) return PassesByLine(*piece);
+      whole = Load(*piece, SIZE_MAX);
+    }
+    return whole && lookup_.filter_key.MayBeIn(whole.bytes());
+  }
+
+  // The local cache and the stripes check every read, so a part of a block can be trusted.
+  bool PassesByLine(BlockPlace piece) {
+    const FilterKey& key = lookup_.filter_key;
+    const auto line = Read(piece.offset + key.LineIn(piece.size), FilterKey::kLineBytes);
+    if (!line || !key.HasBits(*line, FilterKey::kLeastBits)) return false;
+    // A stop here would lose the line.
+    if (reach_.disk == LookupReach::Disk::kCached) reach_.disk = LookupReach::Disk::kWaiting;
+    const uint64_t note_offset = piece.offset + piece.size - FilterKey::kNoteBytes;
+    if (!table_.Has(note_offset, FilterKey::kNoteBytes)) return true;
+    const auto note = Read(note_offset, FilterKey::kNoteBytes);
+    return note && key.HasBits(*line, FilterKey::BitsByNote(*note));
+  }
+
+  bool FindRows() {
+    if (!at_.index_piece) {
+      const std::optional<BlockPlace> place = SeekInKept(search_.index_, end_->index);
+      (end_->index_has_pieces ? at_.index_piece : at_.rows) = place;
+    }
+    if (at_.index_piece) {
+      const BlockCache::Held piece = Block(*at_.index_piece);
+      if (piece) at_.rows = SeekInIndex(piece.bytes(), end_->index_format, lookup_.key);
+    }
+    return at_.rows.has_value();
+  }
+
+  std::optional<BlockPlace> SeekInKept(Once<BlockCache::Held>& kept, BlockPlace place) {
+    BlockCache::Held passing;
+    const BlockCache::Held* index = kept.get();
+    if (index == nullptr) {
+      passing = Block(place);
+      if (!passing) return std::nullopt;
+      index = cache_.HasRoomToKeep() ? kept.Set(std::move(passing)) : &passing;
+    }
+    return SeekInIndex(index->bytes(), end_->index_format, lookup_.key);
+  }
+
+  BlockCache::Held Block(BlockPlace place, size_t most_bytes = SIZE_MAX) {
+    BlockCache::Held found = cache_.Find({search_.id_, place.offset});
+    return found ? std::move(found) : Load(place, most_bytes);
+  }
+
+  BlockCache::Held Load(BlockPlace place, size_t most_bytes) {
+    const std::optional<Bytes> stored = Read(place.offset, place.size + kBlockTrailerBytes);
+    if (!stored) return {};
+    std::optional<Bytes> block = UnpackBlock(*end_, *stored, most_bytes);
+    if (block) return cache_.Add({search_.id_, place.offset}, std::move(*block));
+    stop_ = Outcome::kHard;
+    return {};
+  }
+
+  std::optional<Bytes> Read(uint64_t offset, size_t size) {
+    using Disk = LookupReach::Disk;
+    if (offset > table_.size() || size > table_.size() - offset) {
+      Fail(Fault::kCorrupt, "a block lies beyond its table");
+    }
+    FileRange range{table_.name(), offset, size};
+    if (reach_.fetched != nullptr) {
+      const auto found = reach_.fetched->find(range);
+      if (found != reach_.fetched->end()) return found->second;
+    }
+    if (reach_.disk != Disk::kNone) {
+      const bool may_wait = reach_.disk == Disk::kWaiting || range == lookup_.lacking;
+      Bytes bytes(size, '\0');
+      if (table_.Read(offset, bytes, may_wait)) return bytes;
+    }
+    stop_ = table_.Has(offset, size) ? Outcome::kLacksLocal : Outcome::kLacksRemote;
+    if (table_.given_up()) stop_ = Outcome::kHard;
+    lookup_.lacking = std::move(range);
+    return std::nullopt;
+  }
+
+  TableSearch& search_;
+  const LocalTable& table_;
+  BlockCache& cache_;
+  Lookup& lookup_;
+  Lookup::InTable& at_;
+  LookupReach reach_;
+  const TableEnd* end_ = nullptr;
+  std::optional<Outcome> stop_;
+};
+
+Outcome TableSearch::Search(Lookup& lookup, LookupReach reach) {
+  return Try(*this, lookup, reach).Run();
+}
+
+}  // namespace harbor
