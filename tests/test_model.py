@@ -12,6 +12,7 @@ SPARE = "K=1 M=1 APPENDS=1 RECOVERERS=1 SPARE"
 ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"
 EXTRA = "K=1 M=1 S=1 RECOVERERS=1"
 EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
+TRAILERS = "K=2 M=1 TRAILERS"
 
 
 def check(defines):
@@ -19,7 +20,9 @@ def check(defines):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
 
 
-@pytest.mark.parametrize("defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED])
+@pytest.mark.parametrize(
+    "defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS]
+)
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)
 
@@ -46,6 +49,8 @@ def test_takeover_rule_holds(defines):
         (f"{EXTRA} FEW_LACKING", "nothing_dropped"),
         (f"{EXTRA} SEAL_BY_GUESS", "still_decodes"),
         (f"{EXTRA_WIPED} ONE_WITNESS", "nothing_dropped"),
+        (f"{TRAILERS} ACK_EARLY", "nothing_dropped"),
+        (f"{TRAILERS} TRAILER_UNUSED", "not_stuck"),
     ],
 )
 def test_weakened_rule_fails(defines, broken):

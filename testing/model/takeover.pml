@@ -10,6 +10,9 @@
  * times, which forgets their fences. In each extent up to LOSSES of them hang, are wiped, are rolled
  * back or rot, and cannot tell. The recoverer may be replaced at any step.
  *
+ * With TRAILERS a stripe is acknowledged only once the next one has committed, and the recoverer counts the
+ * holders that lack that next one. If K > M, it must then finish though M holders hang and none is evicted.
+ *
  * Each of these weakenings must fail:
  *   QUORUM_COMMIT      commit with one block missing
  *   QUORUM_READ        prove ownership with one holder missing
@@ -28,6 +31,8 @@
  *   FEW_LACKING        with S: m+1 that lack a stripe drop it
  *   ONE_WITNESS        with S, WIPES_ONLY and LOSSES above m: one that knows the extent is enough
  *   SEAL_BY_GUESS      with S: seal with holders that the writer did not name
+ *   ACK_EARLY          with TRAILERS: acknowledge a stripe before its trailer
+ *   TRAILER_UNUSED     with TRAILERS: count the holders that lack the stripe itself
  *
  * Assumed, not checked: the directory is an atomic register that refuses old epochs; the rewritten
  * stripe goes to fresh nodes; a fence waits for the appends queued before it. Stripe 0, which opens
@@ -94,6 +99,25 @@
 #define WITNESSES_NEEDED 1
 #else
 #define WITNESSES_NEEDED (S + 1)
+#endif
+
+#if defined(TRAILERS) && !defined(ACK_EARLY)
+#define Acked(e) (committed[e] > 0 -> committed[e] - 1 : 0)
+#else
+#define Acked(e) committed[e]
+#endif
+
+/* The stripe whose lack shows that nothing past `decodes` was acknowledged. */
+#if defined(TRAILERS) && !defined(TRAILER_UNUSED)
+#define DECISIVE (decodes + 2)
+#else
+#define DECISIVE (decodes + 1)
+#endif
+
+#if defined(TRAILERS) && K > M
+#define GivenUp(h) Is(h, HUNG)
+#else
+#define GivenUp(h) (Is(h, HUNG) && Is(h, EVICTED))
 #endif
 
 #ifdef IGNORE_SPARE
@@ -166,8 +190,8 @@ inline Judge() {
 #else
     absent = absent + (Is(i, HEARD_TRUST) && Get(i, ABSENT_FROM) <= decodes);
 #endif
-    witness = witness + (Lacks(i, decodes + 1) && Is(i, HEARD_KNOWS));
-    count = count + (Lacks(i, decodes + 1) || Is(i, EVICTED))
+    witness = witness + (Lacks(i, DECISIVE) && Is(i, HEARD_KNOWS));
+    count = count + (Lacks(i, DECISIVE) || Is(i, EVICTED))
   }
   may_end = !followed &&
     (absent >= ABSENT_NEEDED || (count >= LACKING_NEEDED && witness >= WITNESSES_NEEDED))
@@ -176,7 +200,7 @@ inline Judge() {
 /* Some weakenings switch off a check that would fire first and hide the loss that they cause. */
 inline CheckExtent() {
   /* The recorded end covers all that was ever acknowledged or shown, even by a zombie afterwards. */
-  nothing_dropped = phase != Recorded || (kept[e] >= committed[e] && kept[e] >= served[e]);
+  nothing_dropped = phase != Recorded || (kept[e] >= Acked(e) && kept[e] >= served[e]);
   assert(nothing_dropped);
 
 #if LOSSES <= M
@@ -185,14 +209,14 @@ inline CheckExtent() {
   for (j : 1 .. APPENDS) {
     count = 0;
     for (i : HoldersOf(e)) { count = count + (Is(i, INTACT + j) && !Is(i, HUNG)) }
-    still_decodes = (j > committed[e] && j > served[e]) || count >= K || j == copied[e];
+    still_decodes = (j > Acked(e) && j > served[e]) || count >= K || j == copied[e];
     assert(still_decodes)
   }
 #endif
 
   /* A recoverer that has heard all that it ever will can finish. */
   count = 0;
-  for (i : HoldersOf(e)) { count = count + (Is(i, HEARD) || (Is(i, HUNG) && Is(i, EVICTED))) }
+  for (i : HoldersOf(e)) { count = count + (Is(i, HEARD) || GivenUp(i)) }
   if
   :: count == N -> Judge(); not_stuck = may_end; assert(not_stuck)
   :: else
@@ -206,7 +230,7 @@ inline Check() {
 
 #ifdef SPARE
   /* The spare starts with the entries of the stripe that the writer gave up on. */
-  nothing_twice = phase != Recorded || kept[1] == 0 || kept[0] == committed[0];
+  nothing_twice = phase != Recorded || kept[1] == 0 || kept[0] == Acked(0);
   assert(nothing_twice);
 #endif
 
@@ -356,7 +380,7 @@ inline Decide() {
     phase = (may_end -> phase : Reading)
   }
 #if defined(SPARE) && !defined(NO_OVERRIDE)
-  kept[0] = (kept[1] > 0 && committed[0] < kept[0] -> committed[0] : kept[0]);
+  kept[0] = (kept[1] > 0 && Acked(0) < kept[0] -> Acked(0) : kept[0]);
 #endif
   if
   :: phase == Decided -> ForgetAnswers(); printf("recoverer keeps %d\n", kept[0])

@@ -137,6 +137,94 @@ TEST(Landing, WhatLandedIsReadBelowFullWidth) {
   scenario.Finish();
 }
 
+void CutAllPower(Scenario& scenario) {
+  for (Site& site : scenario.sites()) {
+    for (Node& node : site.nodes()) {
+      node.machine.LosePower();
+    }
+  }
+  scenario.intercept = nullptr;
+}
+
+void BootAllBut(Site& site, std::span<Node* const> off) {
+  for (Node& node : site.nodes()) {
+    if (std::ranges::count(off, &node) == 0) site.Boot(node);
+  }
+}
+
+// Lets only so many more blocks into the log's extents on DR. Notes where each was sent.
+void PassBlocks(Scenario& scenario, LogId log, size_t blocks, std::vector<Node*>& holders) {
+  scenario.intercept = [&, log, blocks](const Message& message) {
+    if (message.to.site != "dr" || !AppendsEntries(message) ||
+        Unpack<AppendBlocks>(message.request).copy.log != log) {
+      return Fate{};
+    }
+    holders.push_back(&scenario.dr().node(NodeIdOf(message.to.name)));
+    return Fate{.lost = holders.size() > blocks};
+  };
+}
+
+Plan QuietWidePair() {
+  Plan plan = QuietPair(kWide, 18);
+  plan.options.open_log.extent_bytes = kMiB;
+  return plan;
+}
+
+// The first 16 blocks are a stripe's, and the next 16 its trailer's.
+class Blackout : public testing::TestWithParam<std::tuple<LogId, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(Blocks, Blackout,
+                         testing::Combine(testing::Values(kFirstStream, kLog),
+                                          testing::Values(1, 5, 6, 9, 10, 14, 17, 22, 25, 26, 30)));
+
+TEST_P(Blackout, AStandbyIsPromotedWithFourHoldersLeftOff) {
+  const auto [torn, blocks] = GetParam();
+  Scenario scenario(QuietWidePair());
+  AwaitLanding(scenario);
+  scenario.RunFor(2s);
+  std::vector<Node*> holders;
+  PassBlocks(scenario, torn, blocks, holders);
+  scenario.Write();
+  ASSERT_TRUE(scenario.RunUntil([&] { return holders.size() >= std::max(blocks, 16UL); }, 2s));
+  scenario.RunFor(25ms);
+  const Position watermark = *scenario.Watermark();
+  CutAllPower(scenario);
+
+  BootAllBut(scenario.dr(), std::span(holders).subspan(12, kWide.m));
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), watermark);
+  Operator user(scenario);
+  user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
+  EXPECT_GT(scenario.Write(scenario.dr()), watermark);
+}
+
+// Nine blocks are left, as after a tear. Only the trailer tells that it had a receipt.
+TEST(Landing, WhatHadAReceiptIsKeptForFourHoldersThatAreOffThoughThreeDisksForgetIt) {
+  Scenario scenario(QuietWidePair());
+  AwaitLanding(scenario);
+  scenario.RunFor(2s);
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node& node : scenario.dr().nodes()) {
+    images[&node] = node.machine.drive().SyncedImage();
+  }
+  std::vector<Node*> holders;
+  PassBlocks(scenario, kFirstStream, 32, holders);
+  scenario.dr().etcd().down = true;
+  const Position last = scenario.Write();
+  scenario.AwaitWatermark(last);
+  CutAllPower(scenario);
+  scenario.dr().etcd().down = false;
+
+  ASSERT_EQ(holders.size(), 32);
+  for (Node* forgetful : std::span(holders).first(3)) {
+    forgetful->machine.drive().Restore(images.at(forgetful));
+  }
+  BootAllBut(scenario.dr(), std::span(holders).subspan(12, kWide.m));
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.dr().Owner(kFirstStream), nullptr);
+  scenario.dr().Boot(*holders[12]);
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
 // The torn stripe is kept by a lander that cannot write it again, and collected by an owner that
 // was opened at full width.
 TEST(Landing, WhatALanderShowsBelowFullWidthIsNotClaimed) {

@@ -144,9 +144,10 @@ std::optional<Block> ParseBlock(BytesView bytes, const StripeId& stripe, size_t 
   return ParseAnyBlock(bytes, stripe);
 }
 
-bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset) {
+bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset,
+                   size_t count) {
   for (uint64_t at = offset + 1; at + kBlockHeaderBytes <= copy.size(); ++at) {
-    if (ParseBlock(copy.substr(at), {extent, at}, index)) return true;
+    if (ParseBlock(copy.substr(at), {extent, at}, index) && --count == 0) return true;
   }
   return false;
 }

@@ -62,8 +62,10 @@ std::optional<Block> ParseAnyBlock(BytesView bytes, const StripeId& stripe);
 // The stored size that the header at the start of `bytes` claims. Nothing has checked it.
 std::optional<size_t> ClaimedBlockSize(BytesView bytes, const StripeId& stripe);
 
-// Whether `copy`, a whole copy from its start, holds any intact block that starts after `offset`.
-bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset);
+// Whether `copy`, a whole copy from its start, holds `count` intact blocks that start after
+// `offset`.
+bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset,
+                   size_t count = 1);
 
 // The payload, checked against the writer's checksum. Blocks may come in any order, with repeats.
 // Throws kUnavailable with fewer than k distinct blocks, and kCorrupt on a mismatch.

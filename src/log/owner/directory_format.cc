@@ -39,7 +39,7 @@ void DirectoryReplay::Add(const Stripe& stripe) {
     ++directory_.self.stripes;
   }
   unfinished_ += part;
-  if (more) return;
+  if (more || stripe.IsTrailer()) return;
 
   const Bytes record = std::exchange(unfinished_, {});
   if (records_++ == 0) {

@@ -57,6 +57,7 @@ Bytes PackStripe(const T& payload) {
 
 template <class T>
 T UnpackStripe(const Stripe& stripe) {
+  if (stripe.IsTrailer()) return {};
   return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe", stripe.payload);
 }
 

@@ -26,6 +26,9 @@ struct Extent {
   Layout layout = Layout::kBlocks;
   std::vector<uint32_t> checksums;  // Of a table extent: the writer's, of each whole copy.
   uint64_t left_out = 0;            // The set of blocks whose holders it was sealed without.
+  // Its writer relies on a stripe only once an empty one, its trailer, is committed after it.
+  // Matters only while the extent is open.
+  bool trailers = false;
 
   size_t extras() const { return holders.size() - code.width(); }
   // The index of the block that `holders[place]` stores.
@@ -34,7 +37,8 @@ struct Extent {
   // nothing if it has no extra holders.
   void KeepOnly(BlockSet whole);
 
-  HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums, left_out);
+  HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums, left_out,
+                trailers);
 };
 
 }  // namespace harbor

@@ -27,6 +27,8 @@ struct Stripe {
   uint64_t offset = 0;
   uint64_t next_offset = 0;
   Bytes payload;
+
+  bool IsTrailer() const { return payload.empty(); }
 };
 
 // Whole stripes of a log or directory extent from `offset`, which must start one: at least one,

@@ -14,12 +14,21 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
   return cluster.Slow(node) && AvoidsSlowNodes(cluster);
 }
 
+// After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
+// holders that stay off could tell. With trailers a takeover needs none of those. They cost a second
+// round of syncs, which a primary's clients would wait for, and tell nothing if one block decodes.
+// See journal/trailers.md.
+bool WantsTrailers(const Settings& settings) {
+  return settings.role == Role::kStandby && settings.code.k > 1;
+}
+
 }  // namespace
 
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes) {
   const Draft draft = ids.Next(kind);
   Extent extent{.id = *draft, .code = cluster.settings().code};
+  extent.trailers = kind != StreamKind::kTable && WantsTrailers(cluster.settings());
   for (const NodeId node : nodes) {
     extent.holders.push_back({node, *draft, cluster.view().Find(node)->incarnation});
   }
@@ -80,30 +89,42 @@ Task<bool> ExtentWriter::Append(Bytes payload) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
   const size_t payload_bytes = payload.size();
-  std::vector<Bytes> blocks = co_await BlockingIf(
-      payload_bytes > kLongStripeBytes,
-      [code = extent.code, extras = extent.extras(), stripe = StripeId{extent.id, extent.length},
-       payload = std::move(payload)] { return EncodeStripe(code, stripe, payload, extras); });
-  const size_t block_bytes = blocks[0].size();
+  // Stripe 0 is on every holder before anything names the extent.
+  const bool trailer = extent.trailers && extent.length > 0;
+  uint64_t end = 0;
   try {
-    co_await feeds_.Append(std::move(blocks));
+    end = co_await Commit(extent.length, std::move(payload));
+    if (trailer) end = co_await Commit(end, {});
   } catch (const Error& error) {
     failed_ = true;
     if (error.fault() == Fault::kFenced) throw;
     spdlog::info("log {} leaves an extent: {}", Raw(extent.id.log), error.what());
     co_return false;
   }
-  extent.length += block_bytes;
+  extent.length = end;
   extent.payload_bytes += payload_bytes;
-  ++extent.stripes;
+  extent.stripes += trailer ? 2 : 1;
+  HARBOR_CHECK(Whole().count() >= extent.code.width());
   co_return true;
+}
+
+Task<uint64_t> ExtentWriter::Commit(uint64_t offset, Bytes payload) {
+  const bool is_long = payload.size() > kLongStripeBytes;
+  std::vector<Bytes> blocks = co_await BlockingIf(
+      is_long,
+      [code = extent().code, extras = extent().extras(), stripe = StripeId{extent().id, offset},
+       payload = std::move(payload)] { return EncodeStripe(code, stripe, payload, extras); });
+  const uint64_t end = offset + blocks[0].size();
+  co_await feeds_.Append(std::move(blocks));
+  co_return end;
 }
 
 bool ExtentWriter::Sound() {
   for (size_t place = 0; place < extent().holders.size(); ++place) {
     if (!Fit(place)) return false;
   }
-  return !failed_ && !CouldHaveMoreHolders();
+  return !failed_ && extent().trailers == WantsTrailers(cluster_.settings()) &&
+         !CouldHaveMoreHolders();
 }
 
 bool ExtentWriter::Fit(size_t place) const {

@@ -42,14 +42,18 @@ class ExtentWriter {
   // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
   // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
   Task<std::vector<NodeId>> Open(Bytes payload);
-  // Yields false, now and from then on, if the stripe did not commit. Throws kFenced.
+  // Yields false, now and from then on, if the stripe or its trailer did not commit. The extent's
+  // length then has neither. Throws kFenced.
   Task<bool> Append(Bytes payload);
   bool failed() const { return failed_; }
   // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
-  // or needlessly full or slow, and it has the extra holders that it could have.
+  // or needlessly full or slow, it has the extra holders that it could have, and it suits the
+  // cluster's role.
   bool Sound();
 
  private:
+  // Yields where the stripe ends.
+  Task<uint64_t> Commit(uint64_t offset, Bytes payload);
   bool Fit(size_t place) const;
   bool CouldHaveMoreHolders();
 

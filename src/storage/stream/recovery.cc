@@ -64,6 +64,8 @@ class Judge {
   //  An earlier takeover dropped it                                          drop
   //  m+s+1 lack it or are evicted, and s+1 that lack it know the extent      drop
   //  Otherwise                                                               wait
+  //
+  // With trailers, it is enough that so many lack the stripe after it: then nothing relied on it.
   bool Decided() {
     while (!AtRecordedEnd() && KeepNextStripe()) {
     }
@@ -116,8 +118,11 @@ class Judge {
   }
 
   bool IsFollowed() const {
+    // An earlier takeover may have dropped a stripe whose trailer reached only unheard holders.
+    const size_t blocks = extent_.trailers && end_.recorded ? 2 : 1;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      if (answers_[i] && HasBlockAfter(answers_[i]->copy, extent_.id, i, Cut())) return true;
+      const std::optional<Answer>& answer = answers_[i];
+      if (answer && HasBlockAfter(answer->copy, extent_.id, i, Cut(), blocks)) return true;
     }
     return false;
   }
@@ -137,12 +142,14 @@ class Judge {
     return true;
   }
 
+  // No block may follow it.
   bool TooManyLackIt() const {
     size_t witnesses = 0;
     size_t lacking = 0;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      if (answers_[i] ? !NextBlock(i) : IsEvicted(i)) ++lacking;
-      if (answers_[i] && answers_[i]->length && !NextBlock(i)) ++witnesses;
+      const bool lacks = answers_[i] && (extent_.trailers || !NextBlock(i));
+      if (lacks || (!answers_[i] && IsEvicted(i))) ++lacking;
+      if (lacks && answers_[i]->length) ++witnesses;
     }
     return lacking > extent_.code.m + extent_.extras() && witnesses > extent_.extras();
   }
