@@ -62,10 +62,30 @@ Task<> Operator::Promote(Site& site, bool consistent) {
   }
   Console console(site);
   Exporter exporter(*this);
-  co_await harbor::Promote(console,
-                           {.consistent = consistent ? &exporter : nullptr, .force = true});
-  // As a user runs it again while it names logs that wait.
-  co_await console.DescribeLogs();
+  const Instant began = Now();
+  const Promotion promotion = co_await harbor::Promote(
+      console, {.consistent = consistent ? &exporter : nullptr, .force = true});
+  RequireAllAwaited(site, promotion, Now() - began);
+  // The command exits with 1, and a user runs it again.
+  for (const Promotion::Log& log : promotion.logs) {
+    if (!log.known) throw Error(Fault::kUnavailable, log.problem);
+  }
+}
+
+// A log has its new role by the time that `promote` ends, or is named after its whole patience.
+void Operator::RequireAllAwaited(Site& site, const Promotion& promotion, Duration took) {
+  for (const LogId log : deployment_.logs()) {
+    if (!promotion.logs.at(Raw(log)).known) {
+      deployment_.verdict().Require(took >= Console::kPatience,
+                                    "promote gave up on log {} of {} after {} ms", Raw(log),
+                                    site.name(), took / 1ms);
+    } else if (const Node* owner = site.Owner(log)) {
+      const Settings& bound = owner->Find(log)->settings();
+      deployment_.verdict().Require(bound.role != Role::kStandby && bound.era >= promotion.reign.era,
+                                    "promote ended before log {} of {} had its role", Raw(log),
+                                    site.name());
+    }
+  }
 }
 
 Task<> Operator::PlanOneMoment(Site& site) {

@@ -62,6 +62,7 @@ class Operator {
   void AllowGoingBack(Site& site);
   void SawCommit(Site& site, const MetaStore::Transaction& transaction);
   void BranchOff(Site& site, const Change& change);
+  void RequireAllAwaited(Site& site, const Promotion& promotion, Duration took);
   void RequireOneMoment(Site& site);
 
   Deployment& deployment_;

@@ -87,9 +87,16 @@ class AuditedRun:
                                *self.client_options(self.primary), *self.client_options(self.dr))
 
     def status(self, site: Site) -> Json:
-        """Also while it has bad news, and so fails."""
-        return dict(json.loads(subprocess.run(site.command("status", "--json"),
-                                              capture_output=True).stdout))
+        """Also while it has bad news, and so fails. Waits for a site that is only starting."""
+        report = b""
+
+        def answers() -> bool:
+            nonlocal report
+            report = subprocess.run(site.command("status", "--json"), capture_output=True).stdout
+            return bool(report)
+
+        wait_for(answers, f"the status of {site.name}")
+        return dict(json.loads(report))
 
     def host_of(self, site: Site, node: str) -> str:
         return next(host for host in site.hosts if node in site.names_on(host, "nodes"))

@@ -133,19 +133,15 @@ TEST(Intake, ALongLineAtTheWorkerMakesNoHelperSlow) {
   EXPECT_EQ(bytes_read[0], bytes_read[2]);
 }
 
-TEST(Intake, ASlowHelperDelaysRebuildsOnlyUntilItIsShunned) {
+TEST(Intake, ASlowHelperDelaysTheFirstRebuildsAndNotEveryOne) {
   for (const Duration delay : {1s, 20s}) {
     RepairRig rig(kWide, 15);
     FillAndLoseOne(rig, 40, 100'000, 0);
-    StoreRig::Node& slow = std::next(rig.nodes.begin())->second;
+    const std::string slow = std::next(rig.nodes.begin())->second.member.name;
     rig.world.fabric().intercept = [&](const Message& message) {
-      return Fate{.delay = IsRead(message) && message.to.name == slow.member.name ? delay : 0s};
+      return Fate{.delay = IsRead(message) && message.to.name == slow ? delay : 0s};
     };
-    // As long as a node takes to notice.
-    rig.world.RunFor(1500ms);
-    slow.member.slow = true;
-    rig.Mark(slow, true);
-    EXPECT_TRUE(rig.Heals(4500ms));
+    EXPECT_TRUE(rig.Heals(6s));
     EXPECT_TRUE(rig.Whole());
   }
 }

@@ -78,7 +78,7 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   for (const size_t block : order_) {
     const NodeId node = extent_.holders[block].node;
     if (lost_[block] || !cluster_.Healthy(node)) standing[block] = Standing::kDoubtful;
-    if (intake_ && cluster_.Slow(node)) standing[block] = Standing::kDoubtful;
+    if (intake_ && intake_->IsSlow(node)) standing[block] = Standing::kDoubtful;
   }
   if (banned) standing[*banned] = Standing::kFailed;
   const size_t wanted_bytes = wanted.parts.size() * wanted.rows * layout_.cell_bytes();
@@ -213,6 +213,7 @@ void CellReader::MarkSlow(const Awaited& awaited, Duration delay, std::span<Stan
   for (const auto& [part, asked] : awaited) {
     if (standing[part.block] >= Standing::kSlow || asked > Now() - delay) continue;
     standing[part.block] = Standing::kSlow;
+    if (intake_) intake_->NoteSlow(extent_.holders[part.block].node);
   }
 }
 

@@ -19,11 +19,19 @@ class Intake {
   Task<Bytes> Read(Holder holder, std::vector<ByteRange> ranges, Instant* asked = nullptr);
   ByteWindow& window() { return window_; }
 
+  // A disk whose reads alone are slow is never shunned, and each rebuild would wait to find it out.
+  // Only the last node is kept: going around one costs more reads, which is no cure if all are slow.
+  void NoteSlow(NodeId node);
+  bool IsSlow(NodeId node) const;
+
  private:
   Task<Bytes> ReadPiece(Holder holder, std::vector<ByteRange> ranges, Instant* asked);
 
   Cluster& cluster_;
   ByteWindow window_;
+  Duration usual_time_ = 100ms;  // For a piece.
+  NodeId slow_node_{};
+  Instant slow_until_{};
 };
 
 }  // namespace harbor
