@@ -17,6 +17,7 @@ bool LandingHold::IsOpen(LogId log, GrantId grant, TermId term) const {
 }
 
 void LandingHold::Add(Piece piece, Position record) {
+  HARBOR_CHECK(record > 0 && piece.chunk.first <= piece.chunk.last);
   OfLog& log = logs_[piece.log];
   if (piece.grant < log.grant) return;
   bytes_ += MemoryOf(piece);
@@ -40,6 +41,7 @@ void LandingHold::Obey(const Collect& request, Instant now) {
     if (std::pair(piece.grant, piece.chunk.last) > std::pair(request.grant, request.stored)) {
       return false;
     }
+    HARBOR_CHECK(bytes_ >= MemoryOf(piece) && log.raw_bytes >= RawMemoryOf(piece));
     bytes_ -= MemoryOf(piece);
     log.raw_bytes -= RawMemoryOf(piece);
     return true;
@@ -99,6 +101,7 @@ std::vector<Piece> LandingHold::PiecesThrough(Position record) const {
 }
 
 void LandingHold::Moved(Position through, Position record) {
+  HARBOR_CHECK(record > through);
   for (auto& [id, log] : logs_) {
     for (Held& held : log.pieces) {
       if (held.record <= through) held.record = record;

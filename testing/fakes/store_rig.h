@@ -35,8 +35,11 @@ class StoreRig {
 
   StoreRig(Code code, size_t count, uint64_t seed = 1)
       : world(seed), cluster(world.network(), world.meta(), NodeIdOf("tester"), {}) {
-    const Settings settings{
-        .version = 1, .id = ClusterId{1}, .code = code, .logs = static_cast<uint32_t>(count)};
+    const Settings settings{.version = 1,
+                            .id = ClusterId{1},
+                            .code = code,
+                            .logs = static_cast<uint32_t>(count),
+                            .role = Role::kPrimary};
     Publish(SettingsKey(), PackMeta(settings));
     for (size_t i = 0; i < count; ++i) {
       sim::Machine& machine = world.AddMachine(fmt::format("n{}", i));

@@ -19,7 +19,7 @@ from .testbed import Testbed
 # Tables and rebuilds become frequent.
 SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
 COMPACTION_THREADS = 2
-MOST_BLACKOUTS = 10
+BLACKOUTS = 10
 REFILL_RATE = 8000  # Soon takes the positions of the writes that a promotion dropped.
 CUT_OFF = "cut-off.jsonl"  # What `promote --consistent` exports.
 
@@ -282,29 +282,38 @@ def promote_back(run: AuditedRun) -> None:
     run.note(run_program(*run.waiters("check")))
 
 
-def black_out_until_a_log_waits(run: AuditedRun, also: list[str]) -> list[str]:
-    """DR loses power, and then the hosts in `also`. Returns the four DR hosts that stay off."""
-    for _ in range(MOST_BLACKOUTS):
-        run.pair.await_current()
-        sleep(3)
-        off = four_dr_hosts(run)
-        # A stripe is torn at the hosts that go first, and is in doubt if those come back.
-        back = random.sample(others(run.dr, off), len(run.dr.hosts) - len(off))
-        run.lose_power(back + off + also)
-        run.start(back)
-        if run.awaited_hosts(run.dr):
-            return off
-        run.start(off + also)
-    raise RuntimeError("no power cut left a stripe in doubt")
+def black_out(run: AuditedRun, off: list[str], also: list[str]) -> list[str]:
+    """DR loses power, and then the hosts in `also`. All of DR but `off` starts again. Returns the
+    hosts that its logs then wait for."""
+    run.pair.await_current()
+    sleep(3)
+    # A stripe is torn at the hosts that go first, and those come back.
+    back = random.sample(others(run.dr, off), len(run.dr.hosts) - len(off))
+    run.lose_power(back + off + also)
+    run.start(back)
+    return run.awaited_hosts(run.dr)
+
+
+def black_out_four(run: AuditedRun, also: list[str]) -> list[str]:
+    off = four_dr_hosts(run)
+    if awaited := black_out(run, off, also):
+        raise RuntimeError(f"with four hosts off, logs wait for {awaited}")
+    return off
 
 
 def blackout(run: AuditedRun) -> None:
-    run.start(black_out_until_a_log_waits(run, []))
-    gone = black_out_until_a_log_waits(run, run.primary.hosts)
-    run.wipe(gone)
+    for _ in range(BLACKOUTS):
+        run.start(black_out_four(run, []))
+    # With nine left no stripe decodes, so every log must wait, and say for whom.
+    off = others(run.dr, run.etcd_hosts(run.dr))[:len(run.dr.hosts) - 9]
+    if not black_out(run, off, []):
+        raise RuntimeError("no log waits, though too few hosts are left to read a stripe")
     run.expect_refusal(run.dr, WAITING, "promote", "--yes")
-    run.evict(run.dr, gone)
+    run.start(off)
+    gone = black_out_four(run, run.primary.hosts)
+    run.wipe(gone)
     promote_and_rejoin(run)
+    run.evict(run.dr, gone)
     run.await_whole(run.dr)
 
 

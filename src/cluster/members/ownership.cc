@@ -56,6 +56,8 @@ void Claim::CheckOwner(const MetaStore::Record& owner) const {
 }
 
 Task<> Claim::MovePointer(Bytes pointer) {
+  // An empty pointer stands for a log that was never written.
+  HARBOR_CHECK(!pointer.empty() && owner_revision_ != 0);
   while (pointer_.value != pointer) {
     // Expecting the old pointer keeps a delayed earlier try from moving it back.
     auto outcome = co_await Try(cluster_->Commit(

@@ -105,6 +105,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
          "a stripe needs {} live nodes, at most {} in one failure domain, and there are {}", count,
          per_domain, chosen.size());
   }
+  HARBOR_CHECK(std::set(chosen.begin(), chosen.end()).size() == count);
   return chosen;
 }
 

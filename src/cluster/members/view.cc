@@ -109,11 +109,15 @@ Task<View> ReadView(MetaStore& meta) {
 
 Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change) {
   const auto change_and_count = [change](Settings& settings) {
-    const Bytes before = Pack(settings);
-    const bool was_standby = settings.role == Role::kStandby;
+    const Settings before = settings;
     change(settings);
-    if (!was_standby && settings.role == Role::kStandby) ++settings.demotions;
-    if (Pack(settings) != before) ++settings.version;
+    // What is stored names the cluster, and depends on its code and logs. Fences depend on the
+    // rest.
+    HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
+    HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
+    HARBOR_CHECK(settings.version >= before.version);
+    if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
+    if (Pack(settings) != Pack(before)) ++settings.version;
   };
   return Update<Settings>(meta, SettingsKey(), "etcd holds no cluster", change_and_count);
 }

@@ -83,8 +83,11 @@ Task<> LandedEntries::Revoke() {
   revoking_ = true;
   offered_ = false;
   co_await CollectAll(Round::kLinearizable);
+  // What lands later has no receipt, and once the grant is gone no heir would find it.
+  drained_ = grant().id;
   co_await entries_.Store();
   co_await directory_.Commit({.grant = Grant{}}).Get();
+  HARBOR_CHECK(entries_.stored() == entries_.last());
   ++next_serial_;
   revoking_ = false;
 }
@@ -188,7 +191,7 @@ Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
       bytes > kInlineCollectedBytes,
       [chunks = std::move(chunks)]() mutable { return UnpackChunks(std::move(chunks)); });
   // After a revocation the log may go on in another term.
-  if (!grant() || grant().id != under) co_return;
+  if (!grant() || grant().id != under || under == drained_) co_return;
   bytes_collected_ += bytes;
   entries_.Absorb(std::move(landed));
 }

@@ -58,6 +58,7 @@ class LandedEntries {
   uint64_t next_serial_ = 0;
   bool offered_ = false;
   bool revoking_ = false;
+  GrantId drained_;  // The last grant from which nothing more may be absorbed.
   bool reminded_ = false;
   bool wants_grant_ = false;
   uint64_t bytes_collected_ = 0;

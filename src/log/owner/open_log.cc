@@ -109,6 +109,8 @@ uint64_t OpenLog::era() const {
 
 void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> position) {
   if (position) {
+    // The log is trimmed up to it.
+    HARBOR_CHECK(*position <= entries.last());
     watermarks[peer] = *position;
   } else {
     watermarks.erase(peer);

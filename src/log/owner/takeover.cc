@@ -110,11 +110,13 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   if (!context.FullWidth()) co_return co_await ServeReadsOnly(context, std::move(found));
 
   DirectoryState& state = found.state;
+  const Position last = state.SealedEnd().position;
+  const bool goes_back = state.rewind_to.has_value();
   std::vector<Chunk> tail;
-  if (state.rewind_to) {
+  if (goes_back) {
     tail = co_await Rewind(context, state, *state.rewind_to);
   } else if (!found.last_stripes.empty()) {
-    tail = CutTail(state, found.last_stripes, state.SealedEnd().position);
+    tail = CutTail(state, found.last_stripes, last);
   }
   Segment segment = SegmentAfter({}, state.SealedEnd());
   for (const Chunk& chunk : tail) {
@@ -123,6 +125,8 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   Writer early;
   if (auto opened = co_await opening.Next(); opened && opened->result.ok())
     early = std::move(*opened->result);
+  // Only going back may drop what was found.
+  HARBOR_CHECK(segment.last == last || goes_back);
   auto open = co_await OpenWithTail(context, std::move(early), std::move(tail));
   segment.extent = open->extent().id;
   state.open = open->extent();

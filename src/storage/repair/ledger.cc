@@ -302,6 +302,8 @@ std::optional<Ledger::Job> Ledger::StartJob() {
   if (!Worst()) return std::nullopt;
   const CopyId id = std::get<CopyId>(*ready_.begin());
   Wound& wound = wounds_.at(id);
+  // Two rebuilds of one extent could put two of its blocks on one node.
+  HARBOR_CHECK(!wound.running && wound.due.any());
   Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.failures > 0};
   if (auto move = moves_.extract(id)) job.move_to = move.mapped().second;
   wound.running = true;

@@ -36,6 +36,16 @@ std::vector<uint64_t> ReadsOf(const RebuildCopies& request) {
   return reads;
 }
 
+// A stripe bears the loss of m nodes only while each has one block of it, and a copy that shared
+// its id with the one it replaces would be deleted with it.
+void CheckReplacement(const Extent& extent, const NewCopy& copy) {
+  HARBOR_CHECK(extent.extras() == 0 && copy.index < extent.holders.size());
+  for (size_t index = 0; index < extent.holders.size(); ++index) {
+    HARBOR_CHECK(extent.holders[index].copy != copy.holder.copy);
+    HARBOR_CHECK(index == copy.index || extent.holders[index].node != copy.holder.node);
+  }
+}
+
 }  // namespace
 
 Rebuilder::Rebuilder(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector,
@@ -144,6 +154,7 @@ Task<> Rebuilder::Run(Plan plan, Counted slot) {
     Gather<> commits;
     for (size_t i = 0; i < plan.drafts.size(); ++i) {
       const NewCopy& copy = plan.request.copies[i];
+      if (const auto present = catalog_.sealed().Find(extent)) CheckReplacement(*present, copy);
       collector_.NoteRebuilt(copy.holder.copy, extent);
       commits.Add(i, catalog_.Replace(extent, copy.index, copy.holder, plan.drafts[i]));
     }

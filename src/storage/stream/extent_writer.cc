@@ -15,9 +15,9 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
 }
 
 // After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
-// holders that stay off could tell. With trailers a takeover needs none of those. They cost a second
-// round of syncs, which a primary's clients would wait for, and tell nothing if one block decodes.
-// See journal/trailers.md.
+// holders that stay off could tell. With trailers a takeover needs none of those. They cost a
+// second round of syncs, which a primary's clients would wait for, and tell nothing if one block
+// decodes. See journal/trailers.md.
 bool WantsTrailers(const Settings& settings) {
   return settings.role == Role::kStandby && settings.code.k > 1;
 }

@@ -20,7 +20,8 @@ class Intake {
   ByteWindow& window() { return window_; }
 
   // A disk whose reads alone are slow is never shunned, and each rebuild would wait to find it out.
-  // Only the last node is kept: going around one costs more reads, which is no cure if all are slow.
+  // Only the last node is kept: going around one costs more reads, which is no cure if all are
+  // slow.
   void NoteSlow(NodeId node);
   bool IsSlow(NodeId node) const;
 

@@ -1,6 +1,7 @@
 #include "storage/stream/recovery.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/runtime/other_disk.h"
 #include "storage/blocks/messages.h"
@@ -74,7 +75,13 @@ class Judge {
     return TriedAllThatAreUp() && (AtRecordedEnd() || TooManyLackIt());
   }
 
-  RecoveredExtent TakeKept() { return {std::move(kept_), IsAbsent()}; }
+  // Only an operator's consent ends an extent before its recorded length.
+  RecoveredExtent TakeKept(bool gave_up) {
+    HARBOR_CHECK(gave_up || offset_ >= extent_.length);
+    HARBOR_CHECK(!end_.recorded || offset_ <= *end_.recorded);
+    HARBOR_CHECK(offset_ == (kept_.empty() ? 0 : kept_.back().next_offset));
+    return {std::move(kept_), IsAbsent()};
+  }
 
   RecoveryWait Wait() const {
     RecoveryWait wait{.hopeless = true};
@@ -177,7 +184,14 @@ Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
 
 Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
                                     WaitReport waiting) {
-  HARBOR_CHECK(extent.left_out == 0);
+  // The rule counts nodes, and holder i has block i.
+  HARBOR_CHECK(extent.left_out == 0 && extent.holders.size() >= extent.code.width());
+  std::set<NodeId> nodes;
+  for (const Holder& holder : extent.holders) {
+    HARBOR_CHECK(nodes.insert(holder.node).second);
+  }
+  // Or the fence would not stop its writer.
+  HARBOR_CHECK(epoch > extent.id.epoch);
   Judge judge(cluster, extent, end);
   Gather<Answer> answers;
   const auto ask = [&](size_t i, Duration pause) {
@@ -197,17 +211,19 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       if (Now() < report_at) continue;
     }
     const RecoveryWait wait = judge.Wait();
-    if (waiting(wait) && wait.hopeless) break;
+    if (waiting(wait) && wait.hopeless) co_return judge.TakeKept(/*gave_up=*/true);
     report_at = Now() + kReportInterval;
   }
-  co_return judge.TakeKept();
+  co_return judge.TakeKept(/*gave_up=*/false);
 }
 
 void EndExtentAfter(Extent& extent, std::span<const Stripe> stripes) {
-  extent.length = stripes.empty() ? 0 : stripes.back().next_offset;
+  extent.length = 0;
   extent.stripes = stripes.size();
   extent.payload_bytes = 0;
   for (const Stripe& stripe : stripes) {
+    HARBOR_CHECK(stripe.offset == extent.length);
+    extent.length = stripe.next_offset;
     extent.payload_bytes += stripe.payload.size();
   }
 }
