@@ -115,6 +115,7 @@ class StoreRig {
     for (const size_t size : sizes) {
       HARBOR_CHECK(world.Run(writer.Append(payloads.emplace_back(RandomBytes(world.rng(), size)))));
     }
+    world.RunFor(1100ms);  // Tests look at the files, which get a copy's tail within a second.
     return {{writer.extent(), fresh.draft}, payloads};
   }
 

@@ -306,6 +306,12 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
                              holders[2]->machine.drive().SyncedImage()};
   const Position last = scenario.WriteWithoutExtras(3).second;
   holders[0]->machine.LosePower();
+  if (GetParam() == Damage::kRotten) {
+    // The last stripe cannot rot before it is in the files, and no heir may read it before that.
+    site.etcd().down = true;
+    scenario.RunFor(1100ms);
+    site.etcd().down = false;
+  }
   for (const size_t i : {1, 2}) {
     sim::Drive& drive = holders[i]->machine.drive();
     if (GetParam() == Damage::kRotten) {

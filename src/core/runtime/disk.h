@@ -27,6 +27,8 @@ class File {
   virtual void Sync() = 0;
 };
 
+class SyncedFile;
+
 // A node's data folder; paths are relative to it. Thread-safe. Calls block, and throw kIo or
 // kNoSpace. The simulator replaces it.
 class Disk {
@@ -39,6 +41,8 @@ class Disk {
   virtual ~Disk() = default;
   // Without `create`, a missing file is kNotFound.
   virtual std::shared_ptr<File> Open(const std::string& path, bool create) = 0;
+  // The file must exist, and whoever opened it so before must have let go of it.
+  virtual std::shared_ptr<SyncedFile> OpenSynced(const std::string& path);
   // A missing file is no error.
   virtual void Remove(const std::string& path) = 0;
   virtual void Rename(const std::string& from, const std::string& to) = 0;

@@ -1,1 +1,1 @@
-harbor_layer(system USES runtime Boost::headers OpenSSL::SSL Threads::Threads)
+harbor_layer(system USES runtime Boost::headers OpenSSL::SSL Threads::Threads uring)

@@ -12,6 +12,7 @@
 #include <atomic>
 
 #include "core/base/error.h"
+#include "core/system/direct_file.h"
 
 namespace harbor {
 namespace {
@@ -133,6 +134,10 @@ PosixDisk::~PosixDisk() { close(lock_); }
 
 std::shared_ptr<File> PosixDisk::Open(const std::string& path, bool create) {
   return std::make_shared<PosixFile>(root_ / path, create ? O_RDWR | O_CREAT : O_RDWR);
+}
+
+std::shared_ptr<SyncedFile> PosixDisk::OpenSynced(const std::string& path) {
+  return OpenDirect(root_ / path, Disk::OpenSynced(path));
 }
 
 void PosixDisk::Remove(const std::string& path) { RemoveAt(root_ / path); }

@@ -254,7 +254,7 @@ class Store final : public BlockStore {
     }
     const bool resting = copy == nullptr;
     const size_t cost = resting ? LikelyBytes(request.ranges) : Clip(request.ranges, copy->stored);
-    if (request.priority == Priority::kRead && cached_.Takes(cost)) {
+    if (request.priority == Priority::kRead && cached_.Takes(cost) && !files_->tails().Has(id)) {
       if (std::optional<Bytes> reply = co_await cached_.Read(request)) {
         scheduler_.NoteDemand(cost);
         co_return std::move(*reply);
@@ -266,7 +266,7 @@ class Store final : public BlockStore {
     const bool sums = request.sum.has_value();
     auto read = [files = files_, id, resting, ranges = std::move(request.ranges),
                  sum = std::move(request.sum), room = std::move(room)]() mutable {
-      const auto file = files->disk().Open(PathOf(id), false);
+      const auto file = files->OpenToRead(id);
       if (resting) room.reserve(Clip(ranges, file->Size()));
       Joined joined = ReadJoined(*file, ranges, std::move(room));
       if (sum && !joined.early_end) joined.bytes = SumOf(joined.bytes, ranges, *sum);
@@ -439,6 +439,7 @@ class Store final : public BlockStore {
   Task<> MeasureSpace() {
     auto free = co_await Try(Blocking([files = files_] { return files->disk().FreeBytes(); }));
     if (free.ok()) space_.SetDeviceFree(*free);
+    journal_.AllowTails(free.ok() && space_.fullness() == Fullness::kRoomy);
     if (!local_cache_) co_return;
     space_.SetCached(co_await Blocking([cache = local_cache_, limit = space_.CacheLimit(),
                                         now = Now()] { return cache->Tidy(limit, now); }));
@@ -449,6 +450,7 @@ class Store final : public BlockStore {
       co_await Sleep(kWatchPeriod);
       if (!loaded_) (void)co_await Try(Load());
       resting_.PutOldToRest();
+      co_await Blocking([files = files_] { files->WriteTails(); });
       co_await MeasureSpace();
       co_await journal_.CheckFiles();
     }

@@ -383,6 +383,53 @@ TEST(BlockStore, AFullDeviceCanBeRestartedReadAndEmptied) {
   EXPECT_TRUE(rig.Ask(FenceLog{kEpoch, Id(2)}).ok());
 }
 
+// Leaves "efgh" in the copy's tail.
+void AppendUntilTheFileLags(Rig& rig) {
+  for (const char* bytes : {"ab", "cd", "ef", "gh"}) {
+    *rig.Append(Id(1), bytes[0] - 'a', bytes);
+  }
+  ASSERT_EQ(rig.node.drive().Files().at(PathOf(Id(1))), 4);
+}
+
+TEST(BlockStore, AppendsThatWaitInMemoryAreReadListedAndSurviveAKill) {
+  for (const bool kill : {false, true}) {
+    Rig rig;
+    AppendUntilTheFileLags(rig);
+    EXPECT_EQ(*rig.Ask(ReadRanges{Id(1), {{3, 2}, {6, 9}, {0, 1}}}), "degha");
+    EXPECT_EQ(rig.List().at(0).length, 8);
+    kill ? rig.Start() : rig.world.RunFor(2s);
+    EXPECT_EQ(rig.node.drive().Files().at(PathOf(Id(1))), 8);
+    EXPECT_EQ(*rig.Read(Id(1)), "abcdefgh");
+  }
+}
+
+TEST(BlockStore, AppendsThatNoLongerFitTheirFileAreKeptUntilTheyDo) {
+  Rig rig;
+  AppendUntilTheFileLags(rig);
+  rig.node.drive().capacity = rig.node.drive().UsedBytes();
+  rig.world.RunFor(2s);
+  EXPECT_TRUE(rig.Append(Id(1), 8, "ij").Is(Fault::kNoSpace));
+  for (uint64_t serial = 2; serial < 50; ++serial) {
+    (void)rig.Append(Id(serial), 0, Bytes(4 * kKiB, 'x'));  // Enough to reuse the journal.
+  }
+  EXPECT_EQ(*rig.Read(Id(1)), "abcdefgh");
+  rig.node.LosePower(Unsynced::kLost);
+  rig.node.drive().capacity = sim::Drive::kCapacity;
+  rig.Start();
+  EXPECT_TRUE(rig.Read(Id(1))->starts_with("abcdefgh"));
+}
+
+TEST(BlockStore, AppendsThatWaitInMemoryLeaveNoHoleInAFileThatWasCut) {
+  Rig rig;
+  AppendUntilTheFileLags(rig);
+  rig.node.disk()->Remove(PathOf(Id(1)));
+  rig.node.disk()->Open(PathOf(Id(1)), true)->Write(0, "a");
+  EXPECT_EQ(*rig.Read(Id(1)), "a");
+  rig.world.RunFor(2s);
+  EXPECT_EQ(rig.node.drive().Files().at(PathOf(Id(1))), 1);
+  EXPECT_EQ(rig.Ask(FenceLog{Epoch{3}, Id(1)})->length, 8);
+}
+
 TEST(BlockStore, AFailingDiskNeitherAcknowledgesNorVouches) {
   Rig rig;
   *rig.Append(Id(1), 0, "abc");

@@ -35,9 +35,49 @@ std::optional<CopyId> ParseName(LogId log, std::string_view name) {
 
 }  // namespace
 
+bool Reaches(File& file, uint64_t length) {
+  return length == 0 || !file.Read(length - 1, 1).empty();
+}
+
 std::string PathOf(const CopyId& copy) { return PathOf(Folder::Of(copy)) + "/" + NameOf(copy); }
 
+std::shared_ptr<File> CopyFiles::OpenToRead(const CopyId& copy) {
+  std::optional<CopyTail> tail = tails_.Of(copy);
+  auto file = disk_->Open(PathOf(copy), false);
+  return tail ? WithTail(std::move(file), std::move(*tail)) : file;
+}
+
+// Two threads may write the same tail, which does no harm, since bytes never change.
 std::shared_ptr<File> CopyFiles::Find(const CopyId& copy) {
+  const std::optional<CopyTail> tail = tails_.Of(copy);
+  if (!tail) return FindFile(copy);
+  try {
+    auto file = FindFile(copy);
+    if (file && Reaches(*file, tail->offset)) {
+      file->Write(tail->offset, tail->bytes);
+      tails_.NoteWritten(copy, tail->end());
+    } else {
+      tails_.Forget(copy);  // A hole would make a short copy look whole.
+    }
+    return file;
+  } catch (const Error&) {
+    tails_.NoteFailure(copy);
+    throw;
+  }
+}
+
+void CopyFiles::WriteTails() {
+  for (const auto& [copy, span] : tails_.Spans()) {
+    try {
+      Find(copy);
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  tails_.ForgetIdle();
+}
+
+std::shared_ptr<File> CopyFiles::FindFile(const CopyId& copy) {
   try {
     return disk_->Open(PathOf(copy), false);
   } catch (const Error& error) {
@@ -49,7 +89,7 @@ std::shared_ptr<File> CopyFiles::Find(const CopyId& copy) {
 std::shared_ptr<File> CopyFiles::OpenToWrite(const CopyId& copy, uint64_t offset) {
   if (offset > 0) {
     auto file = Find(copy);
-    if (file && !file->Read(offset - 1, 1).empty()) return file;
+    if (file && Reaches(*file, offset)) return file;
     Fail(Fault::kRefused, "{} was removed or cut short", PathOf(copy));
   }
   if (HasFolders(copy.log)) {
@@ -71,6 +111,7 @@ std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
     const auto file = IsTable(copy) ? Find(copy) : nullptr;
     sizes.push_back(file ? file->Size() : 0);
     disk_->Remove(PathOf(copy));
+    tails_.Forget(copy);
   }
   return sizes;
 }
@@ -86,6 +127,7 @@ std::vector<LogId> CopyFiles::ListLogs() {
 }
 
 CopyFiles::Lengths CopyFiles::List(Folder folder) {
+  const auto tails = tails_.Spans();  // First, since they may be written meanwhile.
   std::vector<Disk::Listed> entries;
   try {
     entries = disk_->List(PathOf(folder));
@@ -96,7 +138,10 @@ CopyFiles::Lengths CopyFiles::List(Folder folder) {
   Lengths lengths;
   for (const Disk::Listed& entry : entries) {
     const auto copy = ParseName(folder.log, entry.name);
-    if (copy && Folder::Of(*copy) == folder) lengths[*copy] = entry.size;
+    if (!copy || Folder::Of(*copy) != folder) continue;
+    const auto tail = tails.find(*copy);
+    const bool goes_on = tail != tails.end() && entry.size >= tail->second.first;
+    lengths[*copy] = goes_on ? std::max(entry.size, tail->second.second) : entry.size;
   }
   return lengths;
 }

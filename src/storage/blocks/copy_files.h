@@ -6,6 +6,7 @@
 
 #include "core/erasure/stripe.h"
 #include "core/runtime/disk.h"
+#include "storage/blocks/copy_tails.h"
 
 namespace harbor {
 
@@ -25,7 +26,11 @@ struct Folder {
 // blocks/<log>/<epoch>-<serial>.<kind>, or blocks/<log>/tables/<epoch>-<serial>.table
 std::string PathOf(const CopyId& copy);
 
-// The files of copies. Thread-safe. Calls block, and throw as Disk does.
+// Whether the file has this many bytes. Blocks.
+bool Reaches(File& file, uint64_t length);
+
+// The files of copies. Thread-safe. Calls block, and throw as Disk does. A copy's last
+// bytes may be in `tails()`, so only these calls see it whole.
 class CopyFiles {
  public:
   using Lengths = std::map<CopyId, uint64_t>;
@@ -33,8 +38,11 @@ class CopyFiles {
   explicit CopyFiles(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
 
   Disk& disk() { return *disk_; }
+  CopyTails& tails() { return tails_; }
 
-  // Null if there is no such file.
+  // Throws kNotFound if there is no such file.
+  std::shared_ptr<File> OpenToRead(const CopyId& copy);
+  // Null if there is no such file. Writes its tail first.
   std::shared_ptr<File> Find(const CopyId& copy);
   // Creates the file only for offset 0. Throws kRefused if it is gone or ends before `offset`.
   std::shared_ptr<File> OpenToWrite(const CopyId& copy, uint64_t offset);
@@ -42,16 +50,20 @@ class CopyFiles {
   void SyncNames(Folder folder);
   // Yields the size that each table had, and 0 for the rest.
   std::vector<uint64_t> Remove(std::span<const CopyId> copies);
+  // A tail that cannot be written stays in memory, and its copy's next append meets the error.
+  void WriteTails();
 
   // Files with other names are left alone.
   std::vector<LogId> ListLogs();
   Lengths List(Folder folder);
 
  private:
+  std::shared_ptr<File> FindFile(const CopyId& copy);
   void MakeFolders(LogId log);
   bool HasFolders(LogId log);
 
   std::shared_ptr<Disk> disk_;
+  CopyTails tails_;
   std::mutex mutex_;
   std::set<LogId> folders_;  // Made since the start. Making one costs a sync.
 };

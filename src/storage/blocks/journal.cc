@@ -109,13 +109,13 @@ Task<bool> Journal::StartLap() {
   if (next.state == State::kStuck) co_return false;
   current_ = 1 - current_;
   next.state = State::kWriting;
-  lap_ = std::make_shared<JournalLap>(files_, current_, journal_bytes_, Random());
+  lap_ = Lap{.id = Random()};
   lap_bytes_ = 0;
   co_return true;
 }
 
 void Journal::EndLap() {
-  if (std::exchange(lap_, nullptr)) scope_.Spawn(Free(current_));
+  if (std::exchange(lap_, std::nullopt)) scope_.Spawn(Free(current_));
 }
 
 Task<> Journal::WriteGroup() {
@@ -132,7 +132,7 @@ Task<> Journal::WriteGroup() {
   }
 
   const Instant start = Now();
-  auto errors = co_await Try(Blocking([lap = lap_, records] { return lap->Commit(*records); }));
+  auto errors = co_await Try(Store(records));
   if (Now() - start > kStallIntervals * sync_interval_) spaced_until_ = Now() + kSpacingTime;
   if (!errors.ok()) EndLap();
   for (size_t i = 0; i < group.size(); ++i) {
@@ -143,6 +143,45 @@ Task<> Journal::WriteGroup() {
     *group[i].record = std::move((*records)[i]);
     group[i].stored.Set(errors.ok() ? errors->at(i) : errors.error());
   }
+}
+
+// Yields the error of each record whose copy failed, by its place. If this throws, the lap is over.
+Task<std::map<size_t, Error>> Journal::Store(
+    std::shared_ptr<const std::vector<JournalRecord>> records) {
+  Lap& lap = *lap_;
+  if (!lap.file) {
+    lap.file = co_await Blocking([files = files_, side = current_, bytes = journal_bytes_] {
+      return OpenSide(files->disk(), side, bytes);
+    });
+  }
+  lap.in_page += EncodeGroup(lap.id, *records);
+  Task<Done> write = lap.file->Write(lap.page, lap.in_page);
+  const size_t filled = lap.in_page.size() - lap.in_page.size() % SyncedFile::kPageBytes;
+  lap.page += filled;
+  lap.in_page.erase(0, filled);
+
+  CopyTails& tails = files_->tails();
+  std::vector<size_t> to_write;
+  for (size_t place = 0; place < records->size(); ++place) {
+    const JournalRecord& record = (*records)[place];
+    if (record.deletes) continue;
+    if (tails_allowed_ && tails.Extend(record.copy, record.offset, record.bytes)) continue;
+    to_write.push_back(place);
+  }
+  std::map<size_t, Error> errors;
+  if (!to_write.empty()) {
+    errors = co_await Blocking(
+        [files = files_, records, to_write] { return WriteToCopies(*files, *records, to_write); });
+  }
+  co_await write;
+  for (const size_t place : to_write) {
+    const JournalRecord& record = (*records)[place];
+    // Only a log's copy takes many appends, and it is seldom read meanwhile.
+    if (record.copy.kind != StreamKind::kLog || record.offset == 0 || errors.contains(place))
+      continue;
+    tails.Begin(record.copy, record.offset + record.bytes.size());
+  }
+  co_return errors;
 }
 
 Task<> Journal::Free(size_t side) {

@@ -3,13 +3,14 @@
 #include <array>
 #include <deque>
 
-#include "core/runtime/future.h"
+#include "core/runtime/synced_file.h"
 #include "storage/blocks/journal_files.h"
 
 namespace harbor {
 
-// Gives the small appends of all copies one sync. Each is also written to its copy's file, which is
-// synced in the background once the journal has moved on to its other side.
+// Gives the small appends of all copies one sync. Each also goes to its copy's file, at once or by
+// way of its tail. That file is synced in the background once the journal has moved on to its other
+// side.
 class Journal {
  public:
   Journal(std::shared_ptr<CopyFiles> files, size_t journal_bytes, Duration sync_interval)
@@ -23,6 +24,10 @@ class Journal {
   // Records are stored in the order added. `record` is moved from, and given back if it fails; it
   // must live until then.
   Task<Done> Add(JournalRecord& record);
+
+  // Whether appends may wait in tails. A disk that is nearly full might have no room for them
+  // later.
+  void AllowTails(bool allowed) { tails_allowed_ = allowed; }
 
   // Whether some of the copy's bytes may be durable only here.
   bool Holds(const CopyId& copy) const;
@@ -40,6 +45,14 @@ class Journal {
     bool distrusted = false;
   };
 
+  // One pass over one side.
+  struct Lap {
+    uint64_t id = 0;
+    std::shared_ptr<SyncedFile> file;  // Null until its first write.
+    uint64_t page = 0;                 // The offset of the page in which it ends.
+    Bytes in_page;                     // What that page has, which the next write repeats.
+  };
+
   struct Waiting {
     JournalRecord* record;
     Future<> stored;
@@ -51,6 +64,7 @@ class Journal {
   Task<bool> StartLap();
   void EndLap();
   Task<> WriteGroup();
+  Task<std::map<size_t, Error>> Store(std::shared_ptr<const std::vector<JournalRecord>> records);
   Task<> Free(size_t side);
 
   std::shared_ptr<CopyFiles> files_;
@@ -61,9 +75,10 @@ class Journal {
   LogId last_log_{};  // Of the last record written.
   std::array<Side, 2> sides_;
   size_t current_ = 1;
-  std::shared_ptr<JournalLap> lap_;  // Null between laps.
+  std::optional<Lap> lap_;  // Empty between laps.
   size_t lap_bytes_ = 0;
   bool recovered_ = false;
+  bool tails_allowed_ = false;
   bool removed_ = false;
   std::deque<Waiting> waiting_;
   bool writing_ = false;

@@ -5,8 +5,6 @@
 namespace harbor {
 namespace {
 
-constexpr size_t kMaxOpenCopies = 256;
-
 // A sync is twice as fast when it need not record new space, and cannot run out of it.
 void Blank(Disk& disk, File& journal, size_t journal_bytes) {
   disk.SyncFolder(kBlocksFolder);  // First, so that a file of full size has a durable name.
@@ -46,7 +44,7 @@ void Replay(CopyFiles& files, std::vector<JournalRecord> records, bool create) {
     if (!file) continue;
     for (const JournalRecord& append : appends) {
       // A hole would make a short copy look whole.
-      if (append.offset > 0 && file->Read(append.offset - 1, 1).empty()) break;
+      if (!Reaches(*file, append.offset)) break;
       file->Write(append.offset, append.bytes);
     }
     written.insert(copy);
@@ -61,6 +59,13 @@ std::string JournalPath(size_t side) { return fmt::format("{}/journal.{}", kBloc
 void RecoverJournal(CopyFiles& files, size_t journal_bytes) {
   Disk& disk = files.disk();
   disk.MakeFolder(kBlocksFolder);
+  for (const size_t side : {0, 1}) {
+    try {
+      disk.OpenSynced(JournalPath(side));  // Waits for the last write of a killed process.
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+    }
+  }
   std::vector<JournalRecord> records = ReadSide(disk, 0);
   std::ranges::move(ReadSide(disk, 1), std::back_inserter(records));
   Replay(files, std::move(records), true);
@@ -107,39 +112,24 @@ void RewriteCopies(CopyFiles& files, size_t side) {
   Replay(files, ReadSide(files.disk(), side), false);
 }
 
-std::map<size_t, Error> JournalLap::Commit(const std::vector<JournalRecord>& records) {
-  if (!journal_) {
-    Disk& disk = files_->disk();
-    journal_ = disk.Open(JournalPath(side_), true);
-    if (journal_->Read(journal_bytes_ - 1, 1).empty()) Blank(disk, *journal_, journal_bytes_);
-  }
-  std::map<size_t, Error> errors;
-  for (size_t i = 0; i < records.size(); ++i) {
-    try {
-      WriteToCopy(records[i]);
-    } catch (const Error& error) {
-      open_.erase(records[i].copy);
-      errors.emplace(i, error);
-    }
-  }
-  const Bytes group = EncodeGroup(lap_, records);
-  journal_->Write(end_, group);
-  journal_->Sync();
-  end_ += group.size();
-  return errors;
+std::shared_ptr<SyncedFile> OpenSide(Disk& disk, size_t side, size_t journal_bytes) {
+  const auto journal = disk.Open(JournalPath(side), true);
+  if (!Reaches(*journal, journal_bytes)) Blank(disk, *journal, journal_bytes);
+  return disk.OpenSynced(JournalPath(side));
 }
 
-void JournalLap::WriteToCopy(const JournalRecord& record) {
-  if (record.deletes) {
-    open_.erase(record.copy);  // An open file keeps its space.
-    return;
+std::map<size_t, Error> WriteToCopies(CopyFiles& files, std::span<const JournalRecord> records,
+                                      std::span<const size_t> places) {
+  std::map<size_t, Error> errors;
+  for (const size_t place : places) {
+    const JournalRecord& record = records[place];
+    try {
+      files.OpenToWrite(record.copy, record.offset)->Write(record.offset, record.bytes);
+    } catch (const Error& error) {
+      errors.emplace(place, error);
+    }
   }
-  auto found = open_.find(record.copy);
-  if (found == open_.end()) {
-    if (open_.size() == kMaxOpenCopies) open_.erase(open_.begin());
-    found = open_.emplace(record.copy, files_->OpenToWrite(record.copy, record.offset)).first;
-  }
-  found->second->Write(record.offset, record.bytes);
+  return errors;
 }
 
 }  // namespace harbor

@@ -31,26 +31,11 @@ void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies);
 // Frees a side after a failed sync, when the system may have dropped what it had yet to write.
 void RewriteCopies(CopyFiles& files, size_t side);
 
-// One pass over one side. Used by one thread at a time.
-class JournalLap {
- public:
-  JournalLap(std::shared_ptr<CopyFiles> files, size_t side, size_t journal_bytes, uint64_t lap)
-      : files_(std::move(files)), side_(side), journal_bytes_(journal_bytes), lap_(lap) {}
+// Opens a side for a lap, at its full size.
+std::shared_ptr<SyncedFile> OpenSide(Disk& disk, size_t side, size_t journal_bytes);
 
-  // Writes the records to their copies, and durably to the journal. Yields the error of each record
-  // whose copy failed, by its place in `records`. If this throws, the lap is over.
-  std::map<size_t, Error> Commit(const std::vector<JournalRecord>& records);
-
- private:
-  void WriteToCopy(const JournalRecord& record);
-
-  std::shared_ptr<CopyFiles> files_;
-  size_t side_;
-  size_t journal_bytes_;
-  uint64_t lap_;
-  std::shared_ptr<File> journal_;
-  uint64_t end_ = 0;
-  std::map<CopyId, std::shared_ptr<File>> open_;
-};
+// Writes the records at these places to their copies, unsynced. Yields the errors, by place.
+std::map<size_t, Error> WriteToCopies(CopyFiles& files, std::span<const JournalRecord> records,
+                                      std::span<const size_t> places);
 
 }  // namespace harbor
