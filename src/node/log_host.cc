@@ -23,11 +23,11 @@ constexpr Duration kLastPolls = 30ms;
 // For a source to hear of the heir and connect to it, which takes three round trips.
 constexpr Duration kSourceNotice = 200ms;
 
-// Changes when a node comes, goes, restarts or is shunned.
+// Changes when a node comes, goes, restarts, or becomes fit or unfit to own logs.
 uint64_t FingerprintOfMembers(const View& view) {
   uint64_t sum = 0;
   for (const auto& [id, member] : view.members) {
-    if (member.TakesWork()) sum += Raw(member.incarnation) + (member.slow ? 1 : 0);
+    if (member.TakesWork()) sum += Raw(member.incarnation) + (member.Fit() ? 1 : 0);
   }
   return sum;
 }

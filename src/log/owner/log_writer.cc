@@ -7,6 +7,8 @@ namespace harbor {
 namespace {
 
 constexpr Duration kHolderCheckInterval = 200ms;
+constexpr size_t kShortExtentBytes = 1 * kMiB;
+constexpr size_t kFewSegments = 128;
 
 }  // namespace
 
@@ -71,7 +73,12 @@ std::vector<LogExtent> LogWriter::unsealed() const {
 
 bool LogWriter::WantsToMove() const {
   const Extent& extent = open_->extent();
-  const bool full = extent.length * extent.code.k >= context_.options.extent_bytes;
+  size_t limit = context_.options.extent_bytes;
+  // A takeover reads every copy whole, and these are full ones. A long log needs a short directory.
+  if (extent.code.k == 1 && directory_.state().segments.size() < kFewSegments) {
+    limit = std::min(limit, kShortExtentBytes);
+  }
+  const bool full = extent.length * extent.code.k >= limit;
   return (full && !segment_.empty()) || abandoned_ || !open_->Sound();
 }
 
