@@ -43,9 +43,11 @@ Bytes LapOf(BytesView file) {
 }  // namespace
 
 Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records) {
+  HARBOR_CHECK(lap != 0);  // Replay takes such a file for one that was never written.
   Bytes group(sizeof(GroupHeader), '\0');
   group.push_back(kJournalVersion);
   PackInto(group, records);
+  HARBOR_CHECK(group.size() <= UINT32_MAX);
   GroupHeader header{0, static_cast<uint32_t>(group.size() - sizeof header), lap};
   std::memcpy(group.data(), &header, sizeof header);
   header.checksum = GroupChecksum(group);

@@ -127,7 +127,9 @@ bool LocalCache::Write(const Held& item, uint64_t size, const Source& source) {
   if (!file) return false;
   for (uint64_t page = 0; page < PagesFor(size); page += kPagesAtOnce) {
     const uint64_t offset = page * kPagePayload;
-    const Bytes payload = source(offset, std::min(size - offset, kPagesAtOnce * kPagePayload));
+    const size_t wanted = std::min(size - offset, kPagesAtOnce * kPagePayload);
+    const Bytes payload = source(offset, wanted);
+    HARBOR_CHECK(payload.size() == wanted);  // Else padding would get checksums, and pass for data.
     const Bytes pages = ToPages(item->seed_, page, payload);
     if (!Succeeds([&] { file->Write(page * kPageBytes, pages); })) return false;
   }
@@ -217,6 +219,7 @@ std::vector<LocalCache::Held> LocalCache::MakeRoom(uint64_t bytes,
 }
 
 LocalCache::Held LocalCache::Forget(Held item) {
+  HARBOR_CHECK(!item->dropped_);  // Its name may be another item's by now.
   item->dropped_ = true;
   bytes_ -= item->stored_bytes_;
   items_.erase(item->name_);

@@ -18,6 +18,9 @@ void RestingTables::PutOldToRest() {
       NoteNew(id);
       continue;
     }
+    // A fence would call a forgotten copy of a log absent, and so could shorten the log.
+    HARBOR_CHECK(IsTable(id));
+    HARBOR_CHECK(copy->stored <= copy->accepted);
     Tally& tally = tallies_[id.log];
     tally.may_have_any = true;
     tally.bytes += copy->stored;
