@@ -13,7 +13,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from systems import SYSTEMS, Json, Setup, install_peers
+from harness import Json
+from systems import SYSTEMS, Setup, install_peers
 from trials import ROWS, Trials
 
 BUILD = Path(__file__).resolve().parents[1] / "build"

@@ -23,8 +23,9 @@ from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from harness import Json
 from rig import Rig, require
-from systems import Json, KvrocksNoSync, Setup, System, proc_number
+from systems import KvrocksNoSync, Setup, System, proc_number
 from table import Figures, Table, common_options, has_peer, tabulating
 
 # Each of these pays from its own part of the accounts, and so knows their balances.

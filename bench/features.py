@@ -13,8 +13,8 @@ from pathlib import Path
 
 import redis
 
+from harness import Json
 from rig import Rig, require, timed, wait_until
-from systems import Json
 
 Figures = Iterator[tuple[str, float]]
 
@@ -280,7 +280,7 @@ def reads(keys: int, rig: Rig, _: int) -> Figures:
     yield from peaks(rig, ", reading")
     rig.restart()
     rig.kill(rig.owners("dr"))
-    wait_until(partial(rig.serves, "dr"), "other nodes take over")
+    wait_until(rig.pair.cluster("dr").ends, "other nodes take over")
     yield from reads_of(rig, "dr", record, "dr, cold, 4 nodes down")
     rig.check("dr", record)
 
@@ -323,7 +323,7 @@ def pause_of_switchover(rig: Rig, source: str, target: str) -> float:
     written_at = dict.fromkeys(PROBES, time.monotonic())
     moved: set[str] = set()
     longest = 0.0
-    command = rig.command(source, "switchover", "--to", target)
+    command = rig.pair.cluster(source).command("switchover", "--to", target)
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as switchover:
         while len(moved) < len(PROBES):
             require(switchover.poll() in (None, 0), "switchover succeeds")
@@ -369,7 +369,7 @@ def operations(keys: int, rig: Rig, _: int) -> Figures:
             timed(lambda: rig.verb("dr", "promote", "--yes"))
             + timed(lambda: use_every_log(rig, "dr")))
     rig.check("dr", record)
-    rig.harbor("start", "--dir", rig.folder, *(node["name"] for node in dead))
+    rig.launcher.start(*(node["name"] for node in dead))
     yield "rejoin with 10,000 stranded writes, s", (
         timed(lambda: rig.verb("primary", "rejoin", "--from", "dr", *export))
         + timed(lambda: rig.await_mirrored("dr", "primary")))

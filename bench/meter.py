@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from itertools import accumulate
 from statistics import mean
 
-from systems import Json, System
+from harness import Json
+from systems import System
 
 
 @dataclass

@@ -5,7 +5,6 @@ import argparse
 import json
 import os
 import shutil
-import signal
 import subprocess
 import tempfile
 import time
@@ -14,8 +13,8 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from shell import run, wait_for
-from systems import Harbor, Json, Setup, System, pinned
+from harness import Json, wait_for
+from systems import Harbor, Setup, System, pinned
 
 MB = 1_000_000
 BLOB_BYTES = 16384
@@ -34,18 +33,14 @@ def wait_until_quiet(system: System) -> None:
 
 class Mirror(Harbor):
     def status(self) -> Json:
-        command = pinned(self.setup.client_cores, self.setup.harbor, "status", "--json")
-        return dict(json.loads(subprocess.run(command + self.replica, capture_output=True).stdout))
+        return self.pair.cluster("dr").status()
 
     def nodes_down(self) -> int:
         return sum(node["state"] != "up" for node in self.status()["nodes"])
 
-    def processes(self, cluster: str) -> list[Json]:
-        listed = json.loads((self.folder / "processes.json").read_text())
-        return [process for process in listed if process["cluster"] == cluster]
-
     def promote(self) -> None:
         """From now on the coded cluster takes the writes, and no three copies take up the disk."""
+        self.pair.kill(*self.pair.names("primary"))
         self.harbor("promote", *self.replica, "--yes")
         self.harbor("peer", "remove", *self.replica, "primary")
         self.primary = self.replica
@@ -65,29 +60,26 @@ class Mirror(Harbor):
         The nodes own no log, so that no takeover is measured with the rebuild.
         """
         owners = {log["owner"] for log in self.status()["logs"]}
-        idle = [p for p in self.processes("dr") if p["kind"] == "node" and p["name"] not in owners]
-        watched = [p["http"] for p in self.processes("dr") if p["name"] in owners]
+        idle = [p for p in self.pair.processes("dr", "node") if p["name"] not in owners]
+        watched = [p["http"] for p in self.pair.processes("dr") if p["name"] in owners]
         victims = [idle[(turn * count + i) % len(idle)] for i in range(count)]
+        names = [victim["name"] for victim in victims]
+        self.pair.kill(*names)
         for victim in victims:
-            os.kill(victim["pid"], signal.SIGKILL)
-        for victim in victims:
-            wait_for(lambda: not is_running(victim["pid"]), "a node to die")
             shutil.rmtree(Path(victim["data_dir"]) / "blocks")
-        self.pids = [p["pid"] for p in self.processes("dr") if p not in victims]
+        self.pids = [p["pid"] for p in self.pair.processes("dr") if p not in victims]
         if evict:
             wait_for(lambda: self.nodes_down() == count, "the nodes to be marked down")
         before = self.status()
         cpu = self.cpu_seconds()
 
         start = time.monotonic()
-        names = [victim["name"] for victim in victims]
         if evict:
             for name in names:
                 self.harbor("nodes", "evict", *self.replica, name)
         else:
-            run(*pinned(self.setup.server_cores, self.setup.harbor, "start", "--dir", self.folder,
-                        *names))
-            self.pids = [p["pid"] for p in self.processes("dr")]
+            self.launcher.start(*names)
+            self.pids = [p["pid"] for p in self.pair.processes("dr")]
         time.sleep(0.2)  # For the owners to hear of it.
         wait_for(lambda: all(map(is_whole, watched)), "the rebuild")
         seconds = time.monotonic() - start
@@ -105,12 +97,6 @@ def is_whole(owner: str) -> bool:
         lines = reply.read().decode().splitlines()
     names = ("harbor_logs_unsurveyed{", "harbor_repair_pending_bytes{")
     return all(float(line.split()[-1]) == 0 for line in lines if line.startswith(names))
-
-
-def is_running(pid: int) -> bool:
-    with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-    return False
 
 
 class Seaweed(System):

@@ -1,10 +1,7 @@
-"""A local Harbor pair, with the tools that wide.py times it with."""
+"""What the benchmarks do to a local pair beyond starting it: checked loads, clients and sizes."""
 
 import itertools
 import json
-import os
-import signal
-import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -13,10 +10,8 @@ from typing import Any
 
 import redis
 
-from shell import run
-from systems import Harbor, Json, disk_bytes, proc_number
-
-PATIENCE_SECONDS = 600
+from harness import PATIENCE_SECONDS, Json, wait_for
+from systems import Harbor, disk_bytes, proc_number
 
 
 def require(holds: object, what: str) -> None:
@@ -31,10 +26,7 @@ def timed(work: Callable[[], object]) -> float:
 
 
 def wait_until(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not condition():
-        require(time.monotonic() < deadline, what)
-        time.sleep(0.02)
+    wait_for(condition, f"this: {what}", poll_seconds=0.02)
 
 
 class Rig(Harbor):
@@ -42,21 +34,14 @@ class Rig(Harbor):
 
     record_numbers = itertools.count()
 
-    def command(self, site: str, *arguments: object) -> list[str]:
-        return [str(word)
-                for word in (self.setup.harbor, *arguments, "-c", self.folder / f"{site}.toml")]
-
     def verb(self, site: str, *arguments: object) -> str:
-        return run(*self.command(site, *arguments))
+        return self.pair.cluster(site).run(*arguments)
 
     def status(self, site: str) -> Json:
-        command = self.command(site, "status", "--json")
-        report: Json = json.loads(subprocess.run(command, capture_output=True).stdout)
-        return report
+        return self.pair.cluster(site).status()
 
     def nodes(self, site: str) -> list[Json]:
-        listed = json.loads((self.folder / "processes.json").read_text())
-        return [one for one in listed if one["kind"] == "node" and one["cluster"] == site]
+        return self.pair.processes(site, "node")
 
     def bench(self, site: str, *flags: object) -> Json:
         """Fails on a wrong answer, or a request without one."""
@@ -88,31 +73,19 @@ class Rig(Harbor):
             return self.client({"client": str(moved).split()[-1]})
         return client
 
-    def serves(self, site: str) -> bool:
-        logs = self.status(site)["logs"]
-        return bool(logs) and all(log["last"] is not None for log in logs)
-
     def await_mirrored(self, source: str, peer: str) -> None:
-        def covered() -> bool:
-            marks = [(log["peers"] or {}).get(peer, {}).get("watermark") or 0
-                     for log in self.status(source)["logs"]]
-            return all(mark >= goal for mark, goal in zip(marks, goals, strict=True))
-
-        wait_until(lambda: self.serves(source), f"{source} serves")
-        goals = [log["last"] for log in self.status(source)["logs"]]
-        wait_until(covered, f"{peer} catches up")
+        self.pair.cluster(source).await_mirrored(peer)
 
     def restart(self) -> float:
         """Kills every process, which also empties the nodes' caches. Returns the time to start."""
-        self.harbor("down", "--dir", self.folder)
-        took = timed(lambda: self.harbor("up", "--dir", self.folder))
-        listed = json.loads((self.folder / "processes.json").read_text())
-        self.pids = [one["pid"] for one in listed if one["kind"] != "link"]
+        self.pair.down()
+        took = timed(lambda: self.launcher.harbor("up", "--dir", self.folder))
+        self.pids = [one["pid"] for one in self.pair.processes() if one["kind"] != "link"]
         return took
 
     def kill(self, nodes: list[Json]) -> None:
+        self.pair.kill(*(node["name"] for node in nodes))
         for node in nodes:
-            os.kill(node["pid"], signal.SIGKILL)
             self.pids.remove(node["pid"])
 
     def peak_mib(self, site: str) -> float:

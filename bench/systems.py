@@ -1,6 +1,5 @@
 """A primary and its replica, for Harbor and each peer, on the same cores and the same link."""
 
-import json
 import os
 import re
 import shutil
@@ -10,12 +9,10 @@ import time
 import tomllib
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Any
 
-from shell import run
-
-Json = dict[str, Any]
+from harness import LocalPair, Program, run
 
 
 @dataclass
@@ -81,6 +78,10 @@ class System:
     def __init__(self, setup: Setup) -> None:
         self.setup = setup
         self.folder = setup.folder / "pair"
+        # Servers inherit the cores of the verb that starts them.
+        self.launcher, self.pair = (
+            LocalPair(Program(setup.harbor, partial(pinned, cores)), self.folder)
+            for cores in (setup.server_cores, setup.client_cores))
         self.primary: list[str] = []  # What `harbor bench` needs to load it.
         self.replica: list[str] = []  # And to read it back.
         self.pids: list[int] = []
@@ -99,30 +100,28 @@ class System:
 
     def start(self) -> None:
         setup = self.setup
-        run(*pinned(setup.server_cores, setup.harbor, "up", "--dir", self.folder,
-                    "--base-port", setup.base_port, "--link-rtt-ms", setup.round_trip_ms,
-                    "--primary", setup.primary_nodes, "--dr", setup.dr_nodes, "--logs", setup.logs,
-                    *(f"--set={setting}" for setting in setup.settings)))
+        self.launcher.launch(setup.base_port, setup.settings, link_rtt_ms=setup.round_trip_ms,
+                             primary=setup.primary_nodes, dr=setup.dr_nodes, logs=setup.logs)
 
     def stop(self) -> None:
-        if (self.folder / "processes.json").exists():
-            self.harbor("down", "--dir", self.folder)
+        if self.pair.exists():
+            self.pair.down()
             if self.setup.keep_logs:
                 shutil.copytree(self.folder / "logs", self.setup.keep_logs, dirs_exist_ok=True)
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def harbor(self, *arguments: object) -> str:
-        return run(*pinned(self.setup.client_cores, self.setup.harbor, *arguments))
+        return self.pair.harbor(*arguments).stdout
 
     def run_bench(self, *arguments: object) -> str:
         program = self.setup.client or self.setup.harbor
         return run(*pinned(self.setup.client_cores, program, "bench", *arguments))
 
     def link(self, *arguments: object) -> str:
-        return self.harbor("link", "--dir", self.folder, *arguments)
+        return self.pair.link(*arguments)
 
     def link_bytes(self) -> int:
-        return int(json.loads(self.link("--stats"))["bytes_to_dr"])
+        return int(self.pair.link_stats()["bytes_to_dr"])
 
     def replica_bytes(self) -> int:
         return sum(disk_bytes(folder) for folder in self.replica_folders)
@@ -140,7 +139,7 @@ class Harbor(System):
         super().start()
         self.primary = ["-c", str(self.folder / "primary.toml")]
         self.replica = ["-c", str(self.folder / "dr.toml")]
-        for process in json.loads((self.folder / "processes.json").read_text()):
+        for process in self.pair.processes():
             if process["kind"] == "link":
                 os.sched_setaffinity(process["pid"], self.setup.client_cores)
                 continue
@@ -165,8 +164,8 @@ class Peer(System):
 
     def start(self) -> None:
         super().start()
-        self.harbor("down", "--dir", self.folder)
-        self.harbor("start", "--dir", self.folder, "link")
+        self.pair.down()
+        self.pair.start("link")
         node = tomllib.loads((self.folder / "primary.toml").read_text())["nodes"][0]
         port, replica_port = node["port"], node["client_port"]
         link_port = int(node["link_address"].rpartition(":")[2])

@@ -27,10 +27,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 
+from harness import Json, describe_worst, scrape, slowed, stages_between, stuttering
 from rig import Rig, require, wait_until
-from slowing import slowed, stuttering
-from stages import describe_worst, scrape, stages_between
-from systems import Json, KvrocksNoSync, Setup, System, Valkey, cpu_seconds
+from systems import KvrocksNoSync, Setup, System, Valkey, cpu_seconds
 from table import Figures, common_options, has_peer, tabulating
 
 SITES = ("primary", "dr")
@@ -73,9 +72,6 @@ class Pair:
     rate: int
     options: argparse.Namespace
 
-    def processes(self) -> list[Json]:
-        return list(json.loads((self.rig.folder / "processes.json").read_text()))
-
     def metrics(self) -> dict[tuple[str, int], str]:
         nodes = [node for site in SITES for node in self.rig.nodes(site)]
         with ThreadPoolExecutor(8) as pool:
@@ -84,7 +80,7 @@ class Pair:
 
     def cpu(self) -> dict[tuple[str, int], float]:
         return {(one["cluster"], one["pid"]): cpu_seconds(one["pid"])
-                for one in self.processes() if one["kind"] != "link"}
+                for one in self.rig.pair.processes() if one["kind"] != "link"}
 
     def load(self, seconds: int, *flags: object, meddle: Meddling = lambda start: None) -> Json:
         rig, record = self.rig, self.rig.folder / "run.rec"
@@ -146,7 +142,7 @@ class Pair:
         os.kill(node["pid"], signal.SIGKILL if kill else signal.SIGSTOP)
         sleep_until(start + RETURN_AT)
         if kill:
-            self.rig.harbor("start", "--dir", self.rig.folder, node["name"])
+            self.rig.launcher.start(node["name"])
         else:
             os.kill(node["pid"], signal.SIGCONT)
 

@@ -7,8 +7,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
+from harness import Json
 from meter import costs, describe_quarters, sample_each_second
-from systems import Harbor, Json, Setup, System
+from systems import Harbor, Setup, System
 
 LAG_BOUND_MS = 1000
 TOP_RATE_PRECISION = 0.05

@@ -3,8 +3,6 @@
 
 import argparse
 import json
-import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -12,16 +10,14 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+from testing.harness.cluster import Json, Program
+from testing.harness.local_pair import LocalPair
 
 LOST_DR_NODES = 4
 REQUIRED_RATE = 20_000
-
-Report = dict[str, Any]
-
-
-class DemoFailed(Exception):
-    pass
 
 
 def free_base_port() -> int:
@@ -33,7 +29,7 @@ def free_base_port() -> int:
             return base
         except OSError:
             continue
-    raise DemoFailed("no 200 free ports between 5000 and 7000; give --base-port")
+    raise RuntimeError("no 200 free ports between 5000 and 7000; give --base-port")
 
 
 def step(title: str) -> None:
@@ -46,7 +42,7 @@ def note(text: str) -> None:
 
 class Demo:
     def __init__(self, program: Path, folder: Path, rate: int, seconds: float) -> None:
-        self.program = program
+        self.pair = LocalPair(Program(program), folder)
         self.folder = folder
         self.rate = rate
         self.seconds = seconds
@@ -54,25 +50,15 @@ class Demo:
         self.dr = folder / "dr.toml"
         self.records = [folder / "steady.record", folder / "disaster.record"]
 
-    def command(self, *args: object) -> list[str]:
-        return [str(word) for word in (self.program, *args)]
-
-    def harbor(self, *args: object) -> str:
-        done = subprocess.run(self.command(*args), stdout=subprocess.PIPE, text=True)
-        if done.returncode != 0:
-            raise DemoFailed(f"harbor {args[0]} exited with {done.returncode}\n{done.stdout}")
-        return done.stdout
-
-    def report(self, *args: object) -> Report:
-        parsed: Report = json.loads(self.harbor(*args, "--json"))
-        return parsed
+    def report(self, *args: object) -> Json:
+        return dict(json.loads(self.pair.harbor(*args, "--json").stdout))
 
     def load(self, config: Path, seconds: float) -> list[object]:
         return ["bench", "-c", config, "--rate", self.rate, "--seconds", seconds]
 
     def start(self, base_port: int) -> None:
         step("1. Starting 4 primary nodes (3x) and 18 DR nodes (rs(10,4)), 40 ms apart")
-        self.harbor("up", "--dir", self.folder, "--base-port", base_port)
+        self.pair.launch(base_port)
 
     def mirror(self) -> int:
         step(f"2. Offering {self.rate:,} payments a second for {self.seconds:g} s")
@@ -84,7 +70,7 @@ class Demo:
             note(f"{label:<16} p50 {run[key]['p50']:.0f} ms, p99 {run[key]['p99']:.0f} ms, "
                  f"max {run[key]['max']:.0f} ms")
 
-        self.harbor("checkpoint", "-c", self.dr)
+        self.pair.harbor("checkpoint", "-c", self.dr)
         storage = self.report("status", "-c", self.dr)["storage"]
         data, stripes = storage["data_bytes"], storage["disk_bytes"] - empty
         note(f"DR overhead      {stripes / data:.2f}x: {data / 1e6:.1f} MB of compressed data in "
@@ -93,29 +79,25 @@ class Demo:
 
     def disaster(self) -> None:
         step(f"3. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
-        processes = json.loads((self.folder / "processes.json").read_text())
         owners = {log["owner"] for log in self.report("status", "-c", self.dr)["logs"]}
-        dr_nodes = [p for p in processes if (p["cluster"], p["kind"]) == ("dr", "node")]
         # The nodes that own the logs are the worst ones to lose.
-        lost = sorted(dr_nodes, key=lambda node: node["name"] not in owners)[:LOST_DR_NODES]
+        lost = sorted(self.pair.names("dr"), key=lambda name: name not in owners)[:LOST_DR_NODES]
 
-        load = self.command(*self.load(self.primary, 3600), "--record", self.records[1],
-                            "--drain-seconds", 1, "--json")
+        load = self.pair.harbor.command(*self.load(self.primary, 3600), "--record", self.records[1],
+                                        "--drain-seconds", 1, "--json")
         with subprocess.Popen(load, stdout=subprocess.PIPE, text=True) as bench:
             try:
                 time.sleep(self.seconds / 2)
-                for process in [p for p in processes if p["cluster"] == "primary"] + lost:
-                    os.kill(process["pid"], signal.SIGKILL)
+                self.pair.kill(*self.pair.names("primary", None), *lost)
             finally:
                 bench.send_signal(signal.SIGINT)
             output = bench.communicate()[0]
         if bench.returncode != 0:
-            raise DemoFailed(f"harbor bench exited with {bench.returncode}\n{output}")
-        for node in lost:
-            shutil.rmtree(node["data_dir"])
+            raise RuntimeError(f"harbor bench exited with {bench.returncode}\n{output}")
+        self.pair.wipe(*lost)
 
         run = json.loads(output)
-        note(f"deleted          {', '.join(node['name'] for node in lost)}")
+        note(f"deleted          {', '.join(lost)}")
         note(f"acknowledged     {run['acknowledged']:,} more; no watermark had covered the last "
              f"{run['acknowledged'] - run['covered']:,}")
 
@@ -133,10 +115,10 @@ class Demo:
     def promote(self) -> None:
         step("5. Promoting DR, and writing to it")
         began = time.monotonic()
-        self.harbor("promote", "-c", self.dr, "--yes")
+        self.pair.harbor("promote", "-c", self.dr, "--yes")
         note(f"promoted         in {time.monotonic() - began:.1f} s")
         record = self.folder / "promoted.record"
-        self.harbor(*self.load(self.dr, self.seconds / 5), "--lag", "none", "--record", record)
+        self.pair.harbor(*self.load(self.dr, self.seconds / 5), "--lag", "none", "--record", record)
         new = self.report("bench", "-c", self.dr, "--check", record, "--acknowledged")
         note(f"checked          {new['writes_checked']:,} new writes, and the "
              f"{self.writes_in_dr():,} old ones again")
@@ -152,8 +134,8 @@ class Demo:
             print(f"This machine took only {rate:,} writes a second, so the lag above is overload.")
 
     def stop(self) -> None:
-        if (self.folder / "processes.json").exists():
-            self.harbor("down", "--dir", self.folder)
+        if self.pair.exists():
+            self.pair.down()
 
 
 def main() -> int:
@@ -170,7 +152,7 @@ def main() -> int:
         try:
             demo.run(options.base_port or free_base_port())
             return 0
-        except DemoFailed as failure:
+        except RuntimeError as failure:
             print(f"\nFAIL: {failure}")
             return 1
         except KeyboardInterrupt:

@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..testbed.shell import run, wait_for
+from ..harness.shell import run, wait_for
 from .host import Host, sleep_until
 from .plan import FLOW_SECONDS, PROMOTE_AT, PROMOTED_LOAD_AT, RUNS, SITES
 from .watch import watching

@@ -5,14 +5,14 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from ..testbed.shell import run, wait_for
-from .plan import SITES, Json, Plan
+from ..harness.cluster import Cluster, Json, Program
+from ..harness.shell import wait_for
+from .plan import SITES, Plan
 
 
 def sleep_until(moment: float) -> None:
@@ -29,6 +29,7 @@ class Host:
         # Every phase copies the files, since a loss of power may have taken them.
         shutil.copytree(plan.folder, data, dirs_exist_ok=True, copy_function=copy_if_changed)
         self.plan = replace(plan, folder=data.resolve())
+        self.harbor = Program(plan.harbor)
         self.name = name
         self.out = out
         self.site = next((site for site in SITES if name in plan.hosts_of(site)), None)
@@ -42,12 +43,11 @@ class Host:
             print(json.dumps({"host": self.name, "time": time.time(), **fields}), file=lines)
 
     def verb(self, site: str, *arguments: object) -> str:
-        return str(run(self.plan.harbor, *arguments, "-c", self.plan.file(site)))
+        return Cluster(self.harbor, self.plan.file(site)).run(*arguments)
 
     def status(self, site: str) -> Json:
         """Empty if there is none to be had."""
-        command = [self.plan.harbor, "status", "--json", "-c", str(self.plan.file(site))]
-        return dict(json.loads(subprocess.run(command, capture_output=True).stdout or "{}"))
+        return Cluster(self.harbor, self.plan.file(site)).status()
 
     def pid_file(self, name: str) -> Path:
         return self.plan.folder / "pids" / name
@@ -73,11 +73,9 @@ class Host:
         for name in names:
             if self.pids([name]):
                 continue
-            command = [self.plan.harbor, "etcd" if name in self.etcd else "node", "-c",
-                       str(self.plan.file(str(self.site))), name]
-            with (self.out / "logs" / f"{name}.log").open("a") as log:
-                pid = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                       start_new_session=True).pid
+            pid = self.harbor.launch(
+                self.out / "logs" / f"{name}.log", "etcd" if name in self.etcd else "node", "-c",
+                self.plan.file(str(self.site)), name, start_new_session=True).pid
             self.pid_file(name).write_text(f"{pid} {stat_of(pid)[19]}")
 
     def kill(self, names: list[str]) -> None:

@@ -5,11 +5,10 @@ import tomllib
 from dataclasses import asdict, dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any
 
-from ..testbed.shell import run
+from ..harness.cluster import Json
+from ..harness.shell import run
 
-Json = dict[str, Any]
 SITES = ("primary", "dr")
 # Each load pays from its own part of the accounts: one for each run, and one after its promotion.
 RUNS = 4

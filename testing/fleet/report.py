@@ -11,9 +11,9 @@ from functools import cached_property
 from operator import itemgetter
 from pathlib import Path
 
-from ..testbed.shell import run
-from ..testbed.stages import describe_worst
-from .plan import Json
+from ..harness.cluster import Json
+from ..harness.shell import run
+from ..harness.stages import describe_worst
 from .watch import STAGE_SECONDS
 
 # A fault's figure is the worst lag until the next fault or return, or for this long.

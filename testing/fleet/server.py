@@ -6,7 +6,7 @@ import time
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 
-from ..testbed.slowing import capped, slowed, stuttering
+from ..harness.slowing import capped, slowed, stuttering
 from .host import Host, sleep_until
 from .plan import FLOW_SECONDS, PROMOTED_LOAD_AT, Fault
 from .watch import metrics, total, watching

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ..testbed.stages import scrape, stages_between
+from ..harness.stages import scrape, stages_between
 from .host import Host, stat_of
 
 STAGE_SECONDS = 10

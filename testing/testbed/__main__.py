@@ -7,7 +7,7 @@ import sys
 import time
 from pathlib import Path
 
-from .slowing import capped, stuttering
+from ..harness.slowing import capped, stuttering
 from .testbed import Testbed
 
 HOST_FAULTS = {

@@ -1,6 +1,5 @@
 """A pair under load and under the audit's eyes, with the means to hurt it and to judge the end."""
 
-import json
 import signal
 import subprocess
 import sys
@@ -8,8 +7,9 @@ import time
 import tomllib
 from pathlib import Path
 
-from .pair import Json, Pair, Site
-from .shell import run, wait_for
+from ..harness.cluster import Json
+from ..harness.shell import run, wait_for
+from .pair import Pair, Site
 from .testbed import Testbed
 
 AUDIT = [sys.executable, "-m", "testing.audit"]
@@ -87,16 +87,8 @@ class AuditedRun:
                                *self.client_options(self.primary), *self.client_options(self.dr))
 
     def status(self, site: Site) -> Json:
-        """Also while it has bad news, and so fails. Waits for a site that is only starting."""
-        report = b""
-
-        def answers() -> bool:
-            nonlocal report
-            report = subprocess.run(site.command("status", "--json"), capture_output=True).stdout
-            return bool(report)
-
-        wait_for(answers, f"the status of {site.name}")
-        return dict(json.loads(report))
+        """Waits for a site that is only starting."""
+        return dict(wait_for(site.status, f"the status of {site.name}"))
 
     def host_of(self, site: Site, node: str) -> str:
         return next(host for host in site.hosts if node in site.names_on(host, "nodes"))

@@ -9,7 +9,7 @@ from typing import Any
 
 from ..audit.__main__ import add_sites, sites_from
 from ..audit.resp import Client, Command, ErrorReply, slot_of
-from .shell import wait_for
+from ..harness.shell import wait_for
 
 VALUE_BYTES = 2**20
 REFUSALS_WHEN_FULL = 20

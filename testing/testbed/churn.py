@@ -1,6 +1,5 @@
 """Overwrites and deletes values of up to 16 MiB among small ones, and checks every read."""
 
-import argparse
 import hashlib
 import json
 import random
@@ -10,9 +9,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ..audit.__main__ import add_sites, sites_from
 from ..audit.resp import Client, Command, ErrorReply, Site
 from .ballast import NO_REPLY, attempt, read
+from .client_verbs import run_verb
 
 MIB = 2**20
 WRITERS = 4
@@ -83,8 +82,10 @@ class Writer:
         key = self._keys[place]
         kind, value = self._draw()
         command: Command = ("DEL", key)
-        if value is not None:
-            command = ("HSET", key, FIELD, value) if is_hash(key) else ("SET", key, value)
+        if value is not None and is_hash(key):
+            command = ("HSET", key, FIELD, value)
+        elif value is not None:
+            command = ("SET", key, value)
         reply = attempt(self._primary, self._tag, command)
         if isinstance(reply, ErrorReply):
             self.counts["refused"] += 1
@@ -132,15 +133,5 @@ def check(sites: list[Site], path: Path) -> str:
     return f"{len(ledger) - absent} values are exact, and {absent} keys are absent"
 
 
-def main() -> None:
-    verbs = {"write": write, "check": check}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("verb", choices=verbs)
-    parser.add_argument("ledger", type=Path)
-    add_sites(parser, required=True)
-    options = parser.parse_args()
-    print(verbs[options.verb](sites_from(options), options.ledger))
-
-
 if __name__ == "__main__":
-    main()
+    run_verb(__doc__, write=write, check=check)

@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .shell import run
+from ..harness.shell import run
 
 THROTTLE = Path("/sys/fs/cgroup/blkio")
 # FS_IOC_SHUTDOWN with NOLOGFLUSH: the file system stops at once, and writes nothing more.

@@ -9,11 +9,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from time import sleep
 
+from ..harness.shell import run as run_program
+from ..harness.shell import wait_for
+from ..harness.slowing import capped, stuttering
 from .audited_run import WAITING, AuditedRun
 from .pair import Site
-from .shell import run as run_program
-from .shell import wait_for
-from .slowing import capped, stuttering
 from .testbed import Testbed
 
 # Tables and rebuilds become frequent.

@@ -7,11 +7,12 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .pair import Json, Pair
-from .shell import run, wait_for
+from ..harness.cluster import Json
+from ..harness.shell import run, wait_for
+from .pair import Pair
 from .testbed import Testbed
 
 MB = 1_000_000
@@ -91,7 +92,8 @@ class Trial:
             assert found == 1, name
         self.dr.file.write_text(text)
         other_build = None if steered else self.options.harbor_off
-        self.dr.harbor = (other_build or self.options.harbor).resolve()
+        build = other_build or self.options.harbor
+        self.dr.harbor = replace(self.dr.harbor, path=build.resolve())
         self.testbed.lose_power(self.dr.hosts)
         self.dr.start(self.dr.hosts)
 
@@ -166,7 +168,7 @@ class Trial:
 
     def lags(self, record: Path, start: float, end: float) -> str:
         def report(*options: object) -> Json:
-            text = run(self.dr.harbor, "bench", "--report", record, "--json", *options)
+            text = run(self.dr.harbor.path, "bench", "--report", record, "--json", *options)
             return dict(json.loads(text))
 
         whole = report("--series")

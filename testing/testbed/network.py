@@ -10,8 +10,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .shell import run
-from .slowing import Turns, slowed
+from ..harness.shell import run
+from ..harness.slowing import Turns, slowed
 
 # Large frames keep the cost of moving packets small beside Harbor's own.
 MTU = 60000

@@ -1,41 +1,26 @@
 """A primary and a DR cluster on a testbed. Each site's first host is its operator's."""
 
-import json
-import subprocess
 import tomllib
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
-from typing import Any
 
+from ..harness.cluster import Cluster, Program
+from ..harness.shell import wait_for
 from .network import site_of
-from .shell import run, wait_for
 from .testbed import Testbed
 
-Json = dict[str, Any]
 
-
-class Site:
+class Site(Cluster):
     def __init__(self, testbed: Testbed, harbor: Path, logs: Path, name: str, number: int) -> None:
         self.testbed = testbed
-        self.harbor = harbor.resolve()
         self.logs = logs
         self.name = name
         self.operator, *self.hosts = [host for host in testbed.hosts if site_of(host) == number]
-        self.file = testbed.folder / f"{name}.toml"
+        super().__init__(Program(harbor.resolve(), partial(testbed.on, self.operator)),
+                         testbed.folder / f"{name}.toml")
         password = testbed.folder / f"{name}-tls" / "admin.password"
         self.login = ["--user", "admin", "--password-file", password]
-
-    def command(self, *arguments: object) -> list[str]:
-        return self.testbed.on(self.operator, self.harbor, *arguments, "-c", self.file)
-
-    def run(self, *arguments: object) -> str:
-        return run(*self.command(*arguments))
-
-    def status(self) -> Json:
-        return dict(json.loads(self.run("status", "--json")))
-
-    def is_current(self) -> bool:
-        check = self.command("status", "--check")
-        return subprocess.run(check, capture_output=True).returncode == 0
 
     def init(self, *options: object) -> None:
         self.run("init", "--data-dir", self.testbed.data, "--hosts", *self.hosts, *options)
@@ -46,11 +31,10 @@ class Site:
 
     def start(self, hosts: list[str]) -> None:
         for host in hosts:
+            there = replace(self.harbor, place=partial(self.testbed.on, host))
             for verb, kind in (("etcd", "etcd"), ("node", "nodes")):
                 for name in self.names_on(host, kind):
-                    command = self.testbed.on(host, self.harbor, verb, "-c", self.file, name)
-                    with (self.logs / f"{name}.log").open("a") as log:
-                        subprocess.Popen(command, stdout=log, stderr=log)
+                    there.launch(self.logs / f"{name}.log", verb, "-c", self.file, name)
 
 
 class Pair:

@@ -57,9 +57,12 @@ class Writer:
     def _send(self, steps: list[bytes | None]) -> None:
         key = self._key
         check_key(self._client, key, self.ledger[key])  # Also finds the owner.
-        commands: list[Command] = [
-            ("SET", key, value) if value else ("GETRANGE", key, 0, HEAD_BYTES - 1)
-            for value in steps]
+        commands: list[Command] = []
+        for value in steps:
+            if value:
+                commands.append(("SET", key, value))
+            else:
+                commands.append(("GETRANGE", key, 0, HEAD_BYTES - 1))
         try:
             replies = self._client.send(slot_of(tag_of(key)), *commands)
         except OSError:

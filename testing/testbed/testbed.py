@@ -6,9 +6,9 @@ import sys
 import zlib
 from pathlib import Path
 
+from ..harness.shell import run
 from .disk import CUT_POWER, Disk
 from .network import Network, address_of
-from .shell import run
 
 MOUNT_AND_RUN = 'mount -o discard "$1" "$2" && shift 2 && exec "$@"'
 

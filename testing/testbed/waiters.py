@@ -1,6 +1,5 @@
 """Keeps asking for confirmation of writes while roles change, and checks each that is given."""
 
-import argparse
 import itertools
 import json
 import random
@@ -13,9 +12,9 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from ..audit.__main__ import add_sites, sites_from
 from ..audit.resp import Client, Command, Site, first_error, slot_of
 from .ballast import read
+from .client_verbs import run_verb
 
 ARRIVAL_SECONDS = 0.125
 POLL_SECONDS = 0.02
@@ -127,15 +126,5 @@ def check(sites: list[Site], path: Path) -> str:
     return json.dumps(counts, sort_keys=True)
 
 
-def main() -> None:
-    verbs = {"wait": wait, "check": check}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("verb", choices=verbs)
-    parser.add_argument("ledger", type=Path)
-    add_sites(parser, required=True)
-    options = parser.parse_args()
-    print(verbs[options.verb](sites_from(options), options.ledger))
-
-
 if __name__ == "__main__":
-    main()
+    run_verb(__doc__, wait=wait, check=check)

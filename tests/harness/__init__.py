@@ -1,4 +1,9 @@
-"""What end-to-end tests share: the harbor command, a local pair of clusters, and a client."""
+"""What end-to-end tests add to testing/harness: free ports, clients, and checks."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from harness.client import ClusterClient, Connection, ReplyError, slot_of
 from harness.command import HARBOR, ROOT, harbor, harbor_json

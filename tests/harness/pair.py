@@ -1,96 +1,39 @@
-import json
-import os
 import re
-import select
 import shutil
-import signal
+from dataclasses import replace
 from pathlib import Path
 
 from harness.client import ClusterClient
 from harness.command import HARBOR, harbor
 from harness.ports import PortRange
-from harness.waiting import wait_mirrored
+from harness.waiting import PATIENCE_SECONDS
+from testing.harness.local_pair import LocalPair
 
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|broken invariant|terminate called).*", re.I)
 
 
-class Pair:
-    """The clusters `primary` and `dr` of one `harbor up`. The fixture `start_pair` makes them."""
+class Pair(LocalPair):
+    """A pair on ports of its own, with clients. The fixture `start_pair` makes them."""
 
     def __init__(self, folder, binary=HARBOR):
-        self.dir = Path(folder)
+        super().__init__(replace(harbor, path=binary), Path(folder))
         self.ports = PortRange()
-        self._binary = binary
         self._clients = []
-
-    def harbor(self, *args, **options):
-        return harbor(*args, binary=self._binary, **options)
 
     def up(self, settings=None, **flags):
         """`up(dr=14, link_rtt_ms=2, settings={"log.retention": "0", "dr:repair.delay": "1s"})`"""
-        args = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
-        args += [f"--set={key}={value}" for key, value in (settings or {}).items()]
-        self.harbor("up", "--dir", self.dir, "--base-port", self.ports.base, *args)
+        pairs = (settings or {}).items()
+        self.launch(self.ports.base, [f"{key}={value}" for key, value in pairs], **flags)
         return self
 
-    def down(self):
-        self.harbor("down", "--dir", self.dir)
-
     def config(self, cluster):
-        return self.dir / f"{cluster}.toml"
+        return self.cluster(cluster).file
 
     def run(self, cluster, *args, **options):
-        """Runs a verb with this cluster's `-c`."""
-        return self.harbor(*args, "-c", self.config(cluster), **options)
+        return self.cluster(cluster).execute(*args, **options)
 
     def status(self, cluster):
-        return json.loads(self.run(cluster, "status", "--json", expect=None).stdout)
-
-    def link(self, *args):
-        self.harbor("link", "--dir", self.dir, *args)
-
-    def link_stats(self):
-        return json.loads(self.harbor("link", "--dir", self.dir, "--stats").stdout)
-
-    def processes(self, cluster=None, kind=None):
-        listed = json.loads((self.dir / "processes.json").read_text())
-        return [p for p in listed if cluster in (None, p["cluster"]) and kind in (None, p["kind"])]
-
-    def process(self, name):
-        return next(p for p in self.processes() if p["name"] == name)
-
-    def names(self, cluster, kind="node"):
-        return [p["name"] for p in self.processes(cluster, kind)]
-
-    def kill(self, *names, how=signal.SIGKILL):
-        """Signals the processes, and waits until they are gone."""
-        handles = [os.pidfd_open(self.process(name)["pid"]) for name in names]
-        for handle in handles:
-            signal.pidfd_send_signal(handle, how)
-        for name, handle in zip(names, handles):
-            ended = select.poll()
-            ended.register(handle, select.POLLIN)
-            assert ended.poll(120_000), f"{name} did not exit"
-            os.close(handle)
-
-    def stop(self, *names):
-        self.kill(*names, how=signal.SIGTERM)
-
-    def pause(self, *names):
-        for name in names:
-            os.kill(self.process(name)["pid"], signal.SIGSTOP)
-
-    def resume(self, *names):
-        for name in names:
-            os.kill(self.process(name)["pid"], signal.SIGCONT)
-
-    def wipe(self, *names):
-        """Deletes the data folders of processes that are not running."""
-        for name in names:
-            shutil.rmtree(self.process(name)["data_dir"])
-
-    def start(self, *names):
-        self.harbor("start", "--dir", self.dir, *names)
+        return self.cluster(cluster).status()
 
     def client(self, cluster, **options):
         addresses = [p["client"] for p in self.processes(cluster, "node")]
@@ -109,7 +52,7 @@ class Pair:
         return total
 
     def wait_mirrored(self, source="primary", peer="dr"):
-        wait_mirrored(lambda: self.status(source), peer)
+        self.cluster(source).await_mirrored(peer, PATIENCE_SECONDS)
 
     def assert_holds(self, cluster, values):
         """Asserts that the cluster has these string keys with these values."""
@@ -129,7 +72,7 @@ class Pair:
         for client in self._clients:
             client.close()
         crashes = []
-        if (self.dir / "processes.json").exists():
+        if self.exists():
             self.down()
             for process in self.processes():
                 shutil.rmtree(process["data_dir"], ignore_errors=True)

@@ -1,11 +1,10 @@
-import json
 import shutil
-import subprocess
 
 from harness.client import ClusterClient
-from harness.command import HARBOR, harbor, harbor_json
+from harness.command import harbor, harbor_json
 from harness.ports import PortRange
-from harness.waiting import wait_mirrored, wait_until
+from harness.waiting import PATIENCE_SECONDS, wait_until
+from testing.harness.cluster import Cluster
 
 
 class Site:
@@ -18,22 +17,22 @@ class Site:
         self.tls_dir = folder / f"{name}-tls"
         self.ports = PortRange()
         self.running = {}
+        self._cluster = Cluster(harbor, self.config)
 
     def init(self, *args):
         self.run("init", "--base-port", self.ports.base, *args)
 
     def run(self, *args, **options):
-        return harbor(*args, "-c", self.config, **options)
+        return self._cluster.execute(*args, **options)
 
     def processes(self, kind=None):
         listed = harbor_json("config", "list", "-c", self.config)
         return [process for process in listed if kind in (None, process["kind"])]
 
     def start(self, process, config=None, options=()):
-        with open(self.dir / f"{process['name']}.log", "ab") as log:
-            command = [HARBOR, process["kind"], "-c", config or self.config, process["name"]]
-            command += options
-            self.running[process["name"]] = subprocess.Popen(command, stdout=log, stderr=log)
+        name = process["name"]
+        self.running[name] = harbor.launch(self.dir / f"{name}.log", process["kind"], "-c",
+                                           config or self.config, name, *options)
 
     def start_all(self):
         for process in self.processes():
@@ -44,9 +43,7 @@ class Site:
     def wait_serving(self):
         def serving():
             assert all(child.poll() is None for child in self.running.values()), self.dir
-            report = self.run("status", "--json", expect=None).stdout
-            logs = json.loads(report)["logs"] if report else None
-            return logs and all(log["last"] is not None for log in logs)
+            return self._cluster.ends()
 
         wait_until(serving, f"{self.config} to serve")
 
@@ -56,10 +53,10 @@ class Site:
         child.wait()
 
     def status(self):
-        return json.loads(self.run("status", "--json", expect=None).stdout)
+        return self._cluster.status()
 
     def wait_mirrored(self, peer):
-        wait_mirrored(self.status, peer)
+        self._cluster.await_mirrored(peer, PATIENCE_SECONDS)
 
     def client(self, **options):
         return ClusterClient([node["client"] for node in self.processes("node")], **options)

@@ -1,4 +1,4 @@
-"""Finds the slowest stage and node in nodes' metrics. bench/stages.py is a link to this file."""
+"""Finds the slowest stage and node in nodes' metrics."""
 
 import re
 import ssl

@@ -1,4 +1,4 @@
-"""Slows processes down with SIGSTOP and SIGCONT. bench/slowing.py is a link to this file."""
+"""Slows processes down with SIGSTOP and SIGCONT."""
 
 import os
 import random

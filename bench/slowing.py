@@ -1,1 +1,0 @@
-../testing/testbed/slowing.py

@@ -1,0 +1,1 @@
+"""Tools that test Harbor from outside."""
