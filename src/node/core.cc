@@ -57,8 +57,7 @@ class RunningCore final : public Core {
     co_await membership_->Join();
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
-    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_.disk,
-                    surroundings_.backlog, options_);
+    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, options_);
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);

@@ -16,6 +16,8 @@ struct Surroundings {
   std::function<Duration()> cpu_time = [] { return Duration{}; };
   // How many bytes of clients' requests await their logs.
   std::function<size_t()> backlog = [] { return size_t{0}; };
+  // See MeasureSpeed.
+  std::function<Task<int>()> measure_speed;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

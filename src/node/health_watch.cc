@@ -15,6 +15,7 @@ namespace {
 // A starved CPU delays commits and calls too, so it comes first.
 constexpr std::array kSymptoms = {Symptom::kCpu, Symptom::kDisk, Symptom::kNetwork};
 constexpr Duration kSamplePeriod = 250ms;
+constexpr Duration kALittleLate = 2ms;
 constexpr Duration kIdleProbeGap = 2s;
 constexpr size_t kIdleProbeBytes = 512;
 constexpr Duration kFailedProbe = 1min;
@@ -48,15 +49,15 @@ Task<T> Ready(T value) {
 }  // namespace
 
 HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
-                         const Detector& detector, BlockStore& store, std::shared_ptr<Disk> disk,
-                         std::function<size_t()> backlog, const CoreOptions& options)
+                         const Detector& detector, BlockStore& store,
+                         const Surroundings& surroundings, const CoreOptions& options)
     : cluster_(cluster),
       pulse_(pulse),
       detector_(detector),
       store_(store),
-      disk_(std::move(disk)),
-      backlog_(std::move(backlog)),
-      options_(options) {
+      surroundings_(surroundings),
+      options_(options),
+      speed_(cluster, server, surroundings.measure_speed) {
   server.Handle<GetDelays>([this](GetDelays) { return Ready(delays_); });
   server.Handle<Echo>([](Echo echo) { return Ready(std::move(echo.bytes)); });
   server.Handle<Rehearse>([this](Rehearse) { return RehearseHere(); });
@@ -70,11 +71,14 @@ Duration HealthWatch::FloorOf(Symptom symptom) const {
 Task<> HealthWatch::TakeSamples() {
   pulse_.Take();
   Duration late_before{};
+  Duration used = surroundings_.cpu_time();
   while (true) {
     co_await SleepUntil(NextTick(kSamplePeriod));
     const Pulse::Delays loop = pulse_.Take();
     delays_.Add(Symptom::kCpu, loop.starved);
-    delays_.AddBacklog(backlog_());
+    const Duration used_before = std::exchange(used, surroundings_.cpu_time());
+    may_be_slowed_ = loop.late >= kALittleLate && used - used_before >= kSamplePeriod / 10;
+    delays_.AddBacklog(surroundings_.backlog());
     // Answers wait for this node's loop too, and the latest may have come in the period before.
     const Duration own = std::max(loop.late, std::exchange(late_before, loop.late));
     delays_.Add(Symptom::kNetwork, std::max(detector_.lateness() - own, Duration{}));
@@ -100,7 +104,7 @@ std::optional<Duration> HealthWatch::TakeDiskWait() {
 
 Task<> HealthWatch::ProbeIdleDisk() {
   const Instant start = probing_since_.emplace(Now());
-  const Result<> written = co_await Try(ProbeDisk(disk_, Noise(kIdleProbeBytes)));
+  const Result<> written = co_await Try(ProbeDisk(surroundings_.disk, Noise(kIdleProbeBytes)));
   probed_ = written.Is(Fault::kIo) ? kFailedProbe : Now() - start;
   probing_since_.reset();
 }
@@ -158,7 +162,7 @@ Task<> HealthWatch::Run() {
   Instant on_trial_until{};
   while (true) {
     while (!Self().slow) {
-      co_await FirstOf(AwaitSlowness(), WarmUp());
+      co_await FirstOf(AwaitSlowness(), AwaitLowSpeed(), WarmUp());
     }
     rest = Now() < on_trial_until ? std::min(2 * rest, kLongestRest) : kShortestRest;
     co_await FirstOf(AwaitRecovery(rest), UntilOneTooMany());
@@ -176,10 +180,21 @@ Task<> HealthWatch::AwaitSlowness() {
     co_await sampled_.Wait();
     if (CountShunned(view) >= MostShunned(view)) continue;
     const std::optional<Symptom> symptom = co_await Find(StandsOut);
-    if (!symptom || CountShunned(view) >= MostShunned(view)) continue;
-    spdlog::warn("this node is shunned: its {} is far slower than other nodes'", NameOf(*symptom));
-    co_return co_await Publish(symptom);
+    if (symptom) co_return co_await ShunIfThereIsRoom(*symptom);
   }
+}
+
+Task<> HealthWatch::AwaitLowSpeed() {
+  do {
+    co_await sampled_.Wait();
+  } while (!may_be_slowed_ || !co_await speed_.KeepsBeingSlow([this] { return PickFellows(); }));
+  co_await ShunIfThereIsRoom(Symptom::kCpu);
+}
+
+Task<> HealthWatch::ShunIfThereIsRoom(Symptom symptom) {
+  if (CountShunned(cluster_.view()) >= MostShunned(cluster_.view())) co_return;
+  spdlog::warn("this node is shunned: its {} is far slower than other nodes'", NameOf(symptom));
+  co_await Publish(symptom);
 }
 
 Task<> HealthWatch::WarmUp() {
@@ -228,6 +243,10 @@ Task<> HealthWatch::UntilOneTooMany() {
 }
 
 Task<bool> HealthWatch::PassesRehearsal() {
+  // Once would let a node at half speed through now and then.
+  for (int round = 0; round < kPassesInARow; ++round) {
+    if (co_await speed_.IsSlowNow(PickFellows())) co_return false;
+  }
   const Duration own = co_await RehearseHere() * 1us;
   const std::vector<NodeId> fellows = PickFellows();
   if (own <= kFastStep || fellows.empty()) co_return true;
@@ -246,7 +265,7 @@ Task<Rehearse::Reply> HealthWatch::RehearseHere() {
   const Instant start = Now();
   int steps = 0;
   do {
-    co_await ProbeDisk(disk_, co_await cluster_.Call(partner, echo, options));
+    co_await ProbeDisk(surroundings_.disk, co_await cluster_.Call(partner, echo, options));
   } while (++steps < kRehearsalSteps && Now() < start + kLongestRehearsal);
   co_return (Now() - start) / steps / 1us;
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "cluster/members/detector.h"
-#include "node/core_options.h"
+#include "node/core.h"
+#include "node/speed_check.h"
 #include "node/symptoms.h"
 
 namespace harbor {
@@ -35,8 +36,7 @@ struct Rehearse {
 class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
-              BlockStore& store, std::shared_ptr<Disk> disk, std::function<size_t()> backlog,
-              const CoreOptions& options);
+              BlockStore& store, const Surroundings& surroundings, const CoreOptions& options);
 
   // Never ends. The view must be filled.
   Task<> Run();
@@ -59,6 +59,8 @@ class HealthWatch {
   Task<Fellows> AskFellows();
   Task<std::optional<Symptom>> Find(Test test);
   Task<> AwaitSlowness();
+  Task<> AwaitLowSpeed();
+  Task<> ShunIfThereIsRoom(Symptom symptom);
   Task<> WarmUp();
   Task<> AwaitRecovery(Duration rest);
   Task<> UntilOneTooMany();
@@ -70,10 +72,11 @@ class HealthWatch {
   Pulse& pulse_;
   const Detector& detector_;
   BlockStore& store_;
-  std::shared_ptr<Disk> disk_;
-  const std::function<size_t()> backlog_;
+  const Surroundings& surroundings_;
   const CoreOptions& options_;
   Delays delays_;
+  SpeedCheck speed_;
+  bool may_be_slowed_ = false;  // In the last period.
   Signal sampled_;
   Instant disk_sampled_{};
   std::optional<Instant> probing_since_;

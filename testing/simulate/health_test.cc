@@ -14,8 +14,8 @@ using Symptoms = std::map<size_t, Symptom>;
 // One site with a log for each node.
 class Fleet : public Scenario {
  public:
-  explicit Fleet(size_t nodes, uint64_t seed = 1, Code code = {1, 2})
-      : Scenario(PlanOf(code, nodes), seed) {
+  explicit Fleet(size_t nodes, uint64_t seed = 1, Code code = {1, 2}, int cpu_percent = 0)
+      : Scenario(PlanOf(code, nodes, cpu_percent), seed) {
     Await("every log", [this] {
       return std::ranges::all_of(logs(), [this](LogId log) { return primary().Owner(log); });
     });
@@ -37,6 +37,11 @@ class Fleet : public Scenario {
   void Stutter(size_t index) {
     stuttering_.insert(index);
     Turn(index, /*pause=*/true);
+  }
+  // The same in turns of about 5 ms, out of step with its timers.
+  void HalveSpeed(size_t index) {
+    halved_.insert(index);
+    Stutter(index);
   }
   void Steady() { stuttering_.clear(); }
 
@@ -86,9 +91,10 @@ class Fleet : public Scenario {
   }
 
  private:
-  static Plan PlanOf(Code code, size_t nodes) {
+  static Plan PlanOf(Code code, size_t nodes, int cpu_percent) {
     Plan plan = QuietSite(code, nodes);
     plan.logs = nodes;
+    plan.cpu_percent = cpu_percent;
     plan.large_value_bytes = 1000;
     return plan;
   }
@@ -96,13 +102,15 @@ class Fleet : public Scenario {
   void Turn(size_t index, bool pause) {
     if (pause && !stuttering_.contains(index)) return;
     pause ? node(index).machine.Pause() : node(index).machine.Resume();
-    world().After(20ms + 1ms * static_cast<int64_t>(rng().Next() % 130),
+    const Duration stutter = 20ms + 1ms * static_cast<int64_t>(rng().Next() % 130);
+    world().After(halved_.contains(index) ? 4700us : stutter,
                   [this, index, pause] { Turn(index, !pause); });
   }
 
   std::map<std::string, Duration> delays_;
   std::map<std::string, size_t> appends_;
   std::set<size_t> stuttering_;
+  std::set<size_t> halved_;
 };
 
 void ExpectShunnedUntilCured(Fleet& fleet, const Symptoms& slow,
@@ -123,6 +131,22 @@ void ExpectShunnedUntilCured(Fleet& fleet, const Symptoms& slow,
     return fleet.Shunned().empty() &&
            std::ranges::all_of(slow, [&](const auto& one) { return fleet.LogsOf(one.first) > 0; });
   });
+  fleet.Finish();
+}
+
+TEST(Health, ANodeAtHalfSpeedIsShunnedUntilItIsQuickAgain) {
+  Fleet fleet(20, 1, {1, 2}, /*cpu_percent=*/30);
+  fleet.clients().Start(100ms);
+  fleet.HalveSpeed(4);
+  ExpectShunnedUntilCured(fleet, {{4, Symptom::kCpu}}, [&] { fleet.Steady(); });
+}
+
+TEST(Health, NobodyIsShunnedWhileAllAreAtHalfSpeed) {
+  Fleet fleet(8, 1, {1, 2}, /*cpu_percent=*/30);
+  for (size_t index = 0; index < 8; ++index) {
+    fleet.HalveSpeed(index);
+  }
+  EXPECT_FALSE(fleet.RecordsChangeIn(90s));
   fleet.Finish();
 }
 

@@ -27,6 +27,7 @@ struct Plan {
   MemoryEngineOptions engine;
   double cold_share = 0;  // Of lookups, those that miss the caches.
   Duration longest_cold_read{};
+  int cpu_percent = 0;  // Of a core, which each node seems to use.
 };
 
 enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };

@@ -177,12 +177,26 @@ Task<> Site::RunNode(Node& node) {
   });
 }
 
+// Work takes no time here, so it is a row of short sleeps, which a stopped machine stretches.
+static Task<int> MeasureSimulatedSpeed() {
+  constexpr int kSteps = 40;
+  constexpr Duration kStep = 500us;
+  const Instant began = Now();
+  for (int step = 0; step < kSteps; ++step) {
+    co_await Sleep(kStep);
+  }
+  co_return 100 * kSteps* kStep / (Now() - began);
+}
+
 Task<> Site::ServeAs(Node& node) {
   sim::Machine& machine = node.machine;
   EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
+  const auto cpu_time = [this] {
+    return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
+  };
   std::unique_ptr<Core> core =
-      co_await Core::Start({machine.network(), machine.disk(), machine.meta(), engines,
-                            [] { return Duration{}; }, [this] { return backlog_bytes; }},
+      co_await Core::Start({machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
+                            [this] { return backlog_bytes; }, MeasureSimulatedSpeed},
                            OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

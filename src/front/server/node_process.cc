@@ -9,6 +9,7 @@
 #include "cluster/etcd/etcd_store.h"
 #include "core/runtime/promise.h"
 #include "core/system/asio_loop.h"
+#include "core/system/cpu_time.h"
 #include "core/system/posix_disk.h"
 #include "core/system/tls_network.h"
 #include "front/config/tls_folder.h"
@@ -64,12 +65,6 @@ RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> c
           .local_cache = std::move(cache)};
 }
 
-Duration ProcessCpuTime() {
-  timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return used.tv_sec * 1s + used.tv_nsec / 1000 * 1us;
-}
-
 class NodeProcess {
  public:
   NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
@@ -99,8 +94,9 @@ class NodeProcess {
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
     const auto backlog = [this] { return clients_ ? clients_->backlog_bytes() : 0; };
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime, backlog},
-                                 OptionsFor(config_, node_, cache_));
+    core_ = co_await Core::Start(
+        {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed},
+        OptionsFor(config_, node_, cache_));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   ClientOptionsFor(config_, limits_), ClientTls());
     // They may have changed while the node waited for etcd.
