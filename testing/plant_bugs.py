@@ -79,7 +79,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/repair/worker.cc", 'Fail(Fault::kCorrupt, "it is not the writer', '(void)("'),
     ],
     "acknowledge-before-sync": [
-        Edit("storage/blocks/journal_files.cc", "journal_->Sync();", ""),
+        Edit("core/runtime/synced_file.cc", "file->Sync();", ""),
     ],
     "restarted-holder-says-absent": [
         Edit("storage/stream/recovery.cc", "!answer->restarted && ", ""),
