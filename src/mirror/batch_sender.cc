@@ -111,8 +111,8 @@ Task<> BatchSender::Send() {
     if (terms_->next > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
       co_return;
     co_await GatherBatch(last_sent);
-    std::optional<Counted> large_turn;
-    if (log.SeemsLargeAt(terms_->next)) large_turn.emplace(co_await link_.AwaitLargeTurn());
+    Credit::Loan large_turn;
+    if (log.SeemsLargeAt(terms_->next)) large_turn = co_await link_.AwaitLargeTurn();
     if (terms_->next > log.last()) continue;
 
     Batch batch{terms_->route, history.IdAt(terms_->next - 1), *history.At(terms_->next),

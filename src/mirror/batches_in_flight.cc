@@ -19,7 +19,7 @@ constexpr size_t kMostKeptBytes = kMiB;
 
 }  // namespace
 
-void BatchesInFlight::Send(Batch batch, size_t raw_bytes, std::optional<Counted> large_turn) {
+void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
   const Position last = batch.chunk.last;
   const size_t bytes = batch.chunk.bytes.size();
   paid_until_ = std::clamp(paid_until_, Now(), Now() + kLongestBurst) +

@@ -21,7 +21,7 @@ class BatchesInFlight {
   BatchesInFlight(Network& network, const Location& sink, Landers& landers, uint64_t& bytes_sent)
       : network_(network), sink_(sink), landers_(landers), bytes_sent_(bytes_sent) {}
 
-  void Send(Batch batch, size_t raw_bytes, std::optional<Counted> large_turn);
+  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
   Task<Sent> TakeOldest();
 
@@ -37,7 +37,7 @@ class BatchesInFlight {
  private:
   struct Flying {
     Sent sent;
-    std::optional<Counted> large_turn;
+    Credit::Loan large_turn;
     std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
     bool landing = false;

@@ -136,10 +136,9 @@ void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& lo
 }
 
 Task<> PeerLink::Spend(uint64_t bytes_per_second, size_t bytes) {
-  if (std::exchange(bytes_per_second_, bytes_per_second) != bytes_per_second) budget_free_at_ = {};
-  if (bytes_per_second == 0) co_return;
-  const Instant turn = std::max(Now(), budget_free_at_);
-  budget_free_at_ = turn + Duration(bytes * 1'000'000 / bytes_per_second);
+  if (std::exchange(bytes_per_second_, bytes_per_second) != bytes_per_second) budget_ = {};
+  const Instant turn = budget_.next();
+  budget_.Charge(Now(), bytes, bytes_per_second);
   if (turn > Now()) co_await SleepUntil(turn);
 }
 

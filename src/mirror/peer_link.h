@@ -2,7 +2,8 @@
 
 #include "cluster/members/cluster.h"
 #include "core/runtime/promise.h"
-#include "log/owner/turns.h"
+#include "core/runtime/credit.h"
+#include "core/runtime/pace.h"
 #include "mirror/messages.h"
 #include "mirror/peer_addresses.h"
 
@@ -63,7 +64,7 @@ class PeerLink {
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
   // A batch above kFullCommitBytes needs one, from before it is read until its receipt.
-  Task<Counted> AwaitLargeTurn() { return large_batches_.Await(); }
+  Task<Credit::Loan> AwaitLargeTurn() { return large_batches_.Take(); }
 
  private:
   Cluster& cluster_;
@@ -71,8 +72,8 @@ class PeerLink {
   Address last_to_answer_;
   std::optional<Location> door_;
   uint64_t bytes_per_second_ = 0;
-  Instant budget_free_at_{};
-  Turns large_batches_{3};
+  Pace budget_;
+  Credit large_batches_{3, 6};
   std::map<LogId, EarlyProbe> early_probes_;
   Scope scope_;
 };

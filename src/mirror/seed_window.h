@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "core/runtime/flow_window.h"
 #include "core/runtime/rpc.h"
 
 namespace harbor {
@@ -13,16 +14,20 @@ class SeedWindow {
  public:
   explicit SeedWindow(size_t most_bytes)
       : most_bytes_(most_bytes),
-        least_bytes_(std::min(most_bytes, kLeastPieceBytes)),
-        piece_bytes_(least_bytes_) {}
+        piece_({.least = std::min(most_bytes, kLeastPieceBytes),
+                .first = std::min(most_bytes, kLeastPieceBytes),
+                .most = most_bytes,
+                .prompt = 3s,
+                .widening = 1,
+                .narrowing = 0.5}) {}
 
   // Of the next piece, before compression.
-  size_t piece_bytes() const { return piece_bytes_; }
+  size_t piece_bytes() const { return piece_.width(); }
   bool empty() const { return sent_.empty(); }
 
   // Only on a quick link do pieces overlap, and then they take no more room than one may.
   bool HasRoomFor(size_t bytes) const {
-    return empty() || (piece_bytes_ == most_bytes_ && sent_.size() < kMaxPieces &&
+    return empty() || (piece_bytes() == most_bytes_ && sent_.size() < kMaxPieces &&
                        bytes_ + bytes <= most_bytes_);
   }
 
@@ -39,9 +44,7 @@ class SeedWindow {
   Task<> AwaitOldest() {
     Sent& oldest = sent_.front();
     co_await oldest.receipt;
-    const bool quick = Now() - oldest.at < kQuickPiece;
-    piece_bytes_ = quick ? 2 * piece_bytes_ : piece_bytes_ / 2;
-    piece_bytes_ = std::clamp(piece_bytes_, least_bytes_, most_bytes_);
+    piece_.NoteReturn(piece_bytes(), Now() - oldest.at);
     bytes_ -= oldest.bytes;
     sent_.pop_front();
   }
@@ -49,7 +52,6 @@ class SeedWindow {
  private:
   static constexpr size_t kLeastPieceBytes = 64 * kKiB;
   static constexpr size_t kMaxPieces = 3;
-  static constexpr Duration kQuickPiece = 3s;
 
   struct Sent {
     size_t bytes;
@@ -58,8 +60,7 @@ class SeedWindow {
   };
 
   const size_t most_bytes_;
-  const size_t least_bytes_;
-  size_t piece_bytes_;
+  FlowWindow piece_;
   std::deque<Sent> sent_;
   size_t bytes_ = 0;
 };

@@ -61,9 +61,10 @@ Task<SeedRows> Seeder::NextPiece(size_t byte_limit) {
   auto snapshot = co_await open_log_->applier.SnapshotFrom(open_log_->entries.last());
   next_.newest = open_log_->entries.end();
   next_.newest_term = open_log_->state().history.IdAt(next_.newest.position);
-  SeedRows piece = co_await Blocking([next = next_, snapshot = std::move(snapshot), byte_limit] {
-    return Fill(next, *snapshot, byte_limit);
-  });
+  SeedRows piece =
+      co_await BlockingOnTables([next = next_, snapshot = std::move(snapshot), byte_limit] {
+        return Fill(next, *snapshot, byte_limit);
+      });
   next_.from_row = piece.next_row;
   next_.follows = piece.newest.position;
   next_.follows_term = piece.newest_term;

@@ -83,7 +83,7 @@ void Sink::NoteLag(int64_t lag_ms) {
 
 Future<BatchReceipt> Sink::Take(Batch batch) {
   const bool large = IsLarge(batch.chunk);
-  auto place = large ? open_log_.context.node->TakePlaceForLargeBatch() : std::nullopt;
+  auto place = large ? open_log_.context.node->large_batches.TryTake() : nullptr;
   if (waiting_bytes_ > kMaxWaitingBytes || (large && !place)) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }

@@ -31,7 +31,7 @@ class Sink {
     uint64_t number;
     Batch batch;
     Promise<BatchReceipt> receipt;
-    std::optional<Counted> large_place;  // Set if the batch is large.
+    Credit::Loan large_place;  // Set if the batch is large.
   };
 
   Task<SinkState> Describe(Probe probe);

@@ -103,9 +103,8 @@ Task<std::shared_ptr<const Snapshot>> Comparisons::RollForward(
     }
     if (bytes > kMaxRolledBytes) Fail(Fault::kNotFound, "the two states were taken too far apart");
   }
-  co_return co_await Blocking([snapshot = std::move(snapshot), runs = std::move(runs), position] {
-    return Overlay(snapshot, runs, position);
-  });
+  co_return co_await BlockingOnTables([snapshot = std::move(snapshot), runs = std::move(runs),
+                                       position] { return Overlay(snapshot, runs, position); });
 }
 
 Task<PinnedState> Comparisons::Answer(PinState request) {
@@ -135,12 +134,14 @@ Task<PinnedState> Comparisons::Answer(PinState request) {
 
 Task<std::vector<RangeHash>> Comparisons::Answer(HashRanges request) {
   auto snapshot = Use(request.pin);
-  co_return co_await Blocking([snapshot, request] { return HashRangesOf(*snapshot, request); });
+  co_return co_await BlockingOnTables(
+      [snapshot, request] { return HashRangesOf(*snapshot, request); });
 }
 
 Task<std::vector<RowHash>> Comparisons::Answer(HashRows request) {
   auto snapshot = Use(request.pin);
-  co_return co_await Blocking([snapshot, request] { return HashRowsOf(*snapshot, request); });
+  co_return co_await BlockingOnTables(
+      [snapshot, request] { return HashRowsOf(*snapshot, request); });
 }
 
 }  // namespace harbor

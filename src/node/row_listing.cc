@@ -35,9 +35,10 @@ Task<RowPage> ListRowsOf(OpenLog& open_log, ListRows request) {
   const Position last = co_await open_log.ConfirmLast();
   // A seed's first rows may not have come yet, and then the state has no position.
   auto snapshot = co_await open_log.applier.SnapshotFrom(open_log.state().seed.copying ? 0 : last);
-  co_return co_await Blocking([snapshot = std::move(snapshot), request = std::move(request)] {
-    return PageOf(*snapshot, request);
-  });
+  co_return co_await BlockingOnTables(
+      [snapshot = std::move(snapshot), request = std::move(request)] {
+        return PageOf(*snapshot, request);
+      });
 }
 
 }  // namespace harbor

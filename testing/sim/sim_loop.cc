@@ -16,7 +16,7 @@ Duration SimLoop::ThreadDelay() {
   return rng.Chance(0.02) ? rng.Between(1ms, 10ms) : rng.Between(5us, 200us);
 }
 
-void SimLoop::Offload(Callback work, Callback then) {
+void SimLoop::Offload(Callback work, Callback then, Lane /*lane*/) {
   At(Now() + ThreadDelay(), [this, work = std::move(work), then = std::move(then)]() mutable {
     blocked_ = {};
     work();

@@ -32,7 +32,7 @@ class SimLoop final : public Loop {
   TimerId At(Instant when, Callback callback) override;
   void Cancel(TimerId timer) override { scheduler_.Cancel(timer); }
   // `work` runs in one piece after a random delay, and `then` after another.
-  void Offload(Callback work, Callback then) override;
+  void Offload(Callback work, Callback then, Lane lane) override;
 
   const std::string& name() const { return name_; }
   void set_wall_skew(Duration skew) { wall_skew_ = skew; }

@@ -166,6 +166,46 @@ TEST(LargeValues, AFlushIsNotPacedWhileAWriteWaitsForRoom) {
   scenario.Finish();
 }
 
+TEST(LargeValues, AnotherLogsFlushKeepsItsPaceUnlessTheNodeIsCrowded) {
+  Plan plan = QuietSite({1, 0}, 1);
+  plan.logs = 2;
+  plan.every_value_bytes = 128 * kKiB;
+  plan.engine = {.buffer_bytes = 16 * kMiB, .part_bytes = 2 * kMiB};
+  plan.options.open_log = {};
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Await("owners", [&] { return site.Owner(LogId{0}) && site.Owner(LogId{1}); });
+  Node& owner = *site.Owner(LogId{1});
+  size_t table_bytes = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method == AppendBlocks::kMethod && message.reply == nullptr) {
+      const auto append = Unpack<AppendBlocks>(message.request);
+      if (append.copy.kind == StreamKind::kTable && append.copy.log == LogId{0}) {
+        table_bytes += append.bytes.size();
+      }
+    }
+    return Fate{};
+  };
+  while (table_bytes == 0) {
+    scenario.Write();
+    scenario.RunFor(300ms);
+  }
+
+  site.engines_have_room = false;
+  Scope scope;
+  std::vector<std::string> ran;
+  const auto job = std::make_shared<NamedJob>("large", nullptr, kMaxValueBytes, ran);
+  const auto done = Start(scope, owner.machine.Call(Submit(owner.Find(LogId{1}), job)));
+  scenario.RunFor(200ms);
+  EXPECT_LT(table_bytes, 5 * kMiB);
+  site.nodes_are_crowded = true;
+  scenario.RunFor(250ms);
+  EXPECT_GT(table_bytes, 15 * kMiB);
+  site.engines_have_room = true;
+  AwaitAll(scenario, {done}, 100ms);
+  scenario.Finish();
+}
+
 TEST(LargeValues, AWriteGoesOnThoughRoomNeverAppears) {
   Scenario scenario(QuietSite({1, 0}, 1));
   scenario.Write();

@@ -39,8 +39,9 @@ class Site {
 
   // Changes entries on their way into this site's engines, as a bug there would.
   std::function<void(Run&)> tamper;
-  bool engines_have_room = true;  // For a large run.
-  size_t backlog_bytes = 0;       // Of clients' requests, on each node.
+  bool engines_have_room = true;   // For a large run.
+  bool nodes_are_crowded = false;  // With full write buffers.
+  size_t backlog_bytes = 0;        // Of clients' requests, on each node.
 
   // What etcd holds now.
   View view();

@@ -33,6 +33,7 @@ class WatchedEngine final : public Engine {
   }
 
   bool HasRoomForLargeRun() const override { return site_.engines_have_room; }
+  bool NodeIsCrowded() const override { return site_.nodes_are_crowded; }
   Task<> Load(Rows rows, Applied at) override { return engine_->Load(std::move(rows), at); }
   Applied applied() const override { return engine_->applied(); }
   Applied flushed() const override { return engine_->flushed(); }

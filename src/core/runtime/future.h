@@ -52,7 +52,7 @@ inline Task<Done> NextTurn() {
 
 // Runs `work` off the loop. It goes on if the caller is cancelled, so it must own all it touches.
 template <class Work, class T = std::invoke_result_t<Work&>>
-Task<ValueOf<T>> Blocking(Work work) {
+Task<ValueOf<T>> Blocking(Work work, Lane lane = Lane::kLocal) {
   struct Call {
     Work work;
     std::optional<Result<ValueOf<T>>> result;
@@ -71,8 +71,14 @@ Task<ValueOf<T>> Blocking(Work work) {
     }
   };
   Future<ValueOf<T>> future;
-  Loop::current->Offload(run, [call, future] { future.Set(std::move(*call->result)); });
+  Loop::current->Offload(run, [call, future] { future.Set(std::move(*call->result)); }, lane);
   return future.Get();
+}
+
+// The same, for work that may use an engine or its snapshots.
+template <class Work>
+auto BlockingOnTables(Work work) {
+  return Blocking(std::move(work), Lane::kTables);
 }
 
 // For work that is usually too short to be worth another thread.

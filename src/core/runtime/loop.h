@@ -6,6 +6,11 @@
 
 namespace harbor {
 
+// Work off the loop has a bounded number of threads in each lane. Reading or writing tables waits
+// for the loop and for local work, so it must never take the threads that those need. Nor must a
+// silent name server.
+enum class Lane : uint8_t { kLocal, kTables, kNames };
+
 // A node's one protocol thread, with its clocks and randomness. The simulator replaces it.
 // Unless a header says otherwise, every object belongs to one loop and takes no locks.
 class Loop {
@@ -31,8 +36,8 @@ class Loop {
   virtual void Cancel(TimerId timer) = 0;
 
   // Runs `work`, which may block, on another thread, and then `then` on the loop, where both are
-  // destroyed. Work never waits for a thread behind other work, since that may be waiting for it.
-  virtual void Offload(Callback work, Callback then) = 0;
+  // destroyed. It may wait for a thread behind other work of its lane.
+  virtual void Offload(Callback work, Callback then, Lane lane) = 0;
 
   // The loop that is running on this thread.
   static inline thread_local Loop* current = nullptr;

@@ -127,7 +127,7 @@ void AsioLoop::FireTimers() {
   if (timers_.Earliest() != kNever) SetAlarm(timers_.Earliest());
 }
 
-void AsioLoop::Offload(Callback work, Callback then) {
+void AsioLoop::Offload(Callback work, Callback then, Lane lane) {
   struct Job {
     Callback work;
     Callback then;
@@ -141,7 +141,7 @@ void AsioLoop::Offload(Callback work, Callback then) {
       owned->then();
     });
   };
-  pool_.Run([job] { job->work(); }, report);
+  pools_[Raw(lane)].Run([job] { job->work(); }, report);
 }
 
 }  // namespace harbor

@@ -52,7 +52,7 @@ class AsioLoop final : public Loop {
   void PostNextTurn(Callback callback) override;
   TimerId At(Instant when, Callback callback) override;
   void Cancel(TimerId timer) override { timers_.Remove(timer); }
-  void Offload(Callback work, Callback then) override;
+  void Offload(Callback work, Callback then, Lane lane) override;
 
  private:
   template <class T>
@@ -80,7 +80,7 @@ class AsioLoop final : public Loop {
   size_t offloaded_ = 0;
   boost::asio::io_context context_{1};
   boost::asio::steady_timer alarm_{context_};
-  ThreadPool pool_;
+  std::array<ThreadPool, 3> pools_{ThreadPool(256), ThreadPool(512), ThreadPool(256)};  // By lane.
 };
 
 }  // namespace harbor

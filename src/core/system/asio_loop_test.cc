@@ -85,7 +85,7 @@ TEST(AsioLoop, OffloadedWorkNeverWaitsBehindOtherWork) {
   std::latch all_running(kJobs);
   int finished = 0;
   for (int job = 0; job < kJobs; ++job) {
-    loop.Offload([&] { all_running.arrive_and_wait(); }, [&] { ++finished; });
+    loop.Offload([&] { all_running.arrive_and_wait(); }, [&] { ++finished; }, Lane::kLocal);
   }
   loop.Run(Until([&] { return finished == kJobs; }));
   EXPECT_EQ(finished, kJobs);
@@ -95,7 +95,7 @@ TEST(AsioLoop, OffloadedWorkIsDestroyedOnTheLoop) {
   AsioLoop loop;
   std::thread::id destroyed_on;
   std::shared_ptr<void> witness(nullptr, [&](void*) { destroyed_on = std::this_thread::get_id(); });
-  loop.Offload([witness = std::move(witness)] {}, [] {});
+  loop.Offload([witness = std::move(witness)] {}, [] {}, Lane::kLocal);
   loop.Run(Until([&] { return destroyed_on != std::thread::id(); }));
   EXPECT_EQ(destroyed_on, std::this_thread::get_id());
 }
@@ -109,7 +109,7 @@ TEST(AsioLoop, ServesWorkThatWaitsForItEvenWhileBeingDestroyed) {
       loop.PostFromThread([&] { answered.count_down(); });
       answered.wait();
     };
-    loop.Offload(work, [&] { finished = true; });
+    loop.Offload(work, [&] { finished = true; }, Lane::kLocal);
   }
   EXPECT_TRUE(finished);
 }
@@ -127,13 +127,48 @@ TEST(ThreadPool, JobsInTurnShareOneThread) {
 TEST(ThreadPool, IdleThreadsExit) {
   AsioLoop loop;
   std::latch release(1);
-  ThreadPool pool(10ms);
+  ThreadPool pool(8, 10ms);
   for (int job = 0; job < 8; ++job) {
     pool.Run([&] { release.wait(); }, [] {});
   }
   EXPECT_EQ(pool.threads(), 8);
   release.count_down();
   loop.Run(Until([&] { return pool.threads() == 0; }));
+}
+
+TEST(ThreadPool, JobsBeyondItsThreadsWaitInOrder) {
+  std::latch release(1);
+  std::vector<int> order;
+  {
+    ThreadPool pool(1);
+    pool.Run([&] { release.wait(); }, [] {});
+    for (int job = 0; job < 4; ++job) {
+      pool.Run([&order, job] { order.push_back(job); }, [] {});
+    }
+    EXPECT_EQ(pool.threads(), 1);
+    release.count_down();
+  }
+  EXPECT_EQ(order, (std::vector{0, 1, 2, 3}));
+}
+
+TEST(ThreadPool, AFloodOfWorkOnTablesIsBoundedAndLeavesThreadsForLocalWork) {
+  AsioLoop loop;
+  std::latch release(1);
+  std::atomic<int> started = 0;
+  std::vector<Task<Done>> flood;
+  flood.reserve(2000);
+  for (int job = 0; job < 2000; ++job) {
+    flood.push_back(BlockingOnTables([&] {
+      ++started;
+      release.wait();
+    }));
+  }
+  loop.Run(Until([&] { return started >= 512; }));
+  EXPECT_EQ(loop.Run(Blocking([&] { return started.load(); })), 512);
+  release.count_down();
+  for (Task<Done>& job : flood) {
+    loop.Run(std::move(job));
+  }
 }
 
 TEST(TimerHeap, MatchesASortedMap) {

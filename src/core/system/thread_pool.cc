@@ -17,6 +17,7 @@ void ThreadPool::Run(std::function<void()> work, std::function<void()> report) {
   Job job{std::move(work), std::move(report)};
   std::unique_lock lock(mutex_);
   if (idle_.empty()) {
+    if (threads_ == most_threads_) return waiting_.push_back(std::move(job));
     std::thread(&ThreadPool::Work, this, std::move(job)).detach();
     ++threads_;
     return;
@@ -39,7 +40,12 @@ void ThreadPool::Work(Job job) {
     job.work();
     {
       const std::lock_guard lock(mutex_);
-      idle_.push_back(self);
+      if (waiting_.empty()) {
+        idle_.push_back(self);
+      } else {
+        self->next = std::move(waiting_.front());
+        waiting_.pop_front();
+      }
     }
     job.report();
     job = {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -10,12 +11,13 @@
 
 namespace harbor {
 
-// Gives each job a thread at once: the one idle for the shortest time, whose caches are warm, or
-// else a new one. Thread-safe.
+// Gives each job the thread that has been idle for the shortest time, whose caches are warm, or
+// else a new one. Once `most_threads` are busy, jobs wait in order. Thread-safe.
 class ThreadPool {
  public:
-  explicit ThreadPool(Duration idle_limit = 10s) : idle_limit_(idle_limit) {}
-  // Waits for the jobs that are running.
+  explicit ThreadPool(size_t most_threads = 256, Duration idle_limit = 10s)
+      : most_threads_(most_threads), idle_limit_(idle_limit) {}
+  // Waits for the jobs that it has been given.
   ~ThreadPool();
 
   // The thread runs `work`, offers itself for the next job, and then runs `report`, which must not
@@ -35,10 +37,12 @@ class ThreadPool {
 
   void Work(Job job);
 
+  const size_t most_threads_;
   const Duration idle_limit_;
   std::mutex mutex_;
   std::condition_variable thread_ended_;
   std::vector<std::shared_ptr<Worker>> idle_;
+  std::deque<Job> waiting_;  // Empty while any thread is idle.
   size_t threads_ = 0;
   bool stopping_ = false;
 };

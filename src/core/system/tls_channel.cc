@@ -78,11 +78,12 @@ void TlsChannel::Resolve(const HostPort& to) {
                                         tcp::resolver::numeric_service, answer->error);
     answer->endpoints.assign(found.begin(), found.end());
   };
-  loop_.Offload(look_up, [this, self = shared_from_this(), answer] {
+  const auto dial = [this, self = shared_from_this(), answer] {
     if (user_ == nullptr) return;
     if (!answer->error) return Dial(std::move(answer->endpoints));
     Break(Error(Fault::kUnreachable, "cannot resolve the name: " + answer->error.message()));
-  });
+  };
+  loop_.Offload(look_up, dial, Lane::kNames);
 }
 
 void TlsChannel::Dial(Endpoints endpoints) {

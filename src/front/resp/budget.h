@@ -5,7 +5,7 @@
 #include <list>
 #include <optional>
 
-#include "core/runtime/window.h"
+#include "core/runtime/flow_window.h"
 
 namespace harbor::resp {
 
@@ -73,12 +73,12 @@ class Budget::Account {
   friend class Budget;
 
   // A longer queue would get no more done, but all that follow would wait for it.
-  static constexpr Window::Shape kIntake{.least = kAllowanceBytes,
-                                         .first = 256 * kKiB,
-                                         .most = 8 * kMiB,
-                                         .prompt = 500ms,
-                                         .widening = 0.5,
-                                         .narrowing = 0.5};
+  static constexpr FlowWindow::Shape kIntake{.least = kAllowanceBytes,
+                                             .first = 256 * kKiB,
+                                             .most = 8 * kMiB,
+                                             .prompt = 500ms,
+                                             .widening = 0.5,
+                                             .narrowing = 0.5};
 
   static size_t ModestPart(size_t held);
   void JoinLine();
@@ -86,7 +86,7 @@ class Budget::Account {
   Budget& budget_;
   std::function<void()> wake_;
   size_t held_ = 0;
-  Window window_{kIntake};
+  FlowWindow window_{kIntake};
   std::optional<std::list<Account*>::iterator> place_in_line_;
 };
 

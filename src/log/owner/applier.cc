@@ -11,6 +11,8 @@ constexpr Duration kLongestSettle = 20s;
 constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
 constexpr Duration kGatherTime = 10ms;
+constexpr Duration kRoomCheckInterval = 5ms;
+constexpr Duration kLongestWaitForRoom = 500ms;
 
 // Tables are written this many times faster than entries come, which leaves room for compaction.
 constexpr uint64_t kTablePaceFactor = 8;
@@ -81,7 +83,8 @@ Task<> Applier::MeasureRate() {
 
 // A table written in one burst would hold up the commits that share its disks and network.
 uint64_t Applier::TablePace(Priority priority) const {
-  const bool awaited = engine_calls_.size() > 0 || context_.node->needs_room();
+  const bool awaited = engine_calls_.size() > 0 || Now() <= room_awaited_until_ ||
+ (priority == Priority::kFlush && engine_ && engine_->NodeIsCrowded());
   const bool behind = entries_.BytesAfter(applied()) > context_.TailBytes() / 8;
   const bool held_back = IntakeLimit() > 0 && IntakeLimit() < 2 * bytes_per_second_;
   if (awaited || behind || held_back || bytes_per_second_ < kIdleBytesPerSecond) return 0;
@@ -120,12 +123,23 @@ Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position) {
 }
 
 Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
-  const Instant allowed = intake_.Next(Now(), entries_.bytes_appended(), IntakeLimit());
-  if (allowed > Now()) co_await SleepUntil(allowed);
+  const uint64_t charged = std::exchange(bytes_charged_, entries_.bytes_appended());
+  intake_.Charge(Now(), bytes_charged_ - charged, IntakeLimit());
+  if (intake_.next() > Now()) co_await SleepUntil(intake_.next());
   while (entries_.BytesAfter(applied()) > bytes) {
     if (!engine_ && if_closed) if_closed();
     hurry_.Notify();
     co_await progressed_.Wait();
+  }
+}
+
+// Waiting for room after the commit would hold up the log's small writes too. But those may take
+// all room that appears, so the wait is short. After it, applying holds back all writers alike.
+Task<> Applier::AwaitRoomForLargeRun() {
+  const Instant give_up = Now() + kLongestWaitForRoom;
+  while (engine_ && !engine_->HasRoomForLargeRun() && Now() < give_up) {
+    room_awaited_until_ = Now() + 2 * kRoomCheckInterval;
+    co_await Sleep(kRoomCheckInterval);
   }
 }
 

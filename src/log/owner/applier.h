@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/runtime/pace.h"
 #include "log/owner/directory_files.h"
-#include "log/owner/intake_pace.h"
 #include "log/owner/log_entries.h"
 
 namespace harbor {
@@ -28,7 +28,8 @@ class Applier {
   // `if_closed` when that means waiting for the engine to open. Call it before each commit: it also
   // holds the log to the engine's intake limit.
   Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
-  bool HasRoomForLargeRun() const { return !engine_ || engine_->HasRoomForLargeRun(); }
+  // Waits a short while at most. Meanwhile this log's tables are not paced.
+  Task<> AwaitRoomForLargeRun();
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
   // a snapshot of all, or null if the engine is not open.
   Task<std::shared_ptr<const Snapshot>> AbsorbLargeCommit();
@@ -61,7 +62,11 @@ class Applier {
   Future<> failure_;  // Of the engine that is open.
   uint64_t failures_ = 0;
   uint64_t bytes_per_second_ = 0;
-  IntakePace intake_;
+  // The time that a commit itself took counts towards its cost, and a large one does not stop the
+  // log.
+  Pace intake_{50ms, 250ms};
+  uint64_t bytes_charged_ = 0;
+  Instant room_awaited_until_;
   Position wanted_ = 0;  // Someone is waiting for this to be applied.
   std::string problem_;
   Signal progressed_;

@@ -172,7 +172,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
   uncommitted_.push_back(clock_ms_);
   if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
-    co_await Blocking([execution] { execution->RunOnThread(); });
+    co_await BlockingOnTables([execution] { execution->RunOnThread(); });
   }
   workspace_end_ = workspace_->last();
   fetcher_.may_have_hashes = !workspace_->SetsAreBlind();
@@ -195,7 +195,7 @@ Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
   if (!workspace_ || workspace_end_ != committer_.end().position) {
     HARBOR_CHECK(committer_.idle());
     auto snapshot = co_await applier_.SnapshotFrom(entries_.last());
-    workspace_ = co_await Blocking([snapshot] { return Workspace::Create(*snapshot); });
+    workspace_ = co_await BlockingOnTables([snapshot] { return Workspace::Create(*snapshot); });
     workspace_end_ = entries_.last();
     seen_applied_ = entries_.last();
   }

@@ -50,7 +50,6 @@ class Executor {
   void FailWaiting(const Error& error);
 
   // In executor_reads.cc.
-  Task<Counted> AwaitReadTurn();
   Task<> ReachTime(WallMs time_ms);
   WallMs TimeForRead();
 
@@ -79,9 +78,7 @@ class Executor {
   Committer committer_;
   LargeTurn large_turn_;
   Signal batch_ended_;
-  size_t reads_ = 0;
-  Mutex read_line_;
-  Signal read_ended_;
+  Credit reads_{0};
   Scope scope_;
 };
 

@@ -27,18 +27,6 @@ WallMs Executor::TimeForRead() {
   return stuck ? clock_.Now() : uncommitted_.front();
 }
 
-// Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
-Task<Counted> Executor::AwaitReadTurn() {
-  const size_t limit = std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs);
-  if (reads_ >= limit || read_line_.locked()) {
-    const Mutex::Guard first_in_line = co_await read_line_.Lock();
-    while (reads_ >= limit) {
-      co_await read_ended_.Wait();
-    }
-  }
-  co_return Counted(reads_, read_ended_);
-}
-
 Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   const auto check_whole = [this](Position position) {
     // A copy with no entries is yet to be seeded, or was emptied for a new seed.
@@ -59,13 +47,15 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
-  const Counted reading_now = co_await AwaitReadTurn();
+  // Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
+  reads_.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
+  const Credit::Loan reading_now = co_await reads_.Take();
   auto snapshot = co_await applier_.SnapshotFrom(last);
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
-  const WallMs expiry_ms = co_await Blocking(
+  const WallMs expiry_ms = co_await BlockingOnTables(
       [job, snapshot = std::move(snapshot), now_ms, ahead_ms = clock_.AheadOfDate()] {
         const LargeRowTurn turn;
         const auto reading = Reading::Create(snapshot, now_ms);

@@ -153,7 +153,7 @@ Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) 
     }
     return fetched;
   };
-  Fetched fetched = co_await Blocking(std::move(fetch));
+  Fetched fetched = co_await BlockingOnTables(std::move(fetch));
   lot.rows = std::move(fetched.rows);
   co_return fetched;
 }

@@ -13,7 +13,7 @@ class LargeTurn {
   LargeTurn(LogContext& context, Applier& applier, Signal& granted)
       : context_(context), applier_(applier), granted_(granted) {}
 
-  bool held() const { return turn_.has_value(); }
+  bool held() const { return turn_ != nullptr; }
 
   // Joins the node's line, unless the log is in it or has the turn.
   void Ask();
@@ -30,7 +30,7 @@ class LargeTurn {
   LogContext& context_;
   Applier& applier_;
   Signal& granted_;
-  std::optional<Counted> turn_;
+  Credit::Loan turn_;
   Scope in_line_;
 };
 

@@ -63,7 +63,7 @@ Task<bool> Sweeper::SweepDue() {
   const Position change = entries_.last_change();
   if (change == seen_change_ && entries_.end().time_ms < next_due_ms_) co_return false;
   auto rows = co_await applier_.SnapshotFrom(entries_.last());
-  const std::vector<Sweep> sweeps = co_await Blocking(
+  const std::vector<Sweep> sweeps = co_await BlockingOnTables(
       [rows = std::move(rows), from = next_row_] { return DueSweeps(*rows, from); });
   co_await Submit(sweeps);
   const Sweep& sweep = sweeps.back();
@@ -76,7 +76,7 @@ Task<bool> Sweeper::SweepDue() {
 Task<bool> Sweeper::FileOldHashes() {
   auto rows = co_await applier_.SnapshotFrom(entries_.last());
   const Sweep sweep =
-      co_await Blocking([rows = std::move(rows)] { return Sweep::OfUnfiled(*rows); });
+      co_await BlockingOnTables([rows = std::move(rows)] { return Sweep::OfUnfiled(*rows); });
   co_await Submit(std::span(&sweep, 1));
   all_filed_ = !sweep.more();
   co_return sweep.more();

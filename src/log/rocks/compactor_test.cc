@@ -115,7 +115,7 @@ TEST_F(CompactorTest, MovesDownATreeThatHasSevenLevels) {
   // As the first release kept it: leveled, with no samples.
   {
     const auto bridge =
-        std::make_shared<FileBridge>(store_, std::make_shared<ByteGate>(kMiB), kMiB);
+        std::make_shared<FileBridge>(store_, std::make_shared<ThreadCredit>(kMiB), kMiB);
     const auto env = rocksdb::NewCompositeEnv(
         NewStoreFileSystem(bridge, loop_.Run(ListStoredFiles(store_, nullptr))));
     rocksdb::Options options = TunedOptions(kMiB, 64 * kKiB, 1);
@@ -130,7 +130,7 @@ TEST_F(CompactorTest, MovesDownATreeThatHasSevenLevels) {
       ASSERT_TRUE(rocksdb::DB::Open(options, kRocksFolder, &opened).ok());
       const std::unique_ptr<rocksdb::DB> db(opened);
       thread_role = ThreadRole::kFlusher;
-      ByteGate gate(kMiB);
+      ThreadCredit gate(kMiB);
       // Each table overlaps the last, and so lands one level higher.
       for (int table = 0; table < 9; ++table) {
         const Position position = Set(std::to_string(table % 5), 1000)->last;

@@ -15,7 +15,6 @@ namespace {
 using rocksdb::Slice;
 
 constexpr size_t kDeletedRowsPerGap = 1000;
-constexpr size_t kLargeValueBytes = 2 * kMiB;
 constexpr size_t kMinManifestRollBytes = 256 * kKiB;
 constexpr size_t kManifestRollBytesPerTable = 512;
 
@@ -228,8 +227,7 @@ void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Sna
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
   compactor_->BeforeFlush();
-  std::optional<ByteGate::Pass> pass;
-  if (largest_value > kLargeValueBytes) pass.emplace(gates.large_flushes, largest_value);
+  const auto loan = gates.large_flushes.Take(largest_value);
   FlushWriter writer(options_, gates.lone_tables);
   const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
   ++stores_;

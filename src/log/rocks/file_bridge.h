@@ -7,12 +7,12 @@
 
 #include "core/runtime/scope.h"
 #include "core/runtime/signal.h"
-#include "log/rocks/byte_gate.h"
+#include "core/runtime/thread_credit.h"
 #include "log/state/engine.h"
 
 namespace harbor {
 
-// Ordinary blocks are smaller, and never wait behind large values.
+// Ordinary blocks are smaller, and are fetched together.
 constexpr size_t kLargeReadBytes = 64 * kKiB;
 
 using FileBlocks = std::map<FileRange, Bytes>;
@@ -26,7 +26,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
 
   // These two run on the loop. Close fails the calls in flight, and ends all use of the FileStore
   // and of the loop. Clients' large reads take turns at `large_reads`.
-  FileBridge(FileStore& files, std::shared_ptr<ByteGate> large_reads, size_t part_bytes)
+  FileBridge(FileStore& files, std::shared_ptr<ThreadCredit> large_reads, size_t part_bytes)
       : part_bytes_(part_bytes),
         large_reads_(std::move(large_reads)),
         loop_(*Loop::current),
@@ -78,7 +78,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   Task<> FinishWriter(TableId table, std::string name);
 
   const size_t part_bytes_;
-  const std::shared_ptr<ByteGate> large_reads_;
+  const std::shared_ptr<ThreadCredit> large_reads_;
   std::atomic<bool> opened_ = false;
   mutable std::mutex mutex_;
   std::optional<Error> failure_;

@@ -4,21 +4,21 @@
 
 #include <future>
 
-#include "log/rocks/byte_gate.h"
+#include "core/runtime/thread_credit.h"
 #include "log/state/row_layer.h"
 
 namespace harbor {
 
 // Shared by a node's logs, since RocksDB and the store each hold several copies of what they write.
 struct FlushGates {
-  ByteGate large_flushes{2 * kMaxValueBytes};
-  ByteGate lone_tables{2 * kMaxValueBytes};
+  ThreadCredit large_flushes{2 * kMaxValueBytes};
+  ThreadCredit lone_tables{2 * kMaxValueBytes};
 };
 
 // Writes the rows of one flush, in order, to one incoming table or to several that do not overlap.
 class FlushWriter {
  public:
-  FlushWriter(rocksdb::Options options, ByteGate& lone_tables);
+  FlushWriter(rocksdb::Options options, ThreadCredit& lone_tables);
 
   // A row with no value is a delete.
   rocksdb::Status Add(BytesView key, RowLayer::Value value);
@@ -38,7 +38,7 @@ class FlushWriter {
   rocksdb::Status WriteAlone(const std::string& path, BytesView key, BytesView value) const;
 
   const rocksdb::Options options_;
-  ByteGate& lone_tables_;
+  ThreadCredit& lone_tables_;
   std::vector<std::string> paths_;
   uint64_t bytes_ = 0;
   std::unique_ptr<rocksdb::SstFileWriter> table_;

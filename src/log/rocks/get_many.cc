@@ -116,7 +116,7 @@ class RowFetcher::Fetch {
 
   // Returns how many of the rows it has tried again.
   size_t ReadBatch(std::span<Lookup> rows, Unfinished& left) {
-    const size_t most = std::max<size_t>(1, helpers_.window.blocks() / helpers_.fetching);
+    const size_t most = std::max<size_t>(1, helpers_.window.width() / helpers_.fetching);
     std::set<FileRange> wanted;
     size_t count = 0;
     for (; count < rows.size(); ++count) {
@@ -125,7 +125,8 @@ class RowFetcher::Fetch {
     }
     const auto start = std::chrono::steady_clock::now();
     const FileBlocks blocks = owner_.bridge_.ReadTogether({wanted.begin(), wanted.end()});
-    helpers_.window.NoteBatch(
+    helpers_.window.NoteReturn(
+        helpers_.window.width(),
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
     const size_t before = left.remote.size();
     for (Lookup& row : rows.first(count)) {

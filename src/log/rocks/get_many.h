@@ -4,15 +4,24 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "core/runtime/flow_window.h"
 #include "core/system/thread_pool.h"
 #include "log/rocks/file_bridge.h"
-#include "log/rocks/read_window.h"
 #include "log/rocks/tree_search.h"
 
 namespace harbor {
 
 // What a node's lookups share.
 struct ReadHelpers {
+  // Of blocks awaited from holders. Large batches save CPU, but on busy disks they queue until
+  // their holders seem slow, and reading around those multiplies the load.
+  static constexpr FlowWindow::Shape kWindowShape{.least = 16,
+                                                  .first = 64,
+                                                  .most = 128,
+                                                  .prompt = 30ms,
+                                                  .widening = 1.0 / 128,
+                                                  .narrowing = 0.25};
+
   explicit ReadHelpers(std::shared_ptr<rocksdb::Cache> blocks)
       : cache(std::make_shared<BlockCache>(std::move(blocks))) {}
 
@@ -20,7 +29,7 @@ struct ReadHelpers {
   ThreadPool threads;
   std::atomic<int> busy = 0;
   std::atomic<size_t> fetching = 0;  // The threads that share the window.
-  ReadWindow window;
+  FlowWindow window{kWindowShape};
 };
 
 // One snapshot of tables.

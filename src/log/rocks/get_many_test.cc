@@ -1,4 +1,5 @@
-#include "log/rocks/read_window.h"
+#include "log/rocks/get_many.h"
+
 #include "log/rocks/rocks_engine.h"
 #include "testing/fakes/engine_fixture.h"
 
@@ -82,16 +83,16 @@ TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
 }
 
 TEST(ReadWindow, NarrowsQuicklyWhenBatchesAreSlowAndWidensSlowly) {
-  ReadWindow window;
+  FlowWindow window(ReadHelpers::kWindowShape);
   const auto note = [&window](int batches, Duration took) {
     for (; batches > 0; --batches) {
-      window.NoteBatch(took);
+      window.NoteReturn(window.width(), took);
     }
-    return window.blocks();
+    return window.width();
   };
-  EXPECT_EQ(note(1000, 1ms), ReadWindow::kMost);
-  EXPECT_EQ(note(8, 50ms), ReadWindow::kLeast);
-  EXPECT_LT(note(8, 1ms), 2 * ReadWindow::kLeast);
+  EXPECT_EQ(note(1000, 1ms), 128);
+  EXPECT_EQ(note(8, 50ms), 16);
+  EXPECT_LT(note(8, 1ms), 32);
 }
 
 }  // namespace

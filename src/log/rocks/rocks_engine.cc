@@ -22,7 +22,7 @@ struct RocksNode {
   std::shared_ptr<ReadHelpers> read_helpers =
       std::make_shared<ReadHelpers>(CacheOf(database_options));
   // Well below what a holder queues for one connection.
-  std::shared_ptr<ByteGate> large_reads = std::make_shared<ByteGate>(32 * kMiB);
+  std::shared_ptr<ThreadCredit> large_reads = std::make_shared<ThreadCredit>(32 * kMiB);
   std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
   size_t engines = 0;
   size_t frozen_bytes = 0;  // Of all engines.
@@ -70,9 +70,10 @@ class RocksEngine final : public Engine {
     StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
     if (node_->local_cache) keeper_.emplace(files, bridge_, stored.tables, *node_->decoding);
     writable_ = stored.writable;
-    applied_ = co_await Blocking([database = database_, stored = std::move(stored)]() mutable {
-      return database->Open(std::move(stored));
-    });
+    applied_ =
+        co_await BlockingOnTables([database = database_, stored = std::move(stored)]() mutable {
+          return database->Open(std::move(stored));
+        });
     RenewTables(applied_);
     StartBuffer(0);
     scope_.Spawn(StoreFrozen());
@@ -101,8 +102,10 @@ class RocksEngine final : public Engine {
   }
 
   bool HasRoomForLargeRun() const override {
-    return node_->frozen_bytes < NodeRoom() && !IsFull(/*after_bytes=*/kMaxValueBytes + kMiB);
+    return !NodeIsCrowded() && !IsFull(/*after_bytes=*/kMaxValueBytes + kMiB);
   }
+
+  bool NodeIsCrowded() const override { return node_->frozen_bytes >= NodeRoom(); }
 
   Task<> Load(Rows rows, Applied at) override {
     co_await AwaitTurn();
@@ -143,11 +146,11 @@ class RocksEngine final : public Engine {
   }
 
   Task<> Settle() override {
-    if (writable_) co_await Blocking([database = database_] { database->Settle(); });
+    if (writable_) co_await BlockingOnTables([database = database_] { database->Settle(); });
   }
 
   Task<> Reclaim() override {
-    if (writable_) co_await Blocking([database = database_] { database->Reclaim(); });
+    if (writable_) co_await BlockingOnTables([database = database_] { database->Reclaim(); });
   }
 
   std::shared_ptr<const Snapshot> TakeSnapshot() override {
@@ -267,8 +270,8 @@ class RocksEngine final : public Engine {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
-      co_await Blocking([database = database_, frozen = frozen_.front(), tables = tables_,
-                         gates = node_->flush_gates]() mutable {
+      co_await BlockingOnTables([database = database_, frozen = frozen_.front(), tables = tables_,
+                                 gates = node_->flush_gates]() mutable {
         database->Store(*frozen.view, std::move(tables), frozen.applied, *gates,
                         frozen.largest_value);
       });

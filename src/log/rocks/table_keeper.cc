@@ -29,7 +29,7 @@ Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalT
   // Finding all first keeps a fetch from displacing a tail that is here, as if nobody wanted it.
   for (const auto step : {&LocalTable::FindTail, &LocalTable::FetchTail}) {
     for (const std::shared_ptr<LocalTable>& table : WithoutTails(*tables)) {
-      co_await Blocking([=] { (*table.*step)(*bridge, Priority::kFlush); });
+      co_await BlockingOnTables([=] { (*table.*step)(*bridge, Priority::kFlush); });
     }
   }
   const bool has_all = WithoutTails(*tables).empty();
@@ -83,7 +83,7 @@ Task<> TableKeeper::FetchStandIn(FileRange lost) {
   const std::shared_ptr<LocalTable> table = tables_->Find(lost.name);
   if (!table || !files_.LostRangeAt(lost.name, lost.offset)) co_return;
   stand_ins_.insert(lost);
-  co_await Blocking(
+  co_await BlockingOnTables(
       [table, lost, bridge = bridge_] { table->FetchStandIn(*bridge, lost.offset, lost.size); });
 }
 
@@ -98,7 +98,7 @@ Task<> TableKeeper::DropNeedlessStandIns() {
     stand_ins_.erase(range);
     reads_of_lost_.erase(range);
   }
-  co_await Blocking([tables = tables_, needless = std::move(needless)] {
+  co_await BlockingOnTables([tables = tables_, needless = std::move(needless)] {
     for (const FileRange& range : needless) {
       if (const auto table = tables->Find(range.name)) table->DropStandIn(range.offset);
     }

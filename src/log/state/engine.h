@@ -109,6 +109,8 @@ class Engine {
   // Whether a run with one value of the largest size, and small ones after it, are likely to be
   // applied without waiting. It becomes true as flushes end.
   virtual bool HasRoomForLargeRun() const { return true; }
+  // Whether full buffers hold so much of the node's memory that any log's large run would wait.
+  virtual bool NodeIsCrowded() const { return false; }
   // Stores a seed's rows, and says that the state stands at `at`. Takes turns with Apply.
   virtual Task<> Load(Rows rows, Applied at) = 0;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstddef>
+#include "core/runtime/thread_credit.h"
 
 namespace harbor {
 
@@ -18,6 +18,7 @@ class LargeRowTurn {
 
  private:
   size_t held_ = 0;  // The size of the largest that this thread has met.
+  ThreadCredit::Loan loan_;
 };
 
 }  // namespace harbor

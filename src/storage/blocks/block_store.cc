@@ -178,10 +178,16 @@ class Store final : public BlockStore {
       while (copy.ordered < turn) {
         co_await log.progress.Wait();
       }
-      copy.ordered = turn + 1;
-      copy.journaled = true;
-      log.progress.Notify();
-      journaled = (co_await Try(journal_.Add(record))).ok();
+      // Commits share the journal's write, so bulk appends wait for their turn here too.
+      Result<DiskScheduler::Slot> slot = DiskScheduler::Slot();
+      if (priority != Priority::kCommit)
+        slot = co_await Try(scheduler_.AdmitToJournal(priority, size));
+      if (slot.ok()) {
+        copy.ordered = turn + 1;
+        copy.journaled = true;
+        log.progress.Notify();
+        journaled = (co_await Try(journal_.Add(record))).ok();
+      }
     }
     while (copy.finished < turn) {
       co_await log.progress.Wait();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/checksum.h"
+#include "core/runtime/promise.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal_files.h"
 #include "testing/fakes/test_bytes.h"
@@ -68,6 +69,27 @@ TEST(BlockStore, AppendsInOrderAndIgnoresRepeats) {
   EXPECT_TRUE(rig.Append(Id(1), 7, "gap").Is(Fault::kRefused));
   EXPECT_EQ(*rig.Read(Id(1)), "abcdef");
   EXPECT_EQ(*rig.Ask(ReadRanges{Id(1), {{4, 9}, {0, 1}, {UINT64_MAX, 9}}}), "efa");
+}
+
+TEST(BlockStore, SmallBulkAppendsTakeTurnsAndACommitPassesThem) {
+  Rig rig;
+  rig.options.journal_bytes = 2 * kMiB;
+  rig.node.Crash();
+  rig.Start();
+  rig.node.drive().sync_time = 10ms;
+  EXPECT_TRUE(rig.Append(Id(1), 0, "a").ok());
+  Scope scope;
+  std::vector<Future<Empty>> bulk;
+  for (uint64_t table = 2; table < 34; ++table) {
+    const AppendBlocks append{TableId(table), rig.incarnation, 0, Priority::kCompaction,
+                              Bytes(32 * kKiB, 't')};
+    bulk.push_back(harbor::Start(scope, rig.Send(append)));
+  }
+  rig.world.RunFor(2ms);
+  EXPECT_TRUE(rig.Append(Id(1), 1, "b").ok());
+  EXPECT_LE(std::ranges::count_if(bulk, &Future<Empty>::ready), 16);
+  rig.world.RunFor(100ms);
+  EXPECT_TRUE(std::ranges::all_of(bulk, &Future<Empty>::ready));
 }
 
 TEST(BlockStore, ReadsThatArriveTogetherEachGetTheirOwnAnswer) {

@@ -11,19 +11,19 @@ constexpr size_t kLeastCharge = 32 * kKiB;  // What any operation costs, however
 constexpr size_t kMaxWaitingBytes = 256 * kMiB;
 // About 500 small writes a second for each node.
 constexpr uint64_t kTrickleBytesPerSecond = 32 * kKiB;
-// How far demand must be ahead of that trickle to count, and how far it can get.
+// How far demand must be ahead of that trickle to count.
 constexpr Duration kBusyLead = 1s;
-constexpr Duration kLongestLead = 3s;
 
 // By priority.
 constexpr std::array<size_t, 6> kWeights = {1, 1, 16, 4, 4, 1};
 
 }  // namespace
 
-DiskScheduler::Ticket::Ticket(DiskScheduler& owner, Priority asked, size_t size)
+DiskScheduler::Ticket::Ticket(DiskScheduler& owner, Priority asked, size_t size, size_t share)
     : scheduler(owner),
       priority(std::min(asked, Priority::kScrub)),
-      bytes(std::max(size, kLeastCharge)) {
+      bytes(std::max(size, kLeastCharge)),
+      part(share) {
   if (priority == Priority::kRead) scheduler.NoteDemand(size);
   Queue& queue = scheduler.QueueOf(priority);
   if (queue.waiting_bytes > kMaxWaitingBytes) Fail(Fault::kUnavailable, "the disk is overloaded");
@@ -37,7 +37,7 @@ DiskScheduler::Ticket::Ticket(DiskScheduler& owner, Priority asked, size_t size)
 DiskScheduler::Ticket::~Ticket() {
   Queue& queue = scheduler.QueueOf(priority);
   if (running) {
-    --queue.running;
+    queue.running -= part;
     scheduler.StartWhatFits();
   } else {
     queue.waiting.erase(place);
@@ -45,19 +45,23 @@ DiskScheduler::Ticket::~Ticket() {
   }
 }
 
-void DiskScheduler::NoteDemand(size_t bytes) {
-  const Instant now = Now();
-  const Duration time(bytes * 1'000'000 / kTrickleBytesPerSecond);
-  trickle_ends_ = std::min(std::max(trickle_ends_, now) + time, now + kLongestLead);
+Task<DiskScheduler::Slot> DiskScheduler::AdmitToJournal(Priority priority, size_t bytes) {
+  auto ticket = std::make_unique<Ticket>(*this, priority, bytes, std::min(bytes, kSlot));
+  if (!ticket->running) co_await ticket->turn.Wait();
+  co_return ticket;
 }
 
-bool DiskScheduler::busy() const { return trickle_ends_ > Now() + kBusyLead; }
+void DiskScheduler::NoteDemand(size_t bytes) {
+  trickle_.Charge(Now(), bytes, kTrickleBytesPerSecond);
+}
+
+bool DiskScheduler::busy() const { return trickle_.next() > Now() + kBusyLead; }
 
 void DiskScheduler::StartWhatFits() {
   Queue& commits = QueueOf(Priority::kCommit);
   if (!commits.waiting.empty()) StartFirst(commits);
   Queue& reads = QueueOf(Priority::kRead);
-  if (!reads.waiting.empty() && reads.running < kReadSlots) StartFirst(reads);
+  if (!reads.waiting.empty() && reads.running < kReadSlots * kSlot) StartFirst(reads);
 
   while (true) {
     size_t running = 0;
@@ -69,7 +73,7 @@ void DiskScheduler::StartWhatFits() {
     }
     if (!next) return;
     const bool committing = last_commit_ && Now() < *last_commit_ + kBusyAfterCommit;
-    if (running >= (committing ? kBusyBulkSlots : kIdleBulkSlots)) return;
+    if (running >= (committing ? kBusyBulkSlots : kIdleBulkSlots) * kSlot) return;
     bulk_clock_ = next->clock;
     StartFirst(*next);
   }
@@ -80,7 +84,7 @@ void DiskScheduler::StartFirst(Queue& queue) {
   queue.waiting.pop_front();
   queue.waiting_bytes -= ticket.bytes;
   queue.clock += ticket.bytes / kWeights[Raw(ticket.priority)];
-  ++queue.running;
+  queue.running += ticket.part;
   ticket.running = true;
   ticket.turn.Notify();
 }

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "storage/repair/counted.h"
 #include "storage/stream/holder_read.h"
 #include "storage/stream/table_extent.h"
 
@@ -12,7 +11,6 @@ namespace {
 // Each holds up to a whole extent in memory, and adds to the rate of reads.
 constexpr size_t kMaxRunningIfIdle = 3;
 constexpr size_t kMaxRunningIfBusy = 2;
-constexpr size_t kMaxWaiting = 64;
 constexpr size_t kWindowBytes = 1 * kMiB;  // Of one copy.
 constexpr CallOptions kStoreOptions{Priority::kRepair, 60s};
 
@@ -53,20 +51,12 @@ RepairWorker::RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& stor
   server.Handle<CheckCopy>([this](auto request) { return Check(std::move(request)); });
 }
 
-bool RepairWorker::HasRoom() const {
-  return rebuilds_running_ < (gauge_.busy() ? kMaxRunningIfBusy : kMaxRunningIfIdle);
-}
-
 Task<RebuildReply> RepairWorker::Rebuild(RebuildCopies request) {
   CheckIndices(request);
-  if (rebuilds_waiting_ == kMaxWaiting) Fail(Fault::kUnavailable, "too many rebuilds are waiting");
-  if (!HasRoom()) {
-    const Counted waiting(rebuilds_waiting_, rebuild_ended_);
-    while (!HasRoom()) {
-      co_await rebuild_ended_.Wait();
-    }
-  }
-  const Counted running(rebuilds_running_, rebuild_ended_);
+  const Credit::Loan accepted = accepted_.TryTake();
+  if (!accepted) Fail(Fault::kUnavailable, "too many rebuilds are waiting");
+  running_.SetLimit(gauge_.busy() ? kMaxRunningIfBusy : kMaxRunningIfIdle);
+  const Credit::Loan running = co_await running_.Take();
   const ByteWindow::Allowance allowance(intake_.window(), request.bytes_per_second);
 
   RebuildReply reply;

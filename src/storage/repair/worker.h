@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/runtime/credit.h"
 #include "storage/blocks/block_store.h"
 #include "storage/repair/load_gauge.h"
 #include "storage/repair/messages.h"
@@ -15,7 +16,6 @@ class RepairWorker {
   uint64_t bytes_rebuilt() const { return bytes_rebuilt_; }
 
  private:
-  bool HasRoom() const;
   Task<RebuildReply> Rebuild(RebuildCopies request);
   Task<> RebuildTable(const RebuildCopies& request, DamageReport report);
   Task<> RebuildBlocks(const RebuildCopies& request, DamageReport report);
@@ -35,9 +35,8 @@ class RepairWorker {
   Intake intake_;
   ByteWindow outflow_;
   uint64_t bytes_rebuilt_ = 0;
-  size_t rebuilds_running_ = 0;
-  size_t rebuilds_waiting_ = 0;
-  Signal rebuild_ended_;
+  Credit accepted_{64};  // Rebuilds that wait or run.
+  Credit running_{0};
 };
 
 }  // namespace harbor

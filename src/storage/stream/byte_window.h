@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "core/runtime/flow_window.h"
+#include "core/runtime/pace.h"
 #include "core/runtime/signal.h"
 
 namespace harbor {
@@ -62,9 +64,14 @@ class ByteWindow {
   void Remove(std::list<Piece>::iterator piece);
 
   std::function<bool()> busy_;
-  size_t width_ = kLeastBytes;
+  FlowWindow window_{{.least = kLeastBytes,
+                      .first = kLeastBytes,
+                      .most = kMostBytes,
+                      .prompt = 30ms,
+                      .widening = 0.25,
+                      .narrowing = 0.25}};
   uint64_t bytes_per_second_ = 0;
-  Instant next_turn_{};
+  Pace pace_;
   Mutex line_;
   std::list<Piece> pieces_;  // Oldest first.
   Signal arrived_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/loop.h"
+#include "core/runtime/pace.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -12,7 +13,7 @@ namespace harbor {
 class PacedSteps {
  public:
   // When the next step is due.
-  Instant next() const { return next_; }
+  Instant next() const { return pace_.next(); }
 
   // How many of the bytes that are `left` to append now. A pace of 0 is no limit.
   size_t Begin(uint64_t bytes_per_second, size_t left) {
@@ -25,7 +26,7 @@ class PacedSteps {
     // Slow holders need longer steps to keep the pace.
     const size_t least = bytes_in(std::clamp(last_took_, kShortest, kLongest));
     const size_t size = std::min(most, std::clamp(kWorthASync, least, bytes_in(kLongest)));
-    next_ = began_ + Duration(size * kSecond / bytes_per_second);
+    pace_.Charge(began_, size, bytes_per_second);
     return size;
   }
 
@@ -38,7 +39,7 @@ class PacedSteps {
   static constexpr size_t kWorthASync = 160 * kKiB;
 
   Instant began_{};
-  Instant next_{};
+  Pace pace_;
   Duration last_took_{};
 };
 

@@ -11,7 +11,7 @@ namespace harbor {
 // How much of a flow may be under way. It widens while work comes back promptly and narrows while
 // it does not, so whatever queue the flow builds takes about `prompt` to drain, at any rate.
 // Thread-safe. A race can only lose one step.
-class Window {
+class FlowWindow {
  public:
   struct Shape {
     size_t least;
@@ -23,7 +23,7 @@ class Window {
     double narrowing;
   };
 
-  explicit Window(const Shape& shape) : shape_(shape), width_(shape.first) {}
+  explicit FlowWindow(const Shape& shape) : shape_(shape), width_(shape.first) {}
 
   size_t width() const { return width_.load(std::memory_order_relaxed); }
   void Restart() { width_ = shape_.first; }
