@@ -367,3 +367,9 @@ Three are weaker, and have not been restored:
 - The test of `Intake` marks the slow helper itself, so it no longer checks that one is noticed.
 - The sweep's test has lost its bound on rows while the sweep keeps pace, and the random model test no longer sweeps.
 - The simulator's operator no longer requires `promote` to await every log. That follows from promoting the logs that do open.
+
+## One harness, and a moved test
+
+The Python tests' `Pair`, `Site` and waits now rest on `testing/harness`, with the same timeouts. A failed verb or wait raises `RuntimeError`, not `AssertionError`, and a wait for
+mirroring goes on while `status` gives no report, where it failed at once. `etcd_contents_test.cc` moved to `cli/operate` unchanged. The landing model's `TENURES` is `EPOCHS`.
+The planted bug `acknowledge-before-sync` follows the sync to its new file, and seed 8 catches it.

@@ -5,7 +5,7 @@ import pytest
 from test_model import check
 
 HANDOFFS = "--model=landing POSITIONS=1 STREAMS=1"
-GAPS = "--model=landing OWNERS=1 TENURES=1"
+GAPS = "--model=landing OWNERS=1 EPOCHS=1"
 
 
 @pytest.mark.parametrize("defines", [HANDOFFS, GAPS])
@@ -20,7 +20,7 @@ def test_grants_hold(defines):
         f"{HANDOFFS} CONFIRM_LATE",
         f"{HANDOFFS} NO_LANDER_PROOF",
         f"{HANDOFFS} NO_OWNER_PROOF",
-        f"{HANDOFFS} ANY_TENURE",
+        f"{HANDOFFS} ANY_EPOCH",
         f"{HANDOFFS} NO_ORDER",
         f"{HANDOFFS} RELEASE_SHOWN",
         f"{GAPS} STALE_GRANT",

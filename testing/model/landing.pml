@@ -10,7 +10,7 @@
  *   CONFIRM_LATE      a lander confirms a commit that ends after the grant was closed
  *   NO_LANDER_PROOF   a lander answers a read or a revocation without proving that it owns its stream
  *   NO_OWNER_PROOF    an owner opens a grant at a new lander without proving that it owns the log
- *   ANY_TENURE        a request to open a grant does not name the lander's epoch
+ *   ANY_EPOCH         a request to open a grant does not name the lander's epoch
  *   NO_ORDER          a lander obeys a request that is older than the last one
  *   RELEASE_SHOWN     a lander lets go of entries that the owner has only in memory
  *   STALE_GRANT       the source counts what landed under a grant that the owner's receipt lacks
@@ -29,13 +29,13 @@
 #ifndef OWNERS
 #define OWNERS 2
 #endif
-#ifndef TENURES
-#define TENURES 2 /* of stream 0; the others have one */
+#ifndef EPOCHS
+#define EPOCHS 2 /* of stream 0; the others have one */
 #endif
-#define LANDERS (STREAMS + TENURES - 1)
-#define StreamOf(l) ((l) < TENURES -> 0 : (l) - TENURES + 1)
-#define Current(l)  ((l) >= TENURES || (l) == tenure)
-#define Started(l)  ((l) >= TENURES || (l) <= tenure)
+#define LANDERS (STREAMS + EPOCHS - 1)
+#define StreamOf(l) ((l) < EPOCHS -> 0 : (l) - EPOCHS + 1)
+#define Current(l)  ((l) >= EPOCHS || (l) == epoch)
+#define Started(l)  ((l) >= EPOCHS || (l) <= epoch)
 #define Prefix(set) (((set) & 1) == 0 -> 0 : (((set) & 2) == 0 -> 1 : (((set) & 4) == 0 -> 2 : 3)))
 #define Below(p)    ((1 << (p)) - 1)
 
@@ -49,7 +49,7 @@
 byte stored;
 bool granted = true;
 byte landed[STREAMS];
-byte owner, tenure;
+byte owner, epoch;
 
 byte confirmed;       /* to the source */
 bool landing = true;  /* whether it still counts what landers confirm */
@@ -87,7 +87,7 @@ inline Check() {
 active proctype Handoffs() {
   do
   :: d_step { owner + 1 < OWNERS && granted -> owner++; shown[owner] = stored }
-  :: d_step { tenure + 1 < TENURES -> tenure++; held[tenure] = landed[0] }
+  :: d_step { epoch + 1 < EPOCHS -> epoch++; held[epoch] = landed[0] }
   od
 }
 
@@ -115,8 +115,8 @@ proctype Lander(byte l; byte entry) {
 #else
 #define MayOpen(o) ((o) == owner)
 #endif
-#ifdef ANY_TENURE
-#define Names(o, l) (((l) < TENURES -> opening[o] & Below(TENURES) : opening[o] & (1 << (l))) != 0)
+#ifdef ANY_EPOCH
+#define Names(o, l) (((l) < EPOCHS -> opening[o] & Below(EPOCHS) : opening[o] & (1 << (l))) != 0)
 #else
 #define Names(o, l) ((opening[o] & (1 << (l))) != 0)
 #endif

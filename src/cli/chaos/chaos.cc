@@ -17,9 +17,9 @@ constexpr Workload kWorkloads[] = {Workload::kPayments,     Workload::kCounters,
 enum Series : uint64_t { kLinkSeries, kRoundSeries, kFirstClusterSeries };
 
 struct Side {
-  Side(Testbed& testbed, const std::string& name, const ChaosOptions& options, uint64_t series)
-      : site(name, testbed.ClientAddresses(name)),
-        nemesis(testbed, name, options.tolerances.at(name), Dice(options.seed, series),
+  Side(PairFolder& pair, const std::string& name, const ChaosOptions& options, uint64_t series)
+      : site(name, pair.ClientAddresses(name)),
+        nemesis(pair, name, options.tolerances.at(name), Dice(options.seed, series),
                 options.patience) {}
 
   const std::string& name() const { return site.name(); }
@@ -40,12 +40,12 @@ bool Promotes(std::optional<Mishap> ending) {
 
 class Chaos {
  public:
-  Chaos(Testbed& testbed, const ChaosOptions& options, Control& control)
-      : testbed_(testbed), options_(options), control_(control) {
+  Chaos(PairFolder& pair, const ChaosOptions& options, Control& control)
+      : pair_(pair), options_(options), control_(control) {
     for (const auto& [name, tolerance] : options.tolerances) {
-      std::unique_ptr<Side>& side = testbed.Status(name)["role"] == "primary" ? source_ : standby_;
+      std::unique_ptr<Side>& side = pair.Status(name)["role"] == "primary" ? source_ : standby_;
       if (side) Fail(Fault::kRefused, "one cluster must be the primary and the other its standby");
-      side = std::make_unique<Side>(testbed, name, options, kFirstClusterSeries + Crc32c(name));
+      side = std::make_unique<Side>(pair, name, options, kFirstClusterSeries + Crc32c(name));
     }
     for (const Mishap mishap : options.mishaps) {
       if (mishap < Mishap::kLink) node_mishaps_.push_back(mishap);
@@ -54,20 +54,19 @@ class Chaos {
   }
 
   Findings Run() {
-    const Duration round_trip = testbed_.RoundTrip();
+    const Duration round_trip = pair_.RoundTrip();
     do {
       Recorder recorder(fmt::format("chaos:{}", SinceUnixEpoch().count()), source_->site,
                         standby_->site);
       Attempt([&] { Round(recorder); });
-      std::ofstream evidence(testbed_.folder() / "chaos-evidence.txt");
+      std::ofstream evidence(pair_.folder() / "chaos-evidence.txt");
       recorder.Check(findings_, evidence);
       NoteCrashes();
-      testbed_.Note(fmt::format("round {} checked: {} handoffs, {} violations",
-                                ++findings_.counts["rounds"], Handoffs(),
-                                findings_.violations.count));
+      pair_.Note(fmt::format("round {} checked: {} handoffs, {} violations",
+                             ++findings_.counts["rounds"], Handoffs(), findings_.violations.count));
     } while (findings_.violations.count == 0 && !Enough(fault_time_));
 
-    testbed_.SetRoundTrip(round_trip);
+    pair_.SetRoundTrip(round_trip);
     // Later faults must not have harmed what earlier rounds wrote.
     for (size_t i = 0; i + 1 < written_.size() && findings_.violations.count == 0; ++i) {
       ReadBackOnBothSites(written_[i]);
@@ -85,7 +84,7 @@ class Chaos {
   }
 
   void Violation(const std::string& text) {
-    testbed_.Note("VIOLATION " + text);
+    pair_.Note("VIOLATION " + text);
     const std::lock_guard lock(mutex_);
     findings_.violations.Add(text);
     broken_ = true;
@@ -97,7 +96,7 @@ class Chaos {
   }
 
   void NoteCrashes() {
-    for (const std::string& crash : testbed_.Crashes()) {
+    for (const std::string& crash : pair_.Crashes()) {
       Violation(crash);
     }
   }
@@ -149,7 +148,7 @@ class Chaos {
     if (!ending && options_.mishaps.contains(Mishap::kRival)) PromoteBoth();
     if (record) CheckBench({*record, !Promotes(ending)});
     Retry(options_.patience,
-          [&] { testbed_.OnCluster(source_->name(), {"verify", "--peer", standby_->name()}); });
+          [&] { pair_.OnCluster(source_->name(), {"verify", "--peer", standby_->name()}); });
   }
 
   void CauseFaults() {
@@ -185,11 +184,11 @@ class Chaos {
       if (over) return;
       std::this_thread::sleep_for(50ms);
     }
-    testbed_.Note("cut the link");
-    testbed_.OnFolder({"link", "--cut"});
+    pair_.Note("cut the link");
+    pair_.OnFolder({"link", "--cut"});
     std::this_thread::sleep_for(length);
-    testbed_.Note("heal the link");
-    testbed_.OnFolder({"link", "--heal"});
+    pair_.Note("heal the link");
+    pair_.OnFolder({"link", "--heal"});
     Count(Mishap::kLink);
   }
 
@@ -202,7 +201,7 @@ class Chaos {
   }
 
   void DemandProgress(Recorder& recorder) {
-    testbed_.Note("healed; demand progress");
+    pair_.Note("healed; demand progress");
     ForEachLog(recorder, [&](User& user, uint32_t log) {
       Insist(user, log, "write", [&] { return user.Write(log, 0, kCounter); });
       Insist(user, log, "shipping", [&] { return user.WaitForStandby(log); });
@@ -235,7 +234,7 @@ class Chaos {
       Insist(user, log, "write", [&] { return user.Write(log, 0, kCounter); });
     });
     Retry(options_.patience, [&] {
-      const nlohmann::json status = testbed_.Status(source_->name());
+      const nlohmann::json status = pair_.Status(source_->name());
       if (status["current"] == true) return;
       if (status["advice"].dump().find("rejoin --reseed") != std::string::npos) Rejoin({}, true);
       Fail(Fault::kUnavailable, "the standby is not current: {}", status["advice"].dump());
@@ -244,39 +243,39 @@ class Chaos {
   }
 
   void SwitchOver() {
-    testbed_.Note("switch over to " + standby_->name());
-    testbed_.OnCluster(source_->name(), {"switchover", "--to", standby_->name()});
+    pair_.Note("switch over to " + standby_->name());
+    pair_.OnCluster(source_->name(), {"switchover", "--to", standby_->name()});
   }
 
   // The old source either dies, or goes on taking writes behind a cut link.
   void Promote() {
     if (dice_.OneIn(2)) {
-      testbed_.Note("cut the link");
-      testbed_.OnFolder({"link", "--cut"});
+      pair_.Note("cut the link");
+      pair_.OnFolder({"link", "--cut"});
     } else {
-      testbed_.Note("kill all of " + source_->name());
-      testbed_.End(testbed_.Names(source_->name(), "node"), SIGKILL);
+      pair_.Note("kill all of " + source_->name());
+      pair_.End(pair_.Names(source_->name(), "node"), SIGKILL);
     }
-    testbed_.Note("promote " + standby_->name());
-    testbed_.OnCluster(standby_->name(), {"promote", "--yes"});
+    pair_.Note("promote " + standby_->name());
+    pair_.OnCluster(standby_->name(), {"promote", "--yes"});
   }
 
   // Both sites trim all that they may behind a cut link. Returns keys that only the source has.
   std::vector<Bytes> AbandonAndPromote() {
-    testbed_.Note("cut the link, remove the peer and trim");
-    testbed_.OnFolder({"link", "--cut"});
+    pair_.Note("cut the link, remove the peer and trim");
+    pair_.OnFolder({"link", "--cut"});
     Recorder last(fmt::format("chaos:abandoned:{}", SinceUnixEpoch().count()), source_->site,
                   standby_->site);
     ForEachLog(last, [&](User& user, uint32_t log) {
       Insist(user, log, "write", [&] { return user.Write(log, 0, kCounter); });
     });
-    testbed_.OnCluster(source_->name(), {"peer", "remove", standby_->name()});
+    pair_.OnCluster(source_->name(), {"peer", "remove", standby_->name()});
     for (const Side* side : {source_.get(), standby_.get()}) {
-      Retry(options_.patience, [&] { testbed_.OnCluster(side->name(), {"checkpoint"}); });
+      Retry(options_.patience, [&] { pair_.OnCluster(side->name(), {"checkpoint"}); });
     }
-    testbed_.Note("promote " + standby_->name());
-    testbed_.OnCluster(standby_->name(), {"promote", "--consistent", "--dry-run"});
-    testbed_.OnCluster(standby_->name(), {"promote", "--yes"});
+    pair_.Note("promote " + standby_->name());
+    pair_.OnCluster(standby_->name(), {"promote", "--consistent", "--dry-run"});
+    pair_.OnCluster(standby_->name(), {"promote", "--yes"});
     std::vector<Bytes> keys;
     for (uint32_t log = 0; log < source_->site.logs(); ++log) {
       keys.push_back(last.Key(log, 0, kObjectNames[kCounter]));
@@ -286,13 +285,13 @@ class Chaos {
 
   // Writes that were `abandoned` are trimmed from the log, and take a reseed.
   void Rejoin(const std::vector<Bytes>& abandoned, bool reseed) {
-    testbed_.Note("rejoin " + standby_->name());
-    testbed_.Revive();
-    const std::filesystem::path exported = testbed_.folder() / "chaos-export.jsonl";
+    pair_.Note("rejoin " + standby_->name());
+    pair_.Revive();
+    const std::filesystem::path exported = pair_.folder() / "chaos-export.jsonl";
     std::filesystem::remove(exported);
     std::vector<std::string> rejoin = {"rejoin", "--from", source_->name(), "--export", exported};
     if (reseed) rejoin.emplace_back("--reseed");
-    testbed_.OnCluster(standby_->name(), rejoin);
+    pair_.OnCluster(standby_->name(), rejoin);
 
     std::set<Bytes> missing(abandoned.begin(), abandoned.end());
     std::ifstream file(exported);
@@ -310,12 +309,12 @@ class Chaos {
     for (const bool back : {false, true}) {
       const std::string& rising = (back ? source_ : standby_)->name();
       const std::string& yielding = (back ? standby_ : source_)->name();
-      testbed_.Note("cut the link, promote " + rising + ", and heal the link");
-      testbed_.OnFolder({"link", "--cut"});
-      testbed_.OnCluster(rising, {"promote", "--yes"});
-      testbed_.OnFolder({"link", "--heal"});
+      pair_.Note("cut the link, promote " + rising + ", and heal the link");
+      pair_.OnFolder({"link", "--cut"});
+      pair_.OnCluster(rising, {"promote", "--yes"});
+      pair_.OnFolder({"link", "--heal"});
       Retry(options_.patience, [&] {
-        if (testbed_.Status(yielding)["role"] == "deposed") return;
+        if (pair_.Status(yielding)["role"] == "deposed") return;
         Fail(Fault::kRefused, "{} and {} are both primaries", rising, yielding);
       });
     }
@@ -325,7 +324,7 @@ class Chaos {
 
   // A promotion may lose what was not covered, so then both sites only have to hold a prefix.
   void ReadEverything(Recorder& recorder, std::optional<Mishap> ending) {
-    testbed_.Note("read everything");
+    pair_.Note("read everything");
     ForEachLog(recorder, [&](User& user, uint32_t log) {
       if (!ending) Insist(user, log, "shipping", [&] { return user.WaitForStandby(log); });
       if (ending == Mishap::kSwitchover) recorder.AddCover(log, {Now(), Now()});
@@ -368,7 +367,7 @@ class Chaos {
     return result.writes_checked;
   }
 
-  Testbed& testbed_;
+  PairFolder& pair_;
   const ChaosOptions& options_;
   Control& control_;
   Dice dice_{options_.seed, kRoundSeries};
@@ -386,8 +385,8 @@ class Chaos {
 
 }  // namespace
 
-Findings RunChaos(Testbed& testbed, const ChaosOptions& options, Control& control) {
-  return Chaos(testbed, options, control).Run();
+Findings RunChaos(PairFolder& pair, const ChaosOptions& options, Control& control) {
+  return Chaos(pair, options, control).Run();
 }
 
 }  // namespace harbor::load

@@ -21,6 +21,6 @@ struct ChaosOptions {
 
 // Runs rounds of faults under load. Each ends with healing, a demand for progress, perhaps a change
 // of roles, and the checks. Stops after the first round that breaks a promise.
-Findings RunChaos(Testbed& testbed, const ChaosOptions& options, Control& control);
+Findings RunChaos(PairFolder& pair, const ChaosOptions& options, Control& control);
 
 }  // namespace harbor::load

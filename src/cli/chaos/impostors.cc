@@ -57,29 +57,29 @@ void Nemesis::SwapAddresses() {
   if (tolerance_ - damaged_.size() < 2) AwaitRepair();
   const Names two = Choose(nodes_, 2);
   Note("swap the addresses of", two);
-  testbed_.End(two, SIGKILL);
-  const fs::path config = testbed_.ConfigOf(cluster_);
+  pair_.End(two, SIGKILL);
+  const fs::path config = pair_.ConfigOf(cluster_);
   std::string text = Replaced(TextOf(config), Quoted(two[0]), "\1");
   text = Replaced(text, Quoted(two[1]), Quoted(two[0]));
   Replace(config, Replaced(text, "\1", Quoted(two[1])));
-  testbed_.Start({two[0]});
+  pair_.Start({two[0]});
   Hold(1s, 6s);
   Note("start", {two[1]});
-  testbed_.Start({two[1]});
+  pair_.Start({two[1]});
 }
 
 // The other site's blocks have the same names. They get this node's name, and keep their cluster.
 void Nemesis::InsertForeignDisk() {
   const std::string victim = dice_.Pick(nodes_);
-  const fs::path data = testbed_.DataOf(victim);
-  const fs::path aside = testbed_.folder() / (cluster_ + "-chaos-own-disk");
-  const Names donors = testbed_.Names(cluster_ == "dr" ? "primary" : "dr", "node");
-  const fs::path foreign = testbed_.folder() / (cluster_ + "-chaos-foreign-disk");
+  const fs::path data = pair_.DataOf(victim);
+  const fs::path aside = pair_.folder() / (cluster_ + "-chaos-own-disk");
+  const Names donors = pair_.Names(cluster_ == "dr" ? "primary" : "dr", "node");
+  const fs::path foreign = pair_.folder() / (cluster_ + "-chaos-foreign-disk");
   // The donor may be struck too, and lose its folder.
   Retry(patience_, [&, donor = dice_.Pick(donors)] {
     try {
       fs::remove_all(foreign);
-      CopyLiveFolder(testbed_.DataOf(donor) / "blocks", foreign / "blocks");
+      CopyLiveFolder(pair_.DataOf(donor) / "blocks", foreign / "blocks");
     } catch (const fs::filesystem_error& error) {
       Fail(Fault::kIo, "{}", error.what());
     }
@@ -93,7 +93,7 @@ void Nemesis::InsertForeignDisk() {
     fs::remove_all(aside);
     fs::rename(data, aside);
     fs::rename(foreign, data);
-    testbed_.RunStrayNode(testbed_.ConfigOf(cluster_), victim, [&] { Hold(1s, 5s); });
+    pair_.RunStrayNode(pair_.ConfigOf(cluster_), victim, [&] { Hold(1s, 5s); });
     fs::remove_all(data);
     fs::rename(aside, data);
   });
@@ -104,23 +104,23 @@ void Nemesis::StartTwin() {
   const std::string victim = dice_.Pick(nodes_);
   damaged_.insert(victim);
   Note("start a twin of", {victim});
-  const fs::path copy = testbed_.folder() / (cluster_ + "-chaos-twin");
+  const fs::path copy = pair_.folder() / (cluster_ + "-chaos-twin");
   const fs::path config = copy.string() + ".toml";
   fs::remove_all(copy);
-  CopyLiveFolder(testbed_.DataOf(victim), copy);
-  Replace(config, Replaced(TextOf(testbed_.ConfigOf(cluster_)),
+  CopyLiveFolder(pair_.DataOf(victim), copy);
+  Replace(config, Replaced(TextOf(pair_.ConfigOf(cluster_)),
                            fmt::format("(name = {})\nhost = .*", Quoted(victim)),
                            fmt::format("$1\nhost = \"127.0.0.2\"\ndata_dir = {}",
                                        Quoted(copy.filename()))));
-  testbed_.AllowExit(victim);
-  testbed_.RunStrayNode(config, victim, [&] {
-    testbed_.AwaitExit(victim);
+  pair_.AllowExit(victim);
+  pair_.RunStrayNode(config, victim, [&] {
+    pair_.AwaitExit(victim);
     Hold(0s, 2s);
   });
   fs::remove_all(copy);
   fs::remove(config);
   Note("start", {victim});
-  testbed_.Start({victim});
+  pair_.Start({victim});
 }
 
 }  // namespace harbor::load

@@ -86,14 +86,14 @@ void Retry(Duration patience, const std::function<void()>& attempt) {
   }
 }
 
-Nemesis::Nemesis(Testbed& testbed, std::string cluster, size_t tolerance, Dice dice,
+Nemesis::Nemesis(PairFolder& pair, std::string cluster, size_t tolerance, Dice dice,
                  Duration patience)
-    : testbed_(testbed),
+    : pair_(pair),
       cluster_(std::move(cluster)),
       tolerance_(tolerance),
       dice_(dice),
       patience_(patience),
-      nodes_(testbed.Names(cluster_, "node")) {}
+      nodes_(pair.Names(cluster_, "node")) {}
 
 Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
   if (damaged_.size() == tolerance_) AwaitRepair();
@@ -122,8 +122,8 @@ Mishap Nemesis::Strike(const std::vector<Mishap>& choices) {
 void Nemesis::AwaitRepair() {
   Note("await repair of", {damaged_.begin(), damaged_.end()});
   Retry(patience_, [&] {
-    testbed_.OnCluster(cluster_, {"scrub"});
-    const nlohmann::json stripes = testbed_.Status(cluster_)["stripes"];
+    pair_.OnCluster(cluster_, {"scrub"});
+    const nlohmann::json stripes = pair_.Status(cluster_)["stripes"];
     if (stripes["degraded"] != 0 || stripes["unreadable"] != 0) {
       Fail(Fault::kUnavailable, "{} is not repaired: {}", cluster_, stripes.dump());
     }
@@ -147,7 +147,7 @@ std::vector<std::string> Nemesis::PickVictims() {
 }
 
 void Nemesis::Note(std::string_view what, const Names& names) {
-  testbed_.Note(fmt::format("{}: {} {}", cluster_, what, fmt::join(names, " ")));
+  pair_.Note(fmt::format("{}: {} {}", cluster_, what, fmt::join(names, " ")));
 }
 
 void Nemesis::Hold(Duration least, Duration most) {
@@ -159,23 +159,23 @@ void Nemesis::Restart(const Names& victims, int signal, const std::function<void
   // Sometimes one at a time, so that a later victim dies while it takes over from an earlier.
   if (dice_.OneIn(2)) {
     for (const std::string& victim : victims) {
-      testbed_.End({victim}, signal);
+      pair_.End({victim}, signal);
       Hold(0s, 300ms);
     }
   }
-  testbed_.End(victims, signal);
+  pair_.End(victims, signal);
   while_down();
   Hold(0s, dice_.OneIn(4) ? 0s : 1500ms);
   Note("start", victims);
-  testbed_.Start(victims);
+  pair_.Start(victims);
 }
 
 void Nemesis::Pause(const Names& victims) {
   Note("pause", victims);
-  testbed_.Signal(victims, SIGSTOP);
+  pair_.Signal(victims, SIGSTOP);
   Hold(dice_.OneIn(3) ? 200ms : 2s, 5s);
   Note("resume", victims);
-  testbed_.Signal(victims, SIGCONT);
+  pair_.Signal(victims, SIGCONT);
 }
 
 void Nemesis::Wipe() {
@@ -184,20 +184,20 @@ void Nemesis::Wipe() {
   Restart(victims, SIGKILL, [&] {
     Note("wipe", victims);
     for (const std::string& victim : victims) {
-      fs::remove_all(testbed_.DataOf(victim));
+      fs::remove_all(pair_.DataOf(victim));
     }
   });
 }
 
 // Each rollback restores the disk that the one before it copied.
 void Nemesis::Rollback() {
-  const fs::path backup = testbed_.folder() / (cluster_ + "-chaos-backup");
+  const fs::path backup = pair_.folder() / (cluster_ + "-chaos-backup");
   if (!backed_up_.empty()) {
     damaged_.insert(backed_up_);
     Restart({backed_up_}, SIGKILL, [&] {
       Note("roll back", {backed_up_});
-      fs::remove_all(testbed_.DataOf(backed_up_));
-      fs::rename(backup, testbed_.DataOf(backed_up_));
+      fs::remove_all(pair_.DataOf(backed_up_));
+      fs::rename(backup, pair_.DataOf(backed_up_));
     });
     backed_up_.clear();
     if (damaged_.size() == tolerance_) return;
@@ -206,7 +206,7 @@ void Nemesis::Rollback() {
   Restart({backed_up_}, SIGKILL, [&] {
     Note("copy the disk of", {backed_up_});
     fs::remove_all(backup);
-    fs::copy(testbed_.DataOf(backed_up_), backup, fs::copy_options::recursive);
+    fs::copy(pair_.DataOf(backed_up_), backup, fs::copy_options::recursive);
   });
 }
 
@@ -217,7 +217,7 @@ void Nemesis::Rot() {
   Dice places(dice_.Below(UINT64_MAX), 0);
   const auto flip = [&] {
     for (const std::string& victim : victims) {
-      const size_t flipped = FlipBits(testbed_.DataOf(victim) / "blocks", places);
+      const size_t flipped = FlipBits(pair_.DataOf(victim) / "blocks", places);
       Note(fmt::format("flip {} bits of", flipped), {victim});
     }
   };
@@ -225,12 +225,12 @@ void Nemesis::Rot() {
 }
 
 void Nemesis::BreakEtcd() {
-  const Names all = testbed_.Names(cluster_, "etcd");
+  const Names all = pair_.Names(cluster_, "etcd");
   if (dice_.OneIn(3)) {
     // Always the same member, so that the others keep a sound copy.
     Dice places(dice_.Below(UINT64_MAX), 0);
     return Restart({all.back()}, SIGKILL, [&] {
-      const size_t flipped = RotEtcdValues(testbed_.DataOf(all.back()), places);
+      const size_t flipped = RotEtcdValues(pair_.DataOf(all.back()), places);
       Note(fmt::format("flip {} bits of", flipped), {all.back()});
     });
   }
@@ -240,11 +240,11 @@ void Nemesis::BreakEtcd() {
   // A node dies while nobody can be made its heir.
   const Names victims = PickVictims();
   Note("kill", members);
-  testbed_.End(members, SIGKILL);
+  pair_.End(members, SIGKILL);
   Restart(victims, SIGKILL, [&] {
     Hold(0s, 2s);
     Note("start", members);
-    testbed_.Start(members);
+    pair_.Start(members);
   });
 }
 
@@ -253,7 +253,7 @@ void Nemesis::JumpClocks() {
   const Duration size = dice_.Between(2s, dice_.OneIn(2) ? 1min : 24h);
   const int64_t skew_ms = (dice_.OneIn(2) ? size : -size) / 1ms;
   const auto skew_file = [this](const std::string& node) {
-    return testbed_.folder() / (node + ".clock-skew");
+    return pair_.folder() / (node + ".clock-skew");
   };
   Note(fmt::format("move by {} ms the clock of", skew_ms), victims);
   for (const std::string& victim : victims) {
@@ -265,7 +265,7 @@ void Nemesis::JumpClocks() {
   for (const std::string& victim : victims) {
     fs::remove(skew_file(victim));
   }
-  const nlohmann::json status = testbed_.Status(cluster_);
+  const nlohmann::json status = pair_.Status(cluster_);
   const WallMs now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   for (const nlohmann::json& log : status["logs"]) {
     if (log["last_time_ms"].is_number() && log["last_time_ms"] > now_ms + 1000) {
@@ -276,13 +276,13 @@ void Nemesis::JumpClocks() {
 
 void Nemesis::Checkpoint() {
   Note("checkpoint", {});
-  Retry(patience_, [&] { testbed_.OnCluster(cluster_, {"checkpoint"}); });
+  Retry(patience_, [&] { pair_.OnCluster(cluster_, {"checkpoint"}); });
 }
 
 void Nemesis::FreezeDisks() {
   const Names victims = PickVictims();
   Note("refuse the writes of", victims);
-  testbed_.ForbidWrites(victims);
+  pair_.ForbidWrites(victims);
   Hold(500ms, 5s);
   Restart(victims, SIGKILL);
 }
@@ -290,8 +290,8 @@ void Nemesis::FreezeDisks() {
 // It lasts until the next change.
 void Nemesis::RerouteLink() {
   const Duration round_trip = dice_.Between(2ms, 300ms);
-  testbed_.Note(fmt::format("give the link a round trip of {} ms", round_trip / 1ms));
-  testbed_.SetRoundTrip(round_trip);
+  pair_.Note(fmt::format("give the link a round trip of {} ms", round_trip / 1ms));
+  pair_.SetRoundTrip(round_trip);
 }
 
 }  // namespace harbor::load

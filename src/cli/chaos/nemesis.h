@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/chaos/dice.h"
-#include "cli/chaos/testbed.h"
+#include "cli/chaos/pair_folder.h"
 
 namespace harbor::load {
 
@@ -46,7 +46,7 @@ void Retry(Duration patience, const std::function<void()>& attempt);
 // code can lose, and a damaged node counts until the cluster reports that it is repaired.
 class Nemesis {
  public:
-  Nemesis(Testbed& testbed, std::string cluster, size_t tolerance, Dice dice, Duration patience);
+  Nemesis(PairFolder& pair, std::string cluster, size_t tolerance, Dice dice, Duration patience);
 
   // Causes one of the mishaps, and ends it. Returns which.
   Mishap Strike(const std::vector<Mishap>& choices);
@@ -88,7 +88,7 @@ class Nemesis {
   void SwapAllDisks();
   void DiscardSpareDisks();
 
-  Testbed& testbed_;
+  PairFolder& pair_;
   const std::string cluster_;
   const size_t tolerance_;
   Dice dice_;

@@ -11,7 +11,7 @@ namespace harbor::load {
 namespace fs = std::filesystem;
 
 fs::path Nemesis::SpareDisk(const std::string& node) const {
-  return testbed_.folder() / (node + "-chaos-spare");
+  return pair_.folder() / (node + "-chaos-spare");
 }
 
 void Nemesis::CopyAllDisks() {
@@ -19,7 +19,7 @@ void Nemesis::CopyAllDisks() {
     Note("copy every disk", {});
     for (const std::string& node : nodes_) {
       fs::remove_all(SpareDisk(node));
-      fs::copy(testbed_.DataOf(node), SpareDisk(node), fs::copy_options::recursive);
+      fs::copy(pair_.DataOf(node), SpareDisk(node), fs::copy_options::recursive);
     }
   });
 }
@@ -27,10 +27,10 @@ void Nemesis::CopyAllDisks() {
 void Nemesis::SwapAllDisks() {
   Restart(nodes_, SIGKILL, [this] {
     Note("swap every disk with its copy", {});
-    const fs::path between = testbed_.folder() / (cluster_ + "-chaos-swap");
+    const fs::path between = pair_.folder() / (cluster_ + "-chaos-swap");
     for (const std::string& node : nodes_) {
-      fs::rename(testbed_.DataOf(node), between);
-      fs::rename(SpareDisk(node), testbed_.DataOf(node));
+      fs::rename(pair_.DataOf(node), between);
+      fs::rename(SpareDisk(node), pair_.DataOf(node));
       fs::rename(between, SpareDisk(node));
     }
   });
@@ -42,7 +42,7 @@ void Nemesis::RollAllDisksBack() {
   SwapAllDisks();
   std::optional<nlohmann::json> served;
   Retry(patience_, [&] {
-    const nlohmann::json status = testbed_.Status(cluster_);
+    const nlohmann::json status = pair_.Status(cluster_);
     for (const nlohmann::json& log : status["logs"]) {
       if (!log["last"].is_null()) return void(served = log);
       if (log["problem"].dump().find("accept-loss") == std::string::npos) {
@@ -64,8 +64,8 @@ void Nemesis::AcceptLoss() {
   Note("accept the loss", {});
   DiscardSpareDisks();
   Retry(patience_, [&] {
-    testbed_.OnCluster(cluster_, {"accept-loss", "--empty", "--yes"});
-    const nlohmann::json status = testbed_.Status(cluster_);
+    pair_.OnCluster(cluster_, {"accept-loss", "--empty", "--yes"});
+    const nlohmann::json status = pair_.Status(cluster_);
     for (const nlohmann::json& log : status["logs"]) {
       if (log["last"].is_null()) Fail(Fault::kUnavailable, "a log stays closed: {}", log.dump());
     }

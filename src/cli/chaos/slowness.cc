@@ -24,7 +24,7 @@ void Nemesis::TakeTurns(std::string_view what, Duration shortest, Duration longe
       threads.emplace_back([&, turns = Dice(dice_.Below(UINT64_MAX), 0)]() mutable {
         while (Now() < end) {
           for (const int signal : {SIGSTOP, SIGCONT}) {
-            testbed_.Signal({victim}, signal);
+            pair_.Signal({victim}, signal);
             std::this_thread::sleep_for(turns.Between(shortest, longest));
           }
         }
@@ -38,10 +38,10 @@ void Nemesis::SlowPath() {
   const std::string victim = dice_.Pick(nodes_);
   const std::string extra_ms = std::to_string(dice_.Between(20ms, 1s) / 1ms);
   Note(fmt::format("add {} ms to the link's path to", extra_ms), {victim});
-  testbed_.OnFolder({"link", "--slow", victim, "--slow-ms", extra_ms});
+  pair_.OnFolder({"link", "--slow", victim, "--slow-ms", extra_ms});
   Hold(kShortestSpell, kLongestSpell);
   Note("mend the path to", {victim});
-  testbed_.OnFolder({"link", "--slow", victim, "--slow-ms", "0"});
+  pair_.OnFolder({"link", "--slow", victim, "--slow-ms", "0"});
 }
 
 }  // namespace harbor::load

@@ -53,17 +53,17 @@ class Chaos : public Verb {
     options_.patience = load::FromSeconds(patience_seconds_);
     ChooseMishaps();
 
-    load::Testbed testbed(folder_, UpArguments());
-    testbed.Note(fmt::format("seed {}", options_.seed));
+    load::PairFolder pair(folder_, UpArguments());
+    pair.Note(fmt::format("seed {}", options_.seed));
     load::Findings findings;
     try {
-      findings = Torment(testbed);
+      findings = Torment(pair);
     } catch (const Error&) {
-      Leave(testbed);
+      Leave(pair);
       throw;
     }
     Print(findings);
-    Leave(testbed);
+    Leave(pair);
     return findings.violations.count == 0 ? kExitSuccess : kExitFailure;
   }
 
@@ -92,21 +92,21 @@ class Chaos : public Verb {
     return arguments;
   }
 
-  load::Findings Torment(load::Testbed& testbed) {
+  load::Findings Torment(load::PairFolder& pair) {
     for (const char* cluster : {"primary", "dr"}) {
-      options_.tolerances[cluster] = LoadConfig(testbed.ConfigOf(cluster)).core.initial.code.m;
+      options_.tolerances[cluster] = LoadConfig(pair.ConfigOf(cluster)).core.initial.code.m;
     }
     load::Control control;
     load::Findings findings;
     RunInterruptibly("chaos", "handoffs", control,
-                     [&] { findings = load::RunChaos(testbed, options_, control); });
+                     [&] { findings = load::RunChaos(pair, options_, control); });
     return findings;
   }
 
   // Running or not, as it was found.
-  static void Leave(load::Testbed& testbed) {
-    if (testbed.was_running()) return testbed.Revive();
-    testbed.OnFolder({"down"});
+  static void Leave(load::PairFolder& pair) {
+    if (pair.was_running()) return pair.Revive();
+    pair.OnFolder({"down"});
   }
 
   void Print(const load::Findings& findings) const {

@@ -1,4 +1,4 @@
-#include "cli/chaos/testbed.h"
+#include "cli/chaos/pair_folder.h"
 
 #include <fmt/ranges.h>
 #include <poll.h>
@@ -51,7 +51,7 @@ bool IsCrashReport(std::string_view line) {
 
 }  // namespace
 
-Testbed::Testbed(const fs::path& folder, const std::vector<std::string>& up_arguments)
+PairFolder::PairFolder(const fs::path& folder, const std::vector<std::string>& up_arguments)
     : folder_(fs::absolute(folder)) {
   if (fs::exists(folder_ / "processes.json")) {
     ReadProcesses();
@@ -66,13 +66,13 @@ Testbed::Testbed(const fs::path& folder, const std::vector<std::string>& up_argu
   Crashes();
 }
 
-Testbed::~Testbed() {
+PairFolder::~PairFolder() {
   for (const auto& [name, process] : processes_) {
     close(process.handle);
   }
 }
 
-void Testbed::ReadProcesses() {
+void PairFolder::ReadProcesses() {
   const std::lock_guard lock(mutex_);
   for (const auto& listed : nlohmann::json::parse(std::ifstream(folder_ / "processes.json"))) {
     const auto text = [&](const char* field) {
@@ -93,11 +93,12 @@ void Testbed::ReadProcesses() {
   }
 }
 
-fs::path Testbed::ConfigOf(const std::string& cluster) const {
+fs::path PairFolder::ConfigOf(const std::string& cluster) const {
   return folder_ / (cluster + ".toml");
 }
 
-std::vector<std::string> Testbed::Names(const std::string& cluster, std::string_view kind) const {
+std::vector<std::string> PairFolder::Names(const std::string& cluster,
+                                           std::string_view kind) const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> names;
   for (const auto& [name, process] : processes_) {
@@ -106,7 +107,7 @@ std::vector<std::string> Testbed::Names(const std::string& cluster, std::string_
   return names;
 }
 
-std::vector<std::string> Testbed::ClientAddresses(const std::string& cluster) const {
+std::vector<std::string> PairFolder::ClientAddresses(const std::string& cluster) const {
   std::vector<std::string> addresses = Names(cluster, "node");
   const std::lock_guard lock(mutex_);
   for (std::string& address : addresses) {
@@ -115,7 +116,7 @@ std::vector<std::string> Testbed::ClientAddresses(const std::string& cluster) co
   return addresses;
 }
 
-fs::path Testbed::DataOf(const std::string& name) const {
+fs::path PairFolder::DataOf(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   // These get deleted, and a copied folder's list still names those of the original.
   const fs::path& data = processes_.at(name).data;
@@ -125,13 +126,13 @@ fs::path Testbed::DataOf(const std::string& name) const {
   return data;
 }
 
-int Testbed::HandleOf(const std::string& name) const {
+int PairFolder::HandleOf(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   return processes_.at(name).handle;
 }
 
-Testbed::Exit Testbed::Run(std::vector<std::string> arguments,
-                           const std::function<void()>& meanwhile) {
+PairFolder::Exit PairFolder::Run(std::vector<std::string> arguments,
+                                 const std::function<void()>& meanwhile) {
   arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
   std::vector<char*> words;
   for (std::string& argument : arguments) {
@@ -173,54 +174,54 @@ Testbed::Exit Testbed::Run(std::vector<std::string> arguments,
   return exit;
 }
 
-void Testbed::RunStrayNode(const fs::path& config, const std::string& name,
-                           const std::function<void()>& meanwhile) {
+void PairFolder::RunStrayNode(const fs::path& config, const std::string& name,
+                              const std::function<void()>& meanwhile) {
   const Exit exit = Run({"node", "-c", config, name}, meanwhile);
   if (!exit.success) Fail(Fault::kUnavailable, "the stray {} ended: {}", name, exit.errors);
 }
 
-void Testbed::AllowExit(const std::string& name) {
+void PairFolder::AllowExit(const std::string& name) {
   const std::lock_guard lock(mutex_);
   processes_.at(name).expected = false;
 }
 
-void Testbed::AwaitExit(const std::string& name) {
+void PairFolder::AwaitExit(const std::string& name) {
   if (!EndsWithin(HandleOf(name), kExitLimit)) {
     Fail(Fault::kTimeout, "{} did not stop by itself in {} s", name, kExitLimit / 1s);
   }
 }
 
-std::string Testbed::Harbor(std::vector<std::string> arguments) {
+std::string PairFolder::Harbor(std::vector<std::string> arguments) {
   const Exit exit = Run(arguments);
   if (exit.success) return exit.output;
   Fail(Fault::kUnavailable, "harbor {} failed: {}", fmt::join(arguments, " "),
        (exit.errors + exit.output).substr(0, 1000));
 }
 
-std::string Testbed::OnCluster(const std::string& cluster, std::vector<std::string> arguments) {
+std::string PairFolder::OnCluster(const std::string& cluster, std::vector<std::string> arguments) {
   arguments.insert(arguments.end(), {"-c", ConfigOf(cluster)});
   return Harbor(std::move(arguments));
 }
 
-std::string Testbed::OnFolder(std::vector<std::string> arguments) {
+std::string PairFolder::OnFolder(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin() + 1, {"--dir", folder_});
   return Harbor(std::move(arguments));
 }
 
-nlohmann::json Testbed::Status(const std::string& cluster) {
+nlohmann::json PairFolder::Status(const std::string& cluster) {
   const Exit exit = Run({"status", "--json", "-c", ConfigOf(cluster)});
   nlohmann::json status = nlohmann::json::parse(exit.output, nullptr, false);
   if (!status.is_object()) Fail(Fault::kUnavailable, "no status of {}: {}", cluster, exit.errors);
   return status;
 }
 
-void Testbed::Signal(const std::vector<std::string>& names, int signal) {
+void PairFolder::Signal(const std::vector<std::string>& names, int signal) {
   for (const std::string& name : names) {
     syscall(SYS_pidfd_send_signal, HandleOf(name), signal, nullptr, 0);
   }
 }
 
-void Testbed::End(const std::vector<std::string>& names, int signal) {
+void PairFolder::End(const std::vector<std::string>& names, int signal) {
   for (const std::string& name : names) {
     const std::lock_guard lock(mutex_);
     Process& process = processes_.at(name);
@@ -237,14 +238,14 @@ void Testbed::End(const std::vector<std::string>& names, int signal) {
   }
 }
 
-void Testbed::Start(const std::vector<std::string>& names) {
+void PairFolder::Start(const std::vector<std::string>& names) {
   std::vector<std::string> start = {"start"};
   start.insert(start.end(), names.begin(), names.end());
   OnFolder(start);
   ReadProcesses();
 }
 
-void Testbed::ForbidWrites(const std::vector<std::string>& names) {
+void PairFolder::ForbidWrites(const std::vector<std::string>& names) {
   const std::lock_guard lock(mutex_);
   for (const std::string& name : names) {
     const Process& process = processes_.at(name);
@@ -256,15 +257,15 @@ void Testbed::ForbidWrites(const std::vector<std::string>& names) {
   }
 }
 
-Duration Testbed::RoundTrip() {
+Duration PairFolder::RoundTrip() {
   return 1ms * nlohmann::json::parse(OnFolder({"link", "--stats"}))["rtt_ms"].get<int64_t>();
 }
 
-void Testbed::SetRoundTrip(Duration round_trip) {
+void PairFolder::SetRoundTrip(Duration round_trip) {
   OnFolder({"link", "--rtt-ms", std::to_string(round_trip / 1ms)});
 }
 
-void Testbed::Revive() {
+void PairFolder::Revive() {
   for (const auto& [name, process] : processes_) {
     Signal({name}, SIGCONT);
   }
@@ -273,7 +274,7 @@ void Testbed::Revive() {
   ReadProcesses();
 }
 
-std::vector<std::string> Testbed::Crashes() {
+std::vector<std::string> PairFolder::Crashes() {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> crashes;
   for (auto& [name, process] : processes_) {
@@ -291,7 +292,7 @@ std::vector<std::string> Testbed::Crashes() {
   return crashes;
 }
 
-void Testbed::Note(std::string_view text) {
+void PairFolder::Note(std::string_view text) {
   const std::lock_guard lock(mutex_);
   notes_ << TimeOfDay(Now()) << ' ' << text << std::endl;
 }

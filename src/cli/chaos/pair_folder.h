@@ -14,11 +14,11 @@ namespace harbor::load {
 
 // A folder made by `harbor up`, handled as an operator would: through the harbor command, signals
 // and files. Thread-safe, for callers that work on different processes. Failures throw.
-class Testbed {
+class PairFolder {
  public:
   // Runs `harbor up` with these further arguments.
-  Testbed(const std::filesystem::path& folder, const std::vector<std::string>& up_arguments);
-  ~Testbed();
+  PairFolder(const std::filesystem::path& folder, const std::vector<std::string>& up_arguments);
+  ~PairFolder();
 
   const std::filesystem::path& folder() const { return folder_; }
   bool was_running() const { return was_running_; }
