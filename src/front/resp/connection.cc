@@ -9,6 +9,7 @@ using boost::system::error_code;
 // The read buffer follows the traffic, so that thousands of quiet clients cost little.
 constexpr size_t kLeastReadBytes = 2 * kKiB;
 constexpr size_t kMostReadBytes = 64 * kKiB;
+constexpr size_t kRestingBytes = 16 * kKiB;  // May gather in the socket without waking the loop.
 constexpr size_t kLeastPaceBytes = 256 * kKiB;
 constexpr Duration kLinger = 500ms;
 // How long a waiting command is kept for a client that has stopped sending, and may be gone.
@@ -80,7 +81,28 @@ void Connection::Turn() {
       Write();
     }
   }
-  if (!reading_ && session_->WantsInput()) Read();
+  if (!reading_ && session_->WantsInput()) RestOrRead();
+}
+
+// Waking for each of a client's small packets would cost more than running what is in them.
+void Connection::RestOrRead() {
+  const Instant until = pipelines_ ? session_->held_until() : Instant{};
+  if (until > Now()) {
+    if (rest_) return;
+    WakeFor(kRestingBytes);
+    rest_ = Loop::current->At(until, [this, self = shared_from_this()] {
+      if (!closed_) Turn();
+    });
+    return;
+  }
+  if (rest_) Loop::current->Cancel(*rest_);
+  Read();
+  if (std::exchange(rest_, std::nullopt)) WakeFor(1);
+}
+
+void Connection::WakeFor(int bytes) {
+  error_code ignored;
+  socket_.set_option(asio::socket_base::receive_low_watermark(bytes), ignored);
 }
 
 void Connection::Read() {
@@ -105,8 +127,9 @@ void Connection::OnRead(const error_code& error, size_t size) {
   if (error) return Close();
   node_.counters.bytes_in += size;
   paced_bytes_ += size;
+  pipelines_ = !session_->idle();
   session_->Feed(BytesView(input_.data(), size));
-  const size_t wanted = std::clamp(2 * size, kLeastReadBytes, kMostReadBytes);
+  const size_t wanted = std::clamp(2 * size, pipelines_ ? kRestingBytes : kLeastReadBytes, kMostReadBytes);
   if (wanted > input_.size() || 8 * wanted < input_.size()) Bytes(wanted, '\0').swap(input_);
   Turn();
 }

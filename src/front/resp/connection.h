@@ -32,6 +32,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void Wake();
   void Turn();
+  void RestOrRead();
+  void WakeFor(int bytes);
   void Read();
   void OnRead(const boost::system::error_code& error, size_t size);
   void Write();
@@ -53,6 +55,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t output_sent_ = 0;
   bool woken_ = false;
   bool reading_ = false;
+  bool pipelines_ = false;             // Its last input came while a request was unanswered.
+  std::optional<Loop::TimerId> rest_;  // Until it reads again.
   bool closed_ = false;
   bool ever_logged_in_ = false;
 

@@ -36,6 +36,8 @@ class LogQueue {
   Task<> AwaitAnswered(uint64_t count);
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
+  // As Job::starts_at, of the last job.
+  Instant held_until() const { return flying_.empty() ? Instant{} : flying_.back().job->starts_at; }
   // A write's outcome is unknown. It, and all behind it, will never be answered.
   bool broken() const { return broken_; }
   // The log's position after the last command that was not answered as a standby, or 0.

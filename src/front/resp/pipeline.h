@@ -28,6 +28,10 @@ class Pipeline {
   void Advance(Bytes& out, size_t out_limit);
 
   bool empty() const { return order_.empty(); }
+  // As LogQueue's, if the last request is for a log.
+  Instant held_until() const {
+    return empty() || !order_.back().queue ? Instant{} : order_.back().queue->held_until();
+  }
   // Every request for a log has run, though its reply may be behind a late one.
   bool queues_idle() const;
   bool has_late_replies() const { return !late_.empty(); }

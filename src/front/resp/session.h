@@ -32,6 +32,8 @@ class Session {
   bool logged_in() const { return client_.access != Access::kNone; }
   // It has nothing to do until the client sends more.
   bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_; }
+  // No request that is fed before then would be answered sooner for that.
+  Instant held_until() const { return out_of_input_ ? pipeline_.held_until() : Instant{}; }
   // A command that may wait for ever is running.
   bool blocked() const { return lone_running() || pipeline_.has_late_replies(); }
   // It holds memory for a request or a large transaction that the client has yet to finish.

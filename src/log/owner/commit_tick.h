@@ -7,44 +7,35 @@
 namespace harbor {
 
 // When a log's next small commit may start. A commit costs much the same whatever its size, so
-// while writes overlap they wait for a tick of the node's clock, which all of its logs share. A
-// lone client that awaits each reply is never held back.
+// while writes overlap they wait for a tick of the node's clock, which all of its logs share. The
+// tick stretches as commits get slower, but only for clients that do not wait for their replies.
+// A lone client is never held back. See journal/commit-tick.md.
 class CommitTick {
  public:
+  static constexpr size_t kEnoughBytes = 24 * kKiB;  // Worth a commit of their own.
+
   explicit CommitTick(Duration shortest) : shortest_(shortest) {}
 
-  // A job has come while another was unanswered.
-  void NoteOverlap() { paced_batches_ = kPacedBatches; }
-  void NoteBatch() {
-    if (paced_batches_ > 0) --paced_batches_;
-    last_batch_ = Now();
-    due_.reset();
-  }
+  // A job has come while another was unanswered, and perhaps in a commit.
+  void NoteOverlap(bool during_commit);
+  void NoteBatch(size_t bytes);
+  void NoteCommit(Duration took);
 
-  // Slower commits are a sign of load. Each period is a multiple of the shorter ones.
-  Duration Period(Duration commit_time) const {
-    Duration period = shortest_;
-    while (period < kMostStretch * shortest_ && 4 * period <= 5 * commit_time) {
-      period *= 2;
-    }
-    return period;
-  }
-
-  // Call it as soon as a job is ready. Enough waiting bytes are worth a commit of their own.
-  Instant Due(size_t waiting_bytes, Duration commit_time) {
-    if (paced_batches_ == 0 || shortest_ == 0s) return {};
-    if (!due_) due_ = NextTick(Period(commit_time));
-    return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
-  }
-
-  static constexpr size_t kEnoughBytes = 16 * kKiB;
+  // Each is a multiple of the shorter ones.
+  Duration Period() const;
+  bool stretched() const { return paced_batches_ > 0 && Period() > shortest_; }
+  // Whether the next batch is unlikely to start before its tick.
+  bool awaits_tick() const { return stretched() && !was_full_; }
+  // Call it as soon as a job is ready.
+  Instant Due(size_t waiting_bytes);
 
  private:
-  static constexpr int kPacedBatches = 3;
-  static constexpr int kMostStretch = 4;
-
   const Duration shortest_;
+  Duration usual_commit_ = shortest_ / 2;  // Drifts to the median, so that a stall counts little.
   int paced_batches_ = 0;
+  int quiet_commits_ = 0;  // In a row, during which no job came.
+  int short_batches_ = 0;  // To go, before the tick may stretch again.
+  bool was_full_ = false;
   Instant last_batch_;
   std::optional<Instant> due_;
 };

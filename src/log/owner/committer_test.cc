@@ -105,23 +105,47 @@ TEST_F(Committing, WorkWithNoRunFailsOnceAnotherOwnerServes) {
   EXPECT_TRUE(rig_.world.Attempt(Add(place, nullptr).Get()).Is(Fault::kNotOwner));
 }
 
+// Each takes this long, and unless its clients await their replies, a job comes meanwhile.
+void RunBatches(CommitTick& tick, int count, Duration commit, bool clients_wait = false) {
+  for (int i = 0; i < count; ++i) {
+    tick.NoteBatch(1);
+    tick.NoteOverlap(!clients_wait);
+    tick.NoteCommit(commit);
+  }
+}
+
 TEST_F(Committing, LogsThatOverlapShareATickThatFollowsTheLoad) {
   CommitTick one(1ms);
   CommitTick other(1ms);
-  EXPECT_EQ(one.Period(300us), 1ms);
-  EXPECT_EQ(one.Period(1ms), 2ms);
-  EXPECT_EQ(one.Period(1s), 4ms);
-  EXPECT_LE(one.Due(1, 1s), Now());
+  EXPECT_LE(one.Due(1), Now());
+  for (const auto& [commit, period] :
+       {std::pair{300us, 1ms}, {1200us, 2ms}, {3000us, 8ms}, {30'000us, 16ms}, {2000us, 4ms}}) {
+    RunBatches(one, 200, commit);
+    EXPECT_EQ(one.Period(), period);
+  }
+  RunBatches(one, 2, 1s);
+  EXPECT_EQ(one.Period(), 4ms);
 
   rig_.world.Run(Pause(NextTick(4ms) - Now() + 100us));
-  one.NoteOverlap();
-  one.NoteBatch();
-  const Instant due = one.Due(1, 1s);
+  RunBatches(one, 1, 2ms);
+  const Instant due = one.Due(1);
   EXPECT_GT(due, Now() + 3ms);
-  EXPECT_EQ(one.Due(CommitTick::kEnoughBytes, 1s), Now() + 1ms);
+  EXPECT_EQ(one.Due(CommitTick::kEnoughBytes), Now() + 1ms);
   rig_.world.Run(Pause(2ms));
-  other.NoteOverlap();
-  EXPECT_EQ(other.Due(1, 1s), due);
+  RunBatches(other, 200, 2ms);
+  EXPECT_EQ(other.Due(1), due);
+}
+
+TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
+  CommitTick tick(1ms);
+  int stretched = 0;
+  for (int i = 0; i < 1000; ++i) {
+    RunBatches(tick, 1, 5ms, /*clients_wait=*/true);
+    stretched += tick.stretched() ? 1 : 0;
+  }
+  EXPECT_LT(stretched, 40);
+  RunBatches(tick, 200, 5ms);
+  EXPECT_EQ(tick.Period(), 16ms);
 }
 
 }  // namespace

@@ -58,8 +58,17 @@ std::optional<Error> Executor::WhyNotWritable() const {
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
-  if (!fetcher_.empty() || !waiting_.empty() || jobs_in_commits_ > 0) tick_.NoteOverlap();
-  return fetcher_.Add(std::move(job));
+  if (!fetcher_.empty() || !waiting_.empty() || jobs_in_commits_ > 0) {
+    tick_.NoteOverlap(jobs_in_commits_ > 0);
+  }
+  const Future<Position> done = fetcher_.Add(job);
+  // Jobs that are held back until the tick would have no time to fetch their rows.
+  if (!fetcher_.empty()) fetched_at_ = Now();
+  if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes && Now() > fetched_at_ + 1s) {
+    job->starts_at = tick_.Due(0);
+    input_held_ = true;
+  }
+  return done;
 }
 
 // Most jobs only join a batch that is due already.
@@ -93,6 +102,12 @@ Task<> Executor::WaitForWork() {
   for (Instant start = NextBatchAt(); Now() < start; start = NextBatchAt()) {
     co_await work_.Wait(start);
   }
+  // Connections now read what they had left in their sockets.
+  for (size_t had = 0; input_held_ && waiting_.bytes() < CommitTick::kEnoughBytes &&
+                       std::exchange(had, waiting_.size()) != waiting_.size();) {
+    co_await NextTurn();
+  }
+  input_held_ = false;
   // Jobs that have been through a commit are older than any that wait for one.
   if (std::exchange(few_replies_due_, false)) co_await NextTurn();
 }
@@ -103,7 +118,7 @@ Instant Executor::NextBatchAt() {
     return NeedsHeartbeat() ? Instant{} : next_heartbeat_;
   }
   if (WhyNotWritable()) return {};
-  const Instant due = tick_.Due(waiting_.bytes(), committer_.commit_time());
+  const Instant due = tick_.Due(waiting_.bytes());
   if (uncommitted_.empty()) return due;
   if (waiting_.bytes() >= std::max(kRunAheadBytes, committer_.last_commit_bytes() / 3)) return {};
   return waiting_.AllBrief() ? kNever : due;
@@ -211,7 +226,7 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
   if (beat_due) next_heartbeat_ = NextHeartbeat(context_);
   large_batch_ = large_turn_.held() && waiting_.StartsLarge();
   if (!large_turn_.held()) waiting_.PassBacklog(context_.options.commit_bytes);
-  tick_.NoteBatch();
+  tick_.NoteBatch(waiting_.bytes());
   return {.jobs = waiting_.First(large_batch_),
           .snapshot = std::move(snapshot),
           .oldest_fetch = fetcher_.OldestFetch(),
@@ -228,8 +243,10 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
   const auto on_start = [&started] {
     std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
   };
+  const Instant began = Now();
   const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
   const Result<> certain = co_await committed.Outcome();
+  tick_.NoteCommit(Now() - began);
   uncommitted_.pop_front();
   jobs_in_commits_ -= started.size();
   few_replies_due_ = started.size() <= kFewReplies && !waiting_.empty();

@@ -34,6 +34,10 @@ class Job {
 
   // Adds the keys that Run is likely to use. Called on any thread, never beside Run.
   virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}
+
+  // Set by a log that is unlikely to start the job sooner. Later jobs that it gets by then are as
+  // quickly answered as if it got them now.
+  Instant starts_at{};
 };
 
 // Has the transaction fetch the job's rows side by side.
