@@ -129,7 +129,8 @@ void Connection::OnRead(const error_code& error, size_t size) {
   paced_bytes_ += size;
   pipelines_ = !session_->idle();
   session_->Feed(BytesView(input_.data(), size));
-  const size_t wanted = std::clamp(2 * size, pipelines_ ? kRestingBytes : kLeastReadBytes, kMostReadBytes);
+  const size_t wanted =
+      std::clamp(2 * size, pipelines_ ? kRestingBytes : kLeastReadBytes, kMostReadBytes);
   if (wanted > input_.size() || 8 * wanted < input_.size()) Bytes(wanted, '\0').swap(input_);
   Turn();
 }

@@ -38,13 +38,11 @@ void CommitTick::NoteCommit(Duration took) {
   usual_commit_ += took > usual_commit_ ? step : -step;
 }
 
-// A log then spends a quarter to a half of its time committing, and more if commits are quick.
+// A log then spends about a third to a half of its time committing.
 Duration CommitTick::Period() const {
   if (short_batches_ > 0 || shortest_ == 0s) return shortest_;
-  static const int most = getenv("MOST") ? atoi(getenv("MOST")) : kMostStretch;
-  static const Duration bias(getenv("BIAS") ? atoi(getenv("BIAS")) : 0);
   const Duration longest =
-      std::min({4 * (usual_commit_ + bias) - 2 * shortest_, most * shortest_, kLongestStretched});
+      std::min({usual_commit_ * 7 / 2, kMostStretch * shortest_, kLongestStretched});
   Duration period = shortest_;
   while (2 * period <= longest) {
     period *= 2;

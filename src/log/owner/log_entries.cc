@@ -96,15 +96,22 @@ Task<> LogEntries::Store() {
   }
 }
 
-// Each commit costs k+m messages whatever its size, and nobody is waiting for this one.
+// Each commit costs k+m messages whatever its size, and nobody is waiting for this one. But landers
+// hold what is not stored, so a busy log stores at each collection, and a quiet one at every
+// fourth.
 Task<> LogEntries::StoreAbsorbed() {
+  const Duration interval = context_.options.store_interval;
+  const size_t enough_bytes = context_.options.all_tails_bytes / 48;
   while (true) {
     while (shown_.position <= stored()) {
       co_await absorbed_.Wait();
     }
-    const Instant next = Now() + context_.options.store_interval * 3 / 4;
+    const Instant began = Now();
     co_await Store();
-    co_await SleepUntil(next);
+    co_await SleepUntil(began + interval * 3 / 4);
+    while (Now() < began + 4 * interval && BytesAfter(stored()) < enough_bytes) {
+      co_await absorbed_.Wait(began + 4 * interval);
+    }
   }
 }
 

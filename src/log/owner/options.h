@@ -7,10 +7,10 @@ namespace harbor {
 struct LogOptions {
   Duration retention = 60s;  // How long entries stay readable when no peer needs them.
   Duration heartbeat_interval = 1s;
-  Duration commit_interval = 800us;    // While writes overlap, commits start this far apart.
+  Duration commit_interval = 700us;    // The shortest tick of commits. See CommitTick.
   Duration flush_interval = 10min;     // How long a quiet log keeps entries only in memory.
   Duration slow_holder = 300ms;        // How far a holder may trail the others before it is left.
-  Duration store_interval = 500ms;     // Between the commits that store a log's landed entries.
+  Duration store_interval = 500ms;     // Between collections of a log's landed entries.
   Duration hand_over_after = 0s;       // See FeedOptions.
   size_t commit_bytes = 2 * kMiB;      // A commit takes no more entries once it is this large.
   size_t extent_bytes = 4 * kMiB;      // Of log. Takeover reads the open extent whole.
