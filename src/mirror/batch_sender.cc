@@ -153,7 +153,7 @@ Task<> BatchSender::CollectReceipts() {
     if (receipt.time) clocks_.HearSink(*receipt.time, round_trip);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
-    window_.OnReceipt(sent.raw_bytes, sent.on_link.value_or(round_trip));
+    window_.OnReceipt(sent.raw_bytes, sent.on_link);
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     landed_ |= !sent.receipt;
     receipt_at_ = Now();

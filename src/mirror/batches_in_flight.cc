@@ -17,6 +17,12 @@ constexpr int kGiveUpFactor = 4;
 // For sending again if the sink moves. A larger batch is read from the log again.
 constexpr size_t kMostKeptBytes = kMiB;
 
+// A slow commit at the peer is no queue. Taken for one, it would shrink the window just when larger
+// commits are needed. See journal/bursts.md.
+Duration OnLink(Duration round_trip, uint32_t held_us) {
+  return round_trip - std::min<Duration>(round_trip, 1us * held_us);
+}
+
 }  // namespace
 
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
@@ -68,7 +74,7 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
     if (answer && answer->result.ok()) {
       const Duration round_trip = Now() - asked[answer->tag].second;
       landers_.NoteReceipt(round_trip);
-      flying->sent.on_link = round_trip - std::min(round_trip, 1us * answer->result->held_us);
+      flying->sent.on_link = OnLink(round_trip, answer->result->held_us);
       flying->landed = grant.id;
     } else if (answer) {
       landers_.NoteFailure(asked[answer->tag].first, answer->result.error());
@@ -114,8 +120,10 @@ void BatchesInFlight::SendAgainToSink() {
 }
 
 Task<> BatchesInFlight::AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call) {
+  const Instant asked = Now();
   auto receipt = co_await Try(std::move(call));
   if (receipt.ok()) {
+    flying->sent.on_link = OnLink(Now() - asked, receipt->held_us);
     flying->sent.receipt = std::move(*receipt);
   } else {
     flying->failure = receipt.error();

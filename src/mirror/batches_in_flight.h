@@ -14,7 +14,7 @@ class BatchesInFlight {
     size_t raw_bytes = 0;
     Instant at{};
     std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
-    std::optional<Duration> on_link;      // The round trip, less the time spent at the lander.
+    Duration on_link{};  // The round trip, less the time that the peer took to commit it.
   };
 
   // Every byte that crosses the link is added to `bytes_sent`.

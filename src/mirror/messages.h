@@ -88,7 +88,9 @@ struct BatchReceipt {
   // Under which later batches may land. What landed under any other counts no longer, since it was
   // beyond a gap when that grant was revoked.
   Grant grant;
-  HARBOR_FIELDS(last, last_term, pace_us, heir, time, grant);
+  // From when the batch had a place in a commit. Any wait before that was in a queue.
+  uint32_t held_us = 0;
+  HARBOR_FIELDS(last, last_term, pace_us, heir, time, grant, held_us);
 };
 
 // Consecutive entries of one term. Repeats are ignored; gaps and forks are kRefused.

@@ -1,6 +1,7 @@
 #include "mirror/sink.h"
 
 #include "cluster/members/placement.h"
+#include "core/runtime/stages.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
 
@@ -90,7 +91,7 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
   NoteLag(batch.lag_ms);
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
-  waiting_.push_back({++taken_, std::move(batch), {}, std::move(place)});
+  waiting_.push_back({++taken_, std::move(batch), {}, Now(), std::move(place)});
   unanswered_.insert(taken_);
   work_.Notify();
   return waiting_.back().receipt.future();
@@ -166,6 +167,10 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
         ->Commit({.term = std::move(term), .origin = OriginOf(batch.route.from, batch.filter)})
         .Get();
   }
+  // Decompressing and the term's edit let other tasks run.
+  const DirectoryState& state = open_log_.state();
+  HARBOR_CHECK(state.settings.role == Role::kStandby && !state.seed.copying);
+  HARBOR_CHECK(run->first == end + 1 && state.history.IdAt(run->last) == batch.term.id);
   co_return Committer::Part{.run = std::move(run), .chunk = std::move(batch.chunk)};
 }
 
@@ -190,6 +195,7 @@ Task<> Sink::TakeFirst() {
   waiting_.pop_front();
   waiting_bytes_ -= first.batch.chunk.bytes.size() + sizeof(Waiting);
   first.large_place.reset();
+  NoteStageSince("sink_wait", std::exchange(first.since, Now()));
   const Position last = first.batch.chunk.last;
   auto part = co_await Try(Admit(std::move(first.batch), first.number));
   if (!part.ok()) co_return Reply(first, part.error());
@@ -209,10 +215,12 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
     co_await log.grew().Wait();
   }
   if (log.stored() < last) co_await log.Store();
+  HARBOR_CHECK(open_log_.context.writable && log.stored() >= last);
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
-  Reply(waiting,
-        BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()), pace.count(),
-                     heir_, TimeForReceipt(open_log_), open_log_.landed.Offer()});
+  const Duration held = std::min<Duration>(Now() - waiting.since, 1min);
+  Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),
+                              pace.count(), heir_, TimeForReceipt(open_log_),
+                              open_log_.landed.Offer(), static_cast<uint32_t>(held / 1us)});
 }
 
 void Sink::Reply(Waiting& waiting, Result<BatchReceipt> receipt) {

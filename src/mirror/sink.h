@@ -31,6 +31,7 @@ class Sink {
     uint64_t number;
     Batch batch;
     Promise<BatchReceipt> receipt;
+    Instant since;             // Of its present stage.
     Credit::Loan large_place;  // Set if the batch is large.
   };
 

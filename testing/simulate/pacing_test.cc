@@ -61,6 +61,30 @@ TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
   scenario.Finish();
 }
 
+// Its commits could take 2 MiB each, if the source did not take their delay for a full link.
+TEST(Pacing, ABurstKeepsUpWithASinkWhoseCommitsAreSlow) {
+  Plan plan = MakePlan();
+  plan.every_value_bytes = 200 * kKiB;
+  plan.options.open_log.extent_bytes = 4 * kMiB;
+  plan.engine.buffer_bytes = kGiB;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.intercept = [](const Message& message) {
+    return Fate{.delay = message.to.site == "dr" && AppendsEntries(message) ? 50ms : 0ms};
+  };
+  Duration worst{};
+  std::deque<std::pair<Position, Instant>> uncovered;
+  for (const Instant end = Now() + 6s; Now() < end; scenario.RunFor(50ms)) {
+    uncovered.emplace_back(scenario.Write(), Now());
+    while (uncovered.front().first <= scenario.Watermark()) {
+      uncovered.pop_front();
+    }
+    worst = std::max(worst, Now() - uncovered.front().second);
+  }
+  EXPECT_LT(worst, 500ms);
+  scenario.Finish();
+}
+
 TEST(Pacing, IdleLogsBeatOnceAnIntervalOnFourTicks) {
   Plan plan = QuietSite({1, 2}, 3);
   plan.logs = 8;

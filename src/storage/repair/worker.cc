@@ -88,6 +88,7 @@ Task<> RepairWorker::RebuildBlocks(const RebuildCopies& request, DamageReport re
   for (uint64_t offset = 0; offset < request.extent.length;) {
     std::vector<Bytes> pieces = co_await NextBlocks(request, offset, report);
     const size_t size = pieces[0].size();
+    HARBOR_CHECK(size > 0 && size <= request.extent.length - offset);
     co_await StoreAll(request, offset, std::move(pieces));
     offset += size;
   }
@@ -110,8 +111,11 @@ Task<std::vector<Bytes>> RepairWorker::NextBlocks(const RebuildCopies& request, 
 
 Task<> RepairWorker::StoreAll(const RebuildCopies& request, uint64_t offset,
                               std::vector<Bytes> pieces) {
+  HARBOR_CHECK(pieces.size() == request.copies.size());
+  const size_t size = pieces[0].size();
   Gather<> stores;
   for (size_t i = 0; i < pieces.size(); ++i) {
+    HARBOR_CHECK(pieces[i].size() == size);
     stores.Add(i, Store(request.copies[i].holder, offset, std::move(pieces[i])));
   }
   while (auto stored = co_await stores.Next()) {
