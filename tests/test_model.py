@@ -13,6 +13,7 @@ ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"
 EXTRA = "K=1 M=1 S=1 RECOVERERS=1"
 EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
 TRAILERS = "K=2 M=1 TRAILERS"
+SHORT_CODE = "K=2 M=1 SHORT_CODE"
 
 
 def check(defines):
@@ -21,7 +22,7 @@ def check(defines):
 
 
 @pytest.mark.parametrize(
-    "defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS]
+    "defines", [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE]
 )
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)

@@ -12,6 +12,7 @@
  *
  * With TRAILERS a stripe is acknowledged only once the next one has committed, and the recoverer counts the
  * holders that lack that next one. If K > M, it must then finish though M holders hang and none is evicted.
+ * So must it with SHORT_CODE, where any K-M blocks decode.
  *
  * Each of these weakenings must fail:
  *   QUORUM_COMMIT      commit with one block missing
@@ -114,7 +115,13 @@
 #define DECISIVE (decodes + 1)
 #endif
 
-#if defined(TRAILERS) && K > M
+#ifdef SHORT_CODE
+#define BLOCKS_NEEDED (K - M)
+#else
+#define BLOCKS_NEEDED K
+#endif
+
+#if (defined(TRAILERS) || defined(SHORT_CODE)) && K > M
 #define GivenUp(h) Is(h, HUNG)
 #else
 #define GivenUp(h) (Is(h, HUNG) && Is(h, EVICTED))
@@ -180,7 +187,7 @@ inline Judge() {
   for (j : 1 .. APPENDS) {
     count = 0;
     for (i : HoldersOf(e)) { count = count + Is(i, HEARD_HAS + j) }
-    decodes = (count >= K && decodes == j - 1 -> j : decodes);
+    decodes = (count >= BLOCKS_NEEDED && decodes == j - 1 -> j : decodes);
     followed = followed || (count > 0 && j > decodes + 1)
   }
   count = 0;

@@ -170,10 +170,13 @@ Plan QuietWidePair() {
   return plan;
 }
 
-// The first 16 blocks are a stripe's, and the next 16 its trailer's.
+// The first 16 blocks are a stripe's. In the log itself, the next 16 are its trailer's.
 class Blackout : public testing::TestWithParam<std::tuple<LogId, size_t>> {};
-INSTANTIATE_TEST_SUITE_P(Blocks, Blackout,
-                         testing::Combine(testing::Values(kFirstStream, kLog),
+INSTANTIATE_TEST_SUITE_P(Stream, Blackout,
+                         testing::Combine(testing::Values(kFirstStream),
+                                          testing::Values(1, 5, 6, 9, 10, 14)));
+INSTANTIATE_TEST_SUITE_P(Log, Blackout,
+                         testing::Combine(testing::Values(kLog),
                                           testing::Values(1, 5, 6, 9, 10, 14, 17, 22, 25, 26, 30)));
 
 TEST_P(Blackout, AStandbyIsPromotedWithFourHoldersLeftOff) {
@@ -196,31 +199,47 @@ TEST_P(Blackout, AStandbyIsPromotedWithFourHoldersLeftOff) {
   EXPECT_GT(scenario.Write(scenario.dr()), watermark);
 }
 
-// Nine blocks are left, as after a tear. Only the trailer tells that it had a receipt.
-TEST(Landing, WhatHadAReceiptIsKeptForFourHoldersThatAreOffThoughThreeDisksForgetIt) {
-  Scenario scenario(QuietWidePair());
-  AwaitLanding(scenario);
+// A write gets its receipt. Then four of its stripe's holders stay off and three forget it, which
+// leaves nine blocks, as a tear might. Yields the write, and one of those that are off.
+std::pair<Position, Node*> LeaveNineBlocks(Scenario& scenario, LogId log) {
   scenario.RunFor(2s);
   std::map<Node*, sim::Drive::Image> images;
   for (Node& node : scenario.dr().nodes()) {
     images[&node] = node.machine.drive().SyncedImage();
   }
   std::vector<Node*> holders;
-  PassBlocks(scenario, kFirstStream, 32, holders);
+  PassBlocks(scenario, log, SIZE_MAX, holders);
   scenario.dr().etcd().down = true;
   const Position last = scenario.Write();
   scenario.AwaitWatermark(last);
   CutAllPower(scenario);
   scenario.dr().etcd().down = false;
 
-  ASSERT_EQ(holders.size(), 32);
+  HARBOR_CHECK(holders.size() >= 16);
   for (Node* forgetful : std::span(holders).first(3)) {
     forgetful->machine.drive().Restore(images.at(forgetful));
   }
   BootAllBut(scenario.dr(), std::span(holders).subspan(12, kWide.m));
+  return {last, holders[12]};
+}
+
+TEST(Landing, WhatLandedIsReadFromNineBlocks) {
+  Scenario scenario(QuietWidePair());
+  AwaitLanding(scenario);
+  const Position last = LeaveNineBlocks(scenario, kFirstStream).first;
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
+TEST(Trailer, KeepsWhatHadAReceiptForTheHoldersThatAreOff) {
+  Plan plan = QuietWidePair();
+  plan.options.open_log.landing = false;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write(3));
+  const auto [last, off] = LeaveNineBlocks(scenario, kLog);
   scenario.RunFor(20s);
-  EXPECT_EQ(scenario.dr().Owner(kFirstStream), nullptr);
-  scenario.dr().Boot(*holders[12]);
+  EXPECT_EQ(scenario.dr().Owner(kLog), nullptr);
+  scenario.dr().Boot(*off);
   EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
   scenario.Finish();
 }

@@ -78,6 +78,8 @@ Plan DrawPlan(sim::Rng& rng) {
     site.nodes = site.code.width() + rng.Between(0, 2);
   }
   SitePlan& last = plan.sites.back();
+  // The narrowest code whose landing streams have one of their own.
+  if (last.code == Code{2, 2} && last.nodes == 5) last.code = {3, 1};
   if (!several_peers && rng.Chance(0.03)) {
     last.code = {10, 4};
     last.nodes = rng.Between(14, 18);

@@ -4,7 +4,7 @@
 
 namespace harbor::simulate {
 
-std::vector<Stripe> SyncedBlocks::Add(Code code, NodeId node, const AppendBlocks& append) {
+std::vector<Stripe> SyncedBlocks::Add(NodeId node, const AppendBlocks& append) {
   uint64_t& length = lengths_[{append.copy, node}];
   length = std::max(length, append.offset + append.bytes.size());
 
@@ -14,6 +14,7 @@ std::vector<Stripe> SyncedBlocks::Add(Code code, NodeId node, const AppendBlocks
     const StripeId id{append.copy, append.offset + append.bytes.size() - rest.size()};
     const std::optional<Block> block = ParseAnyBlock(rest, id);
     if (!block) return stripes;
+    const Code code = block->code;
     rest.remove_prefix(block->stored.size());
     auto& blocks = partial_[{id.extent, id.offset}];
     blocks[node] = block->stored;

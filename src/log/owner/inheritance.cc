@@ -104,6 +104,10 @@ class Search {
     Extent open = *std::exchange(state.open, std::nullopt);
     const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
 
+    for (const Extent& extent : {found.pointer->directory, open, spare.value_or(Extent{})}) {
+      std::ranges::copy(extent.holders, std::back_inserter(found.copies));
+    }
+
     Gather<Stripes> open_stripes;
     open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr));
     Stripes stripes;

@@ -13,6 +13,7 @@ struct Inheritance {
   DirectoryState state;
   std::vector<Stripe> last_stripes;  // Of the last segment, if its final stripe is uncertain.
   std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
+  std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
 };
 
 // How far another cluster knows a log to have come here.

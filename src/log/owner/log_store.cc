@@ -12,6 +12,8 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
       proof(context, *writer),
       upkeep_(context.CloseOnError()) {
   context.repair = repair.get();
+  // The sweep would take minutes to find them all, and starts afresh with each owner.
+  context.Release(std::move(taken.inherited));
   upkeep_.Spawn(context.writable ? KeepMark(std::move(last_change)) : CloseOnceWritable());
 }
 

@@ -147,7 +147,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   co_await directory->Establish();
   auto writer = std::make_unique<LogWriter>(context, *directory, std::move(open), segment);
   co_return {std::move(directory), std::move(writer),
-             co_await UnpackLanded(std::move(found.landed))};
+             co_await UnpackLanded(std::move(found.landed)), std::move(found.copies)};
 }
 
 }  // namespace harbor

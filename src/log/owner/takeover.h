@@ -8,7 +8,8 @@ namespace harbor {
 struct TakenOver {
   std::unique_ptr<Directory> directory;
   std::unique_ptr<LogWriter> writer;
-  std::vector<Unpacked> landed;  // Entries after the writer's, from landing streams.
+  std::vector<Unpacked> landed;   // Entries after the writer's, from landing streams.
+  std::vector<Holder> inherited;  // Copies of which the new directory names few or none.
 };
 
 // Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "storage/blocks/messages.h"
 
@@ -15,11 +16,23 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
 }
 
 // After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
-// holders that stay off could tell. With trailers a takeover needs none of those. They cost a
-// second round of syncs, which a primary's clients would wait for, and tell nothing if one block
-// decodes. See journal/trailers.md.
-bool WantsTrailers(const Settings& settings) {
-  return settings.role == Role::kStandby && settings.code.k > 1;
+// holders that stay off could tell. A standby must do without m of them, in one of two ways. See
+// journal/torn-stripes.md.
+
+// A stripe that does not decode from k-m blocks is lacked by enough holders to be dropped. That
+// costs bytes but no time, so it suits landing streams, which keep their bytes for seconds.
+Code CodeFor(const Settings& settings, const CopyId& extent) {
+  const auto [k, m] = settings.code;
+  const bool lands = IsLandingStream(extent.log) && extent.kind == StreamKind::kLog;
+  if (!lands || k < m + 2) return settings.code;
+  return {static_cast<uint8_t>(k - m), static_cast<uint8_t>(2 * m)};
+}
+
+// Trailers cost a second round of syncs, which a primary's clients would wait for. They tell
+// nothing if one block decodes.
+bool WantsTrailers(const Settings& settings, const Extent& extent) {
+  return settings.role == Role::kStandby && extent.id.kind != StreamKind::kTable &&
+         extent.code == settings.code && extent.code.k > 1;
 }
 
 }  // namespace
@@ -27,8 +40,8 @@ bool WantsTrailers(const Settings& settings) {
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes) {
   const Draft draft = ids.Next(kind);
-  Extent extent{.id = *draft, .code = cluster.settings().code};
-  extent.trailers = kind != StreamKind::kTable && WantsTrailers(cluster.settings());
+  Extent extent{.id = *draft, .code = CodeFor(cluster.settings(), *draft)};
+  extent.trailers = WantsTrailers(cluster.settings(), extent);
   for (const NodeId node : nodes) {
     extent.holders.push_back({node, *draft, cluster.view().Find(node)->incarnation});
   }
@@ -123,7 +136,7 @@ bool ExtentWriter::Sound() {
   for (size_t place = 0; place < extent().holders.size(); ++place) {
     if (!Fit(place)) return false;
   }
-  return !failed_ && extent().trailers == WantsTrailers(cluster_.settings()) &&
+  return !failed_ && extent().trailers == WantsTrailers(cluster_.settings(), extent()) &&
          !CouldHaveMoreHolders();
 }
 
@@ -139,7 +152,7 @@ bool ExtentWriter::Fit(size_t place) const {
 // Placement is too dear for every commit, and a node that keeps missing the opening of extents must
 // not cause many moves.
 bool ExtentWriter::CouldHaveMoreHolders() {
-  const size_t most = MostExtras(extent().code);
+  const size_t most = MostExtras(cluster_.settings().code);
   if (extent().extras() < most && Now() >= look_for_more_at_) {
     look_for_more_at_ = Now() + kLookForMoreInterval;
     could_have_more_ = AddExtras(cluster_, nodes(), 1).size() > extent().holders.size();

@@ -158,7 +158,9 @@ class Judge {
       if (lacks || (!answers_[i] && IsEvicted(i))) ++lacking;
       if (lacks && answers_[i]->length) ++witnesses;
     }
-    return lacking > extent_.code.m + extent_.extras() && witnesses > extent_.extras();
+    // So many disks may have forgotten it, though a landing stream's own code would bear more.
+    const size_t m = cluster_.settings().code.m;
+    return lacking > m + extent_.extras() && witnesses > extent_.extras();
   }
 
   const Cluster& cluster_;
