@@ -108,12 +108,15 @@ void Story::Struggle(std::string_view name, const Operator::Verb& verb) {
   }
 }
 
-// A verb that waits for a peer rightly gives up for as long as the load outruns the rate limit.
+// A verb that waits for a peer rightly gives up for as long as the load outruns the rate limit,
+// or a window of a few hundred bytes on a link that has become long.
 void Story::LetPeersCatchUp() {
   const Plan& plan = deployment_.plan();
-  if (plan.ship_bytes_per_second != 0 && plan.large_value_bytes > plan.ship_bytes_per_second) {
-    deployment_.clients().Stop();
-  }
+  const bool limited =
+      plan.ship_bytes_per_second != 0 && plan.large_value_bytes > plan.ship_bytes_per_second;
+  const bool narrow = plan.options.mirror.window_bytes < 4 * kKiB &&
+                      deployment_.world().fabric().between_sites.latency > 100ms;
+  if (limited || narrow) deployment_.clients().Stop();
 }
 
 // No verb is of any use before every log has reached the peers.
