@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 
 #include "core/base/types.h"
@@ -36,7 +37,7 @@ class BlockCache {
   };
 
   explicit BlockCache(std::shared_ptr<rocksdb::Cache> cache)
-      : cache_(std::move(cache)), most_held_(cache_->GetCapacity() / 2) {}
+      : cache_(std::move(cache)), most_held_(cache_->GetCapacity() / 4 * 3) {}
 
   uint64_t NewTable() { return cache_->NewId(); }
   Held Find(Key key) { return Hold(cache_->Lookup(SliceOf(key))); }
@@ -51,8 +52,19 @@ class BlockCache {
         .PermitUncheckedError();
     return Hold(handle);
   }
+  // Holds bytes that nobody will look for.
+  Held Charge(Bytes bytes) {
+    const Key key{NewTable()};
+    Held held = Add(key, std::move(bytes));
+    cache_->Erase(SliceOf(key));
+    return held;
+  }
+  // For one log's resident filters. It follows the cache's size, and the number of logs.
+  size_t FilterShare() const { return cache_->GetCapacity() / 2 / std::max<size_t>(logs, 1); }
   // Whether more blocks may be held for as long as their tables last.
   bool HasRoomToKeep() const { return cache_->GetPinnedUsage() < most_held_; }
+
+  std::atomic<size_t> logs = 0;
 
  private:
   // RocksDB's own keys are a byte shorter, so none can be the same.

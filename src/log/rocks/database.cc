@@ -196,6 +196,7 @@ Applied Database::Open(StoredFiles stored) {
   rocksdb::DB* db = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options_, kRocksFolder, &db);
   db_.reset(db);
+  if (db_) ++helpers_->cache->logs;
   Check(status, status.IsIOError() ? Fault::kUnavailable : Fault::kCorrupt, "open the tables");
   bridge_->NoteOpened();
   const Applied applied = ReadApplied();
@@ -300,6 +301,7 @@ void Database::Close() {
     db_->ReleaseSnapshot(reader->pin);
   }
   db_.reset();
+  --helpers_->cache->logs;
 }
 
 std::shared_lock<std::shared_mutex> Database::Use() {

@@ -76,14 +76,14 @@ class RowFetcher::Fetch {
       if (std::optional<Lookup> stopped = Recall(key)) {
         left.remote.push_back(std::move(*stopped));
       } else {
-        GoOn(Lookup(std::move(key)), nullptr, left);
+        GoOn(Lookup(std::move(key)), {}, left);
       }
     }
     // Local blocks come first, since those rows mostly go on to need a remote one.
     while (!left.local.empty() || (effort_ != Effort::kThisNode && !left.remote.empty())) {
       if (left.local.empty()) ReadRemote(std::exchange(left.remote, {}), left);
       for (Lookup& row : std::exchange(left.local, {})) {
-        GoOn(std::move(row), nullptr, left);
+        GoOn(std::move(row), {}, left);
       }
     }
     if (!left.remote.empty()) Remember(std::move(left.remote));
@@ -130,7 +130,7 @@ class RowFetcher::Fetch {
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
     const size_t before = left.remote.size();
     for (Lookup& row : rows.first(count)) {
-      GoOn(std::move(row), &blocks, left);
+      GoOn(std::move(row), blocks, left);
     }
     // A block that was not to be had is no failure if a compaction has just replaced its table.
     for (const Lookup& row : std::span(left.remote).subspan(before)) {
@@ -139,10 +139,10 @@ class RowFetcher::Fetch {
     return count;
   }
 
-  void GoOn(Lookup row, const FileBlocks* fetched, Unfinished& left) {
+  void GoOn(Lookup row, const FileBlocks& fetched, Unfinished& left) {
     using enum Lookup::Outcome;
     if (GivenUp()) return;
-    switch (tree_->Search(row, {.fetched = fetched})) {
+    switch (tree_->Search(row, fetched)) {
       case kAbsent:
       case kFound:
         return Finish(std::move(row.key), std::move(row.value));

@@ -108,6 +108,21 @@ BytesView TakeRestartKey(BytesView& entries, bool values_have_sizes) {
   return Take(entries, key_bytes);
 }
 
+BytesView TakeIndexKey(BytesView& entries, IndexFormat format) {
+  const BytesView key = TakeRestartKey(entries, format.values_have_sizes);
+  return format.keys_have_numbers ? RowKeyOf(key) : key;
+}
+
+// Each entry of an index is a restart. Its key is at or after all in its block, and before the
+// next.
+std::pair<BytesView, BlockPlace> IndexEntry(const Block& index, IndexFormat format, size_t number) {
+  BytesView entry = index.From(number);
+  const BytesView key = TakeIndexKey(entry, format);
+  const BlockPlace place = TakePlace(entry);
+  Expect(entry.size() == index.From(number + 1).size(), "spacing of restarts");
+  return {key, place};
+}
+
 // The entries of a block that lies in the table's last bytes.
 class NamedValues {
  public:
@@ -192,20 +207,22 @@ std::optional<Bytes> UnpackBlock(const TableEnd& end, BytesView stored, size_t m
   return block;
 }
 
-// Each entry of an index is a restart. Its key is at or after all in its block, and before the
-// next.
 std::optional<BlockPlace> SeekInIndex(BytesView index, IndexFormat format, BytesView row_key) {
   const Block block(index);
-  const size_t found = block.FirstNot([&](BytesView entry) {
-    const BytesView key = TakeRestartKey(entry, format.values_have_sizes);
-    return (format.keys_have_numbers ? RowKeyOf(key) : key) < row_key;
-  });
+  const size_t found =
+      block.FirstNot([&](BytesView entry) { return TakeIndexKey(entry, format) < row_key; });
   if (found == block.restarts()) return std::nullopt;
-  BytesView entry = block.From(found);
-  TakeRestartKey(entry, format.values_have_sizes);
-  const BlockPlace place = TakePlace(entry);
-  Expect(entry.size() == block.From(found + 1).size(), "spacing of restarts");
-  return place;
+  return IndexEntry(block, format, found).second;
+}
+
+std::vector<std::pair<BytesView, BlockPlace>> ListIndex(BytesView index, IndexFormat format) {
+  const Block block(index);
+  std::vector<std::pair<BytesView, BlockPlace>> entries;
+  entries.reserve(block.restarts());
+  for (size_t i = 0; i < block.restarts(); ++i) {
+    entries.push_back(IndexEntry(block, format, i));
+  }
+  return entries;
 }
 
 std::optional<StoredRow> SeekInRows(BytesView block, BytesView row_key) {
@@ -261,10 +278,14 @@ int FilterKey::BitsByNote(BytesView note) {
   return bits;
 }
 
-bool FilterKey::MayBeIn(BytesView filter) const {
+int FilterKey::BitsOf(BytesView filter) {
   Expect(filter.size() >= kLineBytes + kNoteBytes, "size of filter");
-  return HasBits(filter.substr(LineIn(filter.size())),
-                 BitsByNote(filter.substr(filter.size() - kNoteBytes)));
+  return BitsByNote(filter.substr(filter.size() - kNoteBytes));
+}
+
+bool FilterKey::MayBeIn(BytesView filter) const {
+  const int bits = BitsOf(filter);
+  return HasBits(filter.substr(LineIn(filter.size())), bits);
 }
 
 }  // namespace harbor

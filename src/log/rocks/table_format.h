@@ -52,6 +52,9 @@ std::optional<Bytes> UnpackBlock(const TableEnd& end, BytesView stored, size_t m
 // The only block that may have the newest version of a row, by an index.
 std::optional<BlockPlace> SeekInIndex(BytesView index, IndexFormat format, BytesView row_key);
 
+// The last key and the place of each block.
+std::vector<std::pair<BytesView, BlockPlace>> ListIndex(BytesView index, IndexFormat format);
+
 struct StoredRow {
   bool deleted = false;
   BytesView value;
@@ -78,6 +81,7 @@ class FilterKey {
   uint64_t LineIn(uint64_t filter_size) const;
   bool HasBits(BytesView line, int bits) const;
   static int BitsByNote(BytesView note);
+  static int BitsOf(BytesView filter);
   bool MayBeIn(BytesView filter) const;
 
  private:

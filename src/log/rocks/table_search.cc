@@ -11,14 +11,6 @@ using Outcome = Lookup::Outcome;
 
 // Larger rows take turns for memory, which only RocksDB's reads do.
 constexpr size_t kMostUnpackedRowsBytes = 4 * kLargeReadBytes;
-// One in so many reads of a filter on the local disk brings its whole piece into memory. So busy
-// pieces are soon there, and filters that are too large for the cache do not churn it.
-constexpr uint32_t kLinesPerPiece = 32;
-
-bool IsTurnOfAPiece() {
-  thread_local uint32_t lines = 0;
-  return ++lines % kLinesPerPiece == 0;
-}
 
 std::vector<size_t> HashDeletedPrefixes(BytesView block) {
   std::vector<size_t> hashes;
@@ -36,13 +28,13 @@ std::vector<size_t> HashDeletedPrefixes(BytesView block) {
 // A step that cannot go on sets `stop_` to the reason.
 class TableSearch::Try {
  public:
-  Try(TableSearch& search, Lookup& lookup, LookupReach reach)
+  Try(TableSearch& search, Lookup& lookup, const FileBlocks& fetched)
       : search_(search),
         table_(*search.table_),
         cache_(*search.cache_),
         lookup_(lookup),
         at_(lookup.at),
-        reach_(reach) {}
+        fetched_(fetched) {}
 
   Outcome Run() {
     if (!ReadEnd()) return *stop_;
@@ -94,12 +86,10 @@ class TableSearch::Try {
                                       : end_->filter;
     }
     if (!piece || piece->size <= FilterKey::kNoteBytes) return false;
-    BlockCache::Held whole = cache_.Find({search_.id_, piece->offset});
-    if (!whole) {
-      if (piece->size > kLargeReadBytes) return PassesByLine(*piece);
-      if (table_.Has(piece->offset, piece->size) && !IsTurnOfAPiece()) return PassesByLine(*piece);
-      whole = Load(*piece, SIZE_MAX);
+    if (piece->size > kLargeReadBytes || table_.Has(piece->offset, piece->size)) {
+      return PassesByLine(*piece);
     }
+    const BlockCache::Held whole = Block(*piece);
     return whole && lookup_.filter_key.MayBeIn(whole.bytes());
   }
 
@@ -108,11 +98,10 @@ class TableSearch::Try {
     const FilterKey& key = lookup_.filter_key;
     const auto line = Read(piece.offset + key.LineIn(piece.size), FilterKey::kLineBytes);
     if (!line || !key.HasBits(*line, FilterKey::kLeastBits)) return false;
-    // A stop here would lose the line.
-    if (reach_.disk == LookupReach::Disk::kCached) reach_.disk = LookupReach::Disk::kWaiting;
     const uint64_t note_offset = piece.offset + piece.size - FilterKey::kNoteBytes;
+    // A stop for the note would lose the line.
     if (!table_.Has(note_offset, FilterKey::kNoteBytes)) return true;
-    const auto note = Read(note_offset, FilterKey::kNoteBytes);
+    const auto note = Read(note_offset, FilterKey::kNoteBytes, /*must_wait=*/true);
     return note && key.HasBits(*line, FilterKey::BitsByNote(*note));
   }
 
@@ -153,21 +142,14 @@ class TableSearch::Try {
     return {};
   }
 
-  std::optional<Bytes> Read(uint64_t offset, size_t size) {
-    using Disk = LookupReach::Disk;
+  std::optional<Bytes> Read(uint64_t offset, size_t size, bool must_wait = false) {
     if (offset > table_.size() || size > table_.size() - offset) {
       Fail(Fault::kCorrupt, "a block lies beyond its table");
     }
     FileRange range{table_.name(), offset, size};
-    if (reach_.fetched != nullptr) {
-      const auto found = reach_.fetched->find(range);
-      if (found != reach_.fetched->end()) return found->second;
-    }
-    if (reach_.disk != Disk::kNone) {
-      const bool may_wait = reach_.disk == Disk::kWaiting || range == lookup_.lacking;
-      Bytes bytes(size, '\0');
-      if (table_.Read(offset, bytes, may_wait)) return bytes;
-    }
+    if (const auto found = fetched_.find(range); found != fetched_.end()) return found->second;
+    Bytes bytes(size, '\0');
+    if (table_.Read(offset, bytes, must_wait || range == lookup_.lacking)) return bytes;
     stop_ = table_.Has(offset, size) ? Outcome::kLacksLocal : Outcome::kLacksRemote;
     if (table_.given_up()) stop_ = Outcome::kHard;
     lookup_.lacking = std::move(range);
@@ -179,13 +161,13 @@ class TableSearch::Try {
   BlockCache& cache_;
   Lookup& lookup_;
   Lookup::InTable& at_;
-  LookupReach reach_;
+  const FileBlocks& fetched_;
   const TableEnd* end_ = nullptr;
   std::optional<Outcome> stop_;
 };
 
-Outcome TableSearch::Search(Lookup& lookup, LookupReach reach) {
-  return Try(*this, lookup, reach).Run();
+Outcome TableSearch::Search(Lookup& lookup, const FileBlocks& fetched) {
+  return Try(*this, lookup, fetched).Run();
 }
 
 }  // namespace harbor

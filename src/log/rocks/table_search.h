@@ -2,6 +2,7 @@
 
 #include "log/rocks/block_cache.h"
 #include "log/rocks/local_table.h"
+#include "log/rocks/once.h"
 
 namespace harbor {
 
@@ -33,18 +34,6 @@ struct Lookup {
   } at;
 };
 
-// Where a try may get bytes that are not in memory.
-struct LookupReach {
-  enum class Disk : uint8_t {
-    kNone,    // So the try never blocks.
-    kCached,  // It waits only for what the lookup lacked before.
-    kWaiting,
-  };
-
-  Disk disk = Disk::kCached;
-  const FileBlocks* fetched = nullptr;
-};
-
 // Looks rows up in one table. It does what RocksDB's Get does, but reads one line of a filter where
 // that reads and caches a whole piece, and it can stop for a block. See journal/own-lookups.md.
 // Thread-safe.
@@ -53,30 +42,11 @@ class TableSearch {
   TableSearch(std::shared_ptr<LocalTable> table, std::shared_ptr<BlockCache> cache)
       : table_(std::move(table)), cache_(std::move(cache)), id_(cache_->NewTable()) {}
 
-  // Throws kCorrupt.
-  Lookup::Outcome Search(Lookup& lookup, LookupReach reach);
+  // It waits for this node's disk only for what the lookup lacked before. Throws kCorrupt.
+  Lookup::Outcome Search(Lookup& lookup, const FileBlocks& fetched);
 
  private:
   class Try;
-
-  // Set once, and then read without a lock.
-  template <class Value>
-  class Once {
-   public:
-    const Value* get() const { return set_.load(std::memory_order_acquire) ? &value_ : nullptr; }
-    const Value* Set(Value value) {
-      std::call_once(setting_, [&] {
-        value_ = std::move(value);
-        set_.store(true, std::memory_order_release);
-      });
-      return &value_;
-    }
-
-   private:
-    std::atomic<bool> set_ = false;
-    std::once_flag setting_;
-    Value value_;
-  };
 
   const std::shared_ptr<LocalTable> table_;
   const std::shared_ptr<BlockCache> cache_;
