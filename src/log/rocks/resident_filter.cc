@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "log/state/rows.h"
+
 namespace harbor {
 namespace {
 
@@ -21,6 +23,8 @@ uint64_t HeadOf(BytesView key) {
 bool ResidentFilter::RulesOut(BytesView row_key, const FilterKey& key) {
   const Loaded* loaded = loaded_.get();
   if (loaded == nullptr && (loaded = Load()) == nullptr) return false;
+  // A field may be hidden by a range delete, which is in no filter.
+  if (loaded->has_range_deletes && FieldsPrefix(row_key)) return false;
   const std::vector<Piece>& pieces = loaded->pieces;
   const auto piece = std::ranges::partition_point(pieces, [&, head = HeadOf(row_key)](auto& one) {
     return one.head != head ? one.head < head : loaded->last_keys[&one - pieces.data()] < row_key;
@@ -45,7 +49,7 @@ std::optional<ResidentFilter::Loaded> ResidentFilter::Read(const TableEnd& end) 
   Bytes bytes(list_offset + list.size + kBlockTrailerBytes, '\0');
   if (!table_->Read(end.tail_offset, bytes, /*may_wait=*/true)) return std::nullopt;
 
-  Loaded loaded;
+  Loaded loaded{.has_range_deletes = end.range_deletes.has_value()};
   const Bytes index = UnpackBlock(end, BytesView(bytes).substr(list_offset), SIZE_MAX).value();
   for (const auto& [last_key, place] : ListIndex(index, end.index_format)) {
     const uint64_t offset = place.offset - end.tail_offset;

@@ -24,6 +24,7 @@ class ResidentFilter {
     uint32_t bits : 5 = 0;
   };
   struct Loaded {
+    bool has_range_deletes = false;
     std::vector<Piece> pieces;
     std::vector<Bytes> last_keys;
     BytesView bytes;

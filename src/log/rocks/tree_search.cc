@@ -55,7 +55,7 @@ void TreeSearch::ChooseResidentFilters(const std::shared_ptr<BlockCache>& cache)
       parts.emplace_back(bytes, part);
     }
   }
-  std::ranges::stable_sort(parts, {}, [](const auto& part) { return part.first; });
+  std::ranges::sort(parts, {}, [](const auto& part) { return part.first; });
   const uint64_t share = cache->FilterShare();
   for (uint64_t bytes = 0; const auto& [part_bytes, part] : parts) {
     for (Table& table : part) {
@@ -78,8 +78,7 @@ Lookup::Outcome TreeSearch::Search(Lookup& lookup, const FileBlocks& fetched) co
     }
     // A table that ends in a range delete has the next one's first key as its last.
     for (size_t& i = *lookup.table; i < run.size() && run[i].first_key <= lookup.key; ++i) {
-      // A field may be hidden by a range delete, which is in no filter.
-      const bool by_filter = run[i].filter && !lookup.at.filter && !FieldsPrefix(lookup.key);
+      const bool by_filter = run[i].filter && !lookup.at.filter;
       if (by_filter && run[i].filter->RulesOut(lookup.key, lookup.filter_key)) continue;
       if (!run[i].search) return Lookup::Outcome::kHard;
       const Lookup::Outcome outcome = run[i].search->Search(lookup, fetched);

@@ -72,8 +72,9 @@ std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVis
 }
 
 void KeyReader::Prefetch(std::span<const ReadHint> hints) {
-  // One key gains nothing by it.
-  base().Fetch(hints.size() > 1 ? hints : hints.first(0), MayHaveHashes());
+  // One row gains nothing by it.
+  const bool many = hints.size() > 1 || (hints.size() == 1 && hints.front().all_fields);
+  base().Fetch(many ? hints : hints.first(0), MayHaveHashes());
 }
 
 }  // namespace harbor

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
+#include "log/state/field_names.h"
 #include "log/state/rows.h"
 
 namespace harbor {
@@ -63,6 +65,7 @@ std::vector<bool> Prefetched::FetchOrThrow(const Snapshot& snapshot,
       }
     }
   }
+  if (may_have_hashes && reach == Reach::kAll) FetchNamedFields(snapshot, hints);
   for (size_t i = 0; may_have_hashes && i < hints.size(); ++i) {
     if (!WantsAllFields(hints[i])) continue;
     if (reach == Reach::kAll) FetchAllFields(snapshot, hints[i].key);
@@ -100,6 +103,33 @@ bool Prefetched::WantsAllFields(const ReadHint& hint) const {
   return hash != rows_.end() && hash->second &&
          ParseRow(hash->first, *hash->second).field_count <= kMostFields &&
          !hashes_.contains(RowKey(RowKind::kField, hint.key));
+}
+
+// Lookups go side by side, where a scan of each hash would wait for its blocks in turn.
+void Prefetched::FetchNamedFields(const Snapshot& snapshot, std::span<const ReadHint> hints) {
+  std::map<Bytes, std::set<Bytes>> named;  // Row keys, by their prefix.
+  std::vector<Bytes> row_keys;
+  for (const ReadHint& hint : hints) {
+    if (!WantsAllFields(hint)) continue;
+    const auto& [hash_key, hash] = *rows_.find(RowKey(RowKind::kHash, hint.key));
+    for (const BytesView name : SplitFieldNames(ParseRow(hash_key, hash.value()).names)) {
+      named[RowKey(RowKind::kField, hint.key)].insert(
+          row_keys.emplace_back(RowKey(RowKind::kField, hint.key, name)));
+    }
+  }
+  if (row_keys.empty() || bytes_ >= kFullBytes) return;
+  FetchedRows got = snapshot.GetMany(std::move(row_keys));
+  for (const auto& [prefix, keys] : named) {
+    if (!std::ranges::all_of(keys, [&](const Bytes& key) { return got.contains(key); })) continue;
+    Rows& fields = hashes_[prefix];
+    for (const Bytes& key : keys) {
+      // The header may be older than the snapshot.
+      std::optional<Bytes>& value = got.at(key);
+      if (!value) continue;
+      bytes_ += kRowOverheadBytes + key.size() + value->size();
+      fields.emplace_back(key, std::move(*value));
+    }
+  }
 }
 
 void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {

@@ -33,6 +33,7 @@ class Prefetched {
                                  bool may_have_hashes, Reach reach);
   std::optional<Bytes> NextLacking(const ReadHint& hint, bool may_have_hashes);
   bool WantsAllFields(const ReadHint& hint) const;
+  void FetchNamedFields(const Snapshot& snapshot, std::span<const ReadHint> hints);
   void FetchAllFields(const Snapshot& snapshot, BytesView key);
   const Rows* HashOf(BytesView row_key) const;
 

@@ -15,6 +15,10 @@ namespace {
 using Type = Transaction::Type;
 using Runs = std::vector<std::shared_ptr<const Run>>;
 
+// Of the random batches. Deadlines come due often, but most hashes expire some ticks before theirs.
+constexpr WallMs kTickMs = kDeadlineStepMs / 8;
+constexpr WallMs kTicks = 200;
+
 Rows AllRows(const Snapshot& snapshot) {
   Rows rows;
   snapshot.Scan("", "", [&](BytesView key, BytesView value) {
@@ -55,7 +59,7 @@ class Model {
     const Bytes key = Pick({"", "a", "ab", "b", "\xff"});
     const Bytes field = Pick({"", "b", "c", "\xff"});
     const Bytes value = std::to_string(random_());
-    const WallMs expires_ms = random_() % 2 ? 0 : now_ms + random_() % 20;
+    const WallMs expires_ms = random_() % 2 ? 0 : now_ms + random_() % 20 * kTickMs;
     const bool exists = keys.contains(key);
     const bool is_string = exists && keys[key].fields.empty();
     const uint32_t choice = random_() % 13;
@@ -115,6 +119,7 @@ class Model {
     bool operator==(const Value&) const = default;
   };
   std::map<Bytes, Value> keys;
+  int sweeps = 0;  // That found a key.
 
  private:
   Bytes Pick(std::vector<Bytes> choices) { return choices[random_() % choices.size()]; }
@@ -124,8 +129,8 @@ class Model {
 
 void RunRandomBatches(Primary& primary, Model& model, uint32_t seed) {
   std::mt19937 random(seed);
-  for (WallMs now_ms = 1; now_ms < 200; now_ms += random() % 4) {
-    Transaction& transaction = primary.Begin(now_ms);
+  for (WallMs tick = 1; tick < kTicks; tick += random() % 4) {
+    Transaction& transaction = primary.Begin(tick * kTickMs);
     for (int entries = random() % 4; entries > 0; --entries) {
       const auto before = model.keys;
       for (int changes = random() % 4; changes > 0; --changes) {
@@ -140,6 +145,12 @@ void RunRandomBatches(Primary& primary, Model& model, uint32_t seed) {
       if (random() % 4 == 0) model.Compare(transaction);
     }
     if (random() % 10 == 0) transaction.TidyHashes(std::vector<Bytes>{"", "ab", "b"}, {});
+    // What the trailing engine shows as due may have changed since.
+    if (random() % 4 > 0) {
+      Sweep sweep = Sweep::OfDeadlines(*primary.applied, DeadlineRowKey(0, ""));
+      model.sweeps += !sweep.empty();
+      sweep.Run(transaction);
+    }
     primary.Finish(random() % 2);
     if (random() % 3 > 0) continue;
     const Position from = primary.applied->applied().position;
@@ -148,17 +159,20 @@ void RunRandomBatches(Primary& primary, Model& model, uint32_t seed) {
 }
 
 TEST(Workspace, MatchesAModelWhileTheEngineTrails) {
+  int sweeps = 0;
   for (uint32_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Primary primary;
     Model model(seed);
     RunRandomBatches(primary, model, seed);
     primary.ApplyAll();
-    model.Compare(Reading::Create(primary.applied, 200)->transaction());
+    model.Compare(Reading::Create(primary.applied, kTicks * kTickMs)->transaction());
     for (const auto& run : primary.log) {
       EXPECT_EQ(ParseRun(run->first, run->entries).last, run->last);
     }
+    sweeps += model.sweeps;
   }
+  EXPECT_GT(sweeps, 100);
 }
 
 TEST(Overlay, ReplayMakesAFuzzyCopyExact) {
@@ -280,6 +294,27 @@ TEST(Sweep, FreesExpiredHashesWithoutKeepingAPlace) {
   EXPECT_FALSE(primary.Begin(1000).Changed(*watch));
   primary.Finish();
   while (SweepOnce(primary, 5000)) {
+  }
+  EXPECT_EQ(AllRows(*primary.applied), Rows());
+}
+
+TEST(Sweep, KeepsPaceWithExpiringHashes) {
+  constexpr int kHashesInAStep = 500;
+  constexpr int kRowsOfAHash = 3;
+  Primary primary;
+  for (int step = 1; step <= 30; ++step) {
+    const WallMs now_ms = step * kDeadlineStepMs;
+    Transaction& transaction = primary.Begin(now_ms);
+    for (int i = 0; step <= 20 && i < kHashesInAStep; ++i) {
+      const Bytes key = fmt::format("{}:{}", i, step);
+      transaction.SetField(key, "f", "v");
+      transaction.SetExpiry(key, now_ms + 1);
+      transaction.EndEntry();
+    }
+    primary.Finish();
+    // Two sweeps take a step's hashes, unless one wastes its quota.
+    if (SweepOnce(primary, now_ms)) EXPECT_FALSE(SweepOnce(primary, now_ms));
+    EXPECT_LE(AllRows(*primary.applied).size(), kRowsOfAHash * kHashesInAStep);
   }
   EXPECT_EQ(AllRows(*primary.applied), Rows());
 }
