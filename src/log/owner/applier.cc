@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLongestSettle = 20s;
 constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
-constexpr Duration kGatherTime = 10ms;
+constexpr Duration kGatherTime = 50ms;
 constexpr Duration kRoomCheckInterval = 5ms;
 constexpr Duration kLongestWaitForRoom = 500ms;
 
@@ -84,7 +84,7 @@ Task<> Applier::MeasureRate() {
 // A table written in one burst would hold up the commits that share its disks and network.
 uint64_t Applier::TablePace(Priority priority) const {
   const bool awaited = engine_calls_.size() > 0 || Now() <= room_awaited_until_ ||
- (priority == Priority::kFlush && engine_ && engine_->NodeIsCrowded());
+                       (priority == Priority::kFlush && engine_ && engine_->NodeIsCrowded());
   const bool behind = entries_.BytesAfter(applied()) > context_.TailBytes() / 8;
   const bool held_back = IntakeLimit() > 0 && IntakeLimit() < 2 * bytes_per_second_;
   if (awaited || behind || held_back || bytes_per_second_ < kIdleBytesPerSecond) return 0;
@@ -99,7 +99,26 @@ Position Applier::Next() const {
   return directory_.state().seed.copying ? entries_.last() + 1 : applied() + 1;
 }
 
+// Clients wait for this after a takeover, so it reads the next entries while it applies the last.
+Task<> Applier::Replay() {
+  const Position end = entries_.last();
+  Gather<std::vector<RunPtr>> reading;
+  const auto read = [&](Position from) {
+    reading.Add(0, entries_.Read(from, kApplyBytes, Priority::kRead));
+  };
+  for (Position from = Next(); from <= end && from == Next();) {
+    if (reading.pending() == 0) read(from);
+    auto finished = co_await reading.Next();
+    std::vector<RunPtr> runs = std::move(*finished->result);
+    from = runs.back()->last + 1;
+    if (from <= end && !entries_.SeemsLargeAt(from)) read(from);
+    co_await engine_->Apply(std::move(runs));
+    progressed_.Notify();
+  }
+}
+
 Task<> Applier::Follow() {
+  co_await Replay();
   while (true) {
     while (Next() > entries_.last()) {
       co_await entries_.grew().Wait();

@@ -45,6 +45,7 @@ class Applier {
  private:
   Task<> Run();
   Task<> OpenAndFollow();
+  Task<> Replay();
   Task<> Follow();
   Task<> MeasureRate();
   uint64_t TablePace(Priority priority) const;

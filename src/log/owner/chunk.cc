@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include "core/runtime/for_each.h"
+
 namespace harbor {
 namespace {
 
@@ -98,10 +100,41 @@ bool IsLarge(const Chunk& chunk) {
   return ZSTD_getFrameContentSize(bytes.data(), bytes.size()) > kFullCommitBytes;
 }
 
+size_t EntryBytesOf(const Chunk& chunk) {
+  return chunk.compressed ? DecompressedSize(chunk.bytes) : chunk.bytes.size();
+}
+
 RunPtr RunOf(Chunk chunk) {
   Bytes entries = chunk.compressed ? Decompress(chunk.bytes) : std::move(chunk.bytes);
   return std::make_shared<const Run>(
       Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, std::move(entries)});
+}
+
+Task<std::vector<RunPtr>> RunsOf(std::vector<Chunk> chunks) {
+  constexpr size_t kMostThreads = 4;
+  size_t bytes = 0;
+  for (const Chunk& chunk : chunks) {
+    bytes += chunk.bytes.size();
+  }
+  const size_t parts = std::min({kMostThreads, 1 + bytes / kInlineBytes, chunks.size()});
+  const auto unpack = [&](size_t part) {
+    const auto start = [&](size_t of) {
+      return std::make_move_iterator(chunks.begin() + chunks.size() * of / parts);
+    };
+    auto work = [some = std::vector<Chunk>(start(part), start(part + 1))]() mutable {
+      std::vector<RunPtr> runs;
+      for (Chunk& chunk : some) {
+        runs.push_back(RunOf(std::move(chunk)));
+      }
+      return runs;
+    };
+    return BlockingIf(bytes > kInlineBytes, std::move(work));
+  };
+  std::vector<RunPtr> runs;
+  for (auto& part : co_await ForEach<std::vector<RunPtr>>(parts, parts, unpack)) {
+    std::ranges::move(*part, std::back_inserter(runs));
+  }
+  co_return runs;
 }
 
 RunPtr CheckedRunOf(const Chunk& chunk) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/base/pack.h"
+#include "core/runtime/task.h"
 #include "log/state/entry.h"
 
 namespace harbor {
@@ -36,7 +37,10 @@ Chunk CompressedChunk(const Run& run);
 Chunk JoinedChunk(std::span<const RunPtr> runs, std::span<const Frames> frames);
 // Whether its first run exceeds kFullCommitBytes, or claims to.
 bool IsLarge(const Chunk& chunk);
-RunPtr RunOf(Chunk chunk);  // Throws kCorrupt.
+size_t EntryBytesOf(const Chunk& chunk);  // Throws kCorrupt.
+RunPtr RunOf(Chunk chunk);                // Throws kCorrupt.
+// For the loop. Unpacks many on several threads. Throws kCorrupt.
+Task<std::vector<RunPtr>> RunsOf(std::vector<Chunk> chunks);
 // For chunks from outside: throws kCorrupt unless it holds just the well-formed entries it names.
 RunPtr CheckedRunOf(const Chunk& chunk);
 

@@ -192,24 +192,24 @@ Task<std::vector<RunPtr>> LogEntries::ReadStored(Position from, size_t byte_limi
   for (const Bookmark& mark : bookmarks_) {
     if (mark.extent == place.extent && mark.next <= from && mark.next > place.next) place = mark;
   }
-  std::vector<RunPtr> runs;
+  std::vector<Chunk> chunks;
   size_t bytes = 0;
   size_t packed_bytes = 0;
-  while (runs.empty()) {
+  while (chunks.empty()) {
     HARBOR_CHECK(place.offset < stored.extent.length);
     const size_t wanted =
         place.next == from ? byte_limit / read_expansion_ : context_.options.extent_bytes;
     const auto stripes = co_await ReadStripes(context_.cluster, stored.extent, place.offset, wanted,
                                               priority, context_.ReportDamage());
     for (const Stripe& stripe : stripes) {
-      if (bytes >= byte_limit && !runs.empty()) break;
+      if (bytes >= byte_limit && !chunks.empty()) break;
       for (Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
         HARBOR_CHECK(chunk.first == place.next);
         place.next = chunk.last + 1;
         if (chunk.last < from) continue;
         packed_bytes += chunk.bytes.size();
-        runs.push_back(RunOf(std::move(chunk)));
-        bytes += runs.back()->entries.size();
+        bytes += EntryBytesOf(chunk);
+        chunks.push_back(std::move(chunk));
       }
       place.offset = stripe.next_offset;
     }
@@ -217,7 +217,7 @@ Task<std::vector<RunPtr>> LogEntries::ReadStored(Position from, size_t byte_limi
   read_expansion_ = std::clamp<size_t>(bytes / (packed_bytes + 1), 1, kMaxReadExpansion);
   bookmarks_.push_back(place);
   if (bookmarks_.size() > kBookmarks) bookmarks_.pop_front();
-  co_return runs;
+  co_return co_await RunsOf(std::move(chunks));
 }
 
 Task<Position> LogEntries::LastBefore(WallMs time_ms) {
