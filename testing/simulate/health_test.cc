@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/members/detector.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -209,6 +210,23 @@ TEST(Health, ASaturatedClusterShunsOnlyANodeThatIsVerySlow) {
   fleet.RunFor(4s);
   EXPECT_TRUE(fleet.Shunned().contains(3) && fleet.Shunned().contains(6));
   fleet.Finish();
+}
+
+TEST(Health, OneCongestedConnectionThatBreaksIsNoDeath) {
+  for (size_t watcher = 1; watcher < 8; ++watcher) {
+    Fleet fleet(8);
+    const Instant breaks = Now() + 1200ms;
+    fleet.intercept = [&](const Scenario::Message& message) {
+      const bool stuck = message.reply != nullptr && message.method == Ping::kMethod &&
+                         message.from.name == fleet.node(0).name() &&
+                         message.to.name == fleet.node(watcher).name() && Now() < breaks;
+      if (!stuck) return Scenario::Fate{};
+      *message.reply = Error(Fault::kUnreachable, "Connection timed out");
+      return Scenario::Fate{.delay = breaks - Now()};
+    };
+    EXPECT_FALSE(fleet.RecordsChangeIn(3s)) << watcher;
+    fleet.Finish();
+  }
 }
 
 TEST(Health, OnlyABoundedShareIsShunned) {

@@ -10,7 +10,7 @@ namespace harbor {
 namespace {
 
 // After a first failure, which may be that of an old connection.
-constexpr int kRefusals = 2;
+constexpr size_t kRefusals = 2;
 // Silence counts once it is this many times the longest that answers have lately been late.
 constexpr int kNoiseFactor = 3;
 // Among reads, an answer could wait behind many megabytes.
@@ -122,8 +122,8 @@ Task<std::optional<uint32_t>> Detector::Probe(Watched& watched, Duration hold) {
 // Ends on an answer, however late, or once the node has refused.
 Task<> Detector::KeepPinging(NodeId node, Gather<uint32_t>& pings,
                              std::optional<uint32_t>& generation) {
-  for (int refusals = 0; refusals < kRefusals;) {
-    pings.Add(0, cluster_.Call(node, Ping{}, {kPingPriority, longest_silence()}));
+  for (size_t refusals = 0; refusals < kRefusals;) {
+    pings.Add(refusals, cluster_.Call(node, Ping{}, {kPingPriority, longest_silence()}));
     const Instant again = Now() + options_.silence_limit / 3;
     bool refused = false;
     while (auto ping = co_await pings.Next(again)) {
@@ -131,6 +131,8 @@ Task<> Detector::KeepPinging(NodeId node, Gather<uint32_t>& pings,
         generation = *ping->result;
         co_return;
       }
+      // A congested connection that breaks fails all of its pings at once, which is one refusal.
+      if (ping->tag < refusals) continue;
       // A full queue is a sign of overload, and none of death.
       refused = !ping->result.Is(Fault::kTimeout) && !ping->result.Is(Fault::kUnavailable);
       if (refused) break;

@@ -72,9 +72,10 @@ class Budget::Account {
  private:
   friend class Budget;
 
-  // A longer queue would get no more done, but all that follow would wait for it.
-  static constexpr FlowWindow::Shape kIntake{.least = kAllowanceBytes,
-                                             .first = 256 * kKiB,
+  // A longer queue would get no more done, but all that follow would wait for it. It starts
+  // narrow, since there may be thousands.
+  static constexpr FlowWindow::Shape kIntake{.least = 2 * kKiB,
+                                             .first = 8 * kKiB,
                                              .most = 8 * kMiB,
                                              .prompt = 500ms,
                                              .widening = 0.5,

@@ -10,6 +10,8 @@ constexpr size_t kReplyBytesPerStep = 256 * kKiB;
 // Past these, a connection's requests stay in its socket.
 constexpr size_t kPipelineBytes = 8 * kMiB;
 constexpr size_t kReadAheadBytes = 16 * kKiB;
+// Windows do not hold a node below this, so that commits which are slow at any size stay full.
+constexpr size_t kLeastBacklogBytes = 256 * kKiB;
 // Large, since many clients send a whole pipeline before they read any reply.
 constexpr size_t kOutputBytes = 64 * kMiB;
 constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
@@ -88,10 +90,16 @@ size_t Session::OutputRoom() const {
   return limit - std::min(limit, sending_bytes_);
 }
 
+size_t Session::IntakeRoom() const {
+  const auto left = [](size_t limit, size_t used) { return limit - std::min(limit, used); };
+  return std::max(left(account_.window(), request_bytes_),
+                  left(kLeastBacklogBytes, node_.backlog_bytes));
+}
+
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
-  if (request_bytes_ >= account_.window()) return false;
+  if (IntakeRoom() == 0) return false;
   if (awaits_peer()) return account_.MayHoldForLong();
   // Taking a request only moves its bytes, but its reply may be much larger.
   return (pipeline_.empty() && output_.empty() && sending_bytes_ == 0) || account_.MayGrow(0);
@@ -128,6 +136,8 @@ bool Session::expects_more() const {
 void Session::TakeRequests() {
   Bytes text;
   size_t reply_bytes = 0;
+  const size_t buffered = parser_.buffered_bytes();
+  const size_t room = IntakeRoom();
   for (size_t taken = 0; taken < kRequestsPerStep && reply_bytes < kReplyBytesPerStep; ++taken) {
     const Parser::Found found = parser_.Next(logged_in());
     out_of_input_ = found == Parser::Found::kNothing;
@@ -145,6 +155,7 @@ void Session::TakeRequests() {
     pipeline_.AddReply(text);
     reply_bytes += text.size() + (awaits_peer() ? kBytesPerWait : 0);
     if (lone_ || client_.quitting) return;
+    if (buffered - parser_.buffered_bytes() >= room && parser_.buffered_bytes() > 0) break;
   }
   wake_();
 }

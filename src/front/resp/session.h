@@ -51,6 +51,7 @@ class Session {
   };
 
   bool lone_running() const { return lone_ && lone_->started; }
+  size_t IntakeRoom() const;
   bool MayTakeRequests();
   void TakeRequests();
   void Dispatch(Args args, Reply& reply);

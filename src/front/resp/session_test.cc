@@ -267,8 +267,17 @@ TEST_F(SessionTest, TheQueueOfRequestsFollowsTheRateOfTheirLog) {
     return most;
   };
   EXPECT_GT(serve(150, 1ms), 2 * kMiB);
-  // A job has 64 to 512 KiB.
   EXPECT_LT(serve(150, 200ms), kMiB);
+}
+
+TEST_F(SessionTest, ManyConnectionsDoNotMultiplyTheQueueOfASlowLog) {
+  router.log(0).manual = true;
+  const Bytes request = Encode({"SET", "b", Bytes(200, 'v')});
+  for (int i = 0; i < 64; ++i) {
+    Connect().SendBytes(boost::replace_all_copy(Bytes(2000, 'x'), "x", request));
+  }
+  EXPECT_GE(node().backlog_bytes, 256 * kKiB);
+  EXPECT_LT(node().backlog_bytes, kMiB);
 }
 
 TEST_F(SessionTest, TheEndOfInputStillAnswersWhatWasComplete) {
