@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxBatchesInFlight = 256;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
+// Smaller runs compress much better together.
+constexpr size_t kWellCompressedBytes = 32 * kKiB;
 constexpr int kTicksPerInterval = 3;
 constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
@@ -66,7 +68,9 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   std::vector<Frames> stored;
   size_t bytes_to_compress = 0;
   for (const RunPtr& run : runs) {
-    stored.push_back(terms_->filter.prefixes.empty() ? open_log_.entries.FramesOf(run) : nullptr);
+    const bool as_stored = terms_->filter.prefixes.empty() &&
+                           (runs.size() == 1 || run->entries.size() >= kWellCompressedBytes);
+    stored.push_back(as_stored ? open_log_.entries.FramesOf(run) : nullptr);
     raw_bytes += run->entries.size();
     if (!stored.back()) bytes_to_compress += run->entries.size();
   }
@@ -91,12 +95,13 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (Now() < earliest) co_await SleepUntil(earliest);
   if (was_idle || tick == 0s) co_return;
 
-  const Instant latest = Now() + interval - 1ms * cluster_.clock().Civil() % interval;
-  for (Instant at = latest - (kTicksPerInterval - 1) * tick; at <= latest; at += tick) {
-    if (at <= Now()) continue;
-    co_await SleepUntil(at);
-    if (gathered() >= std::min(kSmallBatchBytes, FullBatchBytes())) co_return;
+  // The cluster's time is whole milliseconds ahead of the loop's.
+  const Instant latest = std::chrono::floor<std::chrono::milliseconds>(Now()) + interval -
+                         1ms * cluster_.clock().Civil() % interval;
+  while (Now() < latest && gathered() < std::min(kSmallBatchBytes, FullBatchBytes())) {
+    co_await open_log_.entries.grew().Wait(latest);
   }
+  if (const Duration left = latest - Now(); left > 0s) co_await Sleep(left % tick);
 }
 
 Task<> BatchSender::Send() {

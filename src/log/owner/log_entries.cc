@@ -10,9 +10,9 @@ constexpr size_t kMaxReadExpansion = 8;
 // Counted for each run, so that tiny ones cannot fill memory.
 constexpr size_t kRunOverheadBytes = 128;
 
-// Smaller runs compress much better together. The other bound is on the memory that frames add.
+// A smaller run seldom makes a batch alone. The other bound is on the memory that frames add.
 bool FitToShip(const Chunk& chunk, const Run& run) {
-  return run.entries.size() >= 32 * kKiB && 2 * chunk.bytes.size() <= run.entries.size();
+  return run.entries.size() >= 8 * kKiB && 2 * chunk.bytes.size() <= run.entries.size();
 }
 
 }  // namespace
