@@ -107,6 +107,7 @@ Future<Landed> Lander::Take(Land batch) {
   const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
   waiting_.push_back(
       {{batch.route.log, batch.grant, raw_bytes, std::move(batch.chunk)}, batch.term, Now()});
+  arrivals_.Note(batch.route.log, waiting_.back().arrived_at);
   arrived_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -128,8 +129,10 @@ Task<> Lander::CommitBatches() {
     while (waiting_.empty()) {
       co_await arrived_.Wait();
     }
-    // Sources ship on the same ticks, so more are usually just behind.
-    co_await Sleep(context.options.commit_interval);
+    const Instant first = waiting_.front().arrived_at;
+    while (Now() < first + Arrivals::kMostLate && arrivals_.AwaitsMore(first)) {
+      co_await arrived_.Wait(first + Arrivals::kMostLate);
+    }
     while (!waiting_.empty()) {
       const auto turn = co_await committing_.Lock();
       std::vector<Piece> pieces;

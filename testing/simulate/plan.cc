@@ -99,6 +99,7 @@ Plan DrawPlan(sim::Rng& rng) {
   plan.logs = rng.OneOf({1, 1, 1, 2, 3});
   if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);
+  if (plan.options.open_log.slow_holder == 50ms) plan.options.open_log.hand_over_after = 0s;
   plan.options.open_log.landing = rng.Chance(0.85);
   plan.options.open_log.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
   if (rng.Chance(0.02)) {

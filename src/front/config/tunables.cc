@@ -96,7 +96,7 @@ void AddLog(Rows& rows, LogOptions& log) {
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
             "How far a holder may trail when a commit cannot do without it.");
   rows.Time("hand_over_after", log.hand_over_after, 0s, 1s,
-            "Extra holders get a block only if its commit takes this long; 0 is at once.");
+            "On 3x, the fourth holder is used once a commit is this late; 0 is always.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
             "While writes overlap, a log starts at most one commit in this time.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,

@@ -25,8 +25,11 @@ std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId>
 
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {
-  const FeedOptions feeding{Priority::kCommit, options.slow_holder,
-                            std::min(options.hand_over_after, options.slow_holder / 2)};
+  // An extra whole copy is a third of a commit's messages. Extra parity is too cheap to wait for.
+  const bool hands_over = kind == StreamKind::kLog && cluster.settings().code.k == 1;
+  const FeedOptions feeding{
+      Priority::kCommit, options.slow_holder,
+      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
   std::vector<NodeId> missing;  // From the attempts so far.
   size_t attempts = 0;
   for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {

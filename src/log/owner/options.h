@@ -11,7 +11,7 @@ struct LogOptions {
   Duration flush_interval = 10min;     // How long a quiet log keeps entries only in memory.
   Duration slow_holder = 300ms;        // How far a holder may trail the others before it is left.
   Duration store_interval = 500ms;     // Between collections of a log's landed entries.
-  Duration hand_over_after = 0s;       // See FeedOptions.
+  Duration hand_over_after = 2ms;      // For whole copies. See FeedOptions.
   size_t commit_bytes = 2 * kMiB;      // A commit takes no more entries once it is this large.
   size_t extent_bytes = 4 * kMiB;      // Of log. Takeover reads the open extent whole.
   size_t directory_bytes = 1 * kMiB;   // Of edits, before the directory is written afresh.

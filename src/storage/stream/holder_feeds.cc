@@ -54,11 +54,15 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     Queue(place, std::move(blocks[place]));
   }
 
-  Instant hand_over = started_ + options_.hand_over_after;
-  if (hand_over > started_) SendToQuickest();
+  Instant hand_over = started_;
+  if (options_.hand_over_after > 0s) {
+    const Duration twice_usual = std::min(2 * std::ranges::min(last_times_), ShortPatience());
+    hand_over += std::max(options_.hand_over_after, twice_usual);
+    SendToQuickest();
+  }
   while (true) {
     if (fenced_) throw Error(*fenced_);
-    if (caught_up_ >= code_.width()) co_return;
+    if (caught_up_ >= code_.width()) break;
     if (feeds_.size() - dropped_.count() < code_.width()) Fail(Fault::kUnavailable, "{}", problem_);
     if (hand_over != kNever && (Now() >= hand_over || dropped_.any())) {
       hand_over = kNever;
@@ -69,6 +73,7 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     const bool notified = co_await settled_.Wait(std::min(hand_over, look));
     if (!notified && caught_up_ < code_.width()) DropUnhelpful();
   }
+  last_times_ = {last_times_[1], Now() - started_};
 }
 
 Task<bool> HolderFeeds::AwaitAll() {

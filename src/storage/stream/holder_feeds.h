@@ -18,7 +18,7 @@ struct FeedOptions {
   // are no better nodes.
   Duration slow_holder = 300ms;
   // With zero, every holder is sent each block at once. Otherwise only as many as are needed, and
-  // the rest when those take this long, or when much has gathered for them.
+  // the rest when those take this long and twice as long as usual, or when much has gathered.
   Duration hand_over_after = 0s;
 };
 
@@ -72,6 +72,8 @@ class HolderFeeds {
   BlockSet dropped_;
   std::string problem_;  // With the last one that was dropped.
   std::optional<Error> fenced_;
+
+  std::array<Duration, 2> last_times_{};  // Of appends. The shorter is taken as usual.
 
   // Of the latest append.
   uint64_t end_ = 0;
