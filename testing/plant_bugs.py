@@ -24,7 +24,7 @@ class Edit(NamedTuple):
 
 BUGS: dict[str, list[Edit]] = {
     "commit-early": [
-        Edit("storage/stream/holder_feeds.cc", "width()) co_return;", "width() - 1) co_return;"),
+        Edit("storage/stream/holder_feeds.cc", "width()) break;", "width() - 1) break;"),
     ],
     "late-block-counts": [
         Edit("storage/stream/holder_feeds.cc",
@@ -47,7 +47,8 @@ BUGS: dict[str, list[Edit]] = {
         ),
     ],
     "no-fence": [
-        Edit("storage/blocks/block_store.cc", "logs_[request.copy.log].fence = request.epoch;", ""),
+        Edit("storage/blocks/store_appends.cc",
+             "logs_[request.copy.log].fence = request.epoch;", ""),
     ],
     "no-duplicate-check": [
         Edit(

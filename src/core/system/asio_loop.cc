@@ -86,7 +86,9 @@ void AsioLoop::Turn() {
   } while (!posted_.empty() && Now() < end);
   RunAll(at_end_of_turn_);
   turn_scheduled_ = false;
-  if (!posted_.empty() || !at_end_of_turn_.empty()) ScheduleTurn();
+  if (!posted_.empty() || !at_end_of_turn_.empty()) return ScheduleTurn();
+  // Its timer was cancelled, and waking for nothing costs more than setting it again.
+  if (timers_.Earliest() > alarm_time_) SetAlarm(timers_.Earliest());
 }
 
 void AsioLoop::RunAll(std::vector<Callback>& callbacks) {
@@ -97,8 +99,7 @@ void AsioLoop::RunAll(std::vector<Callback>& callbacks) {
   running_.clear();
 }
 
-// The one system timer only ever moves earlier, and is left to ring for nothing after a Cancel. So
-// a time-out that is set and cancelled costs no system call.
+// There is one system timer, so a time-out that is not the earliest costs no system call.
 Loop::TimerId AsioLoop::At(Instant when, Callback callback) {
   if (when < alarm_time_) SetAlarm(when);
   return timers_.Add(when, std::move(callback));

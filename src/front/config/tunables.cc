@@ -98,7 +98,7 @@ void AddLog(Rows& rows, LogOptions& log) {
   rows.Time("hand_over_after", log.hand_over_after, 0s, 1s,
             "On 3x, the fourth holder is used once a commit is this late; 0 is always.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
-            "While writes overlap, a log starts at most one commit in this time.");
+            "The shortest time between commits while writes overlap. Load stretches it.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,
             "A commit takes no more entries once it is this large, or 1/256 of storage.memory.");
   rows.Size("extent_size", log.extent_bytes, 4 * kKiB, 256 * kMiB,

@@ -7,6 +7,9 @@ namespace {
 
 constexpr int kPacedBatches = 3;
 constexpr int kMostStretch = 16;
+// Keeps a write under 5 ms where the disks and the network allow that.
+constexpr int kBriskStretch = 4;
+constexpr Duration kQuickCommit = 1500us;
 // However long the shortest tick is set.
 constexpr Duration kLongestStretched = 16ms;
 // Clients that send nothing during so many commits await their replies, and a longer tick would
@@ -38,11 +41,13 @@ void CommitTick::NoteCommit(Duration took) {
   usual_commit_ += took > usual_commit_ ? step : -step;
 }
 
-// A log then spends about a third to a half of its time committing.
+// A log then spends a fifth to two fifths of its time committing. Jobs that read are often steps in
+// a chain, whose waits add up.
 Duration CommitTick::Period() const {
   if (short_batches_ > 0 || shortest_ == 0s) return shortest_;
-  const Duration longest =
-      std::min({usual_commit_ * 7 / 2, kMostStretch * shortest_, kLongestStretched});
+  const bool brisk = usual_commit_ < kQuickCommit || Fetches();
+  const Duration longest = std::min(
+      {5 * usual_commit_, (brisk ? kBriskStretch : kMostStretch) * shortest_, kLongestStretched});
   Duration period = shortest_;
   while (2 * period <= longest) {
     period *= 2;

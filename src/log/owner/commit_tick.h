@@ -18,18 +18,22 @@ class CommitTick {
 
   // A job has come while another was unanswered, and perhaps in a commit.
   void NoteOverlap(bool during_commit);
+  // A job has had to wait for its rows.
+  void NoteFetch() { fetched_at_ = Now(); }
   void NoteBatch(size_t bytes);
   void NoteCommit(Duration took);
 
   // Each is a multiple of the shorter ones.
   Duration Period() const;
   bool stretched() const { return paced_batches_ > 0 && Period() > shortest_; }
-  // Whether the next batch is unlikely to start before its tick.
-  bool awaits_tick() const { return stretched() && !was_full_; }
+  // Whether the next batch is unlikely to start before its tick, and can take jobs that come then.
+  bool awaits_tick() const { return stretched() && !was_full_ && !Fetches(); }
   // Call it as soon as a job is ready.
   Instant Due(size_t waiting_bytes);
 
  private:
+  bool Fetches() const { return fetched_at_ && Now() < *fetched_at_ + 1s; }
+
   const Duration shortest_;
   Duration usual_commit_ = shortest_ / 2;  // Drifts to the median, so that a stall counts little.
   int paced_batches_ = 0;
@@ -37,6 +41,7 @@ class CommitTick {
   int short_batches_ = 0;  // To go, before the tick may stretch again.
   bool was_full_ = false;
   Instant last_batch_;
+  std::optional<Instant> fetched_at_;
   std::optional<Instant> due_;
 };
 

@@ -119,7 +119,7 @@ TEST_F(Committing, LogsThatOverlapShareATickThatFollowsTheLoad) {
   CommitTick other(1ms);
   EXPECT_LE(one.Due(1), Now());
   for (const auto& [commit, period] :
-       {std::pair{300us, 1ms}, {800us, 2ms}, {3000us, 8ms}, {30'000us, 16ms}, {1600us, 4ms}}) {
+       {std::pair{300us, 1ms}, {600us, 2ms}, {2500us, 8ms}, {30'000us, 16ms}, {1300us, 4ms}}) {
     RunBatches(one, 200, commit);
     EXPECT_EQ(one.Period(), period);
   }
@@ -127,12 +127,12 @@ TEST_F(Committing, LogsThatOverlapShareATickThatFollowsTheLoad) {
   EXPECT_EQ(one.Period(), 4ms);
 
   rig_.world.Run(Pause(NextTick(4ms) - Now() + 100us));
-  RunBatches(one, 1, 1600us);
+  RunBatches(one, 1, 1300us);
   const Instant due = one.Due(1);
   EXPECT_GT(due, Now() + 3ms);
   EXPECT_EQ(one.Due(CommitTick::kEnoughBytes), Now() + 1ms);
   rig_.world.Run(Pause(2ms));
-  RunBatches(other, 200, 1600us);
+  RunBatches(other, 200, 1300us);
   EXPECT_EQ(other.Due(1), due);
 }
 
@@ -146,6 +146,8 @@ TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
   EXPECT_LT(stretched, 40);
   RunBatches(tick, 200, 5ms);
   EXPECT_EQ(tick.Period(), 16ms);
+  tick.NoteFetch();
+  EXPECT_EQ(tick.Period(), 4ms);
 }
 
 }  // namespace

@@ -62,10 +62,8 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
     tick_.NoteOverlap(jobs_in_commits_ > 0);
   }
   const Future<Position> done = fetcher_.Add(job);
-  // Jobs that are held back until the tick would have no time to fetch their rows.
-  if (!fetcher_.empty()) fetched_at_ = Now();
-  if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes &&
-      Now() > fetched_at_ + 1s) {
+  if (!fetcher_.empty()) tick_.NoteFetch();
+  if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
     job->starts_at = tick_.Due(0);
     input_held_ = true;
   }

@@ -69,7 +69,6 @@ class Executor {
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
   CommitTick tick_{context_.options.commit_interval};
-  Instant fetched_at_{};     // When a job last needed rows.
   bool input_held_ = false;  // Connections may be waiting for the tick too.
   bool few_replies_due_ = false;
   std::optional<uint64_t> deposed_era_;

@@ -1,0 +1,127 @@
+// Listing and removing copies, which must agree.
+
+#include "storage/blocks/store.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kMaxTombstones = 16384;
+constexpr size_t kRemovalsPerTurn = 16;
+constexpr Duration kLongestListingWait = 5s;
+
+}  // namespace
+
+Task<Empty> Store::Delete(DeleteCopies request) {
+  std::erase_if(request.copies, [&](const CopyId& id) { return id.epoch > request.epoch; });
+  for (const CopyId& id : request.copies) {
+    CheckEpoch(id.log, request.epoch);
+  }
+  const Future<> done;
+  scope_.Spawn(RemoveAll(std::move(request.copies), done));
+  co_await done.Get();
+  co_return Empty{};
+}
+
+Task<> Store::RemoveAll(std::vector<CopyId> ids, Future<> done) {
+  for (const CopyId& id : ids) {
+    // An append that is still on its way must not bring the copy back.
+    if (deleted_.insert(id).second) deleted_in_order_.push_back(id);
+    if (deleted_in_order_.size() > kMaxTombstones) {
+      deleted_.erase(deleted_in_order_.front());
+      deleted_in_order_.pop_front();
+    }
+  }
+  std::erase_if(ids, [this](const CopyId& id) { return !Find(id) && !resting_.MayHave(id); });
+  Result<> result = Done{};
+  for (auto next = ids.begin(); next != ids.end() && result.ok();) {
+    std::vector<CopyId> some = {*next++};
+    for (; next != ids.end() && next->log == some[0].log && some.size() < kRemovalsPerTurn;
+         ++next) {
+      some.push_back(*next);
+    }
+    result = co_await Try(Remove(std::move(some)));
+  }
+  done.Set(std::move(result));
+}
+
+// They are of one log.
+Task<> Store::Remove(std::vector<CopyId> ids) {
+  for (const CopyId& id : ids) {
+    co_await AppendsFinished(id);
+    KnownCopy* copy = Find(id);
+    if (!copy) continue;
+    copy->deleting = true;
+    copy->appendable = false;
+    JournalRecord record{.copy = id, .deletes = true};
+    // If this fails, a replay may bring back an orphan, which its owner's sweep removes.
+    if (copy->journaled) (void)co_await Try(journal_.Add(record));
+  }
+  KnownLog& log = logs_[ids.front().log];
+  const Mutex::Guard turn = co_await log.removing.Lock();
+  const std::vector<uint64_t> sizes = co_await scheduler_.Run(
+      Priority::kFlush, 0, [files = files_, ids] { return files->Remove(ids); });
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (const auto copy = log.copies.extract(ids[i])) {
+      space_.GiveBack(copy.mapped().stored);
+    } else {
+      resting_.NoteRemoved(ids[i].log, sizes[i]);
+    }
+  }
+}
+
+// After a restart every log's owner asks at once, and a long listing takes megabytes.
+Task<Mutex::Guard> Store::AwaitTurnToList(LogId log) {
+  if (resting_.QuickToList(log)) co_return nullptr;
+  const Instant asked = Now();
+  Mutex::Guard turn = co_await listing_.Lock();
+  // Its caller is about to give up, and working for those would starve the rest.
+  if (Now() - asked > kLongestListingWait) Fail(Fault::kUnavailable, "the disk is being listed");
+  co_return turn;
+}
+
+Task<CopyList> Store::List(LogId id) {
+  KnownLog& log = logs_[id];
+  CopyList list{.incarnation = incarnation_, .table_bytes = resting_.TableBytes()};
+  if (loaded_ && log.copies.empty() && !resting_.MayHaveAny(id)) co_return list;
+  const Mutex::Guard only_listing = co_await AwaitTurnToList(id);
+  const Mutex::Guard no_removals = co_await log.removing.Lock();
+
+  // Only what was stored before the listing began can be missed in it.
+  std::vector<StoredCopy> expected;
+  for (const auto& [copy_id, copy] : log.copies) {
+    if (copy.exists) expected.push_back({copy_id, copy.stored});
+  }
+  const auto found = co_await scheduler_.Run(Priority::kRead, 0, [files = files_, id] {
+    CopyFiles::Lengths lengths = files->List({.log = id, .tables = true});
+    lengths.merge(files->List({.log = id}));
+    return lengths;
+  });
+  for (const StoredCopy& copy : expected) {
+    const auto file = found.find(copy.id);
+    if (file == found.end()) {
+      NoteLoss(copy.id, std::nullopt);
+    } else if (file->second < copy.length) {
+      NoteLoss(copy.id, file->second);
+    }
+  }
+  Adopt(log, found);
+  list.copies = resting_.Count(id, found);
+  for (const auto& [copy_id, copy] : log.copies) {
+    if (copy.exists || found.contains(copy_id)) list.copies.push_back({copy_id, copy.stored});
+  }
+  std::ranges::sort(list.copies, {}, &StoredCopy::id);
+  co_return list;
+}
+
+// Takes in log and directory files that this incarnation did not write.
+void Store::Adopt(KnownLog& log, const CopyFiles::Lengths& found) {
+  for (const auto& [id, length] : found) {
+    if (IsTable(id) || deleted_.contains(id)) continue;
+    KnownCopy& copy = log.copies[id];
+    if (copy.turns > 0 || (copy.exists && length <= copy.stored)) continue;
+    space_.Take(length - copy.stored);
+    copy = {.accepted = length, .stored = length, .exists = true};
+  }
+}
+
+}  // namespace harbor
