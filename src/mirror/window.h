@@ -45,7 +45,9 @@ class Window {
         round_trip <= quick ? 2 * bytes_ : bytes_ * (quick / round_trip) + kQueuedBytes;
     // A whole window's receipts move it all the way.
     const double weight = std::min(static_cast<double>(batch_bytes) / bytes_, 1.0);
-    bytes_ = std::min(most_, bytes_ + weight * (target - bytes_));
+    // A window that is not used proves nothing about the link.
+    const double ceiling = std::min(most_, std::max(kUnprovenBytes, 2 * last_round_bytes_));
+    bytes_ = std::min(ceiling, bytes_ + weight * (target - bytes_));
   }
 
  private:
@@ -59,7 +61,8 @@ class Window {
     if (round_trip <= best_ + kSlack) last_at_best_ = now;
     round_bytes_ += static_cast<double>(batch_bytes);
     if (now - round_trip < round_began_) return;
-    in_use_ = std::exchange(round_bytes_, 0) >= bytes_ / 2;
+    last_round_bytes_ = std::exchange(round_bytes_, 0);
+    in_use_ = last_round_bytes_ >= bytes_ / 2;
     round_began_ = now;
   }
 
@@ -73,6 +76,7 @@ class Window {
   }
 
   static constexpr double kQueuedBytes = 128 * kKiB;
+  static constexpr double kUnprovenBytes = 8 * kMiB;
   static constexpr double kDrainingBytes = 4 * kKiB;
   // The sink's commits vary by this much with no queue on the link.
   static constexpr Duration kSlack = 40ms;
@@ -96,6 +100,7 @@ class Window {
   bool in_use_ = false;
   Instant round_began_{};
   double round_bytes_ = 0;
+  double last_round_bytes_ = 0;
 };
 
 }  // namespace harbor

@@ -76,6 +76,17 @@ TEST(Window, OpensFullyOnAFreeLink) {
   EXPECT_EQ(link.windows[0].bytes(), 8 * kMiB);
 }
 
+TEST(Window, OpensBeyondEightMegabytesOnlyWhileItIsUsed) {
+  SharedLink link(1, 2e9);
+  Window& window = link.windows[0] = Window(32 * kMiB);
+  link.RunFor(1s);
+  EXPECT_EQ(window.bytes(), 32 * kMiB);
+  for (Instant now = Instant{} + 2s; now < Instant{} + 3s; now += 5ms) {
+    window.OnReceipt(4 * kKiB, link.round_trip, now, 0);
+  }
+  EXPECT_EQ(window.bytes(), 8 * kMiB);
+}
+
 TEST(Window, ManyLogsFillALinkEvenlyWithAShortQueue) {
   SharedLink link(400, 870e6);
   // One starts far ahead of the others.

@@ -176,6 +176,7 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;
   co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held));
+  if (context.repair != nullptr) context.repair->DeleteReleased();
   if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   co_await context.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));

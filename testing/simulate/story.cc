@@ -2,15 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/landing_streams.h"
 #include "log/owner/formats.h"
 #include "testing/simulate/settle.h"
 
 namespace harbor::simulate {
 namespace {
 
-bool HasRecordedEnds(Deployment& deployment, Site& site) {
-  return std::ranges::any_of(deployment.logs(), [&](LogId log) {
-    return UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log)).value).ends.has_value();
+bool HasRecordedEnds(Site& site) {
+  return std::ranges::any_of(LogsAndStreams(site.view()), [&](LogId log) {
+    const Bytes pointer = site.etcd().Get(PointerKey(log)).value;
+    return !pointer.empty() && UnpackMeta<Pointer>(pointer).ends.has_value();
   });
 }
 
@@ -244,7 +246,7 @@ void Story::LoseEtcd(Site& site) {
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 3s));
   // An entry that was never committed may be shown below full width, and only etcd remembers that.
-  if (!HasRecordedEnds(deployment_, site)) {
+  if (!HasRecordedEnds(site)) {
     faults.WipeEtcd(site);
     if (rng_.Chance(0.5)) faults.Disaster(site, site.nodes().front());
     Struggle("recover", recover);
@@ -261,7 +263,7 @@ void Story::LoseEtcdAfterUnseenLosses(Site& site) {
   Faults faults(deployment_, Faults::Limits::kNoNewMachines);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 3s));
-  if (!HasRecordedEnds(deployment_, site)) faults.WipeEtcd(site);
+  if (!HasRecordedEnds(site)) faults.WipeEtcd(site);
   deployment_.RunFor(rng_.Between(0s, 3s));
   faults.Heal();
   deployment_.RunFor(5s);

@@ -17,6 +17,7 @@ class Collector {
   void Discard(NodeId node, const CopyId& copy);
   // Waits for all deletions so far. Those that fail are left to the sweep.
   Task<> Flush();
+  void StartFlush() { scope_.Spawn(Flush()); }
 
  private:
   Task<> FlushNowAndThen();

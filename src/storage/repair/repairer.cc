@@ -36,6 +36,8 @@ class OneLog final : public LogRepair {
     }
   }
 
+  void DeleteReleased() override { collector_.StartFlush(); }
+
   Task<> CollectGarbage() override {
     co_await surveyor_.SurveyAll();
     co_await collector_.Flush();

@@ -48,6 +48,8 @@ class LogRepair {
   virtual void ReportDamage(const CopyId& extent, const Holder& holder) = 0;
   // Says that the directory no longer has these copies, so they can go without a survey.
   virtual void Release(std::vector<Holder> holders) = 0;
+  // Sends the deletions that have gathered, which an heir would find only by its slow sweep.
+  virtual void DeleteReleased() = 0;
   // Deletes all garbage on all live nodes, and waits until the space is free.
   virtual Task<> CollectGarbage() = 0;
   // Checks every block, and waits for the repairs.
