@@ -93,3 +93,11 @@ could have kept the disk busy for ever; we saw that by reading, not in a run.
 
 **Wrong guess.** We expected the size limit to matter only with `3x`, where a block is a whole stripe.
 The limit is on the payload, so `rs(10,4)`, with its 14 holders an extent, reached it first.
+
+## Takeover still grows
+
+Measured again at 2.75 TB, with trailers: 284 ms of CPU and 126 of waiting just after a move, and 302 and 141 just before one. So it grows by 0.15 s a terabyte.
+The profile is flat: replay, packing, and the holders' writes each take a fifth to a third. A standby's watermark does not wait for it, since batches land meanwhile. A primary's writes and shipping do.
+
+Only a directory in two parts would end that: a small one, with the log's ends and terms, that opens first, and the tables' that loads behind it. Repair, the collector,
+trimming and `recover` would all have to wait for the second, and writes that read would too. It was not built.

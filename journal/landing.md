@@ -40,4 +40,4 @@ A read on DR takes two more hops. That was not timed. The switch stays for a sta
 - That one search could cover handoffs and gaps together. It did not end in 100 s, so there are two.
 - That hedging makes a silent DR machine free. It does on one machine, but on [separate ones](fleet-runs.md) it cost 1.1 s once, for a reason not yet found.
 - That a torn stripe would hold up no more logs than before. After a power cut with four DR hosts left off, one stream waited for them, and so did all 8 logs, where 1 to 3 had.
-  Starting or evicting those hosts is still the remedy, and `status` now names them for each log. A cure is not built.
+  [The cure](torn-stripes.md) is a shorter code.

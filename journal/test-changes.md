@@ -362,7 +362,7 @@ It now causes those too. Its assertion is the same.
 ## A second model's review of the changes above
 
 It read them, and ran none. It found these as strict as before: the landers, pacing, golden bytes, placement, extra holders, rivalry, the twin, `libdl`, one sender, the effects and the reseed.
-Three are weaker, and have not been restored:
+Three were weaker. The first and the last are [restored](#torn-stripes-and-two-restored-tests).
 
 - The test of `Intake` marks the slow helper itself, so it no longer checks that one is noticed.
 - The sweep's test has lost its bound on rows while the sweep keeps pace, and the random model test no longer sweeps.
@@ -373,3 +373,17 @@ Three are weaker, and have not been restored:
 The Python tests' `Pair`, `Site` and waits now rest on `testing/harness`, with the same timeouts. A failed verb or wait raises `RuntimeError`, not `AssertionError`, and a wait for
 mirroring goes on while `status` gives no report, where it failed at once. `etcd_contents_test.cc` moved to `cli/operate` unchanged. The landing model's `TENURES` is `EPOCHS`.
 The planted bug `acknowledge-before-sync` follows the sync to its new file, and seed 8 catches it.
+
+## Torn stripes, and two restored tests
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The round `blackout` | It cut power until a log waited, and then had `promote` refused and hosts evicted. Now no log may wait in 11 cuts with four hosts off, and `promote` must pass with none evicted. With nine off, logs must wait and `promote` be refused. | No cut leaves a stripe in doubt any more. Eviction as the remedy is left to `TornStripe.Stalls...`. |
+| The testbed's `status` | Asks again while a site that is starting gives no report | On a busy machine it came before any process listened. |
+| `Intake.ASlowHelperDelaysTheFirstRebuildsAndNotEveryOne` | As released | Repair remembers a slow helper again: a disk whose reads alone are slow is never shunned. |
+| The simulator's `promote` | Waits for no log afterwards. Each must have its role at once, or be named after the command's whole patience, which counts as a failure of the command. | Restored. |
+| `Pacing.QuietLogShipsOnceAnIntervalOnTheClocksTick` | Counts a hedged batch once | Slower commits caused one hedge. |
+| The golden bytes of `Extent`; `StoreRig` | One more field; its cluster is a primary | Trailers. |
+| The story `switchover` | Stops the load first if a window of under 4 KiB meets a link of 500 ms | That carries a third of the load, so the verb rightly gave up: 2 seeds of 10,000. |
+| The story that loses etcd | Spares a recorded end of a landing stream, as it did a log's | One seed of 10,000 lost etcd and two of the three blocks of an entry that was never committed, but had been shown below full width. Nothing was left to tell of it. It is now under "Not promised". |
+| The simulator's plans | Some standbys use (3,1) for (2,2) | So that the shorter code is drawn often. |

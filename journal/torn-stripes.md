@@ -1,0 +1,48 @@
+# A power cut from which m holders stay away
+
+**Problem.** The audit's `blackout` round cut DR's power and left four hosts off. One landing stream had a torn last stripe, its takeover waited for
+those hosts, and so did all 8 logs. A standby that has lost only m nodes could not be promoted.
+
+**Cause.** Of 16 holders, 12 answer. A stripe decodes from 10, and may be dropped once 7 lack it. With 6 to 9 blocks it is neither. The same
+answers come from a committed stripe whose other holders are off or have forgotten it, so no rule at takeover is both safe and prompt
+([03-takeover](03-takeover.md)). The writer has to leave more evidence.
+
+| Option | Verdict |
+| --- | --- |
+| Count holders that are off as lacking it | One forgetful disk then loses a confirmed write that four intact ones hold. Not built. |
+| Have each disk prove that it was not rolled back | A disk that went back to just before the stripe is, bit for bit, one that lost power then. Not built. |
+| Ask the source what had receipts | After a disaster there is no source. Not built. |
+| Open the logs that cannot be in the stripe | Parity alone may be left of the part that names them, and under load nearly every log is in it. Not built. |
+| **A trailer:** rely on a stripe only once an empty one is committed after it | If 7 lack the trailer, nothing relied on the stripe. Decides every case, at a second round. |
+| The next stripe as the trailer | A receipt would wait for the next tick, 5 to 15 ms. Not built. |
+| **A shorter code:** RS(6,8) on the same holders, still committed on 14 | Six blocks decode, and with five or fewer 7 lack it. Decides every case in one round, at 2.7 bytes for each instead of 1.6. |
+
+Both are built. With trailers everywhere (4cd26ef), in turns with the build before, on five cores of a busy machine at 40,000 writes a second in 8 logs:
+
+| Two runs of 8 s | Before | Trailers everywhere |
+| --- | ---: | ---: |
+| DR's synced blocks | 22,500; 25,100 | 41,800; 53,000 |
+| DR's mean commit, ms | 2.3; 2.6 | 3.0; 4.8 |
+| DR's CPU, s | 6.9; 6.9 | 6.8; 10.0 |
+
+Another model measured 21 and 39 µs of DR's CPU a write, at a lower rate.
+
+**Chosen:** the shorter code for landing streams, which commit often and keep their bytes for seconds. Trailers for a standby's logs and directories,
+which commit seldom or in large stripes, and must stay at 1.4x. `takeover.pml` checks both (`SHORT_CODE`, `TRAILERS`), and that each ends with m holders
+silent and none evicted. The old round, unchanged but for a retry of `status`, then found no waiting log in ten power cuts.
+
+## What is left
+
+A takeover after all holders restart is prompt, with m missing, only if k > m and one of the two measures is in use.
+
+- **A primary on `rs(10,4)`** has neither, since its clients would wait for a trailer. A log waits if its own last stripe has 6 to 9 blocks in reach.
+- **`3x` cannot be helped.** Three holders commit, so two that forget and one that is off can hide any number of stripes, trailers included.
+
+## Found on the way
+
+- While a grant was revoked, a read could still collect an entry that had landed late, without a receipt. It was shown and marked as committed, though no heir would have looked for it.
+  Nothing is absorbed now once the grant is drained. That was found by writing an assertion, not by a run.
+- An heir left the old directory and spare extent to the sweep, and a former owner its last deletions. With handoffs every few seconds, 3 seeds of 10,000 never came clean.
+- An entry that was never committed can be shown below full width, and is then remembered only by etcd. The manual did not say so.
+
+**Wrong guess:** that one mechanism would do, since landing streams are few. Their commits are most of DR's messages.
