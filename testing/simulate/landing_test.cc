@@ -286,6 +286,30 @@ TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
   scenario.Finish();
 }
 
+// The batch commits at its lander after the revocation has read the stream.
+TEST(Landing, WhatLandsDuringARevocationIsNotShown) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.RunFor(2s);
+  const Position before = scenario.ReadAll(scenario.dr());
+  scenario.intercept = [](const Message& message) {
+    if (!IsRequest(message, AppendBlocks::kMethod) || message.to.site != "dr") {
+      return Fate{.lost = IsRequest(message, Batch::kMethod)};
+    }
+    const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
+    if (copy.log != kLog) return Fate{.delay = 50ms};
+    return Fate{.lost = copy.kind == StreamKind::kLog, .delay = 200ms};
+  };
+  scenario.Write();
+  scenario.RunFor(30ms);
+  scenario.dr().ChangeSettings([](Settings& settings) { ++settings.version; });
+  scenario.RunFor(200ms);
+  EXPECT_EQ(scenario.ReadAll(scenario.dr()), before);
+  scenario.RunFor(300ms);
+  scenario.Owner(scenario.dr()).machine.Crash();
+  scenario.Finish();
+}
+
 TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
   Scenario scenario(QuietPair());
   AwaitLanding(scenario);
