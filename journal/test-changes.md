@@ -386,4 +386,5 @@ The planted bug `acknowledge-before-sync` follows the sync to its new file, and 
 | The golden bytes of `Extent`; `StoreRig` | One more field; its cluster is a primary | Trailers. |
 | The story `switchover` | Stops the load first if a window of under 4 KiB meets a link of 500 ms | That carries a third of the load, so the verb rightly gave up: 2 seeds of 10,000. |
 | The story that loses etcd | Spares a recorded end of a landing stream, as it did a log's | One seed of 10,000 lost etcd and two of the three blocks of an entry that was never committed, but had been shown below full width. Nothing was left to tell of it. It is now under "Not promised". |
+| `PartialFailure.AnOldAppendThatReachesAnUnfencedHolder...` | The holder misses the heir's deletion as well as its fence | An heir now deletes at once, and then the late append that the test needs was refused. Its checks are the same. |
 | The simulator's plans | Some standbys use (3,1) for (2,2) | So that the shorter code is drawn often. |

@@ -41,7 +41,7 @@ A takeover after all holders restart is prompt, with m missing, only if k > m an
 ## Found on the way
 
 - While a grant was revoked, a read could still collect an entry that had landed late, without a receipt. It was shown and marked as committed, though no heir would have looked for it.
-  Nothing is absorbed now once the grant is drained. That was found by writing an assertion, not by a run.
+  Nothing is absorbed now once the grant is drained. That was found by writing an assertion; a directed test then left the log waiting for `accept-loss`.
 - An heir left the old directory and spare extent to the sweep, and a former owner its last deletions. With handoffs every few seconds, 3 seeds of 10,000 never came clean.
 - An entry that was never committed can be shown below full width, and is then remembered only by etcd. The manual did not say so.
 

@@ -30,8 +30,10 @@ TEST(PartialFailure, AnOldAppendThatReachesAnUnfencedHolderIsNeverAcknowledged) 
         return Fate{};
       }
       if (message.from.name == old.name()) return Fate{.delay = AppendsEntries(message) ? 4s : 0s};
-      const bool fence = message.method == FenceLog::kMethod && message.to.name == missed;
-      return Fate{.lost = fence || message.to.name == old.name()};
+      // The heir's deletion of the copy would stop the append too.
+      const bool stops =
+          message.method == FenceLog::kMethod || message.method == DeleteCopies::kMethod;
+      return Fate{.lost = (stops && message.to.name == missed) || message.to.name == old.name()};
     };
     const Future<Position> late = scenario.Begin(site, old, kBlindWrite);
     EXPECT_TRUE(scenario.Attempt(late.Get()).Is(Fault::kUnknownOutcome));
