@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/members/detector.h"
+#include "cluster/members/news.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/view_follower.h"
 #include "node/clock_keeper.h"
@@ -58,6 +59,7 @@ class RunningCore final : public Core {
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
     health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, options_);
+    server_.Handle<News>([this](News news) { return HearNews(cluster_, std::move(news)); });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);

@@ -7,12 +7,12 @@
 namespace harbor {
 namespace {
 
-constexpr int kSlowPercent = 70;
+constexpr int kSlowPercent = 75;
 constexpr size_t kFellowsAsked = 3;
 constexpr int kRounds = 9;
 constexpr int kMissesAllowed = 2;
 constexpr Duration kRoundGap = 150ms;
-constexpr Duration kGapIfQuick = 10s;
+constexpr Duration kGapIfQuick = 5s;
 // Measuring adds to an overload.
 constexpr Duration kGapIfAllAreSlow = 1min;
 

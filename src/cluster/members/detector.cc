@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/news.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
@@ -206,7 +207,9 @@ Task<> Detector::MarkDown(Member seen) {
       {.expect = {{key, revision}, {own_key, cluster_.view().RevisionOf(own_key)}},
        .put = {{key, PackMeta(member)}},
        .get = {key, own_key}});
-  if (outcome.applied) spdlog::info("marked {} down", member.name);
+  if (!outcome.applied) co_return;
+  spdlog::info("marked {} down", member.name);
+  TellHeirs(cluster_, member.id(), outcome.got.at(0));
 }
 
 Task<> Detector::DisputeBeingDown() {

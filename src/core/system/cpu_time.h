@@ -7,6 +7,7 @@ namespace harbor {
 Duration ProcessCpuTime();
 
 // Keeps another thread busy for 20 ms of CPU, and yields that in percent of the time that it took.
+// Waiting for the machine's other threads does not count: that load would follow the node's logs.
 Task<int> MeasureCpuSpeed();
 
 }  // namespace harbor

@@ -1,0 +1,28 @@
+#include "cluster/members/news.h"
+
+#include <set>
+
+#include "cluster/members/landing_streams.h"
+
+namespace harbor {
+
+void TellHeirs(Cluster& cluster, NodeId dead, const MetaStore::Record& record) {
+  const View& view = cluster.view();
+  std::set<NodeId> heirs;
+  for (const auto& moves : {PlanMoves(view, false), PlanStreamMoves(view, false)}) {
+    for (const Move& move : moves) {
+      if (view.OwnerOf(move.log).node == dead) heirs.insert(move.to);
+    }
+  }
+  for (const NodeId heir : heirs) {
+    // A call is sent at once. If it is lost, the relay follows.
+    std::ignore = cluster.Call(heir, News{view.settings.generation, record}, {Priority::kCommit});
+  }
+}
+
+Task<Empty> HearNews(Cluster& cluster, News news) {
+  if (news.generation == cluster.settings().generation) cluster.Learn(news.record);
+  co_return {};
+}
+
+}  // namespace harbor
