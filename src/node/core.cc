@@ -52,16 +52,17 @@ class RunningCore final : public Core {
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
-    server_.Handle<Ping>([this](Ping ping) { return AnswerPing(cluster_, ping); });
+    server_.Handle<Ping>(
+        [this](Ping ping) { return AnswerPing(cluster_, ping, health_ && health_->saturated()); });
     server_.RefuseSuperseded([this](const Party& caller) { return cluster_.Superseded(caller); });
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
-    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, options_);
+    const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
+    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, options_);
     server_.Handle<News>([this](News news) { return HearNews(cluster_, std::move(news)); });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
-    const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/members/health.h"
 #include "core/runtime/promise.h"
@@ -16,11 +17,15 @@ namespace {
 constexpr std::array kSymptoms = {Symptom::kCpu, Symptom::kDisk, Symptom::kNetwork};
 constexpr Duration kSamplePeriod = 250ms;
 constexpr Duration kALittleLate = 2ms;
+// A fifth of a second of a busy log's writes.
+constexpr size_t kBacklogBytes = 256 * kKiB;
+constexpr Duration kBacklogLag = 500ms;
 constexpr Duration kIdleProbeGap = 2s;
 constexpr size_t kIdleProbeBytes = 512;
 constexpr Duration kFailedProbe = 1min;
 
 constexpr size_t kFellows = 7;
+constexpr size_t kFewestFellows = 3;
 constexpr CallOptions kAskOptions{Priority::kCommit, 5s};
 constexpr Duration kStragglerWait = 100ms;
 
@@ -50,12 +55,13 @@ Task<T> Ready(T value) {
 
 HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
                          const Detector& detector, BlockStore& store,
-                         const Surroundings& surroundings, const CoreOptions& options)
+                         const Surroundings& surroundings, std::function<Duration()> lag, const CoreOptions& options)
     : cluster_(cluster),
       pulse_(pulse),
       detector_(detector),
       store_(store),
       surroundings_(surroundings),
+      lag_(std::move(lag)),
       options_(options),
       speed_(cluster, server, surroundings.measure_speed) {
   server.Handle<GetDelays>([this](GetDelays) { return Ready(delays_); });
@@ -78,7 +84,7 @@ Task<> HealthWatch::TakeSamples() {
     delays_.Add(Symptom::kCpu, loop.starved);
     const Duration used_before = std::exchange(used, surroundings_.cpu_time());
     may_be_slowed_ = loop.late >= kALittleLate && used - used_before >= kSamplePeriod / 10;
-    delays_.AddBacklog(surroundings_.backlog());
+    delays_.AddBacklog(HasBacklog());
     // Answers wait for this node's loop too, and the latest may have come in the period before.
     const Duration own = std::max(loop.late, std::exchange(late_before, loop.late));
     delays_.Add(Symptom::kNetwork, std::max(detector_.lateness() - own, Duration{}));
@@ -87,6 +93,12 @@ Task<> HealthWatch::TakeSamples() {
     }
     sampled_.Notify();
   }
+}
+
+// A standby's backlog waits at its source.
+bool HealthWatch::HasBacklog() const {
+  const bool lags = cluster_.settings().role == Role::kStandby && lag_() >= kBacklogLag;
+  return lags || surroundings_.backlog() >= kBacklogBytes;
 }
 
 // A disk with no commits is probed: seldom, unless there is reason to doubt it.
@@ -115,6 +127,14 @@ std::vector<NodeId> HealthWatch::PickFellows() const {
   for (const auto& [id, member] : cluster_.view().members) {
     if (id != cluster_.self() && member.TakesWork() && !member.slow) others.push_back(id);
   }
+  // Beside idle nodes, any busy one would stand out.
+  std::set<NodeId> owners;
+  for (uint32_t log = 0; log < cluster_.settings().logs; ++log) {
+    owners.insert(cluster_.view().OwnerOf(LogId{log}).node);
+  }
+  std::vector<NodeId> busy;
+  std::ranges::set_intersection(others, owners, std::back_inserter(busy));
+  if (busy.size() >= kFewestFellows) others = std::move(busy);
   const size_t first = std::ranges::lower_bound(others, cluster_.self()) - others.begin();
   const size_t count = std::min(kFellows, others.size());
   std::vector<NodeId> fellows;

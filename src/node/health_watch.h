@@ -36,10 +36,12 @@ struct Rehearse {
 class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
-              BlockStore& store, const Surroundings& surroundings, const CoreOptions& options);
+              BlockStore& store, const Surroundings& surroundings, std::function<Duration()> lag, const CoreOptions& options);
 
   // Never ends. The view must be filled.
   Task<> Run();
+  // Whether its logs have lately had more work than they could do.
+  bool saturated() const { return delays_.Saturated(4, 8); }
 
  private:
   struct Fellows {
@@ -52,6 +54,7 @@ class HealthWatch {
   Duration FloorOf(Symptom symptom) const;
 
   Task<> TakeSamples();
+  bool HasBacklog() const;
   std::optional<Duration> TakeDiskWait();
   Task<> ProbeIdleDisk();
 
@@ -73,6 +76,7 @@ class HealthWatch {
   const Detector& detector_;
   BlockStore& store_;
   const Surroundings& surroundings_;
+  const std::function<Duration()> lag_;  // The worst of its logs.
   const CoreOptions& options_;
   Delays delays_;
   SpeedCheck speed_;

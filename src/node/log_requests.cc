@@ -30,7 +30,7 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
 }
 
 Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit request) {
-  Gather<uint32_t> pings;
+  Gather<Pong> pings;
   const auto connect = [&](std::span<const NodeId> nodes, Priority priority) {
     for (const NodeId node : nodes) {
       if (cluster.Healthy(node)) pings.Add(0, cluster.Call(node, Ping{}, {priority}));

@@ -8,8 +8,6 @@ namespace harbor {
 namespace {
 
 constexpr size_t kSamples = 40;
-// A fifth of a second of a busy log's writes.
-constexpr size_t kBacklogBytes = 256 * kKiB;
 // Work queues unevenly in a saturated cluster, and shunning a node only adds to the others' load.
 // So a fellow with a backlog counts as at least this late.
 constexpr Duration kBacklogDelay = 100ms;
@@ -32,8 +30,7 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
   const Duration delay = own.Reached(symptom, rule.own_count, rule.latest);
   const size_t quicker = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
     if (!fellow) return false;
-    const uint64_t backlogs = fellow->backlogs % (uint64_t{1} << rule.latest);
-    const bool saturated = std::cmp_greater_equal(std::popcount(backlogs), rule.fellow_count);
+    const bool saturated = fellow->Saturated(rule.fellow_count, rule.latest);
     if (saturated && delay / rule.factor <= kBacklogDelay) return false;
     // Where all are starved, what is left of their other delays is noise.
     return std::max(fellow->Reached(symptom, rule.fellow_count, rule.latest),
@@ -51,8 +48,8 @@ void Delays::Add(Symptom symptom, Duration delay) {
   if (all.size() > kSamples) all.pop_back();
 }
 
-void Delays::AddBacklog(size_t request_bytes) {
-  backlogs = backlogs << 1 | (request_bytes >= kBacklogBytes ? 1 : 0);
+bool Delays::Saturated(size_t count, size_t latest) const {
+  return std::cmp_greater_equal(std::popcount(backlogs % (uint64_t{1} << latest)), count);
 }
 
 Duration Delays::Reached(Symptom symptom, size_t count, size_t latest) const {

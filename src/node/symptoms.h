@@ -11,10 +11,12 @@ namespace harbor {
 // For each symptom, the longest delay in each of the latest periods, in µs and newest first.
 struct Delays {
   std::map<Symptom, std::vector<int64_t>> samples;
-  uint64_t backlogs = 0;  // A bit for each period in which clients' requests were piled up.
+  uint64_t backlogs = 0;  // A bit for each period in which work was piled up for its logs.
 
   void Add(Symptom symptom, Duration delay);
-  void AddBacklog(size_t request_bytes);
+  void AddBacklog(bool had_one) { backlogs = backlogs << 1 | (had_one ? 1 : 0); }
+  // Whether `count` of the `latest` periods had one.
+  bool Saturated(size_t count, size_t latest) const;
   // The delay that `count` of the `latest` samples have reached. 0 if there are too few.
   Duration Reached(Symptom symptom, size_t count, size_t latest) const;
   HARBOR_FIELDS(samples, backlogs);

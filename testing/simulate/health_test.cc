@@ -229,6 +229,18 @@ TEST(Health, OneCongestedConnectionThatBreaksIsNoDeath) {
   }
 }
 
+TEST(Health, ASaturatedNodeMayBeSilentForTheWholeLimit) {
+  Fleet fleet(8);
+  fleet.primary().backlog_bytes = kMiB;
+  fleet.RunFor(2s);
+  fleet.node(3).machine.Pause();
+  const Duration took = fleet.TimeUntil([&] { return !fleet.member(3).up; });
+  EXPECT_GT(took, 1400ms);
+  EXPECT_LT(took, 2s);
+  fleet.node(3).machine.Resume();
+  fleet.Finish();
+}
+
 TEST(Health, OnlyABoundedShareIsShunned) {
   Fleet fleet(24);
   for (size_t index = 0; index < 8; ++index) {

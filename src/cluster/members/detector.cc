@@ -27,9 +27,9 @@ Duration LowerMedian(std::vector<Duration> times) {
 
 }  // namespace
 
-Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping) {
+Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated) {
   if (ping.hold_ms > 0) co_await Sleep(1ms * ping.hold_ms);
-  co_return cluster.settings().generation;
+  co_return Pong{cluster.settings().generation, saturated};
 }
 
 Task<> Detector::Run() {
@@ -91,8 +91,9 @@ Task<> Detector::WatchSuccessor(size_t place) {
     const NodeId node = next[place];
     if (watched.node != node) watched = {.node = node};
     const Member member = *cluster_.view().Find(node);
-    if (const auto generation = co_await Probe(watched, HoldFor(node, place))) {
-      if (*generation > cluster_.settings().generation) co_return;
+    if (const auto pong = co_await Probe(watched, HoldFor(node, place))) {
+      watched.saturated = pong->saturated;
+      if (pong->generation > cluster_.settings().generation) co_return;
       continue;
     }
     cluster_.NoteFailure(node);
@@ -102,34 +103,33 @@ Task<> Detector::WatchSuccessor(size_t place) {
   }
 }
 
-Task<std::optional<uint32_t>> Detector::Probe(Watched& watched, Duration hold) {
+Task<std::optional<Pong>> Detector::Probe(Watched& watched, Duration hold) {
   watched.due = Now() + hold;
-  Gather<uint32_t> pings;
+  Gather<Pong> pings;
   // The time-out has the connection tested, and replaced if it is dead.
   pings.Add(0, cluster_.Call(watched.node, Ping{static_cast<uint32_t>(hold / 1ms)},
                              {kPingPriority, hold + options_.silence_limit / 3}));
-  std::optional<uint32_t> generation;
+  std::optional<Pong> pong;
   auto first = co_await pings.Next(watched.due + least_silence() - round());
   if (first && first->result.ok()) {
-    generation = *first->result;
+    pong = *first->result;
   } else {
-    co_await FirstOf(KeepPinging(watched.node, pings, generation), OutlastPatience(watched));
+    co_await FirstOf(KeepPinging(watched.node, pings, pong), OutlastPatience(watched));
   }
   watched.lateness = std::max(Now() - std::exchange(watched.due, kNever), Duration{});
   watched.peak.Note(watched.lateness);
-  co_return generation;
+  co_return pong;
 }
 
 // Ends on an answer, however late, or once the node has refused.
-Task<> Detector::KeepPinging(NodeId node, Gather<uint32_t>& pings,
-                             std::optional<uint32_t>& generation) {
+Task<> Detector::KeepPinging(NodeId node, Gather<Pong>& pings, std::optional<Pong>& pong) {
   for (size_t refusals = 0; refusals < kRefusals;) {
     pings.Add(refusals, cluster_.Call(node, Ping{}, {kPingPriority, longest_silence()}));
     const Instant again = Now() + options_.silence_limit / 3;
     bool refused = false;
     while (auto ping = co_await pings.Next(again)) {
       if (ping->result.ok()) {
-        generation = *ping->result;
+        pong = *ping->result;
         co_return;
       }
       // A congested connection that breaks fails all of its pings at once, which is one refusal.
@@ -153,7 +153,7 @@ Task<> Detector::OutlastPatience(const Watched& watched) {
     const Instant end = Now() + round();
     const auto patience = [&] {
       const Duration habit = std::min(kNoiseFactor * watched.peak.Get(), options_.silence_limit);
-      return std::max(habit, kNoiseFactor * Noise());
+      return std::max(watched.saturated ? options_.silence_limit : habit, kNoiseFactor * Noise());
     };
     // In an overload nobody is asked, since that would add to it.
     const Duration theirs = silence >= patience() ? co_await PatienceOfWitnesses(watched.node) : 0s;
@@ -186,7 +186,7 @@ Task<Duration> Detector::PatienceOfWitnesses(NodeId node) {
 }
 
 Task<Testimony> Detector::Testify(Witness request) {
-  Gather<uint32_t> ping;
+  Gather<Pong> ping;
   ping.Add(0, cluster_.Call(request.node, Ping{}, {kPingPriority, longest_silence()}));
   const auto answer = co_await ping.Next(Now() + 3 * round() / 4);
   co_return Testimony{answer && answer->result.ok(), Noise() / 1us};
@@ -246,7 +246,7 @@ Task<bool> Detector::ReachesOthers() {
     if (id != cluster_.self() && member.duty != Duty::kEvicted) others.push_back(id);
   }
   if (others.empty()) co_return true;
-  Gather<uint32_t> pings;
+  Gather<Pong> pings;
   for (size_t i = 0; i < kDisputePings; ++i) {
     const CallOptions options{kPingPriority, options_.silence_limit / 3};
     pings.Add(i, cluster_.Call(others[Random() % others.size()], Ping{}, options));

@@ -8,17 +8,22 @@
 
 namespace harbor {
 
-// Yields the generation that the node has joined.
+struct Pong {
+  uint32_t generation = 0;  // That the node has joined.
+  bool saturated = false;   // It has more work than it can do, and may stall without warning.
+  HARBOR_FIELDS(generation, saturated);
+};
+
 struct Ping {
   static constexpr std::string_view kMethod = "cluster.ping";
-  using Reply = uint32_t;
+  using Reply = Pong;
 
   // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
   uint32_t hold_ms = 0;
   HARBOR_FIELDS(hold_ms);
 };
 
-Task<uint32_t> AnswerPing(const Cluster& cluster, Ping ping);
+Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated);
 
 struct Testimony {
   bool reached = false;
@@ -58,6 +63,7 @@ class Detector {
     Instant due = kNever;
     Duration lateness{};
     RecentPeak peak;
+    bool saturated = false;
   };
 
   const Member& Self() const { return *cluster_.view().Find(cluster_.self()); }
@@ -70,9 +76,9 @@ class Detector {
   Duration HoldFor(NodeId node, size_t place) const;
 
   Task<> WatchSuccessor(size_t place);
-  // Yields the node's generation, or nothing if it is to be marked down.
-  Task<std::optional<uint32_t>> Probe(Watched& watched, Duration hold);
-  Task<> KeepPinging(NodeId node, Gather<uint32_t>& pings, std::optional<uint32_t>& generation);
+  // Yields the node's answer, or nothing if it is to be marked down.
+  Task<std::optional<Pong>> Probe(Watched& watched, Duration hold);
+  Task<> KeepPinging(NodeId node, Gather<Pong>& pings, std::optional<Pong>& pong);
   Task<> OutlastPatience(const Watched& watched);
   Task<Duration> PatienceOfWitnesses(NodeId node);
   Task<> MarkDown(Member seen);

@@ -1,0 +1,1 @@
+# Pushing back at intake
