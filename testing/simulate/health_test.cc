@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/detector.h"
+#include "cluster/members/view_follower.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -279,6 +280,22 @@ TEST(Detection, TheLogsOfAPausedOrKilledNodeAreSoonClaimed) {
     killed ? fleet.node(index).machine.Crash() : fleet.node(index).machine.Pause();
     EXPECT_LE(fleet.TimeUntil([&] { return fleet.LogsOf(index) == 0; }), killed ? 40ms : 450ms);
     killed ? fleet.primary().Boot(fleet.node(index)) : fleet.node(index).machine.Resume();
+  }
+  fleet.Finish();
+}
+
+TEST(Detection, AnHeirDoesNotWaitForItsRelay) {
+  Fleet fleet(40);
+  fleet.intercept = [](const Scenario::Message& message) {
+    const bool relayed = message.method == GetViewChanges::kMethod && message.reply != nullptr;
+    return Scenario::Fate{.delay = relayed ? 80ms : 0ms};
+  };
+  for (size_t index = 0; index < 12; ++index) {
+    fleet.RunFor(5s);
+    ASSERT_GT(fleet.LogsOf(index), 0);
+    fleet.node(index).machine.Crash();
+    EXPECT_LE(fleet.TimeUntil([&] { return fleet.LogsOf(index) == 0; }), 40ms);
+    fleet.primary().Boot(fleet.node(index));
   }
   fleet.Finish();
 }

@@ -328,6 +328,68 @@ TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
   scenario.Finish();
 }
 
+bool IsProbeOfDr(const Message& message) {
+  return CrossesLink(message) && message.method == Probe::kMethod && message.to.site == "dr";
+}
+
+TEST(Failover, AnHeirProbesTheSinkWhileItTakesOver) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.RunFor(5s);
+  size_t probes = 0;
+  scenario.intercept = [&](const Message& message) {
+    probes += IsProbeOfDr(message) ? 1 : 0;
+    return Fate{.delay = IsRequest(message, FenceLog::kMethod) ? 200ms : 0ms};
+  };
+  scenario.Owner(scenario.primary()).machine.Crash();
+  ASSERT_TRUE(scenario.RunUntil([&] { return probes > 0; }, 5s));
+  EXPECT_EQ(scenario.primary().Owner(kLog), nullptr);
+  scenario.AwaitWatermark(scenario.Write());
+  EXPECT_EQ(probes, 1);
+  scenario.Finish();
+}
+
+TEST(Failover, ASinksHeirIsSentWhatASilentSinkHadWithoutAProbe) {
+  Plan plan = QuietPair();
+  plan.options.open_log.landing = false;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(2s);
+  size_t probes = 0;
+  scenario.intercept = [&](const Message& message) {
+    probes += IsProbeOfDr(message) ? 1 : 0;
+    return Fate{};
+  };
+  Node& sink = scenario.Owner(scenario.dr());
+  sink.machine.Pause();
+  EXPECT_LT(WorstLagOfWrites(scenario, 1), 900ms);
+  EXPECT_EQ(probes, 0);
+  sink.machine.Resume();
+  scenario.Finish();
+}
+
+TEST(Failover, AFormerOwnerShipsItsLastEntriesAfterHandingOver) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  Node& owner = scenario.Owner(scenario.primary());
+  const std::shared_ptr<ServedLog> served = owner.Find(kLog);
+  // Receipts are slow, and the heir is held up.
+  bool handed_over = false;
+  scenario.intercept = [&](const Message& message) {
+    const bool fences = IsRequest(message, FenceLog::kMethod);
+    handed_over |= fences;
+    const bool is_receipt = message.reply != nullptr && message.method == Land::kMethod;
+    return Fate{.delay = fences ? 1s : is_receipt ? 200ms : 0ms};
+  };
+  const Position last = scenario.Write();
+  owner.machine.Spawn(owner.core->Leave());
+  ASSERT_TRUE(scenario.RunUntil([&] { return handed_over; }, 5s));
+  ASSERT_LT(served->Watermark("dr"), last);
+  EXPECT_TRUE(scenario.RunUntil([&] { return served->Watermark("dr") == last; }, 500ms));
+  owner.machine.Crash();
+  scenario.Finish();
+}
+
 TEST(Landing, AStuckLogDoesNotKeepItsStreamFromBeingTrimmed) {
   Plan plan = QuietPair();
   plan.logs = 3;
