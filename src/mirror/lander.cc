@@ -120,7 +120,9 @@ Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
   const Position record = writer->end().position + 1;
   std::vector<Chunk> chunks(1);
   chunks[0] = {.first = record, .last = record, .bytes = Pack(pieces)};
+  HARBOR_CHECK(context.writable && committing_.locked() && !pieces.empty());
   co_await writer->Append(std::move(chunks));
+  HARBOR_CHECK(writer->end().position == record);
   co_return record;
 }
 
