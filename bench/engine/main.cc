@@ -7,8 +7,8 @@
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "core/runtime/future.h"
+#include "core/runtime/pace.h"
 #include "core/system/asio_loop.h"
-#include "log/owner/intake_pace.h"
 #include "log/rocks/rocks_engine.h"
 #include "log/state/rows.h"
 #include "log/state/workspace.h"
@@ -63,15 +63,14 @@ class EngineBench {
     double generating = 0;
     store_.after_change = [&] { most_stored_ = std::max(most_stored_, store_.StoredBytes()); };
     Duration longest{};
-    IntakePace pace;
-    uint64_t committed = 0;
+    Pace intake(50ms, 250ms);  // As a log's.
     for (uint64_t done = 0; done < options_.writes; done += options_.batch) {
       co_await SleepUntil(start + Duration(done * 1'000'000 / options_.rate));
       generating += Generate(done);
       const Instant began = Now();
-      const Instant allowed = pace.Next(began, committed, engine_->intake_limit());
-      if (allowed > began) co_await SleepUntil(allowed);
-      committed += co_await WriteBatch();
+      if (intake.next() > began) co_await SleepUntil(intake.next());
+      const size_t bytes = co_await WriteBatch();
+      intake.Charge(Now(), bytes, engine_->intake_limit());
       longest = std::max(longest, Now() - began);
     }
     const double seconds = std::chrono::duration<double>(Now() - start).count();

@@ -17,7 +17,7 @@ struct ReadHelpers {
   // their holders seem slow, and reading around those multiplies the load.
   static constexpr FlowWindow::Shape kWindowShape{.least = 16,
                                                   .first = 64,
-                                                  .most = 128,
+                                                  .most = 512,
                                                   .prompt = 30ms,
                                                   .widening = 1.0 / 128,
                                                   .narrowing = 0.25};

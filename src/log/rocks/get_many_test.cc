@@ -90,8 +90,8 @@ TEST(ReadWindow, NarrowsQuicklyWhenBatchesAreSlowAndWidensSlowly) {
     }
     return window.width();
   };
-  EXPECT_EQ(note(1000, 1ms), 128);
-  EXPECT_EQ(note(8, 50ms), 16);
+  EXPECT_EQ(note(1000, 1ms), 512);
+  EXPECT_EQ(note(13, 50ms), 16);
   EXPECT_LT(note(8, 1ms), 32);
 }
 

@@ -103,6 +103,31 @@ TEST_F(DeepStore, ReadsNoHolderForANewKeyAndOneForAColdRow) {
   EXPECT_EQ(CachedFiles().size(), store_.files.size() - 1);
 }
 
+// With no cache in memory filters are read by the line, and with one they are resident.
+TEST_F(DeepStore, MatchesItsLogWhereverItsFiltersAre) {
+  std::deque<Bytes> names;
+  std::vector<Effect> large_hash;
+  while (large_hash.size() < 300) {
+    large_hash.push_back({EffectKind::kPutField, "k", names.emplace_back(names.size() + 1, 'f')});
+  }
+  for (int flush = 0; flush < 60 && !HasFailure(); ++flush) {
+    factory_->ScaleMemory(/*cache_share=*/flush % 20 < 10 ? 0 : 1, /*buffers_share=*/1);
+    // So its next delete is a range delete.
+    if (flush % 3 == 0) loop_.Run(engine_->Apply({Append(large_hash)}));
+    loop_.Run(Work(*engine_, 1));
+    ExpectExact(engine_->TakeSnapshot());
+  }
+}
+
+TEST_F(DeepStore, KnowsNewKeysByResidentFiltersWithoutItsDisk) {
+  factory_->ScaleMemory(/*cache_share=*/1, /*buffers_share=*/1);
+  Fill("a");
+  ReadsToLookUp(false);
+  cache_->Tidy(0, {});
+  EXPECT_TRUE(IsWarm());
+  ReadsToLookUp(true);
+}
+
 TEST_F(DeepStore, ReadsFromHoldersWhenTheDiskHasNoRoom) {
   Restart(/*room=*/0);
   Fill("a");

@@ -19,7 +19,7 @@ constexpr uint64_t kTablesInLargeSlice = 40;
 // Enough for the whole first tier, which then needs no sweep.
 constexpr uint64_t kTablesTakenWithLevel0 = 16;
 // A run joins a sweep only if the older ones are at most this many times its size.
-constexpr uint64_t kLikeRunsFactor = 12;
+constexpr uint64_t kLikeRunsFactor = 20;
 constexpr int kLevelsKeptFree = 16;
 constexpr int kLeastMoveDown = 4;
 // Tables grow with their run, up to a point, to keep the manifest short at terabytes.

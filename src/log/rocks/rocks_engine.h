@@ -16,7 +16,7 @@ struct RocksOptions {
   // As TreeShape's. Below 1, as 0.25, the tree is leveled: lookups try half as many runs, but rows
   // are rewritten three times as often. That suits a store that is seldom written. See
   // journal/compaction-layout.md.
-  double merge_ratio = 5.5;
+  double merge_ratio = 8.5;
   // Where filters, indexes and hot lost ranges are kept. Without it, all are read from holders.
   std::shared_ptr<LocalCache> local_cache;
 };

@@ -1,6 +1,7 @@
 #include "log/rocks/table_cuts.h"
 
 #include <algorithm>
+#include <span>
 
 #include "core/base/error.h"
 
@@ -15,6 +16,20 @@ thread_local Bytes latest_key;
 thread_local Bytes earlier_key;
 
 bool IsLarge(BytesView key) { return key == latest_key || key == earlier_key; }
+
+// A table's first key lies a little after the key at which it was cut. If each run were cut at the
+// first keys of the one before, the cuts would creep, every table would touch the next one in an
+// older run, and a slice would spread through them all. So all keep to the earliest.
+Bytes CommonStart(const Tree& tree, int level, const TreeTable& table) {
+  BytesView start = table.first_key;
+  if (&table == tree[level].data()) return Bytes(start);
+  const Bytes& end_before = (&table - 1)->last_key;
+  for (const Level& older : std::span(tree).subspan(level + 1)) {
+    const auto next = std::ranges::upper_bound(older, end_before, {}, &TreeTable::first_key);
+    if (next != older.end()) start = std::min<BytesView>(start, next->first_key);
+  }
+  return Bytes(start);
+}
 
 }  // namespace
 
@@ -82,7 +97,7 @@ void TableCuts::Prepare(const Tree& tree, const Merge& merge) {
       if (covered && covered->first <= table.first_key && table.first_key <= covered->second) {
         continue;
       }
-      guide.starts_beneath.push_back(table.first_key);
+      guide.starts_beneath.push_back(CommonStart(tree, level, table));
     }
     if (!covered) covered.emplace(run.front().first_key, run.back().last_key);
     covered = {std::min<BytesView>(covered->first, run.front().first_key),

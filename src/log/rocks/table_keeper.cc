@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
-#include "core/runtime/future.h"
+#include "core/runtime/for_each.h"
 
 namespace harbor {
 namespace {
 
+// Until a new owner has them, each lookup asks holders for a piece of filter from every run.
+constexpr size_t kTailsAtOnce = 8;
 constexpr Duration kLookInterval = 2s;
 constexpr Duration kRetryInterval = 10s;
 // A small read of a lost range costs about what decoding this much of it in one piece does. So
@@ -28,9 +30,13 @@ std::vector<std::shared_ptr<LocalTable>> WithoutTails(const LocalTables& tables)
 Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables) {
   // Finding all first keeps a fetch from displacing a tail that is here, as if nobody wanted it.
   for (const auto step : {&LocalTable::FindTail, &LocalTable::FetchTail}) {
-    for (const std::shared_ptr<LocalTable>& table : WithoutTails(*tables)) {
-      co_await BlockingOnTables([=] { (*table.*step)(*bridge, Priority::kFlush); });
-    }
+    const std::vector<std::shared_ptr<LocalTable>> wanting = WithoutTails(*tables);
+    co_await ForEach<Done>(wanting.size(), kTailsAtOnce, [&](size_t i) {
+      return BlockingOnTables([=, table = wanting[i]] {
+        (*table.*step)(*bridge, Priority::kFlush);
+        return Done{};
+      });
+    });
   }
   const bool has_all = WithoutTails(*tables).empty();
   co_return has_all;
