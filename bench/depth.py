@@ -122,6 +122,8 @@ class Store:
         yield "KB read for each", (sum(counts("rchar")) - size) / done / 1000
         yield "CPU us for each, on both sites", (self.system.cpu_seconds() - cpu) * 1e6 / done
         self.read_back()
+        yield "a server's highest peak of memory so far, MiB", max(
+            proc_number(pid, "status", "VmHWM") for pids in readers.values() for pid in pids) / 1024
 
     def fill(self) -> Figures:
         keys = self.options.keys
@@ -178,7 +180,7 @@ class Store:
 def measure(table: Table, setup: Setup, options: argparse.Namespace, rows: list[str],
             memory_mib: int) -> None:
     sized = replace(setup, settings=[f"storage.memory={memory_mib}MiB", *setup.settings])
-    systems: dict[str, System] = {"": Rig(sized)}
+    systems: dict[str, System] = {} if options.only_peers else {"": Rig(sized)}
     if has_peer(options, SmallKvrocks.program):
         systems["unsynced Kvrocks: "] = SmallKvrocks(setup, memory_mib)
     for label, system in systems.items():
@@ -201,6 +203,7 @@ def main() -> None:
         help="pad the accounts until they are this many times the memory")
     add("--cold", action="store_true", help="deny every system the page cache during payments")
     add("--connections", type=int, default=32, help="which share 1,000 payments (%(default)s)")
+    add("--only-peers", action="store_true", help="run only Kvrocks")
     add("--hashes", type=count, default=4_000_000, help="in the row hashes (%(default)s)")
     options = parser.parse_args()
     if min(options.keys // len(PAYING_ROWS), options.hashes) < 64 * (options.connections + 1):
