@@ -13,8 +13,8 @@ using Cleaning = MergePlan::Cleaning;
 constexpr Duration kPollInterval = 20ms;
 
 // Compaction is late from the first of each pair, and as late as can be at the second.
-constexpr std::pair<double, double> kLateLevel0Tables = {24, 60};
-constexpr std::pair<double, double> kLateRuns = {36, 56};
+constexpr std::pair<double, double> kLateLevel0Tables = {20, 56};
+constexpr std::pair<double, double> kLateRuns = {24, 44};
 // With no free level on top, level 0 has to wait. But a tree that was made with fewer levels starts
 // so, and must still take writes while it moves down.
 constexpr std::pair<double, double> kLateTopLevel = {20, -8};
@@ -191,7 +191,7 @@ void Compactor::StartMerge(const Merge& merge) {
   if (of_level0) {
     level0_tables_merging_ = merge.tables.size();
     options.max_subcompactions =
-        std::clamp<int>((merge.tables.size() + kLevel0Tables / 3) / kLevel0Tables, 1,
+        std::clamp<int>(merge.tables.size() / kLevel0Tables, 1,
                         MostMergeThreads(db_.GetOptions(), recent_row_bytes_));
   }
   ++merges_;

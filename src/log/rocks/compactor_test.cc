@@ -165,11 +165,11 @@ TEST_F(CompactorTest, LowersTheIntakeLimitStepByStepLongBeforeAFlushWaits) {
   const auto engine = Open();
   store_.compactions_wait = true;
   std::vector<uint64_t> limits;
-  for (int flush = 0; flush < 62; ++flush) {
+  for (int flush = 0; flush < 60; ++flush) {
     loop_.Run(engine->Apply({Set("a", 10), Set("z", 10)}));
     loop_.Run(engine->Flush());
     if (const uint64_t limit = engine->intake_limit()) limits.push_back(limit);
-    EXPECT_EQ(limits.empty(), flush <= 24) << flush;
+    EXPECT_EQ(limits.empty(), flush <= 20) << flush;
   }
   for (size_t i = 1; i < limits.size(); ++i) {
     EXPECT_LE(limits[i], limits[i - 1]);

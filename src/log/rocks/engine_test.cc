@@ -10,7 +10,7 @@ namespace {
 using Mishap = FakeFileStore::Mishap;
 
 // Enough flushes to start a compaction.
-constexpr int kRounds = 14;
+constexpr int kRounds = 10;
 
 class EngineTest : public EngineFixture, public testing::WithParamInterface<std::string> {
  protected:

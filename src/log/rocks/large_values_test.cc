@@ -220,6 +220,20 @@ TEST_P(OverwrittenLargeKey, StaysExactAndBoundedWhileCompactionIsStalled) {
 
 INSTANTIATE_TEST_SUITE_P(AloneOrAmongSmallRows, OverwrittenLargeKey, testing::Bool());
 
+// A table that held "k5" would overlap both tables of the oldest run.
+TEST(TableCuts, CutsWhereEveryOlderRunIsCut) {
+  Tree tree(kLevels);
+  tree[2] = {{.first_key = "a", .last_key = "k1"}, {.first_key = "k7", .last_key = "z"}};
+  tree[3] = {{.first_key = "a", .last_key = "k2"}, {.first_key = "k4", .last_key = "z"}};
+  TableCuts cuts;
+  cuts.Prepare(tree, {.to_level = 1, .table_bytes = 100});
+  const auto cuts_between = [&](rocksdb::Slice before, rocksdb::Slice after) {
+    return cuts.CreatePartitioner({.output_level = 1})->ShouldPartition({before, after, 100});
+  };
+  EXPECT_EQ(cuts_between("k3", "k5"), rocksdb::kRequired);
+  EXPECT_EQ(cuts_between("k5", "k8"), rocksdb::kNotRequired);
+}
+
 TEST(TableCuts, StopsSettingLargeRowsApartWhenALogHasManyTables) {
   TableCuts cuts;
   cuts.Prepare(Tree(kLevels), {.to_level = 1, .table_bytes = kGiB});

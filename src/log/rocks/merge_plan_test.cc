@@ -127,8 +127,8 @@ double RewritesOf(ModelTree& tree) {
 TEST(MergePlan, TiersKeepTheirShapeHoweverLongMergesTake) {
   for (const uint64_t speed : {6, 10, 50}) {
     ModelTree tree(RocksOptions().merge_ratio, speed);
-    EXPECT_LT(RewritesOf(tree), 3.2) << speed;
-    EXPECT_LE(tree.most_runs, 30) << speed;
+    EXPECT_LT(RewritesOf(tree), 4.5) << speed;
+    EXPECT_LE(tree.most_runs, 24) << speed;
     EXPECT_LE(tree.most_in_level0, 32) << speed;
     EXPECT_LT(tree.largest_merge, 2 * kGiB) << speed;
   }

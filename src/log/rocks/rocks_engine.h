@@ -14,9 +14,10 @@ struct RocksOptions {
   // How many merges of new tables the node runs at once, and as many of older ones.
   int compaction_threads = 2;
   // As TreeShape's. Below 1, as 0.25, the tree is leveled: lookups try half as many runs, but rows
-  // are rewritten three times as often. That suits a store that is seldom written. See
-  // journal/compaction-layout.md.
-  double merge_ratio = 8.5;
+  // are rewritten three times as often. That suits a store that is seldom written. 8.5, with
+  // 12 tables in level 0, rewrites a quarter less but has a third more runs: it suits a store that
+  // is seldom read. See journal/compaction-layout.md.
+  double merge_ratio = 5.5;
   // Where filters, indexes and hot lost ranges are kept. Without it, all are read from holders.
   std::shared_ptr<LocalCache> local_cache;
 };

@@ -203,8 +203,8 @@ TEST(ShapeOf, SpreadsLogsOverSevenFlushesAroundTheSameMean) {
     triggers.insert(shape.level0_tables);
     sizes += shape.level0_bytes;
   }
-  EXPECT_EQ(triggers, std::set<size_t>({9, 10, 11, 12, 13, 14, 15}));
-  EXPECT_NEAR(sizes, 7 * 256 * kMiB, 7);
+  EXPECT_EQ(triggers, std::set<size_t>({5, 6, 7, 8, 9, 10, 11}));
+  EXPECT_EQ(sizes, 7 * 256 * kMiB);
 }
 
 TEST_F(RocksTest, CountsTheFlushesThatACompactionOutlasts) {
@@ -215,7 +215,7 @@ TEST_F(RocksTest, CountsTheFlushesThatACompactionOutlasts) {
   };
   store_.compactions_wait = true;
   // The first table goes straight to the last level.
-  for (int i = 0; i < 1 + kLevel0Tables; ++i) {
+  for (int i = 0; i < 1 + 8; ++i) {
     flush();
   }
   EXPECT_EQ(engine->compaction_backlog(), 0U);
@@ -329,7 +329,7 @@ TEST_F(RocksTest, ThreadsShareTheCompactionOfTablesThatHavePiledUp) {
     store_.released.Notify();
   };
   store_.compactions_wait = true;
-  flush(1 + kLevel0Tables);
+  flush(1 + 8);
   RunUntil([&] { return store_.open_writers == 1; });
   flush(20);
   const auto early = engine->TakeSnapshot();

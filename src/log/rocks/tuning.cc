@@ -106,7 +106,7 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
 TreeShape ShapeOf(LogId log, size_t buffer_bytes, double merge_ratio) {
   const size_t tables = kLevel0Tables - 3 + (Raw(log) + 3) % 7;
   return {.level0_tables = tables,
-          .level0_bytes = tables * (4 * buffer_bytes) / kLevel0Tables,
+          .level0_bytes = tables * buffer_bytes / 2,
           // By default a table and its index just fit in three extents.
           .table_bytes = buffer_bytes * 7 / 8,
           .merge_ratio = merge_ratio};

@@ -9,7 +9,7 @@
 namespace harbor {
 
 // How many tables level 0 gathers for a merge, on average.
-constexpr int kLevel0Tables = 12;
+constexpr int kLevel0Tables = 8;
 
 // The settings that a node's databases share, with one new block cache.
 rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compaction_threads);
