@@ -91,7 +91,7 @@ Task<> Fetcher::LookInCaches() {
     for (Held* held : cold) {
       next.Add(*held);
     }
-    Lot& lot = LotOf(next, fetched->copy.position());
+    Lot& lot = LotOf(next, group.lot->oldest);
     lot.rows.Merge(std::move(fetched->copy));
     StartReading();
   }
@@ -115,9 +115,9 @@ Task<> Fetcher::ReadCold() {
   }
 }
 
-Fetcher::Lot& Fetcher::LotOf(Group& group, Position position) {
-  if (!group.lot) lots_.emplace_back(group.lot = std::make_shared<Lot>(position));
-  group.lot->position = std::min(group.lot->position, position);
+Fetcher::Lot& Fetcher::LotOf(Group& group, Mark mark) {
+  if (!group.lot) lots_.emplace_back(group.lot = std::make_shared<Lot>(mark));
+  if (mark.position < group.lot->oldest.position) group.lot->oldest = mark;
   return *group.lot;
 }
 
@@ -129,7 +129,8 @@ Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) 
     group.lot.reset();
     co_return std::nullopt;
   }
-  Lot& lot = LotOf(group, (*snapshot)->applied().position);
+  const Position applied = (*snapshot)->applied().position;
+  Lot& lot = LotOf(group, {applied, entries_.bytes_appended() - entries_.BytesAfter(applied)});
   std::vector<std::shared_ptr<const Job>> jobs;
   jobs.reserve(group.jobs.size());
   for (const Held* held : group.jobs) {
@@ -180,9 +181,10 @@ Position Fetcher::OldestFetch() {
   std::erase_if(lots_, [](const auto& lot) { return lot.expired(); });
   Position oldest = entries_.last();
   for (const auto& lot : lots_) {
-    const Position position = lot.lock()->position;
-    if (position < oldest && entries_.BytesAfter(position) <= context_.TailBytes() / 2)
-      oldest = position;
+    const Mark mark = lot.lock()->oldest;
+    if (entries_.bytes_appended() - mark.bytes_before <= context_.TailBytes() / 2) {
+      oldest = std::min(oldest, mark.position);
+    }
   }
   return oldest;
 }

@@ -30,8 +30,13 @@ class Fetcher {
     JobLine::Waiting waiting;
     bool ready = false;
   };
+  // When a fetch began.
+  struct Mark {
+    Position position = 0;
+    uint64_t bytes_before = 0;  // Noted at once, since the log may let go of those entries.
+  };
   struct Lot {
-    Position position;  // Also while `rows` is on another thread.
+    Mark oldest;  // Also while `rows` is on another thread.
     Prefetched rows;
   };
   // Jobs whose rows are fetched together.
@@ -45,7 +50,7 @@ class Fetcher {
   struct Fetched;
 
   static Group& OpenGroup(std::deque<Group>& groups);
-  Lot& LotOf(Group& group, Position position);
+  Lot& LotOf(Group& group, Mark mark);
   Task<> LookInCaches();
   void StartReading();
   Task<> ReadCold();

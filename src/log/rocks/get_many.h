@@ -13,14 +13,16 @@ namespace harbor {
 
 // What a node's lookups share.
 struct ReadHelpers {
-  // Of blocks awaited from holders. Large batches save CPU, but on busy disks they queue until
-  // their holders seem slow, and reading around those multiplies the load.
-  static constexpr FlowWindow::Shape kWindowShape{.least = 16,
-                                                  .first = 64,
+  // Of blocks awaited from holders. On busy disks they queue until their holders seem slow, and
+  // reading around those multiplies the load. But a batch is as slow as its slowest holder,
+  // whatever our own depth. So it narrows only if over a fifth of batches outlast even reading
+  // around.
+  static constexpr FlowWindow::Shape kWindowShape{.least = 128,
+                                                  .first = 512,
                                                   .most = 512,
-                                                  .prompt = 30ms,
-                                                  .widening = 1.0 / 128,
-                                                  .narrowing = 0.25};
+                                                  .prompt = 150ms,
+                                                  .widening = 1.0 / 64,
+                                                  .narrowing = 1.0 / 16};
 
   explicit ReadHelpers(std::shared_ptr<rocksdb::Cache> blocks)
       : cache(std::make_shared<BlockCache>(std::move(blocks))) {}

@@ -82,17 +82,35 @@ TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
   ExpectRight(rows);
 }
 
-TEST(ReadWindow, NarrowsQuicklyWhenBatchesAreSlowAndWidensSlowly) {
+// Each batch takes as long as the slowest of many busy holders.
+TEST_F(ColdRows, ComeInOneRoundTripAfterManySlowOnes) {
+  constexpr size_t kRows = 90;
+  Write(kRows, 5 * kKiB);
+  store_.delay = 40ms;
+  const auto snapshot = engine_->TakeSnapshot();
+  for (int batch = 0; batch < 10; ++batch) {
+    OffLoop([&] { snapshot->Get(std::exchange(keys_.back(), {})); });
+    keys_.pop_back();
+  }
+  store_.reads_wait_from = 0;
+  Task<FetchedRows> getting = StartGetMany();
+  RunUntil([&] { return store_.waiting >= keys_.size() - 1; });
+  store_.reads_wait_from.reset();
+  store_.released.Notify();
+  EXPECT_EQ(loop_.Run(std::move(getting)).size(), keys_.size());
+}
+
+TEST(ReadWindow, NarrowsOnlyWhileManyBatchesAreVerySlow) {
   FlowWindow window(ReadHelpers::kWindowShape);
-  const auto note = [&window](int batches, Duration took) {
-    for (; batches > 0; --batches) {
-      window.NoteReturn(window.width(), took);
+  const auto width_when_slow = [&window](int one_in) {
+    for (int batch = 0; batch < 1000; ++batch) {
+      window.NoteReturn(window.width(), batch % one_in == 0 ? 1s : 40ms);
     }
     return window.width();
   };
-  EXPECT_EQ(note(1000, 1ms), 512);
-  EXPECT_EQ(note(13, 50ms), 16);
-  EXPECT_LT(note(8, 1ms), 32);
+  EXPECT_EQ(width_when_slow(10), 512);
+  EXPECT_EQ(width_when_slow(1), 128);
+  EXPECT_EQ(width_when_slow(10), 512);
 }
 
 }  // namespace

@@ -54,6 +54,7 @@ void RowMap::Set(BytesView row_key, std::optional<Bytes> value) {
   if (place != rows_.end() && place->first == row_key) {
     place->second = std::move(value);
   } else {
+    seen_.set(BitOf(row_key));
     rows_.emplace_hint(place, row_key, std::move(value));
   }
 }
@@ -73,7 +74,7 @@ void RowMap::DeletePrefix(const Bytes& prefix) {
 }
 
 std::optional<RowLayer::Value> RowMap::Find(BytesView row_key) const {
-  const auto found = rows_.find(row_key);
+  const auto found = seen_[BitOf(row_key)] ? rows_.find(row_key) : rows_.end();
   if (found == rows_.end()) return std::nullopt;
   return std::optional<Value>(std::in_place, found->second);
 }
@@ -99,6 +100,7 @@ RowMap RowMap::Decode(BytesView bytes) {
   RowMap map;
   std::tie(map.rows_, map.deleted_prefixes_, map.patches_) =
       Unpack<std::tuple<Map, decltype(deleted_prefixes_), decltype(patches_)>>(bytes);
+  map.seen_.set();
   return map;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -32,10 +33,14 @@ class RowMap final : public RowLayer {
   using Map = std::map<Bytes, std::optional<Bytes>, std::less<>>;
   class MapCursor;
 
+  static constexpr size_t kSeenBits = 16384;
+  static size_t BitOf(BytesView row_key) { return BytesHash()(row_key) % kSeenBits; }
+
   void DeletePrefix(const Bytes& prefix);
   void Patch(const Bytes& row_key, BytesView patch);
 
-  Map rows_;  // Each is later than the deleted prefix that covers it.
+  Map rows_;                     // Each is later than the deleted prefix that covers it.
+  std::bitset<kSeenBits> seen_;  // Spares most rows that are not in `rows_` a search.
   std::map<Bytes, Bytes, std::less<>> patches_;  // Of rows that are not in `rows_`.
   std::set<Bytes, std::less<>> deleted_prefixes_;
   RowChange change_;
