@@ -9,6 +9,6 @@
 | Blocks and filter partitions of 4 KiB | 36f4cb5 | The largest filter read with hashes fell from 1.3 MB to 83 KB. The cause, in RocksDB 7.8, remains. |
 | Lost ranges that are read again and again are decoded once and kept | 36f4cb5 | Others still cost 17 to 30 times their size |
 
-Single runs at 10 million keys, on four cores of a busy machine at -O1, with the pipeline and tiers too, and a wider read window that is not in this release:
+Single runs at 10 million keys, on four cores of a busy machine at -O1, with the pipeline and tiers too, and a wider read window:
 497 payments a second became 7,606, and 595 became 9,164 on a promoted standby with four nodes down. At 30 million keys it was 9,700 once settled, and 2,200 to 4,200 while merges lagged.
-The owner once peaked at 129 MiB of its 128. Each sorted run costs a payment about 12 µs, which is the price of [tiers](compaction-layout.md).
+The owner once peaked at 129 MiB of its 128. Each sorted run cost a payment about 12 µs, the price of [tiers](compaction-layout.md), until Harbor [read the filters itself](own-lookups.md).

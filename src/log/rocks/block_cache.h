@@ -43,7 +43,7 @@ class BlockCache {
   Held Find(Key key) { return Hold(cache_->Lookup(SliceOf(key))); }
   Held Add(Key key, Bytes block) {
     rocksdb::Cache::Handle* handle = nullptr;
-    const size_t charge = block.capacity() + sizeof block;
+    const size_t charge = block.capacity();
     const auto destroy = [](const rocksdb::Slice&, void* bytes) {
       delete static_cast<Bytes*>(bytes);
     };
