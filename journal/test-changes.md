@@ -388,3 +388,12 @@ The planted bug `acknowledge-before-sync` follows the sync to its new file, and 
 | The story that loses etcd | Spares a recorded end of a landing stream, as it did a log's | One seed of 10,000 lost etcd and two of the three blocks of an entry that was never committed, but had been shown below full width. Nothing was left to tell of it. It is now under "Not promised". |
 | `PartialFailure.AnOldAppendThatReachesAnUnfencedHolder...` | The holder misses the heir's deletion as well as its fence | An heir now deletes at once, and then the late append that the test needs was refused. Its checks are the same. |
 | The simulator's plans | Some standbys use (3,1) for (2,2) | So that the shorter code is drawn often. |
+
+## Own lookups, and the sweep's tests
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `Sweep.KeepsPaceWithExpiringHashes` | Restored: rows stay within one step's hashes, at two sweeps a step | It no longer asks that `SET` be blind again afterwards, which the product [gave up](expiry-and-patches.md#what-remains). |
+| `Workspace.MatchesAModel...`, `Overlay.ReplayMakes...` | They sweep again, from the trailing engine's rows. A tick is an eighth of a deadline's step. | No deadline came due in 200 ms. Over 100 sweeps must find a key. |
+| `ColdRows.*`, `RocksTest.PrefetchingReadsSideBySide...` | One row is read first | They count on the table's filter and index being in memory, and level 0's are no longer pinned. The checks are the same. |
+| `ReadWindow.NarrowsQuickly...` | Became `NarrowsOnlyWhileManyBatchesAreVerySlow` | The [rule changed](read-window.md). |
