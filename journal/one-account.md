@@ -47,4 +47,16 @@ stop the primary's writes, which `LargeValues.AStalledLinkHoldsAtMostSixOfANodes
 | 4 MiB for a commit that takes a turn | The same: the largest ordinary commit |
 | 8 MiB for a row with its own table | The same: it bounds the number of tables |
 
+## Lag and rates
+
+On 5 shared cores, alternately, with `bench/targets.py healthy --scale 0.25` on a disk. The differences are within the noise of that machine.
+
+| Small table appends | Worst log's lag, p99 ms | Write p99, ms |
+| --- | --- | --- |
+| Take turns | 76, 72, 72, 72 | 21, 16, 18, 17 |
+| Do not | 64, 67, 76, 86 | 11, 13, 21, 30 |
+
+`bench/wide.py --seconds 6 blobs-flood` took 71, 49 and 35 MiB/s before (8c7ad7a), 55 and 51 just before this step, 46 and 55 just after, and 47, 37 and 41 at c860578.
+Those builds differ by other work too, and a loss of a fifth cannot be ruled out. Peaks were 680 to 752 MiB in all. What the other two cures gain under load was not measured.
+
 The step (ef74385) left fewer rules, but not less code. Outside tests it adds 436 lines and removes 388, the lanes and the journal's turns included.

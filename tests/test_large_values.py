@@ -78,12 +78,13 @@ def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "256MiB"})
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])
     request = b"*1000001\r\n$3\r\nDEL\r\n" + b"$27\r\n%s\r\n" % (b"k" * 27) * 1_000_000
+    request += b"PING\r\n"
     value = os.urandom(200_000)
 
     def delete():
         with Connection(owner["client"], timeout=300) as connection:
             connection.socket.sendall(request)
-            return connection.read()
+            return connection.read(), connection.read()
 
     with Connection(owner["client"], timeout=300) as other, ThreadPoolExecutor(32) as pool:
         other.call("SET", "other", value)
@@ -93,6 +94,6 @@ def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(
             assert other.call("GET", "other") == value
             most_ahead = max(most_ahead, sum(one.done() for one in deletes) - done)
             time.sleep(0.02)
-    assert {one.result() for one in deletes} == {0}
+    assert {one.result() for one in deletes} == {(0, "PONG")}
     assert peak_mib(owner) < 256
     assert most_ahead < 8

@@ -123,7 +123,6 @@ Parser::Found Parser::Next(bool trusted) {
       found = TakeInline(trusted);
     }
   }
-  if (found == Found::kNothing) ReleaseMemory();
   return *found;
 }
 

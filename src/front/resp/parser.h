@@ -25,6 +25,8 @@ class Parser {
   // Never empty. Valid until the next Feed or Next.
   Args args() const { return args_; }
   std::string_view error() const { return error_; }
+  // Call it before waiting for anything. It ends args() too.
+  void ReleaseMemory();
   size_t buffered_bytes() const { return buffer_.size() - start_; }
   bool within_request() const { return args_left_ > 0 || buffered_bytes() > 0; }
 
@@ -60,7 +62,6 @@ class Parser {
   Found Finish();
   Found Drop(std::string_view why);
   Found Break(std::string_view why);
-  void ReleaseMemory();
 
   Bytes buffer_;
   size_t start_ = 0;     // Of the current request.

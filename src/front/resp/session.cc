@@ -64,6 +64,7 @@ void Session::Step() {
   Advance();
   if (MayTakeRequests()) {
     TakeRequests();
+    parser_.ReleaseMemory();
     Advance();
   }
   if (lone_ && !lone_->started && pipeline_.queues_idle()) StartLone();
