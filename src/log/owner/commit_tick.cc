@@ -41,13 +41,13 @@ void CommitTick::NoteCommit(Duration took) {
   usual_commit_ += took > usual_commit_ ? step : -step;
 }
 
-// A log then spends a fifth to two fifths of its time committing. Jobs that read are often steps in
+// A log then spends a quarter to a half of its time committing. Jobs that read are often steps in
 // a chain, whose waits add up.
 Duration CommitTick::Period() const {
   if (short_batches_ > 0 || shortest_ == 0s) return shortest_;
   const bool brisk = usual_commit_ < kQuickCommit || Fetches();
   const Duration longest = std::min(
-      {5 * usual_commit_, (brisk ? kBriskStretch : kMostStretch) * shortest_, kLongestStretched});
+      {4 * usual_commit_, (brisk ? kBriskStretch : kMostStretch) * shortest_, kLongestStretched});
   Duration period = shortest_;
   while (2 * period <= longest) {
     period *= 2;

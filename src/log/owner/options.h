@@ -7,7 +7,7 @@ namespace harbor {
 struct LogOptions {
   Duration retention = 60s;  // How long entries stay readable when no peer needs them.
   Duration heartbeat_interval = 1s;
-  Duration commit_interval = 700us;    // The shortest tick of commits. See CommitTick.
+  Duration commit_interval = 500us;    // The shortest tick of commits. See CommitTick.
   Duration flush_interval = 10min;     // How long a quiet log keeps entries only in memory.
   Duration slow_holder = 300ms;        // How far a holder may trail the others before it is left.
   Duration store_interval = 500ms;     // Between collections of a log's landed entries.
