@@ -132,8 +132,8 @@ Task<> Lander::CommitBatches() {
       co_await arrived_.Wait();
     }
     const Instant first = waiting_.front().arrived_at;
-    while (Now() < first + Arrivals::kMostLate && arrivals_.AwaitsMore(first)) {
-      co_await arrived_.Wait(first + Arrivals::kMostLate);
+    while (Now() < first + arrivals_.most_late() && arrivals_.AwaitsMore(first)) {
+      co_await arrived_.Wait(first + arrivals_.most_late());
     }
     while (!waiting_.empty()) {
       const auto turn = co_await committing_.Lock();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/owner/log_store.h"
-#include "mirror/arrivals.h"
+#include "storage/blocks/arrivals.h"
 #include "mirror/landing_hold.h"
 #include "mirror/messages.h"
 
@@ -44,7 +44,7 @@ class Lander : public LogStore {
 
   LandingHold hold_;
   std::deque<Waiting> waiting_;
-  Arrivals arrivals_;
+  Arrivals arrivals_{3ms};
   size_t waiting_bytes_ = 0;
   Position last_change_ = 0;
   Duration worst_lag_{};

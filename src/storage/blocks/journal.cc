@@ -35,9 +35,12 @@ bool Journal::Takes(size_t size) const {
 }
 
 Task<Done> Journal::Add(JournalRecord& record) {
+  const Instant now = Now();
   const Future<> stored;
   waiting_.push_back({&record, stored});
-  if (!writing_) scope_.Spawn(WriteGroups());
+  if (record.copy.kind == StreamKind::kLog) arrivals_.Note(record.copy.log, now);
+  arrived_.Notify();
+  if (!writing_) scope_.Spawn(WriteGroups(now));
   return stored.Get();
 }
 
@@ -59,12 +62,14 @@ Task<> Journal::CheckFiles() {
   (void)co_await Try(Blocking([files = files_] { files->disk().MakeFolder(kBlocksFolder); }));
 }
 
-Task<> Journal::WriteGroups() {
+Task<> Journal::WriteGroups(Instant first) {
   writing_ = true;
   // Appends that arrived together with the first share its sync.
   const Future<> turn;
   Loop::current->Post([turn] { turn.Set(Done{}); });
   co_await turn.Get();
+  static const bool gather = !getenv("NOGATHER");
+  if (gather) co_await AwaitLogsDue(first);
 
   while (!waiting_.empty()) {
     co_await AwaitTurnToSync();
@@ -78,6 +83,17 @@ Task<> Journal::WriteGroups() {
     }
   }
   writing_ = false;
+}
+
+Task<> Journal::AwaitLogsDue(Instant first) {
+  const auto hurried = [this](const Waiting& waiting) {
+    const CopyId& copy = waiting.record->copy;
+    return copy.kind != StreamKind::kLog || arrivals_.Hurried(copy.log);
+  };
+  const Instant latest = first + arrivals_.most_late();
+  while (Now() < latest && std::ranges::none_of(waiting_, hurried) && arrivals_.AwaitsMore(first)) {
+    co_await arrived_.Wait(latest);
+  }
 }
 
 // A disk with a budget of operations stalls for tens of milliseconds once that is spent. One that

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "core/runtime/synced_file.h"
+#include "storage/blocks/arrivals.h"
 #include "storage/blocks/journal_files.h"
 
 namespace harbor {
@@ -58,7 +59,8 @@ class Journal {
     Future<> stored;
   };
 
-  Task<> WriteGroups();
+  Task<> WriteGroups(Instant first);
+  Task<> AwaitLogsDue(Instant first);
   Task<> AwaitTurnToSync();
   size_t Room() const;
   Task<bool> StartLap();
@@ -81,6 +83,8 @@ class Journal {
   bool tails_allowed_ = false;
   bool removed_ = false;
   std::deque<Waiting> waiting_;
+  Arrivals arrivals_{1ms};
+  Signal arrived_;
   bool writing_ = false;
   Signal side_changed_;
   Scope scope_;

@@ -1,4 +1,4 @@
-#include "mirror/arrivals.h"
+#include "storage/blocks/arrivals.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@ namespace harbor {
 namespace {
 
 TEST(Arrivals, AwaitsOnlyTheLogsThatAreDue) {
-  Arrivals arrivals;
+  Arrivals arrivals(3ms);
   Instant tick{};
   for (int i = 0; i < 20; ++i, tick += 15ms) {
     arrivals.Note(LogId{0}, tick);
