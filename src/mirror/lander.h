@@ -1,9 +1,9 @@
 #pragma once
 
 #include "log/owner/log_store.h"
-#include "storage/blocks/arrivals.h"
 #include "mirror/landing_hold.h"
 #include "mirror/messages.h"
+#include "storage/blocks/arrivals.h"
 
 namespace harbor {
 

@@ -419,6 +419,10 @@ TEST(BlockStore, AppendsThatWaitInMemoryAreReadListedAndSurviveAKill) {
     AppendUntilTheFileLags(rig);
     EXPECT_EQ(*rig.Ask(ReadRanges{Id(1), {{3, 2}, {6, 9}, {0, 1}}}), "degha");
     EXPECT_EQ(rig.List().at(0).length, 8);
+    if (kill) {
+      rig.node.Crash();
+      ASSERT_EQ(rig.node.drive().Files().at(PathOf(Id(1))), 4);
+    }
     kill ? rig.Start() : rig.world.RunFor(2s);
     EXPECT_EQ(rig.node.drive().Files().at(PathOf(Id(1))), 8);
     EXPECT_EQ(*rig.Read(Id(1)), "abcdefgh");

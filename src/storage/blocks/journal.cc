@@ -68,8 +68,7 @@ Task<> Journal::WriteGroups(Instant first) {
   const Future<> turn;
   Loop::current->Post([turn] { turn.Set(Done{}); });
   co_await turn.Get();
-  static const bool gather = !getenv("NOGATHER");
-  if (gather) co_await AwaitLogsDue(first);
+  co_await AwaitLogsDue(first);
 
   while (!waiting_.empty()) {
     co_await AwaitTurnToSync();
@@ -85,6 +84,7 @@ Task<> Journal::WriteGroups(Instant first) {
   writing_ = false;
 }
 
+// Otherwise the logs of one tick take two syncs, and most wait for both.
 Task<> Journal::AwaitLogsDue(Instant first) {
   const auto hurried = [this](const Waiting& waiting) {
     const CopyId& copy = waiting.record->copy;

@@ -15,6 +15,8 @@ namespace harbor {
 class Store final : public BlockStore {
  public:
   Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options);
+  // After a clean stop the copies' files are whole without the journal.
+  ~Store() override { files_->WriteTails(); }
   Task<> Start();
   void Serve(RpcServer& server);
   Usage usage() const override;
