@@ -14,7 +14,7 @@ Both ways are in 935a9c7. Runs of 8 s on 5 + 18 nodes at 5,000 writes a second, 
 The rounds were not set up alike, and in the third write p99 shows that the primary did not stutter.
 
 **Chosen:** extra parity at once. It had the lower write p99 under stalls in two rounds of three, and needs no timer. Handing over saved a fifth of the CPU in one round, and nothing
-in the other, so it stays as `log.hand_over_after`. Neither helps when the stuttering node is the owner: that takes [shunning](shunning.md).
+in the other, so it stayed as `log.hand_over_after`, which [later](commit-tick.md) became the default for `3x`. Neither helps when the stuttering node is the owner: that takes [shunning](shunning.md).
 
 A copy is a prefix, so the k+m holders that confirmed the last stripe have whole copies, and an extent is sealed with just those. DR's disk does not grow.
 
