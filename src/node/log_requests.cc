@@ -11,6 +11,9 @@
 namespace harbor {
 namespace {
 
+// Beyond this a log is stuck, and its own checkpoint says so.
+constexpr Duration kLongestStreamTrim = 15s;
+
 Task<Location> OnLocate(Cluster& cluster, Locate request) {
   const View& view = cluster.view();
   const Instant give_up = Now() + 1ms * request.wait_ms;
@@ -123,6 +126,19 @@ Task<Empty> FlushAndTrim(OpenLog& open_log, CheckpointLog /*request*/) {
   co_return {};
 }
 
+// A stream trims itself once the logs have stored what it holds, but never its open extent.
+Task<Empty> TrimStream(Lander& lander) {
+  if (!lander.context.writable) throw Error(Fault::kUnavailable, lander.context.problem);
+  const Position end = lander.writer->end().position;
+  const Instant give_up = Now() + kLongestStreamTrim;
+  co_await FirstOf(lander.writer->Seal(), Pause(kLongestStreamTrim));
+  while (lander.state().trimmed.position < end && Now() < give_up) {
+    co_await lander.directory->changed().Wait(give_up);
+  }
+  co_await lander.repair->CollectGarbage();
+  co_return {};
+}
+
 Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
   co_await host.WaitIfOpening(request.log);
   const auto scrub = [](auto& log) { return Start(log.scope, log.repair->Scrub()).Get(); };
@@ -183,6 +199,13 @@ void HandleInLog(RpcServer& server, LogHost& host, Task<Reply> (*work)(OpenLog&,
       [&host, work](Request request) { return InLog(host, work, std::move(request)); });
 }
 
+Task<Empty> OnCheckpoint(LogHost& host, CheckpointLog request) {
+  if (!IsLandingStream(request.log)) co_return co_await InLog(host, FlushAndTrim, request);
+  co_await host.WaitIfOpening(request.log);
+  Lander& lander = host.GetLander(request.log);
+  co_return co_await Start(lander.scope, TrimStream(lander)).Get();
+}
+
 template <class Request>
 void HandleComparison(RpcServer& server, LogHost& host) {
   server.Handle<Request>([&host](Request request) {
@@ -213,7 +236,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Collect>([&host](Collect request) { return OnCollect(host, request); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
-  HandleInLog(server, host, FlushAndTrim);
+  server.Handle<CheckpointLog>(
+      [&host](CheckpointLog request) { return OnCheckpoint(host, request); });
   HandleInLog(server, host, ReadEntries);
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);

@@ -2,6 +2,7 @@
 
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
+#include "cluster/members/landing_streams.h"
 #include "node/completeness.h"
 #include "node/messages.h"
 
@@ -33,6 +34,14 @@ Task<std::vector<Result<Empty>>> CheckpointLogs(Admin& admin) {
   co_return co_await admin.CallLogs("checkpoint", CheckpointLog{}, kLongCall);
 }
 
+// After the logs, which then need nothing that has landed.
+Task<std::vector<Result<Empty>>> CheckpointStreams(Admin& admin) {
+  std::vector<LogId> streams = LogsAndStreams(admin.view());
+  std::erase_if(streams, std::not_fn(IsLandingStream));
+  const auto trim = [&](size_t i) { return admin.CallOwner(CheckpointLog{streams[i]}, kLongCall); };
+  co_return co_await Admin::ForEach<Empty>("checkpoint", streams.size(), trim);
+}
+
 class Checkpoint : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -49,6 +58,11 @@ class Checkpoint : public Verb {
     }
 
     const size_t done = outcomes.size() - errors.size();
+    if (errors.empty()) {
+      for (const auto& outcome : admin.Run(CheckpointStreams(admin))) {
+        if (!outcome.ok()) errors.emplace_back(outcome.error().what());
+      }
+    }
     if (json_) {
       const nlohmann::json report = {
           {"logs", outcomes.size()}, {"checkpointed", done}, {"errors", errors}};
