@@ -41,7 +41,8 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
 
   Site& site = deployment_.site(message.from.site);
   SyncedBlocks& synced = Stored(site, copy.log).synced;
-  for (const Stripe& stripe : synced.Add(NodeAt(site, message.from.name), append)) {
+  for (const Stripe& stripe :
+       synced.Add(site.plan().code, NodeAt(site, message.from.name), append)) {
     SawStripe(site, copy.log, stripe, copy);
   }
 }

@@ -41,14 +41,8 @@ TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
   Scenario scenario(plan);
   scenario.AwaitWatermark(scenario.Write());
   std::vector<Instant> sent;
-  std::set<Position> batches;
-  scenario.intercept = [&](const Message& message) {
-    if (!CrossesLink(message) || !LogShippedBy(message)) return Fate{};
-    const Position first = message.method == Land::kMethod
-                               ? Unpack<Land>(message.request).chunk.first
-                               : Unpack<Batch>(message.request).chunk.first;
-    // A hedge is the same batch again.
-    if (batches.insert(first).second) sent.push_back(Now());
+  scenario.intercept = [&sent](const Message& message) {
+    if (CrossesLink(message) && LogShippedBy(message)) sent.push_back(Now());
     return Fate{};
   };
   for (const Instant end = Now() + 3s; Now() < end; scenario.RunFor(70ms)) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "cluster/members/landing_streams.h"
+
 namespace harbor::simulate {
 
-std::vector<Stripe> SyncedBlocks::Add(NodeId node, const AppendBlocks& append) {
+std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlocks& append) {
   uint64_t& length = lengths_[{append.copy, node}];
   length = std::max(length, append.offset + append.bytes.size());
 
@@ -14,7 +16,10 @@ std::vector<Stripe> SyncedBlocks::Add(NodeId node, const AppendBlocks& append) {
     const StripeId id{append.copy, append.offset + append.bytes.size() - rest.size()};
     const std::optional<Block> block = ParseAnyBlock(rest, id);
     if (!block) return stripes;
+    // The writer's word is not taken for how wide a stripe must be.
     const Code code = block->code;
+    HARBOR_CHECK(code.width() == of_site.width() && code.k <= of_site.k);
+    HARBOR_CHECK(code == of_site || IsLandingStream(id.extent.log));
     rest.remove_prefix(block->stored.size());
     auto& blocks = partial_[{id.extent, id.offset}];
     blocks[node] = block->stored;

@@ -11,7 +11,7 @@ namespace harbor::simulate {
 class SyncedBlocks {
  public:
   // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
-  std::vector<Stripe> Add(NodeId node, const AppendBlocks& append);
+  std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
   // Whether it has k+m holders, and each that is not a rebuilt one has confirmed all of it.
   bool IsRightlySealed(const Extent& extent) const;
 
