@@ -378,7 +378,7 @@ The planted bug `acknowledge-before-sync` follows the sync to its new file, and 
 
 | Test | Change | Why |
 | --- | --- | --- |
-| The round `blackout` | It cut power until a log waited, and then had `promote` refused and hosts evicted. Now no log may wait in 11 cuts with four hosts off, and `promote` must pass with none evicted. With nine off, logs must wait and `promote` be refused. | No cut leaves a stripe in doubt any more. Eviction as the remedy is left to `TornStripe.Stalls...`. |
+| The round `blackout` | It cut power until a log waited, and then had `promote` refused and hosts evicted. Now no log may wait in 11 cuts with four hosts off, and `promote` must pass with none evicted. With only nine on, logs must wait and `promote` be refused. | No cut leaves a stripe in doubt any more. Eviction as the remedy is left to `TornStripe.Stalls...`. |
 | The testbed's `status` | Asks again while a site that is starting gives no report | On a busy machine it came before any process listened. |
 | `Intake.ASlowHelperDelaysTheFirstRebuildsAndNotEveryOne` | As released | Repair remembers a slow helper again: a disk whose reads alone are slow is never shunned. |
 | The simulator's `promote` | Waits for no log afterwards. Each must have its role at once, or be named after the command's whole patience, which counts as a failure of the command. | Restored. |
@@ -397,3 +397,21 @@ The planted bug `acknowledge-before-sync` follows the sync to its new file, and 
 | `Workspace.MatchesAModel...`, `Overlay.ReplayMakes...` | They sweep again, from the trailing engine's rows. A tick is an eighth of a deadline's step. | No deadline came due in 200 ms. Over 100 sweeps must find a key. |
 | `ColdRows.*`, `RocksTest.PrefetchingReadsSideBySide...` | One row is read first | They count on the table's filter and index being in memory, and level 0's are no longer pinned. The checks are the same. |
 | `ReadWindow.NarrowsQuickly...` | Became `NarrowsOnlyWhileManyBatchesAreVerySlow` | The [rule changed](read-window.md). |
+
+## A model's review of the changes from 8c7ad7a
+
+It had written none of them, and read every diff of a test, rig, harness, model, round and planted bug. No person has reviewed this.
+The three weaker tests above are restored: `Intake`'s is as released, the sweep's bound is tighter, and `promote` must await or name every log.
+
+| Change | Verdict |
+| --- | --- |
+| The monitor took a stripe's code from its own blocks | Weaker: a writer that chose too narrow a code would have passed. **Restored:** the width must be the site's, and only a landing stream may have a smaller k. |
+| `Pacing.QuietLog...` counted a repeated batch once | Weaker: any number of repeats passed. **Restored** as it was. It passes now that landing streams have no trailers. |
+| The story that loses etcd spares a landing stream's recorded end | Weaker, and it stands: nothing could know of that entry, and the manual says so. It spared 3 of 149 such episodes, beside 13 for logs. |
+| `switchover` and `verify` stop the load on a narrow, long link | Stands. With that link forced and the load left on, a window of 800 bytes was outrun in 9 of 100 seeds, and one of 3,200 in 1 of 500. |
+| The round `blackout` | Stricter: a wait that it required now fails it, and the refusal is still checked. It no longer shows that a cut tore a stripe; `Blackout.*` and `Trailer.*` tear theirs on purpose. |
+| The testbed's `status` asks again | It no longer fails when a report is late, but no round judges by that. |
+| `StoreRig` and `DamagedHolders` wait 1.1 s before they touch files | As strict: the damage must reach bytes that now wait in memory. Three new tests of `BlockStore` cover that second. |
+| `acknowledge-before-sync` | As strict for the simulator. But it now plants the bug in the fallback: only the testbed's power cuts check the direct write. |
+| `ColdRows`, the prefetch test, `PartialFailure`, golden bytes, the harness, `Pace`, `ThreadCredit`, the models | As strict. |
+| `ReadWindow`, the commit tick | They pin new rules as closely as they did the old. |
