@@ -28,6 +28,7 @@ class Setup:
     primary_nodes: int = 4
     dr_nodes: int = 18
     logs: int = 1
+    domains: int | None = None  # On each site. By default each node is one.
     client: Path | None = None  # Another build of `harbor`, for the load and the read-back.
     keep_logs: Path | None = None
 
@@ -62,6 +63,14 @@ def cpu_seconds(pid: int) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
     return 0
+
+
+def sockets(pid: int) -> int:
+    count = 0
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            count += os.readlink(descriptor).startswith("socket:")
+    return count
 
 
 def disk_bytes(folder: Path) -> int:
@@ -101,7 +110,8 @@ class System:
     def start(self) -> None:
         setup = self.setup
         self.launcher.launch(setup.base_port, setup.settings, link_rtt_ms=setup.round_trip_ms,
-                             primary=setup.primary_nodes, dr=setup.dr_nodes, logs=setup.logs)
+                             primary=setup.primary_nodes, dr=setup.dr_nodes, logs=setup.logs,
+                             **({"domains": setup.domains} if setup.domains else {}))
 
     def stop(self) -> None:
         if self.pair.exists():

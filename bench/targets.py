@@ -11,6 +11,7 @@
   overload   the same nodes, offered twice what they can take
   cpu        32 + 16 nodes at 160,000 a second
   many       400 + 200 nodes at 100,000 a second, with one lost
+  thousand   each node's work among 100 and 1,000 nodes; then each site loses a failure domain
   rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
   light      one log at 5,000 a second, and a lone client
 """
@@ -21,15 +22,17 @@ import os
 import re
 import signal
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
+from statistics import mean
 
 from harness import Json, describe_worst, scrape, slowed, stages_between, stuttering
 from rig import Rig, require, wait_until
-from systems import KvrocksNoSync, Setup, System, Valkey, cpu_seconds
+from systems import KvrocksNoSync, Setup, System, Valkey, cpu_seconds, sockets
 from table import Figures, common_options, has_peer, tabulating
 
 SITES = ("primary", "dr")
@@ -125,6 +128,23 @@ class Pair:
         wait_until(lambda: any(one["name"] == node["name"] and one["state"] == "down"
                                for one in self.rig.status("dr")["nodes"]), "it is seen to be down")
         self.rig.verb("dr", "nodes", "evict", node["name"])
+
+    def lose_domain(self, site: str, moment: float) -> None:
+        listed = tomllib.loads((self.rig.folder / f"{site}.toml").read_text())["nodes"]
+        names = {node["name"] for node in listed if node["domain"] == listed[0]["domain"]}
+        sleep_until(moment)
+        self.rig.kill([node for node in self.rig.nodes(site) if node["name"] in names])
+
+    def work_of_a_node(self, seconds: int) -> Figures:
+        run = self.load(seconds)
+        for site in SITES:
+            pids = [node["pid"] for node in self.rig.nodes(site)]
+            yield (f"{site}: mean CPU with etcd's, % of a core",
+                   run["cpu_us"][site] * run["acknowledged"] / 1e4 / seconds / len(pids))
+            yield f"{site}: peak MiB", self.rig.peak_mib(site)
+            yield f"{site}: mean sockets", mean(map(sockets, pids))
+            yield f"{site}: most sockets", max(map(sockets, pids))
+        yield "worst log's lag, p99 ms", run["worst_lag_ms"]["p99"]
 
     def victim(self, role: str, turn: int) -> Json | None:
         site = "primary" if role == "primary-owner" else "dr"
@@ -257,6 +277,23 @@ class Rows:
         with self.pair(400, 200, 100_000, fill=False) as pair:
             yield from lag_figures(pair.load(self.options.seconds, meddle=meddle))
 
+    def thousand(self) -> Figures:
+        def meddle(start: float) -> None:
+            pair.lose_domain("dr", start + FAULT_AT)
+            pair.lose_domain("primary", start + RETURN_AT)
+
+        racked = replace(self, setup=replace(self.setup, domains=11))
+        for primary, dr in ((67, 33), (667, 333)):
+            with racked.pair(primary, dr, 50 * primary, fill=False) as pair:
+                size = f"{pair.rig.setup.primary_nodes + pair.rig.setup.dr_nodes:,} nodes"
+                for what, figure in pair.work_of_a_node(self.options.seconds):
+                    yield f"{size}, {what}", figure
+                run = pair.load(FAULT_RUN_SECONDS, meddle=meddle)
+            yield f"{size}, a DR domain lost: worst lag, ms", worst_lag(run, FAULT_AT, RETURN_AT)
+            yield f"{size}, then a primary one", worst_lag(run, RETURN_AT, None)
+            yield f"{size}, writes covered meanwhile", run["covered"]
+        yield "stages", describe_worst(run["stages"], "max")
+
     def one_log(self, kind: type[System], *flags: object) -> Json:
         with kind(self.setup) as system:
             record = system.folder / "run.rec"
@@ -294,7 +331,8 @@ class Rows:
 
 
 def main() -> None:
-    rows = ["healthy", "stutter", "kill", "pause", "overload", "cpu", "many", "rate", "light"]
+    rows = ["healthy", "stutter", "kill", "pause", "overload", "cpu", "many", "thousand", "rate",
+            "light"]
     victims = ["primary-owner", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument
