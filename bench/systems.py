@@ -65,6 +65,17 @@ def cpu_seconds(pid: int) -> float:
     return 0
 
 
+def compaction_seconds(pid: int) -> float:
+    """The CPU time of RocksDB's pools, which Harbor uses only to compact."""
+    nanoseconds = 0
+    with suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                if (thread / "comm").read_text().startswith("rocksdb:"):
+                    nanoseconds += int((thread / "schedstat").read_text().split()[0])
+    return nanoseconds / 1e9
+
+
 def sockets(pid: int) -> int:
     count = 0
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():

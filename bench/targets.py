@@ -32,7 +32,7 @@ from statistics import mean
 
 from harness import Json, describe_worst, scrape, slowed, stages_between, stuttering
 from rig import Rig, require, wait_until
-from systems import KvrocksNoSync, Setup, System, Valkey, cpu_seconds, sockets
+from systems import KvrocksNoSync, Setup, System, Valkey, compaction_seconds, cpu_seconds, sockets
 from table import Figures, common_options, has_peer, tabulating
 
 SITES = ("primary", "dr")
@@ -63,6 +63,7 @@ def lag_figures(run: Json) -> Figures:
     yield "CPU us a write, primary", run["cpu_us"]["primary"]
     yield "CPU us a write, DR", run["cpu_us"]["dr"]
     yield "CPU us a write, both sites", sum(run["cpu_us"].values())
+    yield "of which compaction", run["compaction_us"]
     yield "link bytes a write", run["link_bytes"]
     yield "stages", describe_worst(run["stages"])
     if not run["kept_up"]:
@@ -81,13 +82,25 @@ class Pair:
             found = pool.map(lambda node: scrape(f"http://{node['http']}"), nodes)
         return {(node["name"], node["pid"]): text for node, text in zip(nodes, found)}
 
-    def cpu(self) -> dict[tuple[str, int], float]:
-        return {(one["cluster"], one["pid"]): cpu_seconds(one["pid"])
+    def cpu(self, seconds: Callable[[int], float]) -> dict[tuple[str, int], float]:
+        return {(one["cluster"], one["pid"]): seconds(one["pid"])
                 for one in self.rig.pair.processes() if one["kind"] != "link"}
+
+    def cpu_meter(self, seconds: Callable[[int], float]) -> Callable[[], dict[str, float]]:
+        """Gives the seconds that each site has used since this call."""
+        def read() -> dict[str, float]:
+            sites = dict.fromkeys(SITES, 0.0)
+            for process, used in self.cpu(seconds).items():
+                sites[process[0]] += max(used - before.get(process, 0), 0)
+            return sites
+
+        before = self.cpu(seconds)
+        return read
 
     def load(self, seconds: int, *flags: object, meddle: Meddling = lambda start: None) -> Json:
         rig, record = self.rig, self.rig.folder / "run.rec"
-        metrics, link, cpu = self.metrics(), rig.link_bytes(), self.cpu()
+        metrics, link = self.metrics(), rig.link_bytes()
+        compaction, cpu = self.cpu_meter(compaction_seconds), self.cpu_meter(cpu_seconds)
         start = time.time() + 1 + rig.setup.logs / 100
         with ThreadPoolExecutor() as pool:
             loading = pool.submit(
@@ -97,9 +110,8 @@ class Pair:
             meddle(start)
         run: Json = json.loads(loading.result())
         done = run["acknowledged"]
-        run["cpu_us"] = dict.fromkeys(SITES, 0)
-        for process, used in self.cpu().items():
-            run["cpu_us"][process[0]] += max(used - cpu.get(process, 0), 0) * 1e6 / done
+        run["cpu_us"] = {site: used * 1e6 / done for site, used in cpu().items()}
+        run["compaction_us"] = sum(compaction().values()) * 1e6 / done
         run["link_bytes"] = (rig.link_bytes() - link) / done
         run["stages"] = {node[0]: stages_between(metrics.get(node, ""), text)
                          for node, text in self.metrics().items()}
@@ -215,6 +227,9 @@ class Rows:
             run = pair.load(seconds, "--from", SETTLING_SECONDS, meddle=meddle)
         yield from lag_figures(run)
         yield "worst log's lag in the first 10 s, ms", worst_lag(run, 0, SETTLING_SECONDS)
+        yield "compaction when healthy, CPU us a write", healthy["compaction_us"]
+        if not healthy["kept_up"]:
+            yield "INVALID", "the healthy load was not all acknowledged in time"
         for what, field in (("worst log's lag", "worst_lag_ms"), ("write", "write_ms")):
             yield f"{what} p99 when healthy, ms", healthy[field]["p99"]
             yield f"{what} p99, in times that", run[field]["p99"] / healthy[field]["p99"]
