@@ -29,7 +29,8 @@ Another model measured 21 and 39 µs of DR's CPU a write, at a lower rate.
 
 **Chosen:** the shorter code for landing streams, which commit often and keep their bytes for seconds. Trailers for a standby's logs and directories,
 which commit seldom or in large stripes, and must stay at 1.4x. `takeover.pml` checks both (`SHORT_CODE`, `TRAILERS`), and that each ends with m holders
-silent and none evicted. The old round, unchanged but for a retry of `status`, then found no waiting log in ten power cuts.
+silent and none evicted. The old round, unchanged but for a retry of `status`, then found no waiting log in ten power cuts with trailers everywhere,
+and so could not go on. [Its successor](test-changes.md#torn-stripes-and-two-restored-tests) passed with that build and with the chosen one.
 
 ## What is left
 
@@ -37,6 +38,8 @@ A takeover after all holders restart is prompt, with m missing, only if k > m an
 
 - **A primary on `rs(10,4)`** has neither, since its clients would wait for a trailer. A log waits if its own last stripe has 6 to 9 blocks in reach.
 - **`3x` cannot be helped.** Three holders commit, so two that forget and one that is off can hide any number of stripes, trailers included.
+- **Below full width** a torn stripe that decodes is shown, and etcd keeps it if it has at most 256 KiB. A landing stripe may have 1 MiB. If such a one has only
+  6 blocks and a further disk is lost, the stream's logs wait, for the missing nodes or for `accept-loss`.
 
 ## Found on the way
 
