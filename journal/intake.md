@@ -16,6 +16,10 @@ So rates swing by a third between runs. *Capped* runs are in a network namespace
 | A narrow first window (67cbae0) | Free | 74 | 1 | 6, all on DR | 0 |
 | The same | Capped | 89 | 0 | 0 | 0 |
 | **A standby can be saturated too** (c860578) | Free | 95, 115, 101 | 0 | 0 | 0 |
+| At 00022a1, with the writes read back | Free | 118 | 0 | 0 | 0 |
+| The same | Capped | 73 | 0 | 0 | 0 |
+
+The capped network's share fell from 93 to 73% over these builds, one run each. We did not find the cause. Only the runs at 67cbae0 and 00022a1 on the free network, and the last capped one, were read back.
 
 ## Causes
 
@@ -30,7 +34,7 @@ The price: a saturated node that really goes silent is marked down after 1.5 s, 
 
 ## Many connections
 
-A promoted standby on the capped network was offered twice its peak of `SET NX`, while one more client sent `INCR`s one at a time. One run each, and two of the last.
+A promoted standby on the capped network was offered twice its peak of `SET NX`, while one more client sent `INCR`s one at a time. Each figure is one run.
 
 | Connections a log | Build | Done, % | Deaths | Unknown outcomes | Slowest `INCR`, s |
 | --- | --- | --- | --- | --- | --- |
@@ -39,6 +43,7 @@ A promoted standby on the capped network was offered twice its peak of `SET NX`,
 | 64 | Before | 0 | 1 | 927,558 | 14 |
 | 64 | Windows that start at 256 KiB (ef74385) | 0 | 5 | 570,299 | 15 |
 | 64 | **They start at 8 KiB, and the cure for refusals** (67cbae0) | 54, 50 | 0 | 0 | 2.4, 2.1 |
+| 64 | 00022a1, for 20 s and not 8 | 86 | 0 | 0 | 1.9 |
 
 **Wrong guess:** that a first window of 256 KiB was small. 320 of them are 3 s of that network, and the clients' packets pushed out the nodes'.
 The last row's two changes went in together, so their shares are not known. Windows never hold a node below 256 KiB, or commits that are slow at any size would go nearly empty.
@@ -69,5 +74,6 @@ receive buffers. A small `SO_RCVBUF` would cure that, but would stop the kernel 
 - A reply over 16 KiB stood in the line of large requests, and asked for 64 MiB. Now it asks for twice what it lacked, and whatever is under 1 MiB has a reserve of a sixteenth.
 - Such commands write nothing, so one batch ran them all. A batch now ends after 32,768 arguments.
 - **What failed:** with only those cures the `INCR` beside 300,000 keys waited 8 s. We think the rows fetched ahead for the `DEL`s took all room. Very long commands now fetch none ahead, which cured it.
+- **A bug of ours:** a connection whose window was full kept the buffers of its last request. With a `PING` behind each `DEL` the peak was 332 MiB, until 00022a1.
 
 A write still waits for the one `DEL` that is running on its log, since that is atomic.
