@@ -19,7 +19,7 @@ A limit on intake now falls step by step as flushes or merges lag. The longest w
 
 ## Cuts that creep
 
-Those runs' options were not recorded. `engine_bench --buffer 1MiB --writes 23600000` is 3.5 days at 1:64, and gives 380 for release 0.1.0, so it stands for them. Rates were 130,000 or 150,000 a second, one run each.
+Those runs' options were not recorded. `engine_bench --buffer 1MiB --writes 23600000` is 3.5 days at 1:64, and gives 380 for release 0.1.0, so it stands for them. Rates were 130,000 or 150,000 a second; each figure is one run.
 
 | Layout | Commit | Bytes compacted a write | Runs, by a model |
 | --- | --- | ---: | ---: |
@@ -27,7 +27,7 @@ Those runs' options were not recorded. `engine_bench --buffer 1MiB --writes 2360
 | 12 tables, ratio 8.5 | | 197 | 18 |
 | The same with 160 levels, for 64 | | 217 | 18 |
 | 12 and 8.5, and all runs cut at the same keys | 4334f9c | 135 | 18 |
-| **8 and 5.5, cut at the same keys** | 0db969e | 177 | 14 |
+| **8 and 5.5, cut at the same keys** | 0db969e | 168; 177 | 14 |
 
 A model with exact cuts said that the wider tiers would save a fifth, and they saved nothing. **Wrong guess:** that runs had no free levels. A trace of each merge showed slices of twice
 their planned size. Each run was cut at the first keys of the one before, which lie a little after that one's own cuts. So half of the tables touched the next table of an older run, a slice spread through
