@@ -19,8 +19,9 @@ from testing.audit.resp import Client, Site, first_error, parse_address, slot_of
 AUDIT = [sys.executable, "-m", "testing.audit"]
 
 
-def write(site, at, write_id, parent, count, outcome="done"):
-    return ev.Write(site, at, at + 0.1, write_id[0], write_id, parent, outcome, "", count, parent)
+def write(site, at, write_id, parent, count, outcome="done", scripted=False):
+    return ev.Write(site, at, at + 0.1, write_id[0], write_id, parent, outcome, "", count, parent,
+                    scripted)
 
 
 def read(site, at, position, chain, final=False):
@@ -29,7 +30,7 @@ def read(site, at, position, chain, final=False):
     head = chain[-1]
     items = {f"{head[0]}{n}": "" for n in range(1, 8)} | {name: expected(name) for name in chain}
     return ev.Read(site, at, at + 0.1, head[0], position, head, len(chain), head, expected(head),
-                   items, final)
+                   items, [head, head], final)
 
 
 def page(site, at, ids):
@@ -44,8 +45,9 @@ def story():
         "a1": write("primary", 1, "a1", "", 1),
         "b1": write("primary", 2, "b1", "", 1),
         "b2": write("primary", 3, "b2", "b1", 2, "unknown"),
-        "a2": write("primary", 4, "a2", "a1", 2),
+        "a2": write("primary", 4, "a2", "a1", 2, scripted=True),
         "a7": write("primary", 4, "a7", "a1", 0, "refused"),
+        "a6": write("primary", 4, "a6", "a1", 0, "refused", scripted=True),
         "primary read": read("primary", 5, 4, "a1 a2"),
         "wait": ev.Claim("primary", 6, 6.1, "WAIT", "a2"),
         "harbor wait": ev.Claim("primary", 6, 6.1, "HARBOR.WAIT", "a2"),
@@ -102,6 +104,8 @@ PLANTED = [
     ("exact-bytes", "an older value", "dr read", {"blob": expected("a1")}),
     ("exact-bytes", "nil in place of an error", "dr read", items(a1="")),
     ("never-waits", "the write hangs", "a3", {"end": 18.5}),
+    ("never-waits", "only a script's race is answered", "a3",
+     {"outcome": "refused", "error": "ERR lost the race", "scripted": True}),
     ("no-early-trim", "the entry is gone", "retention", {"found": False}),
     ("no-early-trim", "the log ends early", "retention", {"found": False, "log_ended": True}),
     ("no-early-trim", "trimmed once deposed", "new", ev.Retention("primary", 22, 23, 0, 5, False)),
@@ -114,6 +118,11 @@ PLANTED = [
     ("transactions", "half of one", "dr read", {"field": "a1"}),
     ("transactions", "one key alone", "dr read", items(a3=expected("a3"))),
     ("transactions", "WATCH missed a change", "a3", {"replaced": "a1"}),
+    ("scripts", "a failed one left a write", "dr read", items(a6=expected("a6"))),
+    ("scripts", "two won one race", "a6", {"outcome": "done", "count": 2}),
+    ("scripts", "a write came between its steps", "a2", {"count": 3}),
+    ("deletes", "a deleted key is back", "dr read", {"marked": ["a1", "a2", "a2"]}),
+    ("deletes", "a field is gone early", "dr read", {"marked": ["a2"]}),
     ("refusals", "it took effect", "dr read", items(a7=expected("a7"))),
     ("pipeline-order", "swapped", "increments", {"counts": [2, 1, 3]}),
     ("expiry", "early", "early lease", {"present": False}),
@@ -236,7 +245,7 @@ def test_a_pair_keeps_every_promise_through_faults_promotion_and_rejoin(start_pa
     with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True) as recorder:
         try:
             assert recorder.stdout.readline() == "recording\n"
-            observe("wait", "wait-read", "harbor-wait", "expiry", "refusals", "scan")
+            observe("wait", "wait-read", "harbor-wait", "expiry", "refusals", "scan", "scripts")
             victims = [pair.status(cluster)["logs"][0]["owner"] for cluster in ("primary", "dr")]
             pair.kill(*victims)
             await_writes("primary")

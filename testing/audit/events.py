@@ -5,7 +5,7 @@ import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-VERSION = 1
+VERSION = 2
 
 
 @dataclass
@@ -29,7 +29,7 @@ class Run(Event):
 
 @dataclass
 class Write(Event):
-    """A transaction that makes `id` its lane's head, provided that `parent` still is."""
+    """A transaction or script that makes `id` its lane's head, provided that `parent` still is."""
 
     lane: str
     id: str
@@ -38,6 +38,7 @@ class Write(Event):
     error: str = ""
     count: int = 0
     replaced: str = ""
+    scripted: bool = False
 
 
 @dataclass
@@ -51,6 +52,7 @@ class Read(Event):
     field: str
     blob: str
     items: dict[str, str]
+    marked: list[str]  # the items whose key is still there, and then those whose field is
     final: bool = False
 
 

@@ -63,15 +63,43 @@ def transactions(history: History) -> Iterator[Finding]:
         yield write.replaced == write.parent, write
 
 
-def refusals(history: History) -> Iterator[Finding]:
-    """A write that got an error, or nil from EXEC, changed nothing."""
+def deletes(history: History) -> Iterator[Finding]:
+    """A key or field is there from the write that set it until the write that deleted it."""
+    for read in history.reads:
+        if read.items:
+            yield read.marked == ([read.head] * 2 if read.head in read.items else []), read
+
+
+def traces_of(history: History) -> set[str]:
+    """The writes of which anything was ever seen."""
     traces = set(history.positions) | {write.parent for write in history.writes.values()}
     for read in history.reads:
         traces.add(read.head)
         traces.update(write_id for write_id, value in read.items.items() if value)
+    return traces
+
+
+def refusals(history: History) -> Iterator[Finding]:
+    """A write that got an error, or nil from EXEC, changed nothing."""
+    traces = traces_of(history)
     for write in history.writes.values():
         if write.outcome == "refused":
             yield write.id not in traces, write
+
+
+def scripts(history: History) -> Iterator[Finding]:
+    """No write comes between a script's steps, and one that fails leaves none of them."""
+    scripted = [write for write in history.writes.values() if write.scripted]
+    if not any(write.outcome == "done" for write in scripted):
+        return  # A server that runs no script shows nothing.
+    traces = traces_of(history)
+    winners = Counter((write.site, write.lane, write.parent) for write in history.done)
+    for write in scripted:
+        if write.outcome == "refused":
+            yield write.id not in traces, write
+        elif write.outcome == "done":
+            alone = winners[write.site, write.lane, write.parent] == 1
+            yield alone and write.count == history.depth.get(write.id), write
 
 
 def log_order(history: History) -> Iterator[Finding]:
@@ -109,7 +137,7 @@ def never_waits(history: History) -> Iterator[Finding]:
         answered = [write for write in history.writes.values()
                     if write.site == site and history.run.logs[write.lane] == log
                     and behind[0].end < write.start and write.end < behind[-1].start
-                    and (write.outcome == "done" or write.error)]
+                    and (write.outcome == "done" or (write.error and not write.scripted))]
         for write in answered:
             yield True, write
         if not answered:
@@ -189,6 +217,8 @@ PROMISES: dict[str, Callable[[History], Iterator[Finding]]] = {
     "durable": durable,
     "linearizable": freshness.linearizable,
     "transactions": transactions,
+    "scripts": scripts,
+    "deletes": deletes,
     "refusals": refusals,
     "pipeline-order": pipeline_order,
     "expiry": expiry,

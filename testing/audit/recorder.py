@@ -4,7 +4,6 @@ import itertools
 import random
 import secrets
 import threading
-from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +18,9 @@ WRITERS_PER_LANE = 2  # so that they race for WATCH
 WAIT_MS = 300
 LEASE_MS = 3000
 PROBE_LENGTH = 8
+SCRIPT_SHARE = 0.3
+RECENT_ITEMS = 6
+OLD_ITEMS = 2  # which have left memory for tables
 
 
 class Recorder:
@@ -29,7 +31,7 @@ class Recorder:
         self._stop = threading.Event()
         self._pause = 1 / rate
         self._lanes = lanes.spread(self._name, lane_count)
-        self._recent: dict[str, deque[str]] = {lane: deque(maxlen=6) for lane in self._lanes}
+        self._sent: dict[str, list[str]] = {lane: [] for lane in self._lanes}
         self._logs = {lane: self._find_log(lane) for lane in self._lanes}
         self._record = events.Recording(path, "x")
         self._record.add(events.Run(sites[0].name, now(), now(), events.VERSION, self._name,
@@ -92,10 +94,11 @@ class Recorder:
         if random.random() < 0.1:
             self._stop.wait(self._pause)  # lets the other writer in, so that some EXECs must fail
         write = events.Write(client.site.name, now(), 0, lane, self._new_id(), text(parent),
-                             "unknown")
-        self._recent[lane].append(write.id)
+                             "unknown", scripted=random.random() < SCRIPT_SHARE)
+        self._sent[lane].append(write.id)
+        commands = lanes.script if write.scripted else lanes.transaction
         try:
-            result = client.send(slot, *lanes.transaction(lane, write.id))[-1]
+            result = client.send(slot, *commands(lane, write.id, write.parent))[-1]
             if result is None or isinstance(result, ErrorReply):
                 write.outcome, write.error = "refused", first_error([result])
             else:
@@ -147,7 +150,9 @@ class Recorder:
         self._record.add(events.Scan(client.site.name, start, now(), text(head), ids))
 
     def _read(self, client: Client, lane: str) -> None:
-        self._record.add(lanes.read_lane(client, lane, list(self._recent[lane])))
+        sent = self._sent[lane]
+        ids = {*sent[-RECENT_ITEMS:], *random.choices(sent, k=min(OLD_ITEMS, len(sent)))}
+        self._record.add(lanes.read_lane(client, lane, list(ids)))
 
     def _watch_peer(self, client: Client, peer: str, lane: str) -> None:
         """Does nothing else, since `never-waits` needs samples under a second apart."""
