@@ -43,6 +43,13 @@ def test_the_standby_can_be_promoted_as_soon_as_up_returns(start_pair):
     pair.run("dr", "promote", "--yes")
 
 
+def test_up_waits_for_no_landing_stream_of_a_former_standby(start_pair):
+    pair = start_pair(primary=3, dr=14)
+    pair.run("primary", "switchover", "--to", "dr")
+    pair.down()
+    assert "Still waiting" not in pair.harbor("up", "--dir", pair.dir).stdout
+
+
 def test_log_read_is_binary_safe_and_the_same_on_both_sides(shared_pair):
     client = shared_pair.client("primary")
     key, value = 'a "key"\n', bytes(range(256))

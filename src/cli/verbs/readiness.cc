@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/verbs/admin.h"
+#include "cluster/members/landing_streams.h"
 #include "node/messages.h"
 
 namespace harbor {
@@ -71,6 +72,7 @@ Task<Missing> Survey(Admin& admin) {
   std::string problem;
   for (const LogStatus& log : *held) {
     if (!log.problem.empty()) problem = fmt::format(" ({})", log.problem);
+    if (IsLandingStream(log.id)) continue;  // It is not among `settings.logs`, and ships nothing.
     if (!log.open || admin.view().OwnerOf(log.id).epoch != log.epoch) continue;
     open.insert(log.id);
     if (settings.role == Role::kPrimary && !log.writable) {
