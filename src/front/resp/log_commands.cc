@@ -164,8 +164,19 @@ void ReplyEntry(Position position, Entry entry, Reply& reply) {
 
 Task<> ReplyEntries(Log log, Position from, uint64_t count, Reply& reply) {
   // A former owner must not pass its own end off as the log's.
-  if (co_await log->ConfirmLast() < from || count == 0) co_return reply.Array(0);
-  const auto runs = co_await log->ReadLog(from, kLogPageBytes, Priority::kRead);
+  const Position last = co_await log->ConfirmLast();
+  std::vector<std::shared_ptr<const Run>> runs;
+  size_t bytes = 0;
+  // One read ends with its extent.
+  for (Position next = from; next <= last && next - from < count && bytes < kLogPageBytes;) {
+    const auto more = co_await log->ReadLog(next, kLogPageBytes - bytes, Priority::kRead);
+    if (more.empty()) break;
+    for (const auto& run : more) {
+      bytes += run->entries.size();
+      runs.push_back(run);
+    }
+    next = more.back()->last + 1;
+  }
   std::vector<Entry> entries;
   for (const auto& run : runs) {
     BytesView rest = run->entries;
