@@ -415,3 +415,9 @@ The three weaker tests above are restored: `Intake`'s is as released, the sweep'
 | `acknowledge-before-sync` | As strict for the simulator. But it now plants the bug in the fallback: only the testbed's power cuts check the direct write. |
 | `ColdRows`, the prefetch test, `PartialFailure`, golden bytes, the harness, `Pace`, `ThreadCredit`, the models | As strict. |
 | `ReadWindow`, the commit tick | They pin new rules as closely as they did the old. |
+
+The commits from there to 8621e53 only added checks. The reviewer then changed one test itself, and nobody has checked that:
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The monitor's "the watermark fell" | An owner is no longer held to what a later epoch has shown | Seed 662 paused a node as it opened the log, so the monitor began to watch it only after its heir had served. It woke, and took its early probe's answer: true, but older. The check always meant to spare a former owner. It is the same for each owner's own watermarks and those before it. |

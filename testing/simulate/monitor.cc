@@ -133,17 +133,25 @@ Task<> Monitor::WatchNode(Site& site, Node& node) {
     for (const LogId log : deployment_.logs()) {
       const std::shared_ptr<ServedLog> served = node.Find(log);
       if (!served || std::exchange(watched[log], served) == served) continue;
-      watchers.Spawn(WatchWatermarks(site, log, served));
+      const std::vector<LogStatus> held = node.core->Status().logs;
+      const Epoch epoch = std::ranges::find(held, log, &LogStatus::id)->epoch;
+      watchers.Spawn(WatchWatermarks(site, log, epoch, served));
     }
     CheckTrims(site, node);
     co_await node.core->logs().changed().WaitFor(250ms);
   }
 }
 
-Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served) {
+Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
+                                std::shared_ptr<ServedLog> served) {
   auto& highest = watermarks_[{site.name(), log}];
-  // A former owner may still be running, so only what came before this one binds it.
-  std::map<std::string, Position> least = highest;
+  // A former owner may still be running, so only what came before this one binds it. A node that
+  // is paused as it opens the log gets here after its own heir has served.
+  std::map<std::string, Position> least;
+  for (const auto& [shown_by, position] : highest) {
+    const auto& [peer, owner] = shown_by;
+    if (owner <= epoch) least[peer] = std::max(least[peer], position);
+  }
   size_t excuses = excuses_;
   while (!served->closed()) {
     if (std::exchange(excuses, excuses_) != excuses_) least.clear();
@@ -154,7 +162,8 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog
                                     "{} log {}: the watermark of {} fell from {} to {}",
                                     site.name(), Raw(log), peer.name, least[peer.name], *watermark);
       least[peer.name] = *watermark;
-      highest[peer.name] = std::max(highest[peer.name], *watermark);
+      Position& own = highest[{peer.name, epoch}];
+      own = std::max(own, *watermark);
       Site& sink = deployment_.site(peer.name);
       RequireFullWidth(sink, log, *watermark, "a watermark");
       sink.ledger(log).Promise(*watermark);

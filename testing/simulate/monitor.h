@@ -41,15 +41,16 @@ class Monitor {
   void SawEntries(Site& site, LogId log, const Chunk& chunk);
   void CheckLastSeals(Site& site, LogId log, const DirectoryState& state);
   void SawSeed(Site& site, LogId log, Position start);
-  Task<> WatchWatermarks(Site& site, LogId log, std::shared_ptr<ServedLog> served);
+  Task<> WatchWatermarks(Site& site, LogId log, Epoch epoch, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);
 
   Deployment& deployment_;
   bool excused_ = false;
   size_t excuses_ = 0;
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
-  // The highest watermark so far, by site, log and peer.
-  std::map<std::pair<std::string, LogId>, std::map<std::string, Position>> watermarks_;
+  // The highest watermark so far, by site and log, and then by peer and owner.
+  std::map<std::pair<std::string, LogId>, std::map<std::pair<std::string, Epoch>, Position>>
+      watermarks_;
 };
 
 }  // namespace harbor::simulate
