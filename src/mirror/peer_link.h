@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cluster/members/cluster.h"
-#include "core/runtime/promise.h"
 #include "core/runtime/credit.h"
 #include "core/runtime/pace.h"
+#include "core/runtime/promise.h"
 #include "mirror/messages.h"
 #include "mirror/peer_addresses.h"
 

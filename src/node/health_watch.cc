@@ -55,7 +55,8 @@ Task<T> Ready(T value) {
 
 HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
                          const Detector& detector, BlockStore& store,
-                         const Surroundings& surroundings, std::function<Duration()> lag, const CoreOptions& options)
+                         const Surroundings& surroundings, std::function<Duration()> lag,
+                         const CoreOptions& options)
     : cluster_(cluster),
       pulse_(pulse),
       detector_(detector),

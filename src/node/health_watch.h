@@ -36,7 +36,8 @@ struct Rehearse {
 class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
-              BlockStore& store, const Surroundings& surroundings, std::function<Duration()> lag, const CoreOptions& options);
+              BlockStore& store, const Surroundings& surroundings, std::function<Duration()> lag,
+              const CoreOptions& options);
 
   // Never ends. The view must be filled.
   Task<> Run();
