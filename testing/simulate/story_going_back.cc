@@ -43,6 +43,10 @@ void Story::BeginSeedAheadOf(Site& standby, Site& empty) {
   Site& source = *primary_;
   deployment_.clients().Start(20ms);
   deployment_.RunFor(rng_.Between(1s, 3s));
+  // A log from which nothing was trimmed needs no seed.
+  for (const LogId log : deployment_.logs()) {
+    deployment_.Await("an entry to trim", [&] { return source.ledger(log).floor() > 0; });
+  }
   AwaitTrimmed(deployment_, source);
   const auto held = std::make_shared<bool>(true);
   deployment_.intercept = [&source, &empty, held](const sim::Fabric::Message& message) {
