@@ -68,6 +68,9 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
   CheckLastSeals(site, log, state);
+  if (replay.records() > 0 && state.settings.role != Role::kDeposed) {
+    Stored(site, log).history = state.history;
+  }
   if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
 
   // A peer binds the log just until its removal is stored, which may be between two polls.

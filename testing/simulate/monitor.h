@@ -24,12 +24,17 @@ class Monitor {
   void ExcuseWatermarks(bool excused);
   // The position that the log was last told to go back to, if it was.
   std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
+  // How far the entry's time is ahead of its cluster's steady time, by the terms before going back.
+  int64_t LeadAt(const Site& site, LogId log, Position position) {
+    return Stored(site, log).history.TimesAt(position).lead_ms;
+  }
 
  private:
   struct StoredLog {
     Position through = 0;
     std::map<Position, Position> ahead;  // Ranges beyond a gap, which have landed.
     std::optional<Position> rewind;
+    History history;
     Position first = 1;
     std::vector<Peer> peers;  // That bound it when `first` was noted.
     SyncedBlocks synced;

@@ -207,8 +207,12 @@ void Operator::RequireOneMoment(Site& site) {
     const std::optional<Position> kept = deployment_.monitor().Rewind(site, log);
     const Timeline& timeline = *site.ledger(log).timeline();
     if (!kept || *kept >= timeline.last()) continue;
-    if (*kept > 0) newest_kept = std::max(newest_kept, timeline.At(*kept).time_ms);
-    oldest_lost = std::min(oldest_lost, timeline.At(*kept + 1).time_ms);
+    // After a clock's jump, the logs' own times may differ by seconds at one moment.
+    const auto steady_ms = [&](Position position) -> WallMs {
+      return timeline.At(position).time_ms - deployment_.monitor().LeadAt(site, log, position);
+    };
+    if (*kept > 0) newest_kept = std::max(newest_kept, steady_ms(*kept));
+    oldest_lost = std::min(oldest_lost, steady_ms(*kept + 1));
   }
   deployment_.verdict().Require(newest_kept < oldest_lost,
                                 "a consistent promotion kept an entry of {} and lost one of {}",
