@@ -416,8 +416,10 @@ The three weaker tests above are restored: `Intake`'s is as released, the sweep'
 | `ColdRows`, the prefetch test, `PartialFailure`, golden bytes, the harness, `Pace`, `ThreadCredit`, the models | As strict. |
 | `ReadWindow`, the commit tick | They pin new rules as closely as they did the old. |
 
-The commits from there to 8621e53 only added checks. The reviewer then changed one test itself, and nobody has checked that:
+The commits from there to 8621e53 only added checks. The reviewer then changed three tests itself after they failed, so these verdicts are not independent:
 
 | Test | Change | Why |
 | --- | --- | --- |
 | The monitor's "the watermark fell" | An owner is no longer held to what a later epoch has shown | Seed 662 paused a node as it opened the log, so the monitor began to watch it only after its heir had served. It woke, and took its early probe's answer: true, but older. The check always meant to spare a former owner. It is the same for each owner's own watermarks and those before it. |
+| The story in which a seed's source changes | Awaits an entry in each log before it trims | In seed 21464 one log had none, so it needed no seed, and the story waited for one. Seeds in which each log had one run as before. |
+| The check of `promote --consistent` | Compares steady times, not the logs' own | After a clock's jump in seed 28499, two logs' times were 2 s apart at one moment. The cut was right. With equal leads the check is the same; it now trusts the leads that the terms record. |

@@ -178,6 +178,43 @@ with 8, 9 and 10. Most recorded writes outlast their client's 150 ms there. [The
 
 These are for commit 861077b. The seed numbers change with the code.
 
+### The run on 8621e53
+
+It had 12 cores of a busy machine. Each `harbor chaos --seed 7 --seconds 90 --rate 1000` passed: with 200 handoffs under ASan with UBSan, and 180 under TSan.
+So did the 26 unit suites under both. The directed simulations ran only under the first. Of seeds 1 to 30,000, four failed:
+
+| Seed | Cause |
+| --- | --- |
+| 662, 21464, 28499 | The [simulator's own errors](test-changes.md#a-models-review-of-the-changes-from-8c7ad7a). The first was mended before the rest ran. |
+| 29489 | A takeover gave up on a new directory extent whose holder was late. Repair was not yet there to be told, so the copies were left to the sweep. That takes 60 s on 30 nodes and starts afresh with each owner, and the owner changed every 20 to 40 s. |
+
+| Planted bug | First failing seed |
+| --- | --- |
+| `commit-early` | 1 |
+| `late-block-counts` | 1 |
+| `sealed-with-a-late-holder` | 2 |
+| `one-absent-is-enough` | 200 |
+| `extra-block-is-rebuilt-as-another` | 28 |
+| `spare-is-ignored` | 28 |
+| `no-fence` | 12 |
+| `no-duplicate-check` | 1 |
+| `read-skips-landers` | 7 |
+| `revocation-leaves-grant-open` | 1 |
+| `lander-frees-what-is-only-shown` | 20 |
+| `trim-above-watermark` | 2 |
+| `unverified-rebuild` | 275 |
+| `acknowledge-before-sync` | 15 |
+| `restarted-holder-says-absent` | 649 |
+| `marks-are-ignored` | **none** of 12,000 |
+| `no-tail-rewrite` | 2 |
+| `tail-not-kept-in-etcd` | 958 |
+| `no-ownership-proof` | 64 |
+| `expiry-by-wall-clock` | 216 |
+| `weakened-table` | 192 |
+| `drafts-are-garbage` | 71 |
+
+Assertions catch the first two. `LostTail.AMarkInEtcdStopsTheLog` and `PeersRemember.*` fail with `marks-are-ignored`. We did not find out why no seed does, or since when.
+
 ## The takeover model
 
 | `testing/model/check.py` | States | Result |
