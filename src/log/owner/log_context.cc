@@ -66,7 +66,8 @@ DamageReport LogContext::ReportDamage() {
 
 // NOLINTNEXTLINE(readability-make-member-function-const): it deletes copies.
 void LogContext::Release(std::vector<Holder> copies) {
-  if (repair != nullptr) repair->Release(std::move(copies));
+  if (repair != nullptr) return repair->Release(std::move(copies));
+  released_early.insert(released_early.end(), copies.begin(), copies.end());
 }
 
 void LogContext::Close(const Error& reason) {

@@ -28,7 +28,7 @@ struct LogContext {
   size_t TailBytes() const {
     return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
   }
-  // These reach repair, if the log is open.
+  // These reach repair. Damage does only while the log is open.
   DamageReport ReportDamage();
   void Release(std::vector<Holder> copies);
 
@@ -52,6 +52,8 @@ struct LogContext {
   AcceptedLoss accepted_loss = AcceptedLoss::kNone;
   Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
   LogRepair* repair = nullptr;  // Set while the log is open.
+  // By the takeover, before there was a repair to tell.
+  std::vector<Holder> released_early;
   std::optional<Error> closed;
   Signal closing;
 };

@@ -14,6 +14,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
   context.repair = repair.get();
   // The sweep would take minutes to find them all, and starts afresh with each owner.
   context.Release(std::move(taken.inherited));
+  context.Release(std::exchange(context.released_early, {}));
   upkeep_.Spawn(context.writable ? KeepMark(std::move(last_change)) : CloseOnceWritable());
 }
 
