@@ -6,10 +6,10 @@ namespace {
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 constexpr CallOptions kLandCall{Priority::kCommit, 5s};
-// A log that ships more than this makes good stripes by itself, and landing would write them twice.
+// A log that ships more than this makes good stripes by itself, and a lander could not carry 16.
 // The backlog of a short stall still lands, since a fault is no time to depend on the sink.
-constexpr size_t kMostLandedPerSecond = 6 * kMiB;
-constexpr Duration kLongestBurst = 100ms;
+constexpr size_t kMostLandedPerSecond = 1 * kMiB;
+constexpr Duration kLongestBurst = 250ms;
 // Each change of way repeats some bytes or costs the sink a collection.
 constexpr Duration kStayWithSink = 500ms;
 // Two landers that are both this many times overdue are no better than the sink.
