@@ -36,3 +36,37 @@ One run each, of 110 to 160 s with six faults and 10% payments, after 200,000 ac
 - At full size, a lander's host stalled for 500 ms in the third second, while 60 slow nodes were handing over. Two logs had no lander left, and their sink had to collect from that one: 743 ms.
 - At full size a few promoted logs fell behind steadily. The window of reads took busy holders for its own queue, and sat at 16 blocks (df9f063). That cause was read from the code, not traced.
 - In the first run, a quarter of the primary's CPU went to blind `SET`s that looked for a hash under their key.
+
+## The runs of 0.2.0
+
+[Performance](../docs/performance.md#separate-machines) has the figures of the first three. Every run is here.
+
+| Build | Size | Outcome |
+| --- | --- | --- |
+| e3a0e89 | A tenth | Every lag aim met: p99 116 ms. |
+| a12d0b9 | A tenth, on the same machines | p99 1,576 ms. |
+| 8621e53 | Full | p99 350 ms, or 256 without the first 10 s. |
+| 8621e53, a12d0b9 | Full, on 1,232 cores | **No load flowed in either.** The command reached the clients 7 and 14 s after the start time, and nobody looked before both runs had ended. Servers that started late skipped their check of the flow; they no longer do. |
+| a12d0b9 | Full, on the machines of the third | The same mistake, by 1 s. So the two releases never met at full size, but for their fills. |
+
+Why the full size missed, from its logs:
+
+- One primary machine had 24% of its CPU stolen. It inherited a slowed node's log in the third second, and was shunned only in the seventh, since its speed was just above the line.
+  Its nodes came back after a minute, and were shunned again, several times.
+- A kill cost 385 to 570 ms: 100 until the mark, and 160 to 200 for the takeover, which took 60 to 110 at a tenth. The primary had 1.2 cores a node, not 1.5. With 1.4, an earlier run had 288 and 346.
+- The promoted site kept up, at a median of 85 ms. Its tail was not traced.
+- CPU a write is no better than 0.1.0's here, though it is on one machine. These runs have payments, and bursts of 5 ms that already shared commits. It was not profiled on the last build.
+
+Twice, one client's fill had some writes with an unknown outcome. That was not traced.
+
+## Bursts
+
+The fills were unpaced, on an uncapped link, and on the same machines for both releases.
+
+| Worst log's lag in the fill, p99 ms, for each client | 8621e53 | a12d0b9 |
+| --- | ---: | ---: |
+| Full size; 12.8 and 11.9 million writes a second | 1,147 to 6,947 | 360 to 582 |
+| A tenth (e3a0e89); 1.3 and 1.9 million | 1,081 and 1,491 | 135 and 143 |
+
+So the new build was worse. Each log shipped about 1.8 MB/s, and up to 6 MiB/s could land, so a lander got 16 times that. The limit had been set by what makes a good stripe, and not by what a lander can carry.
+It is now 1 MiB/s, three times Tidewater's rate. On one machine, with 16 logs at 28,000 writes a second each, that took the p99 from 89 and 89 ms to 63 and 74.

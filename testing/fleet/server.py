@@ -37,11 +37,12 @@ class Server:
         self.start()
         with ExitStack() as during:
             during.enter_context(watching(host, f"run{self.number}", at))
-            before = metrics(host) if time.time() < at else None
+            # A late start is checked too, since the clients then offer nothing.
+            before = metrics(host) if time.time() < at + plan.calm / 2 else None
             sleep_until(at)
             self.slow_down(during)
             if before is not None:
-                self.require_flow(at, total(before, "harbor_entries_total"))
+                self.require_flow(max(at, time.time()), total(before, "harbor_entries_total"))
             for fault in plan.faults():
                 if fault.host == host.name and time.time() < at + fault.second:
                     self.suffer(fault, at)
