@@ -28,3 +28,6 @@ All but the two with commits are in 76f3a9f, which took the p99 from 345 to 179 
 - That landers on busy machines were short of CPU. They were short of bytes a commit.
 
 What is left of a kill's 300 ms: 50 to 90 until the process's sockets close and etcd has the mark, 20 for the claim, 60 to 110 for the takeover, and one trip.
+
+**A false alarm** costs what a silent node does once it is marked down: 200 to 350 ms more of lag for its logs, their payments' wait for the replay, and an unknown outcome for writes in flight.
+Its logs return a few seconds later, unseen. That is read from the traces of real silences. The runs of 0.2.0 on separate machines had no false alarm under their paced load.

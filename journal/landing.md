@@ -18,7 +18,7 @@ One run each. Both columns have shunning, extra holders and the heir's shortcut 
 | DR's CPU a write on 16 nodes; on 40, stuttering, in µs | 28; 51 | 19; 30 |
 | Link bytes a write | 50 | 53 |
 
-A read on DR takes two more hops. That was not timed. The switch stays for a standby that serves many reads.
+A read on DR takes two more hops: 2.2 and 2.4 ms at the median, against 1.4 without (d6c5113, a busy machine, 20,000 writes a second). The switch stays for a standby that serves many reads.
 
 ## Choices
 

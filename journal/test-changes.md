@@ -423,3 +423,5 @@ The commits from there to 8621e53 only added checks. The reviewer then changed t
 | The monitor's "the watermark fell" | An owner is no longer held to what a later epoch has shown | Seed 662 paused a node as it opened the log, so the monitor began to watch it only after its heir had served. It woke, and took its early probe's answer: true, but older. The check always meant to spare a former owner. It is the same for each owner's own watermarks and those before it. |
 | The story in which a seed's source changes | Awaits an entry in each log before it trims | In seed 21464 one log had none, so it needed no seed, and the story waited for one. Seeds in which each log had one run as before. |
 | The check of `promote --consistent` | Compares steady times, not the logs' own | After a clock's jump in seed 28499, two logs' times were 2 s apart at one moment. The cut was right. With equal leads the check is the same; it now trusts the leads that the terms record. |
+
+A model that wrote none of those three read their diffs, and agrees with each. It did write the early probe that seed 662 exercised.

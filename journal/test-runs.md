@@ -186,7 +186,7 @@ So did the 26 unit suites under both. The directed simulations ran only under th
 | Seed | Cause |
 | --- | --- |
 | 662, 21464, 28499 | The [simulator's own errors](test-changes.md#a-models-review-of-the-changes-from-8c7ad7a). The first was mended before the rest ran. With all three mended, they and seeds 1 to 20,000 pass. |
-| 29489 | A takeover gave up on a new directory extent whose holder was late. Repair was not yet there to be told, so the copies were left to the sweep. That takes 60 s on 30 nodes and starts afresh with each owner, and the owner changed every 20 to 40 s. |
+| 29489 | A takeover gave up on a new directory extent whose holder was late. Repair was not yet there to be told, so the copies were left to the sweep. That takes 60 s on 30 nodes and starts afresh with each owner, and the owner changed every 20 to 40 s. A takeover now keeps them for repair. That seed and seeds 30,001 to 34,000 pass on d6c5113. |
 
 | Planted bug | First failing seed |
 | --- | --- |
