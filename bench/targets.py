@@ -8,6 +8,7 @@
   stutter    the same, and then with a tenth of each site stuttering while a disk is rebuilt
   kill       the same, while owners on each site, a lander and a plain holder die and return
   pause      the same with SIGSTOP
+  faults     healthy, kill, pause and stutter, in turn after one fill
   overload   the same nodes, offered twice what they can take
   cpu        32 + 16 nodes at 160,000 a second
   many       400 + 200 nodes at 100,000 a second, with one lost
@@ -38,7 +39,7 @@ from table import Figures, common_options, has_peer, tabulating
 SITES = ("primary", "dr")
 SETTLING_SECONDS = 10
 IN_FLIGHT = (2048, 16_000)  # For each log, in unpaced runs.
-FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 2, 7, 12
+FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 1, 5, 9
 
 # Given the run's start, it does things to the pair meanwhile.
 Meddling = Callable[[float], object]
@@ -212,6 +213,10 @@ class Rows:
             yield from lag_figures(pair.load(self.options.seconds))
 
     def stutter(self) -> Figures:
+        with self.pair(20, 40, 100_000) as pair:
+            yield from self.stutter_in(pair, pair.load(self.options.seconds))
+
+    def stutter_in(self, pair: Pair, healthy: Json) -> Figures:
         def meddle(start: float) -> None:
             with ExitStack() as slowing:
                 for site in SITES:
@@ -222,47 +227,57 @@ class Rows:
                 sleep_until(start + seconds)
 
         seconds = SETTLING_SECONDS + self.options.seconds
-        with self.pair(20, 40, 100_000) as pair:
-            healthy = pair.load(self.options.seconds)
-            run = pair.load(seconds, "--from", SETTLING_SECONDS, meddle=meddle)
+        run = pair.load(seconds, "--from", SETTLING_SECONDS, meddle=meddle)
         yield from lag_figures(run)
         yield "worst log's lag in the first 10 s, ms", worst_lag(run, 0, SETTLING_SECONDS)
-        yield "compaction when healthy, CPU us a write", healthy["compaction_us"]
         if not healthy["kept_up"]:
             yield "INVALID", "the healthy load was not all acknowledged in time"
         for what, field in (("worst log's lag", "worst_lag_ms"), ("write", "write_ms")):
             yield f"{what} p99 when healthy, ms", healthy[field]["p99"]
             yield f"{what} p99, in times that", run[field]["p99"] / healthy[field]["p99"]
 
-    def failover(self, kill: bool) -> Figures:
-        with self.pair(20, 40, 100_000) as pair:
-            runs = []
-            for role in self.options.victims:
-                of_role = []
-                for turn in range(self.options.repeats):
-                    if node := pair.victim(role, turn):
-                        of_role.append(pair.load(FAULT_RUN_SECONDS,
-                                                 meddle=partial(pair.interrupt, node, kill)))
-                        pair.await_rest()
-                if not of_role:
-                    yield role, "there is none"
-                    continue
-                yield (f"{role}: worst log's lag, ms",
-                       max(worst_lag(run, FAULT_AT, RETURN_AT) for run in of_role))
-                yield (f"{role}: the same on its return",
-                       max(worst_lag(run, RETURN_AT, None) for run in of_role))
-                yield f"{role}: longest write, ms", max(run["write_ms"]["max"] for run in of_role)
-                runs += of_role
+    def failover(self, pair: Pair, kill: bool) -> Figures:
+        runs = []
+        for role in self.options.victims:
+            of_role = []
+            for turn in range(self.options.repeats):
+                if node := pair.victim(role, turn):
+                    of_role.append(pair.load(FAULT_RUN_SECONDS,
+                                             meddle=partial(pair.interrupt, node, kill)))
+                    pair.await_rest()
+            if not of_role:
+                yield role, "there is none"
+                continue
+            yield (f"{role}: worst log's lag, ms",
+                   max(worst_lag(run, FAULT_AT, RETURN_AT) for run in of_role))
+            yield (f"{role}: the same on its return",
+                   max(worst_lag(run, RETURN_AT, None) for run in of_role))
+            yield f"{role}: longest write, ms", max(run["write_ms"]["max"] for run in of_role)
+            runs += of_role
         require(runs, "some node has such a role")
         worst = max(runs, key=lambda run: worst_lag(run, FAULT_AT, None))
         yield "any node: worst log's lag, ms", worst_lag(worst, FAULT_AT, None)
+        yield "compaction, CPU us a write", mean(run["compaction_us"] for run in runs)
+        yield "writes refused or never sent", sum(run["refused"] + run["unsent"] for run in runs)
+        yield "unknown outcomes", sum(run["unknown"] for run in runs)
         yield "stages of that run", describe_worst(worst["stages"], "max")
 
     def kill(self) -> Figures:
-        return self.failover(kill=True)
+        with self.pair(20, 40, 100_000) as pair:
+            yield from self.failover(pair, kill=True)
 
     def pause(self) -> Figures:
-        return self.failover(kill=False)
+        with self.pair(20, 40, 100_000) as pair:
+            yield from self.failover(pair, kill=False)
+
+    def faults(self) -> Figures:
+        with self.pair(20, 40, 100_000) as pair:
+            healthy = pair.load(self.options.seconds)
+            parts = {"healthy": lag_figures(healthy), "kill": self.failover(pair, kill=True),
+                     "pause": self.failover(pair, kill=False),
+                     "stutter": self.stutter_in(pair, healthy)}
+            for part, figures in parts.items():
+                yield from ((f"{part}: {what}", figure) for what, figure in figures)
 
     def overload(self) -> Figures:
         seconds = min(self.options.seconds, 20)
@@ -346,8 +361,8 @@ class Rows:
 
 
 def main() -> None:
-    rows = ["healthy", "stutter", "kill", "pause", "overload", "cpu", "many", "thousand", "rate",
-            "light"]
+    rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "many", "thousand",
+            "rate", "light"]
     victims = ["primary-owner", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument
