@@ -85,8 +85,8 @@ class Rig(Harbor):
 
     def kill(self, nodes: list[Json]) -> None:
         self.pair.kill(*(node["name"] for node in nodes))
-        for node in nodes:
-            self.pids.remove(node["pid"])
+        killed = {node["pid"] for node in nodes}
+        self.pids = [pid for pid in self.pids if pid not in killed]
 
     def peak_mib(self, site: str) -> float:
         """The largest peak of resident memory among the running nodes."""
