@@ -45,6 +45,7 @@ One run each, of 110 to 160 s with six faults and 10% payments, after 200,000 ac
 | --- | --- | --- |
 | e3a0e89 | A tenth | Every lag aim met: p99 116 ms. |
 | a12d0b9 | A tenth, on the same machines | p99 1,576 ms. |
+| d6c5113 | A tenth, on other machines, 110 s, no promotion or read-back | p99 149 ms. Kills cost 299 and 436. |
 | 8621e53 | Full | p99 350 ms, or 256 without the first 10 s. |
 | 8621e53, a12d0b9 | Full, on 1,232 cores | **No load flowed in either.** The command reached the clients 7 and 14 s after the start time, and nobody looked before both runs had ended. Servers that started late skipped their check of the flow; they no longer do. |
 | a12d0b9 | Full, on the machines of the third | The same mistake, by 1 s. So the two releases never met at full size, but for their fills. |
@@ -68,5 +69,6 @@ The fills were unpaced, on an uncapped link, and on the same machines for both r
 | Full size; 12.8 and 11.9 million writes a second | 1,147 to 6,947 | 360 to 582 |
 | A tenth (e3a0e89); 1.3 and 1.9 million | 1,081 and 1,491 | 135 and 143 |
 
-So the new build was worse. Each log shipped about 1.8 MB/s, and up to 6 MiB/s could land, so a lander got 16 times that. The limit had been set by what makes a good stripe, and not by what a lander can carry.
+So the new build was worse. A first guess: each log shipped about 1.8 MB/s, and up to 6 MiB/s could land, so a lander got 16 times that. The limit had been set by what makes a good stripe, and not by what a lander can carry.
 It is now 1 MiB/s, three times Tidewater's rate. On one machine, with 16 logs at 28,000 writes a second each, that took the p99 from 89 and 89 ms to 63 and 74.
+On separate machines it was not the main cause: at a tenth, d6c5113 still lagged 901 and 934 ms, at 1.5 million a second. Not tried: without trailers, with the shorter tick, or with the smaller window.
