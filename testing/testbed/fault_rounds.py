@@ -18,7 +18,7 @@ from .testbed import Testbed
 
 # Tables and rebuilds become frequent.
 SETTINGS = ["storage.flush_size=4MiB", "repair.delay=15s"]
-COMPACTION_THREADS = 2
+LEVEL0_THREADS = 2  # The pool in which level 0 merges.
 BLACKOUTS = 10
 REFILL_RATE = 8000  # Soon takes the positions of the writes that a promotion dropped.
 CUT_OFF = "cut-off.jsonl"  # What `promote --consistent` exports.
@@ -187,7 +187,7 @@ def slow_machines(run: AuditedRun) -> None:
 def rocksdb_threads(run: AuditedRun, host: str) -> int:
     """Threads that share a compaction bear the name of the pool's thread that made them."""
     listing = run_program("ps", "-Lo", "comm=", *run.testbed.network.processes(host))
-    return listing.split().count("rocksdb:low")
+    return listing.split().count("rocksdb:high")
 
 
 def busy_log(run: AuditedRun) -> None:
@@ -195,7 +195,7 @@ def busy_log(run: AuditedRun) -> None:
     for fault in (run.kill, run.lose_power, run.stop, run.kill):
         for site in (run.primary, run.dr):
             owner = run.owner(site)
-            wait_for(lambda: rocksdb_threads(run, owner) > COMPACTION_THREADS,
+            wait_for(lambda: rocksdb_threads(run, owner) > LEVEL0_THREADS,
                      "a shared compaction", poll_seconds=0.01)
             outage(run, fault, [owner], 1)
     # A scan reads the whole log, which takes longer than the time between two faults.
@@ -451,7 +451,7 @@ ROUNDS = {
     # With twice k+m nodes, a spare extent shares only its owner with the open one.
     "slow-disks": Round(slow_disks, primary=8, dr=30),
     "slow-machines": Round(slow_machines),
-    # A log shares its compactions only from 24 MiB of rows a second.
+    # A log shares a merge among threads only when its level 0 backs up.
     "busy-log": Round(busy_log, logs=1, rate=20_000,
                       workload="--workload=blobs --value-bytes=2048 --hot-percent=10"),
     "switchover": Round(switchover, "--switched-over --untested export never-waits"),
