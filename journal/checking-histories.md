@@ -49,3 +49,51 @@ such moves, a quarter as many for each handoff, which is still a lot. The machin
 **ThreadSanitizer.** Debian's RocksDB is not instrumented, so its own `memcmp` calls are reported. Suppressing calls
 from that library also hides its mutexes, and gave false races in our file system. `ignore_noninstrumented_modules`
 keeps the mutexes.
+
+## The audit of 0.2.0
+
+A model that wrote none of the server did this check. It found no violation.
+
+**What the audit lacked.** It ran no script, never deleted, and read old keys only at the end, so it hardly met the lookup
+that bypasses RocksDB. Now three writes in ten are scripts, each write deletes a key and a field, and each read asks for two
+old items. The new checks `scripts` and `deletes` were tried on planted histories, not on planted bugs in the server.
+
+**Separate machines**, at 8621e53: 18 for DR, 5 for the primary and one for clients, most with 2 cores. The link took
+40 ms. There were 8 logs and 16,000 writes a second, with the rounds' settings. All of this came in eight minutes:
+
+| Fault | Detail |
+| --- | --- |
+| Upgrade | From a12d0b9, under load, with the files that it had written |
+| Power of whole sites | 10 cuts, 3 of them of both sites. One came as DR recovered, two left four DR nodes off, one followed a handoff on a link of 400 ms, and one came with the link cut. |
+| Power of some nodes | Six DR nodes, twice; three primary nodes, and two. Three other nodes stuttered during two of these cuts. |
+| Clocks | Five an hour ahead and two 2 minutes behind; then all of the primary's an hour ahead for 40 s |
+| Identity | Two nodes of each site swapped machines. Three got another cluster's disk, and one a neighbour's folder. On each site a twin ran from a copied folder. |
+| Disaster | Two primary nodes were cut off from DR, both sites lost power, and four DR disks were wiped. Then `promote`, and `rejoin` with 14 nodes. |
+
+| Record | Exchanges | The audit's writes: done, refused, unknown | The load's writes read back |
+| --- | ---: | --- | ---: |
+| Until the disaster | 99,105 | 13,225; 3,808; 41 | 5,363,616, on both sites |
+| The disaster | 26,257 | 4,495; 1,053; 5 | 378,016, on DR |
+
+Every check held, and `verify` found the sites the same. The promotion dropped 793 of the audit's writes, none of them
+claimed, and `rejoin` exported each once. `scan` was observed only 16 times and `expiry` 357 times. Four processes ended by
+themselves, each with its reason: two had another node's folder, and two had a twin.
+
+An earlier run at 00022a1 had five cuts, clock jumps and a promotion. It found no violation either, but its second record
+failed with `scan` unobserved, and the load was not read back after its promotion.
+
+**Not shown.** These power cuts keep direct writes, so a journal without `O_DSYNC` would pass. The flag was seen on the open
+file. No cut was aimed at a handoff's or a probe's few milliseconds, and no site started with most of its clocks wrong.
+
+**Rounds**, two at a time on 7 cores each, on a shared machine at a load of up to 95.
+
+| Commit | Rounds | Result |
+| --- | --- | --- |
+| 8621e53 | All 16, with 454,000 exchanges | 15 passed. `slow-disks` failed with `no-early-trim` unobserved, so its `verify`, `scrub` and read-back of the load did not run. It was not repeated. |
+| b523f57 | `blackout`, `disaster`, `processes`, `slow-machines`, `switchover`, `whole-sites` | Passed. |
+| d6c5113 | `blackout`, `disaster`, `busy-log`, `slow-machines` | Passed. |
+
+`busy-log` passed only after a change. It waits for a merge that several threads share, and looked for them in RocksDB's low
+pool, but level 0 now merges in the high one. So it injected nothing, and was stopped after eight minutes. By then its one
+log took 8,800 of the 20,000 writes a second, and DR was 2 minutes behind. It now looks in the high pool, and ran once more,
+on 14 cores. No other model has checked that change.
