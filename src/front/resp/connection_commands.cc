@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "front/resp/client.h"
+#include "front/resp/values.h"
 
 namespace harbor::resp {
 namespace {
@@ -11,10 +12,7 @@ constexpr size_t kMaxLabelBytes = kKiB;
 void Ok(Client& /*client*/, Args /*args*/, Reply& reply) { reply.Ok(); }
 void Echo(Client& /*client*/, Args args, Reply& reply) { reply.Bulk(args[1]); }
 
-void Ping(Client& /*client*/, Args args, Reply& reply) {
-  if (args.size() > 2) RejectArity("ping");
-  args.size() == 2 ? reply.Bulk(args[1]) : reply.Status("PONG");
-}
+void Ping(Client& /*client*/, Args args, Reply& reply) { ReplyPing(args, reply); }
 
 void Quit(Client& client, Args /*args*/, Reply& reply) {
   client.quitting = true;

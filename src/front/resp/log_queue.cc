@@ -61,12 +61,14 @@ void LogQueue::Recover() {
     }
     bool finished = false;
     if (!flight.succeeded()) {
-      finished = SettleFailure(flight, /*may_retry=*/i >= settled);
+      // Its errors must not pass the requests that wait to run again.
+      finished = SettleFailure(flight, /*may_retry=*/i >= settled || !again.empty());
     } else if (again.empty()) {
       finished = flight.job->complete();
       Accept(flight);
     }
-    if (!finished) again.push_back(std::move(flight.work));
+    // A copy, since the flights stay if a later one's outcome is unknown.
+    if (!finished) again.push_back(flight.work);
   }
   waiting_.insert(waiting_.begin(), again.begin(), again.end());
   flying_.clear();
@@ -108,6 +110,17 @@ void LogQueue::Accept(Flight& flight) {
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
   Keep(std::move(answers));
+  EndHolds();
+}
+
+// The log is served, so what was held for it may take as long as it needs.
+void LogQueue::EndHolds() {
+  for (Work& work : waiting_) {
+    work.give_up = kNever;
+  }
+  for (Flight& flight : flying_) {
+    flight.work.give_up = kNever;
+  }
 }
 
 void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error) {

@@ -76,6 +76,7 @@ class LogQueue {
   bool LaunchFirst();
   bool FindLog();
   void Hold();
+  void EndHolds();
   Task<> AwaitChange();
   Task<> AwaitOutcome(Flight& flight, Future<Position> future);
   void Recover();

@@ -152,6 +152,36 @@ TEST_F(LogQueueTest, JobsBehindAFullOneRunAgainInOrder) {
   EXPECT_TRUE(caller.Replies() == fmt::format(":1 ${} {} :2 :3 $3 123", big.size(), big));
 }
 
+TEST_F(LogQueueTest, AnUnknownOutcomeBehindAFullJobClosesAfterItsReplies) {
+  const Bytes big(RequestJob::kFullBytes, 'v');
+  caller.SendBytes(Encode({"SET", "{b}big", big}));
+  caller.Replies();
+  log().manual = true;
+  caller.Send("INCR b;GET {b}big;INCR b");
+  caller.Send("INCR b");
+  caller.Send("INCR b");
+  log().RunNext();
+  log().FailNext(Fault::kNoSpace);
+  log().FailNext(Fault::kUnknownOutcome);
+  EXPECT_TRUE(caller.Replies() == fmt::format(":1 ${} {}", big.size(), big));
+  EXPECT_TRUE(caller.session().finished());
+}
+
+TEST_F(LogQueueTest, HeldRequestsMayTakeLongOnceTheirLogIsServed) {
+  const Bytes big(RequestJob::kFullBytes, 'v');
+  caller.SendBytes(Encode({"SET", "{b}big", big}));
+  caller.Replies();
+  router.Close(0);
+  caller.Send("GET {b}big;STRLEN {b}big");
+  caller.Send("INCR b");
+  router.Open(0);
+  log().manual = true;
+  world.RunFor(options.handoff_hold + 1s);
+  log().manual = false;
+  log().RunNext();
+  EXPECT_TRUE(caller.Replies() == fmt::format("${0} {1} :{0} :1", big.size(), big));
+}
+
 // Each INCR that is answered must be the next number, and each GET must show the latest one.
 void CheckCounter(Bytes replies, size_t expected_replies) {
   int64_t counter = 0;

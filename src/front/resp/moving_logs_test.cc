@@ -56,6 +56,29 @@ TEST_F(MovingLogsTest, AReadUnderWatchDoesNotLeadTheClientAwayUnseen) {
   }
 }
 
+TEST_F(MovingLogsTest, AWatchThatIsHeldAndThenRedirectedLeavesNoTrace) {
+  router.Close(0);
+  EXPECT_EQ(caller.Ask("WATCH b"), "");
+  router.SetOwner(0, "there");
+  EXPECT_THAT(caller.Replies(), StartsWith("-MOVED"));
+  EXPECT_EQ(caller.Ask("MULTI;INCR a;EXEC"), "+OK +QUEUED *1 :1");
+}
+
+TEST_F(MovingLogsTest, AWatchThatFailsOtherwiseStopsItsTransaction) {
+  std::vector<Bytes> too_many(1024 * 1024 + 1, "b");
+  too_many[0] = "watch";
+  for (const Bytes& watch : {Encode({"WATCH", "b", "{b}" + Bytes(kMaxKeyBytes, 'k')}),
+                             Encode({"WATCH", "b", Bytes(kMaxValueBytes + 1, 'k')}),
+                             Encode({"WATCH", "b", "a"}), Encode(too_many)}) {
+    caller.SendBytes(watch);
+    EXPECT_THAT(caller.Replies(), StartsWith("-"));
+    EXPECT_EQ(caller.Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *-1");
+  }
+  caller.SendBytes(Encode({"SET", "b", Bytes(kMaxValueBytes + 1, 'v')}));
+  EXPECT_THAT(caller.Replies(), StartsWith("-ERR"));
+  EXPECT_EQ(caller.Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :1");
+}
+
 TEST_F(MovingLogsTest, ScanRefusesWhileALogIsDueToMove) {
   caller.Ask("SET b 1");
   const auto refused = StartsWith("-ERR logs are moving");

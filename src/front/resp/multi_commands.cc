@@ -36,25 +36,37 @@ Task<> AddWatches(std::shared_ptr<ServedLog> log, Args keys, Watching& watching)
   watching.watches.insert(watching.watches.end(), job->watches.begin(), job->watches.end());
 }
 
-Task<> Watch(Client& client, Args args, Reply& reply) {
-  if (client.multi) Reject("ERR WATCH inside MULTI is not allowed");
+Task<> WatchKeys(Client& client, Args args) {
   Node& node = client.node;
   Watching& watching = client.watching;
   const uint16_t slot = client.UseKeys(ResolveCommand(args), args);
   if (const Member* owner = node.RouteOf(node.LogOf(slot)).elsewhere) {
     throw Rejection(client.Redirect(slot, *owner));
   }
-  // An EXEC may already be on its way. If this fails, that must not run unguarded.
-  const bool failed_before = std::exchange(watching.failed, true);
   if (watching.slot && !client.Watches(node.LogOf(slot))) RejectCrossSlot();
   const Args keys = args.subspan(1);
+  size_t bytes = watching.bytes;
   for (const BytesView key : keys) {
-    watching.bytes += key.size() + kBytesPerWatch;
+    bytes += key.size() + kBytesPerWatch;
   }
-  if (watching.bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
+  if (bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
   co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
   watching.slot = slot;
-  watching.failed = failed_before;
+  watching.bytes = bytes;
+}
+
+Task<> Watch(Client& client, Args args, Reply& reply) {
+  if (client.multi) Reject("ERR WATCH inside MULTI is not allowed");
+  // An EXEC may already be on its way. If this fails, that must not run unguarded.
+  const bool failed_before = std::exchange(client.watching.failed, true);
+  try {
+    co_await WatchKeys(client, args);
+  } catch (const Rejection& rejection) {
+    // A library follows that unseen, and keeps this connection for other transactions.
+    if (BytesView(rejection.what()).starts_with("MOVED ")) client.watching.failed = failed_before;
+    throw;
+  }
+  client.watching.failed = failed_before;
   reply.Ok();
 }
 

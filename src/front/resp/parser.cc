@@ -8,6 +8,7 @@
 namespace harbor::resp {
 namespace {
 
+constexpr int64_t kMaxNameBytes = 32;
 constexpr int64_t kMaxArgs = 1024 * 1024;
 // An entry of the largest size, with room for the framing of many small arguments.
 constexpr size_t kMaxRequestBytes = kMaxEntryBytes + 8 * kMiB;
@@ -152,7 +153,6 @@ std::optional<Parser::Found> Parser::TakeArrayHeader(bool trusted) {
   args_left_ = std::max<int64_t>(*count, 0);
   places_.clear();
   dropping_ = false;
-  if (*count > kMaxArgs) return Drop("request exceeds the limit of 1048576 arguments");
   return std::nullopt;
 }
 
@@ -165,6 +165,10 @@ std::optional<Parser::Found> Parser::TakeBulkHeader(bool trusted) {
   if (!trusted && *size > kMaxLoginBulkBytes) return Break("unauthenticated bulk length");
   bulk_left_ = *size + 2;
   if (dropping_) return std::nullopt;
+  const bool is_name = places_.empty() && *size <= kMaxNameBytes;
+  if (!is_name && args_left_ + std::ssize(places_) > kMaxArgs) {
+    return Drop("request exceeds the limit of 1048576 arguments");
+  }
   if (*size > int64_t{kMaxValueBytes}) {
     return Drop("argument exceeds the limit of 16 MiB for a value, or 64 KiB for a key");
   }
@@ -223,6 +227,10 @@ Parser::Found Parser::Finish() {
 Parser::Found Parser::Drop(std::string_view why) {
   dropping_ = true;
   room_bytes_ = 0;
+  dropped_name_.clear();
+  if (!places_.empty() && places_[0].size <= kMaxNameBytes) {
+    dropped_name_.assign(buffer_, start_ + places_[0].offset, places_[0].size);
+  }
   error_ = fmt::format("ERR {}", why);
   return Found::kTooLarge;
 }

@@ -25,6 +25,8 @@ class Parser {
   // Never empty. Valid until the next Feed or Next.
   Args args() const { return args_; }
   std::string_view error() const { return error_; }
+  // The command of the request that was too large, if it had one.
+  BytesView dropped_name() const { return dropped_name_; }
   // Call it before waiting for anything. It ends args() too.
   void ReleaseMemory();
   size_t buffered_bytes() const { return buffer_.size() - start_; }
@@ -75,6 +77,7 @@ class Parser {
   std::vector<Bytes> inline_words_;
   std::vector<BytesView> args_;
   std::string error_;
+  Bytes dropped_name_;
 };
 
 }  // namespace harbor::resp

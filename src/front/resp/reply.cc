@@ -29,10 +29,11 @@ void Reply::Bulk(BytesView bytes) {
   out_.append("\r\n");
 }
 
-void Reply::Verbatim(std::string_view text) {
+void Reply::Verbatim(std::string_view text, std::string_view format) {
   if (!resp3()) return Bulk(text);
   Header('=', text.size() + 4);
-  out_.append("txt:").append(text).append("\r\n");
+  format = format.substr(0, 3);
+  out_.append(format).append(3 - format.size(), ' ').append(":").append(text).append("\r\n");
 }
 
 void Reply::Encoded(BytesView replies) {

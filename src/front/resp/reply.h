@@ -49,8 +49,9 @@ class Reply {
   void Integer(int64_t value) { Header(':', value); }
   void Bulk(BytesView bytes);
   void BulkOrNil(const std::optional<Bytes>& bytes) { bytes ? Bulk(*bytes) : Nil(); }
-  // Text meant for people.
-  void Verbatim(std::string_view text);
+  // Text meant for people. Its format is padded or cut to three letters.
+  void Verbatim(std::string_view text, std::string_view format = "txt");
+  void BigNumber(std::string_view digits) { resp3() ? Line('(', digits) : Bulk(digits); }
   void Nil() { out_.append(resp3() ? "_\r\n" : "$-1\r\n"); }
   void NilArray() { out_.append(resp3() ? "_\r\n" : "*-1\r\n"); }
   // One or more replies that are already encoded.

@@ -77,7 +77,7 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   }
   if (command->name == "time")
     return ReplyTime(call.data.now_ms() - call.data.ahead_of_date_ms, reply);
-  if (command->name == "ping" && args.size() == 1) return reply.Status("PONG");
+  if (command->name == "ping") return ReplyPing(args, reply);
   if (command->on_keys == nullptr || command->keys.counted) {
     Reject("ERR This Redis command is not allowed from script");
   }

@@ -48,8 +48,8 @@ const Command& ChooseForm(Client& client, Args args) {
   if (client.access < Access::kReadWrite) return Form<kReadOnlyUser>();
   if (!has_keys) return Form<kNoKeys>();
   const Route route = node.RouteOf(node.LogOf(*SlotOfKeys(Form<kNoBar>(), args)));
-  const bool standby = route.here && route.here->settings().role != Role::kPrimary;
-  return standby ? Form<kStandby>() : Form<kNoBar>();
+  const Settings& settings = route.here ? route.here->settings() : node.view().settings;
+  return settings.role == Role::kPrimary ? Form<kNoBar>() : Form<kStandby>();
 }
 
 void Load(Client& client, Args args, Reply& reply) {

@@ -65,7 +65,7 @@ class Encoder {
       Push(lua_, fmt::format("ERR script's reply is nested over {} deep", kMaxDepth));
       RaiseTop();
     }
-    luaL_checkstack(lua_, 10, "too deep");
+    luaL_checkstack(lua_, 16, "too deep");
     if (PushField(lua_, table, "err") == LUA_TSTRING) {
       return depth == 1 ? RaiseTop() : reply_.Error(Counted(-1));
     }
@@ -73,6 +73,14 @@ class Encoder {
     if (PushField(lua_, table, "double") == LUA_TNUMBER) {
       const std::string digits = fmt::format("{:.17g}", lua_tonumber(lua_, -1));
       return resp3() ? reply_.Encoded(fmt::format(",{}\r\n", digits)) : reply_.Bulk(digits);
+    }
+    if (PushField(lua_, table, "big_number") == LUA_TSTRING) return reply_.BigNumber(Counted(-1));
+    if (PushField(lua_, table, "verbatim_string") == LUA_TTABLE) {
+      const int parts = lua_gettop(lua_);
+      if (PushField(lua_, parts, "format") == LUA_TSTRING &&
+          PushField(lua_, parts, "string") == LUA_TSTRING) {
+        return reply_.Verbatim(Counted(-1), TextAt(lua_, -2));
+      }
     }
     if (PushField(lua_, table, "map") == LUA_TTABLE) return EncodePairs(depth, /*is_map=*/true);
     if (PushField(lua_, table, "set") == LUA_TTABLE) return EncodePairs(depth, /*is_map=*/false);
@@ -82,15 +90,17 @@ class Encoder {
   // Of the table on top of the stack.
   void EncodePairs(int depth, bool is_map) {
     const int table = lua_gettop(lua_);
+    const size_t start = text.size();
     size_t size = 0;
-    for (lua_pushnil(lua_); lua_next(lua_, table) != 0; lua_pop(lua_, 1)) {
-      ++size;
-    }
-    is_map ? reply_.Map(size) : reply_.Set(size);
-    for (lua_pushnil(lua_); lua_next(lua_, table) != 0; lua_pop(lua_, 1)) {
+    for (lua_pushnil(lua_); lua_next(lua_, table) != 0; lua_pop(lua_, 1), ++size) {
       Encode(table + 1, depth);
       if (is_map) Encode(table + 2, depth);
     }
+    // Only now is the size known, since encoding may run the collector over a weak table.
+    Bytes header;
+    Reply writer(header, reply_.protocol());
+    is_map ? writer.Map(size) : writer.Set(size);
+    text.insert(start, header);
   }
 
   // It ends before the first nil.

@@ -86,6 +86,42 @@ TEST_F(ScriptsTest, AStandbyRunsThoseThatOnlyRead) {
   EXPECT_THAT(Eval("return redis.call('SET', 'a', 1)"), StartsWith("-READONLY"));
 }
 
+TEST_F(ScriptsTest, AStandbyRunsOneThatWasHeldThroughAHandoff) {
+  router.settings().role = Role::kStandby;
+  router.Close(1);
+  EXPECT_EQ(Eval("return redis.call('EXISTS', 'a')"), "");
+  router.Open(1);
+  router.log(1).refusal = Fault::kReadOnly;
+  EXPECT_EQ(caller().Replies(), ":0");
+}
+
+TEST_F(ScriptsTest, AMapHasAsManyPairsAsItSaysThoughTheCollectorEmptiesIt) {
+  for (int garbage = 10'000; garbage < 1'000'000; garbage += 50'000) {
+    const std::string reply = Eval(
+        "local t, keep = setmetatable({}, {__mode = 'v'}), {} "
+        "for i = 1, 1000 do keep[i] = {i} t[i] = keep[i] end "
+        "local reply = {map = t} keep = nil string.rep('x', " +
+        std::to_string(garbage) + ") return reply");
+    // A key takes one word, and a value two.
+    EXPECT_EQ(std::ranges::count(reply, ' '), std::stoi(reply.substr(1)) / 2 * 3);
+  }
+}
+
+TEST_F(ScriptsTest, AnswersAreThoseOfRedis) {
+  EXPECT_EQ(Eval("return {string.find('Acme (UK)', ')')}"), "*2 :9 :9");
+  EXPECT_EQ(Eval("return redis.call('PING', 'x')"), "$1 x");
+  EXPECT_EQ(Eval("for name in pairs(math) do if name == 'pi' then return type(math) end end"),
+            "$5 table");
+  EXPECT_EQ(Eval("return {rawget(_G, 'nothing') == nil, rawget(_G, 'KEYS')}"), "*2 :1 *1 $1 a");
+  EXPECT_THAT(Eval("local _, t = pairs(math) rawset(t, 'left', 1)"), StartsWith("-ERR"));
+  const Bytes tagged =
+      "return {{big_number = '12'}, {verbatim_string = {format = 'md', "
+      "string = 'paid'}}}";
+  EXPECT_EQ(Eval(tagged), "*2 $2 12 $4 paid");
+  Ask("HELLO 3");
+  EXPECT_EQ(Eval(tagged), "*2 (12 =8 md :paid");
+}
+
 TEST_F(ScriptsTest, AnUnknownOneIsRedirectedFirstAndAKeylessOneStays) {
   router.Close(0);
   router.SetOwner(0, "there");

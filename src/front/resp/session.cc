@@ -151,6 +151,7 @@ void Session::TakeRequests() {
     } else {
       Refuse(parser_.error(), reply);
       client_.quitting = found == Parser::Found::kBroken;
+      client_.watching.failed |= Is(parser_.dropped_name(), "watch");
     }
     node_.counters.errors += reply.errors();
     pipeline_.AddReply(text);

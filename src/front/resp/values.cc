@@ -45,6 +45,11 @@ Bytes AddFloats(long double value, long double increment) {
   return Bytes(text == "-0" ? "0" : text);
 }
 
+void ReplyPing(Args args, Reply& reply) {
+  if (args.size() > 2) RejectArity("ping");
+  args.size() == 2 ? reply.Bulk(args[1]) : reply.Status("PONG");
+}
+
 void ReplyTime(WallMs now_ms, Reply& reply) {
   reply.Array(2);
   reply.Bulk(fmt::to_string(now_ms / 1000));

@@ -25,7 +25,8 @@ long double FloatArg(BytesView text);
 // The sum, as it is stored and shown.
 Bytes AddFloats(long double value, long double increment);
 
-// Answers TIME.
+// These answer PING and TIME, for clients and for scripts.
+void ReplyPing(Args args, Reply& reply);
 void ReplyTime(WallMs now_ms, Reply& reply);
 
 // How a command states an expiry.

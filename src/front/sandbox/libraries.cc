@@ -101,6 +101,28 @@ int SeedRandom(lua_State* lua) {
   return 0;
 }
 
+// Puts a published library in the place of its stand-in, if that is the first argument.
+void SeeThroughStandIn(lua_State* lua) {
+  if (lua_type(lua, 1) == LUA_TUSERDATA && luaL_getmetafield(lua, 1, "__index")) {
+    lua_replace(lua, 1);
+  }
+}
+
+// For functions that read their first argument, and never yield it.
+int Reading(lua_State* lua) {
+  SeeThroughStandIn(lua);
+  return CallWrapped(lua);
+}
+
+// Lua's own would yield the library itself, which a script could then change.
+int Pairs(lua_State* lua) {
+  if (lua_type(lua, 1) != LUA_TUSERDATA) return CallWrapped(lua);
+  lua_getglobal(lua, "next");
+  lua_pushvalue(lua, 1);
+  lua_pushnil(lua);
+  return 3;
+}
+
 void Open(lua_State* lua, lua_CFunction library) {
   lua_pushcfunction(lua, library);
   lua_call(lua, 0, 1);
@@ -118,6 +140,10 @@ void OpenBase(lua_State* lua) {
   lua_pushvalue(lua, LUA_GLOBALSINDEX);
   lua_remove(lua, -2);
   Wrap(lua, "unpack", Unpack);
+  Wrap(lua, "pairs", Pairs);
+  for (const char* name : {"next", "rawget", "type"}) {
+    Wrap(lua, name, Reading);
+  }
 }
 
 void OpenTable(lua_State* lua) {

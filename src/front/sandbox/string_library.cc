@@ -57,8 +57,11 @@ struct Match {
 
 int Search(lua_State* lua, bool with_place) {
   const BytesView subject = TextAt(lua, 1);
-  const bool plain = with_place && lua_toboolean(lua, 4);
-  Pattern pattern(lua, TextAt(lua, 2), plain ? Pattern::Syntax::kPlain : Pattern::Syntax::kUsual);
+  const BytesView text = TextAt(lua, 2);
+  // For `find` alone, a closing bracket makes no pattern.
+  const bool plain =
+      with_place && (lua_toboolean(lua, 4) || text.find_first_of("^$*+?.([%-") == BytesView::npos);
+  Pattern pattern(lua, text, plain ? Pattern::Syntax::kPlain : Pattern::Syntax::kUsual);
   const int64_t size = subject.size();
   const int64_t start = luaL_optinteger(lua, 3, 1);
   const auto found =

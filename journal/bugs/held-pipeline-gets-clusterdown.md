@@ -1,0 +1,15 @@
+# A held pipeline got CLUSTERDOWN from the node that served it
+
+**Found by** a model testing the clients.
+
+**Showed** Twelve slow scripts were held through a handoff. The new owner ran eight, and refused the rest.
+
+**Cause** Cause 12: the time to give up was set when requests were held, and never cleared.
+
+**Fix** A job that ends well clears it for every list of the queue.
+
+**Test** `LogQueueTest.HeldRequestsMayTakeLongOnceTheirLogIsServed`.
+
+**Wrong guesses** Clearing it only for the list that had run, as first proposed, misses the lists behind it.
+
+**Cost** None.
