@@ -54,6 +54,24 @@ TEST_F(FlushedRowsTest, PatchesMatchPlainStringsThroughFlushesAndReplay) {
   }
 }
 
+// Release 0.2.0 logged such patches.
+TEST_F(FlushedRowsTest, FewRowsThatAPatchPadsAreMadeWholeAtOnce) {
+  std::vector<Bytes> row_keys;
+  for (const char* key : {"a", "b", "c", "d", "e", "f"}) {
+    Apply(
+        {{.kind = kPutString, .key = key, .value = "v"},
+         {.kind = kPutRange, .key = key, .value = "w", .offset = 0, .size = 1},
+         {.kind = kPutRange, .key = key, .value = "x", .offset = 3 * kMiB - 1, .size = 3 * kMiB}});
+    row_keys.push_back(RowKey(RowKind::kString, key));
+  }
+  EXPECT_LE(OffLoop([&, rows = engine_->TakeSnapshot()] { return rows->GetMany(row_keys); }).size(),
+            2);
+  Flush();
+  for (const Bytes& key : row_keys) {
+    EXPECT_TRUE(Get(key) == Bytes("\0w", 2) + Bytes(3 * kMiB - 2, '\0') + "x");
+  }
+}
+
 TEST_F(FlushedRowsTest, CompactionSparesAStringThatAPatchRenewed) {
   Apply({{.kind = kPutString, .key = "k", .value = "v", .expires_ms = 3}});
   Flush();

@@ -40,6 +40,8 @@ constexpr size_t kMaxInlineBytes = 256 * kKiB;
 constexpr double kFastestIntake = 512 * kMiB;
 constexpr double kSlowestIntake = 1 * kMiB;
 constexpr double kLateMemoryShare = 0.75;
+// A read recurses through the frozen buffers, and a takeover replays them.
+constexpr size_t kMostFrozen = 16;
 
 // Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
 // the active buffer over the frozen ones over the tables.
@@ -180,13 +182,15 @@ class RocksEngine final : public Engine {
 
   // An engine that cannot write has no frozen buffer, and holds all that it replays.
   bool IsFull(size_t after_bytes = 0) const {
+    if (frozen_.size() >= kMostFrozen) return true;
     return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
   }
 
   // Rises from 0 to 1 as the last of the log's memory fills behind a flush.
   double FlushLateness() const {
     if (frozen_.empty()) return 0;
-    const double used = static_cast<double>(frozen_bytes_ + active_bytes_) / MemoryShare();
+    const double used = std::max(static_cast<double>(frozen_bytes_ + active_bytes_) / MemoryShare(),
+                                 static_cast<double>(frozen_.size()) / kMostFrozen);
     return std::clamp((used - kLateMemoryShare) / (1 - kLateMemoryShare), 0.0, 1.0);
   }
 

@@ -184,6 +184,21 @@ TEST_F(RocksTest, ApplyWaitsForRoomAndThenHoldsMoreThanItsMemory) {
   ExpectExact(engine->TakeSnapshot());
 }
 
+// A read recurses through all of them.
+TEST_F(RocksTest, FewBuffersWaitToBeStoredHoweverSmallTheyAre) {
+  RocksEngineFactory factory({.memory_bytes = 1024 * kMiB, .buffer_bytes = 16 * kKiB});
+  const auto engine = loop_.Run(factory.Open(store_));
+  store_.mishap = FakeFileStore::Mishap::kWait;
+  Scope scope;
+  scope.Spawn(Fill(*engine, 100, 16 * kKiB));
+  RunUntil([&] { return store_.waiting > 0; });
+  EXPECT_LE(engine->applied().position, 16);
+  store_.mishap = FakeFileStore::Mishap::kFailAfter;
+  store_.released.Notify();
+  RunUntil([&] { return engine->applied().position == 100; });
+  ExpectExact(engine->TakeSnapshot());
+}
+
 TEST_F(RocksTest, CompactionKeepsTheFirstTableBeneathAnOldSnapshot) {
   const auto engine = Open();
   loop_.Run(engine->Apply({Set("first", 10)}));

@@ -73,7 +73,13 @@ Bytes Condensed(BytesView patch) {
   return condensed;
 }
 
-size_t PatchedSize(BytesView patch) { return TakeStep(patch).size; }
+size_t PatchedSize(BytesView patch) {
+  size_t size = 0;
+  while (!patch.empty()) {
+    size = std::max<size_t>(size, TakeStep(patch).size);
+  }
+  return size;
+}
 
 void ApplyPatch(BytesView patch, Bytes& row_value) {
   BytesView string = row_value;

@@ -19,7 +19,7 @@ void AppendStepHead(Bytes& patch, const Effect& effect);
 void ExtendPatch(Bytes& patch, BytesView later);
 // The same change in the fewest steps.
 Bytes Condensed(BytesView patch);
-// The size of the string after the first step.
+// The size to which it pads a string.
 size_t PatchedSize(BytesView patch);
 
 void ApplyPatch(BytesView patch, Bytes& row_value);

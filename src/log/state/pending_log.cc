@@ -70,6 +70,7 @@ void PendingLog::RetractHeader(BytesView key) {
   const std::optional<Effect> last = TakeEffect(rest);
   if (!last || last->kind != EffectKind::kPutHash || last->key != key) return;
   effects_.resize(last_effect_offset_);
+  index_.has_retracted |= index_.effects_bytes > effects_.size();
   index_.effects_bytes = std::min(index_.effects_bytes, effects_.size());
 }
 
@@ -80,7 +81,7 @@ PendingLog::Mark PendingLog::SetMark() {
 }
 
 void PendingLog::ReturnTo(Mark mark) {
-  if (effects_.size() != mark.effects_bytes) index_ = {};
+  if (effects_.size() != mark.effects_bytes || index_.has_retracted) index_ = {};
   effects_.resize(mark.effects_bytes);
   last_effect_offset_ = effects_.size();
   if (!mark.spoiled) spoiled_.reset();
@@ -101,7 +102,7 @@ void PendingLog::EndEntry(WallMs time_ms) {
 }
 
 void PendingLog::AbandonEntry() {
-  if (!effects_.empty()) index_ = {};
+  if (!effects_.empty() || index_.has_retracted) index_ = {};
   ClearEntry();
 }
 
@@ -110,6 +111,7 @@ void PendingLog::ClearEntry() {
   if (effects_.capacity() > kLargeBufferBytes) effects_.shrink_to_fit();
   last_effect_offset_ = 0;
   index_.effects_bytes = 0;
+  index_.has_retracted = false;
   spoiled_.reset();
 }
 

@@ -58,7 +58,8 @@ class PendingLog final : public Snapshot {
     size_t runs = 0;
     size_t batch_bytes = 0;
     size_t effects_bytes = 0;
-    size_t stale_bytes = 0;  // Of the runs in `rows` that were forgotten since.
+    bool has_retracted = false;  // A header that the open entry has dropped since.
+    size_t stale_bytes = 0;      // Of the runs in `rows` that were forgotten since.
   };
 
   const RowMap& Indexed() const;

@@ -9,6 +9,7 @@ namespace {
 
 // For one call of GetMany. What is left out can be read at once anyway.
 constexpr size_t kMostCopiedBytes = 256 * kKiB;
+constexpr size_t kMostGrownBytes = 4 * kMiB;
 
 void PatchRow(const RowLayer& layer, BytesView row_key, std::optional<Bytes>& value) {
   if (!value) return;
@@ -55,10 +56,26 @@ class LayeredSnapshot final : public Snapshot {
     FetchedRows rows = row_keys.empty() ? FetchedRows() : ((*base_).*get)(std::move(row_keys));
     if (rows.size() < here.size()) rows.swap(here);
     rows.merge(here);
-    for (auto& [key, value] : rows) {
-      PatchRow(*layer_, key, value);
-    }
+    PatchRows(rows);
     return rows;
+  }
+
+  // Leaves out the rows that would grow too much.
+  void PatchRows(FetchedRows& rows) const {
+    size_t grown_bytes = 0;
+    for (auto row = rows.begin(); row != rows.end();) {
+      auto& [key, value] = *row;
+      const Bytes patch = value ? layer_->PatchOf(key) : Bytes();
+      if (!patch.empty()) {
+        grown_bytes += std::max(PatchedSize(patch), value->size()) - value->size();
+        if (grown_bytes > kMostGrownBytes) {
+          row = rows.erase(row);
+          continue;
+        }
+        ApplyPatch(patch, *value);
+      }
+      ++row;
+    }
   }
 
   std::shared_ptr<const Snapshot> base_;

@@ -78,6 +78,12 @@ class LogWorkspace final : public Workspace, private KeyReader {
       return SetString(key, old.value.replace(offset, part.size(), part), old.expires_ms);
     }
     if (disks_full_) return log_.Spoil(DisksFull());
+    // The entry carries the padding, since the limits on memory count the bytes of entries.
+    Bytes padded;
+    if (offset > old.value.size()) {
+      part = padded.append(offset - old.value.size(), '\0').append(part);
+      offset = old.value.size();
+    }
     log_.Add({.kind = EffectKind::kPutRange,
               .key = key,
               .value = part,

@@ -262,6 +262,19 @@ TEST(Workspace, ChangingPartOfALongStringShipsThatPart) {
   EXPECT_TRUE(primary.applied->Get("sk") == "\x09" + Bytes(kMiB, 'v') + "more");
 }
 
+// Every limit on memory counts the bytes of entries.
+TEST(Workspace, AnEntryIsAsLargeAsWhatItAddsToAString) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  transaction.SetString("k", Bytes(300, 'v'), 0);
+  transaction.SetRange("k", transaction.Get("k"), kMiB, "more");
+  transaction.EndEntry();
+  EXPECT_GT(primary.Finish()->entries.size(), kMiB);
+  primary.ApplyAll();
+  EXPECT_TRUE(primary.applied->Get("sk") ==
+              '\0' + Bytes(300, 'v') + Bytes(kMiB - 300, '\0') + "more");
+}
+
 // Sweeps as a new owner would, with no place kept. Yields whether there may be more.
 bool SweepOnce(Primary& primary, WallMs now_ms, bool unfiled = false) {
   primary.Begin(now_ms);
@@ -376,6 +389,24 @@ TEST(Workspace, AnEntryOverALimitLeavesNoTrace) {
   EXPECT_THROW(transaction.EndEntry(), Error);
   EXPECT_EQ(transaction.Get("a").type, Type::kNone);
   EXPECT_EQ(primary.Finish(), nullptr);
+}
+
+TEST(Workspace, NorDoesAHeaderThatItPutAndTookBack) {
+  for (const bool in_attempt : {false, true}) {
+    Primary primary;
+    Transaction& transaction = primary.Begin(1);
+    transaction.SetField("h", "f", "v");
+    transaction.SetExpiry("h", 100'900);
+    transaction.EndEntry();
+    const auto change = [&] {
+      transaction.SetExpiry("h", 100'400);
+      transaction.SetField("h", "g", Bytes(kMaxValueBytes + 1, 'v'));
+      if (in_attempt) Fail(Fault::kInvalid, "the script has failed");
+      transaction.EndEntry();
+    };
+    EXPECT_THROW(in_attempt ? transaction.Attempt(change) : change(), Error);
+    EXPECT_EQ(transaction.Get("h").expires_ms, 100'900);
+  }
 }
 
 TEST(Workspace, WatchesSeeChangesExpiryAndOtherOwners) {
