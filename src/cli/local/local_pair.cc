@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local/clock_skew.h"
+#include "core/system/folder_lock.h"
 #include "core/system/host_port.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
@@ -23,22 +24,6 @@ using Json = nlohmann::ordered_json;
 constexpr const char* kListFile = "processes.json";
 constexpr const char* kKindNames[] = {"etcd", "link", "node"};
 constexpr size_t kQuotedLogBytes = 1500;
-
-// Keeps two commands from starting the same process, or losing each other's pids.
-class FolderLock {
- public:
-  explicit FolderLock(const fs::path& folder) : fd_(open(folder.c_str(), O_RDONLY | O_CLOEXEC)) {
-    if (fd_ < 0 || flock(fd_, LOCK_EX) != 0) {
-      Fail(Fault::kIo, "cannot lock {}: {}", folder.string(), std::strerror(errno));
-    }
-  }
-  FolderLock(const FolderLock&) = delete;
-  FolderLock& operator=(const FolderLock&) = delete;
-  ~FolderLock() { close(fd_); }
-
- private:
-  int fd_;
-};
 
 fs::path PairFolder(const fs::path& folder) {
   if (!LocalPair::Exists(folder)) {

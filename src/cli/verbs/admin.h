@@ -16,7 +16,8 @@ AsioLoop& MainLoop();
 // An operator's connection to one cluster. A verb's work is a coroutine, given to Run.
 class Admin {
  public:
-  // Reads the file and the operator's certificate. Contacts nothing.
+  // Reads the file and the operator's certificate, and looks up its hosts. Not from within the
+  // loop.
   explicit Admin(const std::string& config_path);
   ~Admin();
 

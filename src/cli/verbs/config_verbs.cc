@@ -89,15 +89,17 @@ class NodesAdd : public Verb {
   }
 
   int Run() override {
-    Config config = LoadConfig(path_);
-    const size_t before = config.nodes.size();
-    placement_.AddTo(config, 1);
-    const auto added = std::span(config.nodes).subspan(before);
-    for (const NodeConfig& node : added) {
-      IssueMemberCertificate(config, node.name);
-    }
-    // Appending keeps the operator's own comments and layout.
-    SaveConfig(path_, ReadWholeFile(path_) + NodesText(config, added));
+    std::vector<NodeConfig> added;
+    EditConfig(path_, [&](Config config, const std::string& text) {
+      const auto before = std::ssize(config.nodes);
+      placement_.AddTo(config, 1);
+      added.assign(config.nodes.begin() + before, config.nodes.end());
+      for (const NodeConfig& node : added) {
+        IssueMemberCertificate(config, node.name);
+      }
+      // Appending keeps the operator's own comments and layout.
+      return text + NodesText(config, added);
+    });
     for (const NodeConfig& node : added) {
       fmt::print("node {} {}\n", node.name, node.client_address());
     }

@@ -152,9 +152,8 @@ class Remove : public NodeVerb {
   Task<> Act(Admin& admin) override {
     const Config& config = admin.config();
     const std::set<std::string> names(names_.begin(), names_.end());
-    std::string text = ReadWholeFile(config.path);
     for (const std::string& name : names) {
-      text = ReplaceEntry(text, "nodes", config.Node(name).name, "");
+      config.Node(name);
     }
     co_await admin.Refresh();
     // `harbor recover` looks for blocks only on the nodes in the file.
@@ -163,7 +162,12 @@ class Remove : public NodeVerb {
       if (member == nullptr || member->duty == Duty::kEvicted) continue;
       Fail(Fault::kRefused, "{} is still a member; drain it, stop it and evict it first", name);
     }
-    SaveConfig(config.path, text);
+    EditConfig(config.path, [&](const Config& latest, std::string text) {
+      for (const std::string& name : names) {
+        text = ReplaceEntry(text, "nodes", latest.Node(name).name, "");
+      }
+      return text;
+    });
     fmt::print("Removed {} from {}.\n", fmt::join(names, ", "), config.path.string());
   }
 

@@ -43,8 +43,12 @@ class UserVerb : public Verb {
     return *user;
   }
 
-  int Save(std::string_view text, std::string_view done) const {
-    SaveConfig(path_, text);
+  // `change` is given the users and the text of the file, and yields its new text.
+  int Edit(std::string_view done,
+           const std::function<std::string(const std::vector<User>&, std::string)>& change) const {
+    EditConfig(path_, [&](const Config& config, std::string text) {
+      return change(config.clients.users, std::move(text));
+    });
     fmt::print("{} the user {}. Each node follows once its copy of {} has the change.\n", done,
                name_, path_);
     return kExitSuccess;
@@ -64,11 +68,13 @@ class UserAdd : public UserVerb {
 
   int Run() override {
     User user{.name = ParseName(name_), .access = ParseAccess(access_)};
-    if (FindUser(LoadConfig(path_).clients.users, name_) != nullptr) {
-      Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
-    }
-    user.password_hash = HashOfPasswordIn(password_file_);
-    return Save(ReadWholeFile(path_) + UserText(user), "Added");
+    return Edit("Added", [&](const std::vector<User>& users, const std::string& text) {
+      if (FindUser(users, name_) != nullptr) {
+        Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
+      }
+      user.password_hash = HashOfPasswordIn(password_file_);
+      return text + UserText(user);
+    });
   }
 
  private:
@@ -88,10 +94,12 @@ class UserSet : public UserVerb {
     if (access_.empty() && password_file_.empty()) {
       Fail(Fault::kInvalid, "give --access, --password-file or both");
     }
-    User user = Existing(LoadConfig(path_).clients.users);
-    if (!access_.empty()) user.access = ParseAccess(access_);
-    if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
-    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, UserText(user)), "Changed");
+    return Edit("Changed", [&](const std::vector<User>& users, const std::string& text) {
+      User user = Existing(users);
+      if (!access_.empty()) user.access = ParseAccess(access_);
+      if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
+      return ReplaceEntry(text, "users", name_, UserText(user));
+    });
   }
 
  private:
@@ -102,15 +110,16 @@ class UserSet : public UserVerb {
 class UserRemove : public UserVerb {
  public:
   int Run() override {
-    const std::vector<User> users = LoadConfig(path_).clients.users;
-    Existing(users);
-    if (users.size() == 1) {
-      Fail(Fault::kRefused,
-           "'{}' is the last user, and a node that starts with none asks for no "
-           "password; add another first",
-           name_);
-    }
-    return Save(ReplaceEntry(ReadWholeFile(path_), "users", name_, ""), "Removed");
+    return Edit("Removed", [&](const std::vector<User>& users, const std::string& text) {
+      Existing(users);
+      if (users.size() == 1) {
+        Fail(Fault::kRefused,
+             "'{}' is the last user, and a node that starts with none asks for no "
+             "password; add another first",
+             name_);
+      }
+      return ReplaceEntry(text, "users", name_, "");
+    });
   }
 };
 

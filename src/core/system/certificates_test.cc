@@ -1,5 +1,6 @@
 #include "core/system/certificates.h"
 
+#include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include "core/system/openssl.h"
@@ -84,6 +85,33 @@ TEST(TlsCredentials, KeepsTheOldFilesUntilTheNewAreUsable) {
   IssueCertificate(authority.files(), {.name = "node", .days = 9}, {files.certificate, files.key});
   EXPECT_NE(credentials.ServerContext(), before);
   EXPECT_LT(credentials.Expiry(), expiry);
+}
+
+TEST(TlsCredentials, EndAPeersTrustThoughTheirOwnFilesAreUnusable) {
+  const TestAuthority authority;
+  const TestAuthority peer;
+  authority.TrustAsPeer(peer);
+  const TlsFiles files = authority.Issue("node");
+  TlsCredentials credentials(files);
+  const auto root = ReadCertificates(peer.files().certificate);
+
+  WriteWholeFile(files.key, "half a key");
+  const uint64_t version = credentials.Refresh();
+  EXPECT_EQ(credentials.TrustIn(root[0].get()), TlsCredentials::Trust::kPeerCluster);
+  fs::remove(authority.peer_file());
+  EXPECT_GT(credentials.Refresh(), version);
+  EXPECT_EQ(credentials.TrustIn(root[0].get()), TlsCredentials::Trust::kNone);
+}
+
+// A service is not restarted after kInvalid, and a machine may boot before its clock is set.
+TEST(TlsCredentials, ThatAreNotYetValidAreAPassingFault) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.Issue("node");
+  const auto chain = ReadCertificates(files.certificate);
+  X509_gmtime_adj(X509_getm_notBefore(chain[0].get()), 3600);
+  X509_sign(chain[0].get(), ReadKey(authority.files().key).get(), EVP_sha256());
+  PEM_write_bio_X509(BioPtr(BIO_new_file(files.certificate.c_str(), "w")).get(), chain[0].get());
+  EXPECT_TRUE(FailedWith(Load(files), Fault::kUnavailable, "not yet valid"));
 }
 
 }  // namespace

@@ -87,6 +87,12 @@ class PosixFile final : public File {
     if (fdatasync(descriptor_) != 0) FailOn("sync", path_);
   }
 
+  // Only root may give a file away. Others can still leave it to its group.
+  void SetOwner(const struct stat& as) {
+    const uid_t user = geteuid() == 0 ? as.st_uid : geteuid();
+    if (fchown(descriptor_, user, as.st_gid) != 0) FailOn("keep the owner of", path_);
+  }
+
   void SyncWithMetadata() {
     if (fsync(descriptor_) != 0) FailOn("sync", path_);
   }
@@ -188,15 +194,19 @@ Bytes ReadWholeFile(const fs::path& path) {
   return contents;
 }
 
-void WriteWholeFile(const fs::path& path, BytesView contents, mode_t mode) {
+void WriteWholeFile(const fs::path& name, BytesView contents, mode_t mode) {
+  struct stat old;
+  const bool replaces = stat(name.c_str(), &old) == 0;
+  const fs::path path = replaces ? fs::canonical(name) : name;
   const fs::path folder = fs::absolute(path).parent_path();
   std::error_code ignored;
   if (!fs::exists(folder, ignored)) MakeFolderAt(folder, 0755);
   const fs::path draft = fmt::format("{}.{}.tmp", path.string(), getpid());
   RemoveAt(draft);
   PosixFile file(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
+  if (replaces) file.SetOwner(old);
   file.Write(0, contents);
-  file.Sync();
+  file.SyncWithMetadata();
   RenameAt(draft, path);
   SyncFolderAt(folder);
 }

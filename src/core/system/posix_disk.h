@@ -31,7 +31,8 @@ class PosixDisk final : public Disk {
 // Throws kNotFound or kIo.
 Bytes ReadWholeFile(const std::filesystem::path& path);
 
-// Replaces the file atomically and durably. It has `mode` from its first moment.
-void WriteWholeFile(const std::filesystem::path& path, BytesView contents, mode_t mode = 0644);
+// Replaces the file atomically and durably. It has `mode` from its first moment, and keeps its
+// owner. A symbolic link is followed.
+void WriteWholeFile(const std::filesystem::path& name, BytesView contents, mode_t mode = 0644);
 
 }  // namespace harbor

@@ -7,6 +7,8 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include "core/system/host_names.h"
+
 namespace harbor {
 namespace {
 
@@ -59,31 +61,17 @@ TlsChannel::TlsChannel(AsioLoop& loop, TlsCredentials& credentials, User& user)
 
 void TlsChannel::Connect(HostPort to, bool check_host) {
   if (check_host) expected_host_ = to.host;
-  error_code not_numeric;
-  const auto address = asio::ip::make_address(to.host, not_numeric);
-  if (not_numeric) return Resolve(to);
-  Dial({{address, to.port}});
-}
-
-// Asio's asynchronous resolver has one thread, on which a slow name would hold up all others.
-void TlsChannel::Resolve(const HostPort& to) {
-  struct Answer {
-    Endpoints endpoints;
-    error_code error;
-  };
-  const auto answer = std::make_shared<Answer>();
-  const auto look_up = [&context = loop_.context(), to, answer] {
-    tcp::resolver resolver(context);
-    const auto found = resolver.resolve(to.host, std::to_string(to.port),
-                                        tcp::resolver::numeric_service, answer->error);
-    answer->endpoints.assign(found.begin(), found.end());
-  };
-  const auto dial = [this, self = shared_from_this(), answer] {
+  const auto dial = [this, self = shared_from_this(),
+                     port = to.port](Result<HostNames::Addresses> found) {
     if (user_ == nullptr) return;
-    if (!answer->error) return Dial(std::move(answer->endpoints));
-    Break(Error(Fault::kUnreachable, "cannot resolve the name: " + answer->error.message()));
+    if (!found.ok()) return Break(found.error());
+    Endpoints endpoints;
+    for (const asio::ip::address& address : *found) {
+      endpoints.emplace_back(address, port);
+    }
+    Dial(std::move(endpoints));
   };
-  loop_.Offload(look_up, dial, Lane::kNames);
+  HostNames::Of(loop_).Find(to.host, dial);
 }
 
 void TlsChannel::Dial(Endpoints endpoints) {

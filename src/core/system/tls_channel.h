@@ -55,7 +55,6 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
  private:
   using Endpoints = std::vector<boost::asio::ip::tcp::endpoint>;
 
-  void Resolve(const HostPort& to);
   void Dial(Endpoints endpoints);
   void StartTls(bool as_server);
   void AwaitReadable();

@@ -31,14 +31,17 @@ std::vector<fs::path> PeerFiles(const fs::path& folder) {
 }
 
 // Differs whenever any of the files does.
-std::string StampOf(const TlsFiles& files) {
-  std::vector<fs::path> paths = PeerFiles(files.peers_folder);
-  paths.insert(paths.end(), {files.certificate, files.key, files.authority});
+std::string StampOf(const std::vector<fs::path>& paths) {
   std::string stamp;
   for (const fs::path& path : paths) {
     stamp += FileStamp(path);
   }
   return stamp;
+}
+
+std::string StampOf(const TlsFiles& files) {
+  return StampOf(PeerFiles(files.peers_folder)) +
+         StampOf(std::vector{files.certificate, files.key, files.authority});
 }
 
 bool Contains(const std::vector<CertificatePtr>& roots, const X509* root) {
@@ -67,11 +70,18 @@ struct TlsCredentials::Loaded {
     RequireOpenSsl(
         X509_check_private_key(chain.front().get(), key.get()),
         fmt::format("use the key {} with {}", files.key.string(), files.certificate.string()));
-    for (const fs::path& path : PeerFiles(files.peers_folder)) {
+    LoadPeers(files);
+    expiry_ms = CheckOwnCertificate(files);
+  }
+
+  void LoadPeers(const TlsFiles& files) {
+    const std::vector<fs::path> paths = PeerFiles(files.peers_folder);
+    peers_stamp = StampOf(paths);
+    peer_roots.clear();
+    for (const fs::path& path : paths) {
       AddPeer(path);
     }
     mutual = NewMutualContext();
-    expiry_ms = CheckOwnCertificate(files);
   }
 
   // One bad file must not cut off the other peers.
@@ -100,8 +110,11 @@ struct TlsCredentials::Loaded {
     } else {
       problem = X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
     }
-    Fail(Fault::kInvalid, "the certificate {} is not valid under the authority {}: {}",
-         files.certificate.string(), files.authority.string(), problem);
+    // A machine may boot before its clock is set.
+    const bool early = X509_STORE_CTX_get_error(check.get()) == X509_V_ERR_CERT_NOT_YET_VALID;
+    Fail(early ? Fault::kUnavailable : Fault::kInvalid,
+         "the certificate {} is not valid under the authority {}: {}", files.certificate.string(),
+         files.authority.string(), problem);
   }
 
   Context NewContext(int lowest_version) const {
@@ -148,6 +161,7 @@ struct TlsCredentials::Loaded {
   KeyPtr key;
   std::vector<CertificatePtr> own_roots;
   std::vector<CertificatePtr> peer_roots;
+  std::string peers_stamp;
   WallMs expiry_ms = 0;
   Context mutual;
   Context server;  // Made when first needed.
@@ -165,6 +179,11 @@ uint64_t TlsCredentials::Refresh() {
     std::string stamp = StampOf(files_);
     if (stamp == stamp_) return version_;
     stamp_ = std::move(stamp);
+    // By themselves first, so that an unusable file of its own cannot keep a peer trusted.
+    if (StampOf(PeerFiles(files_.peers_folder)) != loaded_->peers_stamp) {
+      loaded_->LoadPeers(files_);
+      ++version_;
+    }
     loaded_ = std::make_unique<Loaded>(files_);
     ++version_;
     problem_.clear();

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "core/system/folder_lock.h"
 #include "core/system/posix_disk.h"
 #include "front/config/tunables.h"
 #include "front/config/units.h"
@@ -180,6 +181,13 @@ Config SaveConfig(const fs::path& path, std::string_view text) {
   fs::create_directories(config.path.parent_path());
   WriteWholeFile(config.path, text, mode);
   return config;
+}
+
+void EditConfig(const fs::path& path, const std::function<std::string(Config, std::string)>& edit) {
+  LoadConfig(path);  // It names a missing file better than the lock would.
+  const FolderLock lock(fs::canonical(path).parent_path());
+  Config config = LoadConfig(path);
+  SaveConfig(path, edit(std::move(config), ReadWholeFile(path)));
 }
 
 }  // namespace harbor

@@ -21,4 +21,9 @@ std::string ReplaceEntry(std::string_view text, std::string_view list, std::stri
 // Replaces the file at `path`, unless `text` fails to load. Keeps the mode of an existing file.
 Config SaveConfig(const std::filesystem::path& path, std::string_view text);
 
+// Saves what `edit` makes of the file and its text. Other edits wait meanwhile, or they would undo
+// this one.
+void EditConfig(const std::filesystem::path& path,
+                const std::function<std::string(Config config, std::string text)>& edit);
+
 }  // namespace harbor

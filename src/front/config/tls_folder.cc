@@ -3,6 +3,7 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <set>
 
 #include "core/system/certificates.h"
 #include "core/system/posix_disk.h"
@@ -103,9 +104,15 @@ void ExportForHost(const Config& config, const std::string& host, const fs::path
     Fail(Fault::kInvalid, "the TLS folder must be beside or below {}", config.path.string());
   }
 
+  const fs::path target_dir = fs::absolute(folder) / tls_dir;
+  if (fs::exists(target_dir) && fs::equivalent(target_dir, config.tls_dir)) {
+    Fail(Fault::kInvalid, "{} is the cluster's own folder; export to another", folder.string());
+  }
+
+  std::set<fs::path> copied;
   const auto copy = [&](const fs::path& file, mode_t mode) {
-    const fs::path target =
-        fs::absolute(folder) / file.lexically_relative(config.path.parent_path());
+    const fs::path target = target_dir / file.lexically_relative(config.tls_dir);
+    copied.insert(target);
     fs::create_directories(target.parent_path());
     WriteWholeFile(target, ReadWholeFile(file), mode);
   };
@@ -117,6 +124,13 @@ void ExportForHost(const Config& config, const std::string& host, const fs::path
   std::error_code no_peers;
   for (const auto& peer : fs::directory_iterator(config.tls_dir / "peers", no_peers)) {
     copy(peer.path(), 0644);
+  }
+  // An earlier export may hold a peer whose trust has ended, or the key of a member that has left.
+  for (const char* part : {"members", "peers"}) {
+    std::error_code none;
+    for (const auto& entry : fs::directory_iterator(target_dir / part, none)) {
+      if (!copied.contains(entry.path())) fs::remove(entry.path());
+    }
   }
   WriteWholeFile(fs::absolute(folder) / "cluster.toml", ReadWholeFile(config.path), 0640);
 }

@@ -19,7 +19,8 @@ std::string ListenIp(const Config& config, const std::string& host) {
   asio::io_context io;
   boost::system::error_code error;
   const auto found = tcp::resolver(io).resolve(name, "", tcp::resolver::flags(), error);
-  if (error) Fail(Fault::kInvalid, "cannot resolve the host '{}': {}", name, error.message());
+  // Not a mistake in the file: the name servers may start after this machine.
+  if (error) Fail(Fault::kUnreachable, "cannot resolve the host '{}': {}", name, error.message());
   const asio::ip::address ip = found.begin()->endpoint().address();
   // Debian's installer writes "127.0.1.1 NAME" in /etc/hosts.
   if (ip.is_loopback() && !NamesLoopback(name)) {
