@@ -31,7 +31,8 @@ BUGS: dict[str, list[Edit]] = {
              "if (feed.synced == end_) NoteCaughtUp", "NoteCaughtUp"),
     ],
     "sealed-with-a-late-holder": [
-        Edit("storage/stream/extent.cc", "if (whole[place])", "if (whole.any())"),
+        Edit("storage/stream/extent_writer.cc", "const BlockSet whole = Whole();",
+             "const BlockSet whole = feeds_.Having(0);"),
     ],
     "one-absent-is-enough": [
         Edit("storage/stream/recovery.cc", "absent > extent_.extras()", "absent > 0"),

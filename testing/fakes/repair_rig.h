@@ -32,6 +32,14 @@ class MemoryCatalog final : public Catalog {
     repair->Release({holder});
   }
 
+  Task<> Narrow(CopyId extent, BlockSet kept) override {
+    co_await Sleep(commit_time);
+    if (std::optional<Extent> found = extents.Find(extent)) {
+      repair->Release(found->KeepOnly(kept));
+      extents.Put(*found);
+    }
+  }
+
   ExtentTable extents;
   std::vector<Extent> open_extents;
   std::set<CopyId> fading;

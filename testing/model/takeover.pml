@@ -2,7 +2,8 @@
  * read rules of src/storage/stream/extent_writer.cc. docs/testing.md says how to run it.
  *
  * An extent has K+M holders and S extra ones. A stripe commits on any K+M, and the others catch up in
- * order, or never. The next stripe names those K+M, and the extent is sealed with them alone.
+ * order, or never. A takeover seals the extent with all of them, and repair lets the extra ones go once
+ * it has seen K+M intact copies (src/storage/repair/narrower.cc).
  *
  * The writer has one stripe uncommitted, and may stop anywhere or go on as a zombie. With SPARE it may
  * also leave its extent at any time for a spare one on other nodes, whose first stripe names the
@@ -31,9 +32,11 @@
  *   ONE_ABSENT         with S: one "absent" drops a stripe
  *   FEW_LACKING        with S: m+1 that lack a stripe drop it
  *   ONE_WITNESS        with S, WIPES_ONLY and LOSSES above m: one that knows the extent is enough
- *   SEAL_BY_GUESS      with S: seal with holders that the writer did not name
+ *   SEAL_BY_GUESS      with S: let holders go without checking the others
  *   ACK_EARLY          with TRAILERS: acknowledge a stripe before its trailer
  *   TRAILER_UNUSED     with TRAILERS: count the holders that lack the stripe itself
+ *
+ * Rot leaves no trace here. In the code, a holder with a damaged block is no witness against its stripe.
  *
  * Assumed, not checked: the directory is an atomic register that refuses old epochs; the rewritten
  * stripe goes to fresh nodes; a fence waits for the appends queued before it. Stripe 0, which opens
@@ -148,7 +151,6 @@ int holder[EXTENTS * N];
 #define HEARD_TRUST 16 /* may say "absent" */
 #define HEARD_KNOWS 17 /* knew the extent */
 #define EVICTED     18
-#define LEFT_OUT    18 /* + stripe: not among the K+M on which the writer committed it */
 #define ANSWER_BITS ((3 << ABSENT_FROM) | (7 << (HEARD_HAS + 1)) | (15 << HEARD))
 
 #define Is(h, flag)      ((holder[h] >> (flag)) & 1)
@@ -350,19 +352,6 @@ active [EXTENTS * N] proctype Holder() {
   od
 }
 
-inline NameHolders() {
-#if S > 0
-  count = 0;
-  for (i : HoldersOf(current)) {
-    if
-    :: Get(i, TAKEN) == sent[current] && count < K + M -> count++
-    :: else -> Set(i, LEFT_OUT + sent[current])
-    fi
-  }
-#endif
-  skip
-}
-
 /* Never told of the takeover. A crash is any run in which it takes no further step. */
 active proctype Writer() {
   do
@@ -371,7 +360,7 @@ active proctype Writer() {
   :: d_step { committed[current] < sent[current] ->
        for (i : HoldersOf(current)) { count = count + (Get(i, TAKEN) == sent[current]) }
        if
-       :: count >= ACKS_NEEDED -> committed[current]++; NameHolders()
+       :: count >= ACKS_NEEDED -> committed[current]++
        :: else
        fi;
        printf("writer has committed %d\n", committed[current]); Settle() }
@@ -405,17 +394,21 @@ inline Rewrite() {
   phase = Rewritten
 }
 
+#define IsWhole(h, stripes) (!Is(h, HUNG) && (~Blocks(h) & ((1 << (stripes)) - 1)) == 0)
+
 /* Each extent is sealed before the stripe that was written again, and its other copies are deleted. */
 inline Seal() {
 #if S > 0 && LOSSES <= M
   for (e : 0 .. EXTENTS - 1) {
     j = kept[e] - (copied[e] > 0);
+    count = 0;
+    for (i : HoldersOf(e)) { count = count + IsWhole(i, j) }
     for (i : HoldersOf(e)) {
       if
 #ifdef SEAL_BY_GUESS
       :: j > 0 && i % N < S ->
 #else
-      :: j > 0 && Is(i, LEFT_OUT + j) ->
+      :: j > 0 && count >= K + M && (count > K + M || !IsWhole(i, j)) -> count = count - IsWhole(i, j);
 #endif
          holder[i] = holder[i] & ~(7 << (INTACT + 1))
       :: else

@@ -110,8 +110,12 @@ TEST_P(Hiccup, LeavesASealedExtentThatIsRebuiltWithItsExtraBlocks) {
   scenario_.intercept = nullptr;
   site_.BootStopped();
   EXPECT_GE(scenario_.ReadAll(site_), last);
-  const DirectoryState state = StateOf(scenario_);
-  const Extent sealed = state.extents.at(state.segments.back().extent);
+  const CopyId id = StateOf(scenario_).segments.back().extent;
+  Extent sealed;
+  scenario_.Await("k+m holders", [&] {
+    sealed = StateOf(scenario_).extents.at(id);
+    return sealed.extras() == 0;
+  });
   ASSERT_EQ(sealed.BlockAt(code_.width() - 1), holders_.size() - 1);
   site_.Destroy(*holders_.back());
   site_.ReplaceGoneNodes();

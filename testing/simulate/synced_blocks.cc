@@ -33,12 +33,13 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
   }
 }
 
-bool SyncedBlocks::IsRightlySealed(const Extent& extent) const {
-  return extent.extras() == 0 && std::ranges::all_of(extent.holders, [&](const Holder& holder) {
-           const auto found = lengths_.find({holder.copy, holder.node});
-           return holder.copy != extent.id ||
-                  (found != lengths_.end() && found->second >= extent.length);
-         });
+bool SyncedBlocks::IsRightlySealed(const Extent& extent) {
+  const size_t whole = std::ranges::count_if(extent.holders, [&](const Holder& holder) {
+    const auto found = lengths_.find({holder.copy, holder.node});
+    return holder.copy != extent.id || (found != lengths_.end() && found->second >= extent.length);
+  });
+  if (whole >= extent.code.width()) rightly_sealed_.insert(extent.id);
+  return rightly_sealed_.contains(extent.id);
 }
 
 std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "storage/blocks/messages.h"
 #include "storage/stream/extent_reader.h"
@@ -12,13 +13,15 @@ class SyncedBlocks {
  public:
   // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
   std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
-  // Whether it has k+m holders, and each that is not a rebuilt one has confirmed all of it.
-  bool IsRightlySealed(const Extent& extent) const;
+  // Whether k+m of its holders have confirmed all of it, or are rebuilt ones, or did so when it was
+  // sealed. Repair may narrow it to a holder that it is about to replace.
+  bool IsRightlySealed(const Extent& extent);
 
  private:
   // The blocks of stripes that too few holders have confirmed, by extent and offset.
   std::map<std::pair<CopyId, uint64_t>, std::map<NodeId, Bytes>> partial_;
   std::map<std::pair<CopyId, NodeId>, uint64_t> lengths_;
+  std::set<CopyId> rightly_sealed_;
 };
 
 // The stripe at the start of these copies, given in any order. Empty unless k+m distinct blocks are

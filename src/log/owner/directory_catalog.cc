@@ -26,6 +26,10 @@ Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Dra
   co_await directory_.Commit({.replace_holder = replace}, {std::move(draft)}).Get();
 }
 
+Task<> DirectoryCatalog::Narrow(CopyId extent, BlockSet kept) {
+  co_await directory_.Commit({.narrow = Edit::Narrow{extent, kept.to_ullong()}}).Get();
+}
+
 void DirectoryCatalog::ExpectTrimThrough(Position position) {
   trim_expected_ = position;
   fading_.reset();

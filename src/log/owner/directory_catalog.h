@@ -19,6 +19,7 @@ class DirectoryCatalog final : public Catalog {
   void Abandon(const CopyId& extent) override;
   bool Fading(const CopyId& extent) const override;
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
+  Task<> Narrow(CopyId extent, BlockSet kept) override;
   bool writable() const override { return context_.writable && !context_.closed; }
 
   // Notes which extents will be gone once the log is trimmed through `position`.

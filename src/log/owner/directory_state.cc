@@ -106,6 +106,13 @@ void ApplyReplace(DirectoryState& state, const Edit::ReplaceHolder& replace, Loo
   loose.push_back(unused);
 }
 
+void ApplyNarrow(DirectoryState& state, const Edit::Narrow& narrow, Loose& loose) {
+  std::optional<Extent> extent = state.extents.Find(narrow.extent);
+  if (!extent || extent->extras() == 0) return;
+  Add(loose, extent->KeepOnly(narrow.kept));
+  state.extents.Put(*extent);
+}
+
 void ApplyCheckpoint(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
   if (state.checkpoints.size() == DirectoryState::kMaxCheckpoints) {
     Checkpoint dropped = std::move(state.checkpoints.back());
@@ -150,6 +157,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.write_file) ApplyWrite(*this, *edit.write_file, loose);
   if (edit.move_file) ApplyMove(*this, *edit.move_file, loose);
   if (edit.replace_holder) ApplyReplace(*this, *edit.replace_holder, loose);
+  if (edit.narrow) ApplyNarrow(*this, *edit.narrow, loose);
   if (edit.origin) origin = *edit.origin;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

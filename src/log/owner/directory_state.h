@@ -107,6 +107,12 @@ struct Edit {
     Holder holder;
     HARBOR_FIELDS(extent, index, holder);
   };
+  // Lets go of a sealed extent's extra holders.
+  struct Narrow {
+    CopyId extent;
+    uint64_t kept = 0;  // A set of places.
+    HARBOR_FIELDS(extent, kept);
+  };
   // Void if the settings have changed since it was decided.
   struct Trim {
     uint64_t settings_version = 0;
@@ -129,8 +135,9 @@ struct Edit {
   std::optional<Position> rewind_to;
   Position committed = 0;      // How far the log had come. The directory fills it in.
   std::optional<Grant> grant;  // An empty one revokes.
+  std::optional<Narrow> narrow;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                origin, start_after, seed, rewind_to, committed, grant);
+                origin, start_after, seed, rewind_to, committed, grant, narrow);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.

@@ -86,7 +86,7 @@ class Search {
       extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
       end.recorded = recorded->length;
     }
-    auto [stripes, is_vouched] =
+    auto [stripes, is_vouched, last] =
         co_await RecoverExtent(context_.cluster, context_.claim.epoch(), std::move(extent), end,
                                std::bind_front(&Search::OnWait, this));
     vouched &= is_vouched;
@@ -122,7 +122,6 @@ class Search {
       open.length = before->length;
       open.payload_bytes = before->payload_bytes;
       open.stripes = before->stripes;
-      open.KeepOnly(before->whole);
       state.PushSegment(open, before->segment);
       SealAfter(state, *spare, stripes);
     } else {

@@ -7,7 +7,8 @@
 
 namespace harbor {
 
-// Every log extent is sealed where it was found to end.
+// Every log extent is sealed where it was found to end, with all of its holders, since the last
+// writer's word is no proof that they still have their copies.
 struct Inheritance {
   std::optional<Pointer> pointer;  // With the ends that were found. Empty for a new log.
   DirectoryState state;

@@ -60,7 +60,10 @@ Task<> LogWriter::Seal() {
 }
 
 void LogWriter::Abandon(const CopyId& extent) {
-  if (open_ && open_->extent().id == extent) abandoned_ = true;
+  if (open_ && open_->extent().id == extent) {
+    open_->Doubt();
+    abandoned_ = true;
+  }
   if (spare_ && spare_->extent().id == extent) spare_.reset();
 }
 
@@ -87,7 +90,7 @@ void LogWriter::MoveToSpare() {
   const Extent& extent = open_->extent();
   left_ = {open_->Sealed(), segment_};
   predecessor_ = {segment_, extent.length, extent.payload_bytes, extent.stripes,
-                  open_->BestWhole().to_ullong()};
+                  open_->Whole().to_ullong()};
   open_ = std::move(spare_);
   segment_ = SegmentAfter(open_->extent().id, end());
   abandoned_ = false;

@@ -30,7 +30,7 @@ class LogWriter {
   void Abandon(const CopyId& extent);
 
   // The extents with entries that the directory does not have as sealed yet, in order, each with
-  // k+m holders that have all of it.
+  // k+m or more holders that have all of it.
   std::vector<LogExtent> unsealed() const;
   // Null below full width.
   const Extent* open() const { return open_ ? &open_->extent() : nullptr; }

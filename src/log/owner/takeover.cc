@@ -17,7 +17,6 @@ std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripe
     HARBOR_CHECK(kept > 1);
     tail = UnpackStripe<LogStripe>(stripes[--kept]).chunks;
   }
-  extent.KeepOnly(UnpackStripe<LogStripe>(stripes[kept]).whole);
   SealAfter(state, extent, stripes.first(kept));
   std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
   if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));

@@ -23,6 +23,8 @@ class Catalog {
 
   // Commits that `holder` now stores block `index`. Does nothing if the extent is gone.
   virtual Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) = 0;
+  // Commits that an extent with extra holders keeps only the k+m at these places.
+  virtual Task<> Narrow(CopyId extent, BlockSet kept) = 0;
 
   // Whether this owner may delete copies now. Drafts and the copies listed above are never garbage.
   virtual bool writable() const = 0;

@@ -148,6 +148,10 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
   }
 
   Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
+  wide_.erase(id);
+  if (extent != nullptr && extent->extras() > 0 && catalog_.sealed().contains(id)) {
+    wide_[id] = std::exchange(wound.due, {});
+  }
   if (extent == nullptr || wound.lost.any() || wound.due.any()) moves_.erase(id);
   if (const auto move = moves_.find(id); move != moves_.end()) wound.due.set(move->second.first);
   if (auto old = wounds_.extract(id)) {
@@ -268,6 +272,24 @@ size_t Ledger::LostBlocks(const CopyId& extent) const {
   return found == wounds_.end() ? 0 : found->second.lost.count();
 }
 
+std::vector<CopyId> Ledger::LostExtents() const {
+  std::vector<CopyId> lost;
+  for (const auto& [id, wound] : wounds_) {
+    if (wound.lost.count() <= cluster_.settings().code.m) continue;
+    const std::optional<Extent> extent = catalog_.sealed().Find(id);
+    if (!extent) continue;
+    const auto damage = damage_.find(id);
+    const auto may_help = [&](const Holder& holder) {
+      const Member* member = cluster_.view().Find(holder.node);
+      if (member != nullptr && member->duty == Duty::kEvicted) return false;
+      return damage == damage_.end() ||
+             std::ranges::count(damage->second, holder, &Damage::holder) == 0;
+    };
+    if (std::ranges::count_if(extent->holders, may_help) < extent->code.k) lost.push_back(id);
+  }
+  return lost;
+}
+
 size_t Ledger::FailedRebuilds(const CopyId& extent) const {
   const auto found = wounds_.find(extent);
   return found == wounds_.end() ? 0 : found->second.failures;
@@ -281,7 +303,7 @@ void Ledger::NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64
 }
 
 bool Ledger::ProposeMove(const CopyId& extent, size_t index, NodeId target) {
-  if (wounds_.contains(extent)) return false;
+  if (wounds_.contains(extent) || wide_.contains(extent)) return false;
   moves_[extent] = {index, target};
   Reassess(extent);
   return moves_.contains(extent);

@@ -47,6 +47,12 @@ class Ledger {
   // `serials` are the copies of this epoch from earlier incarnations that were looked for.
   void NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials);
 
+  // The sealed extents that have extra holders, each with the copies that are due. None of those is
+  // rebuilt until the extent is narrowed.
+  const std::map<CopyId, BlockSet>& wide() const { return wide_; }
+  // The sealed extents of which too many copies are damaged, missing or on evicted nodes.
+  std::vector<CopyId> LostExtents() const;
+
   bool idle() const { return wounds_.empty(); }
   // Asks for one try at moving a block, after all repairs. Ignored, giving false, if the extent
   // needs anything else; and forgotten if it comes to.
@@ -113,6 +119,7 @@ class Ledger {
   std::map<NodeId, Survey> surveys_;
   std::set<NodeId> unsurveyed_;
 
+  std::map<CopyId, BlockSet> wide_;
   std::map<CopyId, Wound> wounds_;
   std::set<Rank> ready_;
   std::set<std::pair<Instant, CopyId>> deferred_;

@@ -1,6 +1,7 @@
 #include "storage/repair/repairer.h"
 
 #include "storage/repair/balancer.h"
+#include "storage/repair/narrower.h"
 #include "storage/repair/rebuilder.h"
 #include "storage/repair/scrubber.h"
 #include "storage/repair/surveyor.h"
@@ -17,6 +18,7 @@ class OneLog final : public LogRepair {
         ledger_(cluster, catalog, options.delay),
         collector_(cluster, catalog),
         surveyor_(cluster, catalog, ledger_, collector_),
+        narrower_(cluster, catalog, ledger_),
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
         scrubber_(cluster, catalog, ledger_, options.scrub_period),
         balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {
@@ -25,6 +27,7 @@ class OneLog final : public LogRepair {
   ~OneLog() override { gauge_.Remove(ledger_); }
 
   StripeHealth health() const override { return ledger_.health(); }
+  std::vector<CopyId> LostExtents() const override { return ledger_.LostExtents(); }
 
   void ReportDamage(const CopyId& extent, const Holder& holder) override {
     if (ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) surveyor_.Doubt(holder.node);
@@ -51,6 +54,7 @@ class OneLog final : public LogRepair {
   Ledger ledger_;
   Collector collector_;
   Surveyor surveyor_;
+  Narrower narrower_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   Balancer balancer_;

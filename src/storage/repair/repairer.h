@@ -45,6 +45,8 @@ class LogRepair {
   virtual ~LogRepair() = default;
 
   virtual StripeHealth health() const = 0;
+  // The sealed extents that no node which is merely down could make readable again.
+  virtual std::vector<CopyId> LostExtents() const = 0;
   virtual void ReportDamage(const CopyId& extent, const Holder& holder) = 0;
   // Says that the directory no longer has these copies, so they can go without a survey.
   virtual void Release(std::vector<Holder> holders) = 0;

@@ -10,19 +10,18 @@ size_t Extent::BlockAt(size_t place) const {
   return block;
 }
 
-void Extent::KeepOnly(BlockSet whole) {
-  if (extras() == 0) return;
-  HARBOR_CHECK(left_out == 0);
+std::vector<Holder> Extent::KeepOnly(BlockSet places) {
   std::vector<Holder> kept;
-  for (size_t place = 0; place < holders.size() && kept.size() < code.width(); ++place) {
-    if (whole[place]) {
-      kept.push_back(holders[place]);
-    } else {
-      left_out |= uint64_t{1} << place;
-    }
+  std::vector<Holder> others;
+  uint64_t other_blocks = 0;
+  for (size_t place = 0; place < holders.size(); ++place) {
+    (places[place] ? kept : others).push_back(holders[place]);
+    if (!places[place]) other_blocks |= uint64_t{1} << BlockAt(place);
   }
-  HARBOR_CHECK(kept.size() == code.width());
+  HARBOR_CHECK(kept.size() >= code.width());
   holders = std::move(kept);
+  left_out |= other_blocks;
+  return others;
 }
 
 }  // namespace harbor

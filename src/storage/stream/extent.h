@@ -15,7 +15,8 @@ struct Holder {
 };
 
 // A run of stripes on one set of nodes. One writer, append-only, sealed once. An open log or
-// directory extent may have extra holders, of which any k+m commit a stripe. A sealed one has k+m.
+// directory extent may have extra holders, of which any k+m commit a stripe. A sealed one keeps
+// them until k+m copies are known to be intact.
 struct Extent {
   CopyId id;
   Code code;
@@ -33,9 +34,8 @@ struct Extent {
   size_t extras() const { return holders.size() - code.width(); }
   // The index of the block that `holders[place]` stores.
   size_t BlockAt(size_t place) const;
-  // Keeps the first k+m of the holders in `whole`, whose copies must have all of its length. Does
-  // nothing if it has no extra holders.
-  void KeepOnly(BlockSet whole);
+  // Keeps the holders at these places, which must be k+m or more, and yields the others.
+  std::vector<Holder> KeepOnly(BlockSet places);
 
   HARBOR_FIELDS(id, code, holders, length, payload_bytes, stripes, layout, checksums, left_out,
                 trailers);

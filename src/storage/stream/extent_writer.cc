@@ -70,18 +70,24 @@ std::vector<NodeId> ExtentWriter::nodes() const {
   return nodes;
 }
 
-BlockSet ExtentWriter::BestWhole() const {
-  BlockSet whole = Whole();
-  for (size_t place = 0; place < extent().holders.size(); ++place) {
-    if (whole.count() > extent().code.width() && !Fit(place)) whole.reset(place);
+Extent ExtentWriter::Sealed() const {
+  const BlockSet whole = Whole();
+  const size_t width = extent().code.width();
+  BlockSet best;
+  for (const auto good : {&ExtentWriter::Fit, &ExtentWriter::Runs}) {
+    for (size_t place = 0; place < extent().holders.size() && best.count() < width; ++place) {
+      if (whole[place] && (this->*good)(place)) best.set(place);
+    }
   }
-  return whole;
+  Extent sealed = extent();
+  sealed.KeepOnly(doubted_ || best.count() < width ? whole : best);
+  return sealed;
 }
 
-Extent ExtentWriter::Sealed() const {
-  Extent sealed = extent();
-  sealed.KeepOnly(BestWhole());
-  return sealed;
+Extent ExtentWriter::ToCheck() const {
+  Extent checked = extent();
+  checked.KeepOnly(Whole());
+  return checked;
 }
 
 Task<std::vector<NodeId>> ExtentWriter::Open(Bytes payload) {
@@ -140,9 +146,14 @@ bool ExtentWriter::Sound() {
          !CouldHaveMoreHolders();
 }
 
-bool ExtentWriter::Fit(size_t place) const {
+bool ExtentWriter::Runs(size_t place) const {
   const Holder& holder = extent().holders[place];
-  if (feeds_.dropped()[place] || !cluster_.StillRuns(holder.node, holder.incarnation)) return false;
+  return !feeds_.dropped()[place] && cluster_.StillRuns(holder.node, holder.incarnation);
+}
+
+bool ExtentWriter::Fit(size_t place) const {
+  if (!Runs(place)) return false;
+  const Holder& holder = extent().holders[place];
   const Member& member = *cluster_.view().Find(holder.node);
   // A directory is dear to move, and no write waits for it.
   if (extent().id.kind == StreamKind::kLog && IsAvoidedAsSlow(cluster_, holder.node)) return false;

@@ -29,15 +29,14 @@ class ExtentWriter {
   std::vector<NodeId> nodes() const;
   // The holders that have synced every committed stripe: k+m or more, once there is one.
   BlockSet Whole() const { return feeds_.Having(extent().length); }
-  // The same, less as many of those that are not worth keeping as can be spared.
-  BlockSet BestWhole() const;
-  // The extent as it would be sealed now.
+  // The extent as it would be sealed now: with the best k+m whole holders, or with all that are
+  // whole if fewer than k+m can be trusted to have their copies still.
   Extent Sealed() const;
-  // What repair should check: every copy, since a later commit may count on any. But one that is
-  // only late would look damaged, so then it is the sealed form.
-  Extent ToCheck() const {
-    return Whole().count() == extent().holders.size() ? extent() : Sealed();
-  }
+  // Says that some copy may be damaged.
+  void Doubt() { doubted_ = true; }
+  // What repair should check: every copy, since a later commit may count on any, but for those
+  // that are late and would look damaged.
+  Extent ToCheck() const;
 
   // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
   // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
@@ -54,6 +53,7 @@ class ExtentWriter {
  private:
   // Yields where the stripe ends.
   Task<uint64_t> Commit(uint64_t offset, Bytes payload);
+  bool Runs(size_t place) const;
   bool Fit(size_t place) const;
   bool CouldHaveMoreHolders();
 
@@ -61,6 +61,7 @@ class ExtentWriter {
   DraftExtent fresh_;
   HolderFeeds feeds_;
   bool failed_ = false;
+  bool doubted_ = false;
   bool could_have_more_ = false;
   Instant look_for_more_at_;
 };

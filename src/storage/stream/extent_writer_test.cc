@@ -67,7 +67,8 @@ TEST_P(ExtraHolders, OneMoreStopsTheCommitAndTheExtentIsLeftInTheEnd) {
   EXPECT_GE(Now() - start, 4 * kSlowHolder);
   EXPECT_LT(Now() - start, 4 * kSlowHolder + 100ms);
   EXPECT_EQ(writer_.extent().stripes, 1U);
-  EXPECT_EQ(writer_.Sealed().holders.size(), code_.width());
+  // Nothing says which of the silent ones still have their copies.
+  EXPECT_EQ(writer_.Sealed().holders.size(), code_.width() + extras_);
 }
 
 TEST_P(ExtraHolders, ADeadHolderCostsACommitNothingAndIsNotSealedIn) {

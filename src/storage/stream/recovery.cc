@@ -10,6 +10,7 @@ namespace harbor {
 namespace {
 
 constexpr size_t kReadBytes = 4 * kMiB;
+constexpr uint64_t kSectorBytes = 512;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kAskAgainInterval = 3s;
@@ -42,6 +43,29 @@ Task<Answer> AskAfter(Duration pause, Cluster& cluster, Epoch epoch, Holder hold
   co_return co_await FenceAndRead(cluster, epoch, holder);
 }
 
+// Whether these bytes of a copy could be an append that a power cut interrupted. That leaves some
+// of its sectors unwritten.
+bool HasBlankSector(BytesView copy, uint64_t from, uint64_t to) {
+  while (from < to) {
+    const uint64_t next = std::min(to, (from / kSectorBytes + 1) * kSectorBytes);
+    if (copy.substr(from, next - from).find_first_not_of('\0') == BytesView::npos) return true;
+    from = next;
+  }
+  return false;
+}
+
+// Whether a copy seems to have taken so many blocks from `offset` whole, be they intact or not.
+bool HasTraceOf(size_t blocks, BytesView copy, const CopyId& extent, uint64_t offset) {
+  uint64_t end = offset;
+  for (; blocks > 0; --blocks) {
+    if (end + blocks * kBlockHeaderBytes > copy.size()) return false;
+    const std::optional<size_t> size = ClaimedBlockSize(copy.substr(end), {extent, end});
+    if (!size) return !HasBlankSector(copy, offset, copy.size());
+    end += *size;
+  }
+  return end <= copy.size() && !HasBlankSector(copy, offset, end);
+}
+
 // Decides, from the answers so far, how far the extent goes.
 class Judge {
  public:
@@ -63,16 +87,18 @@ class Judge {
   //  s+1 holders that have not restarted never took it                       drop
   //  A holder that is up has not been heard, and may know better             wait
   //  An earlier takeover dropped it                                          drop
-  //  m+s+1 lack it or are evicted, and s+1 that lack it know the extent      drop
+  //  m+s+1 lack it or are evicted, and s+1 know the extent but not it        drop
   //  Otherwise                                                               wait
   //
+  // A damaged block is lacked, but its holder knew the stripe.
   // With trailers, it is enough that so many lack the stripe after it: then nothing relied on it.
   bool Decided() {
     while (!AtRecordedEnd() && KeepNextStripe()) {
     }
     if (offset_ < extent_.length || IsFollowed()) return false;
-    if (IsAbsent()) return true;
-    return TriedAllThatAreUp() && (AtRecordedEnd() || TooManyLackIt());
+    if (IsAbsent() && !end_.hear_all) return true;
+    return TriedAllThatAreUp() &&
+           (IsAbsent() || AtRecordedEnd() || TooManyLack(extent_.trailers ? 2 : 1));
   }
 
   // Only an operator's consent ends an extent before its recorded length.
@@ -80,7 +106,8 @@ class Judge {
     HARBOR_CHECK(gave_up || offset_ >= extent_.length);
     HARBOR_CHECK(!end_.recorded || offset_ <= *end_.recorded);
     HARBOR_CHECK(offset_ == (kept_.empty() ? 0 : kept_.back().next_offset));
-    return {std::move(kept_), IsAbsent()};
+    const LastStripe last = JudgeLast();
+    return {std::move(kept_), IsAbsent(), last};
   }
 
   RecoveryWait Wait() const {
@@ -105,17 +132,34 @@ class Judge {
     return MemberAt(index) != nullptr && MemberAt(index)->duty == Duty::kEvicted;
   }
 
-  std::optional<Block> NextBlock(size_t index) const {
+  std::optional<Block> BlockAt(uint64_t offset, size_t index) const {
     const std::optional<Answer>& answer = answers_[index];
-    if (!answer || answer->copy.size() <= offset_) return std::nullopt;
-    return ParseBlock(BytesView(answer->copy).substr(offset_), {extent_.id, offset_}, index);
+    if (!answer || answer->copy.size() <= offset) return std::nullopt;
+    return ParseBlock(BytesView(answer->copy).substr(offset), {extent_.id, offset}, index);
+  }
+  std::optional<Block> NextBlock(size_t index) const { return BlockAt(offset_, index); }
+
+  std::vector<Block> BlocksAt(uint64_t offset) const {
+    std::vector<Block> blocks;
+    for (size_t i = 0; i < answers_.size(); ++i) {
+      if (auto block = BlockAt(offset, i)) blocks.push_back(*block);
+    }
+    return blocks;
+  }
+
+  LastStripe JudgeLast() const {
+    if (kept_.size() <= 1 || kept_.back().IsTrailer() || offset_ <= extent_.length ||
+        !BlocksAt(offset_).empty()) {
+      return LastStripe::kSafe;
+    }
+    const size_t bears_m_losses = extent_.code.k + cluster_.settings().code.m;
+    if (BlocksAt(kept_.back().offset).size() >= bears_m_losses) return LastStripe::kSafe;
+    const bool lacks_trailer = extent_.trailers && (IsAbsent() || TooManyLack(1));
+    return lacks_trailer ? LastStripe::kUnused : LastStripe::kUnsure;
   }
 
   bool KeepNextStripe() {
-    std::vector<Block> blocks;
-    for (size_t i = 0; i < answers_.size(); ++i) {
-      if (auto block = NextBlock(i)) blocks.push_back(*block);
-    }
+    const std::vector<Block> blocks = BlocksAt(offset_);
     if (blocks.size() < extent_.code.k) return false;
     const uint64_t next = offset_ + blocks[0].stored.size();
     HARBOR_CHECK(next > offset_);
@@ -149,14 +193,15 @@ class Judge {
     return true;
   }
 
-  // No block may follow it.
-  bool TooManyLackIt() const {
+  // Of the next stripe, or with 2 of the one after it. No block may follow the next.
+  bool TooManyLack(size_t nth) const {
     size_t witnesses = 0;
     size_t lacking = 0;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      const bool lacks = answers_[i] && (extent_.trailers || !NextBlock(i));
+      const bool lacks = answers_[i] && (nth > 1 || !NextBlock(i));
       if (lacks || (!answers_[i] && IsEvicted(i))) ++lacking;
-      if (lacks && answers_[i]->length) ++witnesses;
+      if (!lacks || !answers_[i]->length) continue;
+      if (!HasTraceOf(nth, answers_[i]->copy, extent_.id, offset_)) ++witnesses;
     }
     // So many disks may have forgotten it, though a landing stream's own code would bear more.
     const size_t m = cluster_.settings().code.m;

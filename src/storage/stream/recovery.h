@@ -17,6 +17,14 @@ using WaitReport = std::function<bool(const RecoveryWait&)>;
 // takeover has recorded where the extent ends. Then no stripe past the length is read.
 struct ExtentEnd {
   std::optional<uint64_t> recorded;
+  bool hear_all = false;  // Ask every holder that is up, to learn all there is of the last stripe.
+};
+
+// What is known of the last stripe that decodes.
+enum class LastStripe : uint8_t {
+  kSafe,    // It is committed, or has blocks enough to bear m more losses.
+  kUnsure,  // It may be on only k holders, and may have been acknowledged.
+  kUnused,  // It lacks its trailer, so nothing has relied on it.
 };
 
 struct RecoveredExtent {
@@ -25,6 +33,7 @@ struct RecoveredExtent {
   // Holders that have run ever since the extent opened vouch for the end. Otherwise it is right
   // only if at most m disks have lost data.
   bool vouched = false;
+  LastStripe last = LastStripe::kSafe;
 };
 
 // Fences an extent whose writer is gone, and finds where it ends. Waits for as long as it cannot

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "storage/repair/ledger.h"
+
+namespace harbor {
+
+// Takes the extra holders off sealed extents: once k+m copies are seen to be intact, or else, if
+// the extent can be rebuilt, once as many others are due to be replaced anyway.
+class Narrower {
+ public:
+  Narrower(Cluster& cluster, Catalog& catalog, Ledger& ledger);
+
+ private:
+  struct Retry {
+    Instant at;
+    Duration pause;
+  };
+
+  Task<> Run();
+  Task<> TryToNarrow(Extent extent);
+  Task<BlockSet> FindIntact(const Extent& extent);
+
+  Cluster& cluster_;
+  Catalog& catalog_;
+  Ledger& ledger_;
+  std::map<CopyId, Retry> retries_;
+  Scope scope_;
+};
+
+}  // namespace harbor
