@@ -89,8 +89,8 @@ Task<> ClockKeeper::Run(RpcServer& server) {
 }
 
 Task<> ClockKeeper::Recall() {
-  const Bytes bytes = co_await Blocking(
-      [disk = disk_] { return disk->Open(kFile, /*create=*/false)->Read(0, kKiB); });
+  const Bytes bytes =
+      co_await Blocking([disk = disk_] { return disk->OpenToRead(kFile)->Read(0, kKiB); });
   const auto anchor = UnpackVersioned<Anchor>(kAnchorVersion, "the clock file", bytes);
   if (anchor.checksum != anchor.Checksum() || anchor.boot != boot_ ||
       anchor.cluster != cluster_.settings().id) {

@@ -29,7 +29,7 @@ Identity Parse(BytesView bytes) {
 }
 
 Task<Identity> Read(const std::shared_ptr<Disk>& disk) {
-  return Blocking([disk] { return Parse(disk->Open(kFile, /*create=*/false)->Read(0, 4 * kKiB)); });
+  return Blocking([disk] { return Parse(disk->OpenToRead(kFile)->Read(0, 4 * kKiB)); });
 }
 
 std::string NameOf(const BlocksLabel& label) {
@@ -107,7 +107,7 @@ Task<> SetLabel(std::shared_ptr<Disk> disk, std::optional<BlocksLabel> label) {
 }
 
 Task<bool> WasSuperseded(std::shared_ptr<Disk> disk) {
-  auto file = co_await Try(Blocking([disk] { disk->Open(kSupersededFile, /*create=*/false); }));
+  auto file = co_await Try(Blocking([disk] { disk->OpenToRead(kSupersededFile); }));
   if (file.Is(Fault::kNotFound)) co_return false;
   *file;
   co_return true;

@@ -88,6 +88,10 @@ class StoreRig {
     HolderOf(extent, index).machine.drive().FlipBit(PathOf(extent.holders[index].copy), offset);
   }
 
+  void BreakSector(const Extent& extent, size_t index, uint64_t offset) {
+    HolderOf(extent, index).machine.drive().BreakSector(PathOf(extent.holders[index].copy), offset);
+  }
+
   // As it is on the disk. Empty if it is not there.
   Bytes CopyOf(const Extent& extent, size_t index) {
     const auto file =

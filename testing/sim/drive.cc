@@ -6,6 +6,7 @@ namespace harbor::sim {
 namespace {
 
 constexpr uint64_t kSectorBytes = 512;
+constexpr uint64_t kPageBytes = 4 * kKiB;
 
 std::string FolderOf(const std::string& path) {
   const size_t slash = path.rfind('/');
@@ -30,6 +31,12 @@ void ApplyChange(Names& names, const Names& change) {
 
 }  // namespace
 
+bool Drive::Inode::IsBad(uint64_t offset, uint64_t size) const {
+  if (offset >= current.size() || size == 0) return false;
+  const auto page = bad_pages.lower_bound(offset - offset % kPageBytes);
+  return page != bad_pages.end() && *page < offset + std::min(size, current.size() - offset);
+}
+
 class Drive::OpenFile final : public File {
  public:
   OpenFile(Drive& drive, SimLoop& loop, std::shared_ptr<Inode> inode)
@@ -37,13 +44,22 @@ class Drive::OpenFile final : public File {
 
   void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
     drive_.Admit(loop_);
+    if (drive_.dead || inode_->IsBad(offset, size)) Fail(Fault::kIo, "a simulated bad sector");
     if (offset < inode_->current.size()) out.append(inode_->current, offset, size);
   }
 
   // A drive that is failing has nothing cached, so that reads meet its errors.
   bool ReadCached(std::span<char> out, uint64_t offset) override {
-    if (drive_.error_chance > 0 || offset > inode_->current.size()) return false;
+    if (drive_.error_chance > 0 || drive_.dead || offset > inode_->current.size()) return false;
+    if (inode_->IsBad(offset, out.size())) return false;
     return inode_->current.copy(out.data(), out.size(), offset) == out.size();
+  }
+
+  void Uncache() override {
+    inode_->current = inode_->synced;
+    for (const auto& write : inode_->unsynced) {
+      Store(inode_->current, write.offset, write.bytes);
+    }
   }
 
   uint64_t Size() override { return inode_->current.size(); }
@@ -56,6 +72,10 @@ class Drive::OpenFile final : public File {
     if (end > size && drive_.UsedBytes() + (end - size) > drive_.capacity) {
       Fail(Fault::kNoSpace, "the simulated disk is full");
     }
+    std::erase_if(inode_->bad_pages, [&](uint64_t page) {
+      return offset <= page && std::min(page + kPageBytes, size) <= end;
+    });
+    if (inode_->IsBad(offset, bytes.size())) Fail(Fault::kIo, "a simulated bad sector");
     Store(inode_->current, offset, bytes);
     inode_->unsynced.push_back({offset, Bytes(bytes)});
   }
@@ -81,13 +101,19 @@ class Drive::Mounted final : public Disk {
 
   std::shared_ptr<File> Open(const std::string& path, bool create) override {
     drive_.Admit(loop_);
-    if (!drive_.names_.contains(path)) {
-      if (!create) Fail(Fault::kNotFound, "{} does not exist", path);
+    if (create && !drive_.names_.contains(path)) {
       RequireFolder(FolderOf(path));
       drive_.AdmitChange(loop_);
       drive_.ChangeNames({{path, std::make_shared<Inode>()}});
     }
-    return std::make_shared<OpenFile>(drive_, loop_, drive_.names_.at(path));
+    auto file = Existing(path);
+    if (drive_.read_only) Fail(Fault::kIo, "the simulated disk is read-only");
+    return file;
+  }
+
+  std::shared_ptr<File> OpenToRead(const std::string& path) override {
+    drive_.Admit(loop_);
+    return Existing(path);
   }
 
   void Remove(const std::string& path) override {
@@ -137,6 +163,11 @@ class Drive::Mounted final : public Disk {
   }
 
  private:
+  std::shared_ptr<File> Existing(const std::string& path) {
+    if (!drive_.names_.contains(path)) Fail(Fault::kNotFound, "{} does not exist", path);
+    return std::make_shared<OpenFile>(drive_, loop_, drive_.names_.at(path));
+  }
+
   void RequireFolder(const std::string& folder) const {
     if (folder != "." && !drive_.folders_.contains(folder)) {
       Fail(Fault::kIo, "the folder {} does not exist", folder);
@@ -162,7 +193,7 @@ void Drive::Admit(const SimLoop& loop) {
 void Drive::AdmitChange(const SimLoop& loop) {
   if (trip_ && !loop.stopped() && changes_to_trip_-- == 0) std::exchange(trip_, nullptr)();
   Admit(loop);
-  if (read_only) Fail(Fault::kIo, "the simulated disk is read-only");
+  if (read_only || dead) Fail(Fault::kIo, "the simulated disk takes no writes");
 }
 
 void Drive::ChangeNames(Names change) {
@@ -206,10 +237,10 @@ void Drive::LosePower(Unsynced unsynced) {
   }
   names_ = synced_names_;
   for (const auto& [path, inode] : names_) {
-    if (inode->unsynced.empty()) continue;
-    if (kept(0.3)) {
+    const bool dirty = !inode->unsynced.empty();
+    if (dirty && kept(0.3)) {
       inode->synced = inode->current;
-    } else if (unsynced == Unsynced::kRandom && rng_.Chance(0.5)) {
+    } else if (dirty && unsynced == Unsynced::kRandom && rng_.Chance(0.5)) {
       Tear(*inode);
     }
     inode->current = inode->synced;
@@ -254,9 +285,22 @@ uint64_t Drive::UsedBytes() const {
 void Drive::FlipBit(const std::string& path, uint64_t offset) {
   Inode& inode = *names_.at(path);
   const char bit = static_cast<char>(1 << rng_.Below(8));
-  ++bits_flipped_;
+  rotted_ = true;
   inode.current.at(offset) ^= bit;
   if (offset < inode.synced.size()) inode.synced[offset] ^= bit;
+  for (Write& write : inode.unsynced) {
+    if (offset - write.offset < write.bytes.size()) write.bytes[offset - write.offset] ^= bit;
+  }
+}
+
+void Drive::FlipBitBeneathCache(const std::string& path, uint64_t offset) {
+  rotted_ = true;
+  names_.at(path)->synced.at(offset) ^= static_cast<char>(1 << rng_.Below(8));
+}
+
+void Drive::BreakSector(const std::string& path, uint64_t offset) {
+  rotted_ = true;
+  names_.at(path)->bad_pages.insert(offset - offset % kPageBytes);
 }
 
 std::string Drive::Rot(std::string_view prefix) {

@@ -31,7 +31,8 @@ class Drive {
   uint64_t capacity = kCapacity;
   Duration sync_time = kSyncTime;
   double error_chance = 0;  // Of kIo, for each call.
-  bool read_only = false;   // Every change fails.
+  bool read_only = false;   // Every change fails, and so does opening a file for one.
+  bool dead = false;        // Reads and changes fail. Names and sizes are still cached.
 
   // Calls `trip` just before the change (write, sync, create, rename or remove) that follows
   // `changes` more. If it stops the process, that change and the rest of the work never happen.
@@ -46,9 +47,15 @@ class Drive {
   // Paths and sizes, synced or not.
   std::map<std::string, uint64_t> Files() const;
   uint64_t UsedBytes() const;
-  size_t bits_flipped() const { return bits_flipped_; }
+  // Whether a bit was ever flipped, or a sector broken.
+  bool rotted() const { return rotted_; }
   void FlipBit(const std::string& path, uint64_t offset);
-  // Flips a bit in a random file whose path starts with `prefix`. Returns the path, or "" if none.
+  // Reads see it only once the file is no longer cached. The byte must be synced.
+  void FlipBitBeneathCache(const std::string& path, uint64_t offset);
+  // The page with this byte cannot be read, nor written in part, until it is written whole.
+  void BreakSector(const std::string& path, uint64_t offset);
+  // Does one of those to a random file whose path starts with `prefix`. Returns the path, or "" if
+  // there is none.
   std::string Rot(std::string_view prefix = "");
 
  private:
@@ -64,6 +71,9 @@ class Drive {
     Bytes current;
     Bytes synced;
     std::vector<Write> unsynced;
+    std::set<uint64_t> bad_pages;  // Their offsets.
+
+    bool IsBad(uint64_t offset, uint64_t size) const;
   };
 
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
@@ -81,7 +91,7 @@ class Drive {
   Names names_;
   Names synced_names_;
   std::vector<Names> unsynced_names_;
-  size_t bits_flipped_ = 0;
+  bool rotted_ = false;
   size_t changes_to_trip_ = 0;
   std::function<void()> trip_;
 };

@@ -67,7 +67,7 @@ void AwaitMirrored(Deployment& deployment, Site& primary) {
 void AwaitRepaired(Deployment& deployment, Site& site) {
   // Nothing but rot may need a scrub to be found.
   const bool has_rot = std::ranges::any_of(
-      site.nodes(), [](const Node& node) { return node.machine.drive().bits_flipped() > 0; });
+      site.nodes(), [](const Node& node) { return node.machine.drive().rotted(); });
   for (const LogId log : LogsAndStreams(site.view())) {
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
                  [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });

@@ -40,7 +40,8 @@ class Scrub : public Verb {
 
  private:
   bool Sound() const {
-    return errors_.empty() && total_.copies_unrepaired == 0 && total_.extents_unreadable == 0;
+    return errors_.empty() && total_.copies_unrepaired == 0 && total_.copies_unchecked == 0 &&
+           total_.extents_unreadable == 0;
   }
 
   void PrintJson() const {

@@ -68,7 +68,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
                            std::vector<NodeId> chosen, size_t count, std::span<const NodeId> avoid,
                            bool optional = false) {
   const View& view = cluster.view();
-  const size_t per_domain = std::max<size_t>(view.settings.code.m, 1);
+  const size_t per_domain = MostPerDomain(view.settings);
   const size_t preferred = PreferredPerDomain(view);
   const bool avoid_slow = AvoidsSlowNodes(cluster);
   std::map<std::string_view, size_t> in_domain;
@@ -166,6 +166,16 @@ bool CanPlaceBelow(const Cluster& cluster, Fullness limit) {
 }  // namespace
 
 uint64_t RingPlace(NodeId node, uint64_t shuffle) { return Mix(shuffle << 32 | Raw(node)); }
+
+size_t MostPerDomain(const Settings& settings) { return std::max<size_t>(settings.code.m, 1); }
+
+bool DomainHasRoom(const View& view, std::span<const NodeId> others, NodeId node) {
+  const size_t beside = std::ranges::count_if(others, [&](NodeId other) {
+    const Member* member = view.Find(other);
+    return member != nullptr && member->domain == view.Find(node)->domain;
+  });
+  return beside < MostPerDomain(view.settings);
+}
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
   const size_t width = cluster.settings().code.width();

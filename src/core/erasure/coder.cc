@@ -207,6 +207,11 @@ std::shared_ptr<const Recipe> Coder::Plan(BlockSet usable, std::span<const Part>
   return cache[std::move(key)] = Search(usable, wanted);
 }
 
+std::shared_ptr<const Recipe> Coder::PlanFromParts(std::span<const Part> usable,
+                                                   std::span<const Part> wanted) const {
+  return Solve(*GeneratorOf(code_, layout_, parts_), parts_, usable, wanted);
+}
+
 std::shared_ptr<const Recipe> Coder::Search(BlockSet usable, std::span<const Part> wanted) const {
   HARBOR_CHECK(code_.k > 0 && code_.width() <= kMaxWidth && !wanted.empty());
   const auto generator = GeneratorOf(code_, layout_, parts_);

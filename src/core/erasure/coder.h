@@ -93,6 +93,9 @@ class Coder {
   std::shared_ptr<const Recipe> Encoder() const;
   // The way to `wanted` that reads least from `usable`, or null if those are too few.
   std::shared_ptr<const Recipe> Plan(BlockSet usable, std::span<const Part> wanted) const;
+  // The same from single parts, which may do when more than m blocks lack one. Slower.
+  std::shared_ptr<const Recipe> PlanFromParts(std::span<const Part> usable,
+                                              std::span<const Part> wanted) const;
 
  private:
   std::shared_ptr<const Recipe> Search(BlockSet usable, std::span<const Part> wanted) const;

@@ -21,6 +21,9 @@ class File {
   }
   // Fills `out` if the system has those bytes in memory. Never waits for them, and never throws.
   virtual bool ReadCached(std::span<char> out, uint64_t offset) = 0;
+  // Has the system forget what it has cached, so that reads come from the disk. Bytes that are not
+  // synced may stay.
+  virtual void Uncache() = 0;
   virtual uint64_t Size() = 0;
   virtual void Write(uint64_t offset, BytesView bytes) = 0;
   // Makes the contents durable, but not the name.
@@ -41,6 +44,8 @@ class Disk {
   virtual ~Disk() = default;
   // Without `create`, a missing file is kNotFound.
   virtual std::shared_ptr<File> Open(const std::string& path, bool create) = 0;
+  // Works on a disk that takes no writes. A missing file is kNotFound.
+  virtual std::shared_ptr<File> OpenToRead(const std::string& path) = 0;
   // The file must exist, and whoever opened it so before must have let go of it.
   virtual std::shared_ptr<SyncedFile> OpenSynced(const std::string& path);
   // A missing file is no error.

@@ -67,6 +67,8 @@ class PosixFile final : public File {
     return ReadCached(out, offset);
   }
 
+  void Uncache() override { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
   uint64_t Size() override {
     struct stat status;
     if (fstat(descriptor_, &status) != 0) FailOn("examine", path_);
@@ -140,6 +142,10 @@ PosixDisk::~PosixDisk() { close(lock_); }
 
 std::shared_ptr<File> PosixDisk::Open(const std::string& path, bool create) {
   return std::make_shared<PosixFile>(root_ / path, create ? O_RDWR | O_CREAT : O_RDWR);
+}
+
+std::shared_ptr<File> PosixDisk::OpenToRead(const std::string& path) {
+  return std::make_shared<PosixFile>(root_ / path, O_RDONLY);
 }
 
 std::shared_ptr<SyncedFile> PosixDisk::OpenSynced(const std::string& path) {

@@ -241,7 +241,7 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
   }
   if (away.empty()) return;
   const std::string_view action =
-      report.stripes.unreadable > 0u
+      report.stripes.unreadable > 0u || !report.etcd_answers
           ? "Start what is down."
           : "Start what is down. If a disk is gone for good, `harbor nodes evict` rebuilds it now "
             "instead of after the repair delay.";

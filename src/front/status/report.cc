@@ -205,15 +205,25 @@ std::optional<WallMs> CompleteThrough(const std::vector<LogReport>& logs) {
   return least;
 }
 
-StripeReport ReportStripes(Code code, const std::vector<Holding>& claims) {
+// Owners learn from etcd that a holder is down.
+bool OwnersMayMissALoss(const Survey& survey) {
+  return !survey.etcd_answers && std::ranges::any_of(survey.failures, [&](const auto& failure) {
+    return survey.view.members.at(failure.first).Alive();
+  });
+}
+
+StripeReport ReportStripes(const Survey& survey, const std::vector<Holding>& claims) {
+  const Code code = survey.view.settings.code;
+  const bool doubtful = OwnersMayMissALoss(survey);
   StripeReport stripes;
   uint64_t healthy = 0;
   uint64_t degraded = 0;
   uint64_t unreadable = 0;
   for (const Holding& claim : claims) {
-    stripes.logs_unsurveyed += !claim.open() || !claim.log->health.surveyed;
+    stripes.logs_unsurveyed += doubtful || !claim.open() || !claim.log->health.surveyed;
     if (claim.log == nullptr) continue;
     for (const auto& [blocks, count] : StripesByBlocksRemaining(code, *claim.log)) {
+      if (doubtful && blocks == code.width()) continue;
       stripes.by_blocks_remaining[blocks] += count;
       (blocks == code.width() ? healthy : degraded) += count;
       if (blocks < code.k) unreadable += count;
@@ -355,7 +365,7 @@ Report BuildReport(const Survey& survey) {
   report.current = IsCurrent(report);
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
-  report.stripes = ReportStripes(settings.code, claims);
+  report.stripes = ReportStripes(survey, claims);
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   report.storage = ReportStorage(report.nodes, claims);
   report.advice = Advise(report);

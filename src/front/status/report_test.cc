@@ -131,6 +131,19 @@ TEST_F(ReportTest, CrippledStandbyIsToldNeitherToPromoteNorToEvict) {
   EXPECT_HAS(AdviceOn("too-few-nodes"), "takes 14 nodes, and 13 are up");
 }
 
+TEST_F(ReportTest, NoStripeIsWholeWhileADeadNodeCannotBeMarkedDown) {
+  survey_.etcd_answers = false;
+  Put(survey_.view, OwnerKey(LogId{3}), Owner{Node(4), Epoch{5}});
+  Reading(4).status.logs.push_back(Log(3));
+  Silence(3);
+  Json status = Status();
+  EXPECT_EQ(status["stripes"]["healthy"], nullptr);
+  EXPECT_EQ(status["stripes"]["degraded"], nullptr);
+  EXPECT_EQ(status["stripes"]["logs_unsurveyed"], 12);
+  EXPECT_EQ(status["repair"]["bytes_left"], nullptr);
+  EXPECT_PRED_FORMAT2(testing::IsNotSubstring, "evict", AdviceOn("nodes"));
+}
+
 TEST_F(ReportTest, UnsurveyedStripesAreNotHealthyButKnownLossesCount) {
   MakeStandby();
   Log(0).health.surveyed = false;

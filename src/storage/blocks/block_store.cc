@@ -16,6 +16,7 @@ constexpr Duration kCountPatience = 200ms;
 Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
     : files_(std::make_shared<CopyFiles>(disk)),
       writes_(disk),
+      reads_(disk, writes_),
       cached_(std::move(disk)),
       local_cache_(options.cache),
       incarnation_(incarnation),
@@ -33,11 +34,13 @@ Task<> Store::Start() {
   co_await MeasureSpace();
   scope_.Spawn(Watch());
   scope_.Spawn(writes_.Run());
+  scope_.Spawn(reads_.Run());
 }
 
 void Store::Serve(RpcServer& server) {
   server.Handle<AppendBlocks>([this](auto request) { return Append(std::move(request)); });
   server.Handle<ReadBlocks>([this](auto request) { return Read(request); });
+  server.Handle<SalvageBlocks>([this](auto request) { return Salvage(request); });
   server.Handle<ReadRanges>([this](auto request) { return ReadMany(std::move(request)); });
   server.Handle<ReadCopies>([this](auto request) { return ReadSmall(std::move(request)); });
   server.Handle<FenceLog>([this](auto request) { return Fence(request); });
@@ -51,7 +54,12 @@ BlockStore::Usage Store::usage() const {
           scheduler_.busy()};
 }
 
-// Lists the copies even if the replay fails, so that a full disk can still be read and emptied.
+std::string Store::write_problem() const {
+  const std::string problem = writes_.problem();
+  return problem.empty() ? load_problem_ : problem;
+}
+
+// Lists the copies even if the journal cannot be read, so that they can still be read and deleted.
 Task<> Store::Load() {
   Result<> recovered = co_await Try(journal_.Recover());
   const auto logs = co_await Blocking([files = files_] { return files->ListLogs(); });
@@ -86,7 +94,8 @@ Task<> Store::MeasureSpace() {
 Task<> Store::Watch() {
   while (true) {
     co_await Sleep(kWatchPeriod);
-    if (!loaded_) (void)co_await Try(Load());
+    const Result<> loaded = co_await Try(loaded_ ? journal_.Recover() : Load());
+    load_problem_ = loaded.Is(Fault::kIo) ? loaded.error().what() : "";
     resting_.PutOldToRest();
     co_await Blocking([files = files_] { files->WriteTails(); });
     co_await MeasureSpace();

@@ -38,7 +38,7 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   virtual Usage usage() const = 0;
-  // As WriteWatch::problem.
+  // As WriteWatch::problem, or why the journal cannot be read.
   virtual std::string write_problem() const = 0;
   // As CommitWaits::TakeLongest.
   virtual std::optional<Duration> TakeLongestCommitWait() = 0;

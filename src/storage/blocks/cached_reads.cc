@@ -14,7 +14,7 @@ constexpr Duration kPauseAfterMiss = 10ms;
 
 std::optional<Bytes> ReadIfCached(Disk& disk, const ReadRanges& request) {
   try {
-    const auto file = disk.Open(PathOf(request.copy), false);
+    const auto file = disk.OpenToRead(PathOf(request.copy));
     Bytes joined(LikelyBytes(request.ranges), '\0');
     std::span<char> rest(joined);
     for (const ByteRange& range : request.ranges) {

@@ -33,17 +33,43 @@ std::optional<CopyId> ParseName(LogId log, std::string_view name) {
   return std::nullopt;
 }
 
+template <class Open>
+std::shared_ptr<File> NullIfMissing(Open open) {
+  try {
+    return open();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kNotFound) throw;
+    return nullptr;
+  }
+}
+
 }  // namespace
 
-bool Reaches(File& file, uint64_t length) {
-  return length == 0 || !file.Read(length - 1, 1).empty();
-}
+bool Reaches(File& file, uint64_t length) { return file.Size() >= length; }
 
 std::string PathOf(const CopyId& copy) { return PathOf(Folder::Of(copy)) + "/" + NameOf(copy); }
 
+void CopyFiles::SetPatches(std::map<CopyId, Patches> patches) {
+  const std::lock_guard lock(mutex_);
+  patches_ = std::move(patches);
+}
+
+Patches CopyFiles::PatchesOf(const CopyId& copy) {
+  const std::lock_guard lock(mutex_);
+  const auto found = patches_.find(copy);
+  return found == patches_.end() ? nullptr : found->second;
+}
+
+bool CopyFiles::IsAllInFile(const CopyId& copy) { return !tails_.Has(copy) && !PatchesOf(copy); }
+
+std::shared_ptr<File> CopyFiles::FindToRead(const CopyId& copy) {
+  return NullIfMissing([&] { return disk_->OpenToRead(PathOf(copy)); });
+}
+
 std::shared_ptr<File> CopyFiles::OpenToRead(const CopyId& copy) {
+  if (Patches patches = PatchesOf(copy)) return WithPatches(FindToRead(copy), std::move(patches));
   std::optional<CopyTail> tail = tails_.Of(copy);
-  auto file = disk_->Open(PathOf(copy), false);
+  auto file = disk_->OpenToRead(PathOf(copy));
   return tail ? WithTail(std::move(file), std::move(*tail)) : file;
 }
 
@@ -78,12 +104,7 @@ void CopyFiles::WriteTails() {
 }
 
 std::shared_ptr<File> CopyFiles::FindFile(const CopyId& copy) {
-  try {
-    return disk_->Open(PathOf(copy), false);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kNotFound) throw;
-    return nullptr;
-  }
+  return NullIfMissing([&] { return disk_->Open(PathOf(copy), false); });
 }
 
 std::shared_ptr<File> CopyFiles::OpenToWrite(const CopyId& copy, uint64_t offset) {
@@ -112,12 +133,13 @@ std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
     sizes.push_back(file ? file->Size() : 0);
     disk_->Remove(PathOf(copy));
     tails_.Forget(copy);
+    const std::lock_guard lock(mutex_);
+    patches_.erase(copy);
   }
   return sizes;
 }
 
 std::vector<LogId> CopyFiles::ListLogs() {
-  disk_->MakeFolder(kBlocksFolder);
   std::vector<LogId> logs;
   for (const Disk::Listed& entry : disk_->List(kBlocksFolder)) {
     const auto log = static_cast<uint32_t>(LeadingNumber(entry.name));
@@ -128,6 +150,13 @@ std::vector<LogId> CopyFiles::ListLogs() {
 
 CopyFiles::Lengths CopyFiles::List(Folder folder) {
   const auto tails = tails_.Spans();  // First, since they may be written meanwhile.
+  Lengths lengths;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [copy, patches] : patches_) {
+      if (Folder::Of(copy) == folder) lengths[copy] = patches->back().end();
+    }
+  }
   std::vector<Disk::Listed> entries;
   try {
     entries = disk_->List(PathOf(folder));
@@ -135,13 +164,12 @@ CopyFiles::Lengths CopyFiles::List(Folder folder) {
     MakeFolders(folder.log);  // It may have been wiped.
     entries = disk_->List(PathOf(folder));
   }
-  Lengths lengths;
   for (const Disk::Listed& entry : entries) {
     const auto copy = ParseName(folder.log, entry.name);
     if (!copy || Folder::Of(*copy) != folder) continue;
     const auto tail = tails.find(*copy);
     const bool goes_on = tail != tails.end() && entry.size >= tail->second.first;
-    lengths[*copy] = goes_on ? std::max(entry.size, tail->second.second) : entry.size;
+    lengths[*copy] = std::max({lengths[*copy], entry.size, goes_on ? tail->second.second : 0});
   }
   return lengths;
 }

@@ -6,7 +6,7 @@
 
 #include "core/erasure/stripe.h"
 #include "core/runtime/disk.h"
-#include "storage/blocks/copy_tails.h"
+#include "storage/blocks/patched_file.h"
 
 namespace harbor {
 
@@ -30,7 +30,7 @@ std::string PathOf(const CopyId& copy);
 bool Reaches(File& file, uint64_t length);
 
 // The files of copies. Thread-safe. Calls block, and throw as Disk does. A copy's last
-// bytes may be in `tails()`, so only these calls see it whole.
+// bytes may be in `tails()` or in patches, so only these calls see it whole.
 class CopyFiles {
  public:
   using Lengths = std::map<CopyId, uint64_t>;
@@ -39,9 +39,14 @@ class CopyFiles {
 
   Disk& disk() { return *disk_; }
   CopyTails& tails() { return tails_; }
+  // Replaces all patches.
+  void SetPatches(std::map<CopyId, Patches> patches);
+  bool IsAllInFile(const CopyId& copy);
 
   // Throws kNotFound if there is no such file.
   std::shared_ptr<File> OpenToRead(const CopyId& copy);
+  // The file alone. Null if there is none.
+  std::shared_ptr<File> FindToRead(const CopyId& copy);
   // Null if there is no such file. Writes its tail first.
   std::shared_ptr<File> Find(const CopyId& copy);
   // Creates the file only for offset 0. Throws kRefused if it is gone or ends before `offset`.
@@ -59,12 +64,14 @@ class CopyFiles {
 
  private:
   std::shared_ptr<File> FindFile(const CopyId& copy);
+  Patches PatchesOf(const CopyId& copy);
   void MakeFolders(LogId log);
   bool HasFolders(LogId log);
 
   std::shared_ptr<Disk> disk_;
   CopyTails tails_;
   std::mutex mutex_;
+  std::map<CopyId, Patches> patches_;
   std::set<LogId> folders_;  // Made since the start. Making one costs a sync.
 };
 

@@ -1,5 +1,6 @@
 #include "storage/blocks/copy_reads.h"
 
+#include "storage/blocks/bad_pages.h"
 #include "storage/blocks/copy_files.h"
 
 namespace harbor {
@@ -8,7 +9,8 @@ Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
   Joined joined{std::move(room)};
   for (const ByteRange& range : ranges) {
     const size_t before = joined.bytes.size();
-    file.ReadOnto(joined.bytes, range.offset, range.size);
+    joined.unreadable_until = std::max(
+        joined.unreadable_until, ReadAroundBadPages(file, joined.bytes, range.offset, range.size));
     const size_t size = joined.bytes.size() - before;
     if (size == range.size) continue;
     joined.early_end = std::min(range.offset + size, joined.early_end.value_or(UINT64_MAX));
@@ -24,7 +26,7 @@ std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads) {
       if (!replies[i].empty()) continue;
       const auto [offset, size] = reads[i].range;
       try {
-        const auto file = disk.Open(PathOf(reads[i].copy), false);
+        const auto file = disk.OpenToRead(PathOf(reads[i].copy));
         Bytes bytes = may_wait ? file->Read(offset, size) : Bytes(size, '\0');
         if (may_wait || file->ReadCached(bytes, offset)) replies[i] = std::move(bytes);
       } catch (const Error&) {

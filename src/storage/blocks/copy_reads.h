@@ -10,6 +10,7 @@ namespace harbor {
 struct Joined {
   Bytes bytes;
   std::optional<uint64_t> early_end;  // Set if the file ends before a range does.
+  uint64_t unreadable_until = 0;      // As ReadAroundBadPages yields it.
 };
 
 // Blocks. The bytes are put in `room`.

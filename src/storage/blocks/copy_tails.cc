@@ -1,13 +1,11 @@
 #include "storage/blocks/copy_tails.h"
 
-#include "core/base/error.h"
-
 namespace harbor {
 namespace {
 
 constexpr int kMostIdleRounds = 2;
 
-class FileWithTail final : public File {
+class FileWithTail final : public ReadOnlyFile {
  public:
   FileWithTail(std::shared_ptr<File> file, CopyTail tail)
       : file_(std::move(file)), tail_(std::move(tail)) {}
@@ -20,17 +18,13 @@ class FileWithTail final : public File {
     if (next < tail_.offset || next >= tail_.end() || file_->Size() < tail_.offset) return;
     out.append(tail_.bytes, next - tail_.offset, size - read);
   }
-  bool ReadCached(std::span<char> /*out*/, uint64_t /*offset*/) override { return false; }
+  void Uncache() override { file_->Uncache(); }
   uint64_t Size() override {
     const uint64_t size = file_->Size();
     return size < tail_.offset ? size : std::max(size, tail_.end());
   }
-  void Write(uint64_t /*offset*/, BytesView /*bytes*/) override { Refuse(); }
-  void Sync() override { Refuse(); }
 
  private:
-  static void Refuse() { Fail(Fault::kIo, "the copy is open for reading"); }
-
   const std::shared_ptr<File> file_;
   const CopyTail tail_;
 };

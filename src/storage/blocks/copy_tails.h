@@ -50,6 +50,17 @@ class CopyTails {
   std::map<CopyId, Entry> entries_;
 };
 
+// A copy that is partly in memory.
+class ReadOnlyFile : public File {
+ public:
+  bool ReadCached(std::span<char> /*out*/, uint64_t /*offset*/) final { return false; }
+  void Write(uint64_t /*offset*/, BytesView /*bytes*/) final { Refuse(); }
+  void Sync() final { Refuse(); }
+
+ private:
+  static void Refuse() { Fail(Fault::kIo, "the copy is open for reading"); }
+};
+
 // For reading only. If the file was cut short of the tail, it ends there.
 std::shared_ptr<File> WithTail(std::shared_ptr<File> file, CopyTail tail);
 

@@ -25,9 +25,16 @@ size_t CostOf(const JournalRecord& record) { return record.bytes.size() + kJourn
 
 Task<> Journal::Recover() {
   if (recovered_) co_return;
-  co_await Blocking([files = files_, bytes = journal_bytes_] { RecoverJournal(*files, bytes); });
-  recovered_ = true;
-  sides_.fill({State::kFree});
+  const Result<> replayed = co_await Try(
+      Blocking([files = files_, bytes = journal_bytes_] { RecoverJournal(*files, bytes); }));
+  if (replayed.ok()) {
+    recovered_ = true;
+    sides_.fill({State::kFree});
+  } else if (!patched_) {
+    co_await Blocking([files = files_] { PatchFromJournal(*files); });
+    patched_ = true;
+    spdlog::warn("cannot replay the block journal yet: {}", replayed.error().what());
+  }
 }
 
 bool Journal::Takes(size_t size) const {
@@ -55,8 +62,8 @@ void Journal::Distrust() {
 }
 
 Task<> Journal::CheckFiles() {
-  const auto found = co_await Try(Blocking(
-      [files = files_, side = current_] { files->disk().Open(JournalPath(side), false); }));
+  const auto found = co_await Try(
+      Blocking([files = files_, side = current_] { files->disk().OpenToRead(JournalPath(side)); }));
   if (!found.Is(Fault::kNotFound)) co_return;
   removed_ = true;
   (void)co_await Try(Blocking([files = files_] { files->disk().MakeFolder(kBlocksFolder); }));

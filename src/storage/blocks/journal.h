@@ -17,7 +17,8 @@ class Journal {
   Journal(std::shared_ptr<CopyFiles> files, size_t journal_bytes, Duration sync_interval)
       : files_(std::move(files)), journal_bytes_(journal_bytes), sync_interval_(sync_interval) {}
 
-  // Replays what an earlier run left. Until that has succeeded, all records are refused.
+  // Replays what an earlier run left, and throws if it cannot be read. If it cannot be written, it
+  // is served from memory, and all records are refused until a later call has replayed it.
   Task<> Recover();
 
   // Whether an append of this size belongs here.
@@ -80,6 +81,7 @@ class Journal {
   std::optional<Lap> lap_;  // Empty between laps.
   size_t lap_bytes_ = 0;
   bool recovered_ = false;
+  bool patched_ = false;
   bool tails_allowed_ = false;
   bool removed_ = false;
   std::deque<Waiting> waiting_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/blocks/bad_pages.h"
+
 namespace harbor {
 namespace {
 
@@ -10,8 +12,9 @@ void Blank(Disk& disk, File& journal, size_t journal_bytes) {
   disk.SyncFolder(kBlocksFolder);  // First, so that a file of full size has a durable name.
   // In small writes, or the system may cache the file in large pages and sync those whole.
   const Bytes zeros(4 * kKiB, '\0');
-  for (size_t at = 0; at < journal_bytes; at += zeros.size()) {
-    journal.Write(at, BytesView(zeros).substr(0, journal_bytes - at));
+  const size_t size = std::max<size_t>(journal_bytes, journal.Size());
+  for (size_t at = 0; at < size; at += zeros.size()) {
+    journal.Write(at, BytesView(zeros).substr(0, size - at));
   }
   journal.Sync();
 }
@@ -19,26 +22,36 @@ void Blank(Disk& disk, File& journal, size_t journal_bytes) {
 std::vector<JournalRecord> ReadSide(Disk& disk, size_t side) {
   Bytes bytes;
   try {
-    const auto file = disk.Open(JournalPath(side), false);
-    for (Bytes more; !(more = file->Read(bytes.size(), kMiB)).empty();) {
-      bytes += more;
-    }
+    bytes = ReadAllThatIsLeft(*disk.OpenToRead(JournalPath(side)));
   } catch (const Error& error) {
     if (error.fault() != Fault::kNotFound) throw;
   }
   return ParseJournal(bytes);
 }
 
-// Bytes never change once written, so the order of the sides does not matter, nor a second replay.
-void Replay(CopyFiles& files, std::vector<JournalRecord> records, bool create) {
-  std::map<CopyId, std::vector<JournalRecord>> by_copy;
-  for (JournalRecord& record : records) {
-    by_copy[record.copy].push_back(std::move(record));
+using Appends = std::map<CopyId, std::vector<JournalRecord>>;
+
+// Those of each copy that is not deleted, in order.
+Appends ReadAppends(Disk& disk, std::initializer_list<size_t> sides) {
+  Appends by_copy;
+  for (const size_t side : sides) {
+    for (JournalRecord& record : ReadSide(disk, side)) {
+      by_copy[record.copy].push_back(std::move(record));
+    }
   }
-  std::set<CopyId> written;
+  std::erase_if(by_copy, [](const auto& copy) {
+    return std::ranges::any_of(copy.second, &JournalRecord::deletes);
+  });
   for (auto& [copy, appends] : by_copy) {
-    if (std::ranges::any_of(appends, &JournalRecord::deletes)) continue;
     std::ranges::sort(appends, {}, &JournalRecord::offset);
+  }
+  return by_copy;
+}
+
+// Bytes never change once written, so the order of the sides does not matter, nor a second replay.
+void Replay(CopyFiles& files, const Appends& by_copy, bool create) {
+  std::set<CopyId> written;
+  for (const auto& [copy, appends] : by_copy) {
     const auto file =
         create && appends[0].offset == 0 ? files.OpenToWrite(copy, 0) : files.Find(copy);
     if (!file) continue;
@@ -66,9 +79,8 @@ void RecoverJournal(CopyFiles& files, size_t journal_bytes) {
       if (error.fault() != Fault::kNotFound) throw;
     }
   }
-  std::vector<JournalRecord> records = ReadSide(disk, 0);
-  std::ranges::move(ReadSide(disk, 1), std::back_inserter(records));
-  Replay(files, std::move(records), true);
+  Replay(files, ReadAppends(disk, {0, 1}), true);
+  files.SetPatches({});
   for (const size_t side : {0, 1}) {
     try {
       Blank(disk, *disk.Open(JournalPath(side), true), journal_bytes);
@@ -76,6 +88,22 @@ void RecoverJournal(CopyFiles& files, size_t journal_bytes) {
       if (error.fault() != Fault::kNoSpace) throw;  // A lap tries again when it starts.
     }
   }
+}
+
+void PatchFromJournal(CopyFiles& files) {
+  std::map<CopyId, Patches> all;
+  for (auto& [copy, appends] : ReadAppends(files.disk(), {0, 1})) {
+    const auto file = files.FindToRead(copy);
+    uint64_t length = file ? file->Size() : 0;
+    std::vector<CopyTail> patches;
+    for (JournalRecord& append : appends) {
+      if (append.offset > length) break;
+      patches.push_back({append.offset, std::move(append.bytes)});
+      length = std::max(length, patches.back().end());
+    }
+    if (!patches.empty()) all[copy] = std::make_shared<std::vector<CopyTail>>(std::move(patches));
+  }
+  files.SetPatches(std::move(all));
 }
 
 void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies) {
@@ -109,7 +137,7 @@ void UnsyncedCopies::Sync(CopyFiles& files) const {
 }
 
 void RewriteCopies(CopyFiles& files, size_t side) {
-  Replay(files, ReadSide(files.disk(), side), false);
+  Replay(files, ReadAppends(files.disk(), {side}), false);
 }
 
 std::shared_ptr<SyncedFile> OpenSide(Disk& disk, size_t side, size_t journal_bytes) {

@@ -12,6 +12,8 @@ std::string JournalPath(size_t side);
 
 // At a start: puts both sides' records in their copies, durably, and then empties both.
 void RecoverJournal(CopyFiles& files, size_t journal_bytes);
+// For when that fails: has the copies read as if it had not, and leaves the disk as it is.
+void PatchFromJournal(CopyFiles& files);
 
 // What one side's records have left to be synced, before the side can be written again.
 class UnsyncedCopies {

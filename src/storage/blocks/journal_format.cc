@@ -40,6 +40,31 @@ Bytes LapOf(BytesView file) {
   return Bytes(file.substr(kLapAt, sizeof first.lap));
 }
 
+bool LooksLikeAGroup(BytesView bytes) {
+  const GroupHeader header = HeaderOf(bytes);
+  return header.lap != 0 && header.size <= bytes.size() - sizeof header &&
+         bytes[sizeof header] == kJournalVersion;
+}
+
+// Each group is found by `mark`, which it has at `mark_at`, so that a damaged one does not take the
+// later ones with it.
+void TakeGroups(BytesView file, BytesView mark, size_t mark_at,
+                std::vector<JournalRecord>& records) {
+  for (size_t found = file.find(mark, mark_at); found != BytesView::npos;) {
+    const BytesView rest = file.substr(found - mark_at);
+    const GroupHeader header = HeaderOf(rest);
+    const size_t size = sizeof header + header.size;
+    const bool intact = header.size > 0 && size <= rest.size() &&
+                        header.checksum == GroupChecksum(rest.substr(0, size));
+    if (intact) {
+      auto more = UnpackVersioned<std::vector<JournalRecord>>(
+          kJournalVersion, "the block journal", rest.substr(sizeof header, header.size));
+      std::ranges::move(more, std::back_inserter(records));
+    }
+    found = file.find(mark, found + (intact ? size : 1));
+  }
+}
+
 }  // namespace
 
 Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records) {
@@ -57,23 +82,12 @@ Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records) {
 
 std::vector<JournalRecord> ParseJournal(BytesView file) {
   std::vector<JournalRecord> records;
-  if (file.size() < sizeof(GroupHeader)) return records;
+  if (file.size() <= sizeof(GroupHeader)) return records;
   const Bytes lap = LapOf(file);
-  if (lap.find_first_not_of('\0') == BytesView::npos) return records;
-
-  // Each group is found by its lap, so that a damaged one does not take the later ones with it.
-  for (size_t found = kLapAt; found != BytesView::npos;) {
-    const BytesView rest = file.substr(found - kLapAt);
-    const GroupHeader header = HeaderOf(rest);
-    const size_t size = sizeof header + header.size;
-    const bool intact =
-        size <= rest.size() && header.checksum == GroupChecksum(rest.substr(0, size));
-    if (intact) {
-      auto more = UnpackVersioned<std::vector<JournalRecord>>(
-          kJournalVersion, "the block journal", rest.substr(sizeof header, header.size));
-      std::ranges::move(more, std::back_inserter(records));
-    }
-    found = file.find(lap, found + (intact ? size : sizeof header));
+  if (lap.find_first_not_of('\0') != BytesView::npos) TakeGroups(file, lap, kLapAt, records);
+  // An earlier lap's appends are in their copies already, so they do no harm.
+  if (records.empty() && !LooksLikeAGroup(file)) {
+    TakeGroups(file, Bytes(1, kJournalVersion), sizeof(GroupHeader), records);
   }
   return records;
 }

@@ -23,8 +23,8 @@ constexpr size_t kJournalRecordOverhead = 80;
 
 Bytes EncodeGroup(uint64_t lap, const std::vector<JournalRecord>& records);
 
-// The records of every intact group of the first group's lap. Throws kRefused for an intact group
-// of another version.
+// The records of every intact group of the first group's lap, or of any lap if that group's header
+// is lost. Throws kRefused for an intact group of another version.
 std::vector<JournalRecord> ParseJournal(BytesView file);
 
 }  // namespace harbor

@@ -160,7 +160,7 @@ std::shared_ptr<File> LocalCache::FileOf(const Held& item) {
   if (item->dropped_) return nullptr;
   if (item->file_) return item->file_;
   lock.unlock();
-  std::shared_ptr<File> file = disk_->Open(PathOf(item->name_), false);
+  std::shared_ptr<File> file = disk_->OpenToRead(PathOf(item->name_));
   lock.lock();
   if (item->dropped_ || item->file_) return file;
   item->file_ = file;

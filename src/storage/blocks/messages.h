@@ -27,7 +27,7 @@ struct AppendBlocks {
 };
 
 // Short at the end of the copy. kNotFound if there is no such copy. kInvalid if the answer would
-// not fit in a message.
+// not fit in a message. kIo if any of it cannot be read.
 struct ReadBlocks {
   static constexpr std::string_view kMethod = "blocks.read";
   using Reply = Bytes;
@@ -37,6 +37,23 @@ struct ReadBlocks {
   uint64_t size = 0;
   Priority priority = Priority::kRead;
   HARBOR_FIELDS(copy, offset, size, priority);
+};
+
+struct Salvaged {
+  Bytes bytes;                    // With zeros for the pages that cannot be read.
+  uint64_t unreadable_until = 0;  // Where in the copy the last of those ends.
+  HARBOR_FIELDS(bytes, unreadable_until);
+};
+
+// As ReadBlocks, but a bad sector costs only its own page.
+struct SalvageBlocks {
+  static constexpr std::string_view kMethod = "blocks.salvage";
+  using Reply = Salvaged;
+
+  CopyId copy;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  HARBOR_FIELDS(copy, offset, size);
 };
 
 struct ByteRange {
@@ -52,7 +69,8 @@ struct CellSum {
   HARBOR_FIELDS(format, factors);
 };
 
-// As ReadBlocks, for several ranges of one copy. The reply has one after another.
+// As ReadBlocks, for several ranges of one copy. The reply has one after another. A page that
+// cannot be read comes as zeros, which its checksums reject.
 // With `sum` they are cells, as many in each, and the reply is their weighted sum. kIo if a cell is
 // missing or damaged.
 struct ReadRanges {
@@ -133,7 +151,7 @@ struct CopyList {
   HARBOR_FIELDS(incarnation, copies, table_bytes);
 };
 
-// What is on the disk now, in order of id.
+// What is on the disk now, in order of id. kIo if the disk has died.
 struct ListCopies {
   static constexpr std::string_view kMethod = "blocks.list";
   using Reply = CopyList;

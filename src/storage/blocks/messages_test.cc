@@ -43,6 +43,9 @@ TEST(GoldenMessages, Reads) {
       R"([[7,8,9,2], [[30,40]], 2, [[[7,8,9,2], 3, 4096], ""]])");
   ExpectPinned("blocks.copies", ReadCopies{.reads = {{.copy = kCopy, .range = range}}},
                "[[[[7,8,9,2], [30,40]]]]");
+  ExpectPinned("blocks.salvage", SalvageBlocks{.copy = kCopy, .offset = 30, .size = 40},
+               "[[7,8,9,2], 30, 40]");
+  ExpectPinned(Salvaged{.bytes = "ab", .unreadable_until = 30}, R"(["ab", 30])");
   ExpectPinned("blocks.list", ListCopies{.log = LogId{7}}, "[7]");
   ExpectPinned(
       CopyList{

@@ -6,6 +6,7 @@
 #include "storage/blocks/disk_scheduler.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal.h"
+#include "storage/blocks/read_watch.h"
 #include "storage/blocks/resting_tables.h"
 #include "storage/blocks/write_watch.h"
 
@@ -20,7 +21,7 @@ class Store final : public BlockStore {
   Task<> Start();
   void Serve(RpcServer& server);
   Usage usage() const override;
-  std::string write_problem() const override { return writes_.problem(); }
+  std::string write_problem() const override;
   std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }
   void RequireGeneration(uint32_t generation) override {
     generation_ = std::max(generation_, generation);
@@ -51,8 +52,10 @@ class Store final : public BlockStore {
   Task<Empty> Vouch(VouchForOwner request);
 
   // In store_reads.cc.
-  Task<> SyncForScrub(CopyId id);
+  Task<> PrepareForScrub(CopyId id);
+  Task<Salvaged> Salvage(SalvageBlocks request);
   Task<Bytes> ReadMany(ReadRanges request);
+  Task<Salvaged> ReadWhatIsLeft(ReadRanges request);
   Task<std::vector<Bytes>> ReadSmall(ReadCopies request);
   void NoteLoss(const CopyId& id, std::optional<uint64_t> length);
 
@@ -65,6 +68,7 @@ class Store final : public BlockStore {
 
   std::shared_ptr<CopyFiles> files_;
   WriteWatch writes_;
+  ReadWatch reads_;
   CachedReads cached_;
   std::shared_ptr<LocalCache> local_cache_;
   Incarnation incarnation_;
@@ -74,6 +78,7 @@ class Store final : public BlockStore {
   CommitWaits commit_waits_;
   uint64_t bytes_read_for_repair_ = 0;
   bool loaded_ = false;
+  std::string load_problem_;
   bool warned_of_loss_ = false;
   KnownLogs logs_;
   RestingTables resting_;

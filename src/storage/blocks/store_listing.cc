@@ -80,6 +80,8 @@ Task<Mutex::Guard> Store::AwaitTurnToList(LogId log) {
 }
 
 Task<CopyList> Store::List(LogId id) {
+  // The system may still have the names and sizes in its cache.
+  if (reads_.failing()) Fail(Fault::kIo, "this disk can be neither written nor read");
   KnownLog& log = logs_[id];
   CopyList list{.incarnation = incarnation_, .table_bytes = resting_.TableBytes()};
   if (loaded_ && log.copies.empty() && !resting_.MayHaveAny(id)) co_return list;

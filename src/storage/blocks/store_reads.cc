@@ -9,24 +9,39 @@ namespace harbor {
 
 Task<Bytes> Store::Read(ReadBlocks request) {
   if (request.priority == Priority::kScrub && request.offset == 0) {
-    co_await SyncForScrub(request.copy);
+    co_await PrepareForScrub(request.copy);
   }
   ReadRanges one{request.copy, {{request.offset, request.size}}, request.priority};
-  co_return co_await ReadMany(std::move(one));
+  Salvaged read = co_await ReadWhatIsLeft(std::move(one));
+  if (read.unreadable_until > 0) Fail(Fault::kIo, "{} has a bad sector", PathOf(request.copy));
+  co_return std::move(read.bytes);
 }
 
-// A scrub cannot see damage in the journal, so what it passes must not depend on that.
-Task<> Store::SyncForScrub(CopyId id) {
-  if (!journal_.Holds(id)) co_return;
-  auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
-  const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
-  if (synced.ok()) co_return;
-  journal_.Distrust();
-  throw Error(synced.error());
+Task<Salvaged> Store::Salvage(SalvageBlocks request) {
+  return ReadWhatIsLeft({request.copy, {{request.offset, request.size}}});
+}
+
+Task<Bytes> Store::ReadMany(ReadRanges request) {
+  co_return (co_await ReadWhatIsLeft(std::move(request))).bytes;
+}
+
+// What a scrub passes must be on the disk itself, and not only in the journal or the system's
+// cache.
+Task<> Store::PrepareForScrub(CopyId id) {
+  if (journal_.Holds(id)) {
+    auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
+    const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
+    if (!synced.ok()) {
+      journal_.Distrust();
+      throw Error(synced.error());
+    }
+  }
+  co_await scheduler_.Run(Priority::kScrub, 0,
+                          [files = files_, id] { files->OpenToRead(id)->Uncache(); });
 }
 
 // Opens the file each time, since an open one would hide its removal.
-Task<Bytes> Store::ReadMany(ReadRanges request) {
+Task<Salvaged> Store::ReadWhatIsLeft(ReadRanges request) {
   const CopyId id = request.copy;
   const KnownCopy* copy = Find(id);
   if (copy ? !copy->exists : !resting_.MayHave(id)) {
@@ -34,10 +49,10 @@ Task<Bytes> Store::ReadMany(ReadRanges request) {
   }
   const bool resting = copy == nullptr;
   const size_t cost = resting ? LikelyBytes(request.ranges) : Clip(request.ranges, copy->stored);
-  if (request.priority == Priority::kRead && cached_.Takes(cost) && !files_->tails().Has(id)) {
+  if (request.priority == Priority::kRead && cached_.Takes(cost) && files_->IsAllInFile(id)) {
     if (std::optional<Bytes> reply = co_await cached_.Read(request)) {
       scheduler_.NoteDemand(cost);
-      co_return std::move(*reply);
+      co_return Salvaged{std::move(*reply)};
     }
   }
   // The loop will free it, and has pages to reuse. A disk thread would fault in new ones.
@@ -57,7 +72,7 @@ Task<Bytes> Store::ReadMany(ReadRanges request) {
   if (!resting && joined->early_end) NoteLoss(id, joined->early_end);
   if (sums && joined->early_end) Fail(Fault::kIo, "a cell is missing");
   if (request.priority == Priority::kRepair) bytes_read_for_repair_ += joined->bytes.size();
-  co_return std::move(joined->bytes);
+  co_return Salvaged{std::move(joined->bytes), joined->unreadable_until};
 }
 
 Task<std::vector<Bytes>> Store::ReadSmall(ReadCopies request) {

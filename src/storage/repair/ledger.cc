@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/members/placement.h"
 #include "core/base/checksum.h"
 #include "core/runtime/ticks.h"
 
@@ -55,8 +56,9 @@ Task<> Ledger::Watch() {
       members_ = std::move(members);
       ++members_version_;
       reviewed_ = false;
-      std::erase_if(unsurveyed_,
-                    [this](NodeId node) { return members_[node].first > Condition::kDraining; });
+      std::erase_if(unsurveyed_, [this](NodeId node) {
+        return members_[node].condition > Condition::kDraining;
+      });
     }
     FollowOpenExtents();
     if (!reviewed_ || Now() >= next_review) {
@@ -77,14 +79,19 @@ Ledger::Members Ledger::ReadMembers() const {
     return time >= delay_ / kNoMarginDivisor ? Condition::kDown : Condition::kJustDown;
   };
   Members members;
-  members[kStranger].first = absent_for(Now() - started_at_);
+  members[kStranger].condition = absent_for(Now() - started_at_);
   for (const auto& [id, member] : cluster_.view().members) {
     Condition condition = member.duty == Duty::kDraining ? Condition::kDraining : Condition::kUp;
     if (!member.up) {
       condition = absent_for(AgeOfStamp(member.since_ms, cluster_.clock().Civil(), started_at_));
     }
+    if (const auto failing = failing_since_.find(id); failing != failing_since_.end()) {
+      const bool leaving = member.duty == Duty::kDraining;
+      condition = std::max(condition, absent_for(leaving ? delay_ : Now() - failing->second));
+    }
     if (member.duty == Duty::kEvicted) condition = Condition::kGone;
-    members.emplace_hint(members.end(), id, std::pair(condition, member.incarnation));
+    const size_t domain = std::hash<std::string>()(member.domain);
+    members.emplace_hint(members.end(), id, Standing{condition, member.incarnation, domain});
   }
   return members;
 }
@@ -176,7 +183,7 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
   for (size_t i = 0; i < extent.holders.size(); ++i) {
     const Holder& holder = extent.holders[i];
     const auto member = members_.find(holder.node);
-    const auto [condition, incarnation] =
+    const auto [condition, incarnation, domain] =
         member != members_.end() ? member->second : members_[kStranger];
     const bool damaged =
         damage != damage_.end() && std::ranges::count(damage->second, holder, &Damage::holder) > 0;
@@ -189,6 +196,7 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
       changed_.Notify();
     }
   }
+  wound.due |= Crowding(extent, wound.due, wound.lost);
   // Extra holders may be lost before a stripe is short of any block.
   for (size_t i = 0, extras = extent.extras(); extras > 0 && wound.lost.any(); ++i) {
     extras -= wound.lost[i] ? 1 : 0;
@@ -197,6 +205,26 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
   if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while;
   if (unreachable > extent.code.m + extent.extras()) wound.due.reset();
   return wound;
+}
+
+// The blocks to move so that no failure domain keeps more than m, as after a node has changed its.
+BlockSet Ledger::Crowding(const Extent& extent, BlockSet due, BlockSet lost) const {
+  const size_t most = MostPerDomain(cluster_.settings());
+  std::array<size_t, kMaxWidth> domains;
+  size_t kept = 0;
+  BlockSet crowding;
+  // Those that are out of reach are the first to go.
+  for (const bool of_lost : {false, true}) {
+    for (size_t i = 0; i < extent.holders.size(); ++i) {
+      if (due[i] || lost[i] != of_lost) continue;
+      const auto member = members_.find(extent.holders[i].node);
+      if (member == members_.end()) continue;
+      const size_t beside = std::count(&domains[0], &domains[kept], member->second.domain);
+      crowding[i] = beside >= most;
+      domains[kept++] = member->second.domain;
+    }
+  }
+  return crowding;
 }
 
 bool Ledger::NeedsSurvey(const Holder& holder, Incarnation incarnation) const {
@@ -298,8 +326,17 @@ size_t Ledger::FailedRebuilds(const CopyId& extent) const {
 void Ledger::NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials) {
   std::ranges::sort(serials);
   surveys_[node] = {incarnation, std::move(serials)};
+  failing_since_.erase(node);
   const auto member = members_.find(node);
-  if (member != members_.end() && member->second.second == incarnation) unsurveyed_.erase(node);
+  if (member != members_.end() && member->second.incarnation == incarnation) {
+    unsurveyed_.erase(node);
+  }
+}
+
+void Ledger::NoteSilence(NodeId node) {
+  const auto member = members_.find(node);
+  if (member == members_.end() || member->second.condition > Condition::kDraining) return;
+  if (unsurveyed_.insert(node).second) changed_.Notify();
 }
 
 bool Ledger::ProposeMove(const CopyId& extent, size_t index, NodeId target) {

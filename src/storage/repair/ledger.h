@@ -31,6 +31,8 @@ class Ledger {
   uint64_t bytes_to_rebuild() const { return health_.bytes_to_rebuild; }
   // Brings everything up to date with the catalog.
   Task<> Review();
+  // Sealed or open.
+  std::optional<Extent> Find(const CopyId& extent) const;
   // The extent may have changed or gone.
   void Reassess(const CopyId& extent);
 
@@ -53,6 +55,12 @@ class Ledger {
   // The sealed extents of which too many copies are damaged, missing or on evicted nodes.
   std::vector<CopyId> LostExtents() const;
 
+  // Its copies count as those of a node that is down, until it is surveyed again.
+  void NoteDiskFailure(NodeId node) { failing_since_.emplace(node, Now()); }
+  bool DiskFails(NodeId node) const { return failing_since_.contains(node); }
+  // A holder does not answer. Until it does, or is marked down, the health is unknown.
+  void NoteSilence(NodeId node);
+
   bool idle() const { return wounds_.empty(); }
   // Asks for one try at moving a block, after all repairs. Ignored, giving false, if the extent
   // needs anything else; and forgotten if it comes to.
@@ -68,7 +76,14 @@ class Ledger {
 
  private:
   enum class Condition : uint8_t { kUp, kDraining, kJustDown, kDown, kGone };
-  using Members = std::map<NodeId, std::pair<Condition, Incarnation>>;
+  struct Standing {
+    Condition condition = Condition::kUp;
+    Incarnation incarnation{};
+    size_t domain = 0;  // A hash of its name.
+
+    bool operator==(const Standing&) const = default;
+  };
+  using Members = std::map<NodeId, Standing>;
   using Rank = std::tuple<size_t, bool, uint64_t, CopyId>;  // Margin, fading, a shuffle.
 
   struct Wound {
@@ -99,9 +114,9 @@ class Ledger {
   Task<> Watch();
   Members ReadMembers() const;
   void FollowOpenExtents();
-  std::optional<Extent> Find(const CopyId& extent) const;
   void Assess(const CopyId& id, const Extent* extent);
   Wound Examine(const Extent& extent);
+  BlockSet Crowding(const Extent& extent, BlockSet due, BlockSet lost) const;
   bool NeedsSurvey(const Holder& holder, Incarnation incarnation) const;
   void Enter(const Extent& extent, Wound& wound);
   void Withdraw(const CopyId& id, Wound& wound);
@@ -118,6 +133,7 @@ class Ledger {
   std::map<CopyId, std::pair<size_t, NodeId>> moves_;
   std::map<NodeId, Survey> surveys_;
   std::set<NodeId> unsurveyed_;
+  std::map<NodeId, Instant> failing_since_;
 
   std::map<CopyId, BlockSet> wide_;
   std::map<CopyId, Wound> wounds_;

@@ -83,9 +83,10 @@ Task<> Rebuilder::Dispatch() {
 }
 
 // Rebuilding in place keeps groups whole and disks level, but one node does all the writing.
-bool Rebuilder::MayRefill(NodeId node) const {
+bool Rebuilder::MayRefill(NodeId node, std::span<const NodeId> others) const {
   const Member* member = cluster_.view().Find(node);
   return cluster_.Healthy(node) && member->TakesWork() && !member->Full() && !member->slow &&
+         !ledger_.DiskFails(node) && DomainHasRoom(cluster_.view(), others, node) &&
          ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
 }
 
@@ -114,10 +115,10 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
     std::vector<NodeId> others(taken.begin(), taken.end());
     std::erase(others, present);
     try {
-      const bool refill = !job.retry && MayRefill(present);
+      const bool refill = !job.retry && MayRefill(present, others);
       const NodeId chosen = job.move_to ? *job.move_to : refill ? present : ChooseTarget(others);
       const Member& target = *cluster_.view().Find(chosen);
-      if (!target.TakesWork()) continue;
+      if (!target.TakesWork() || ledger_.DiskFails(chosen)) continue;
       if (target.Full()) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(

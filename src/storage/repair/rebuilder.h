@@ -22,7 +22,7 @@ class Rebuilder {
 
   Task<> Dispatch();
   Plan Place(Ledger::Job job);
-  bool MayRefill(NodeId node) const;
+  bool MayRefill(NodeId node, std::span<const NodeId> others) const;
   NodeId ChooseTarget(std::span<const NodeId> others);
   NodeId ChooseWorker(const Plan& plan, std::span<const uint64_t> reads) const;
   Task<> Run(Plan plan, Counted slot);

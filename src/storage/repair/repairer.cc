@@ -3,7 +3,7 @@
 #include "storage/repair/balancer.h"
 #include "storage/repair/narrower.h"
 #include "storage/repair/rebuilder.h"
-#include "storage/repair/scrubber.h"
+#include "storage/repair/scrub_round.h"
 #include "storage/repair/surveyor.h"
 #include "storage/repair/worker.h"
 
@@ -20,7 +20,8 @@ class OneLog final : public LogRepair {
         surveyor_(cluster, catalog, ledger_, collector_),
         narrower_(cluster, catalog, ledger_),
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
-        scrubber_(cluster, catalog, ledger_, options.scrub_period),
+        scrubber_(cluster, catalog, ledger_),
+        scrub_round_(cluster, catalog, ledger_, scrubber_, options.scrub_period),
         balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {
     gauge_.Add(ledger_);
   }
@@ -57,6 +58,7 @@ class OneLog final : public LogRepair {
   Narrower narrower_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
+  ScrubRound scrub_round_;
   Balancer balancer_;
 };
 

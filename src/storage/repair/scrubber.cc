@@ -10,43 +10,10 @@ namespace {
 
 constexpr CallOptions kCheckOptions{Priority::kScrub, 1min};
 constexpr size_t kExtentsAtOnce = 2;
-constexpr Duration kLongestTick = 10s;
 constexpr Duration kRepairPatience = 1min;
 constexpr size_t kHopelessAfterFailures = 4;
 
 }  // namespace
-
-Scrubber::Scrubber(Cluster& cluster, Catalog& catalog, Ledger& ledger, Duration period)
-    : cluster_(cluster), catalog_(catalog), ledger_(ledger), period_(period) {
-  if (period > 0s) scope_.Spawn(ScrubSlowly());
-}
-
-Task<> Scrubber::ScrubSlowly() {
-  const Duration tick = std::min(kLongestTick, period_ / 4 + 1ms);
-  std::optional<CopyId> last;
-  double rounds = 0;   // Owed for the open extents.
-  double extents = 0;  // Owed for the sealed ones.
-  while (true) {
-    co_await Sleep(tick);
-    const double share = std::chrono::duration<double>(tick) / period_;
-    Findings findings;
-    if ((rounds += share) >= 1) {
-      rounds = 0;
-      for (const Extent& extent : catalog_.open()) {
-        co_await Check(extent, findings);
-      }
-    }
-    extents += share * static_cast<double>(catalog_.sealed().size());
-    for (; extents >= 1 && !catalog_.sealed().empty(); --extents) {
-      // Each owner starts at random, or a log that often moves would never be scrubbed to its end.
-      if (!last) last = catalog_.sealed().IdAt(Random() % catalog_.sealed().size());
-      std::optional<Extent> next = catalog_.sealed().After(*last);
-      if (!next) next = catalog_.sealed().First();
-      last = next->id;
-      co_await Check(std::move(*next), findings);
-    }
-  }
-}
 
 Task<ScrubReport> Scrubber::ScrubNow() {
   const Counted impatient(ledger_.impatient(), ledger_.changed());
@@ -54,12 +21,12 @@ Task<ScrubReport> Scrubber::ScrubNow() {
   std::set<CopyId> ids;
   co_await VisitSealed(catalog_, [&ids](const Extent& extent) { ids.insert(extent.id); });
   for (const Extent& extent : catalog_.open()) {
-    co_await Check(extent, findings);
+    co_await CheckAll(extent, findings);
   }
   Gather<> checks;
   for (const CopyId& id : ids) {
     if (checks.pending() == kExtentsAtOnce) co_await checks.Next();
-    if (auto extent = catalog_.sealed().Find(id)) checks.Add(0, Check(*extent, findings));
+    if (auto extent = catalog_.sealed().Find(id)) checks.Add(0, CheckAll(*extent, findings));
   }
   while (co_await checks.Next()) {
   }
@@ -78,19 +45,27 @@ Task<ScrubReport> Scrubber::ScrubNow() {
   co_return findings.report;
 }
 
-Task<> Scrubber::Check(Extent extent, Findings& findings) {
+Task<> Scrubber::CheckAll(Extent extent, Findings& findings) {
+  const std::vector<Holder> unchecked = co_await Check(extent, extent.holders, findings);
+  findings.report.copies_unchecked += unchecked.size();
+}
+
+Task<std::vector<Holder>> Scrubber::Check(Extent extent, std::vector<Holder> holders,
+                                          Findings& findings) {
+  std::vector<Holder> unchecked;
   Gather<bool> checks;
   for (uint32_t index = 0; index < extent.holders.size(); ++index) {
+    if (std::ranges::count(holders, extent.holders[index]) == 0) continue;
     const Member* member = cluster_.view().Find(extent.holders[index].node);
     if (member != nullptr && member->Alive()) {
       checks.Add(index, cluster_.Call(member->id(), CheckCopy{extent, index}, kCheckOptions));
     } else {
-      ++findings.report.copies_unchecked;
+      unchecked.push_back(extent.holders[index]);
     }
   }
   while (auto check = co_await checks.Next()) {
     if (!check->result.ok()) {
-      ++findings.report.copies_unchecked;
+      unchecked.push_back(extent.holders[check->tag]);
       continue;
     }
     findings.report.bytes_checked += extent.length;
@@ -102,13 +77,17 @@ Task<> Scrubber::Check(Extent extent, Findings& findings) {
     ++findings.report.copies_damaged;
     findings.damaged.insert(extent.id);
   }
+  co_return unchecked;
+}
+
+bool Scrubber::AwaitsRepair(const CopyId& extent) const {
+  return ledger_.DamagedCopies(extent) > 0 &&
+         ledger_.FailedRebuilds(extent) < kHopelessAfterFailures;
 }
 
 Task<> Scrubber::AwaitRepairs(std::set<CopyId>& damaged) {
   const auto repaired = [this](const CopyId& id) { return ledger_.DamagedCopies(id) == 0; };
-  const auto hopeless = [this](const CopyId& id) {
-    return ledger_.FailedRebuilds(id) >= kHopelessAfterFailures;
-  };
+  const auto hopeless = [this](const CopyId& id) { return !AwaitsRepair(id); };
   Instant give_up = Now() + kRepairPatience;
   while (true) {
     if (std::erase_if(damaged, repaired) > 0) give_up = Now() + kRepairPatience;

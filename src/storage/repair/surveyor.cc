@@ -45,7 +45,7 @@ Task<> Surveyor::Sweep() {
     if (!members.empty()) last = (next == members.end() ? members.begin() : next)->first;
     std::vector<NodeId> nodes;
     for (const auto& [id, member] : members) {
-      const bool doubted = doubted_.erase(id) > 0 || !cluster_.Healthy(id);
+      const bool doubted = doubted_.erase(id) > 0 || !cluster_.Healthy(id) || ledger_.DiskFails(id);
       if (!member.Alive()) continue;
       if (id == last || doubted || member.duty == Duty::kDraining) nodes.push_back(id);
     }
@@ -89,7 +89,16 @@ Task<> Surveyor::SurveyBatch(std::span<const NodeId> nodes) {
               cluster_.Call(nodes[i], ListCopies{catalog_.ids().log()}, {Priority::kFlush, 10s}));
   }
   while (auto list = co_await lists.Next()) {
-    if (list->result.ok()) Compare(nodes[list->tag], expected[nodes[list->tag]], *list->result);
+    const NodeId node = nodes[list->tag];
+    if (list->result.ok()) {
+      Compare(node, expected[node], *list->result);
+    } else if (list->result.Is(Fault::kIo)) {
+      cluster_.NoteFailure(node);
+      ledger_.NoteDiskFailure(node);
+    } else if (!list->result.Is(Fault::kUnavailable) && !expected[node].empty()) {
+      // That may be overload, so it starts no rebuild.
+      ledger_.NoteSilence(node);
+    }
   }
 }
 

@@ -40,8 +40,9 @@ CellReader::CellReader(Cluster& cluster, Extent extent, Priority priority, Block
 
 Task<std::vector<Bytes>> CellReader::Read(Cells wanted) {
   auto bytes = co_await Try(ReadWithout(wanted, std::nullopt));
-  if (bytes.Is(Fault::kUnavailable) && met_damage_ && wanted.rows > 1) {
-    co_return co_await ReadInHalves(wanted);
+  if (bytes.Is(Fault::kUnavailable) && met_damage_) {
+    if (wanted.rows > 1) co_return co_await ReadInHalves(wanted);
+    if (layout_.coder().parts() > 1) co_return co_await ReadCellByCell(wanted);
   }
   if (!bytes.Is(Fault::kCorrupt)) co_return std::move(*bytes);
 
@@ -70,6 +71,32 @@ Task<std::vector<Bytes>> CellReader::ReadInHalves(const Cells& wanted) {
   }
   CheckWholeCopies(wanted, bytes);
   co_return bytes;
+}
+
+// Of one row. A copy with a damaged cell in one part still has those of the others.
+Task<std::vector<Bytes>> CellReader::ReadCellByCell(const Cells& wanted) {
+  Gather<Fetched> reads;
+  for (const Part part : layout_.coder().PartsOf(~BlockSet())) {
+    reads.Add(part.block, Fetch({{part}, wanted.first_row, wanted.rows}, nullptr));
+  }
+  Fetched fetched;
+  std::vector<Part> usable;
+  while (auto answer = co_await reads.Next()) {
+    if (!answer->result.ok()) {
+      NoteFailure(answer->tag, answer->result.error());
+      continue;
+    }
+    const Part part = answer->result->begin()->first;
+    usable.insert(std::ranges::lower_bound(usable, part), part);
+    fetched.merge(*answer->result);
+    if (usable.size() < extent_.code.k * layout_.coder().parts()) continue;
+    const auto recipe = layout_.coder().PlanFromParts(usable, wanted.parts);
+    if (!recipe) continue;
+    auto bytes = co_await Try(Compute(wanted, recipe, fetched));
+    if (bytes.ok()) co_return std::move(*bytes);
+    last_problem_ = bytes.error().what();
+  }
+  FailUnreadable(extent_, last_problem_);
 }
 
 Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,

@@ -40,6 +40,7 @@ class CellReader {
 
   Task<std::vector<Bytes>> ReadWithout(const Cells& wanted, std::optional<size_t> banned);
   Task<std::vector<Bytes>> ReadInHalves(const Cells& wanted);
+  Task<std::vector<Bytes>> ReadCellByCell(const Cells& wanted);
   Task<std::vector<Bytes>> ReadSums(const Cells& wanted, const Recipe& recipe, Instant deadline,
                                     std::span<Standing> standing);
   void NoteFailure(size_t block, const Error& error);

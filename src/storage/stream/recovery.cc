@@ -4,7 +4,6 @@
 #include <set>
 
 #include "core/runtime/other_disk.h"
-#include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
@@ -20,6 +19,7 @@ struct Answer {
   bool restarted = false;          // Since the extent was opened.
   std::optional<uint64_t> length;  // Empty if it does not know the extent.
   Bytes copy;
+  uint64_t unreadable_until = 0;  // Zeros before this may stand for bytes that it has.
 };
 
 Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
@@ -33,7 +33,9 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
     // Only the process that was fenced speaks for the copy.
     Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(holder.node));
     callee.party.incarnation = fenced.incarnation;
-    answer.copy = co_await ReadWholeCopy(cluster.network(), callee, holder.copy);
+    Salvaged read = co_await SalvageWholeCopy(cluster.network(), callee, holder.copy);
+    answer.copy = std::move(read.bytes);
+    answer.unreadable_until = read.unreadable_until;
   }
   co_return answer;
 }
@@ -113,7 +115,7 @@ class Judge {
   RecoveryWait Wait() const {
     RecoveryWait wait{.hopeless = true};
     for (size_t i = 0; i < answers_.size(); ++i) {
-      if (answers_[i]) continue;
+      if (IsHeard(i)) continue;
       wait.unheard.push_back(extent_.holders[i].node);
       wait.hopeless &= IsEvicted(i);
     }
@@ -124,6 +126,11 @@ class Judge {
   bool AtRecordedEnd() const { return end_.recorded && offset_ >= extent_.length; }
   // Where the first stripe that does not count would start.
   uint64_t Cut() const { return std::max(offset_, end_.recorded.value_or(0)); }
+
+  // One that cannot read all that it has from the next stripe on neither lacks it nor has it.
+  bool IsHeard(size_t index) const {
+    return answers_[index] && answers_[index]->unreadable_until <= offset_;
+  }
 
   const Member* MemberAt(size_t index) const {
     return cluster_.view().Find(extent_.holders[index].node);
@@ -198,8 +205,8 @@ class Judge {
     size_t witnesses = 0;
     size_t lacking = 0;
     for (size_t i = 0; i < answers_.size(); ++i) {
-      const bool lacks = answers_[i] && (nth > 1 || !NextBlock(i));
-      if (lacks || (!answers_[i] && IsEvicted(i))) ++lacking;
+      const bool lacks = IsHeard(i) && (nth > 1 || !NextBlock(i));
+      if (lacks || (!IsHeard(i) && IsEvicted(i))) ++lacking;
       if (!lacks || !answers_[i]->length) continue;
       if (!HasTraceOf(nth, answers_[i]->copy, extent_.id, offset_)) ++witnesses;
     }
@@ -219,14 +226,22 @@ class Judge {
 
 }  // namespace
 
-Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
-  Bytes bytes;
+Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy) {
+  Salvaged all;
   while (true) {
-    auto piece = co_await Try(network.Call(node, ReadBlocks{copy, bytes.size(), kReadBytes}));
-    if (piece.Is(Fault::kNotFound)) co_return bytes;
-    bytes += *piece;
-    if (piece->size() < kReadBytes) co_return bytes;
+    auto piece =
+        co_await Try(network.Call(node, SalvageBlocks{copy, all.bytes.size(), kReadBytes}));
+    if (piece.Is(Fault::kNotFound)) co_return all;
+    all.bytes += piece->bytes;
+    all.unreadable_until = std::max(all.unreadable_until, piece->unreadable_until);
+    if (piece->bytes.size() < kReadBytes) co_return all;
   }
+}
+
+Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy) {
+  Salvaged all = co_await SalvageWholeCopy(network, std::move(node), copy);
+  if (all.unreadable_until > 0) Fail(Fault::kIo, "a copy has a bad sector");
+  co_return std::move(all.bytes);
 }
 
 Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/blocks/messages.h"
 #include "storage/stream/extent_reader.h"
 
 namespace harbor {
@@ -42,6 +43,8 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
                                     WaitReport waiting);
 
 // All that a node has of a copy, which may be nothing.
+Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy);
+// The same, but throws kIo if any of it cannot be read.
 Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy);
 
 // Makes `extent` end after these stripes, which start at its beginning.

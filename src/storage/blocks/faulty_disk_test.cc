@@ -1,0 +1,103 @@
+// A small fault of a disk loses only what it touches.
+
+#include <gtest/gtest.h>
+
+#include "storage/blocks/journal_files.h"
+#include "testing/fakes/block_store_rig.h"
+#include "testing/fakes/test_bytes.h"
+
+namespace harbor::one_store {
+namespace {
+
+constexpr size_t kPage = 4 * kKiB;
+
+// Fills the journal's first page with another copy's bytes, and leaves Id(2) only in the second.
+void CutPowerWithAppendsInTheJournal(Rig& rig) {
+  *rig.Append(Id(1), 0, Bytes(kPage, 'x'));
+  *rig.Append(Id(2), 0, "abc");
+  *rig.Append(Id(2), 3, "def");
+  rig.node.LosePower(Unsynced::kLost);
+}
+
+void ExpectServed(Rig& rig) {
+  auto fenced = rig.Ask(FenceLog{Epoch{3}, Id(2)});
+  ASSERT_TRUE(fenced.ok()) << fenced.error().what();
+  EXPECT_EQ(fenced->length, 6);
+  EXPECT_EQ(*rig.Read(Id(2)), "abcdef");
+  EXPECT_EQ(*rig.Ask(ReadRanges{Id(2), {{2, 2}}}), "cd");
+  EXPECT_EQ(rig.List().back().length, 6);
+}
+
+TEST(FaultyDisk, AnyDamageToTheJournalsFirstSectorLosesNoLaterAppend) {
+  for (const size_t size : {16, 512}) {
+    for (const bool zeros : {true, false}) {
+      Rig rig;
+      CutPowerWithAppendsInTheJournal(rig);
+      rig.node.Start();
+      const Bytes damage = zeros ? Bytes(size, '\0') : RandomBytes(rig.world.rng(), size);
+      rig.node.disk()->Open(JournalPath(0), false)->Write(0, damage);
+      rig.Start();
+      ExpectServed(rig);
+    }
+  }
+}
+
+TEST(FaultyDisk, AnUnreadableSectorOfTheJournalLosesOnlyItsOwnAppendsAndIsMended) {
+  for (const uint64_t offset : {size_t{0}, 7 * kPage}) {
+    Rig rig;
+    CutPowerWithAppendsInTheJournal(rig);
+    rig.node.drive().BreakSector(JournalPath(0), offset);
+    rig.Start();
+    ExpectServed(rig);
+    EXPECT_NO_THROW(rig.node.disk()->OpenToRead(JournalPath(0))->Read(0, 8 * kPage));
+  }
+}
+
+TEST(FaultyDisk, ErrorsThatPassLoseNothingFromTheJournal) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Rig rig(seed);
+    CutPowerWithAppendsInTheJournal(rig);
+    rig.node.drive().error_chance = 0.1;
+    rig.Start();
+    rig.world.RunFor(60s);
+    rig.node.drive().error_chance = 0;
+    rig.world.RunFor(2s);
+    ExpectServed(rig);
+  }
+}
+
+TEST(FaultyDisk, AJournalThatCannotBeReplayedIsServedFromMemoryAndReplayedLater) {
+  for (const bool full : {true, false}) {
+    Rig rig;
+    CutPowerWithAppendsInTheJournal(rig);
+    sim::Drive& drive = rig.node.drive();
+    drive.read_only = !full;
+    if (full) drive.capacity = drive.UsedBytes();
+    for (int starts = 0; starts < 2; ++starts) {
+      rig.Start();
+      ExpectServed(rig);
+      rig.world.RunFor(3s);
+      ExpectServed(rig);
+    }
+    drive.read_only = false;
+    drive.capacity = sim::Drive::kCapacity;
+    rig.world.RunFor(2s);
+    EXPECT_EQ(drive.SyncedImage().files[PathOf(Id(2))], "abcdef");
+    ExpectServed(rig);
+  }
+}
+
+TEST(FaultyDisk, AReadOnlyDiskServesWhatItHas) {
+  Rig rig;
+  const Bytes stored = RandomBytes(rig.world.rng(), kMiB);
+  *rig.Append(TableId(1), 0, stored);
+  rig.node.drive().read_only = true;
+  rig.world.RunFor(60s);
+  ASSERT_TRUE(rig.Read(TableId(1)).ok());
+  EXPECT_TRUE(*rig.Read(TableId(1)) == stored);
+  EXPECT_EQ(rig.Ask(ReadCopies{{{TableId(1), {5, 9}}}})->at(0), stored.substr(5, 9));
+  EXPECT_EQ(rig.List().size(), 1);
+}
+
+}  // namespace
+}  // namespace harbor::one_store

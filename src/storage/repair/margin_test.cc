@@ -1,0 +1,104 @@
+// A copy counts only while it adds to the margin.
+
+#include <gtest/gtest.h>
+
+#include "testing/fakes/repair_rig.h"
+
+namespace harbor {
+namespace {
+
+constexpr Code kWide{10, 4};
+
+// Tables would be moved to level the disks.
+void FillWithLogs(RepairRig& rig) { rig.Fill(0, 0, 10); }
+
+size_t CopiesNamedOn(RepairRig& rig, const StoreRig::Node& node) {
+  size_t copies = 0;
+  for (const Extent& extent : rig.catalog.extents) {
+    copies += std::ranges::count(extent.holders, node.member.id(), &Holder::node);
+  }
+  return copies;
+}
+
+size_t MostInOneDomain(RepairRig& rig) {
+  size_t most = 0;
+  for (const Extent& extent : rig.catalog.extents) {
+    std::map<std::string, size_t> in_domain;
+    for (const Holder& holder : extent.holders) {
+      most = std::max(most, ++in_domain[rig.nodes.at(holder.node).member.domain]);
+    }
+  }
+  return most;
+}
+
+TEST(Margin, ADeadDiskUnderARunningNodeCountsAsLostAndIsRebuiltAfterTheDelay) {
+  for (const bool still_lists : {false, true}) {
+    RepairRig rig(kWide, 16, {.delay = 2min});
+    FillWithLogs(rig);
+    ASSERT_TRUE(rig.Heals());
+    sim::Drive& drive = rig.First().machine.drive();
+    drive.dead = true;
+    drive.error_chance = still_lists ? 0 : 1;
+    rig.world.RunFor(1min);
+    EXPECT_GT(rig.Degraded(), 0);
+    EXPECT_TRUE(rig.catalog.replaced.empty());
+    rig.world.RunFor(150s);
+    ASSERT_EQ(CopiesNamedOn(rig, rig.First()), 0);
+    EXPECT_TRUE(rig.Heals() && rig.Whole());
+  }
+}
+
+TEST(Margin, ADiskThatFailsBrieflyOrOnlyToWriteStartsNoRebuild) {
+  RepairRig rig(kWide, 16, {.delay = 2min});
+  FillWithLogs(rig);
+  rig.First().machine.drive().error_chance = 1;
+  rig.nodes.rbegin()->second.machine.drive().read_only = true;
+  rig.world.RunFor(1min);
+  rig.First().machine.drive().error_chance = 0;
+  rig.world.RunFor(5min);
+  EXPECT_TRUE(rig.Heals());
+  EXPECT_EQ(rig.Counters().bytes_read, 0);
+}
+
+TEST(Margin, WithNoSpareNodeNothingIsReadForADeadDisk) {
+  RepairRig rig(kWide, 14, {.delay = 5s});
+  rig.Fill(10);
+  rig.First().machine.drive().error_chance = 1;
+  rig.world.RunFor(2min);
+  EXPECT_GT(rig.Degraded(), 0);
+  EXPECT_EQ(rig.Counters().bytes_read, 0);
+}
+
+TEST(Margin, ItIsUnknownWhileAHolderIsSilentAndNotMarkedDown) {
+  RepairRig rig(kWide, 14, {.delay = 5s});
+  rig.Fill(10);
+  ASSERT_TRUE(rig.Heals());
+  rig.First().machine.Crash();
+  rig.world.RunFor(1min);
+  EXPECT_FALSE(rig.repair->health().surveyed);
+  rig.Mark(rig.First(), false);
+  rig.world.RunFor(1s);
+  EXPECT_TRUE(rig.repair->health().surveyed);
+  EXPECT_GT(rig.Degraded(), 0);
+}
+
+TEST(Margin, BlocksLeaveADomainThatHasComeToHoldMoreThanM) {
+  for (const bool wiped : {true, false}) {
+    RepairRig rig(kWide, 20);
+    size_t placed = 0;
+    for (auto& [id, node] : rig.nodes) {
+      node.member.domain = std::to_string(placed++ / 4);
+      rig.Mark(node, true);
+    }
+    rig.Fill(40, 1000);
+    ASSERT_EQ(MostInOneDomain(rig), 4);
+    StoreRig::Node& moved = rig.nodes.rbegin()->second;
+    moved.member.domain = "0";
+    wiped ? rig.Wipe(moved) : rig.Start(moved);
+    EXPECT_TRUE(rig.Heals() && rig.Whole());
+    EXPECT_EQ(MostInOneDomain(rig), 4);
+  }
+}
+
+}  // namespace
+}  // namespace harbor
