@@ -121,12 +121,16 @@ def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, in
 
 def test_a_copy_emptied_for_a_seed_claims_nothing_and_never_answers_nil(trimmed_pair):
     pair = trimmed_pair
-    # With the link cut, the source cannot learn of it from the copy.
+    reseed = ("dr", "rejoin", "--from", "primary", "--export", pair.dir / "none.jsonl", "--reseed")
     pair.link("--cut")
-    pair.run("dr", "rejoin", "--from", "primary", "--export", pair.dir / "none.jsonl", "--reseed")
+    assert "cannot reach dr" in pair.run(*reseed, expect=1).stderr
+    pair.assert_holds("dr", pair.values)
+    pair.link("--heal")
+    pair.run("primary", "peer", "set", "dr", "--rate", "100B/s")
+    pair.run(*reseed)
     assert [log["peers"]["dr"]["watermark"] for log in pair.status("primary")["logs"]] == [None] * 4
     with pytest.raises(ReplyError, match="seeded"):
         pair.client("dr").call("GET", "pay:1")
-    pair.link("--heal")
+    pair.run("primary", "peer", "set", "dr", "--rate", "0")
     pair.wait_mirrored()
     pair.assert_holds("dr", pair.values)

@@ -5,6 +5,7 @@
 #include "cluster/members/placement.h"
 #include "log/owner/heir_warming.h"
 #include "mirror/recollection.h"
+#include "node/peer_reach.h"
 #include "node/promotion_requests.h"
 #include "node/row_listing.h"
 
@@ -243,6 +244,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, FindPosition);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
+  server.Handle<ReachPeer>(
+      [&cluster](ReachPeer request) { return OnReachPeer(cluster, std::move(request)); });
   ServePromotionRequests(server, cluster, host);
   HandleComparison<PinState>(server, host);
   HandleComparison<HashRanges>(server, host);

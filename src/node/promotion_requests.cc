@@ -16,7 +16,8 @@ struct IsLeading {
   LogId log{};
   std::string peer;
   Reign followed;
-  HARBOR_FIELDS(log, peer, followed);
+  bool is_deposed = false;  // It takes no entries then, so it is enough that the primary is there.
+  HARBOR_FIELDS(log, peer, followed, is_deposed);
 };
 
 Task<bool> OnIsLeading(LogHost& host, IsLeading request) {
@@ -25,11 +26,15 @@ Task<bool> OnIsLeading(LogHost& host, IsLeading request) {
   const bool takes_writes = open_log.state().settings.role == Role::kPrimary &&
                             open_log.context.writable && open_log.context.problem.empty();
   const bool is_followed = ReignOf(open_log) == request.followed;
+  if (request.is_deposed) {
+    co_return (takes_writes && (is_followed || ReignOf(open_log).Supersedes(request.followed)));
+  }
   co_return (takes_writes && is_followed && open.mirror.IsShippingTo(request.peer));
 }
 
 Task<bool> OnHasLivePrimary(Cluster& cluster, LogHost& host, HasLivePrimary request) {
-  const IsLeading question{request.log, cluster.settings().name, cluster.settings().followed};
+  const Settings& own = cluster.settings();
+  const IsLeading question{request.log, own.name, own.followed, own.role == Role::kDeposed};
   Gather<bool> answers;
   for (const Address& source : host.Get(request.log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));

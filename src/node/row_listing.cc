@@ -8,22 +8,25 @@ namespace harbor {
 namespace {
 
 constexpr size_t kPageBytes = kMiB;
+constexpr size_t kUnlistedPageBytes = 16 * kMiB;
 
 RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
   RowPage page{.applied = snapshot.applied()};
   size_t scanned = 0;
-  snapshot.Scan(request.from, {}, [&](BytesView key, BytesView value) {
-    if (scanned >= kPageBytes) {
+  const bool lists = request.detail != ListRows::Detail::kNone;
+  const bool values = request.detail == ListRows::Detail::kValues;
+  snapshot.Scan(request.from, request.to, [&](BytesView key, BytesView value) {
+    if (scanned >= (lists ? kPageBytes : kUnlistedPageBytes)) {
       page.next = key;
       return false;
     }
     scanned += key.size() + value.size();
-    if (IsDroppable(key, value, page.applied.time_ms)) return true;
+    if (!lists || IsDroppable(key, value, page.applied.time_ms)) return true;
     const Row row = ParseRow(key, value);
     if (IsBookkeeping(row.kind) || !request.filter.Keeps(row.key)) return true;
     const uint64_t hash =
         crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(value.data()), value.size());
-    page.rows.push_back({Bytes(key), hash, request.values ? Bytes(value) : Bytes()});
+    page.rows.push_back({Bytes(key), hash, values ? Bytes(value) : Bytes()});
     return true;
   });
   return page;

@@ -26,11 +26,16 @@ struct ListRows {
   static constexpr std::string_view kMethod = "log.list_rows";
   using Reply = RowPage;
 
+  static constexpr CallOptions kCall{Priority::kRead, 2min};
+  // With kNone the rows are only read, to show that they can be, and a page covers more of them.
+  enum class Detail : uint8_t { kNone, kHashes, kValues };
+
   LogId log{};
   Filter filter;
-  bool values = false;
+  Detail detail = Detail::kHashes;
   Bytes from;
-  HARBOR_FIELDS(log, filter, values, from);
+  Bytes to;  // The first row key that is left out. Empty for none.
+  HARBOR_FIELDS(log, filter, detail, from, to);
 };
 
 Task<RowPage> ListRowsOf(OpenLog& open_log, ListRows request);

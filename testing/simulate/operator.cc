@@ -111,7 +111,7 @@ Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
 
 Task<> Operator::AddPeer(Site& site, Peer peer) {
   Console console(site);
-  co_await harbor::AddPeer(console, std::move(peer));
+  std::ignore = co_await harbor::AddPeer(console, std::move(peer));
 }
 
 Task<> Operator::RemovePeer(Site& site, std::string name) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "mirror/messages.h"
 #include "testing/simulate/settle.h"
 
 namespace harbor::simulate {
@@ -135,8 +136,19 @@ void Rivalry::RejoinBesideDeposed() {
   Promote(dr_);
   // The old primary alone can reach the third cluster, and may or may not know that it is deposed.
   if (deployment_.rng().Chance(0.5)) AwaitDeposed(primary_);
-  Cut(dr_, far);
+  // A reseed is refused unless the new primary can find the cluster. Nothing else gets through.
+  const auto faults = deployment_.intercept;
+  deployment_.intercept = [this, &far, faults](const sim::Fabric::Message& message) {
+    const auto goes = [&message](const Site& from, const Site& to) {
+      return message.from.site == from.name() && message.to.site == to.name();
+    };
+    const bool between = goes(dr_, far) || goes(far, dr_);
+    const bool lost = between && message.method != Locate::kMethod;
+    return lost ? sim::Fabric::Fate{.lost = true} : faults(message);
+  };
   Rejoin(far, dr_);
+  deployment_.intercept = faults;
+  Cut(dr_, far);
   deployment_.RunFor(7s);
   Churn();
   Rejoin(primary_, dr_);

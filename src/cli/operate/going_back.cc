@@ -1,39 +1,104 @@
 #include "cli/operate/going_back.h"
 
+#include <set>
+
+#include "cli/operate/row_export.h"
+
 namespace harbor {
 namespace {
 
 constexpr size_t kLogsExportedAtOnce = 16;
+constexpr size_t kKeysExportedAtOnce = 8;
 
-Task<uint64_t> ExportAfter(Site& site, LogId log, Position after, Export& out) {
-  uint64_t writes = 0;
-  for (Position next = after + 1;;) {
-    const EntryPage read = co_await site.CallOwner(ReadLogEntries{log, next});
-    if (read.entries.empty()) co_return writes;
-    BytesView rest = read.entries;
-    for (; const auto entry = TakeEntry(rest); ++next) {
-      if (entry->effects.empty()) continue;
-      out.Add(log, next, *entry);
-      ++writes;
+// False for a heartbeat, and for a primary's own removal of hashes that had expired.
+bool IsClientsWrite(const Entry& entry) {
+  std::set<BytesView> deleted;
+  std::set<BytesView> expired;
+  for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
+    const EffectKind kind = effect->kind;
+    if (kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) {
+      expired.insert(effect->key);
+    } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
+               kind == EffectKind::kDeleteFields) {
+      deleted.insert(effect->key);
+    } else if (!IsBookkeeping(kind)) {
+      return true;
+    }
+  }
+  return !std::ranges::includes(expired, deleted);
+}
+
+// A patch, or a hash's new deadline, is of no use without the value, which may expire elsewhere.
+void NoteAmendedRows(const Entry& entry, std::set<Bytes>& row_keys) {
+  for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
+    if (IsPatch(effect->kind)) row_keys.insert(RowKey(RowKind::kString, effect->key));
+    if (effect->kind == EffectKind::kDeleteDeadline) {
+      row_keys.insert(RowKey(RowKind::kHash, effect->key));
     }
   }
 }
 
+Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export& out) {
+  Site& site = change.site();
+  uint64_t writes = 0;
+  std::set<Bytes> amended;
+  Applied end{.position = after};
+  while (true) {
+    const EntryPage read = co_await site.CallOwner(ReadLogEntries{log, end.position + 1});
+    if (read.entries.empty()) break;
+    // Under a later command the log may have other entries, which nobody is going to drop.
+    co_await change.Check();
+    for (BytesView rest = read.entries; const auto entry = TakeEntry(rest);) {
+      end = {end.position + 1, entry->time_ms};
+      if (!IsClientsWrite(*entry)) continue;
+      out.Add(log, end.position, *entry);
+      NoteAmendedRows(*entry, amended);
+      ++writes;
+    }
+  }
+  // An unfinished seed's rows are of no one position.
+  if (amended.empty() || !(co_await site.CallOwner(DescribeLog{log})).whole) co_return writes;
+  auto next = amended.begin();
+  const auto export_key = [&](size_t) { return ExportRowsOfKey(site, log, end, *next++, out); };
+  for (auto& outcome : co_await ForEach<void>(amended.size(), kKeysExportedAtOnce, export_key)) {
+    *outcome;
+  }
+  co_return writes;
+}
+
+// The version keeps a request that is delayed from reaching the log under a later command.
+Task<> Rewind(Site& site, RewindLog request) {
+  co_await site.CallOwner(DescribeLog{request.log, request.settings_version});
+  co_await site.CallOwner(request);
+}
+
 }  // namespace
 
-Task<uint64_t> GoBack(Site& site, std::vector<Cut> cuts, Export& out) {
-  const uint64_t version = site.settings().version;
+Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> positions, Export& out) {
   const auto export_log = [&](LogId log) {
-    return ExportAfter(site, log, cuts[Raw(log)].export_after, out);
+    return ExportAfter(change, log, positions[Raw(log)], out);
   };
   uint64_t writes = 0;
-  for (const uint64_t count : co_await site.ForEachLog<uint64_t>(export_log, kLogsExportedAtOnce)) {
+  for (const uint64_t count :
+       co_await change.site().ForEachLog<uint64_t>(export_log, kLogsExportedAtOnce)) {
     writes += count;
   }
   out.Sync();
-  co_await site.ForEachLog<Empty>(
-      [&](LogId log) { return site.CallOwner(RewindLog{log, version, cuts[Raw(log)].keep}); });
   co_return writes;
+}
+
+Task<> DropEntriesAfter(RoleChange& change, std::vector<Position> positions) {
+  Site& site = change.site();
+  co_await change.Commit([](Settings&, Unfinished& unfinished) { unfinished.going_back = true; });
+  while (true) {
+    const uint64_t version = change.settings().version;
+    auto dropped = co_await Try(site.ForEachLog<void>(
+        [&](LogId log) { return Rewind(site, {log, version, positions[Raw(log)]}); }));
+    if (dropped.ok()) co_return;
+    // Nodes make new versions too, for addresses and clocks.
+    co_await change.Check();
+    if (!dropped.Is(Fault::kRefused) || change.settings().version == version) *dropped;
+  }
 }
 
 }  // namespace harbor

@@ -1,17 +1,16 @@
 #pragma once
 
+// Takes the logs of a cluster back, once `change` has deposed it.
+
 #include "cli/operate/export.h"
-#include "cli/operate/site.h"
+#include "cli/operate/role_change.h"
 
 namespace harbor {
 
-struct Cut {
-  Position export_after = 0;
-  Position keep = 0;
-};
+// Exports each log's writes after its position, and syncs the export. Yields how many.
+Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> positions, Export& out);
 
-// Exports every log's writes after its cut, and only then drops them. The cluster must be deposed
-// under the settings in the view. Yields how many writes it exported.
-Task<uint64_t> GoBack(Site& site, std::vector<Cut> cuts, Export& out);
+// Drops each log's entries after its position; 0 empties it.
+Task<> DropEntriesAfter(RoleChange& change, std::vector<Position> positions);
 
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/operate/role_change.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_link.h"
@@ -22,27 +23,43 @@ Task<Location> LocateAt(Site& site, const Peer& peer, LogId log) {
   Fail(Fault::kUnreachable, "cannot reach peer {}: {}", peer.name, problem);
 }
 
-Task<SinkState> ProbeOnce(Site& site, const Peer& peer, LogId log) {
+Task<SinkState> ProbeOnce(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
   const Location location = co_await LocateAt(site, peer, log);
   CheckPeerIdentity(site.settings(), peer, location);
   if (location.owner.empty()) Fail(Fault::kNotOwner, "peer {} does not serve yet", peer.name);
-  const Probe probe{.route = {log, site.settings().id, location.id}};
+  Probe probe{.route = {log, site.settings().id, location.id}};
+  probe.last = own.end.position;
+  probe.last_term = own.history.IdAt(probe.last);
   co_return co_await site.network().Call(location.owner, probe);
 }
 
-Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
-  const Instant give_up = Now() + Site::kPatience;
-  Result<SinkState> sink = co_await Try(ProbeOnce(site, peer, log));
-  while (sink.Is(Fault::kNotOwner) && Now() < give_up) {
-    co_await Sleep(200ms);
-    sink = co_await Try(ProbeOnce(site, peer, log));
+Task<SinkState> ProbeSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
+  for (const Instant give_up = Now() + Site::kPatience;; co_await Sleep(200ms)) {
+    Result<SinkState> sink = co_await Try(ProbeOnce(site, peer, log, own));
+    if (!sink.Is(Fault::kNotOwner) || Now() >= give_up) co_return std::move(*sink);
   }
+}
+
+// Why a sink cannot go on from what it holds, or nothing.
+Task<std::string> ObstacleAt(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
+  const SinkState sink = co_await ProbeSink(site, peer, log, own);
+  if (sink.last == 0 || sink.has_source_last || !own.whole) co_return "";
+  if (sink.last + 1 < own.first) co_return fmt::format("log {} is trimmed past its end", Raw(log));
+  // A relay may be behind its own peer, and know too little to tell.
+  const bool can_tell = sink.last <= own.end.position || own.settings.role == Role::kPrimary;
+  const bool follows =
+      sink.last <= own.end.position && own.history.Has(sink.last, sink.last_term.id);
+  co_return can_tell && !follows ? fmt::format("its log {} is a fork", Raw(log)) : "";
+}
+
+Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
+  const SinkState sink = co_await ProbeSink(site, peer, log, own);
   const Reign reign = ReignOf(own.settings, own.history, own.end.position);
-  if (reign.IsForeignTo(sink->reign) || reign.IsForeignTo(sink->followed)) {
+  if (reign.IsForeignTo(sink.reign) || reign.IsForeignTo(sink.followed)) {
     Fail(Fault::kRefused, "peer {} holds other data, which is never overwritten", peer.name);
   }
-  if (sink->last == 0) co_return;
-  if (sink->takes_entries && !peer.filter.Covers(sink->filter)) {
+  if (sink.last == 0) co_return;
+  if (sink.takes_entries && !peer.filter.Covers(sink.filter)) {
     Fail(Fault::kRefused, "peer {} holds keys that this filter leaves out", peer.name);
   }
 }
@@ -57,17 +74,23 @@ Peer& Named(Settings& settings, const std::string& name) {
 
 }  // namespace
 
-Task<> AddPeer(Site& site, Peer peer) {
+Task<std::string> AddPeer(Site& site, Peer peer) {
   co_await site.Refresh();
   if (peer.name == site.settings().name) Fail(Fault::kRefused, "a cluster cannot be its own peer");
-  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  std::vector<LogDescription> logs = co_await site.DescribeLogs();
   co_await site.ForEachLog<void>(
       [&](LogId log) { return CheckSink(site, peer, log, logs[Raw(log)]); });
   co_await site.Update([&peer](Settings& settings) {
     if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
     Named(settings, peer.name) = peer;
   });
-  co_await site.DescribeLogs();
+  // Only from now on is the log kept for it.
+  logs = co_await site.DescribeLogs();
+  for (std::string& obstacle : co_await site.ForEachLog<std::string>(
+           [&](LogId log) { return ObstacleAt(site, peer, log, logs[Raw(log)]); })) {
+    if (!obstacle.empty()) co_return std::move(obstacle);
+  }
+  co_return "";
 }
 
 Task<> RemovePeer(Site& site, std::string name) {
@@ -97,9 +120,29 @@ void ShipTo(Settings& settings, const Peer& peer) {
   EndPause(settings, peer.name);
 }
 
-Task<> EnsurePeer(Site& source, Site& sink) {
-  const Peer peer{sink.settings().name, SomeLinkAddresses(sink.view(), NodeId{})};
-  co_await source.Update([&peer](Settings& settings) { ShipTo(settings, peer); });
+Peer PeerFor(const Site& sink) {
+  return {sink.settings().name, SomeLinkAddresses(sink.view(), NodeId{})};
+}
+
+Task<> EnsurePeer(Site& source, Settings checked, Peer peer) {
+  co_await source.Update([&](Settings& settings) {
+    RequireSameStanding(checked, settings);
+    ShipTo(settings, peer);
+  });
+}
+
+Filter FilterOfCopy(std::span<const LogDescription> ours, std::span<const LogDescription> theirs) {
+  for (size_t log = 0; log < ours.size(); ++log) {
+    const LogDescription& own = ours[log];
+    if (!own.origin.filter.prefixes.empty()) return own.origin.filter;
+    if (!own.widening) continue;
+    // A filtered copy that was promoted stays wide only for a primary that followed it.
+    const Position at = own.widening->at;
+    const bool was_followed =
+        at <= theirs[log].end.position && theirs[log].history.Has(at, own.history.IdAt(at));
+    if (!was_followed) return own.widening->before;
+  }
+  return {};
 }
 
 }  // namespace harbor

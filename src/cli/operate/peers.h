@@ -5,8 +5,8 @@
 namespace harbor {
 
 // Checks that `peer` is another cluster of this shape that holds no other data, and starts shipping
-// to it. An empty one is seeded. Safe to run again.
-Task<> AddPeer(Site& site, Peer peer);
+// to it. An empty one is seeded. Yields why it must rejoin first, or nothing. Safe to run again.
+Task<std::string> AddPeer(Site& site, Peer peer);
 // Lets go of the log that is kept for it. An unknown name is kNotFound.
 Task<> RemovePeer(Site& site, std::string name);
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change);
@@ -15,7 +15,12 @@ Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> chang
 void EndPause(Settings& settings, const std::string& name);
 // Adds the peer if it is new, and ends any pause.
 void ShipTo(Settings& settings, const Peer& peer);
-// Makes `source` ship to `sink`, in the same way.
-Task<> EnsurePeer(Site& source, Site& sink);
+// An entry for `sink`, with all keys.
+Peer PeerFor(const Site& sink);
+// Makes `source` ship to `peer`, in the same way, unless its standing is no longer that of
+// `checked`.
+Task<> EnsurePeer(Site& source, Settings checked, Peer peer);
+// The keys that a copy was meant to get, if it goes back to where it parted from `theirs`.
+Filter FilterOfCopy(std::span<const LogDescription> ours, std::span<const LogDescription> theirs);
 
 }  // namespace harbor

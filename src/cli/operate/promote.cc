@@ -15,6 +15,8 @@ constexpr size_t kPeerAddresses = 12;
 // All that a disaster may lose to looking for a live primary.
 constexpr Duration kPrimaryWait = 1500ms;
 constexpr Duration kAskAgain = 100ms;
+// A primary that was silent this long ago may be back.
+constexpr Duration kSilenceLasts = 10s;
 
 struct Logs {
   std::vector<LogId> ids;  // Of `open`.
@@ -54,13 +56,12 @@ Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, bool& ships_every
 
 Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
   bool ships = false;
-  if (site.settings().role != Role::kStandby) co_return ships;
   co_await FirstOf(AskForPrimary(site, std::move(logs), ships), Pause(kPrimaryWait));
   co_return ships;
 }
 
 // A log that waits for disks must not keep the others from being promoted, as long as it will give
-// errors and never false nils once it opens. Its mark in etcd shows that it has been filled.
+// errors and never false nils once it opens. It has a mark in etcd only once it is whole.
 Task<bool> MayBeLeftForLater(Site& site, LogId log) {
   if (site.settings().followed.empty()) co_return false;
   const auto read = co_await site.meta().Commit({.get = {PointerKey(log)}});
@@ -123,7 +124,7 @@ Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> plann
   co_return promotion;
 }
 
-void CheckLog(const LogDescription& log, size_t id, const Reign& latest) {
+void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool may_be_empty) {
   if (latest.IsForeignTo(ReignOf(log.settings, log.history, log.end.position))) {
     Fail(Fault::kRefused,
          "log {} is from another primary than the logs before it; empty this cluster's nodes and "
@@ -131,7 +132,7 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest) {
          id);
   }
   if (!log.whole) Fail(Fault::kRefused, "log {} is still being seeded", id);
-  if (log.end.position == 0) {
+  if (log.end.position == 0 && !may_be_empty) {
     Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", id);
   }
   if (!log.writable) {
@@ -139,8 +140,25 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest) {
   }
 }
 
-Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool consistent) {
+// The time to which an interrupted consistent promotion was going back, or 0.
+WallMs ChosenCut(const Settings& settings) {
+  return settings.role == Role::kDeposed ? settings.cut_ms : 0;
+}
+
+void CheckLogs(const RoleChange& change, const Logs& logs) {
+  const Reign latest = LatestReign(logs.open);
+  // A log may have had no entry before the cut.
+  const bool may_be_empty = ChosenCut(change.settings()) != 0;
+  for (size_t i = 0; i < logs.ids.size(); ++i) {
+    CheckLog(logs.open[i], Raw(logs.ids[i]), latest, may_be_empty);
+  }
+}
+
+Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs, bool consistent) {
+  Site& site = change.site();
   Promotion plan{.reign = NextReign(logs), .filter = logs.front().origin.filter};
+  // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
+  plan.reign.era = std::max(plan.reign.era, change.unfinished().heirs_reign.era + 1);
   for (const LogDescription& log : logs) {
     const Term& term = log.history.TimesAt(log.end.position);
     plan.logs.push_back(
@@ -151,7 +169,7 @@ Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool c
   }
   if (!consistent) co_return plan;
   // Logs that an interrupted run has cut already end before the time that it chose.
-  if (const WallMs chosen_ms = site.settings().cut_ms; chosen_ms != 0) {
+  if (const WallMs chosen_ms = ChosenCut(change.settings()); chosen_ms != 0) {
     plan.complete_ms += chosen_ms - plan.cut_ms;
     plan.cut_ms = chosen_ms;
   }
@@ -167,17 +185,59 @@ Task<Promotion> Plan(Site& site, const std::vector<LogDescription>& logs, bool c
   co_return plan;
 }
 
-Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out) {
-  co_await site.Update([&plan](Settings& settings) {
-    if (settings.role != Role::kDeposed) Fail(Fault::kRefused, "the role changed meanwhile");
-    settings.cut_ms = plan.cut_ms;
-  });
-  co_await site.DescribeLogs();
-  std::vector<Cut> cuts;
-  for (const Promotion::Log& log : plan.logs) {
-    cuts.push_back({log.kept, log.kept});
+// Keeps a promotion from deposing a healthy primary, however long it takes.
+class PrimaryGuard {
+ public:
+  PrimaryGuard(RoleChange& change, bool force)
+      : change_(change), force_(force), was_standby_(change.settings().role == Role::kStandby) {}
+
+  // Yields the name of a healthy primary, or nothing.
+  Task<std::string> Look(const Logs& logs) {
+    if (force_ || Now() < silent_until_) co_return "";
+    silent_until_ = Now() + kSilenceLasts;
+    if (!co_await PrimaryShipsEveryLog(change_.site(), logs.ids)) co_return "";
+    const std::string& source = logs.open.front().origin.name;
+    co_return was_standby_ && !source.empty() ? source : "another cluster";
   }
-  co_return co_await GoBack(site, std::move(cuts), out);
+
+  Task<> RefuseBesidePrimary(const Logs& logs) {
+    const std::string primary = co_await Look(logs);
+    if (primary.empty()) co_return;
+    if (!was_standby_ || change_.unfinished().going_back) {
+      Fail(Fault::kRefused,
+           "{} is a healthy primary, and reaches every log here. To follow it, use `harbor "
+           "rejoin`. To depose it anyway, and leave its writes behind, add --force",
+           primary);
+    }
+    if (change_.settings().role == Role::kDeposed) {
+      co_await change_.Commit(
+          [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
+    }
+    Fail(Fault::kRefused,
+         "{0} is a healthy primary, and is shipping every log here. To swap the roles and lose "
+         "nothing, run `harbor switchover --to {1}` on {0}. To depose it anyway, and leave its "
+         "newest writes behind, add --force",
+         primary, change_.site().name());
+  }
+
+ private:
+  RoleChange& change_;
+  bool force_;
+  bool was_standby_;
+  Instant silent_until_ = Instant::min();
+};
+
+Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Export& out) {
+  co_await change.Commit(
+      [&plan](Settings& settings, Unfinished& /*unfinished*/) { settings.cut_ms = plan.cut_ms; });
+  co_await change.site().DescribeLogs();
+  std::vector<Position> kept;
+  for (const Promotion::Log& log : plan.logs) {
+    kept.push_back(log.kept);
+  }
+  const uint64_t exported = co_await ExportWritesAfter(change, kept, out);
+  co_await DropEntriesAfter(change, std::move(kept));
+  co_return exported;
 }
 
 }  // namespace
@@ -185,64 +245,60 @@ Task<uint64_t> GoBackToOneMoment(Site& site, const Promotion& plan, Export& out)
 void CheckPromotable(std::span<const LogDescription> logs) {
   const Reign latest = LatestReign(logs);
   for (size_t log = 0; log < logs.size(); ++log) {
-    CheckLog(logs[log], log, latest);
+    CheckLog(logs[log], log, latest, /*may_be_empty=*/false);
   }
 }
 
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await site.Refresh();
+  RoleChange change(site);
   const bool consistent = options.consistent != nullptr;
-  const bool needs_all = consistent || site.settings().cut_ms != 0;
+  const bool was_cut = ChosenCut(change.settings()) != 0;
+  // A log that does not answer may be about to drop its entries.
+  const bool needs_all = consistent || was_cut || change.unfinished().going_back;
   Logs logs;
   for (uint32_t log = 0; log < site.settings().logs; ++log) {
     logs.ids.push_back(LogId{log});
   }
   co_await Describe(site, logs, needs_all);
-  if (site.settings().role == Role::kPrimary) {
-    Promotion done = co_await Plan(site, logs.open, false);
+  if (change.settings().role == Role::kPrimary) {
+    Promotion done = co_await Plan(change, logs.open, false);
     done.was_primary = true;
     done.reign = LatestReign(logs.open);
     co_return co_await Report(site, std::move(done), logs.ids, logs);
   }
-  if (site.settings().cut_ms == 0) {
-    const Reign latest = LatestReign(logs.open);
-    for (size_t i = 0; i < logs.ids.size(); ++i) {
-      CheckLog(logs.open[i], Raw(logs.ids[i]), latest);
-    }
-  } else if (!consistent) {
+  CheckLogs(change, logs);
+  if (was_cut && !consistent) {
     Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
   }
-  Promotion plan = co_await Plan(site, logs.open, consistent);
-  if (!options.force && co_await PrimaryShipsEveryLog(site, logs.ids)) {
-    plan.live_primary = logs.open.front().origin.name;
-    if (!options.dry_run) {
-      Fail(Fault::kRefused,
-           "{0} is a healthy primary, and is shipping every log here. To swap the roles and lose "
-           "nothing, run `harbor switchover --to {1}` on {0}. To depose it anyway, and leave its "
-           "newest writes behind, add --force",
-           plan.live_primary, site.name());
-    }
+  Promotion plan = co_await Plan(change, logs.open, consistent);
+  PrimaryGuard guard(change, options.force);
+  if (options.dry_run) {
+    plan.live_primary = co_await guard.Look(logs);
+    co_return co_await Report(site, std::move(plan), logs.ids, logs);
   }
-  if (options.dry_run) co_return co_await Report(site, std::move(plan), logs.ids, logs);
+  co_await guard.RefuseBesidePrimary(logs);
 
-  // Closing the sinks first makes each log's end, and the era, final.
-  co_await site.Update([](Settings& settings) {
-    if (settings.role == Role::kStandby) settings.role = Role::kDeposed;
-  });
+  // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
+  co_await change.Commit(
+      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kDeposed; });
   co_await Describe(site, logs, needs_all);
+  CheckLogs(change, logs);
   const std::vector<LogId> planned = logs.ids;
-  plan = co_await Plan(site, logs.open, consistent);
-  if (consistent) plan.exported = co_await GoBackToOneMoment(site, plan, *options.consistent);
+  plan = co_await Plan(change, logs.open, consistent);
+  if (consistent) {
+    co_await guard.RefuseBesidePrimary(logs);
+    plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);
+  }
 
   const std::optional<Peer> source = FormerSource(logs.open);
   if (source) plan.former_source = source->name;
-  co_await site.Update([&](Settings& settings) {
-    if (settings.role == Role::kStandby) Fail(Fault::kRefused, "the role changed meanwhile");
+  co_await guard.RefuseBesidePrimary(logs);
+  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
     BeginReign(settings, plan.reign);
-    settings.cut_ms = 0;
     if (source) ShipTo(settings, *source);
   });
-  plan.reign = site.settings().followed;
+  plan.reign = change.settings().followed;
   co_await Describe(site, logs, needs_all);
   co_return co_await Report(site, std::move(plan), planned, logs);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/operate/feeding.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
@@ -12,9 +13,10 @@ namespace {
 // Each remembers the keys that both clusters have written since the fork.
 constexpr size_t kLogsComparedAtOnce = 4;
 
-// Going back drops data, so a mix-up of the two clusters must stop here. Yields the
-// reign to follow.
-Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
+bool HoldsNothing(const LogDescription& log) { return log.end.position == 0; }
+
+// Going back drops data, so a mix-up of the two clusters must stop in these two checks.
+void CheckPair(const Site& site, const Site& primary) {
   if (site.settings().id == primary.settings().id) {
     Fail(Fault::kRefused, "these are the same cluster");
   }
@@ -24,10 +26,12 @@ Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
   if (site.settings().logs != primary.settings().logs) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
-  const std::vector<LogDescription> ours = co_await site.DescribeLogs();
-  const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
-  const auto empty = [](const LogDescription& log) { return log.end.position == 0; };
-  if (!std::ranges::all_of(ours, empty) && !Related(ours, theirs)) {
+}
+
+// Yields the reign to follow.
+Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, const Site& primary,
+                    const std::vector<LogDescription>& theirs, bool reseed) {
+  if (!std::ranges::all_of(ours, HoldsNothing) && !Related(ours, theirs)) {
     // An old primary that was rebuilt on empty disks has begun a history of its own. While its logs
     // are whole, the export holds all that it has.
     const auto untrimmed = [](const LogDescription& log) { return log.first == 1; };
@@ -40,7 +44,8 @@ Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
   }
   for (size_t log = 0; log < ours.size(); ++log) {
     const std::optional<Widening>& widening = theirs[log].widening;
-    if (empty(ours[log]) || !widening || widening->before.Covers(ours[log].origin.filter)) continue;
+    if (HoldsNothing(ours[log]) || !widening || widening->before.Covers(ours[log].origin.filter))
+      continue;
     const Position shared = CommonPrefix(ours[log].history, ours[log].end.position,
                                          theirs[log].history, theirs[log].end.position);
     if (shared >= widening->at) continue;
@@ -61,20 +66,67 @@ Task<Reign> CheckMayYield(Site& site, Site& primary, bool reseed) {
       Fail(Fault::kRefused, "the primary cannot finish the seed of log {}; add --reseed", log);
     }
   }
-  co_return reign;
+  return reign;
 }
 
-Cut CutAtFork(const ForkedLog& forked) {
+// A reseed drops even what the two clusters share, and exports none of that.
+Task<> CheckCanSeed(Site& site, const std::vector<LogDescription>& ours, Site& primary) {
+  co_await CheckReaches(primary, site);
+  co_await primary.ForEachLog<void>([&](LogId log) -> Task<> {
+    if (!HoldsNothing(ours[Raw(log)])) co_await CheckReadsEveryRow(primary, log);
+  });
+}
+
+// Checks all that can be known beforehand, and then stops the cluster's writes and batches.
+Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed) {
+  Site& site = change.site();
+  const std::vector<LogDescription> ours = co_await site.DescribeLogs();
+  const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
+  const Reign reign = CheckMayYield(site, ours, primary, theirs, reseed);
+  Peer peer = PeerFor(site);
+  peer.filter = FilterOfCopy(ours, theirs);
+  if (leader.FindPeer(peer.name) == nullptr && std::ranges::all_of(ours, HoldsNothing)) {
+    Fail(Fault::kRefused,
+         "{} is empty, so nothing tells which keys it may get; use `harbor peer add`", site.name());
+  }
+  co_await CheckServes(primary, theirs);
+  if (reseed) co_await CheckCanSeed(site, ours, primary);
+
+  change.Expect(reign);
+  co_await change.Check();
+  co_await EnsurePeer(primary, leader, std::move(peer));
+  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
+    settings.role = Role::kDeposed;
+    settings.followed = reign;
+    settings.cut_ms = 0;
+    EndPause(settings, leader.name);
+  });
+}
+
+void CheckCanGoBack(const ForkedLog& forked) {
   const auto& [id, ours, theirs, fork] = forked;
-  const uint32_t log = Raw(id);
   const bool goes_back = fork < ours.end.position;
   if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
-    Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", log);
+    Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", Raw(id));
   }
-  if (fork > 0 && fork + 1 < theirs.first) {
-    Fail(Fault::kRefused, "the primary has trimmed log {} past the fork; add --reseed", log);
+  CheckKeepsEntriesAfter(theirs, id, fork);
+}
+
+// The export may have taken long, or this command may have been suspended.
+Task<> CheckStillLeads(Site& primary, const Settings& leader,
+                       const std::vector<ForkedLog>& forked) {
+  const std::vector<LogDescription> now = co_await primary.DescribeLogs();
+  for (const auto& [id, ours, theirs, fork] : forked) {
+    const LogDescription& log = now[Raw(id)];
+    // `accept-loss` shortens a log, and leaves its cluster's standing alone.
+    const Term* term = log.history.At(fork);
+    if (log.end.position < fork || (term != nullptr && term->id != ours.history.IdAt(fork))) {
+      Fail(Fault::kRefused, "log {} of {} has gone back meanwhile", Raw(id), primary.name());
+    }
   }
-  return {fork, fork};
+  co_await CheckServes(primary, now);
+  co_await primary.Refresh();
+  RequireSameStanding(leader, primary.settings());
 }
 
 }  // namespace
@@ -82,49 +134,47 @@ Cut CutAtFork(const ForkedLog& forked) {
 Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   co_await site.Refresh();
   co_await primary.Refresh();
-  const Reign reign = co_await CheckMayYield(site, primary, reseed);
-  co_await EnsurePeer(primary, site);
-  co_await site.Update([&](Settings& settings) {
-    settings.role = Role::kDeposed;
-    settings.followed = reign;
-    EndPause(settings, primary.settings().name);
-  });
+  RoleChange change(site);
+  const Settings leader = primary.settings();
+  CheckPair(site, primary);
+  co_await Yield(change, primary, leader, reseed);
 
   // Ours first: they have stopped, so all that they got from the primary is in its answer.
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
   Rejoined rejoined;
   std::vector<ForkedLog> forked;
-  std::vector<Cut> cuts;
+  std::vector<Position> exported_after;
+  std::vector<Position> kept;
   for (size_t log = 0; log < ours.size(); ++log) {
+    RequireSameStanding(leader, theirs[log].settings);
     const Position last = ours[log].end.position;
     const Position fork =
         CommonPrefix(ours[log].history, last, theirs[log].history, theirs[log].end.position);
     rejoined.logs.push_back({last, fork});
     forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork});
-    cuts.push_back(reseed ? Cut{std::max(fork, ours[log].first - 1), 0} : CutAtFork(forked.back()));
+    if (!reseed) CheckCanGoBack(forked.back());
+    exported_after.push_back(std::max(fork, ours[log].first - 1));
+    kept.push_back(reseed ? 0 : fork);
   }
   const auto export_rows = [&](LogId log) {
-    return ExportDifferingRows(site, primary, forked[Raw(log)], out);
+    return ExportDifferingRows(change, primary, forked[Raw(log)], out);
   };
   for (const uint64_t rows : co_await site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce)) {
     rejoined.rows += rows;
   }
+  rejoined.exported = co_await ExportWritesAfter(change, std::move(exported_after), out);
   if (reseed) {
+    co_await CheckReaches(primary, site);
     // Being deposed, this cluster makes no new claim until it has been emptied.
     const std::string name = site.settings().name;
     co_await primary.ForEachLog<Empty>(
         [&](LogId log) { return primary.CallOwner(ForgetWatermark{log, name}); });
   }
-  rejoined.exported = co_await GoBack(site, std::move(cuts), out);
-  // Its logs may now end before the time through which they were once complete.
-  co_await site.meta().Commit({.put = {{CompleteKey(), PackMeta(WallMs{0})}}});
-
-  co_await site.Update([](Settings& settings) {
-    if (settings.role == Role::kPrimary) Fail(Fault::kRefused, "the role changed meanwhile");
-    settings.role = Role::kStandby;
-    settings.cut_ms = 0;
-  });
+  co_await CheckStillLeads(primary, leader, forked);
+  co_await DropEntriesAfter(change, std::move(kept));
+  co_await change.Commit(
+      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
   co_await site.DescribeLogs();
   co_return rejoined;
 }

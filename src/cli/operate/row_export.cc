@@ -2,13 +2,12 @@
 
 #include <unordered_set>
 
-#include "log/state/rows.h"
 #include "node/row_listing.h"
 
 namespace harbor {
 namespace {
 
-constexpr CallOptions kPageCall{Priority::kRead, 2min};
+constexpr CallOptions kPageCall = ListRows::kCall;
 constexpr size_t kMaxWrittenBytes = 128 * kMiB;
 constexpr size_t kBytesPerWrittenRow = 64;  // Beside its key.
 
@@ -113,11 +112,37 @@ Effect EffectThatDeletes(BytesView row_key) {
   return {is_hash ? EffectKind::kDeleteHash : EffectKind::kDeleteString, row_key.substr(1)};
 }
 
+// Yields whether there were any.
+Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, Export& out) {
+  bool any = false;
+  do {
+    RowPage page = co_await site.CallOwner(request, kPageCall);
+    if (page.applied.position != end.position || page.applied.time_ms != end.time_ms) {
+      Fail(Fault::kRefused, "log {} has changed meanwhile", Raw(request.log));
+    }
+    for (const ListedRow& row : page.rows) {
+      out.AddRow(request.log, end, EffectThatPuts(row), /*certain=*/true);
+      any = true;
+    }
+    request.from = std::move(page.next);
+  } while (!request.from.empty());
+  co_return any;
+}
+
 bool WasSent(const LogDescription& copy, BytesView key) {
   return !copy.seed.copying && (!copy.widening || copy.widening->before.Keeps(key));
 }
 
 }  // namespace
+
+Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, Export& out) {
+  ListRows request{log, {}, ListRows::Detail::kValues, row_key, row_key + '\0'};
+  const bool exists = co_await ExportRowsOf(site, request, end, out);
+  if (!exists || !row_key.starts_with(Raw(RowKind::kHash))) co_return;
+  request.from = RowKey(RowKind::kField, BytesView(row_key).substr(1));
+  request.to = PrefixEnd(request.from);
+  co_await ExportRowsOf(site, request, end, out);
+}
 
 bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) {
   const Seed& seed = ours.seed;
@@ -130,10 +155,11 @@ bool ForkedLog::EntriesTellAll() const {
   return fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
 }
 
-Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Export& out) {
+Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out) {
   if (log.EntriesTellAll()) co_return 0;
   const Filter& filter = log.ours.origin.filter;
-  RowCursor ours(site, {log.id, filter, /*values=*/true}, log.fork, log.ours.first);
+  RowCursor ours(change.site(), {log.id, filter, ListRows::Detail::kValues}, log.fork,
+                 log.ours.first);
   RowCursor theirs(primary, {log.id, filter}, log.fork, log.theirs.first);
   uint64_t exported = 0;
   const auto offer = [&](BytesView row_key, const Effect& effect) {
@@ -149,6 +175,7 @@ Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Exp
     for (RowCursor* cursor : {&ours, &theirs}) {
       while (cursor->NeedsPage()) {
         co_await cursor->NextPage();
+        co_await change.Check();
       }
     }
     const ListedRow* our = ours.row();

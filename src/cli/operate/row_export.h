@@ -1,9 +1,13 @@
 #pragma once
 
 #include "cli/operate/export.h"
-#include "cli/operate/site.h"
+#include "cli/operate/role_change.h"
+#include "log/state/rows.h"
 
 namespace harbor {
+
+// Exports a string's row, or a hash's with its fields, if it exists in a log that stays at `end`.
+Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, Export& out);
 
 // Whether `theirs` has every entry that the rows of our unfinished seed came from, if there is one.
 bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours);
@@ -20,9 +24,9 @@ struct ForkedLog {
   bool EntriesTellAll() const;
 };
 
-// Unless the entries tell all, exports the rows in which the deposed `site` differs from `primary`,
-// and yields how many. It leaves out those that our entries after the fork tell, and those that
-// only the primary has and has written since.
-Task<uint64_t> ExportDifferingRows(Site& site, Site& primary, ForkedLog log, Export& out);
+// Unless the entries tell all, exports the rows in which the deposed cluster differs from
+// `primary`, and yields how many. It leaves out those that our entries after the fork tell, and
+// those that only the primary has and has written since.
+Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out);
 
 }  // namespace harbor

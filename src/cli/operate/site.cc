@@ -1,5 +1,6 @@
 #include "cli/operate/site.h"
 
+#include "cluster/members/record_check.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
@@ -34,6 +35,17 @@ Task<Settings> Site::Update(std::function<void(Settings&)> change) {
   Settings settings = co_await UpdateSettings(meta_, std::move(change));
   co_await Refresh();
   co_return settings;
+}
+
+Task<MetaStore::Outcome> Site::Commit(MetaStore::Transaction transaction) {
+  MetaStore::Outcome outcome = co_await meta_.Commit(std::move(transaction));
+  for (const MetaStore::Record& record : outcome.got) {
+    if (record.check == MetaStore::Check::kFailed) {
+      throw Error(Fault::kCorrupt, DescribeDamage(record.key));
+    }
+    view_.Merge(record);
+  }
+  co_return outcome;
 }
 
 // Many calls fail together in a handoff, and one reading of the view serves them all.

@@ -24,8 +24,10 @@ class Site {
 
   // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet.
   Task<> Refresh();
-  // UpdateSettings, and then Refresh.
+  // UpdateSettings, and then Refresh. A role is changed through RoleChange instead.
   Task<Settings> Update(std::function<void(Settings&)> change);
+  // The view takes in the records that the transaction gets. Throws kCorrupt for a damaged one.
+  Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
   // Calls the owner of `request.log`. While the log has no owner that answers, tries again for
   // `patience`, so the request must be safe to repeat. `options.timeout` bounds each try.

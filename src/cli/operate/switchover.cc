@@ -1,8 +1,11 @@
 #include "cli/operate/switchover.h"
 
+#include "cli/operate/feeding.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/reigns.h"
+#include "core/runtime/promise.h"
+#include "mirror/admission.h"
 
 namespace harbor {
 namespace {
@@ -45,52 +48,152 @@ Task<> RehearsePause(Site& from) {
   });
 }
 
-Task<> Prepare(Site& from, Site& to) {
-  const Peer* peer = from.settings().FindPeer(to.settings().name);
-  if (peer == nullptr) Fail(Fault::kRefused, "{} does not ship to {}", from.name(), to.name());
-  if (peer->paused) Fail(Fault::kRefused, "shipping to {} is paused", to.name());
-  if (to.settings().role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", to.name());
+void CheckIsHeir(const Site& to, std::span<const LogDescription> logs) {
+  CheckPromotable(logs);
+  for (const LogDescription& log : logs) {
+    if (log.origin.filter.prefixes.empty()) continue;
+    Fail(Fault::kRefused, "{} holds only some of the keys", to.name());
+  }
+}
+
+Task<> AwaitSmallLag(Site& from, Site& to) {
   const Instant give_up = Now() + Site::kPatience;
   for (Duration lag_before = Duration::max();;) {
     const Instant start = Now();
     co_await RehearsePause(from);
-    const std::vector<LogDescription> logs = co_await CatchUp(from, to, give_up - start);
-    CheckPromotable(logs);
-    for (const LogDescription& log : logs) {
-      if (log.origin.filter.prefixes.empty()) continue;
-      Fail(Fault::kRefused, "{} holds only some of the keys", to.name());
-    }
+    CheckIsHeir(to, co_await CatchUp(from, to, give_up - start));
     const Duration lag = Now() - start;
     const bool steady = lag >= std::exchange(lag_before, lag);
     if (lag <= (steady ? kCloseEnoughIfSteady : kCloseEnough)) break;
     if (Now() >= give_up) Fail(Fault::kTimeout, "{} lags too far for a short pause", to.name());
   }
-  co_await EnsurePeer(to, from);
 }
 
-Task<> ChangeRole(Site& site, Role from, Role to) {
-  co_await site.Update([=](Settings& settings) {
-    if (settings.role == from) settings.role = to;
-  });
+// Whether a switchover has paused the cluster's writes, and nothing has happened to it since.
+bool IsPaused(const RoleChange& from) {
+  const Unfinished& unfinished = from.unfinished();
+  return from.settings().role == Role::kDeposed && !unfinished.heir.empty() &&
+         !unfinished.going_back && unfinished.paused == from.settings().followed;
 }
 
-// Yields the reign that `to` may begin.
-Task<Reign> PauseAndDrain(Site& from, Site& to) {
-  const bool was_writing = from.settings().role == Role::kPrimary;
-  const Reign followed = from.settings().followed;
-  co_await ChangeRole(from, Role::kPrimary, Role::kDeposed);
-  auto held = co_await Try(CatchUp(from, to, was_writing ? kLongestPause : Site::kPatience));
-  // After an interrupted run, that run's promotion of `to` may still be on its way.
-  if (!held.ok() && was_writing) {
-    co_await from.Update([followed](Settings& settings) {
-      // It may have heard of a promotion meanwhile.
-      if (settings.role != Role::kDeposed || settings.followed != followed) return;
-      settings.role = Role::kPrimary;
-    });
+void CheckMayHandOver(const RoleChange& from, const Site& to) {
+  const std::string& name = from.settings().name;
+  if (IsPaused(from) && from.unfinished().heir != to.settings().name) {
+    Fail(Fault::kRefused, "a switchover to {0} was begun; finish it with --to {0}",
+         from.unfinished().heir);
   }
-  Reign next = NextReign(*held);
-  next.era = std::max(next.era, from.settings().era + 1);
-  co_return next;
+  if (!IsPaused(from) && from.settings().role != Role::kPrimary) {
+    Fail(Fault::kRefused, "{} is not the primary", name);
+  }
+  const Peer* peer = from.settings().FindPeer(to.settings().name);
+  if (peer == nullptr) Fail(Fault::kRefused, "{} does not ship to {}", name, to.name());
+  if (peer->paused) Fail(Fault::kRefused, "shipping to {} is paused", to.name());
+  if (to.settings().role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", to.name());
+}
+
+// From here on no earlier run can promote `to`. Yields the reign that this one may.
+Task<Reign> Reserve(RoleChange& to, Site& from) {
+  const std::vector<LogDescription> logs = co_await from.DescribeLogs();
+  to.Expect(LatestReign(logs));
+  co_await to.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
+    if (settings.role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", settings.name);
+    if (settings.followed.Supersedes(LatestReign(logs))) {
+      Fail(Fault::kRefused, "{} follows a later promotion than {}", settings.name, from.name());
+    }
+    ShipTo(settings, PeerFor(from));
+  });
+  // So that it has no such settings left to bind in the pause.
+  co_await to.site().DescribeLogs();
+  Settings promoted = to.settings();
+  BeginReign(promoted, NextReign(logs));
+  co_return promoted.followed;
+}
+
+Task<> Crown(RoleChange& to, Reign reign) {
+  return to.Commit(
+      [reign](Settings& settings, Unfinished& /*unfinished*/) { BeginReign(settings, reign); });
+}
+
+Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, Reign reign) {
+  co_await from.Commit([&](Settings& settings, Unfinished& unfinished) {
+    settings.role = Role::kDeposed;
+    unfinished = {.heir = to.settings().name, .heirs_reign = reign, .paused = settings.followed};
+  });
+  CheckIsHeir(to.site(), co_await CatchUp(from.site(), to.site(), kLongestPause));
+  co_await from.Check();
+  co_await Crown(to, reign);
+}
+
+Task<> FailAfter(Duration time) {
+  co_await Sleep(time);
+  Fail(Fault::kTimeout, "the pause took too long");
+}
+
+// Swaps the writer, or else gives `from` its writes back if that is surely safe.
+Task<> HandOver(RoleChange& from, RoleChange& to, Reign reign) {
+  // A drain that is late says why, just before this.
+  const Duration limit = kLongestPause + 500ms;
+  Result<> done = co_await Try(FirstOf(PauseDrainAndCrown(from, to, reign), FailAfter(limit)));
+  if (!done.ok() && to.in_doubt()) done = co_await Try(Crown(to, reign));
+  if (done.ok()) co_return;
+  const Settings& heir = to.site().settings();
+  if (to.in_doubt() || heir.role == Role::kPrimary || heir.followed.era >= reign.era) *done;
+  // This also voids a pause that is still on its way to etcd.
+  co_await from.Commit(
+      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kPrimary; });
+  Fail(done.error().fault(), "{}; {} takes writes as before", done.error().what(),
+       from.site().name());
+}
+
+Task<> BecomeStandby(RoleChange& from, const Settings& leader) {
+  from.Expect(leader.followed);
+  co_await from.Commit([&leader](Settings& settings, Unfinished& /*unfinished*/) {
+    settings.role = Role::kStandby;
+    settings.followed = LatestKnown(leader.followed, settings.followed);
+  });
+  co_await from.site().DescribeLogs();
+}
+
+Task<Duration> Swap(RoleChange& from, Site& to_site) {
+  CheckMayHandOver(from, to_site);
+  if (!IsPaused(from)) co_await AwaitSmallLag(from.site(), to_site);
+  co_await from.Check();
+  co_await to_site.Refresh();
+  RoleChange to(to_site);
+  const Reign reign = co_await Reserve(to, from.site());
+  const Instant paused_at = Now();
+  co_await HandOver(from, to, reign);
+  co_await to_site.DescribeLogs();
+  const Duration pause = Now() - paused_at;
+  co_await BecomeStandby(from, to.settings());
+  co_return pause;
+}
+
+// Only a cluster that holds nothing of its own may become a standby without going back.
+Task<> Follow(RoleChange& from, Site& to) {
+  const Settings leader = to.settings();
+  const bool is_standby = from.settings().role == Role::kStandby;
+  if (from.settings().role == Role::kPrimary) {
+    Fail(Fault::kRefused, "both clusters are primaries; use rejoin on the one that should yield");
+  }
+  if (is_standby && leader.FindPeer(from.settings().name) == nullptr) {
+    Fail(Fault::kRefused, "{} is the primary already, but does not ship to {}; use rejoin",
+         to.name(), from.site().name());
+  }
+  const std::vector<LogDescription> theirs = co_await CatchUp(from.site(), to, kLongestPause);
+  const std::vector<LogDescription> ours = co_await from.site().DescribeLogs();
+  if (LatestReign(ours).Supersedes(LatestReign(theirs))) {
+    Fail(Fault::kRefused, "{} has seen a later promotion than {}", from.site().name(), to.name());
+  }
+  for (uint32_t log = 0; log < ours.size(); ++log) {
+    CheckKeepsEntriesAfter(theirs[log], LogId{log}, ours[log].end.position);
+  }
+  co_await CheckReaches(to, from.site());
+  if (is_standby) co_return;
+  Peer peer = PeerFor(from.site());
+  peer.filter = FilterOfCopy(ours, theirs);
+  co_await EnsurePeer(to, leader, std::move(peer));
+  co_await BecomeStandby(from, leader);
 }
 
 }  // namespace
@@ -102,26 +205,18 @@ Task<Duration> Switchover(Site& from, Site& to) {
   if (from.settings().logs != to.settings().logs) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
-  const Role from_role = from.settings().role;
-  Duration pause{};
-  if (to.settings().role != Role::kPrimary) {
-    if (from_role == Role::kStandby) Fail(Fault::kRefused, "{} is not the primary", from.name());
-    co_await Prepare(from, to);
-    const Instant paused_at = Now();
-    const Reign reign = co_await PauseAndDrain(from, to);
-    co_await to.Update([reign](Settings& settings) { BeginReign(settings, reign); });
-    co_await to.DescribeLogs();
-    pause = Now() - paused_at;
-  } else if (from_role == Role::kPrimary) {
-    Fail(Fault::kRefused, "both clusters are primaries; use rejoin on the one that should yield");
-  } else if (from_role == Role::kDeposed) {
-    // Only a cluster that holds nothing of its own may become a standby without going back.
-    co_await CatchUp(from, to, kLongestPause);
-    co_await EnsurePeer(to, from);
+  RoleChange change(from);
+  if (to.settings().role == Role::kPrimary) {
+    co_await Follow(change, to);
+    co_return Duration{};
   }
-  co_await ChangeRole(from, Role::kDeposed, Role::kStandby);
-  co_await from.DescribeLogs();
-  co_return pause;
+  Result<Duration> pause = co_await Try(Swap(change, to));
+  const bool stays_paused =
+      (IsPaused(change) && from.settings().role == Role::kDeposed) || change.in_doubt();
+  if (pause.ok() || !stays_paused) co_return *pause;
+  Fail(pause.error().fault(),
+       "{}\n{} may take no writes until a switchover finishes. If none can, use `harbor promote`",
+       pause.error().what(), from.name());
 }
 
 }  // namespace harbor

@@ -5,8 +5,8 @@
 namespace harbor {
 
 // Makes `to` the primary and `from` its standby, losing nothing. Yields how long neither took
-// writes. If `to` does not catch up, `from` takes writes again. Safe to run again after a crash at
-// any step.
+// writes. After a failure `from` takes writes again, unless `to` may have been promoted. Safe to
+// run again after a crash at any step, and beside any other command.
 Task<Duration> Switchover(Site& from, Site& to);
 
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/sha.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -11,10 +12,16 @@
 namespace harbor {
 namespace {
 
+constexpr size_t kBufferBytes = 64 * kKiB;
 constexpr std::string_view kLineStart = R"({"log":)";
 
 [[noreturn]] void FailToWrite(Fault fault, const std::filesystem::path& path) {
   Fail(fault, "cannot write {}: {}", path.string(), std::generic_category().message(errno));
+}
+
+bool IsTorn(const std::string& line) {
+  return (line.starts_with(kLineStart) || kLineStart.starts_with(line)) &&
+         !nlohmann::json::accept(line);
 }
 
 nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) {
@@ -26,19 +33,24 @@ nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) 
 }  // namespace
 
 ExportFile::ExportFile(std::filesystem::path path) : path_(std::filesystem::absolute(path)) {
-  if (std::filesystem::exists(path_)) ReadEarlierLines();
-  // It holds users' values.
-  const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  if (descriptor >= 0) file_ = ::fdopen(descriptor, "a");
-  if (file_ == nullptr) FailToWrite(Fault::kInvalid, path_);
-}
-
-ExportFile::~ExportFile() { std::ignore = std::fclose(file_); }
-
-void ExportFile::ReadEarlierLines() {
-  if (!std::filesystem::is_regular_file(path_)) {
+  if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
     Fail(Fault::kInvalid, "{} is not a regular file", path_.string());
   }
+  // It holds users' values.
+  const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  if (descriptor >= 0) file_.reset(::fdopen(descriptor, "a"));
+  if (file_ == nullptr) FailToWrite(Fault::kInvalid, path_);
+  // A buffer would write its rest on closing, after a line that a failure has cut short.
+  std::ignore = std::setvbuf(file_.get(), nullptr, _IONBF, 0);
+  if (::flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) FailToWrite(Fault::kIo, path_);
+    Fail(Fault::kRefused, "another command is exporting to {}; let it finish, or end it",
+         path_.string());
+  }
+  ReadEarlierLines();
+}
+
+void ExportFile::ReadEarlierLines() {
   std::ifstream in(path_);
   // After a failed sync Linux still shows the lines, but stores them only if they are written
   // again.
@@ -47,7 +59,7 @@ void ExportFile::ReadEarlierLines() {
   size_t number = 1;
   for (std::string line; std::getline(in, line); ++number) {
     // A crash can tear the last line; its entry was not dropped yet, and comes again.
-    if (in.eof() && (line.starts_with(kLineStart) || kLineStart.starts_with(line))) {
+    if (in.eof() && IsTorn(line)) {
       std::filesystem::resize_file(path_, whole_bytes);
       break;
     }
@@ -78,8 +90,19 @@ bool ExportFile::Remember(const nlohmann::ordered_json& line) {
 
 void ExportFile::Write(const nlohmann::ordered_json& line) {
   if (!Remember(line)) return;
-  const std::string text = line.dump() + "\n";
-  if (std::fwrite(text.data(), text.size(), 1, file_) != 1) FailToWrite(Fault::kIo, path_);
+  unwritten_ += line.dump() + "\n";
+  if (unwritten_.size() >= kBufferBytes) Flush();
+}
+
+void ExportFile::Flush() {
+  const std::string lines = std::exchange(unwritten_, {});
+  // Only the last line may be torn, so nothing is written after a failure.
+  if (!failure_ && std::fwrite(lines.data(), 1, lines.size(), file_.get()) != lines.size()) {
+    failure_ = errno;
+  }
+  if (!failure_) return;
+  errno = *failure_;
+  FailToWrite(Fault::kIo, path_);
 }
 
 void ExportFile::Add(LogId log, Position position, const Entry& entry) {
@@ -96,9 +119,8 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
 }
 
 void ExportFile::Sync() {
-  if (std::fflush(file_) != 0 || std::ferror(file_) != 0 || ::fsync(::fileno(file_)) != 0) {
-    FailToWrite(Fault::kIo, path_);
-  }
+  Flush();
+  if (::fsync(::fileno(file_.get())) != 0) FailToWrite(Fault::kIo, path_);
   const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   const bool synced = folder >= 0 && ::fsync(folder) == 0;
   ::close(folder);

@@ -13,10 +13,9 @@ namespace harbor {
 // so that a second run keeps what the first has exported and already dropped.
 class ExportFile final : public Export {
  public:
-  // Throws kInvalid if the file cannot be written or holds anything else.
+  // Throws kInvalid if the file cannot be written or holds anything else, and kRefused if another
+  // command has it open.
   explicit ExportFile(std::filesystem::path path);
-  ExportFile(const ExportFile&) = delete;
-  ~ExportFile() override;
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
@@ -30,11 +29,18 @@ class ExportFile final : public Export {
   // Gives whether the line is new.
   bool Remember(const nlohmann::ordered_json& line);
   void Write(const nlohmann::ordered_json& line);
+  void Flush();
+
+  struct Close {
+    void operator()(std::FILE* file) const { std::ignore = std::fclose(file); }
+  };
 
   std::filesystem::path path_;
   std::set<std::array<unsigned char, 32>> lines_;  // Their digests.
   size_t rows_ = 0;
-  std::FILE* file_ = nullptr;
+  std::unique_ptr<std::FILE, Close> file_;
+  std::string unwritten_;       // Whole lines.
+  std::optional<int> failure_;  // The errno of the write that failed.
 };
 
 }  // namespace harbor

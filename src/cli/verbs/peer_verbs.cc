@@ -87,6 +87,8 @@ class Add : public PeerVerb {
 
   int Run() override {
     Peer peer{.name = ParseName(name_)};
+    // Bad options are refused before anything changes.
+    options_.ApplyTo(peer);
     if (options_.addresses.empty()) {
       const Config own = LoadConfig(path_);
       if (name_ == own.name()) Fail(Fault::kRefused, "a cluster cannot be its own peer");
@@ -94,9 +96,26 @@ class Add : public PeerVerb {
       TrustEachOther(own, other);
       peer = other.AsPeer();
     }
-    options_.ApplyTo(peer);
     Admin admin(path_);
-    admin.Run(AddPeer(admin.site(), peer));
+    admin.Run(admin.Refresh());
+    // What was set for a known peer stays, unless an option changes it.
+    if (const Peer* known = admin.view().settings.FindPeer(peer.name)) {
+      peer.filter = known->filter;
+      peer.bytes_per_second = known->bytes_per_second;
+      peer.paused = known->paused;
+    }
+    options_.ApplyTo(peer);
+    const std::string obstacle = admin.Run(AddPeer(admin.site(), peer));
+    if (!obstacle.empty()) {
+      Fail(Fault::kRefused,
+           "{0} is a peer now, and the log is kept for it, but nothing can be shipped: {1}. Run "
+           "`harbor rejoin` on {0}, with --reseed if it asks for that",
+           name_, obstacle);
+    }
+    if (peer.paused) {
+      fmt::print("Shipping to {} stays paused until `harbor peer resume`.\n", name_);
+      return kExitSuccess;
+    }
     if (!no_wait_) admin.Run(WaitForSeed(admin, name_));
     fmt::print("{} ships to {}.\n", admin.config().name(), name_);
     return kExitSuccess;
@@ -145,7 +164,11 @@ class Set : public PeerVerb {
       filter_changed |= peer.filter != before;
     }));
     fmt::print("Changed peer {}.\n", name_);
-    if (filter_changed) {
+    if (filter_changed && admin.view().settings.role != Role::kPrimary) {
+      fmt::print(
+          "Its copy is still shipped with the filter that it was made with. To apply this one, "
+          "empty its nodes and etcd, and start it again.\n");
+    } else if (filter_changed) {
       fmt::print(
           "Its copy is still shipped with the filter that it was made with. To apply this one:\n"
           "  harbor rejoin -c {}.toml --from {} --export FILE --reseed\n",

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/operate/feeding.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/rejoin.h"
 #include "cli/operate/switchover.h"
@@ -51,15 +52,19 @@ class PromoteVerb : public Verb {
     if (export_path_.empty()) {
       export_path_ = config.path.parent_path() / (config.name() + "-dropped.jsonl");
     }
-    std::unique_ptr<Export> out;
-    if (consistent_ && dry_run_) out = std::make_unique<NoExport>();
-    if (consistent_ && !dry_run_) out = std::make_unique<ExportFile>(export_path_);
+    NoExport nowhere;
+    std::optional<ExportFile> file;
+    Export* out = nullptr;
+    if (consistent_ && dry_run_) out = &nowhere;
+    if (consistent_ && !dry_run_) out = &file.emplace(export_path_);
     Promotion promotion;
     {
       Progress progress("promote");
       progress.Show("waiting for every log");
-      promotion = admin.Run(Promote(admin.site(), {dry_run_, out.get(), force_}));
+      promotion = admin.Run(Promote(admin.site(), {dry_run_, out, force_}));
     }
+    // An interrupted run may have exported and dropped them.
+    if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
     FailForUnreadableLogs(promotion);
     return kExitSuccess;
@@ -100,6 +105,11 @@ class PromoteVerb : public Verb {
     fmt::print("{}\n", report.dump());
   }
 
+  void PrintExported(const Promotion& promotion) const {
+    fmt::print("Exported {} to {}, counting earlier runs.\n",
+               CountText(promotion.exported, "later write", "later writes"), export_path_);
+  }
+
   void Print(const std::string& name, const Promotion& promotion) const {
     fmt::print("{:>5}  {:>14}  {:<27}{}\n", "log", "last position", "time of that entry",
                consistent_ ? "  kept through" : "");
@@ -120,6 +130,7 @@ class PromoteVerb : public Verb {
                  fmt::join(promotion.filter.prefixes, " or "));
     }
     if (promotion.was_primary) {
+      if (promotion.exported > 0) PrintExported(promotion);
       fmt::print("{} is already the primary.\n", name);
       return;
     }
@@ -131,10 +142,7 @@ class PromoteVerb : public Verb {
       fmt::print("Nothing was changed.\n");
       return;
     }
-    if (consistent_) {
-      fmt::print("Exported {} to {}.\n",
-                 CountText(promotion.exported, "later write", "later writes"), export_path_);
-    }
+    if (consistent_) PrintExported(promotion);
     fmt::print("{} is now the primary. Point clients at it.\n", name);
     if (promotion.former_source.empty()) return;
     fmt::print(
@@ -207,30 +215,43 @@ class RejoinVerb : public Verb {
       progress.Show("exporting, and going back to the fork");
       rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
     }
-    if (json_) {
-      nlohmann::ordered_json report{{"exported", rejoined.exported}, {"rows", rejoined.rows}};
-      for (size_t id = 0; id < rejoined.logs.size(); ++id) {
-        const Rejoined::Log& log = rejoined.logs[id];
-        report["logs"].push_back({{"id", id}, {"last", log.last}, {"fork", log.fork}});
-      }
-      fmt::print("{}\n", report.dump());
-      return kExitSuccess;
+    json_ ? PrintJson(rejoined, out) : PrintExported(out);
+    std::ignore = std::fflush(stdout);
+    const std::string name = admin.config().name();
+    const Result<> reached = admin.Run(Reach(from->site(), admin.site()));
+    if (!reached.ok()) {
+      Fail(reached.error().fault(), "{} is a standby now, but gets nothing: {}", name,
+           reached.error().what());
     }
-    const std::string writes = CountText(out.size(), "write", "writes");
-    if (out.rows() == 0) {
-      fmt::print("{} holds {} that {} never got.\n", export_path_, writes, from_.name());
-    } else {
-      fmt::print(
-          "{0} holds {1} from {2}'s, whose writes had left the log, and {3} from the log.\n"
-          "A row with \"certain\":false may just be older than {2}'s.\n",
-          export_path_, CountText(out.rows(), "row that differs", "rows that differ"), from_.name(),
-          writes);
-    }
-    fmt::print("{} is a standby of {}, and is catching up.\n", admin.config().name(), from_.name());
+    if (!json_) fmt::print("{} is a standby of {}, and is catching up.\n", name, from_.name());
     return kExitSuccess;
   }
 
  private:
+  static Task<Result<>> Reach(Site& primary, Site& site) {
+    co_return co_await Try(CheckReaches(primary, site));
+  }
+
+  // Both count all that the file holds, since an interrupted run may have dropped it.
+  static void PrintJson(const Rejoined& rejoined, const ExportFile& out) {
+    nlohmann::ordered_json report{{"exported", out.size()}, {"rows", out.rows()}};
+    for (size_t id = 0; id < rejoined.logs.size(); ++id) {
+      const Rejoined::Log& log = rejoined.logs[id];
+      report["logs"].push_back({{"id", id}, {"last", log.last}, {"fork", log.fork}});
+    }
+    fmt::print("{}\n", report.dump());
+  }
+
+  void PrintExported(const ExportFile& out) const {
+    fmt::print("{} holds {} that {} never got.\n", export_path_,
+               CountText(out.size(), "write", "writes"), from_.name());
+    if (out.rows() == 0) return;
+    fmt::print(
+        "It also holds {0} from {1}'s, where writes had left the log or only amend a value.\n"
+        "A row with \"certain\":false may just be older than {1}'s.\n",
+        CountText(out.rows(), "row that differs", "rows that differ"), from_.name());
+  }
+
   std::string path_;
   std::string export_path_;
   OtherCluster from_;

@@ -107,19 +107,21 @@ Task<View> ReadView(MetaStore& meta) {
   co_return view;
 }
 
+void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& change) {
+  const Settings before = settings;
+  change(settings);
+  // What is stored names the cluster, and depends on its code and logs. Fences depend on the rest.
+  HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
+  HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
+  HARBOR_CHECK(settings.version >= before.version);
+  if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
+  if (Pack(settings) != Pack(before))
+    settings.version = std::max(settings.version, before.version + 1);
+}
+
 Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change) {
-  const auto change_and_count = [change](Settings& settings) {
-    const Settings before = settings;
-    change(settings);
-    // What is stored names the cluster, and depends on its code and logs. Fences depend on the
-    // rest.
-    HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
-    HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
-    HARBOR_CHECK(settings.version >= before.version);
-    if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
-    if (Pack(settings) != Pack(before)) ++settings.version;
-  };
-  return Update<Settings>(meta, SettingsKey(), "etcd holds no cluster", change_and_count);
+  return Update<Settings>(meta, SettingsKey(), "etcd holds no cluster",
+                          [change](Settings& settings) { ChangeSettings(settings, change); });
 }
 
 Task<Member> UpdateMember(MetaStore& meta, std::string name, std::function<void(Member&)> change) {

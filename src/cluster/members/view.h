@@ -154,6 +154,9 @@ class View {
 // Reads the whole view, linearizably.
 Task<View> ReadView(MetaStore& meta);
 
+// Applies `change`, and counts it in the version and the demotions.
+void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& change);
+
 // Reads, changes and writes one record until no other writer comes between. `change` may throw,
 // may run more than once, and must be safe to apply to its own result.
 Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change);

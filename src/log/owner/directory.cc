@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
+#include "log/owner/takeover.h"
 
 namespace harbor {
 namespace {
@@ -47,7 +48,9 @@ Task<> Directory::RecordMark() {
 }
 
 Task<> Directory::MovePointer() {
-  const Pointer pointer{.directory = writer_->extent(), .committed = context_.committed};
+  // `promote` takes a mark to show that a log which it cannot ask is whole.
+  const Position mark = IsWhole(state(), context_.committed) ? context_.committed : 0;
+  const Pointer pointer{.directory = writer_->extent(), .committed = mark};
   co_await context_.claim.MovePointer(PackMeta(pointer));
 }
 
