@@ -81,7 +81,8 @@ Task<> ClockKeeper::Run(RpcServer& server) {
     co_await Sleep(kRetry);
   }
   while (true) {
-    scope_.Spawn(Remember());
+    // A restart must not end the trial.
+    if (!clock_.OnTrial()) scope_.Spawn(Remember());
     co_await SleepUntil(NextTick(kRound));
     Slew(co_await AskOthers(kVotes - 1));
     std::ignore = co_await Try(ConsiderStep());
@@ -117,7 +118,7 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{basis_, clock_.Steady(), WallNow()};
+  co_return ClockReading{basis_, clock_.Steady(), WallNow(), clock_.booted_ms()};
 }
 
 // The other node read its clocks at some moment of the call. If that allows them to be the same as
@@ -132,7 +133,7 @@ Task<ClockReading> ClockKeeper::Ask(NodeId node) {
     return std::clamp(own, other - std::max(now, sent), other - sent);
   };
   co_return ClockReading{read.basis, nearest(0, read.steady_ms),
-                         nearest(WallNow() - now, read.machine_ms)};
+                         nearest(WallNow() - now, read.machine_ms), read.booted_ms};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -161,6 +162,7 @@ void ClockKeeper::Adopt(const Poll& poll) {
   const bool enough = poll.size() >= std::min<size_t>(cluster_.settings().code.width(), kVotes);
   if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
     Move(Median(running, 0), Basis::kAgreement);
+    clock_.SetBooted(std::ranges::max(poll, {}, &ClockReading::booted_ms).booted_ms);
   } else if (const auto earlier = SteadyVotes(poll, Basis::kEarlierRun); !earlier.empty()) {
     Move(Median(earlier, 0), enough ? Basis::kAgreement : Basis::kEarlierRun);
   } else {
@@ -168,6 +170,8 @@ void ClockKeeper::Adopt(const Poll& poll) {
     const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());
     Move(machines - cluster_.settings().clock_steps_ms,
          enough ? Basis::kAgreement : Basis::kMachine);
+    // A cluster that is being founded has no past to misjudge.
+    if (enough && has_past_) clock_.SetBooted(clock_.Steady());
   }
 }
 

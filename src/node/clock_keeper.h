@@ -13,7 +13,8 @@ struct ClockReading {
   Basis basis = Basis::kMachine;
   WallMs steady_ms = 0;
   WallMs machine_ms = 0;
-  HARBOR_FIELDS(basis, steady_ms, machine_ms);
+  WallMs booted_ms = 0;  // As ClusterClock's. It is never made relative.
+  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms);
 };
 
 struct ReadClock {
@@ -49,6 +50,7 @@ class ClockKeeper {
   ClusterClock& clock_;
   const std::shared_ptr<Disk> disk_;
   const std::string boot_;
+  const bool has_past_ = cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;
   std::optional<int64_t> remembered_ms_;
   // A step that most machines have made, and since when.

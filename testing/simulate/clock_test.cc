@@ -89,7 +89,7 @@ class Clocks : public Scenario {
   }
 
   // After a new boot, the nodes have only their machines' clocks to go by.
-  void Restart(Site& site, bool new_boot) {
+  static void Stop(Site& site, bool new_boot) {
     for (Node& node : site.nodes()) {
       if (new_boot) {
         const auto entered = node.machine.Enter();
@@ -97,6 +97,10 @@ class Clocks : public Scenario {
       }
       node.machine.Crash();
     }
+  }
+
+  void Restart(Site& site, bool new_boot) {
+    Stop(site, new_boot);
     site.BootStopped();
     RunFor(3s);
   }
@@ -199,6 +203,70 @@ TEST_P(Jump, UnderWhichThePrimaryBootedLeavesItsLogsWorking) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clock, Jump, testing::Values(Duration(24h), Duration(-24h)));
+
+// A site with two keys that is off for a minute, which only one of them is to outlive.
+class AfterAnOutage : public Clocks {
+ public:
+  AfterAnOutage(Topology topology, const std::string& name, Duration skew)
+      : Clocks(TwoLogs(topology)) {
+    SetFor(primary(), "token", 30s);
+    SetFor(primary(), "lease", 1h);
+    RunFor(1s);
+    if (name != "primary") Stop(primary(), /*new_boot=*/false);
+    Stop(site(name), /*new_boot=*/true);
+    RunFor(60s);
+    Skew(site(name), skew);
+    site(name).BootStopped();
+    RunFor(3s);
+  }
+
+  bool IsInDoubt(Site& site, const Bytes& key) {
+    return Try(site, false, [&](Transaction& data) { data.Get(key); }).Is(Fault::kUnavailable);
+  }
+};
+
+TEST(BootWithClocksAhead, ExpiresOnlyWhatThePeersDateDoes) {
+  AfterAnOutage clocks(Topology::kPair, "primary", 2h);
+  for (Site* site : {&clocks.primary(), &clocks.dr()}) {
+    EXPECT_TRUE(clocks.Has(*site, "lease"));
+    EXPECT_FALSE(clocks.Has(*site, "token"));
+  }
+  clocks.ExpectKeysExpireOnTime(clocks.primary(), 2h);
+}
+
+TEST(BootWithClocksAhead, ExpiresNothingEarlyIfTheyAreSoonCorrected) {
+  for (const char* name : {"primary", "dr"}) {
+    const bool promotes = name == std::string("dr");
+    AfterAnOutage clocks(promotes ? Topology::kPair : Topology::kAlone, name, 2h);
+    Site& site = clocks.site(name);
+    if (promotes) ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(site, false)).ok());
+    EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
+    clocks.SetFor(site, "meanwhile", 1h);
+    clocks.Owner(site).machine.Crash();
+    clocks.RunFor(20s);
+    site.BootStopped();
+    EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
+    clocks.Skew(site, {});
+    clocks.RunFor(kClockTrial);
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+    EXPECT_FALSE(clocks.Has(site, "token"));
+    clocks.ExpectKeysExpireOnTime(site);
+  }
+}
+
+TEST(BootWithRightClocks, ShowsNoKeyThatExpiredInTheOutageAndSparesNewOnes) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", {});
+  Site& site = clocks.primary();
+  EXPECT_TRUE(clocks.IsInDoubt(site, "token"));
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  clocks.SetFor(site, "meanwhile", kClockTrial + 20s);
+  clocks.RunFor(kClockTrial + 10s);
+  EXPECT_FALSE(clocks.Has(site, "token"));
+  EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+  clocks.RunFor(11s);
+  EXPECT_FALSE(clocks.Has(site, "meanwhile"));
+}
 
 TEST(Clock, FollowsASmallStepBySlewing) {
   Clocks clocks(TwoLogs(Topology::kAlone));

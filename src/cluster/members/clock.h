@@ -8,6 +8,9 @@ namespace harbor {
 // Clocks that are closer than this agree, and the gap is closed by slewing.
 constexpr int64_t kClockToleranceMs = 1000;
 
+// How long a site that has booted gives its machines to correct their clocks.
+constexpr Duration kClockTrial = 2min;
+
 constexpr bool ClocksAgree(WallMs one, WallMs other) {
   return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;
 }
@@ -38,6 +41,12 @@ class ClusterClock {
   // Throws kUnavailable after some seconds.
   Task<> AwaitAgreed();
 
+  // When the site last had to take the time from its machines' clocks, in steady time, or 0. How
+  // much time had passed before that is only their word.
+  WallMs booted_ms() const { return booted_ms_; }
+  // Whether that word may yet be taken back.
+  bool OnTrial() const;
+
   // Notes another site's times as of now, as a witness for or against a step.
   void HearPeer(SiteTime time);
   // The same as they would be now, if they were heard lately.
@@ -45,6 +54,7 @@ class ClusterClock {
 
   // These are the keeper's.
   void Set(WallMs steady_ms, bool agreed);
+  void SetBooted(WallMs steady_ms) { booted_ms_ = steady_ms; }
   void SetMachinesAhead(int64_t of_steady_ms) { machines_ahead_ms_ = of_steady_ms; }
 
  private:
@@ -52,6 +62,7 @@ class ClusterClock {
   std::optional<int64_t> over_monotonic_ms_;  // With no keeper, it follows the machine.
   std::optional<int64_t> machines_ahead_ms_;
   bool agreed_ = true;
+  WallMs booted_ms_ = 0;
   Signal set_;
   std::optional<SiteTime> peer_;
   Instant peer_heard_at_{};

@@ -21,6 +21,7 @@ class Execution {
     Position oldest_fetch = 0;
     WallMs now_ms = 0;
     int64_t ahead_of_date_ms = 0;
+    int64_t doubted_ms = 0;
     WallMs log_time_ms = 0;  // Of the entry before the batch.
     size_t byte_limit = 0;
     bool heartbeat = false;

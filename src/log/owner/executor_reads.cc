@@ -44,6 +44,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
   const Position last = entries_.last();
   const WallMs clock_ms = TimeForRead();
+  const int64_t doubted_ms = clock_.DoubtedMs();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
@@ -56,10 +57,11 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
   const WallMs expiry_ms = co_await BlockingOnTables(
-      [job, snapshot = std::move(snapshot), now_ms, ahead_ms = clock_.AheadOfDate()] {
+      [job, snapshot = std::move(snapshot), now_ms, doubted_ms, ahead_ms = clock_.AheadOfDate()] {
         const LargeRowTurn turn;
         const auto reading = Reading::Create(snapshot, now_ms);
         reading->transaction().ahead_of_date_ms = ahead_ms;
+        reading->transaction().doubted_ms = doubted_ms;
         PrefetchFor(*job, reading->transaction());
         job->Run(reading->transaction());
         return reading->latest_expiry_seen();

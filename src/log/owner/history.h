@@ -15,11 +15,13 @@ struct Term {
   // An entry's time less its cluster's steady time, and that cluster's date less the same.
   int64_t lead_ms = 0;
   int64_t clock_steps_ms = 0;
+  // What the lead lacks of a jump that only the clocks of a site that had just booted spoke for.
+  int64_t doubted_ms = 0;
 
-  int64_t AheadOfDate() const { return lead_ms - clock_steps_ms; }
+  int64_t AheadOfDate() const { return lead_ms + doubted_ms - clock_steps_ms; }
   // The lead over the steady time of another cluster, which has these steps and the same date.
   int64_t LeadIn(int64_t steps_ms) const { return AheadOfDate() + steps_ms; }
-  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms);
+  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

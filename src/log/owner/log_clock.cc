@@ -5,6 +5,12 @@
 #include "log/owner/takeover.h"
 
 namespace harbor {
+namespace {
+
+// Heartbeats and a handoff leave smaller gaps than this.
+constexpr int64_t kLeastDoubtedMs = 5000;
+
+}  // namespace
 
 LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
     : context_(context),
@@ -13,7 +19,7 @@ LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entrie
       opened_at_(harbor::Now()),
       end_when_opened_ms_(entries.end().time_ms) {}
 
-int64_t LogClock::Lead() const {
+int64_t LogClock::TermLead() const {
   const Settings& bound = directory_.state().settings;
   const Term& term = NextTerm();
   const bool own = bound.role == Role::kPrimary && term.era == bound.era;
@@ -22,9 +28,42 @@ int64_t LogClock::Lead() const {
   return heard_lead_ms_ && !ClocksAgree(*heard_lead_ms_, lead) ? *heard_lead_ms_ : lead;
 }
 
+LogClock::Times LogClock::Wanted() const {
+  const Times of_term{TermLead(), NextTerm().doubted_ms};
+  if (directory_.state().settings.role != Role::kPrimary || heard_lead_ms_)
+    return {of_term.lead_ms};
+  const bool doubted = of_term.doubted_ms > 0 || LastTerm().doubted_ms > 0;
+  const WallMs booted_ms = context_.cluster.clock().booted_ms();
+  const bool idle_since_boot =
+      entries_.last() > 0 && entries_.end().time_ms - of_term.lead_ms < booted_ms;
+  if (!doubted && !idle_since_boot) return of_term;
+  const Times after = AfterBoot();
+  const bool same = ClocksAgree(after.lead_ms, of_term.lead_ms) &&
+                    ClocksAgree(after.doubted_ms, of_term.doubted_ms);
+  return same ? of_term : after;
+}
+
+// It rests on the last entry's term, so later terms with no entry change nothing.
+LogClock::Times LogClock::AfterBoot() const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const Term& last = LastTerm();
+  const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
+  const bool own = last.era == directory_.state().settings.era;
+  // A step back corrects the boot. A step ahead would cut short the keys written since.
+  const int64_t claimed = own ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
+  const int64_t least = entries_.end().time_ms - clock.Steady();
+  if (const std::optional<SiteTime> peer = clock.Peer()) {
+    const int64_t ahead = clock.Civil() - peer->civil_ms;
+    return {std::max(least, ahead > kClockToleranceMs ? claimed - ahead : claimed)};
+  }
+  if (!clock.OnTrial()) return {std::max(least, claimed)};
+  const int64_t lead = TermLead() > least + kLeastDoubtedMs ? least : std::max(least, TermLead());
+  return {lead, claimed > lead + kClockToleranceMs ? claimed - lead : 0};
+}
+
 int64_t LogClock::AheadOfDate() const {
   if (directory_.state().settings.role != Role::kPrimary) return NextTerm().AheadOfDate();
-  return Lead() - context_.cluster.settings().clock_steps_ms;
+  return Lead() + DoubtedMs() - context_.cluster.settings().clock_steps_ms;
 }
 
 int64_t LogClock::AgeMs(WallMs time_ms) const {
@@ -45,7 +84,7 @@ int64_t LogClock::LeadToReach(WallMs reached_ms) const {
 }
 
 bool LogClock::Aligned(WallMs reached_ms) const {
-  return LeadToReach(reached_ms) == NextTerm().lead_ms &&
+  return LeadToReach(reached_ms) == NextTerm().lead_ms && DoubtedMs() == NextTerm().doubted_ms &&
          context_.cluster.settings().clock_steps_ms == NextTerm().clock_steps_ms;
 }
 
@@ -53,6 +92,7 @@ Task<> LogClock::Align(WallMs reached_ms) {
   const DirectoryState& state = directory_.state();
   Term term = NewTerm(state.settings, state.history, entries_.last());
   term.lead_ms = LeadToReach(reached_ms);
+  term.doubted_ms = DoubtedMs();
   term.clock_steps_ms = context_.cluster.settings().clock_steps_ms;
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());

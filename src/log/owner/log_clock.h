@@ -6,14 +6,19 @@ namespace harbor {
 
 // A log's time, in which its entries and its keys' deadlines are written: the cluster's steady time
 // plus the lead of the log's term. So it neither jumps nor stands still, whatever the date does.
+//
+// After a site has booted, only its machines' clocks say how long it was off, and a key that they
+// expired wrongly would be gone for good. So the log's time runs on from its last entry, and the
+// rest is *doubted*, until a peer has told its date or the clocks' trial is over.
 class LogClock {
  public:
   LogClock(LogContext& context, Directory& directory, LogEntries& entries);
 
   // On a standby, the time that its source has reached.
   WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
-  int64_t Lead() const;
-  // The log's time less the date.
+  int64_t Lead() const { return Wanted().lead_ms; }
+  int64_t DoubtedMs() const { return Wanted().doubted_ms; }
+  // The log's time, with what is doubted, less the date.
   int64_t AheadOfDate() const;
   // How long ago the log's time was this.
   int64_t AgeMs(WallMs time_ms) const;
@@ -28,7 +33,16 @@ class LogClock {
   Task<> Align(WallMs reached_ms);
 
  private:
+  struct Times {
+    int64_t lead_ms = 0;
+    int64_t doubted_ms = 0;
+  };
+
+  int64_t TermLead() const;
+  Times Wanted() const;
+  Times AfterBoot() const;
   int64_t LeadToReach(WallMs reached_ms) const;
+  const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
 
   LogContext& context_;

@@ -5,7 +5,12 @@
 namespace harbor {
 
 bool KeyReader::Hides(WallMs expires_ms) {
-  if (!HasExpired(expires_ms, now_ms_)) return false;
+  if (!HasExpired(expires_ms, now_ms())) return false;
+  if (!HasExpired(expires_ms, now_ms_)) {
+    Fail(Fault::kUnavailable,
+         "a key may have expired, but the site has just booted and no peer "
+         "has confirmed its clocks; try again in two minutes");
+  }
   latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
   return true;
 }

@@ -9,7 +9,7 @@ namespace harbor {
 // The reading half of a Transaction: turns rows into keys, and hides the expired ones.
 class KeyReader : public Transaction {
  public:
-  WallMs now_ms() const final { return now_ms_; }
+  WallMs now_ms() const final { return now_ms_ + doubted_ms; }
   Key Get(BytesView key) final;
   std::optional<Bytes> GetField(BytesView key, BytesView field) final;
   void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;

@@ -41,6 +41,9 @@ class Transaction {
   // Deadlines are in the log's time, as this is. Clients' dates are `ahead_of_date_ms` less.
   virtual WallMs now_ms() const = 0;
   int64_t ahead_of_date_ms = 0;
+  // How much of that time may not have passed after all. Entries are that much earlier, and reading
+  // a key that expires in between throws kUnavailable.
+  int64_t doubted_ms = 0;
 
   virtual Key Get(BytesView key) = 0;
   // `key` must be a hash, here and in ScanFields.
