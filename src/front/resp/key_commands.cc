@@ -22,13 +22,16 @@ void Type(const Call& call) { call.reply.Status(TypeName(call.data.Get(call.args
 
 // An entry can be applied without reads, so it must hold every field again.
 void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms) {
+  // As many as one request can set. Each takes memory until the entry is applied.
+  constexpr size_t kMostFields = 512 * kKiB;
   std::vector<std::pair<Bytes, Bytes>> fields;
   size_t bytes = 0;
   call.data.ScanFields(from, "", [&](BytesView field, BytesView value) {
-    bytes += sizeof(fields[0]) + to.size() + field.size() + value.size();
+    bytes += to.size() + field.size() + value.size();
     fields.emplace_back(field, value);
-    return bytes <= kMaxEntryBytes;
+    return bytes <= kMaxEntryBytes && fields.size() <= kMostFields;
   });
+  if (fields.size() > kMostFields) Reject("ERR hash exceeds the limit of 524288 fields for RENAME");
   if (bytes > kMaxEntryBytes) Reject("ERR hash exceeds the limit of 32 MiB for an entry");
   call.data.Delete(to);
   for (const auto& [field, value] : fields) {

@@ -148,10 +148,10 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
   }
 }
 
-void LogQueue::Launch() {
-  // Replies that wait for another queue's must not pile up.
+void LogQueue::Launch(bool may_pile_up) {
   while (!waiting_.empty() && !recovering_ && !holding_ &&
-         (answers_.empty() || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
+         (may_pile_up || answers_.empty() || reply_bytes() < RequestJob::kFullBytes) &&
+         LaunchFirst()) {
     waiting_.pop_front();
   }
 }

@@ -25,8 +25,8 @@ class LogQueue {
   RequestList& OpenList();
   // Takes in the jobs that have finished.
   void Land();
-  // Sends what may be sent.
-  void Launch();
+  // Sends what may be sent. Unless its replies `may_pile_up`, a few that are not taken stop it.
+  void Launch(bool may_pile_up);
   // Appends the next replies, at most `count`, and returns how many.
   size_t TakeReplies(size_t count, Bytes& out);
 

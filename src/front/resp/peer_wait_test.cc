@@ -193,5 +193,14 @@ TEST_F(WaitTest, PendingWaitsLeaveRoomForOtherClients) {
   EXPECT_EQ(node().jobs->budget.used(), 0);
 }
 
+TEST_F(WaitTest, AWriteRunsBehindAWaitAndALargeReply) {
+  Caller& client = Connect();
+  client.SendBytes(Encode({"SET", "b", Bytes(2 * kMiB, 'v')}));
+  client.Replies();
+  client.Send("HARBOR.WAIT b 0;GET b;SET {b}x 1");
+  EXPECT_EQ(client.Replies(), "");
+  EXPECT_EQ(router.log(0).last(), 2);
+}
+
 }  // namespace
 }  // namespace harbor::resp

@@ -59,8 +59,11 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
   Emit(out);
   for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
     before = out.size();
+    // Replies behind another queue's will soon be taken. Those behind a wait may stay for ever.
+    const bool may_pile_up =
+        !late_.empty() && out.size() + reply_bytes() < out_limit && account_.MayHoldForLong();
     for (auto& [log, queue] : queues_) {
-      queue.Launch();
+      queue.Launch(may_pile_up);
     }
     Emit(out);
   }

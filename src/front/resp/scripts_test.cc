@@ -163,6 +163,15 @@ TEST_F(ScriptsTest, TheLeastUsedAreForgotten) {
 }
 
 // These came after Redis 7.0, with which tests/test_redis_parity.py compares the rest.
+TEST_F(ScriptsTest, AnyHashThatOneCommandWroteCanBeRenamed) {
+  std::vector<Bytes> words{"HSET", "a"};
+  for (int i = 0; i < 500'000; ++i) {
+    words.insert(words.end(), {std::to_string(i), "v"});
+  }
+  caller().SendBytes(Encode(words));
+  EXPECT_EQ(Ask("RENAME a {a}b;HLEN {a}b"), ":500000 +OK :500000");
+}
+
 TEST_F(ScriptsTest, ComparingCommandsNeedNoScript) {
   EXPECT_EQ(Ask("SET a 1 IFEQ ''; SET a 1; SET a 2 IFEQ 0; SET a 3 IFEQ 1 GET; GET a"),
             "$-1 +OK $-1 $1 1 $1 3");

@@ -90,6 +90,13 @@ TEST_F(Sandbox, NothingOutlastsTheTimeLimit) {
   EXPECT_EQ(Run("return 'fine'"), "fine");
 }
 
+TEST_F(Sandbox, SlowInstructionsCountInFull) {
+  const std::clock_t began = std::clock();
+  EXPECT_THAT(Run("local a = ('\\0'):rep(4e6) while true do local x = a < a end", 100ms),
+              HasSubstr("limit of 100 ms"));
+  EXPECT_LT(std::clock() - began, 2 * CLOCKS_PER_SEC);
+}
+
 TEST_F(Sandbox, NothingOutgrowsTheMemoryLimit) {
   for (const char* source : {
            "local t = {} while true do t[#t + 1] = {} end",

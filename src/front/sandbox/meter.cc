@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <ctime>
 #include <utility>
 
 #include "core/base/error.h"
@@ -10,9 +11,16 @@ namespace harbor::sandbox {
 namespace {
 
 // Few, since one instruction may compare or copy megabytes.
-constexpr int kInstructionsPerCheck = 100;
+constexpr size_t kInstructionsPerCheck = 100;
+constexpr size_t kBytesPerCheck = 16 * kMiB;
 constexpr uint32_t kAllocationsPerCheck = 32;
 constexpr size_t kRoomStepBytes = 64 * kKiB;
+
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::floor<Duration>(1s * time.tv_sec + 1ns * time.tv_nsec);
+}
 
 }  // namespace
 
@@ -20,6 +28,7 @@ void* Meter::Allocate(void* self, void* block, size_t old_size, size_t new_size)
   Meter& meter = *static_cast<Meter*>(self);
   if (new_size > old_size && !meter.MayGrow(new_size - old_size)) return nullptr;
   meter.heap_bytes_ += new_size - old_size;
+  meter.largest_bytes_ = std::max(meter.largest_bytes_, new_size);
   if (new_size == 0) {
     std::free(block);
     return nullptr;
@@ -39,7 +48,9 @@ void Meter::Start(lua_State* lua, Limits& limits) {
   lua_ = lua;
   limits_ = &limits;
   counted_until_ = std::chrono::steady_clock::now();
+  cpu_origin_ = ThreadCpuTime() - limits.spent;
   start_bytes_ = heap_bytes_;
+  largest_bytes_ = 1;
   allowed_bytes_ = 0;
   PlanCollection();
 }
@@ -80,7 +91,7 @@ void Meter::Hook(lua_State* lua, lua_Debug* /*event*/) {
 void Meter::PlanCollection() {
   collect_at_bytes_ = heap_bytes_ + heap_bytes_ / 2 + kMiB;
   collection_due_ = false;
-  HookAfter(kInstructionsPerCheck);
+  HookAfter(std::clamp<size_t>(kBytesPerCheck / largest_bytes_, 1, kInstructionsPerCheck));
 }
 
 void Meter::HookAfter(int instructions) {
@@ -95,8 +106,11 @@ void Meter::Halt(std::exception_ptr why) {
 void Meter::CountTime() {
   const auto step = std::chrono::floor<Duration>(std::chrono::steady_clock::now() - counted_until_);
   counted_until_ += step;
-  // One slow read, or a pause of the machine, is not the script's fault.
+  // One slow read, or a pause of the machine, is not the script's fault. Its own work is.
   limits_->spent += std::min(step, limits_->time / 10);
+  if (step > limits_->time / 10) {
+    limits_->spent = std::max(limits_->spent, ThreadCpuTime() - cpu_origin_);
+  }
   if (limits_->spent <= limits_->time || stopped_) return;
   Halt(std::make_exception_ptr(
       Error(Fault::kTimeout, fmt::format("script exceeded the limit of {} ms, and changed nothing",

@@ -63,7 +63,9 @@ class Meter {
   lua_State* lua_ = nullptr;
   Limits* limits_ = nullptr;  // During a run.
   std::chrono::steady_clock::time_point counted_until_;
+  Duration cpu_origin_{};  // The thread's CPU time, had nothing been spent.
   std::exception_ptr stopped_;
+  size_t largest_bytes_ = 1;  // Of this run's allocations.
   size_t heap_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t start_bytes_ = 0;

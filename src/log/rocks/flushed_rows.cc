@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMostListedRows = 256;
 constexpr size_t kMostListedKeyBytes = 64 * kKiB;
 constexpr size_t kMostListedValueBytes = kMiB;
+// For all of a flush, whose table stays in memory until it ends.
+constexpr size_t kLeastListedBytes = kMiB;
 constexpr size_t kKeysAtOnce = 512;
 constexpr size_t kListingThreads = 8;
 constexpr size_t kLeastPrefixesPerThread = 8;
@@ -52,6 +54,17 @@ std::vector<Listing> ListSideBySide(const Snapshot& tables, std::span<const Byte
   return listings;
 }
 
+bool TakeRoom(const Listing& listing, size_t& room) {
+  if (!listing) return false;
+  size_t bytes = 0;
+  for (const Bytes& key : *listing) {
+    bytes += key.size();
+  }
+  if (bytes > room) return false;
+  room -= bytes;
+  return true;
+}
+
 template <class Visit>
 void InGroups(std::span<const Bytes> keys, Visit visit) {
   for (size_t first = 0; first < keys.size(); first += kKeysAtOnce) {
@@ -89,9 +102,11 @@ std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,
   OwnRows own(changes, visit, prefixes.empty());
 
   std::vector<Bytes> unlisted;
+  size_t room = kLeastListedBytes + prefixes.size() * WriteBuffer::kReadCostBytes;
   InGroups(prefixes, [&](std::span<const Bytes> group) {
     std::vector<Listing> listings = ListSideBySide(*tables, group);
     for (size_t i = 0; i < group.size(); ++i) {
+      if (!TakeRoom(listings[i], room)) listings[i].reset();
       if (!listings[i]) unlisted.push_back(group[i]);
       for (const Bytes& key : std::move(listings[i]).value_or(std::vector<Bytes>())) {
         if (!own.VisitBelow(key)) visit(key, std::nullopt, false);

@@ -105,6 +105,27 @@ TEST_F(FlushedRowsTest, OnlyALargeHashTakesARangeDelete) {
   EXPECT_EQ(rows, (decltype(rows){{"f\5smalla", std::nullopt}, {"f\5smallb", "new"}}));
 }
 
+TEST_F(FlushedRowsTest, DeletedHashesBecomeFewMoreBytesThanTheBufferCountedForThem) {
+  const auto buffer = std::make_shared<WriteBuffer>(0);
+  for (int hash = 0; hash < 100; ++hash) {
+    for (int i = 0; i < 200; ++i) {
+      Apply({{.kind = kPutField,
+              .key = std::to_string(hash),
+              .field = Bytes(240, 'f') + std::to_string(i)}});
+    }
+  }
+  for (int hash = 0; hash < 100; ++hash) {
+    buffer->Apply(Append({{.kind = kDeleteFields, .key = std::to_string(hash)}})->entries);
+  }
+  size_t rows = 0;
+  const auto count = [&](BytesView, RowLayer::Value, bool) { ++rows; };
+  const auto ranges = OffLoop([&, tables = engine_->TakeSnapshot()] {
+    return VisitFlushedRows(*buffer->TakeView(), tables, count);
+  });
+  EXPECT_LT(rows * 240, 2 * kMiB);
+  EXPECT_EQ(rows / 200 + ranges.size(), 100);
+}
+
 TEST_F(FlushedRowsTest, APageCountsTheDeletedRowsOfTables) {
   std::vector<Bytes> kept;
   std::shared_ptr<const Snapshot> before;  // Keeps compaction from dropping the deletes.

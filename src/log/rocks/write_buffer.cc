@@ -20,8 +20,7 @@ constexpr size_t kPrefixRange = 0;
 constexpr size_t kPatchRange = 1;
 constexpr size_t kFirstRowRange = 2;
 
-// What a row that the flush must read counts as, and how much of a patched value counts.
-constexpr size_t kReadCostBytes = kKiB;
+// How much of a patched value counts.
 constexpr size_t kPatchedShare = 4;
 
 // Starts each version of a patch. Now and then one holds all the steps so far, condensed, which

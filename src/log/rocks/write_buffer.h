@@ -14,6 +14,9 @@ namespace harbor {
 // One thread writes at a time; views may be read from any thread meanwhile.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
  public:
+  // What a deleted prefix, or a row that the flush must read, counts as.
+  static constexpr size_t kReadCostBytes = kKiB;
+
   explicit WriteBuffer(size_t expected_rows);
   ~WriteBuffer();
 

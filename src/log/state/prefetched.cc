@@ -44,8 +44,13 @@ std::vector<bool> Prefetched::FetchOrThrow(const Snapshot& snapshot,
   while (!open.empty()) {
     std::vector<size_t> asking;
     std::vector<Bytes> row_keys;
+    size_t key_bytes = 0;
     for (const size_t i : std::exchange(open, {})) {
-      if (std::optional<Bytes> row_key = NextLacking(hints[i], may_have_hashes)) {
+      // Each field's row repeats the key of its hash, so a short request can name gigabytes.
+      if (key_bytes >= kFullBytes) {
+        lacking[i] = true;
+      } else if (std::optional<Bytes> row_key = NextLacking(hints[i], may_have_hashes)) {
+        key_bytes += row_key->size();
         asking.push_back(i);
         row_keys.push_back(std::move(*row_key));
       }
@@ -109,12 +114,14 @@ bool Prefetched::WantsAllFields(const ReadHint& hint) const {
 void Prefetched::FetchNamedFields(const Snapshot& snapshot, std::span<const ReadHint> hints) {
   std::map<Bytes, std::set<Bytes>> named;  // Row keys, by their prefix.
   std::vector<Bytes> row_keys;
+  size_t key_bytes = 0;
   for (const ReadHint& hint : hints) {
-    if (!WantsAllFields(hint)) continue;
+    if (key_bytes >= kFullBytes || !WantsAllFields(hint)) continue;
     const auto& [hash_key, hash] = *rows_.find(RowKey(RowKind::kHash, hint.key));
     for (const BytesView name : SplitFieldNames(ParseRow(hash_key, hash.value()).names)) {
       named[RowKey(RowKind::kField, hint.key)].insert(
           row_keys.emplace_back(RowKey(RowKind::kField, hint.key, name)));
+      key_bytes += row_keys.back().size();
     }
   }
   if (row_keys.empty() || bytes_ >= kFullBytes) return;

@@ -42,6 +42,22 @@ class Prefetching : public testing::Test {
   std::shared_ptr<const Snapshot> stored_;
 };
 
+TEST_F(Prefetching, StopsOnceTheRowsKeysAreLarge) {
+  const Bytes key(kMaxKeyBytes, 'k');
+  Transaction& transaction = workspace_->Begin(stored_, 10);
+  transaction.SetField(key, "a", "1");
+  transaction.EndEntry();
+  stored_ = Overlay(stored_, {workspace_->Finish(false)}, 2);
+  std::vector<Bytes> fields(1000);
+  std::vector<ReadHint> hints;
+  for (Bytes& field : fields) {
+    hints.push_back({key, field = std::to_string(hints.size())});
+  }
+  Prefetched rows;
+  EXPECT_TRUE(rows.Fetch(*stored_, hints, true, Reach::kAll).back());
+  EXPECT_LT(rows.bytes(), 8 * kMiB);
+}
+
 TEST_F(Prefetching, CoversAllThatTheHintedCommandsRead) {
   Transaction& transaction = With({{"string"},
                                    {"both", "a"},
