@@ -18,7 +18,9 @@ namespace {
 
 using Release = std::array<int, 3>;
 
-constexpr Release kOldest{3, 4, 16};
+// Before these, a lone member answers a write before it has synced it (etcd's issue 14370).
+constexpr Release kOldest{3, 4, 21};
+constexpr Release kOldestOf35{3, 5, 5};
 // It gave the experimental flags their plain names, and 3.7 knows only those.
 constexpr Release kRenamed{3, 6, 0};
 
@@ -64,9 +66,10 @@ std::vector<std::string> EtcdFlagsFor(const std::string& program) {
 
 std::vector<std::string> EtcdFlagsForVersion(const std::string& printed) {
   const Release release = ParseRelease(printed);
-  if (release < kOldest) {
-    Fail(Fault::kRefused, "etcd {} is too old; Harbor needs {} or later", fmt::join(release, "."),
-         fmt::join(kOldest, "."));
+  const Release oldest = release < Release{3, 5, 0} ? kOldest : kOldestOf35;
+  if (release < oldest) {
+    Fail(Fault::kRefused, "etcd {} is too old, and can lose writes; Harbor needs {} or later",
+         fmt::join(release, "."), fmt::join(oldest, "."));
   }
   const std::string lead = release < kRenamed ? "--experimental-" : "--";
   std::vector<std::string> flags = {
