@@ -13,6 +13,7 @@
 #include "node/health_watch.h"
 #include "node/log_requests.h"
 #include "node/membership.h"
+#include "node/roster.h"
 
 namespace harbor {
 namespace {
@@ -33,6 +34,7 @@ class RunningCore final : public Core {
         options_(std::move(options)),
         cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
         follower_(cluster_),
+        roster_(cluster_, surroundings_.disk),
         pulse_(surroundings_.cpu_time),
         detector_(cluster_, pulse_, options_.detector) {
     options_.self.incarnation = Incarnation{Random() | 1};
@@ -49,6 +51,8 @@ class RunningCore final : public Core {
     membership_.emplace(cluster_, server_, surroundings_.disk, *store_, options_.self,
                         options_.initial);
     co_await membership_->Load();
+    co_await roster_.Load();
+    server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
@@ -91,8 +95,8 @@ class RunningCore final : public Core {
 
  private:
   Task<> RunUntilDismissed() {
-    Result<> ended =
-        co_await Try(FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(), Run()));
+    Result<> ended = co_await Try(
+        FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(), roster_.Run(), Run()));
     surroundings_.network.Serve(nullptr);
     dismissed_.Set(std::move(ended));
   }
@@ -129,6 +133,7 @@ class RunningCore final : public Core {
   RpcServer server_;
   Cluster cluster_;
   ViewFollower follower_;
+  RosterKeeper roster_;
   Pulse pulse_;
   Detector detector_;
   std::unique_ptr<BlockStore> store_;

@@ -4,8 +4,8 @@
 
 #include <charconv>
 
-#include "core/base/checksum.h"
 #include "core/runtime/future.h"
+#include "node/checked_file.h"
 #include "storage/blocks/copy_files.h"
 
 namespace harbor {
@@ -13,23 +13,11 @@ namespace {
 
 constexpr uint8_t kIdentityVersion = 1;
 constexpr const char* kFile = "identity";
-constexpr const char* kNewFile = "identity.new";
 constexpr const char* kSupersededFile = "superseded";
 
-struct Checked {
-  Bytes record;
-  uint32_t checksum = 0;
-  HARBOR_FIELDS(record, checksum);
-};
-
-Identity Parse(BytesView bytes) {
-  const auto checked = Unpack<Checked>(bytes);
-  if (checked.checksum != Crc32c(checked.record)) Fail(Fault::kCorrupt, "its checksum is wrong");
-  return UnpackVersioned<Identity>(kIdentityVersion, "the identity file", checked.record);
-}
-
-Task<Identity> Read(const std::shared_ptr<Disk>& disk) {
-  return Blocking([disk] { return Parse(disk->OpenToRead(kFile)->Read(0, 4 * kKiB)); });
+Task<Identity> Read(std::shared_ptr<Disk> disk) {
+  const Bytes record = co_await ReadCheckedFile(std::move(disk), kFile);
+  co_return UnpackVersioned<Identity>(kIdentityVersion, "the identity file", record);
 }
 
 std::string NameOf(const BlocksLabel& label) {
@@ -70,19 +58,11 @@ Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk) {
 }
 
 Bytes PackIdentity(const Identity& identity) {
-  const Bytes record = PackVersioned(kIdentityVersion, identity);
-  return Pack(Checked{record, Crc32c(record)});
+  return CheckedFileContents(PackVersioned(kIdentityVersion, identity));
 }
 
 Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity) {
-  co_await Blocking([disk, bytes = PackIdentity(identity)] {
-    disk->Remove(kNewFile);
-    const auto file = disk->Open(kNewFile, /*create=*/true);
-    file->Write(0, bytes);
-    file->Sync();
-    disk->Rename(kNewFile, kFile);
-    disk->SyncFolder(".");
-  });
+  co_await WriteCheckedFile(std::move(disk), kFile, PackVersioned(kIdentityVersion, identity));
 }
 
 std::string PathOf(const BlocksLabel& label) {

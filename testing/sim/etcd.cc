@@ -98,6 +98,15 @@ void Etcd::Wipe() {
   watchers_.clear();
 }
 
+std::function<void()> Etcd::Backup() {
+  return [this, revision = revision_, records = records_, versions = versions_] {
+    Wipe();
+    revision_ = revision;
+    records_ = records;
+    versions_ = versions;
+  };
+}
+
 void Etcd::FlipBit(size_t member, const std::string& key, size_t bit) {
   Version& version = versions_.at(key).back();
   Bytes value = version.On(member);

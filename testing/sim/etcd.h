@@ -28,6 +28,8 @@ class Etcd {
 
   // Replaces it with an empty one.
   void Wipe();
+  // Yields a function that puts the present contents back, as from a backup.
+  std::function<void()> Backup();
   // Flips one bit of a member's copy of the present value. `bit` wraps around.
   void FlipBit(size_t member, const std::string& key, size_t bit);
   // Whether any member's copy of the present value has a flipped bit.

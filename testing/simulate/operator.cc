@@ -132,11 +132,11 @@ Task<> Operator::Verify(Site& site, Site& peer) {
   }
 }
 
-Task<> Operator::Recover(Site& site, std::vector<Member> nodes) {
+Task<> Operator::Recover(Site& site, std::vector<Member> nodes, bool force) {
   Console console(site);
   const Settings initial{
       .name = site.name(), .code = site.plan().code, .logs = deployment_.plan().logs};
-  co_await harbor::Recover(console, initial, std::move(nodes), /*force=*/false);
+  co_await harbor::Recover(console, initial, std::move(nodes), force);
 }
 
 Task<Stall> Operator::AwaitLogs(Site& site) {

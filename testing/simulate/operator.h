@@ -27,7 +27,7 @@ class Operator {
   Task<> RemovePeer(Site& site, std::string name);
   // It is a violation if it finds a difference.
   Task<> Verify(Site& site, Site& peer);
-  Task<> Recover(Site& site, std::vector<Member> nodes);
+  Task<> Recover(Site& site, std::vector<Member> nodes, bool force = false);
   // What `harbor recover` ends with.
   static Task<Stall> AwaitLogs(Site& site);
 

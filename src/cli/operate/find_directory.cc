@@ -1,6 +1,7 @@
 #include "cli/operate/find_directory.h"
 
 #include "core/runtime/for_each.h"
+#include "log/owner/directory_remains.h"
 #include "storage/blocks/messages.h"
 #include "storage/stream/recovery.h"
 
@@ -16,64 +17,127 @@ Task<CopyList> FenceAndList(Network& network, Callee node, LogId log, Epoch epoc
   co_return co_await network.Call(node, ListCopies{log});
 }
 
-Task<std::vector<Stripe>> Decode(Network& network, const std::vector<Callee>& holders, Code code,
-                                 CopyId extent) {
-  auto copies = co_await ForEach<Bytes>(holders.size(), kParallel, [&](size_t i) {
-    return ReadWholeCopy(network, holders[i], extent);
-  });
-  const size_t indices = code.width() + MostExtras(code);
-  std::vector<Stripe> stripes;
-  for (uint64_t offset = 0;; offset = stripes.back().next_offset) {
-    // Nothing says which block a copy holds but its blocks' checksums.
-    std::vector<Block> blocks;
-    bool goes_on = false;
-    for (auto& copy : copies) {
-      for (size_t index = 0; index < indices && offset < copy->size(); ++index) {
-        const auto block = ParseBlock(BytesView(*copy).substr(offset), {extent, offset}, index);
-        if (block) blocks.push_back(*block);
-      }
-    }
-    if (blocks.size() >= code.k) {
-      const uint64_t next = offset + blocks[0].stored.size();
-      stripes.push_back({offset, next, DecodeStripe(code, {extent, offset}, blocks)});
-      continue;
-    }
-    for (auto& copy : copies) {
-      for (size_t index = 0; index < indices; ++index) {
-        goes_on = goes_on || HasBlockAfter(*copy, extent, index, offset);
-      }
-    }
-    if (goes_on) Fail(Fault::kCorrupt, "too much of log {}'s directory is lost", Raw(extent.log));
-    co_return stripes;
+// In one copy of a log extent, whose first stripe has none. Needs no other copy.
+size_t CountStripesWithEntries(BytesView copy, const CopyId& extent) {
+  size_t count = 0;
+  for (uint64_t offset = 0; offset < copy.size();) {
+    const std::optional<Block> block = ParseAnyBlock(copy.substr(offset), {extent, offset});
+    if (!block) break;
+    const bool is_trailer = block->stored.size() == kBlockHeaderBytes;
+    if (offset > 0 && !is_trailer) ++count;
+    offset += block->stored.size();
   }
+  return count;
 }
+
+class Finder {
+ public:
+  Finder(Network& network, const DirectorySearch& search, LogId log)
+      : network_(network), search_(search), log_(log) {}
+
+  Task<FoundDirectory> Run(std::optional<Pointer> old) {
+    co_await List();
+    const bool old_leads_somewhere = old && !old->directory.holders.empty();
+    std::optional<DirectoryRemains> last;
+    for (const auto& [extent, holders] : copies_) {
+      if (extent.kind != StreamKind::kDirectory) continue;
+      auto remains = co_await ReadDirectoryRemains(network_, holders, search_.code, extent);
+      for (const auto& [node, error] : remains.unread) {
+        found_.failed.insert(node);
+      }
+      const bool is_named = old_leads_somewhere && old->directory.id == extent;
+      if (remains.established() || (is_named && remains.replay.records() > 0)) {
+        last = std::move(remains);
+        break;
+      }
+      if (remains.broken_off) found_.trace = "too much of its last directory is lost";
+      const DirectoryState& state = remains.replay.directory().state;
+      found_.half_made =
+          remains.replay.records() == 1 && state.ancestors.empty() && state.committed == 0;
+    }
+
+    const DirectorySnapshot none;
+    const DirectorySnapshot& directory = last ? last->replay.directory() : none;
+    if (last) {
+      found_.pointer = Pointer{directory.self};
+      found_.settings = directory.state.settings;
+      found_.grant = directory.state.grant;
+    }
+    // A takeover judges a directory that breaks off.
+    if (!(last && last->broken_off) && co_await WentBeyond(directory)) {
+      found_.trace = last ? "it has blocks that are later than the last directory that is left"
+                          : "it has blocks, but no directory is left";
+    }
+    if (old) Heed(*old, directory.self.id);
+    co_return std::move(found_);
+  }
+
+ private:
+  Task<> List() {
+    const std::vector<Callee>& nodes = search_.nodes;
+    auto lists = co_await ForEach<CopyList>(nodes.size(), kParallel, [&](size_t i) {
+      return FenceAndList(network_, nodes[i], log_, search_.epoch);
+    });
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      // Another `recover` has come further.
+      if (lists[i].Is(Fault::kFenced)) *lists[i];
+      if (!lists[i].ok()) {
+        found_.failed.insert(nodes[i].party.node);
+        continue;
+      }
+      for (const StoredCopy& copy : lists[i]->copies) {
+        copies_[copy.id].push_back(nodes[i]);
+      }
+    }
+  }
+
+  // Whether some copy can only have been written under a later directory than this one.
+  Task<bool> WentBeyond(const DirectorySnapshot& directory) {
+    const Epoch epoch = directory.self.id.epoch;
+    const CopyId known = std::max(directory.state.open.value_or(Extent{}).id,
+                                  directory.state.spare.value_or(Extent{}).id);
+    for (const auto& [copy, holders] : copies_) {
+      if (copy <= known) break;
+      if (copy.kind == StreamKind::kTable && copy.epoch > epoch) co_return true;
+      if (copy.kind != StreamKind::kLog) continue;
+      // A takeover writes the log's last stripe again before it has a directory of its own.
+      const bool may_be_rewritten = epoch != Epoch{} && copy.epoch > epoch;
+      const size_t harmless = may_be_rewritten && !search_.too_many_lost ? 1 : 0;
+      for (const Callee& holder : holders) {
+        auto bytes = co_await Try(ReadWholeCopy(network_, holder, copy));
+        if (!bytes.ok()) found_.failed.insert(holder.party.node);
+        if (bytes.ok() && CountStripesWithEntries(*bytes, copy) > harmless) co_return true;
+      }
+    }
+    co_return false;
+  }
+
+  // What etcd knew still holds, unless the disks have moved on since.
+  void Heed(const Pointer& old, const CopyId& directory) {
+    if (old.directory.id < directory) return;
+    if (old.doubt && !old.doubt->etcd_is_old) found_.trace = old.doubt->reason;
+    if (old.directory.holders.empty()) return;
+    if (old.directory.id == directory) {
+      found_.pointer = {old.directory, old.ends, old.committed};
+      return;
+    }
+    found_.trace = "etcd knew of a later directory than any that is left";
+    if (found_.pointer) found_.pointer->committed = old.committed;
+  }
+
+  Network& network_;
+  const DirectorySearch& search_;
+  LogId log_;
+  std::map<CopyId, std::vector<Callee>, std::greater<>> copies_;
+  FoundDirectory found_;
+};
 
 }  // namespace
 
-Task<std::optional<DirectorySnapshot>> FindDirectory(Network& network, std::vector<Callee> nodes,
-                                                     Code code, LogId log, Epoch epoch) {
-  auto lists = co_await ForEach<CopyList>(nodes.size(), kParallel, [&](size_t i) {
-    return FenceAndList(network, nodes[i], log, epoch);
-  });
-  std::map<CopyId, std::vector<Callee>, std::greater<>> candidates;
-  bool any_copies = false;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    for (const StoredCopy& copy : lists[i]->copies) {
-      any_copies = true;
-      if (copy.id.kind == StreamKind::kDirectory) candidates[copy.id].push_back(nodes[i]);
-    }
-  }
-  for (const auto& [extent, holders] : candidates) {
-    const std::vector<Stripe> stripes = co_await Decode(network, holders, code, extent);
-    DirectoryReplay replay;
-    for (const Stripe& stripe : stripes) {
-      replay.Add(stripe);
-    }
-    // With no more than its snapshot, nothing has relied on it, and the one before it still stands.
-    if (replay.records() >= 2) co_return std::move(replay.directory());
-  }
-  if (any_copies) Fail(Fault::kCorrupt, "log {} has blocks, but no directory is left", Raw(log));
-  co_return std::nullopt;
+Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search, LogId log,
+                                   std::optional<Pointer> old) {
+  Finder finder(network, search, log);
+  co_return co_await finder.Run(std::move(old));
 }
 
 }  // namespace harbor

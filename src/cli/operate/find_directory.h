@@ -1,14 +1,33 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/members/view.h"
 #include "log/owner/directory_format.h"
 
 namespace harbor {
 
-// Finds, from the blocks alone, the last directory extent of a log that was in use, and the state
-// in it. Fences the log with `epoch`. Yields nothing for a log that was never written. Every node
-// in `nodes` must answer.
-Task<std::optional<DirectorySnapshot>> FindDirectory(Network& network, std::vector<Callee> nodes,
-                                                     Code code, LogId log, Epoch epoch);
+struct DirectorySearch {
+  std::vector<Callee> nodes;
+  Code code;
+  Epoch epoch{};               // To fence with.
+  bool too_many_lost = false;  // More than m disks are empty, so a directory may be gone whole.
+};
+
+// What is left of one log.
+struct FoundDirectory {
+  std::optional<Pointer> pointer;  // To the last directory that was in use, if one is left.
+  Settings settings;               // These two are from that directory.
+  Grant grant;
+  // Why the log must have gone on beyond it, or have had one. Empty if nothing says so.
+  std::string trace;
+  bool half_made = false;   // It has only the beginning of its first directory.
+  std::set<NodeId> failed;  // The nodes that could not be asked, or not be read.
+};
+
+// Fences a log, and finds its directory from the blocks and from `old`, the pointer that etcd still
+// has for it, if any.
+Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search, LogId log,
+                                   std::optional<Pointer> old);
 
 }  // namespace harbor

@@ -5,6 +5,7 @@
 #include "cli/operate/find_directory.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/record_upkeep.h"
+#include "node/roster.h"
 
 namespace harbor {
 namespace {
@@ -24,47 +25,115 @@ void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>&
   nodes = std::move(answering);
 }
 
+// How many blocks of one stripe these nodes may have.
+size_t MostBlocksOn(const std::vector<Member>& nodes, const std::vector<Member>& others,
+                    Code code) {
+  std::map<std::string, std::set<std::string>> domains;
+  for (const std::vector<Member>* group : {&nodes, &others}) {
+    for (const Member& node : *group) {
+      domains[node.domain].insert(node.name);
+    }
+  }
+  size_t blocks = 0;
+  for (const auto& [domain, names] : domains) {
+    blocks += std::min<size_t>(names.size(), code.m);
+  }
+  return blocks;
+}
+
 // Throws if a missing node might have the newest blocks that are left of some stripe.
 void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Member>& emptied,
                      Code code) {
-  std::map<std::string, size_t> in_domain;
   std::vector<std::string> names;
-  size_t blocks = 0;
-  for (const Member& node : missing) {
-    names.push_back(node.name);
-    if (++in_domain[node.domain] <= code.m) ++blocks;
-  }
-  if (blocks > code.m) {
+  std::ranges::transform(missing, std::back_inserter(names), &Member::name);
+  if (MostBlocksOn(missing, {}, code) > code.m) {
     Fail(Fault::kUnavailable, "all but {} nodes must be running, even if empty; no answer from {}",
          code.m, fmt::join(names, ", "));
   }
-  for (const Member& node : emptied) {
-    if (!std::ranges::count(names, node.name) && ++in_domain[node.domain] <= code.m) ++blocks;
-  }
-  if (blocks > code.m && !missing.empty()) {
+  if (MostBlocksOn(missing, emptied, code) > code.m && !missing.empty()) {
     Fail(Fault::kUnavailable,
-         "{} nodes have come back empty, so the others must be running too; no answer from {}",
+         "{} nodes are empty or evicted, so the others must be running too; no answer from {}",
          emptied.size(), fmt::join(names, ", "));
   }
 }
 
-// Nodes that came back empty may have founded a new cluster in the empty etcd, and a disk of an
-// earlier cluster may hold the most. So it is the one that has data, and the most nodes.
-Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& nodes,
-                                std::vector<Result<NodeIdentity>>& identities) {
-  auto copies = co_await site.CallEach(nodes, ListCopies{LogId{0}}, kAnyCluster);
-  std::map<ClusterId, uint64_t> bytes;
-  std::map<ClusterId, size_t> members;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    if (!identities[i].ok() || !copies[i].ok() || identities[i]->cluster == ClusterId{}) continue;
-    ++members[identities[i]->cluster];
-    for (const StoredCopy& copy : copies[i]->copies) {
-      bytes[identities[i]->cluster] += copy.length;
+// The drains and evictions, as whoever heard last knows them.
+Task<Roster> LatestRoster(Site& site, const std::vector<Member>& nodes, ClusterId cluster,
+                          const View& before) {
+  Roster latest = before.settings.id == cluster ? RosterOf(before) : Roster{};
+  for (auto& roster : co_await site.CallEach(nodes, GetRoster{}, kAnyCluster)) {
+    if (roster.ok() && roster->cluster == cluster && roster->IsLaterThan(latest)) latest = *roster;
+  }
+  co_return latest;
+}
+
+// Adds the evicted nodes that have left the file, since a takeover must not wait for them.
+std::vector<Member> WithDuties(std::vector<Member> nodes, const Roster& roster,
+                               const std::vector<Member>& emptied) {
+  for (const Member& known : roster.off_duty) {
+    const bool is_evicted = known.duty == Duty::kEvicted;
+    // That is how an evicted node joins again.
+    if (is_evicted && std::ranges::count(emptied, known.name, &Member::name) > 0) continue;
+    const auto listed = std::ranges::find(nodes, known.name, &Member::name);
+    if (listed != nodes.end()) {
+      listed->duty = known.duty;
+    } else if (is_evicted) {
+      nodes.push_back(known);
     }
   }
-  if (bytes.empty()) Fail(Fault::kNotFound, "no node that answers holds any blocks of log 0");
-  const auto weight = [&](const auto& one) { return std::pair(members.at(one.first), one.second); };
-  co_return std::ranges::max_element(bytes, {}, weight)->first;
+  return nodes;
+}
+
+Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log, bool ask_etcd) {
+  std::optional<Pointer> old;
+  if (ask_etcd) {
+    const auto record = (co_await site.meta().Commit({.get = {PointerKey(log)}})).got.at(0);
+    const bool is_sound = record.check != MetaStore::Check::kFailed && !record.value.empty();
+    if (is_sound) old = UnpackMeta<Pointer>(record.value);
+  }
+  co_return co_await FindDirectory(site.network(), search, log, std::move(old));
+}
+
+// Empty for a log that is known never to have been used.
+Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& granted) {
+  std::string doubt = found.trace;
+  if (doubt.empty() && !found.pointer) {
+    // A log relies on a stream only under a grant, and makes none until the stream has answered.
+    const bool is_unused = IsLandingStream(log) ? !granted.contains(log) : found.half_made;
+    if (is_unused) return {};
+    doubt = "nothing is left of it";
+  }
+  Pointer pointer = found.pointer.value_or(Pointer{});
+  if (!doubt.empty()) pointer.doubt = {doubt};
+  return PackMeta(pointer);
+}
+
+// Nodes that came back empty may have founded a new cluster in the empty etcd, and a disk of an
+// earlier cluster may hold the most. So it is the one that has data, and the most nodes.
+Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uint32_t logs,
+                                std::vector<Result<NodeIdentity>>& identities) {
+  std::map<NodeId, ClusterId> cluster_of;
+  for (auto& identity : identities) {
+    if (identity.ok()) cluster_of[identity->member.id()] = identity->cluster;
+  }
+  for (uint32_t log = 0; log < logs; ++log) {
+    auto copies = co_await site.CallEach(live, ListCopies{LogId{log}}, kAnyCluster);
+    std::map<ClusterId, uint64_t> bytes;
+    std::map<ClusterId, size_t> members;
+    for (size_t i = 0; i < live.size(); ++i) {
+      const ClusterId cluster = cluster_of[live[i].id()];
+      if (!copies[i].ok() || cluster == ClusterId{}) continue;
+      ++members[cluster];
+      for (const StoredCopy& copy : copies[i]->copies) {
+        bytes[cluster] += copy.length;
+      }
+    }
+    const auto weight = [&](const auto& one) {
+      return std::pair(members.at(one.first), one.second);
+    };
+    if (!bytes.empty()) co_return std::ranges::max_element(bytes, {}, weight)->first;
+  }
+  Fail(Fault::kNotFound, "no node that answers holds any blocks");
 }
 
 Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction transaction) {
@@ -117,8 +186,9 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   std::vector<Member> missing;
   auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
   KeepAnswering(live, identities, missing);
-  CheckFewMissing(missing, {}, initial.code);
-  const ClusterId cluster = co_await ClusterWithData(site, nodes, identities);
+  auto with_data = co_await Try(ClusterWithData(site, live, initial.logs, identities));
+  if (!with_data.ok()) CheckFewMissing(missing, {}, initial.code);
+  const ClusterId cluster = *with_data;
   uint32_t generation = 0;
   std::vector<Member> emptied;
   for (auto& identity : identities) {
@@ -130,6 +200,13 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
       before.settings.generation >= generation) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
+  const Roster roster = co_await LatestRoster(site, live, cluster, before);
+  nodes = WithDuties(std::move(nodes), roster, emptied);
+  // An evicted node is not waited for: its disk is as good as empty.
+  for (const Member& node : nodes) {
+    const auto is_it = [&node](const Member& other) { return other.name == node.name; };
+    if (node.duty == Duty::kEvicted && std::erase_if(missing, is_it) > 0) emptied.push_back(node);
+  }
   CheckFewMissing(missing, emptied, initial.code);
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
@@ -139,24 +216,32 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
                 missing);
   CheckFewMissing(missing, emptied, initial.code);
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
-  std::vector<Callee> callees;
+  DirectorySearch search{.code = initial.code,
+                         .epoch = epoch,
+                         .too_many_lost = MostBlocksOn(emptied, {}, initial.code) > initial.code.m};
   for (const Member& node : live) {
-    callees.push_back(CalleeFor(cluster, node));
+    search.nodes.push_back(CalleeFor(cluster, node));
   }
   const std::vector<LogId> logs = LogsAndPossibleStreams(initial.logs);
-  const auto find = [&](size_t i) {
-    return FindDirectory(site.network(), callees, initial.code, logs[i], epoch);
-  };
+  // With its settings damaged, etcd does not say whose it is.
+  const bool ask_etcd = before.settings.id == cluster || (damaged && before.settings.version == 0);
+  const auto find = [&](size_t i) { return FindLog(site, search, logs[i], ask_etcd); };
+  auto found = co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
   Recovery recovery{.generation = generation};
   Settings settings;
+  std::set<LogId> granted;
+  for (auto& log : found) {
+    std::vector<Member> unread = missing;
+    std::ranges::copy_if(live, std::back_inserter(unread),
+                         [&](const Member& node) { return log->failed.contains(node.id()); });
+    CheckFewMissing(unread, emptied, initial.code);
+    if (log->settings.version > settings.version) settings = log->settings;
+    granted.insert(log->grant.streams.begin(), log->grant.streams.end());
+  }
   std::vector<Bytes> pointers;
-  using Found = std::optional<DirectorySnapshot>;
-  for (auto& found : co_await ForEach<Found>(logs.size(), kLogsAtOnce, find)) {
-    if (*found && (*found)->state.settings.version > settings.version) {
-      settings = (*found)->state.settings;
-    }
-    recovery.logs_found += found->has_value() && pointers.size() < initial.logs ? 1 : 0;
-    pointers.push_back(*found ? PackMeta(Pointer{(*found)->self}) : Bytes());
+  for (size_t i = 0; i < logs.size(); ++i) {
+    recovery.logs_found += found[i]->pointer && i < initial.logs ? 1 : 0;
+    pointers.push_back(PointerFor(logs[i], *found[i], granted));
   }
   // A cluster that was never a standby has no streams, and is not to get any.
   const auto streams = std::span(pointers).subspan(initial.logs);
@@ -164,6 +249,8 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
       LogsAndStreams(before).size() <= initial.logs) {
     pointers.resize(initial.logs);
   }
+  if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
+  if (settings.version == 0) Fail(Fault::kCorrupt, "no log has a directory left");
   if (settings.id != cluster || settings.logs != initial.logs) {
     Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", initial.logs);
   }

@@ -34,6 +34,7 @@ Task<Stall> FindStall(Site& site) {
   Stall stall;
   for (const LogStatus& log : co_await site.HeldLogs()) {
     if (std::ranges::any_of(log.awaited, runs)) continue;
+    if (log.has_lost) stall.lost[log.id] = log.problem;
     for (const NodeId node : log.awaited) {
       const Member* member = site.view().Find(node);
       if (member != nullptr && member->duty == Duty::kEvicted) continue;
@@ -45,7 +46,7 @@ Task<Stall> FindStall(Site& site) {
 }
 
 Task<> UntilStalled(Site& site, Stall& stall) {
-  while (stall.logs.empty()) {
+  while (stall.logs.empty() && stall.lost.empty()) {
     co_await Sleep(kLookInterval);
     if (auto found = co_await Try(FindStall(site)); found.ok()) stall = std::move(*found);
   }

@@ -11,6 +11,7 @@ namespace harbor {
 struct Stall {
   std::set<LogId> logs;
   std::set<std::string> nodes;
+  std::map<LogId, std::string> lost;  // The problems of the logs that have lost committed data.
 };
 
 // Waits until every log is served, and yields an empty Stall, or until some need the operator.

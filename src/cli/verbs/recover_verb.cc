@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/operate/recover.h"
 #include "cli/operate/stall.h"
@@ -22,10 +23,15 @@ class RecoverVerb : public Verb {
     Admin admin(path_);
     const auto [recovery, stall] = admin.Run(Work(admin));
     if (json_) {
-      const nlohmann::json report{
-          {"needed", recovery.needed},         {"generation", recovery.generation},
-          {"logs_found", recovery.logs_found}, {"nodes_missing", recovery.nodes_missing},
-          {"logs_waiting", stall.logs},        {"nodes_awaited", stall.nodes}};
+      std::vector<LogId> lost;
+      std::ranges::copy(std::views::keys(stall.lost), std::back_inserter(lost));
+      const nlohmann::json report{{"needed", recovery.needed},
+                                  {"generation", recovery.generation},
+                                  {"logs_found", recovery.logs_found},
+                                  {"nodes_missing", recovery.nodes_missing},
+                                  {"logs_waiting", stall.logs},
+                                  {"nodes_awaited", stall.nodes},
+                                  {"logs_lost", lost}};
       fmt::print("{}\n", report.dump());
     } else if (!recovery.needed) {
       fmt::print("etcd already matches the nodes. Nothing was changed.\n");
@@ -37,6 +43,12 @@ class RecoverVerb : public Verb {
            "{} of the logs cannot tell where they end without {}; start those nodes, or 'harbor "
            "nodes evict' the ones whose disks are gone for good, and run this again",
            stall.logs.size(), fmt::join(stall.nodes, " "));
+    }
+    for (const auto& [log, problem] : stall.lost) {
+      fmt::print(stderr, "Log {}: {}\n", Raw(log), problem);
+    }
+    if (!stall.lost.empty()) {
+      Fail(Fault::kUnavailable, "{} of the logs stay closed for lost data", stall.lost.size());
     }
     if (!json_) fmt::print("All logs are served.\n");
     if (!json_ && !recovery.nodes_missing.empty()) {

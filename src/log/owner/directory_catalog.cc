@@ -1,5 +1,7 @@
 #include "log/owner/directory_catalog.h"
 
+#include "log/owner/witnesses.h"
+
 namespace harbor {
 
 std::vector<Extent> DirectoryCatalog::open() const {
@@ -28,6 +30,10 @@ Task<> DirectoryCatalog::Replace(CopyId extent, size_t index, Holder holder, Dra
 
 Task<> DirectoryCatalog::Narrow(CopyId extent, BlockSet kept) {
   co_await directory_.Commit({.narrow = Edit::Narrow{extent, kept.to_ullong()}}).Get();
+}
+
+Task<bool> DirectoryCatalog::Vet(NodeId node, const CopyList& list) {
+  return VetCopies(context_, directory_.state(), node, list);
 }
 
 void DirectoryCatalog::ExpectTrimThrough(Position position) {

@@ -21,6 +21,7 @@ class DirectoryCatalog final : public Catalog {
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
   Task<> Narrow(CopyId extent, BlockSet kept) override;
   bool writable() const override { return context_.writable && !context_.closed; }
+  Task<bool> Vet(NodeId node, const CopyList& list) override;
 
   // Notes which extents will be gone once the log is trimmed through `position`.
   void ExpectTrimThrough(Position position);

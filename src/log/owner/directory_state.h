@@ -159,6 +159,8 @@ struct DirectoryState {
   std::optional<Widening> widening;
   Position committed = 0;  // The log may never be found to end before this.
   Grant grant;
+  // The last directories of the earlier epochs that this one descends from, oldest first.
+  std::vector<CopyId> ancestors;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -182,7 +184,7 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
-                rewind_to, widening, committed, grant);
+                rewind_to, widening, committed, grant, ancestors);
 };
 
 }  // namespace harbor

@@ -41,11 +41,19 @@ struct Pointer {
     End spare;
     HARBOR_FIELDS(directory, open, spare);
   };
+  // Why the log may have come further than the directory shows. It stays closed until `harbor
+  // recover` finds the rest, or an operator gives that up.
+  struct Doubt {
+    std::string reason;
+    bool etcd_is_old = false;  // Then nothing is lost, and only `recover` will do.
+    HARBOR_FIELDS(reason, etcd_is_old);
+  };
 
-  Extent directory;
+  Extent directory;  // With a doubt, it has no holders if none is known.
   std::optional<Ends> ends;
   Position committed = 0;  // The log may never be found to end before this.
-  HARBOR_FIELDS(directory, ends, committed);
+  std::optional<Doubt> doubt;
+  HARBOR_FIELDS(directory, ends, committed, doubt);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

@@ -1,5 +1,6 @@
 #include "log/owner/takeover.h"
 
+#include "log/owner/witnesses.h"
 #include "storage/stream/recovery.h"
 
 namespace harbor {
@@ -105,7 +106,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   // The next extent opens while the last is read. Not on a retry, where each would be garbage.
   Gather<Writer> opening;
   if (context.claim.is_seized()) opening.Add(0, OpenEmpty(context));
-  Inheritance found = co_await Inherit(context, std::move(ask_peers));
+  Inheritance found = co_await InheritUnlessInDoubt(context, std::move(ask_peers));
   if (!context.FullWidth()) co_return co_await ServeReadsOnly(context, std::move(found));
 
   DirectoryState& state = found.state;

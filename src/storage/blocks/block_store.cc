@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/blocks/directory_listing.h"
 #include "storage/blocks/local_cache.h"
 #include "storage/blocks/store.h"
 
@@ -47,6 +48,7 @@ void Store::Serve(RpcServer& server) {
   server.Handle<VouchForOwner>([this](auto request) { return Vouch(request); });
   server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
   server.Handle<ListCopies>([this](auto request) { return List(request.log); });
+  server.Handle<ListDirectories>([this](auto request) { return Directories(request.log); });
 }
 
 BlockStore::Usage Store::usage() const {

@@ -64,6 +64,7 @@ class Store final : public BlockStore {
   Task<> RemoveAll(std::vector<CopyId> ids, Future<> done);
   Task<> Remove(std::vector<CopyId> ids);
   Task<Mutex::Guard> AwaitTurnToList(LogId log);
+  Task<CopyList> Directories(LogId log);
   void Adopt(KnownLog& log, const CopyFiles::Lengths& found);
 
   std::shared_ptr<CopyFiles> files_;

@@ -115,6 +115,15 @@ Task<CopyList> Store::List(LogId id) {
   co_return list;
 }
 
+Task<CopyList> Store::Directories(LogId log) {
+  CopyList list{.incarnation = incarnation_};
+  for (const auto& [id, copy] : logs_[log].copies) {
+    if (id.kind == StreamKind::kDirectory && copy.exists) list.copies.push_back({id, copy.stored});
+  }
+  std::ranges::sort(list.copies, {}, &StoredCopy::id);
+  co_return list;
+}
+
 // Takes in log and directory files that this incarnation did not write.
 void Store::Adopt(KnownLog& log, const CopyFiles::Lengths& found) {
   for (const auto& [id, length] : found) {

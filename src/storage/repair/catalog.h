@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/blocks/messages.h"
 #include "storage/stream/copy_ids.h"
 #include "storage/stream/extent_table.h"
 
@@ -28,6 +29,8 @@ class Catalog {
 
   // Whether this owner may delete copies now. Drafts and the copies listed above are never garbage.
   virtual bool writable() const = 0;
+  // Whether a node's other copies are. They may show instead that the log has missed writes.
+  virtual Task<bool> Vet(NodeId /*node*/, const CopyList& /*list*/) { co_return true; }
 };
 
 }  // namespace harbor

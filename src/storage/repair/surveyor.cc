@@ -91,7 +91,7 @@ Task<> Surveyor::SurveyBatch(std::span<const NodeId> nodes) {
   while (auto list = co_await lists.Next()) {
     const NodeId node = nodes[list->tag];
     if (list->result.ok()) {
-      Compare(node, expected[node], *list->result);
+      if (co_await catalog_.Vet(node, *list->result)) Compare(node, expected[node], *list->result);
     } else if (list->result.Is(Fault::kIo)) {
       cluster_.NoteFailure(node);
       ledger_.NoteDiskFailure(node);

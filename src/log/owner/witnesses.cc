@@ -1,0 +1,239 @@
+#include "log/owner/witnesses.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "core/runtime/promise.h"
+#include "log/owner/directory_remains.h"
+#include "storage/blocks/directory_listing.h"
+
+namespace harbor {
+namespace {
+
+using Ancestors = std::vector<CopyId>;
+using Candidates = std::map<CopyId, std::set<NodeId>, std::greater<>>;
+
+constexpr size_t kAncestorsKept = 64;
+constexpr Duration kHolderPatience = 200ms;
+constexpr Duration kNodePatience = 2s;
+// A node that etcd has as down may be running, above all if etcd is from a backup.
+constexpr Duration kDownNodePatience = 50ms;
+constexpr Duration kLookAgainInterval = 2s;
+constexpr Duration kConsentInterval = 200ms;
+
+// Whether a copy is of a directory later than the oldest of these, but none of theirs. Each stands
+// for the earlier ones of its epoch.
+bool IsStranger(const CopyId& copy, const Ancestors& ancestors) {
+  const auto covers = [&](const CopyId& one) { return one.epoch == copy.epoch && copy <= one; };
+  return copy.kind == StreamKind::kDirectory && copy > ancestors.front() &&
+         std::ranges::none_of(ancestors, covers);
+}
+
+Callee AnyProcessOf(const Cluster& cluster, NodeId node) {
+  Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(node));
+  callee.party.incarnation = {};
+  return callee;
+}
+
+// An owner that moves on deletes its directory. So if more than m holders have run ever since, and
+// still have it, there is no later one, and the other nodes need not be asked.
+Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
+  if (GenerationOf(directory.id.epoch) != GenerationOf(context.claim.epoch())) co_return false;
+  Cluster& cluster = context.cluster;
+  Gather<CopyList> lists;
+  for (const Holder& holder : directory.holders) {
+    if (!cluster.StillRuns(holder.node, holder.incarnation)) continue;
+    lists.Add(0, cluster.Call(holder.node, ListDirectories{context.claim.log()}));
+  }
+  const Instant give_up = Now() + kHolderPatience;
+  size_t vouching = 0;
+  while (auto list = co_await lists.Next(give_up)) {
+    if (!list->result.ok() || list->result->copies.empty()) continue;
+    const CopyId& latest = list->result->copies.back().id;
+    if (latest > directory.id) break;
+    if (latest == directory.id && ++vouching > cluster.settings().code.m) co_return true;
+  }
+  co_return false;
+}
+
+Task<Candidates> AskAllNodes(LogContext& context, const Ancestors& ancestors) {
+  Cluster& cluster = context.cluster;
+  const ListDirectories request{context.claim.log()};
+  Gather<CopyList> lists;
+  std::set<NodeId> unheard;
+  for (const auto& [node, member] : cluster.view().members) {
+    unheard.insert(node);
+    lists.Add(Raw(node), cluster.network().Call(AnyProcessOf(cluster, node), request,
+                                                {.timeout = kNodePatience}));
+  }
+  const auto is_awaited = [&](NodeId node) { return cluster.Healthy(node) && !cluster.Slow(node); };
+  Candidates candidates;
+  while (true) {
+    auto list = co_await lists.Next(Now() + kDownNodePatience);
+    if (!list) {
+      if (std::ranges::none_of(unheard, is_awaited)) co_return candidates;
+      continue;
+    }
+    const auto node = static_cast<NodeId>(list->tag);
+    unheard.erase(node);
+    if (!list->result.ok()) continue;
+    for (const StoredCopy& copy : list->result->copies) {
+      if (IsStranger(copy.id, ancestors)) candidates[copy.id].insert(node);
+    }
+  }
+}
+
+// Throws if there is none, but a holder that may have one did not answer.
+Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Candidates candidates) {
+  Cluster& cluster = context.cluster;
+  std::optional<Error> silence;
+  for (const auto& [extent, nodes] : candidates) {
+    std::vector<Callee> holders;
+    std::vector<std::string> names;
+    for (const NodeId node : nodes) {
+      if (cluster.view().Find(node) == nullptr) continue;
+      holders.push_back(AnyProcessOf(cluster, node));
+      names.push_back(cluster.NameOf(node));
+    }
+    DirectoryRemains remains = co_await ReadDirectoryRemains(cluster.network(), std::move(holders),
+                                                             cluster.settings().code, extent);
+    for (const auto& [node, error] : remains.unread) {
+      if (error.fault() != Fault::kIo) silence = error;
+    }
+    if (!remains.established()) continue;
+    if (remains.replay.directory().state.settings.id != cluster.settings().id) continue;
+    const bool etcd_is_old = GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
+    // `recover` rightly passes over a second record that was never committed. A third shows it was.
+    if (!etcd_is_old && remains.replay.records() < 3) continue;
+    co_return Pointer::Doubt{
+        fmt::format("{}: a later state of it is on {}",
+                    etcd_is_old ? "etcd is older than the disks" : "`recover` missed some writes",
+                    fmt::join(names, ", ")),
+        etcd_is_old};
+  }
+  if (silence) throw Error(*silence);
+  co_return std::nullopt;
+}
+
+Task<> RequireNoWitness(LogContext& context, Ancestors ancestors) {
+  Candidates candidates = co_await AskAllNodes(context, ancestors);
+  if (auto doubt = co_await FindWitness(context, std::move(candidates))) {
+    co_await StopLog(context, std::move(*doubt));
+    throw Error(*context.closed);
+  }
+}
+
+// A search that follows an old pointer may wait for ever, for blocks that were rightly deleted.
+Task<> WatchForWitness(LogContext& context, CopyId directory) {
+  while (true) {
+    co_await Sleep(kLookAgainInterval);
+    Result<> looked = co_await Try(RequireNoWitness(context, {directory}));
+    if (context.closed) *looked;
+  }
+}
+
+Task<> InheritInto(Inheritance& found, LogContext& context, AskPeers ask_peers) {
+  found = co_await Inherit(context, std::move(ask_peers));
+}
+
+Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
+  const bool has_directory = !pointer.directory.holders.empty();
+  const AcceptedLoss needed = has_directory ? AcceptedLoss::kTail : AcceptedLoss::kWholeLog;
+  context.problem =
+      fmt::format("{}; start every node that still has its disk and run `harbor recover --force`",
+                  pointer.doubt->reason);
+  if (!pointer.doubt->etcd_is_old) {
+    context.problem += fmt::format(", or give up what is lost with `harbor accept-loss{}`",
+                                   has_directory ? "" : " --empty");
+  }
+  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  while (context.accepted_loss < needed) {
+    context.has_lost = !pointer.doubt->etcd_is_old;
+    co_await Sleep(kConsentInterval);
+  }
+  context.problem.clear();
+}
+
+Task<> RecordDoubt(LogContext& context, Pointer::Doubt doubt) {
+  Cluster& cluster = context.cluster;
+  const Epoch epoch = context.claim.epoch();
+  const std::string owner_key = OwnerKey(context.claim.log());
+  const std::string pointer_key = PointerKey(context.claim.log());
+  MetaStore::Transaction record{.get = {owner_key, pointer_key}};
+  while (true) {
+    const MetaStore::Outcome outcome = co_await cluster.Commit(record);
+    if (outcome.applied && !record.put.empty()) co_return;
+    const MetaStore::Record& owner = outcome.got.at(0);
+    const MetaStore::Record& held = outcome.got.at(1);
+    // What looks like a witness to a former owner is its heir's directory.
+    if (UnpackMeta<Owner>(owner.value).epoch != epoch) {
+      Fail(Fault::kFenced, "log {} has a later owner", Raw(context.claim.log()));
+    }
+    Pointer pointer = held.value.empty() ? Pointer{} : UnpackMeta<Pointer>(held.value);
+    pointer.doubt = doubt;
+    record.expect = {{owner_key, owner.revision}, {pointer_key, held.revision}};
+    // Ending the claim keeps this owner's next mark from wiping the doubt out.
+    record.put = {{owner_key, PackMeta(Owner{cluster.self(), Epoch{Raw(epoch) + 1}})},
+                  {pointer_key, PackMeta(pointer)}};
+  }
+}
+
+}  // namespace
+
+Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) {
+  const Bytes& packed = context.claim.pointer();
+  const Pointer pointer = packed.empty() ? Pointer{} : UnpackMeta<Pointer>(packed);
+  if (pointer.doubt) {
+    co_await AwaitConsent(context, pointer);
+    if (pointer.directory.holders.empty()) co_return {};
+    Inheritance found = co_await Inherit(context, std::move(ask_peers));
+    // That gives up all earlier directories.
+    found.state.ancestors.clear();
+    co_return found;
+  }
+
+  Gather<bool> vouched;
+  vouched.Add(0, HoldersVouchFor(context, pointer.directory));
+  Inheritance found;
+  co_await FirstOf(InheritInto(found, context, std::move(ask_peers)),
+                   WatchForWitness(context, pointer.directory.id));
+  Ancestors ancestors = found.state.ancestors;
+  if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
+  ancestors.push_back(pointer.directory.id);
+  // Only now, since the search may have waited for the nodes that know.
+  if (!*(co_await vouched.Next())->result) co_await RequireNoWitness(context, ancestors);
+  if (found.pointer) found.state.ancestors = std::move(ancestors);
+  co_return found;
+}
+
+Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
+                     const CopyList& list) {
+  Ancestors ancestors = state.ancestors;
+  ancestors.push_back({context.claim.log(), context.claim.epoch(), UINT64_MAX});
+  std::vector<CopyId> strangers;
+  for (const StoredCopy& copy : list.copies) {
+    if (IsStranger(copy.id, ancestors)) strangers.push_back(copy.id);
+  }
+  if (strangers.empty()) co_return true;
+  // A later epoch's is most likely an heir's.
+  const bool is_later = strangers.back().epoch > context.claim.epoch();
+  if (is_later && !(co_await Try(context.claim.Confirm())).ok()) co_return false;
+
+  Candidates candidates = co_await AskAllNodes(context, ancestors);
+  for (const CopyId& copy : strangers) {
+    candidates[copy].insert(node);
+  }
+  auto doubt = co_await Try(FindWitness(context, std::move(candidates)));
+  if (!doubt.ok()) co_return false;
+  if (!*doubt) co_return true;
+  co_await StopLog(context, std::move(**doubt));
+  co_return false;
+}
+
+Task<> StopLog(LogContext& context, Pointer::Doubt doubt) {
+  const Result<> recorded = co_await Try(RecordDoubt(context, doubt));
+  context.Close(recorded.ok() ? Error(Fault::kNotOwner, doubt.reason) : recorded.error());
+}
+
+}  // namespace harbor

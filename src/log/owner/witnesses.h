@@ -1,0 +1,24 @@
+#pragma once
+
+// etcd's pointer is not the last word on a log: etcd may have been restored from a backup, or
+// rebuilt while the newest disks were off. A directory that was once in use, and that the log does
+// not descend from, is a witness to that. It stops the log, whenever it turns up.
+
+#include "log/owner/inheritance.h"
+#include "storage/blocks/messages.h"
+
+namespace harbor {
+
+// As Inherit, but waits for an operator if the pointer is in doubt, and throws kNotOwner once it
+// has put it in doubt.
+Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
+
+// Whether the copies on `node` that an open log with this state does not need are garbage. Stops
+// the log if one is a witness.
+Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
+                     const CopyList& list);
+
+// Notes the doubt in the pointer, where every later owner finds it, and closes the log.
+Task<> StopLog(LogContext& context, Pointer::Doubt doubt);
+
+}  // namespace harbor

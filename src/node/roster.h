@@ -1,0 +1,49 @@
+#pragma once
+
+// Which nodes are drained or evicted. Only etcd decides that, but each node keeps a copy on its
+// disk, for `harbor recover`.
+
+#include "cluster/members/cluster.h"
+#include "core/runtime/disk.h"
+
+namespace harbor {
+
+struct Roster {
+  ClusterId cluster{};
+  uint32_t generation = 0;
+  MetaStore::Revision revision = 0;
+  std::vector<Member> off_duty;
+
+  bool IsLaterThan(const Roster& other) const {
+    return std::pair(generation, revision) > std::pair(other.generation, other.revision);
+  }
+  HARBOR_FIELDS(cluster, generation, revision, off_duty);
+};
+
+Roster RosterOf(const View& view);
+
+// Answered even by a node that cannot join.
+struct GetRoster {
+  static constexpr std::string_view kMethod = "node.roster";
+  using Reply = Roster;
+  HARBOR_FIELDS();
+};
+
+class RosterKeeper {
+ public:
+  RosterKeeper(Cluster& cluster, std::shared_ptr<Disk> disk)
+      : cluster_(cluster), disk_(std::move(disk)) {}
+
+  // A file that is missing or damaged counts as knowing nothing.
+  Task<> Load();
+  Task<> Run();
+  // The view's, unless that is older than the disk's.
+  Roster Latest() const;
+
+ private:
+  Cluster& cluster_;
+  std::shared_ptr<Disk> disk_;
+  Roster saved_;
+};
+
+}  // namespace harbor

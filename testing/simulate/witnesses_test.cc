@@ -1,0 +1,323 @@
+// etcd is restored from a backup, or rebuilt from too little. No log may open on less than the
+// disks know.
+
+#include <gtest/gtest.h>
+
+#include "cluster/members/landing_streams.h"
+#include "testing/simulate/operator.h"
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+constexpr LogId kLog = Scenario::kLog;
+using Nodes = std::vector<Node*>;
+
+Nodes AllOf(Site& site) {
+  Nodes nodes;
+  for (Node& node : site.nodes()) {
+    nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+void CutPower(const Nodes& nodes) {
+  for (Node* node : nodes) {
+    node->machine.LosePower();
+  }
+}
+
+class Witnesses : public testing::Test {
+ protected:
+  void Start(Plan plan, const std::string& name = "primary") {
+    scenario_.emplace(std::move(plan));
+    user_.emplace(*scenario_);
+    site_ = &scenario_->site(name);
+  }
+
+  Result<> TryToRecover(bool force = false) {
+    scenario_->RunFor(3s);
+    return scenario_->Attempt(user_->Recover(*site_, ListedNodes(*site_), force));
+  }
+
+  std::vector<CopyId> CopiesOn(Node& node, LogId log, std::optional<StreamKind> kind) {
+    auto list = scenario_->Attempt(Call(node, ListCopies{log}));
+    std::vector<CopyId> copies;
+    for (const StoredCopy& copy : list.ok() ? list->copies : std::vector<StoredCopy>{}) {
+      if (!kind || copy.id.kind == *kind) copies.push_back(copy.id);
+    }
+    return copies;
+  }
+
+  template <class Request>
+  Task<typename Request::Reply> Call(Node& node, const Request& request) {
+    return site_->admin().network().Call(AnyoneAt(node.machine.address()), request);
+  }
+
+  // The nodes with any copy of the log, or of this kind.
+  Nodes HoldersOf(LogId log, std::optional<StreamKind> kind = {}) {
+    Nodes nodes = AllOf(*site_);
+    std::erase_if(nodes, [&](Node* node) { return CopiesOn(*node, log, kind).empty(); });
+    return nodes;
+  }
+
+  void Erase(Node& node, LogId log, std::optional<StreamKind> kind = {}) {
+    const DeleteCopies request{Epoch{UINT64_MAX}, CopiesOn(node, log, kind)};
+    ASSERT_TRUE(scenario_->Attempt(Call(node, request)).ok());
+  }
+
+  // The whole site loses power, and returns without etcd's contents and these disks.
+  void LoseEtcdAnd(const Nodes& wiped) {
+    CutPower(AllOf(*site_));
+    site_->etcd().Wipe();
+    for (Node* node : wiped) {
+      node->machine.drive().Wipe();
+    }
+    site_->BootStopped();
+  }
+
+  void ExpectClosed(std::string_view reason, LogId log = kLog) {
+    scenario_->RunFor(20s);
+    EXPECT_EQ(site_->Owner(log), nullptr);
+    EXPECT_NE(scenario_->Describe().find(reason), std::string::npos) << scenario_->Describe();
+  }
+
+  // Two holders miss the log's move to other nodes. Yields them.
+  Nodes LeaveTwoBehind() {
+    Nodes stale = HoldersOf(kLog, StreamKind::kDirectory);
+    std::erase(stale, &scenario_->Owner(*site_));
+    stale[1] = &scenario_->Owner(*site_);
+    stale.resize(2);
+    CutPower(stale);
+    return stale;
+  }
+
+  std::optional<Scenario> scenario_;
+  std::optional<Operator> user_;
+  Site* site_ = nullptr;
+};
+
+TEST_F(Witnesses, KeepARestoredEtcdFromRollingALogBack) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const auto restore = site_->etcd().Backup();
+  LeaveTwoBehind();
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(2s);
+  CutPower(AllOf(*site_));
+  restore();
+  site_->BootStopped();
+  ExpectClosed("etcd is older than the disks");
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  scenario_->Finish();
+}
+
+TEST_F(Witnesses, AreHeardThoughTheOldHoldersNeverRestarted) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const auto restore = site_->etcd().Backup();
+  Nodes apart = scenario_->Holders(*site_);
+  std::erase(apart, &scenario_->Owner(*site_));
+  apart.resize(2);
+  const auto is_apart = [&](const sim::Host& host) {
+    return std::ranges::count(apart, host.name, &Node::name) > 0;
+  };
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = is_apart(message.from) || is_apart(message.to)};
+  };
+  site_->etcd().cut_off = {apart[0]->name(), apart[1]->name()};
+  scenario_->Write(3);
+  scenario_->RunFor(10s);
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(2s);
+  for (Node* node : AllOf(*site_)) {
+    if (std::ranges::count(apart, node) == 0) node->machine.LosePower();
+  }
+  restore();
+  site_->etcd().cut_off.clear();
+  scenario_->intercept = nullptr;
+  site_->BootStopped();
+  ExpectClosed("etcd is older than the disks");
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  scenario_->Finish();
+}
+
+TEST_F(Witnesses, KeepAnEtcdFromBeforeTheLogFromStartingItAfresh) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Await("a cluster", [&] { return site_->view().members.size() == 5; });
+  ASSERT_EQ(site_->etcd().Get(PointerKey(kLog)).revision, 0);
+  const auto restore = site_->etcd().Backup();
+  const Position last = scenario_->Write(3);
+  CutPower(AllOf(*site_));
+  restore();
+  site_->BootStopped();
+  ExpectClosed("etcd is older than the disks");
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  scenario_->Finish();
+}
+
+TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
+  Start(QuietSite({1, 2}, 3));
+  const Position kept = scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const Nodes on = AllOf(*site_);
+  const sim::Drive::Image snapshot = on[0]->machine.drive().SyncedImage();
+  CutPower({on[1], on[2]});
+  site_->AddNode();
+  site_->AddNode();
+  scenario_->Write(3);
+  scenario_->RunFor(10s);
+  CutPower(AllOf(*site_));
+  site_->etcd().Wipe();
+  on[0]->machine.drive().Restore(snapshot);
+  // Nothing in reach knows better, so the log does go back for now.
+  site_->ledger(kLog).AllowGoingBack();
+  site_->ledger(kLog).Fork(Epoch{uint64_t{1} << kGenerationShift}, kept);
+  for (Node* node : on) {
+    site_->Boot(*node);
+  }
+  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->Owner(*site_);
+  scenario_->RunFor(5s);
+  site_->BootStopped();
+  ExpectClosed("`recover` missed some writes");
+
+  // The next owner knows, and an operator can give those writes up.
+  CutPower(on);
+  for (Node* node : on) {
+    site_->Boot(*node);
+  }
+  ExpectClosed("harbor accept-loss");
+  const harbor::Owner owner = site_->view().OwnerOf(kLog);
+  std::ignore = scenario_->Attempt(
+      Call(site_->node(owner.node), AcceptLoss{kLog, owner.epoch, AcceptedLoss::kTail}));
+  scenario_->RunFor(60s);
+  EXPECT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
+}
+
+TEST_F(Witnesses, RecoverDoesNotStartAWipedLogEmpty) {
+  Plan plan = QuietSite({1, 2}, 30);
+  plan.logs = 6;
+  Start(plan);
+  scenario_->Write(3);
+  scenario_->RunFor(5s);
+  LoseEtcdAnd(HoldersOf(kLog));
+  ASSERT_TRUE(TryToRecover().ok());
+  ExpectClosed("accept-loss --empty");
+  // The emptied nodes have joined by now, and look like any others.
+  LoseEtcdAnd({});
+  ASSERT_TRUE(TryToRecover().ok());
+  ExpectClosed("accept-loss --empty");
+}
+
+TEST_F(Witnesses, RecoverDoesNotStartAGrantedStreamEmpty) {
+  Start(MakePlan(), "dr");
+  scenario_->clients().Start(20ms);
+  scenario_->RunFor(5s);
+  LoseEtcdAnd({});
+  scenario_->RunFor(1s);
+  for (Node* node : AllOf(*site_)) {
+    Erase(*node, LogId{kFirstLandingStream});
+  }
+  ASSERT_TRUE(TryToRecover().ok());
+  ExpectClosed("its landing streams are not open");
+  const Result<Stall> stall = scenario_->Attempt(Operator::AwaitLogs(*site_));
+  EXPECT_TRUE(stall.ok()) << "`recover` must say so, and not wait";
+}
+
+TEST_F(Witnesses, RecoverDoesNotFallBackToAnOldDirectory) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const Nodes stale = LeaveTwoBehind();
+  scenario_->Write(3);
+  scenario_->RunFor(10s);
+  LoseEtcdAnd({});
+  scenario_->RunFor(1s);
+  for (Node* node : AllOf(*site_)) {
+    if (std::ranges::count(stale, node) == 0) Erase(*node, kLog, StreamKind::kDirectory);
+  }
+  ASSERT_TRUE(TryToRecover().ok());
+  ExpectClosed("later than the last directory that is left");
+}
+
+TEST_F(Witnesses, ForcedRecoverKeepsEtcdsMark) {
+  Start(QuietSite({1, 2}, 4));
+  scenario_->Write(3);
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node* node : AllOf(*site_)) {
+    images[node] = node->machine.drive().SyncedImage();
+  }
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(1s);
+  CutPower(AllOf(*site_));
+  for (const auto& [node, image] : images) {
+    node->machine.drive().Restore(image);
+  }
+  site_->BootStopped();
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  ExpectClosed(fmt::format("etcd knows that {} was committed", last));
+}
+
+TEST_F(Witnesses, AHalfMadeLogOrStreamIsNoLoss) {
+  Start(MakePlan(), "dr");
+  // Their first directories get a snapshot, and no record after it.
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    if (message.method != AppendBlocks::kMethod || message.reply != nullptr)
+      return Scenario::Fate{};
+    const auto append = Unpack<AppendBlocks>(message.request);
+    return Scenario::Fate{.lost = IsLandingStream(append.copy.log) && append.offset > 0};
+  };
+  scenario_->AwaitWatermark(scenario_->Write(3));
+  ASSERT_FALSE(HoldersOf(LogId{kFirstLandingStream}).empty());
+  LoseEtcdAnd({});
+  scenario_->intercept = nullptr;
+  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->Finish();
+}
+
+TEST_F(Witnesses, RecoverGoesRoundACopyThatCannotBeRead) {
+  Start(QuietSite({1, 2}, 5));
+  const Position last = scenario_->Write(3);
+  const Node* bad = HoldersOf(kLog, StreamKind::kDirectory).front();
+  site_->etcd().Wipe();
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == ReadBlocks::kMethod &&
+                                  message.to.name == bad->name()};
+  };
+  ASSERT_TRUE(TryToRecover().ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  scenario_->Finish();
+}
+
+TEST_F(Witnesses, RecoverKeepsDrainsAndEvictionsThroughAPowerCut) {
+  Start(QuietSite({1, 2}, 9));
+  const Position last = scenario_->Write(3);
+  const Nodes nodes = AllOf(*site_);
+  site_->SetDuty(*nodes[0], Duty::kDraining);
+  site_->SetDuty(*nodes[1], Duty::kDraining);
+  const std::vector<Member> listed = ListedNodes(*site_);
+  for (Node* node : {nodes[2], nodes[3], nodes[4]}) {
+    site_->Destroy(*node);
+    site_->SetDuty(*node, Duty::kEvicted);
+    scenario_->RunFor(30s);
+  }
+  site_->SetDuty(*nodes[1], Duty::kServing);
+  scenario_->RunFor(1s);
+  LoseEtcdAnd({});
+  scenario_->RunFor(3s);
+  ASSERT_TRUE(scenario_->Attempt(user_->Recover(*site_, listed)).ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  const View view = site_->view();
+  EXPECT_EQ(view.Find(nodes[0]->id())->duty, Duty::kDraining);
+  EXPECT_EQ(view.Find(nodes[1]->id())->duty, Duty::kServing);
+  EXPECT_EQ(view.Find(nodes[2]->id())->duty, Duty::kEvicted);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
