@@ -144,7 +144,7 @@ def recover(pair, may_evict):
     assert done.returncode == (1 if awaited else 0), done.stderr
     if awaited:
         assert " ".join(awaited) in done.stderr and "nodes evict" in done.stderr
-        pair.run("dr", "nodes", "evict", *awaited)
+        pair.run("dr", "nodes", "evict", "--accept-loss", *awaited)
         assert not recover(pair, may_evict - set(awaited))["needed"]
     return report
 

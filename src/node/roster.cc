@@ -12,10 +12,13 @@ constexpr const char* kFile = "roster";
 constexpr Duration kLookInterval = 250ms;
 constexpr Duration kRetryPause = 5s;
 
-bool HaveSameDuties(const Roster& one, const Roster& other) {
-  const auto duty = [](const Member& member) { return std::pair(member.id(), member.duty); };
+// In what `recover` needs.
+bool AreAlike(const Roster& one, const Roster& other) {
+  const auto gist = [](const Member& member) {
+    return std::tie(member.name, member.domain, member.address, member.duty);
+  };
   return one.cluster == other.cluster &&
-         std::ranges::equal(one.off_duty, other.off_duty, {}, duty, duty);
+         std::ranges::equal(one.members, other.members, {}, gist, gist);
 }
 
 Task<Roster> Read(std::shared_ptr<Disk> disk) {
@@ -29,7 +32,7 @@ Roster RosterOf(const View& view) {
   Roster roster{view.settings.id, view.settings.generation};
   for (const auto& [id, member] : view.members) {
     roster.revision = std::max(roster.revision, view.RevisionOf(MemberKey(member.name)));
-    if (member.duty != Duty::kServing) roster.off_duty.push_back(member);
+    roster.members.push_back(member);
   }
   return roster;
 }
@@ -48,7 +51,7 @@ Task<> RosterKeeper::Run() {
   // Once at the start too, since a duty may have come and gone while this node was down.
   bool is_due = true;
   while (true) {
-    while (!is_due && HaveSameDuties(Latest(), saved_)) {
+    while (!is_due && AreAlike(Latest(), saved_)) {
       co_await cluster_.changed().Wait();
       co_await Sleep(kLookInterval);
     }

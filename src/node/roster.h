@@ -1,7 +1,7 @@
 #pragma once
 
-// Which nodes are drained or evicted. Only etcd decides that, but each node keeps a copy on its
-// disk, for `harbor recover`.
+// The members of a cluster, and their duties. Only etcd decides those, but each node keeps a copy
+// on its disk, for `harbor recover`.
 
 #include "cluster/members/cluster.h"
 #include "core/runtime/disk.h"
@@ -12,12 +12,12 @@ struct Roster {
   ClusterId cluster{};
   uint32_t generation = 0;
   MetaStore::Revision revision = 0;
-  std::vector<Member> off_duty;
+  std::vector<Member> members;
 
   bool IsLaterThan(const Roster& other) const {
     return std::pair(generation, revision) > std::pair(other.generation, other.revision);
   }
-  HARBOR_FIELDS(cluster, generation, revision, off_duty);
+  HARBOR_FIELDS(cluster, generation, revision, members);
 };
 
 Roster RosterOf(const View& view);

@@ -319,5 +319,25 @@ TEST_F(Witnesses, RecoverKeepsDrainsAndEvictionsThroughAPowerCut) {
   EXPECT_EQ(view.Find(nodes[2]->id())->duty, Duty::kEvicted);
 }
 
+TEST_F(Witnesses, RecoverFindsTheNodesThatAnOlderFileLacks) {
+  Start(QuietSite({1, 2}, 3));
+  scenario_->Write(3);
+  const std::vector<Member> listed = ListedNodes(*site_);
+  const Nodes first = AllOf(*site_);
+  for (int i = 0; i < 6; ++i) {
+    site_->AddNode();
+  }
+  scenario_->RunFor(10s);
+  site_->SetDuty(*first[0], Duty::kDraining);
+  site_->SetDuty(*first[1], Duty::kDraining);
+  scenario_->RunFor(30s);
+  const Position last = scenario_->Write(3);
+  LoseEtcdAnd({});
+  scenario_->RunFor(3s);
+  ASSERT_TRUE(scenario_->Attempt(user_->Recover(*site_, listed)).ok());
+  EXPECT_EQ(site_->view().members.size(), 9);
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -57,7 +57,7 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
   }
 }
 
-// The drains and evictions, as whoever heard last knows them.
+// The members, as whoever heard last knows them.
 Task<Roster> LatestRoster(Site& site, const std::vector<Member>& nodes, ClusterId cluster,
                           const View& before) {
   Roster latest = before.settings.id == cluster ? RosterOf(before) : Roster{};
@@ -67,21 +67,26 @@ Task<Roster> LatestRoster(Site& site, const std::vector<Member>& nodes, ClusterI
   co_return latest;
 }
 
-// Adds the evicted nodes that have left the file, since a takeover must not wait for them.
-std::vector<Member> WithDuties(std::vector<Member> nodes, const Roster& roster,
-                               const std::vector<Member>& emptied) {
-  for (const Member& known : roster.off_duty) {
-    const bool is_evicted = known.duty == Duty::kEvicted;
-    // That is how an evicted node joins again.
-    if (is_evicted && std::ranges::count(emptied, known.name, &Member::name) > 0) continue;
-    const auto listed = std::ranges::find(nodes, known.name, &Member::name);
-    if (listed != nodes.end()) {
-      listed->duty = known.duty;
-    } else if (is_evicted) {
-      nodes.push_back(known);
-    }
+// Adds the members that the file lacks, since it may be a copy from before the cluster grew.
+void AddUnlisted(std::vector<Member>& nodes, const Roster& roster, bool evicted) {
+  for (const Member& known : roster.members) {
+    if ((known.duty == Duty::kEvicted) != evicted) continue;
+    if (std::ranges::count(nodes, known.name, &Member::name) > 0) continue;
+    nodes.push_back({known.name, known.domain, known.address, known.link_address,
+                     known.client_address, known.http_address});
+    nodes.back().duty = known.duty;
   }
-  return nodes;
+}
+
+void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
+                   const std::vector<Member>& emptied) {
+  for (Member& node : nodes) {
+    const auto known = std::ranges::find(roster.members, node.name, &Member::name);
+    if (known == roster.members.end()) continue;
+    // That is how an evicted node joins again.
+    const bool is_emptied = std::ranges::count(emptied, node.name, &Member::name) > 0;
+    if (known->duty != Duty::kEvicted || !is_emptied) node.duty = known->duty;
+  }
 }
 
 Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log, bool ask_etcd) {
@@ -133,7 +138,7 @@ Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uin
     };
     if (!bytes.empty()) co_return std::ranges::max_element(bytes, {}, weight)->first;
   }
-  Fail(Fault::kNotFound, "no node that answers holds any blocks");
+  Fail(Fault::kNotFound, "no node in the file that answers holds any blocks");
 }
 
 Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction transaction) {
@@ -189,6 +194,10 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   auto with_data = co_await Try(ClusterWithData(site, live, initial.logs, identities));
   if (!with_data.ok()) CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = *with_data;
+  const Roster roster = co_await LatestRoster(site, live, cluster, before);
+  AddUnlisted(nodes, roster, /*evicted=*/false);
+  // They may know of still more.
+  if (nodes.size() > identities.size()) co_return co_await Recover(site, initial, nodes, force);
   uint32_t generation = 0;
   std::vector<Member> emptied;
   for (auto& identity : identities) {
@@ -200,8 +209,9 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
       before.settings.generation >= generation) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
-  const Roster roster = co_await LatestRoster(site, live, cluster, before);
-  nodes = WithDuties(std::move(nodes), roster, emptied);
+  RestoreDuties(nodes, roster, emptied);
+  // Or a takeover would wait for them.
+  AddUnlisted(nodes, roster, /*evicted=*/true);
   // An evicted node is not waited for: its disk is as good as empty.
   for (const Member& node : nodes) {
     const auto is_it = [&node](const Member& other) { return other.name == node.name; };

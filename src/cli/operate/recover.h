@@ -11,9 +11,10 @@ struct Recovery {
   std::vector<std::string> nodes_missing;
 };
 
-// Rebuilds etcd's contents from the blocks of `nodes`, of which up to m may be gone. `initial`
-// gives the code and the number of logs. With `force`, also replaces contents that look right, as
-// after etcd was restored from a backup. Safe to run again after a crash at any step.
+// Rebuilds etcd's contents from the blocks of `nodes` and of the members that those know, of which
+// up to m may be gone. `initial` gives the code and the number of logs. With `force`, also replaces
+// contents that look right, as after etcd was restored from a backup. Safe to run again after a
+// crash at any step.
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force);
 
 // Recover's last step: takes effect whole, or throws. There is a pointer for each log.

@@ -1,10 +1,10 @@
 #include <set>
 
+#include "cli/operate/duties.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/eviction.h"
 #include "cluster/members/landing_streams.h"
-#include "cluster/members/placement.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
 #include "storage/blocks/messages.h"
@@ -50,14 +50,14 @@ class Drain : public NodeVerb {
 
  private:
   Task<> Act(Admin& admin) override {
-    const Member member = co_await FindMember(admin, name_);
-    if (!cancel_) CheckOthersSuffice(admin, member);
-    co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
-      if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
-      if (!cancel_) CheckUp(current);
-      current.duty = cancel_ ? Duty::kServing : Duty::kDraining;
-    });
-    if (cancel_) {
+    co_await FindMember(admin, name_);
+    if (!cancel_) {
+      co_await BeginDrain(admin.site(), name_);
+    } else {
+      co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
+        if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
+        current.duty = Duty::kServing;
+      });
       fmt::print("{} takes logs and blocks again.\n", name_);
       co_return;
     }
@@ -68,16 +68,6 @@ class Drain : public NodeVerb {
   static void CheckUp(const Member& member) {
     if (member.up) return;
     Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", member.name);
-  }
-
-  void CheckOthersSuffice(Admin& admin, const Member& member) const {
-    View without = admin.view();
-    without.members.erase(member.id());
-    try {
-      PlaceInGroup(Cluster(admin.network(), admin.meta(), {}, std::move(without)), 0);
-    } catch (const Error& error) {
-      Fail(Fault::kRefused, "without {}, {}", name_, error.what());
-    }
   }
 
   Task<> AwaitEmpty(Admin& admin) {
@@ -116,12 +106,19 @@ class Evict : public NodeVerb {
   void Declare(CLI::App& app) override {
     NodeVerb::Declare(app);
     app.add_option("names", names_, "The nodes")->required();
+    app.add_flag("--accept-loss", accepts_loss_,
+                 "Evict them even if they may hold the last blocks of acknowledged writes");
   }
 
  private:
   Task<> Act(Admin& admin) override {
-    for (const std::string& name : names_)
-      co_await AwaitDown(admin, name);
+    bool gives_up_disks = false;
+    for (const std::string& name : names_) {
+      const Member member = co_await AwaitDown(admin, name);
+      RequireDown(member);
+      gives_up_disks |= member.duty != Duty::kEvicted;
+    }
+    if (gives_up_disks && !accepts_loss_) co_await RequireDispensable(admin.site(), names_);
     co_await EvictTogether(admin.meta(), names_);
     for (const std::string& name : names_) {
       fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
@@ -130,15 +127,17 @@ class Evict : public NodeVerb {
   }
 
   // A node that has only just died is still listed as up.
-  static Task<> AwaitDown(Admin& admin, std::string name) {
+  static Task<Member> AwaitDown(Admin& admin, std::string name) {
     Member member = co_await FindMember(admin, name);
     for (int i = 0; member.Alive() && i < 10; ++i) {
       co_await Sleep(kPollInterval);
       member = co_await FindMember(admin, name);
     }
+    co_return member;
   }
 
   std::vector<std::string> names_;
+  bool accepts_loss_ = false;
 };
 
 class Remove : public NodeVerb {

@@ -41,7 +41,7 @@ class RecoverVerb : public Verb {
     if (!stall.logs.empty()) {
       Fail(Fault::kUnavailable,
            "{} of the logs cannot tell where they end without {}; start those nodes, or 'harbor "
-           "nodes evict' the ones whose disks are gone for good, and run this again",
+           "nodes evict --accept-loss' the ones whose disks are gone for good, and run this again",
            stall.logs.size(), fmt::join(stall.nodes, " "));
     }
     for (const auto& [log, problem] : stall.lost) {

@@ -6,6 +6,11 @@
 
 namespace harbor {
 
+void RequireDown(const Member& member) {
+  if (!member.Alive()) return;
+  Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
+}
+
 Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
   while (true) {
     const View view = co_await ReadView(meta);
@@ -15,9 +20,7 @@ Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
       if (found == nullptr || found->name != name) {
         Fail(Fault::kNotFound, "cluster {} has no node named {}", view.settings.name, name);
       }
-      if (found->Alive()) {
-        Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", name);
-      }
+      RequireDown(*found);
       Member member = *found;
       member.duty = Duty::kEvicted;
       eviction.expect.emplace_back(MemberKey(name), view.RevisionOf(MemberKey(name)));
