@@ -71,3 +71,14 @@ def test_an_export_drops_the_trust_and_keys_that_have_ended(site, init_site):
 def test_an_export_never_replaces_its_own_source(site):
     refused = site.run("certs", "export", "--host", "127.0.0.1", "--to", site.dir, expect=2)
     assert "own folder" in refused.stderr
+
+
+def test_an_init_that_failed_runs_again(site):
+    authority = site.tls_dir / "ca.crt"
+    init = ("init", "-c", site.dir / "west.toml", "--role", "primary", "--peer", site.config)
+    authority.rename(site.dir / "not yet copied")
+    harbor(*init, expect=1)
+    (site.dir / "not yet copied").rename(authority)
+    harbor(*init)
+    (site.dir / "west.toml").unlink()
+    assert "never overwritten" in harbor(*init, expect=1).stderr

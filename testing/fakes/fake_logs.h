@@ -124,6 +124,7 @@ class FakeLog final : public ServedLog {
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {
+    ++watermark_reads;
     const auto found = watermarks_.find(peer);
     return found == watermarks_.end() ? std::nullopt : std::optional(found->second);
   }
@@ -152,6 +153,7 @@ class FakeLog final : public ServedLog {
   std::optional<Filter> copy_filter;
   std::deque<Pending> pending;
   size_t jobs = 0;
+  mutable size_t watermark_reads = 0;
 
  private:
   Future<Position> Add(std::shared_ptr<Job> job, bool read) {

@@ -102,7 +102,8 @@ class SessionTest : public testing::Test {
 
   sim::World world;
   FakeRouter router;
-  RespOptions options;
+  // The other node's logs are always caught up.
+  RespOptions options{.await_peer = [](LogId, std::string) -> Task<Filter> { co_return Filter{}; }};
 
  private:
   std::optional<Node> node_;

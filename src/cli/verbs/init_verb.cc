@@ -50,6 +50,10 @@ class Init : public Verb {
     // Nothing is written until the file is known to be good, and the file comes last.
     const std::string text = ConfigText(config);
     ParseConfig(text, path_);
+    // An authority that an unfinished run left has never been used.
+    const fs::path unfinished = config.tls_dir / "unfinished";
+    if (fs::exists(unfinished)) RemoveClusterAuthority(config);
+    if (!HasClusterAuthority(config)) WriteWholeFile(unfinished, "");
     CreateClusterAuthority(config);
     IssueAllCertificates(config);
     for (const Config& peer : peers) {
@@ -57,6 +61,7 @@ class Init : public Verb {
     }
     const fs::path password_file = config.tls_dir / "admin.password";
     if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
+    fs::remove(unfinished);
     SaveConfig(path_, text);
 
     Report(config, password_file);

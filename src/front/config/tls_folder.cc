@@ -45,6 +45,17 @@ void CreateClusterAuthority(const Config& config) {
   CreateAuthority(config.name(), PairAt(config, "ca"));
 }
 
+bool HasClusterAuthority(const Config& config) {
+  const KeyPairFiles files = PairAt(config, "ca");
+  return fs::exists(files.certificate) || fs::exists(files.key);
+}
+
+void RemoveClusterAuthority(const Config& config) {
+  const KeyPairFiles files = PairAt(config, "ca");
+  fs::remove(files.certificate);
+  fs::remove(files.key);
+}
+
 void IssueAdminCertificate(const Config& config, int days) {
   IssueCertificate(PairAt(config, "ca"),
                    {.use = CertificateUse::kAdmin, .name = "admin", .days = days},

@@ -18,6 +18,8 @@ constexpr int kCertificateDays = 2 * 365;
 
 // Throws kRefused if the folder has an authority.
 void CreateClusterAuthority(const Config& config);
+bool HasClusterAuthority(const Config& config);
+void RemoveClusterAuthority(const Config& config);
 // These make a new key each time, and replace any earlier one.
 void IssueAdminCertificate(const Config& config, int days = kCertificateDays);
 void IssueMemberCertificate(const Config& config, const std::string& name,

@@ -57,9 +57,8 @@ class Budget::Account {
   bool MayReceive(size_t bytes);
   // Whether it may take on more that it may not give back soon. That gets half of the limit at
   // most, so that a silent peer cannot starve other clients. A refusal leads to no `wake`.
-  bool MayHoldForLong() const {
-    return held_ <= kAllowanceBytes || budget_.used_ < budget_.limit_ / 2;
-  }
+  bool MayHoldForLong() const { return held_ <= kAllowanceBytes || HasRoomForLong(); }
+  bool HasRoomForLong() const { return budget_.used_ < budget_.limit_ / 2; }
   // Whether others are waiting for room while this one holds more than its allowance.
   bool in_the_way() const { return held_ > kAllowanceBytes && !budget_.waiting_.empty(); }
 

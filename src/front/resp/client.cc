@@ -26,7 +26,11 @@ std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
 
 uint16_t Client::UseKeys(const Command& command, Args args) {
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
-  command.ForEachKey(args, [&](BytesView key) { used_keys.Add(key, node.view().settings.peers); });
+  const Settings& settings = node.view().settings;
+  command.ForEachKey(args, [&](BytesView key) {
+    used_keys.Add(key, settings.peers);
+    node.recent_keys.Note(settings, command.writes() ? RecentKeys::kWriter : id, key);
+  });
   return slot ? *slot : NearestSlot();
 }
 

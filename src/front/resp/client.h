@@ -12,6 +12,9 @@ struct OpenMulti {
   bool crosses_slots = false;
   // It must run in some log, even if it has no keys.
   bool has_script = false;
+  // Some commands have no keys, and some of those change the node or the connection.
+  bool has_keyless = false;
+  bool changes_node = false;
   // A command was refused, so EXEC will be.
   bool spoiled = false;
   RequestList commands;
@@ -24,6 +27,9 @@ struct Watching {
   bool failed = false;
   size_t bytes = 0;
   std::vector<std::shared_ptr<KeyWatch>> watches;
+
+  // With the log's table of them.
+  size_t held_bytes() const { return bytes + 256 * watches.size(); }
 };
 
 // What commands know of a connection.
@@ -36,6 +42,7 @@ struct Client {
   const std::function<void()> kill;
 
   const Instant connected = Now();
+  Instant last_input = connected;
   Protocol protocol = Protocol::kResp2;
   std::string user;
   Access access = Access::kNone;
@@ -45,6 +52,10 @@ struct Client {
   std::optional<OpenMulti> multi;
   Watching watching;
   UsedKeys used_keys;
+  // Set once the wait before the one that is starting has ended.
+  Future<> earlier_wait;
+  // Since when SCAN has told it of every log that left this node.
+  Instant knows_moves_at = connected;
   // Take no more requests, and close after the replies so far.
   bool quitting = false;
 

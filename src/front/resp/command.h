@@ -65,6 +65,8 @@ struct Command {
   bool (*blind)(Args) = nullptr;
   // Not queued by MULTI.
   bool steers_multi = false;
+  // It has no keys, but changes the node or a connection.
+  bool changes_node = false;
   // `alone` may make a large reply, so it starts only once the node has room for the largest.
   bool prepaid = false;
   // `alone` waits for a peer. It starts as soon as it is parsed, awaits the earlier requests
@@ -126,5 +128,10 @@ Commands LogCommands();
 Commands ConnectionCommands();
 Commands ClusterCommands();
 Commands InfoCommands();
+
+inline Command ChangingNode(Command command) {
+  command.changes_node = true;
+  return command;
+}
 
 }  // namespace harbor::resp

@@ -182,7 +182,9 @@ bool Connection::TimedOut(Instant now) const {
   if (!ever_logged_in_) return now - accepted_ > options.login_timeout;
   if (!output_.empty()) return now - last_written_ > options.stall_timeout;
   const Duration quiet = now - last_progress_;
-  if (AwaitsRequest() && session_->expects_more()) return quiet > options.stall_timeout;
+  const bool behind_wait = reading_ && session_->awaits_peer() && session_->awaits_rest();
+  if (behind_wait || (AwaitsRequest() && session_->expects_more()))
+    return quiet > options.stall_timeout;
   // With no read under way, the end of a waiting client would never be noticed.
   const bool unwatched = session_->blocked() && !reading_;
   return (AwaitsRequest() || unwatched) && options.idle_timeout != 0s &&

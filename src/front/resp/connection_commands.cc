@@ -128,11 +128,17 @@ void SetInfo(Client& client, Args args, Reply& reply) {
 
 std::string Describe(const Client& client) {
   const int64_t queued = client.multi ? client.multi->commands.requests().size() : -1;
+  const size_t multi_bytes = client.multi ? client.multi->commands.bytes() : 0;
+  const size_t requests = client.pipeline.request_bytes();
+  const size_t replies = client.pipeline.reply_bytes();
+  // Libraries demand all of Redis's numbers, even of things that Harbor lacks.
   return fmt::format(
-      "id={} addr={} name={} age={} flags={} db=0 multi={} user={} resp={} lib-name={} "
-      "lib-ver={}\n",
+      "id={} addr={} name={} age={} idle={} flags={} db=0 sub=0 psub=0 multi={} qbuf={} "
+      "qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll=0 omem={} tot-mem={} user={} resp={} "
+      "lib-name={} lib-ver={}\n",
       client.id, client.address, client.name, (Now() - client.connected) / 1s,
-      client.multi ? "x" : "N", queued, client.user, Raw(client.protocol), client.library,
+      (Now() - client.last_input) / 1s, client.multi ? "x" : "N", queued, requests, multi_bytes,
+      replies, requests + multi_bytes + replies, client.user, Raw(client.protocol), client.library,
       client.library_version);
 }
 
@@ -187,11 +193,11 @@ Commands ConnectionCommands() {
       Group("client"),
       AtOnce("client|id", "", 2, kReadOnly, ClientId),
       AtOnce("client|getname", "", 2, kReadOnly, GetName),
-      AtOnce("client|setname", "name", 3, kReadOnly, SetName),
-      AtOnce("client|setinfo", "LIB-NAME|LIB-VER text", 4, kReadOnly, SetInfo),
+      ChangingNode(AtOnce("client|setname", "name", 3, kReadOnly, SetName)),
+      ChangingNode(AtOnce("client|setinfo", "LIB-NAME|LIB-VER text", 4, kReadOnly, SetInfo)),
       AtOnce("client|info", "", 2, kReadOnly, ClientInfo),
       AtOnce("client|list", "", 2, kAdmin, ClientList),
-      AtOnce("client|kill", "ID|ADDR|USER value", 4, kAdmin, ClientKill),
+      ChangingNode(AtOnce("client|kill", "ID|ADDR|USER value", 4, kAdmin, ClientKill)),
       AtOnce("client|help", "", 2, kReadOnly, ReplyHelp),
   };
 }

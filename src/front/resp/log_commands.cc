@@ -148,18 +148,21 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
   }
 }
 
-void ReplyEntry(Position position, Entry entry, Reply& reply) {
-  std::vector<Effect> effects;
-  while (const std::optional<Effect> effect = TakeEffect(entry.effects)) {
-    if (!IsBookkeeping(effect->kind)) effects.push_back(*effect);
-  }
+// An entry may have millions of effects, so they are not gathered.
+void ReplyEntry(Position position, const Entry& entry, Reply& reply) {
+  const auto for_each_shown = [&entry](const std::function<void(const Effect&)>& visit) {
+    BytesView rest = entry.effects;
+    while (const std::optional<Effect> effect = TakeEffect(rest)) {
+      if (!IsBookkeeping(effect->kind)) visit(*effect);
+    }
+  };
+  size_t count = 0;
+  for_each_shown([&count](const Effect&) { ++count; });
   reply.Array(3);
   reply.Integer(position);
   reply.Integer(entry.time_ms);
-  reply.Array(effects.size());
-  for (const Effect& effect : effects) {
-    ReplyEffect(effect, reply);
-  }
+  reply.Array(count);
+  for_each_shown([&reply](const Effect& effect) { ReplyEffect(effect, reply); });
 }
 
 Task<> ReplyEntries(Log log, Position from, uint64_t count, Reply& reply) {

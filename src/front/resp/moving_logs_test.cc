@@ -128,5 +128,19 @@ TEST_F(MovingLogsTest, TheClusterScanRefusesCursorsThatItDidNotMake) {
   }
 }
 
+TEST_F(MovingLogsTest, ScanTellsOfAMoveThatFellBetweenTwoCalls) {
+  const auto refused = StartsWith("-ERR logs are moving");
+  world.RunFor(1s);
+  MoveAway(1);
+  world.RunFor(1min);
+  EXPECT_THAT(caller.Ask("SCAN 0"), refused);
+  EXPECT_EQ(caller.Ask("SCAN 0"), "*2 $1 0 *0");
+  EXPECT_EQ(Connect().Ask("SCAN 0"), "*2 $1 0 *0");
+  router.SetDuty("here", Duty::kDraining);
+  MoveAway(0);
+  world.RunFor(1min);
+  EXPECT_THAT(Connect().Ask("SCAN 0"), refused) << "only an old map lists this node";
+}
+
 }  // namespace
 }  // namespace harbor::resp

@@ -6,7 +6,12 @@ namespace {
 // An entry of the largest size, with room for the bookkeeping of many small commands.
 constexpr size_t kMaxMultiBytes = kMaxEntryBytes + 8 * kMiB;
 constexpr size_t kMaxWatchedBytes = 256 * kKiB;
+constexpr size_t kAlwaysWatchedBytes = 4 * kKiB;
 constexpr size_t kBytesPerWatch = 64;
+
+[[noreturn]] void RejectLargeMulti() {
+  Reject("ERR transaction exceeds the limit of 32 MiB for an entry");
+}
 
 class WatchJob final : public Job {
  public:
@@ -50,6 +55,9 @@ Task<> WatchKeys(Client& client, Args args) {
     bytes += key.size() + kBytesPerWatch;
   }
   if (bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
+  if (bytes > kAlwaysWatchedBytes && !client.pipeline.account().HasRoomForLong()) {
+    Reject("ERR too many keys are watched on this node; try again later");
+  }
   co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
   watching.slot = slot;
   watching.bytes = bytes;
@@ -90,6 +98,30 @@ void Discard(Client& client, Args /*args*/, Reply& reply) {
   reply.Ok();
 }
 
+// A command without keys has no place among the log's changes, so it runs now and its reply waits.
+RequestList AnswerKeyless(Client& client, const RequestList& commands) {
+  RequestList answered;
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& request : commands.requests()) {
+    const Args args = commands.ArgsOf(request, scratch);
+    if (request.command->on_keys) {
+      answered.Add(request.command, args, request.slot, request.protocol);
+      continue;
+    }
+    Bytes text;
+    Reply reply(text, request.protocol);
+    try {
+      request.command->at_once(client, args, reply);
+    } catch (const Rejection& rejection) {
+      reply.Error(rejection.what());
+    }
+    const BytesView encoded[] = {text};
+    answered.Add(nullptr, encoded, 0, request.protocol);
+    if (answered.bytes() > kMaxMultiBytes) RejectLargeMulti();
+  }
+  return answered;
+}
+
 void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
   std::vector<BytesView> scratch;
   reply.Array(commands.requests().size());
@@ -114,13 +146,20 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.failed) return reply.NilArray();
   std::optional<uint16_t> slot = open.slot ? open.slot : watching.slot;
   if (!slot && open.has_script) slot = client.NearestSlot();
-  if (!slot) return ReplyWithoutKeys(open.commands, reply);
+  if (!slot) return ReplyWithoutKeys(AnswerKeyless(client, open.commands), reply);
+  // The log may yet refuse the transaction, and they could not be undone.
+  if (open.changes_node) {
+    Reject(
+        "EXECABORT CLIENT SETNAME, SETINFO and KILL, and SCRIPT FLUSH, cannot share a transaction "
+        "with keys or scripts");
+  }
   if (watching.slot && client.node.LogOf(*watching.slot) != client.node.LogOf(*slot)) {
     RejectCrossSlot();
   }
   if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
     return reply.NilArray();
   }
+  if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   client.pipeline.Extend(*slot).Add(std::move(multi), *slot, client.protocol);
 }
@@ -141,19 +180,6 @@ void QueueOnKeys(Client& client, const Command& command, Args args) {
   if (!multi.spoiled) multi.commands.Add(&command, args, slot, client.protocol);
 }
 
-// A command without keys has no place among the log's changes, so it runs now and its reply waits.
-void QueueReply(Client& client, const Command& command, Args args) {
-  Bytes text;
-  Reply reply(text, client.protocol);
-  try {
-    command.at_once(client, args, reply);
-  } catch (const Rejection& rejection) {
-    reply.Error(rejection.what());
-  }
-  const BytesView encoded[] = {text};
-  client.multi->commands.Add(nullptr, encoded, 0, client.protocol);
-}
-
 }  // namespace
 
 void QueueInMulti(Client& client, const Command& command, Args args) {
@@ -163,13 +189,13 @@ void QueueInMulti(Client& client, const Command& command, Args args) {
   } else if (command.on_keys) {
     QueueOnKeys(client, command, args);
   } else if (command.at_once) {
-    QueueReply(client, command, args);
+    client.multi->has_keyless = true;
+    client.multi->changes_node |= command.changes_node;
+    client.multi->commands.Add(&command, args, 0, client.protocol);
   } else {
     Reject("ERR Command not allowed inside a transaction");
   }
-  if (client.multi->commands.bytes() > kMaxMultiBytes) {
-    Reject("ERR transaction exceeds the limit of 32 MiB for an entry");
-  }
+  if (client.multi->commands.bytes() > kMaxMultiBytes) RejectLargeMulti();
 }
 
 Commands MultiCommands() {

@@ -3,6 +3,8 @@
 #include "front/resp/authenticator.h"
 #include "front/resp/counters.h"
 #include "front/resp/options.h"
+#include "front/resp/peer_rounds.h"
+#include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
 #include "log/owner/served_log.h"
 
@@ -68,6 +70,8 @@ class Node {
   size_t backlog_bytes = 0;  // Of the requests that await their logs.
   // Notified when the view changes, a log opens or closes here, or a watermark moves.
   Signal news;
+  PeerRounds peer_rounds{options.await_peer, news};
+  RecentKeys recent_keys;
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;
   // Encoded replies that depend only on the view. Emptied when it changes.

@@ -1,17 +1,24 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
+#include "core/runtime/task.h"
 #include "front/resp/users.h"
 
 namespace harbor {
+
+struct Filter;
+// Returns once the peer holds all that a log of any node held at the call, and yields its filter.
+using AwaitPeer = std::function<Task<Filter>(LogId log, std::string peer)>;
 
 struct RespOptions {
   // At the start. With none, every connection is an admin. `AUTH password` means the user
   // "default".
   std::vector<User> users;
 
-  bool tls = false;  // Set by the server, from how it listens.
+  bool tls = false;      // Set by the server, from how it listens.
+  AwaitPeer await_peer;  // Set by the process.
 
   size_t max_clients = 10000;
   // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections

@@ -19,7 +19,7 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
 }
 
 // One call of WAIT. A cluster client may send it to any node, on a connection that did not make the
-// write. So it asks for more than the connection's own writes.
+// write. So it asks for all logs: for its node's own directly, and for the others through a round.
 class PeerCount {
  public:
   PeerCount(Client& client, int64_t wanted, Instant deadline)
@@ -28,7 +28,8 @@ class PeerCount {
         wanted_(wanted),
         deadline_(deadline),
         reign_(node_.view().settings),
-        keys_(client.used_keys) {}
+        keys_(client.used_keys),
+        earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
     co_await client_.pipeline.AwaitEarlier();
@@ -48,11 +49,16 @@ class PeerCount {
     // Watermarks from before the call say nothing of a peer that has since been cut off.
     const bool is_stale = goal_.empty() || CountHolding(goal_) > 0;
     if (is_stale && !AddNewEntryToGoal() && !has_seen) co_return co_await CountNobody();
-    while (CountHolding(goal_) < wanted_ && Now() < deadline_) {
+    JoinRounds();
+    // Its reply waits for that one's anyway, and thousands must not wake at each watermark.
+    co_await earlier_wait_.Get();
+    CheckRole();
+    while (CountConfirming() < wanted_ && Now() < deadline_) {
       CheckStillKnowable();
       co_await AwaitNews();
+      JoinRounds();
     }
-    co_return CountHolding(goal_);
+    co_return CountConfirming();
   }
 
  private:
@@ -89,12 +95,35 @@ class PeerCount {
     co_return 0;
   }
 
+  bool Holds(const Peer& peer, const Goal& goal) const {
+    return std::ranges::all_of(goal, [&](const auto& part) {
+      const std::shared_ptr<ServedLog> log = node_.LastServed(part.first);
+      return log && Covers(*log, peer, part.second) && keys_.KeptBy(log->FilterAt(peer));
+    });
+  }
+
   int64_t CountHolding(const Goal& goal) const {
+    return std::ranges::count_if(node_.view().settings.peers,
+                                 [&](const Peer& peer) { return Holds(peer, goal); });
+  }
+
+  // A deposed cluster may have logs that no peer will ever catch up with.
+  void JoinRounds() {
+    const Settings& settings = node_.view().settings;
+    if (settings.role != Role::kPrimary) return;
+    for (const Peer& peer : settings.peers) {
+      auto& round = rounds_[peer.name];
+      if (!round) round = node_.peer_rounds.Join(peer.name, settings.logs);
+    }
+  }
+
+  int64_t CountConfirming() const {
+    const auto keeps = [this](const Filter& filter) { return keys_.KeptBy(filter); };
     return std::ranges::count_if(node_.view().settings.peers, [&](const Peer& peer) {
-      return std::ranges::all_of(goal, [&](const auto& part) {
-        const std::shared_ptr<ServedLog> log = node_.LastServed(part.first);
-        return log && Covers(*log, peer, part.second) && keys_.KeptBy(log->FilterAt(peer));
-      });
+      if (!Holds(peer, goal_)) return false;
+      const auto round = rounds_.find(peer.name);
+      if (round == rounds_.end()) return true;
+      return round->second->held && std::ranges::all_of(*round->second->held, keeps);
     });
   }
 
@@ -130,24 +159,58 @@ class PeerCount {
   const Instant deadline_;
   const Reign reign_;
   UsedKeys keys_;
+  const Future<> earlier_wait_;
   Goal goal_;
+  std::map<std::string, std::shared_ptr<const PeerRounds::Round>> rounds_;
 };
 
-Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, BytesView key,
-                     const std::optional<std::string>& name, Instant deadline, bool& held) {
+class KeyExists final : public Job {
+ public:
+  explicit KeyExists(BytesView key) : key_(key) {}
+  void Run(Transaction& transaction) override {
+    exists = transaction.Get(key_).type != Transaction::Type::kNone;
+  }
+
+  bool exists = false;
+
+ private:
+  const Bytes key_;
+};
+
+// One call of HARBOR.WAIT.
+struct KeyWait {
+  BytesView key;
+  std::optional<std::string> name;
+  Instant deadline;
+  bool may_be_dropped;  // If the key does not exist.
+  Future<> earlier_wait;
+  bool held = false;
+};
+
+Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wait) {
+  const auto& [key, name, deadline, may_be_dropped, earlier_wait, _] = wait;
+  const auto lookup = std::make_shared<KeyExists>(key);
+  const bool looks = may_be_dropped && log->settings().role == Role::kPrimary;
+  if (looks) co_await log->Read(lookup).Get();
   const Position last = co_await log->ConfirmLast();
   if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
   // Such a log may have gone back to before the write that the caller means.
   if (log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
   }
+  if (may_be_dropped && !lookup->exists) {
+    Reject(
+        "ERR the key does not exist, and a promotion may have dropped its write; read it on this "
+        "connection, and wait again");
+  }
+  co_await earlier_wait.Get();
   const auto holds = [&](const Peer& peer) {
     if (name && peer.name != *name) return false;
     const bool keeps = log->FilterAt(peer).Keeps(key);
     if (name && !keeps) Reject("ERR the filter of peer '{}' drops this key", *name);
     return keeps && Covers(*log, peer, last);
   };
-  held = co_await AwaitLog(*log, deadline, [&] {
+  wait.held = co_await AwaitLog(*log, deadline, [&] {
     return std::ranges::any_of(client.node.view().settings.peers, holds);
   });
 }
@@ -162,11 +225,15 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
                           Instant deadline) {
   const uint16_t slot = SlotOf(key);
+  const Settings& settings = client.node.view().settings;
+  const RecentKeys& recent = client.node.recent_keys;
+  const bool may_be_dropped = RecentKeys::AreNeeded(settings) &&
+                              !recent.Has(settings, RecentKeys::kWriter, key) &&
+                              !recent.Has(settings, client.id, key);
+  KeyWait wait{key, std::move(name), deadline, may_be_dropped, client.earlier_wait};
   co_await client.pipeline.AwaitEarlier(client.node.LogOf(slot));
-  bool held = false;
-  co_await client.WithLog(
-      slot, [&](auto log) { return AwaitKeyInLog(client, log, key, name, deadline, held); });
-  co_return held;
+  co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
+  co_return wait.held;
 }
 
 Task<bool> AwaitLog(ServedLog& log, Instant deadline, std::function<bool()> done) {

@@ -7,8 +7,8 @@
 
 namespace harbor::resp {
 
-// For WAIT: how many peers hold all that the connection has seen and all that this node's logs
-// hold, once `wanted` do or at the deadline.
+// For WAIT: how many peers hold all that the connection has seen and all that the cluster's
+// logs hold, once `wanted` do or at the deadline.
 Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
 
 // For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, holds

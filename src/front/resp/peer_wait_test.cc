@@ -202,5 +202,32 @@ TEST_F(WaitTest, AWriteRunsBehindAWaitAndALargeReply) {
   EXPECT_EQ(router.log(0).last(), 2);
 }
 
+TEST_F(WaitTest, AfterAPromotionAMissingKeyMayBeADroppedWrite) {
+  const std::string wait = "HARBOR.WAIT b 50";
+  EXPECT_EQ(AskWithPeer(Connect(), wait, "dr"), ":1");
+  Connect().Ask("DEL b");
+  router.settings().era = 2;
+  EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
+  EXPECT_EQ(AskWithPeer(Connect(), "GET b;" + wait, "dr"), "$-1 :1");
+  EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
+  Connect().Ask("SET b 1;SET {b}x 1;DEL {b}x");
+  EXPECT_EQ(AskWithPeer(Connect(), "HARBOR.WAIT {b}x 50", "dr"), ":1");
+  router.settings().era = 3;
+  EXPECT_EQ(AskWithPeer(Connect(), wait, "dr"), ":1");
+}
+
+TEST_F(WaitTest, OnlyAConnectionsFirstWaitLooksAtEachWatermark) {
+  Caller& caller = Connect();
+  caller.Send("SET b 1;" + Times(500, "WAIT 2 0;HARBOR.WAIT b audit 0;") + "PING");
+  CatchUp("dr");
+  caller.Replies();
+  const size_t before = router.log(0).watermark_reads;
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), "");
+  EXPECT_LT(router.log(0).watermark_reads - before, 20);
+  CatchUp("audit");
+  EXPECT_EQ(caller.Replies(), Times(500, ":2 :1 ") + "+PONG");
+}
+
 }  // namespace
 }  // namespace harbor::resp

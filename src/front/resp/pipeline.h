@@ -27,6 +27,7 @@ class Pipeline {
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
 
+  const Budget::Account& account() const { return account_; }
   bool empty() const { return order_.empty(); }
   // As LogQueue's, if the last request is for a log.
   Instant held_until() const {

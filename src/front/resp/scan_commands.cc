@@ -99,18 +99,15 @@ void HScan(const Call& call) {
 
   PageMeter meter(size <= kSmallHashFields ? kSmallHashFields : options.count);
   std::vector<Bytes> items;
-  uint64_t next = 0;
-  call.data.ScanFields(key, place.from, [&](BytesView field, BytesView value) {
-    if (!meter.Admit(field.size() + value.size())) {
-      next = call.cursors.Save({subject, 0, Bytes(field)}, cursor);
-      return false;
-    }
+  const auto visit = [&](BytesView field, BytesView value) {
+    if (!meter.Admit(field.size() + value.size())) return false;
     if (!GlobMatches(options.pattern, field)) return true;
     items.emplace_back(field);
     if (options.values) items.emplace_back(value);
     return true;
-  });
-  ReplyPage(call.reply, next, items);
+  };
+  const std::optional<Bytes> next = call.data.ScanFieldPage(key, place.from, visit);
+  ReplyPage(call.reply, next ? call.cursors.Save({subject, 0, *next}, cursor) : 0, items);
 }
 
 // A page of one log's keys. Both types go forward together: one after the other would miss a key
@@ -171,11 +168,16 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
 
 // A log could go from a node that the client has yet to scan to one that it has finished. The error
 // is none that libraries retry, since they would go on with this node alone.
-void CheckLogsStay(const Node& node) {
+void CheckLogsStay(Client& client) {
+  const Node& node = client.node;
   // A node that has just started gets logs once it is marked up.
   const Member* self = node.view().Find(node.router.self());
   const bool joined = self != nullptr && self->up && !self->stopping;
-  const bool just_lost = node.last_loss() && Now() < *node.last_loss() + kStaleMapTime;
+  // The client may have read the slot map before a log left. No later map lists a node with none.
+  const std::optional<Instant> loss = node.last_loss();
+  const Instant told_at = std::exchange(client.knows_moves_at, Now());
+  const bool just_lost =
+      loss && (Now() < *loss + kStaleMapTime || told_at < *loss || node.own_logs().empty());
   // One that is warming up has no moves planned yet.
   const bool any_warming = std::ranges::any_of(node.view().members, [](const auto& member) {
     return member.second.TakesWork() && member.second.warming;
@@ -196,7 +198,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
   if (place.subject != subject) RejectMovedLogs();
-  CheckLogsStay(node);
+  CheckLogsStay(client);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.

@@ -120,7 +120,8 @@ Commands ScriptCommands() {
       Group("script"),
       InTurn(AtOnce("script|load", "script", 3, kReadOnly, Load), CompileAndLoad),
       AtOnce("script|exists", "sha1 [sha1 ...]", -3, kReadOnly, Exists),
-      InTurn(AtOnce("script|flush", "[SYNC|ASYNC]", -2, kReadWrite, Flush), FlushInTurn),
+      InTurn(ChangingNode(AtOnce("script|flush", "[SYNC|ASYNC]", -2, kReadWrite, Flush)),
+             FlushInTurn),
       AtOnce("script|kill", "", 2, kReadOnly, Kill),
       AtOnce("script|help", "", 2, kReadOnly, ReplyHelp),
   };

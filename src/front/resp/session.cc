@@ -52,6 +52,7 @@ Session::~Session() {
 void Session::Feed(BytesView bytes) {
   if (client_.quitting || input_ended_) return;
   parser_.Feed(bytes);
+  client_.last_input = Now();
   out_of_input_ = false;
 }
 
@@ -82,8 +83,8 @@ void Session::UpdateAccount() {
   const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
   const size_t input_bytes = client_.quitting ? 0 : parser_.held_bytes();
   const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
-  account_.Hold(input_bytes + multi_bytes + lone_bytes + pipeline_bytes_ + output_.size() +
-                sending_bytes_);
+  account_.Hold(input_bytes + multi_bytes + client_.watching.held_bytes() + lone_bytes +
+                pipeline_bytes_ + output_.size() + sending_bytes_);
 }
 
 size_t Session::OutputRoom() const {
@@ -216,12 +217,16 @@ void Session::StartWait(const Command& command, Args args) {
   for (const BytesView arg : args) {
     bytes += sizeof(Bytes) + arg.size();
   }
+  if (!awaits_peer()) last_wait_.Set(Done{});
+  client_.earlier_wait = std::exchange(last_wait_, {});
   scope_.Spawn(RunWait(command, {args.begin(), args.end()}, pipeline_.AddLateReply(bytes)));
 }
 
 Task<> Session::RunWait(const Command& command, std::vector<Bytes> args,
                         std::optional<Bytes>& late_reply) {
+  const Future<> ended = last_wait_;
   late_reply = co_await Answer(command, args);
+  ended.Set(Done{});
   wake_();
 }
 

@@ -38,6 +38,8 @@ class Session {
   bool blocked() const { return lone_running() || pipeline_.has_late_replies(); }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
+  // It has taken every whole request, and holds a part of another.
+  bool awaits_rest() const { return out_of_input_ && parser_.within_request(); }
   bool in_the_way() const { return account_.in_the_way(); }
   // Replies are held up behind a wait for a peer, which may be cut off for hours.
   bool awaits_peer() const { return pipeline_.has_late_replies(); }
@@ -80,6 +82,7 @@ class Session {
   bool out_of_input_ = true;
   bool input_ended_ = false;
   bool killed_ = false;
+  Future<> last_wait_;
   Scope scope_;
 };
 

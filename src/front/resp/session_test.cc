@@ -291,5 +291,22 @@ TEST_F(SessionTest, TheEndOfInputStillAnswersWhatWasComplete) {
   EXPECT_TRUE(caller.session().finished());
 }
 
+TEST_F(SessionTest, WatchesShareTheNodesBuffer) {
+  options.node_buffer_bytes = 8 * kMiB;
+  std::vector<Bytes> words{"WATCH"};
+  for (int i = 0; i < 3000; ++i) {
+    words.push_back(fmt::format("{{b}}{}", i));
+  }
+  size_t admitted = 0;
+  for (int i = 0; i < 20; ++i) {
+    Caller& caller = Connect();
+    caller.SendBytes(Encode(words));
+    admitted += caller.Replies() == "+OK";
+  }
+  EXPECT_GT(admitted, 1);
+  EXPECT_LT(admitted * 3000 * 300, options.node_buffer_bytes);
+  EXPECT_EQ(Connect().Ask("WATCH b"), "+OK");
+}
+
 }  // namespace
 }  // namespace harbor::resp

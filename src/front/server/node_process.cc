@@ -21,6 +21,7 @@
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
 #include "node/core.h"
+#include "node/peer_catch_up.h"
 #include "storage/blocks/local_cache.h"
 
 namespace harbor {
@@ -97,8 +98,11 @@ class NodeProcess {
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed},
         OptionsFor(config_, node_, cache_));
+    ServePeerCatchUp(core_->server(), core_->logs());
+    RespOptions client_options = ClientOptionsFor(config_, limits_);
+    client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
-                                  ClientOptionsFor(config_, limits_), ClientTls());
+                                  std::move(client_options), ClientTls());
     // They may have changed while the node waited for etcd.
     clients_->SetUsers(users_);
     web_->Attach(*core_, clients_->counters());

@@ -3,6 +3,12 @@
 #include "log/state/scan_page.h"
 
 namespace harbor {
+namespace {
+
+// Of a page, deleted ones included.
+constexpr size_t kMostRows = 10'000;
+
+}  // namespace
 
 bool KeyReader::Hides(WallMs expires_ms) {
   if (!HasExpired(expires_ms, now_ms())) return false;
@@ -58,8 +64,18 @@ void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& vi
               });
 }
 
+std::optional<Bytes> KeyReader::ScanFieldPage(BytesView key, BytesView from,
+                                              const FieldVisitor& visit) {
+  const Bytes prefix = RowKey(RowKind::kField, key);
+  const auto next = ScanPage(rows(), RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
+                             kMostRows, [&](BytesView row_key, BytesView value) {
+                               return visit(row_key.substr(prefix.size()), value);
+                             });
+  if (!next) return std::nullopt;
+  return next->substr(prefix.size());
+}
+
 std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
-  constexpr size_t kMostRows = 10'000;
   constexpr size_t kMostBytes = kMiB;
   HARBOR_CHECK(type != Type::kNone);
   const RowKind kind = type == Type::kString ? RowKind::kString : RowKind::kHash;

@@ -13,6 +13,8 @@ class KeyReader : public Transaction {
   Key Get(BytesView key) final;
   std::optional<Bytes> GetField(BytesView key, BytesView field) final;
   void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;
+  std::optional<Bytes> ScanFieldPage(BytesView key, BytesView from,
+                                     const FieldVisitor& visit) final;
   std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
   void Prefetch(std::span<const ReadHint> hints) final;
 

@@ -50,6 +50,9 @@ class Transaction {
   virtual std::optional<Bytes> GetField(BytesView key, BytesView field) = 0;
   // In byte order, from `from` on.
   virtual void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) = 0;
+  // The same, but it stops and yields where to go on as ScanKeys does.
+  virtual std::optional<Bytes> ScanFieldPage(BytesView key, BytesView from,
+                                             const FieldVisitor& visit) = 0;
   // Keys of one type in byte order, from `from` on. It looks at about 10,000 rows or 1 MiB at
   // most, expired and deleted ones included, and then yields the key to go on from, as it does a
   // key that `visit` refuses.

@@ -248,6 +248,31 @@ TEST(Workspace, ALargeHashCostsLittleToChangeOrDelete) {
   EXPECT_EQ(AllRows(*primary.applied), Rows());
 }
 
+TEST(Workspace, APageOfFieldsCountsDeletedOnes) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  for (int field = 100'000; field <= 125'000; ++field) {
+    transaction.SetField("h", std::to_string(field), "v");
+  }
+  for (int field = 100'000; field < 125'000; ++field) {
+    transaction.DeleteField("h", std::to_string(field));
+  }
+  transaction.EndEntry();
+  primary.Finish();
+  primary.ApplyAll();
+  const auto reading = Reading::Create(primary.applied, 1);
+  std::vector<Bytes> found;
+  int pages = 0;
+  for (std::optional<Bytes> from = ""; from; ++pages) {
+    from = reading->transaction().ScanFieldPage("h", *from, [&](BytesView field, BytesView) {
+      found.emplace_back(field);
+      return true;
+    });
+  }
+  EXPECT_EQ(found, std::vector<Bytes>{"125000"});
+  EXPECT_EQ(pages, 3);
+}
+
 TEST(Workspace, ChangingPartOfALongStringShipsThatPart) {
   Primary primary;
   Transaction& transaction = primary.Begin(1);

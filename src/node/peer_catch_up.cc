@@ -1,0 +1,58 @@
+#include "node/peer_catch_up.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kPoll = 1s;
+constexpr Duration kRetryPause = 50ms;
+
+struct AwaitWatermark {
+  static constexpr std::string_view kMethod = "log.await_watermark";
+  struct Reply {
+    Position goal = 0;
+    std::optional<Filter> held;  // Once the peer has reached the goal.
+    HARBOR_FIELDS(goal, held);
+  };
+
+  LogId log{};
+  std::string peer;
+  std::optional<Position> goal;  // By default the log's end.
+  HARBOR_FIELDS(log, peer, goal);
+};
+
+Task<AwaitWatermark::Reply> Answer(LogRouter& logs, AwaitWatermark request) {
+  const std::shared_ptr<ServedLog> log = logs.Find(request.log);
+  if (!log) Fail(Fault::kNotOwner, "log {} is not served here", Raw(request.log));
+  AwaitWatermark::Reply reply;
+  reply.goal = request.goal ? *request.goal : co_await log->ConfirmLast();
+  for (const Instant deadline = Now() + kPoll; !log->closed() && Now() < deadline;) {
+    const Peer* peer = logs.view().settings.FindPeer(request.peer);
+    const std::optional<Position> watermark = log->Watermark(request.peer);
+    if (peer != nullptr && watermark && *watermark >= reply.goal) {
+      reply.held = log->FilterAt(*peer);
+      break;
+    }
+    co_await log->watermark_moved().Wait(deadline);
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+void ServePeerCatchUp(RpcServer& server, LogRouter& logs) {
+  server.Handle<AwaitWatermark>(
+      [&logs](AwaitWatermark request) { return Answer(logs, std::move(request)); });
+}
+
+Task<Filter> AwaitPeerCatchUp(Cluster& cluster, LogId log, std::string peer) {
+  AwaitWatermark request{log, std::move(peer)};
+  while (true) {
+    const NodeId owner = cluster.view().OwnerOf(log).node;
+    auto reply = co_await Try(cluster.Call(owner, request, {Priority::kRead, 2 * kPoll}));
+    if (reply.ok() && reply->held) co_return *reply->held;
+    if (reply.ok()) request.goal = reply->goal;
+    co_await Sleep(kRetryPause);
+  }
+}
+
+}  // namespace harbor
