@@ -129,6 +129,7 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
     Reply reply(answers.text, request.protocol);
     request.Refuse(error(request.slot), reply);
     answers.errors += reply.errors();
+    answers.refuses_write |= request.writes();
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));
@@ -138,6 +139,8 @@ void LogQueue::Keep(Answers answers) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
   answered_ += answers.ends.size();
+  refusals_ += answers.refuses_write;
+  last_write_refused_ = answers.refuses_write || (last_write_refused_ && answers.writes == 0);
   answers_.push_back(std::move(answers));
   answered_more_.Notify();
 }
@@ -146,6 +149,12 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
   while (answered_ < count) {
     co_await answered_more_.Wait();
   }
+}
+
+Task<bool> LogQueue::AwaitTaken(uint64_t count, uint64_t refusals_before) {
+  co_await AwaitAnswered(count);
+  // Each refusal that came before the call fails only one such call.
+  co_return refusals_ == refusals_before && !std::exchange(last_write_refused_, false);
 }
 
 void LogQueue::Launch(bool may_pile_up) {

@@ -71,7 +71,7 @@ Task<> Watch(Client& client, Args args, Reply& reply) {
     co_await WatchKeys(client, args);
   } catch (const Rejection& rejection) {
     // A library follows that unseen, and keeps this connection for other transactions.
-    if (BytesView(rejection.what()).starts_with("MOVED ")) client.watching.failed = failed_before;
+    if (rejection.redirects()) client.watching.failed = failed_before;
     throw;
   }
   client.watching.failed = failed_before;

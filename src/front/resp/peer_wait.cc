@@ -18,6 +18,11 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   Reject("UNBLOCKED the cluster's role has changed, and writes from before may have been dropped");
 }
 
+// The caller may never see that refusal, and would take the wait to cover the library's next try.
+[[noreturn]] void RejectBehindRefusal() {
+  Reject("ERR an earlier write of this connection was refused; wait again once it has succeeded");
+}
+
 // One call of WAIT. A cluster client may send it to any node, on a connection that did not make the
 // write. So it asks for all logs: for its node's own directly, and for the others through a round.
 class PeerCount {
@@ -32,7 +37,9 @@ class PeerCount {
         earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
-    co_await client_.pipeline.AwaitEarlier();
+    const bool taken = co_await client_.pipeline.AwaitEarlier();
+    CheckRole();
+    if (!taken) RejectBehindRefusal();
     goal_ = client_.pipeline.Seen();
     // Any key may be meant then.
     if (client_.pipeline.UsedUndeclaredKeys()) keys_ = {};
@@ -231,7 +238,13 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
                               !recent.Has(settings, RecentKeys::kWriter, key) &&
                               !recent.Has(settings, client.id, key);
   KeyWait wait{key, std::move(name), deadline, may_be_dropped, client.earlier_wait};
-  co_await client.pipeline.AwaitEarlier(client.node.LogOf(slot));
+  const LogId id = client.node.LogOf(slot);
+  const bool taken = co_await client.pipeline.AwaitEarlier(id);
+  // Other errors say more, and after MOVED the wait follows the write.
+  const std::shared_ptr<ServedLog> here = client.node.RouteOf(id).here;
+  const bool fails_anyway = client.node.RouteOf(id).elsewhere != nullptr ||
+                            (here && here->settings().role != Role::kPrimary);
+  if (!taken && !fails_anyway) RejectBehindRefusal();
   co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   co_return wait.held;
 }

@@ -229,5 +229,23 @@ TEST_F(WaitTest, OnlyAConnectionsFirstWaitLooksAtEachWatermark) {
   EXPECT_EQ(caller.Replies(), Times(500, ":2 :1 ") + "+PONG");
 }
 
+// A library may send the write again unseen, and its caller would take the wait to cover that.
+TEST_F(WaitTest, NoWaitConfirmsBehindARefusedWrite) {
+  for (const std::string wait : {"HARBOR.WAIT b 50", "WAIT 1 50"}) {
+    const auto refused = testing::HasSubstr("-ERR an earlier write");
+    Caller& caller = Connect();
+    router.log(0).refusal = Fault::kUnavailable;
+    EXPECT_THAT(AskWithPeer(caller, "SET b 1;" + wait, "dr"), refused);
+    caller.Ask("SET b 1");
+    EXPECT_THAT(AskWithPeer(caller, wait, "dr"), refused);
+    caller.Ask("SET b 1");
+    router.log(0).refusal.reset();
+    EXPECT_EQ(AskWithPeer(caller, "SET b 1;" + wait, "dr"), "+OK :1");
+  }
+  router.Close(1);
+  router.SetOwner(1, "there");
+  EXPECT_THAT(Connect().Ask("SET a 1;WAIT 1 50"), testing::HasSubstr(" -ERR"));
+}
+
 }  // namespace
 }  // namespace harbor::resp

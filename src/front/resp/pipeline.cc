@@ -29,19 +29,24 @@ std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
   return late_.emplace_back(bytes).reply;
 }
 
-Task<> Pipeline::AwaitEarlier(LogId log) {
+Task<bool> Pipeline::AwaitEarlier(LogId log) {
   const auto found = queues_.find(log);
-  if (found != queues_.end()) co_await found->second.AwaitAnswered(found->second.added());
+  if (found == queues_.end()) co_return true;
+  LogQueue& queue = found->second;
+  co_return co_await queue.AwaitTaken(queue.added(), queue.refusals());
 }
 
-Task<> Pipeline::AwaitEarlier() {
-  std::vector<std::pair<LogQueue*, uint64_t>> busy;
+Task<bool> Pipeline::AwaitEarlier() {
+  std::vector<Task<bool>> logs;
+  logs.reserve(queues_.size());
   for (auto& [log, queue] : queues_) {
-    if (!queue.idle()) busy.emplace_back(&queue, queue.added());
+    logs.push_back(queue.AwaitTaken(queue.added(), queue.refusals()));
   }
-  for (const auto& [queue, added] : busy) {
-    co_await queue->AwaitAnswered(added);
+  bool taken = !std::exchange(write_redirected_, false);
+  for (Task<bool>& log : logs) {
+    taken &= co_await std::move(log);
   }
+  co_return taken;
 }
 
 void Pipeline::Expect(LogQueue* queue, size_t count) {

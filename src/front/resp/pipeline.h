@@ -20,9 +20,11 @@ class Pipeline {
   // as `bytes`.
   std::optional<Bytes>& AddLateReply(size_t bytes);
 
-  // These return once the requests added before the call have run: one log's, or all.
-  Task<> AwaitEarlier(LogId log);
-  Task<> AwaitEarlier();
+  // These return once the requests added before the call have run: one log's, or all. They yield
+  // false if a write among the last was refused, which a library may yet send again.
+  Task<bool> AwaitEarlier(LogId log);
+  Task<bool> AwaitEarlier();
+  void NoteRedirectedWrite() { write_redirected_ = true; }
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
@@ -76,6 +78,7 @@ class Pipeline {
   size_t ready_taken_ = 0;
   std::deque<Late> late_;
   size_t late_bytes_ = 0;
+  bool write_redirected_ = false;  // Since the last wait for all logs.
 };
 
 }  // namespace harbor::resp

@@ -13,6 +13,8 @@ enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 class Rejection : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+
+  bool redirects() const { return BytesView(what()).starts_with("MOVED "); }
 };
 
 template <class... Args>

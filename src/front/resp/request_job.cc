@@ -56,6 +56,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   try {
     if (writes && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
+      answers_.refuses_write = true;
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
@@ -65,6 +66,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   } catch (const Error& error) {
     undo();
     request.Refuse(ErrorText(error), reply);
+    answers_.refuses_write |= writes && error.fault() == Fault::kUnavailable;
   } catch (const NeedsThread&) {
     undo();
     throw;

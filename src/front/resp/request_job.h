@@ -22,6 +22,7 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
+  bool refuses_write = false;
   bool undeclared_keys = false;
 };
 

@@ -168,10 +168,12 @@ void Session::Dispatch(Args args, Reply& reply) {
     client_.quitting = true;
     return reply.Error("ERR this port speaks the Redis protocol, not HTTP");
   }
+  bool writes = false;
   try {
     const Command& named = ResolveCommand(args);
     CheckAccess(client_, named);
     const Command& command = named.choose ? named.choose(client_, args) : named;
+    writes = command.writes();
     if (client_.multi && !command.steers_multi) {
       QueueInMulti(client_, command, args);
       reply.Status("QUEUED");
@@ -186,6 +188,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       command.at_once(client_, args, reply);
     }
   } catch (const Rejection& rejection) {
+    if (writes && rejection.redirects()) pipeline_.NoteRedirectedWrite();
     Refuse(rejection.what(), reply);
   }
 }
