@@ -109,7 +109,6 @@ def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, in
     assert '"pay:"' in pair.run("dr", "promote", "--yes", "--force").stdout
     for more in ([], ["--reseed"]):
         assert "only copy" in pair.run("primary", *rejoin, "dr", *more, expect=1).stderr
-    pair.assert_holds("primary", pair.values)
 
     # As the primary it takes, and ships, keys of any name.
     site = third(init_site)
@@ -117,6 +116,10 @@ def test_a_promoted_filtered_copy_never_replaces_a_complete_one(trimmed_pair, in
     pair.run("dr", "peer", "add", "third", "--peer-config", site.config)
     assert read(site, ["other:1", "pay:1", "tmp:1"]) == {
         "other:1": b"1", "pay:1": pair.values["pay:1"], "tmp:1": None}
+
+    # The complete copy is intact. Being deposed, it shows that only once it leads again.
+    pair.run("primary", "promote", "--yes", "--force")
+    pair.assert_holds("primary", pair.values)
 
 
 def test_a_copy_emptied_for_a_seed_claims_nothing_and_never_answers_nil(trimmed_pair):

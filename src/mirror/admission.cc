@@ -1,5 +1,7 @@
 #include "mirror/admission.h"
 
+#include <algorithm>
+
 namespace harbor {
 
 Reign ReignOf(const Settings& settings, const History& history, Position last) {
@@ -58,6 +60,15 @@ void CheckFollows(const DirectoryState& state, Position end, const Batch& batch)
   if (!state.history.Has(shared, shared == before ? batch.term_before : batch.term.id)) {
     Fail(Fault::kRefused, "the peer's log is a fork of this one");
   }
+}
+
+Error DamageAtPeer(std::string_view why) {
+  return {Fault::kCorrupt, fmt::format("the peer's copy cannot be relied on: {}", why)};
+}
+
+Predecessor PredecessorAt(const std::string& peer, const SinkState& sink, const Settings& own) {
+  const bool has_led = std::ranges::count(sink.primaries, own.name) > 0;
+  return {peer, has_led ? own.name : sink.origin_name, sink.reign};
 }
 
 bool Replaces(const Settings& own, const Predecessor& predecessor) {

@@ -30,7 +30,12 @@ void CheckSource(const DirectoryState& state, Position end, const Reign& source)
 // Filter, position and term.
 void CheckFollows(const DirectoryState& state, Position end, const Batch& batch);
 
+// By its fault, kCorrupt, a source knows that the peer's watermark no longer holds.
+Error DamageAtPeer(std::string_view why);
+
 // Whether this cluster was set up anew, on empty disks, in the place of that one.
 bool Replaces(const Settings& own, const Predecessor& predecessor);
+// The cluster from which a peer's data came, preferring one of this cluster's name.
+Predecessor PredecessorAt(const std::string& peer, const SinkState& sink, const Settings& own);
 
 }  // namespace harbor

@@ -30,6 +30,15 @@ TEST(Admission, StampsOrderOneEra) {
   EXPECT_EQ(StandingOf(kSecond, kSecondAgain, kFirst), Standing::kSuperseded);
 }
 
+TEST(Admission, OrderedStampsOutrankErasAndOldStampsDoNot) {
+  constexpr Reign kLateInEra2{kOurs, 2, Reign::kOrderedStamp + 9};
+  constexpr Reign kEarlyInEra3{kOurs, 3, Reign::kOrderedStamp + 8};
+  constexpr Reign kOldOfASlowClock{kOurs, 3, 1};
+  EXPECT_TRUE(kLateInEra2.Supersedes(kEarlyInEra3));
+  EXPECT_TRUE(kOldOfASlowClock.Supersedes(kSecond));
+  EXPECT_TRUE(kLateInEra2.Supersedes(kOldOfASlowClock));
+}
+
 TEST(Admission, ARelayVouchesForItsEntriesAndNotForWhatItFollows) {
   const History history{{{.first = 1, .id = TermId{1}, .founder = kOurs, .era = 1}}};
   EXPECT_EQ(ReignOf({.role = Role::kStandby, .followed = kSecond}, history, 5), kFirst);

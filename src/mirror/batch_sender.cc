@@ -35,7 +35,8 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
 
 Task<> BatchSender::Run(Terms terms) {
   terms_.emplace(std::move(terms));
-  in_flight_.emplace(cluster_.network(), terms_->sink, landers_, bytes_sent_);
+  in_flight_.emplace(cluster_.network(), terms_->sink, landers_, peer_.bytes_per_second,
+                     bytes_sent_);
   window_.Restart();
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
   Result<> ended =
@@ -133,7 +134,9 @@ Task<> BatchSender::Send() {
     last_sent = Now();
     batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, log.last()), raw_bytes);
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
-    co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
+    // Earlier batches may have crossed the link more than once.
+    const uint64_t owed = std::max(bytes_sent_, bytes_paid_) + batch.chunk.bytes.size();
+    co_await link_.Spend(peer_.bytes_per_second, owed - std::exchange(bytes_paid_, owed));
     batch.reign = ReignOf(open_log_);
     batch.lag_ms = LagForSink();
     batch.time = clocks_.ForSink();

@@ -14,6 +14,8 @@ constexpr Duration kLongestBurst = 250ms;
 constexpr Duration kStayWithSink = 500ms;
 // Two landers that are both this many times overdue are no better than the sink.
 constexpr int kGiveUpFactor = 4;
+// Well below the conversation's patience.
+constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
 constexpr size_t kMostKeptBytes = kMiB;
 
@@ -54,6 +56,17 @@ Task<Landed> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogI
   return network_.Call(landers_.AddressOf(stream), request, kLandCall);
 }
 
+// A limit suggests a link that is not much quicker, where a batch is late only because of the bytes
+// ahead of it, and a second copy would use up the budget.
+Duration BatchesInFlight::TimeToCross() const {
+  if (bytes_per_second_ == 0) return {};
+  size_t bytes = 0;
+  for (const FlyingPtr& flying : flying_) {
+    if (flying->batch) bytes += flying->batch->chunk.bytes.size();
+  }
+  return std::min(Duration(bytes * 1'000'000 / bytes_per_second_), kLongestCrossing);
+}
+
 Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   const Grant grant = grant_;
   std::vector<std::pair<LogId, Instant>> asked;
@@ -67,8 +80,9 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   };
   flying->landing = true;
   ask(stream);
-  Instant hedge_at = Now() + landers_.Patience();
-  Instant give_up_at = Now() + kGiveUpFactor * landers_.Patience();
+  const Instant crossed_at = Now() + TimeToCross();
+  Instant hedge_at = crossed_at + landers_.Patience();
+  Instant give_up_at = crossed_at + kGiveUpFactor * landers_.Patience();
   while (answers.pending() > 0 && !flying->landed) {
     auto answer = co_await answers.Next(std::min(hedge_at, give_up_at));
     if (answer && answer->result.ok()) {

@@ -18,8 +18,13 @@ class BatchesInFlight {
   };
 
   // Every byte that crosses the link is added to `bytes_sent`.
-  BatchesInFlight(Network& network, const Location& sink, Landers& landers, uint64_t& bytes_sent)
-      : network_(network), sink_(sink), landers_(landers), bytes_sent_(bytes_sent) {}
+  BatchesInFlight(Network& network, const Location& sink, Landers& landers,
+                  uint64_t bytes_per_second, uint64_t& bytes_sent)
+      : network_(network),
+        sink_(sink),
+        landers_(landers),
+        bytes_per_second_(bytes_per_second),
+        bytes_sent_(bytes_sent) {}
 
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
@@ -47,6 +52,7 @@ class BatchesInFlight {
   using FlyingPtr = std::shared_ptr<Flying>;
 
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
+  Duration TimeToCross() const;
   Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
   Task<Landed> CallLander(const Batch& batch, GrantId grant, LogId stream);
   void SendToSinkThrough(Position last);
@@ -55,6 +61,7 @@ class BatchesInFlight {
   Network& network_;
   const Location& sink_;
   Landers& landers_;
+  const uint64_t bytes_per_second_;  // The peer's limit, or 0.
   uint64_t& bytes_sent_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "mirror/admission.h"
+#include "mirror/own_settings.h"
+#include "mirror/reign_news.h"
 
 namespace harbor {
 namespace {
@@ -10,18 +14,6 @@ namespace {
 // Two new connections over a slow link, with time to pass a dead node.
 constexpr Duration kFoundingWait = 3s;
 constexpr Duration kFoundingRetry = 100ms;
-
-// Returns once the view has the outcome.
-Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change) {
-  co_await UpdateSettings(cluster.meta(),
-                          [change, lineage = LineageKey(cluster.settings())](Settings& settings) {
-                            if (LineageKey(settings) != lineage) {
-                              Fail(Fault::kUnavailable, "etcd's contents were lost or replaced");
-                            }
-                            change(settings);
-                          });
-  co_await cluster.Commit({.get = {SettingsKey()}});
-}
 
 bool HasLogs(const View& view) {
   for (uint32_t log = 0; log < view.settings.logs; ++log) {
@@ -39,7 +31,7 @@ Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor) {
   spdlog::error("{} holds the data of an earlier cluster named {}, which this one lacks; {}",
                 predecessor.holder, predecessor.name,
                 role == Role::kStandby
-                    ? "this cluster is now a standby, and is seeded once that one is the primary"
+                    ? "this cluster is now a standby, which that one can seed"
                     : "this cluster serves nothing until `harbor rejoin --reseed`");
   co_await ChangeOwnSettings(cluster, [predecessor, role](Settings& settings) {
     if (!Replaces(settings, predecessor)) return;
@@ -50,7 +42,10 @@ Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor) {
 }
 
 Task<> NamePredecessor(OpenLog& open_log, Location peer) {
-  if (open_log.state().origin.name != peer.name || peer.others.empty()) co_return;
+  const DirectoryState& state = open_log.state();
+  const bool came_from_it =
+      state.origin.name == peer.name || std::ranges::count(state.settings.primaries, peer.name) > 0;
+  if (!came_from_it || peer.others.empty()) co_return;
   Cluster& cluster = open_log.context.cluster;
   const Predecessor predecessor{cluster.settings().name, peer.name, ReignOf(open_log)};
   co_await cluster.network().Call(peer.others.front(), predecessor);
@@ -60,15 +55,17 @@ Reign ReignOf(const OpenLog& open_log) {
   return ReignOf(open_log.state().settings, open_log.state().history, open_log.entries.last());
 }
 
-Task<> JoinReign(OpenLog& open_log, Reign source) {
+Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> primaries) {
   Cluster& cluster = open_log.context.cluster;
   const auto may_join = [source, own = ReignOf(open_log)](const Settings& settings) {
     return settings.role == Role::kStandby &&
            StandingOf(source, settings.followed, own) == Standing::kToBeJoined;
   };
   if (may_join(cluster.settings())) {
-    co_await ChangeOwnSettings(cluster, [source, may_join](Settings& settings) {
-      if (may_join(settings)) settings.followed = source;
+    co_await ChangeOwnSettings(cluster, [source, primaries, may_join](Settings& settings) {
+      if (!may_join(settings)) return;
+      settings.followed = source;
+      AddPrimaries(settings, primaries);
     });
   }
   while (open_log.state().settings.version < cluster.settings().version) {
@@ -76,29 +73,21 @@ Task<> JoinReign(OpenLog& open_log, Reign source) {
   }
 }
 
+Task<> YieldIfOutranked(OpenLog& open_log, Reign later) {
+  const Settings& bound = open_log.state().settings;
+  if (!later.Supersedes(LatestKnown(bound.followed, ReignOf(open_log)))) co_return;
+  if (bound.role != Role::kStandby) open_log.YieldTo(later);
+  co_await NoteReign(open_log.context.cluster, later);
+}
+
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink) {
-  Cluster& cluster = open_log.context.cluster;
-  const Settings bound = open_log.state().settings;
-  if (const Predecessor earlier{peer, sink.origin_name, sink.reign}; Replaces(bound, earlier)) {
+  const Settings& bound = open_log.state().settings;
+  if (const Predecessor earlier = PredecessorAt(peer, sink, bound); Replaces(bound, earlier)) {
     open_log.executor.Depose();
-    co_await GiveWayIfReplacing(cluster, earlier);
+    co_await GiveWayIfReplacing(open_log.context.cluster, earlier);
     co_return;
   }
-  const Reign later = LatestKnown(sink.followed, sink.reign);
-  const Reign known = LatestKnown(bound.followed, ReignOf(open_log));
-  if (bound.role == Role::kStandby || !later.Supersedes(known)) co_return;
-  if (bound.role == Role::kPrimary) {
-    open_log.executor.Depose();
-    spdlog::warn("peer {} has seen a later promotion; this cluster stops taking writes", peer);
-  }
-  co_await ChangeOwnSettings(cluster, [later](Settings& settings) {
-    // The log may not have bound a promotion or a rejoin of its cluster yet.
-    const Reign own{later.founder, settings.era, settings.followed.stamp};
-    const Reign& highest = settings.followed.empty() ? own : settings.followed;
-    if (settings.role == Role::kStandby || !later.Supersedes(highest)) return;
-    settings.role = Role::kDeposed;
-    settings.followed = later;
-  });
+  co_await YieldIfOutranked(open_log, LatestKnown(sink.followed, sink.reign));
 }
 
 Task<> FoundingCheck::Pass(LogId log) {
@@ -121,7 +110,7 @@ Task<> FoundingCheck::Ask(Peer peer, LogId log) {
     const Probe probe{.route = {log, cluster_.settings().id, found->id}};
     auto sink = co_await Try(cluster_.network().Call(found->owner, probe));
     if (!sink.ok()) continue;
-    const Predecessor earlier{peer.name, sink->origin_name, sink->reign};
+    const Predecessor earlier = PredecessorAt(peer.name, *sink, cluster_.settings());
     if ((co_await Try(GiveWayIfReplacing(cluster_, earlier))).ok()) co_return;
   }
 }

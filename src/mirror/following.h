@@ -11,10 +11,12 @@ Reign ReignOf(const OpenLog& open_log);
 
 // Has a standby follow `source`, unless it follows another history or a later reign. Returns once
 // the log has bound the outcome, so that it survives a loss of etcd.
-Task<> JoinReign(OpenLog& open_log, Reign source);
+Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> primaries);
 
-// Deposes this cluster if the sink knows a later promotion, or holds the history of a cluster that
-// this one has replaced. One that is deposed already notes the promotion, to outrank it next time.
+// Has the cluster note a promotion that is later than any which the log knows. A primary is
+// deposed, and this log stops at once.
+Task<> YieldIfOutranked(OpenLog& open_log, Reign later);
+// The same for what a sink knows. It may also hold the history of a cluster that this one replaced.
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink);
 
 // A primary that has replaced that cluster becomes a standby, or is deposed if it has logs already.

@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
+#include "mirror/voiding.h"
 
 namespace harbor {
 namespace {
@@ -32,6 +33,9 @@ Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repair
   TakenOver taken = co_await TakeOver(context);
   auto lander = std::make_unique<Lander>(context, taken, repairer);
   co_await lander->Replay();
+  if (context.accepted_loss != AcceptedLoss::kNone) {
+    lander->Void(LogsThatRestOn(lander->state().settings, lander->id()));
+  }
   lander->tasks_.Spawn(lander->RemindOwners());
   if (context.writable) {
     lander->tasks_.Spawn(lander->CommitBatches());
@@ -166,6 +170,13 @@ Task<Collected> Lander::AnswerNow(Collect request) {
   hold_.Obey(request, Now());
   if (request.linearizable) co_await proof.Prove();
   co_return hold_.Answer(request);
+}
+
+void Lander::Void(std::span<const LogId> logs) {
+  for (const LogId log : logs) {
+    hold_.Void(log);
+  }
+  held_more_.Notify();
 }
 
 Task<> Lander::RemindOwners() {

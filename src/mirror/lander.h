@@ -18,6 +18,7 @@ class Lander : public LogStore {
   // batch was committed, which then counts for nothing.
   Future<Landed> Take(Land batch);
   Future<Collected> Answer(Collect request);
+  void Void(std::span<const LogId> logs);
 
   // The worst lag that a source reported a moment ago, or 0.
   Duration lag() const;

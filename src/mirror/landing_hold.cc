@@ -35,7 +35,10 @@ void LandingHold::Obey(const Collect& request, Instant now) {
   if (std::exchange(log.grant, request.grant) != request.grant || request.close) {
     log.open_for.reset();
   }
-  if (!request.close && request.open_at == context_) log.open_for = request.term;
+  if (std::exchange(log.voiding, false)) log.voided = request.grant;
+  if (!request.close && request.open_at == context_ && log.voided != request.grant) {
+    log.open_for = request.term;
+  }
   std::erase_if(log.pieces, [&](const Held& held) {
     const Piece& piece = held.piece;
     if (std::pair(piece.grant, piece.chunk.last) > std::pair(request.grant, request.stored)) {
@@ -54,12 +57,20 @@ void LandingHold::Obey(const Collect& request, Instant now) {
 
 Collected LandingHold::Answer(const Collect& request) const {
   Collected answer{context_, IsOpen(request.log, request.grant, request.term)};
-  for (const auto& [piece, record] : logs_.at(request.log).pieces) {
+  const OfLog& log = logs_.at(request.log);
+  answer.is_void = log.voided == request.grant;
+  for (const auto& [piece, record] : log.pieces) {
     if (piece.grant == request.grant && piece.chunk.last > request.shown) {
       answer.chunks.push_back(piece.chunk);
     }
   }
   return answer;
+}
+
+void LandingHold::Void(LogId log) {
+  OfLog& of_log = logs_[log];
+  of_log.open_for.reset();
+  of_log.voiding = of_log.wants_owner = true;
 }
 
 std::vector<LogId> LandingHold::TakeDue(Instant now) {

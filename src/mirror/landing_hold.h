@@ -30,6 +30,9 @@ class LandingHold {
   void Obey(const Collect& request, Instant now);
   Collected Answer(const Collect& request) const;
 
+  // Closes the log's present grant for good, and has its owner told.
+  void Void(LogId log);
+
   // Has the log's owner reminded, though nothing is held for it.
   void WantOwner(LogId log) { logs_[log].wants_owner = true; }
   // The logs whose owners should be reminded now. Each is due again after its interval.
@@ -52,6 +55,8 @@ class LandingHold {
     std::pair<Epoch, uint64_t> obeyed;
     GrantId grant;
     std::optional<TermId> open_for;
+    bool voiding = false;  // Until the owner's next request says which grant is the present one.
+    std::optional<GrantId> voided;
     std::deque<Held> pieces;
     size_t raw_bytes = 0;
     bool wants_owner = false;

@@ -26,9 +26,16 @@ void LogMirror::Forget(const std::string& peer) {
 Task<> LogMirror::FollowPeers() {
   while (true) {
     const Settings& settings = open_log_.state().settings;
+    if (!open_log_.WatermarksAreOfThisEra()) {
+      shippers_.clear();
+      open_log_.ForgetWatermarks();
+    }
     for (auto shipper = shippers_.begin(); shipper != shippers_.end();) {
       const Peer* peer = settings.FindPeer(shipper->first);
-      if (peer == nullptr) open_log_.SetWatermark(shipper->first, std::nullopt);
+      const ClusterId was = shipper->second->peer().id;
+      if (peer == nullptr || (was != ClusterId{} && was != peer->id)) {
+        open_log_.SetWatermark(shipper->first, std::nullopt);
+      }
       const bool unchanged = peer != nullptr && *peer == shipper->second->peer();
       shipper = unchanged ? std::next(shipper) : shippers_.erase(shipper);
     }

@@ -5,6 +5,7 @@
 #include "log/owner/chunk.h"
 #include "log/owner/directory_state.h"
 #include "mirror/clock_comparison.h"
+#include "mirror/row_tally.h"
 
 namespace harbor {
 
@@ -38,6 +39,24 @@ struct Route {
   HARBOR_FIELDS(log, from, to, pass_on);
 };
 
+// What a cluster knows of its history's promotions. Any node answers, with its own cluster's.
+struct ReignNews {
+  static constexpr std::string_view kMethod = "mirror.news";
+  using Reply = ReignNews;
+
+  Reign latest;
+  std::vector<std::string> primaries;  // The names of the clusters that have led it.
+  HARBOR_FIELDS(latest, primaries);
+};
+
+// Where a seed goes on, beside the row that is wanted.
+struct SeedProgress {
+  RowTally taken;      // The next piece's tally counts on from this.
+  WallMs time_ms = 0;  // Of the entry that it started after.
+  bool idle = false;   // Its source has sent nothing for a while, so another may finish it.
+  HARBOR_FIELDS(taken, time_ms, idle);
+};
+
 struct SinkState {
   bool takes_entries = false;  // Whether it is a standby.
   Position last = 0;
@@ -49,11 +68,15 @@ struct SinkState {
   Filter filter;
   Seed seed;                 // With the row that it wants next.
   bool may_go_back = false;  // It is deposed, so its position is no promise.
+  SeedProgress progress;
+  std::vector<std::string> primaries;
+  // Why the copy cannot be relied on, or empty. If set, the position means nothing.
+  std::string damage;
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
-                filter, seed, may_go_back);
+                filter, seed, may_go_back, progress, primaries, damage);
 };
 
-// Asks, linearizably, where the sink stands.
+// Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.
 struct Probe {
   static constexpr std::string_view kMethod = "mirror.probe";
   using Reply = SinkState;
@@ -64,7 +87,8 @@ struct Probe {
   std::string source_name;
   std::vector<Address> source_addresses;  // The sender's comes first.
   Reign to_join;  // Set by a source that is about to ship, for the sink's cluster to follow.
-  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join);
+  ReignNews news;
+  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier
@@ -151,21 +175,23 @@ struct SeedRows {
 
   Route route;
   uint64_t era = 0;
-  Applied start;  // The log is replayed from after this entry.
-  Term term;      // Of that entry.
+  Applied start;    // The log is replayed from after this entry.
+  History history;  // Through that entry. Only a piece that begins a seed has it.
   Filter filter;
   uint8_t row_format = 0;
   Bytes from_row;
-  Bytes next_row;  // Empty after the last piece.
+  Bytes next_row;  // Empty after the last piece. It tells of no key that the filter drops.
   Bytes rows;      // Packed Rows, compressed.
   Applied newest;  // No row sent so far is from after this entry.
   TermId newest_term{};
   // The entry that the sink knows as the newest so far, which the source's log holds too.
   Position follows = 0;
   TermId follows_term{};
-  Reign reign;  // Of the sender's log.
-  HARBOR_FIELDS(route, era, start, term, filter, row_format, from_row, next_row, rows, newest,
-                newest_term, follows, follows_term, reign);
+  Reign reign;                       // Of the sender's log.
+  std::optional<Widening> widening;  // If the rows lack older keys that the filter keeps.
+  RowTally tally;                    // Of the rows so far, with these.
+  HARBOR_FIELDS(route, era, start, history, filter, row_format, from_row, next_row, rows, newest,
+                newest_term, follows, follows_term, reign, widening, tally);
 };
 
 }  // namespace harbor

@@ -44,8 +44,10 @@ TEST(GoldenMessages, FindingTheSink) {
                      .last_term = TermId{51},
                      .source_name = "p",
                      .source_addresses = {"a:1"},
-                     .to_join = kReign},
-               R"([[1,2,3,true], 50, 51, "p", ["a:1"], [4,5,6]])");
+                     .to_join = kReign,
+                     .news = {kReign, {"q"}}},
+               R"([[1,2,3,true], 50, 51, "p", ["a:1"], [4,5,6], [[4,5,6], ["q"]]])");
+  ExpectPinned("mirror.news", ReignNews{kReign, {"q"}}, R"([[4,5,6], ["q"]])");
   ExpectPinned(SinkState{.takes_entries = true,
                          .last = 50,
                          .last_term = kTerm,
@@ -55,9 +57,12 @@ TEST(GoldenMessages, FindingTheSink) {
                          .origin_name = "p",
                          .filter = kFilter,
                          .seed = {true, ClusterId{60}, 61, "r", 62, TermId{63}},
-                         .may_go_back = true},
+                         .may_go_back = true,
+                         .progress = {{70, 71}, 72, true},
+                         .primaries = {"q"},
+                         .damage = "d"},
                R"([true, 50, [10,11,12,13,[14],15,16,-17], false, [4,5,6], [7,8,9], "p", [["k"]],
-                   [true,60,61,"r",62,63], true])");
+                   [true,60,61,"r",62,63], true, [[70,71],72,true], ["q"], "d"])");
 }
 
 TEST(GoldenMessages, Shipping) {
@@ -104,7 +109,7 @@ TEST(GoldenMessages, SeedingAndRecalling) {
                SeedRows{.route = kRoute,
                         .era = 50,
                         .start = {.position = 51, .time_ms = 52},
-                        .term = kTerm,
+                        .history = {{kTerm}},
                         .filter = kFilter,
                         .row_format = 53,
                         .from_row = "a",
@@ -114,9 +119,11 @@ TEST(GoldenMessages, SeedingAndRecalling) {
                         .newest_term = TermId{56},
                         .follows = 57,
                         .follows_term = TermId{58},
-                        .reign = kReign},
-               R"([[1,2,3,true], 50, [51,52], [10,11,12,13,[14],15,16,-17], [["k"]], 53,
-                   "a", "b", "c", [54,55], 56, 57, 58, [4,5,6]])");
+                        .reign = kReign,
+                        .widening = Widening{kFilter, 59},
+                        .tally = {60, 61}},
+               R"([[1,2,3,true], 50, [51,52], [[[10,11,12,13,[14],15,16,-17]]], [["k"]], 53,
+                   "a", "b", "c", [54,55], 56, 57, 58, [4,5,6], [[["k"]],59], [60,61]])");
   ExpectPinned(
       "mirror.recall",
       Recall{.route = kRoute, .name = "dr", .is_standby = true, .last = 50, .term = TermId{51}},

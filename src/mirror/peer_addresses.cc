@@ -27,7 +27,7 @@ Task<std::vector<Address>> FindLive(Cluster& cluster, Peer peer) {
   }
   std::vector<Address> live;
   while (auto answer = co_await answers.Next()) {
-    if (!answer->result.ok()) continue;
+    if (!answer->result.ok() || IsStranger(peer, *answer->result)) continue;
     try {
       CheckPeerIdentity(cluster.settings(), peer, *answer->result);
     } catch (const Error&) {

@@ -34,7 +34,8 @@ Probe ProbeFrom(const Cluster& cluster, const Route& route) {
   Origin origin = OriginFrom(cluster);
   return {.route = route,
           .source_name = std::move(origin.name),
-          .source_addresses = std::move(origin.addresses)};
+          .source_addresses = std::move(origin.addresses),
+          .news = NewsOf(cluster.settings())};
 }
 
 Task<Location> PeerLink::Find(Peer peer, Locate request) {
@@ -55,17 +56,27 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
   while (asked.size() < kAskedAtOnce) {
     ask(known[Random() % known.size()]);
   }
+  std::optional<Location> stranger;
   while (true) {
     const Instant ask_another = asked.size() < kMostAsked ? Now() + wait + kAskAnother : kNever;
     auto answer = co_await answers.Next(ask_another);
-    if (!answer) ask(known[Random() % known.size()]);
-    if (!answer || (!answer->result.ok() && answers.pending() > 0)) continue;
+    if (!answer) {
+      ask(known[Random() % known.size()]);
+      continue;
+    }
+    if (answer->result.ok()) {
+      last_to_answer_.clear();
+      CheckPeerIdentity(cluster_.settings(), peer, *answer->result);
+      if (!IsStranger(peer, *answer->result)) {
+        last_to_answer_ = asked[answer->tag];
+        learned_ = answer->result->others;
+        co_return std::move(*answer->result);
+      }
+      stranger = std::move(*answer->result);
+    }
+    if (answers.pending() > 0) continue;
     last_to_answer_.clear();
-    Location location = std::move(*answer->result);
-    CheckPeerIdentity(cluster_.settings(), peer, location);
-    last_to_answer_ = asked[answer->tag];
-    learned_ = location.others;
-    co_return location;
+    co_return stranger ? std::move(*stranger) : std::move(*answer->result);
   }
 }
 
@@ -94,10 +105,11 @@ std::optional<EarlyProbe> PeerLink::TakeEarlyProbe(LogId log) {
 Task<> PeerLink::RefreshDoor(Peer peer) {
   if (!door_ && !(co_await Try(Find(peer, {}))).ok()) co_return;
   const Address node = door_ ? door_->owner : last_to_answer_;
+  if (node.empty()) co_return;
   const CallOptions as_a_batch{Priority::kCommit, kLocateTimeout};
   auto location = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
   door_.reset();
-  if (!location.ok()) co_return;
+  if (!location.ok() || IsStranger(peer, *location)) co_return;
   CheckPeerIdentity(cluster_.settings(), peer, *location);
   door_ = {location->name, location->id, location->logs, node};
 }

@@ -6,6 +6,7 @@
 #include "core/runtime/promise.h"
 #include "mirror/messages.h"
 #include "mirror/peer_addresses.h"
+#include "mirror/reign_news.h"
 
 namespace harbor {
 
@@ -14,6 +15,11 @@ std::vector<Address> SomeLinkAddresses(const View& view, NodeId first);
 
 // Throws kRefused unless what answered is `peer`: another cluster, of that name and this shape.
 void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location);
+
+// Whether another cluster than the one that the entry stands for has answered under its name.
+inline bool IsStranger(const Peer& peer, const Location& location) {
+  return peer.id != ClusterId{} && peer.id != location.id;
+}
 
 // A sink whose answer takes this long may have died.
 constexpr Duration kSinkIsLate = 250ms;
@@ -39,7 +45,8 @@ class PeerLink {
  public:
   explicit PeerLink(Cluster& cluster) : cluster_(cluster) {}
 
-  // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be.
+  // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be. Yields
+  // a stranger only if no other answers.
   Task<Location> Find(Peer peer, Locate request);
   struct Move {
     bool answered = false;
@@ -83,6 +90,7 @@ class PeerLinks {
  public:
   explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {
     scope_.Spawn(KeepPeerAddresses(cluster));
+    scope_.Spawn(KeepSwappingNews(cluster));
     scope_.Spawn(KeepDoors());
   }
 

@@ -23,7 +23,7 @@ Task<Position> AnswerRecall(OpenLog& open_log, Recall request) {
   const History& history = open_log.state().history;
   if (request.is_standby) {
     const bool follows = request.last <= last && history.Has(request.last, request.term);
-    co_return follows ? WatermarkOf(open_log.watermarks, request.name).value_or(0) : 0;
+    co_return follows ? open_log.LastConfirmedBy(request.name) : 0;
   }
   const auto term = std::ranges::find(history.terms, request.term, &Term::id);
   if (term == history.terms.end() || term->first > last) co_return 0;

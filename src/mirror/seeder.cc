@@ -1,27 +1,66 @@
 #include "mirror/seeder.h"
 
+#include <algorithm>
+
 #include "log/state/rows.h"
 
 namespace harbor {
 namespace {
 
-SeedRows Fill(SeedRows piece, const Snapshot& snapshot, size_t byte_limit) {
+struct Filled {
+  SeedRows piece;
+  Bytes stopped_at;  // Empty at the end of the rows.
+};
+
+Filled Fill(SeedRows piece, BytesView from, const Snapshot& snapshot, size_t byte_limit) {
   Rows rows;
+  Bytes stopped_at;
   size_t scanned = 0;
-  snapshot.Scan(piece.from_row, {}, [&](BytesView key, BytesView value) {
+  snapshot.Scan(from, {}, [&](BytesView key, BytesView value) {
     if (scanned >= byte_limit) {
-      piece.next_row = key;
+      stopped_at = key;
       return false;
     }
     scanned += key.size() + value.size();
-    if (piece.filter.Keeps(ParseRow(key, value).key)) rows.emplace_back(key, value);
+    if (!piece.filter.Keeps(ParseRow(key, value).key)) return true;
+    rows.emplace_back(key, value);
+    piece.tally.Add(key, value, piece.start.time_ms);
     return true;
   });
+  if (!stopped_at.empty()) {
+    const Bytes least(1, '\0');
+    piece.next_row = rows.empty() ? std::max(piece.from_row, least) : rows.back().first + least;
+  }
   piece.rows = Compress(Pack(rows));
-  return piece;
+  return {std::move(piece), std::move(stopped_at)};
+}
+
+// The end of half a seed's rows would pass for the end of all.
+Task<std::shared_ptr<const Snapshot>> WholeSnapshot(OpenLog& open_log) {
+  auto snapshot = co_await open_log.applier.SnapshotFrom(open_log.entries.last());
+  CheckWhole(open_log, snapshot->applied().position);
+  co_return snapshot;
+}
+
+// Of the seed's start. The rest come with the entries.
+void AddPast(SeedRows& first, const DirectoryState& state) {
+  first.history = state.history;
+  first.history.DropAfter(first.start.position);
+  for (Term& term : first.history.terms) {
+    if (std::ranges::count(term.tags, first.route.from) == 0) term.tags.push_back(first.route.from);
+  }
+  if (state.widening && !state.widening->before.Covers(first.filter)) {
+    first.widening = state.widening;
+  }
 }
 
 }  // namespace
+
+void CheckWhole(const OpenLog& open_log, Position position) {
+  if (!IsWhole(open_log.state(), position)) {
+    Fail(Fault::kUnavailable, "this copy is itself being seeded");
+  }
+}
 
 bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink) {
   const Seed& seed = sink.seed;
@@ -40,36 +79,38 @@ Task<Seeder> Seeder::For(OpenLog& open_log, Route route, SinkState sink, Filter 
                  .filter = std::move(filter),
                  .row_format = kRowFormatVersion};
   if (sink.seed.copying) {
-    if (sink.seed.source != route.from) {
+    if (sink.seed.source != route.from && !sink.progress.idle) {
       Fail(Fault::kRefused, "the peer is part-way through a seed from another source");
     }
-    first.start.position = sink.last;
+    first.start = {sink.last, sink.progress.time_ms};
     first.from_row = sink.seed.next_row;
+    first.tally = sink.progress.taken;
+    first.follows = sink.seed.ready_at;
+    first.follows_term = sink.seed.ready_term;
   } else {
-    first.start = (co_await open_log.applier.SnapshotFrom(open_log.entries.last()))->applied();
+    first.start = (co_await WholeSnapshot(open_log))->applied();
+    AddPast(first, open_log.state());
+    first.follows = first.start.position;
+    first.follows_term = first.history.IdAt(first.follows);
   }
-  const Term* term = open_log.state().history.At(first.start.position);
-  if (term == nullptr) Fail(Fault::kRefused, "the peer's seed starts before this log's history");
-  first.term = *term;
-  first.term.tags.push_back(route.from);
-  first.follows = sink.seed.copying ? sink.seed.ready_at : first.start.position;
-  first.follows_term = sink.seed.copying ? sink.seed.ready_term : term->id;
   co_return Seeder(open_log, std::move(first));
 }
 
 Task<SeedRows> Seeder::NextPiece(size_t byte_limit) {
-  auto snapshot = co_await open_log_->applier.SnapshotFrom(open_log_->entries.last());
+  auto snapshot = co_await WholeSnapshot(*open_log_);
   next_.newest = open_log_->entries.end();
   next_.newest_term = open_log_->state().history.IdAt(next_.newest.position);
-  SeedRows piece =
-      co_await BlockingOnTables([next = next_, snapshot = std::move(snapshot), byte_limit] {
-        return Fill(next, *snapshot, byte_limit);
-      });
-  next_.from_row = piece.next_row;
-  next_.follows = piece.newest.position;
-  next_.follows_term = piece.newest_term;
-  finished_ = piece.next_row.empty();
-  co_return piece;
+  Filled filled =
+      co_await BlockingOnTables([next = next_, from = scan_from_, snapshot = std::move(snapshot),
+                                 byte_limit] { return Fill(next, from, *snapshot, byte_limit); });
+  next_.history = {};
+  next_.from_row = filled.piece.next_row;
+  next_.tally = filled.piece.tally;
+  next_.follows = next_.newest.position;
+  next_.follows_term = next_.newest_term;
+  scan_from_ = std::move(filled.stopped_at);
+  finished_ = scan_from_.empty();
+  co_return std::move(filled.piece);
 }
 
 }  // namespace harbor

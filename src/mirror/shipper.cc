@@ -6,6 +6,7 @@
 
 #include "mirror/admission.h"
 #include "mirror/following.h"
+#include "mirror/own_settings.h"
 #include "mirror/seed_window.h"
 #include "mirror/seeder.h"
 
@@ -41,6 +42,11 @@ Task<> Shipper::Run() {
     const Instant began = Now();
     ended_by_ = Obstacle::kOther;
     const Result<> ended = co_await Try(Converse(locate));
+    // What answers has lost data, or is not what gave the watermark.
+    if (ended.Is(Fault::kCorrupt) || ended_by_ == Obstacle::kFork ||
+        ended_by_ == Obstacle::kStranger) {
+      open_log_.WithdrawWatermark(peer_.name);
+    }
     if (sink_ && IsDoor(*sink_)) {
       sink_.reset();
       continue;
@@ -58,7 +64,8 @@ Task<> Shipper::Run() {
     locate.wait_ms = sink_ ? std::max(pause, sink_left ? kMoveWait : Duration{}) / 1ms : 0;
     if (!std::exchange(sink_, std::nullopt)) co_await Sleep(pause);
     // A sink that is changing hands is back soon; one that refuses needs an operator.
-    pause = std::min<Duration>(pause * 3 / 2 + 10ms, ended.Is(Fault::kRefused) ? 500ms : 200ms);
+    const bool refuses = ended.Is(Fault::kRefused) || ended.Is(Fault::kCorrupt);
+    pause = std::min<Duration>(pause * 3 / 2 + 10ms, refuses ? 500ms : 200ms);
   }
 }
 
@@ -73,7 +80,7 @@ void Shipper::NoteProblem(Problem problem) {
 }
 
 Task<> Shipper::Converse(Locate locate) {
-  if (!open_log_.whole()) Fail(Fault::kUnavailable, "this copy is itself being seeded");
+  CheckWhole(open_log_, open_log_.entries.last());
   if (!sink_) sink_ = co_await link_.Find(peer_, locate);
   if (sink_->epoch == Epoch{} && !IsDoor(*sink_)) co_await NamePredecessor(open_log_, *sink_);
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
@@ -82,13 +89,18 @@ Task<> Shipper::Converse(Locate locate) {
   const SinkState sink = co_await FirstAnswer(held);
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
+  if (!sink.damage.empty()) throw DamageAtPeer(sink.damage);
+  // Its own seed may have begun meanwhile.
+  CheckWhole(open_log_, held);
 
   const Position shared = SharedPosition(sink, held);
+  if (!IsKnownPeer()) co_return co_await RecordPeer();
   const bool needs_seed = shared + 1 < FirstShippable(sink);
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
-  const bool claims = !seeding_ && !sink.may_go_back;
+  const bool is_rival = open_log_.state().settings.role == Role::kPrimary && !sink.takes_entries;
+  const bool claims = !seeding_ && !sink.may_go_back && !is_rival;
   open_log_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
   open_log_.SetWatermark(peer_.name,
                          claims && shared >= shown_from_ ? std::optional(shared) : std::nullopt);
@@ -164,6 +176,29 @@ Task<bool> Shipper::GetFollowed(SinkState sink) {
     problem_ = {std::string(RefusalFor(standing))};
   }
   co_return false;
+}
+
+// False if no cluster has answered under the peer's name before. Refuses another than that one.
+bool Shipper::IsKnownPeer() {
+  // Below full width the log binds no settings.
+  const Settings& latest = cluster_.settings();
+  const Peer* entry =
+      latest.version > open_log_.state().settings.version ? latest.FindPeer(peer_.name) : nullptr;
+  const Peer& peer = entry != nullptr ? *entry : peer_;
+  if (IsStranger(peer, *sink_)) {
+    Refuse(Obstacle::kStranger, "another cluster than before answers under the peer's name");
+  }
+  // A deposed cluster confirms nothing, and may be going back, which needs its settings to stay.
+  return peer.id != ClusterId{} || latest.role == Role::kDeposed;
+}
+
+Task<> Shipper::RecordPeer() {
+  return ChangeOwnSettings(cluster_, [name = peer_.name, id = sink_->id](Settings& settings) {
+    if (settings.role == Role::kDeposed) return;
+    for (Peer& peer : settings.peers) {
+      if (peer.name == name && peer.id == ClusterId{}) peer.id = id;
+    }
+  });
 }
 
 bool Shipper::HoldsEndOf(const SinkState& sink) const {

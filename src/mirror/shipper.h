@@ -33,6 +33,8 @@ class Shipper {
   Task<SinkState> Ask(Position last, Reign to_join);
   Task<> FailOnceSinkMoves();
   Task<bool> GetFollowed(SinkState sink);
+  bool IsKnownPeer();
+  Task<> RecordPeer();
   bool HoldsEndOf(const SinkState& sink) const;
   Position SharedPosition(const SinkState& sink, Position asked_last);
   Position FirstShippable(const SinkState& sink) const;

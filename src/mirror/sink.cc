@@ -29,13 +29,42 @@ Sink::Sink(OpenLog& open_log)
 Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std::move(probe))); }
 
 Task<SinkState> Sink::Describe(Probe probe) {
-  // Below full width the log's tail is not stored widely enough to be claimed.
-  if (!open_log_.context.writable) throw Error(Fault::kUnavailable, open_log_.context.problem);
-  if (!open_log_.context.problem.empty() && open_log_.turn.locked()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
-  }
+  co_await YieldIfOutranked(open_log_, probe.news.latest);
   NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
-  if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join);
+  std::string damage(open_log_.landed.WhyUnsound());
+  if (damage.empty()) {
+    // Below full width the log's tail is not stored widely enough to be claimed.
+    if (!open_log_.context.writable) throw Error(Fault::kUnavailable, open_log_.context.problem);
+    if (!open_log_.context.problem.empty() && open_log_.turn.locked()) {
+      Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
+    }
+    if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news.primaries);
+    co_await SettleEnd();
+    damage = open_log_.landed.WhyUnsound();
+  }
+  const Position last = open_log_.entries.stored();
+  const DirectoryState& state = open_log_.state();
+  const Term* term = state.history.At(last);
+  Seed seed = state.seed;
+  seed.next_row = LoadedNow().next_row;
+  co_return SinkState{
+      .takes_entries = state.settings.role == Role::kStandby,
+      .last = last,
+      .last_term = term != nullptr ? *term : Term{},
+      .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
+      .reign = ReignOf(state.settings, state.history, last),
+      .followed = state.settings.followed,
+      .origin_name = state.origin.name,
+      .filter = state.origin.filter,
+      .seed = std::move(seed),
+      .may_go_back = state.settings.role == Role::kDeposed,
+      .progress = ProgressOfSeed(),
+      .primaries = state.settings.primaries,
+      .damage = std::move(damage)};
+}
+
+// Returns once all that has arrived or landed is stored.
+Task<> Sink::SettleEnd() {
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
   for (const uint64_t ahead = taken_;
@@ -48,22 +77,6 @@ Task<SinkState> Sink::Describe(Probe probe) {
     Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
   }
   co_await open_log_.entries.Store();
-  const Position last = open_log_.entries.stored();
-  const DirectoryState& state = open_log_.state();
-  const Term* term = state.history.At(last);
-  Seed seed = state.seed;
-  seed.next_row = WantedRow();
-  co_return SinkState{
-      .takes_entries = state.settings.role == Role::kStandby,
-      .last = last,
-      .last_term = term != nullptr ? *term : Term{},
-      .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
-      .reign = ReignOf(state.settings, state.history, last),
-      .followed = state.settings.followed,
-      .origin_name = state.origin.name,
-      .filter = state.origin.filter,
-      .seed = std::move(seed),
-      .may_go_back = state.settings.role == Role::kDeposed};
 }
 
 std::optional<SiteTime> Sink::Answer(const CheckIn& check_in) {
@@ -103,6 +116,9 @@ void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   CheckSource(open_log_.state(), end, source);
   if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
   if (!HasRoom(context.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
+    throw DamageAtPeer(damage);
+  }
 }
 
 std::vector<Address> Sink::SourceOwners() const {

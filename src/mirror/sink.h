@@ -35,7 +35,17 @@ class Sink {
     Credit::Loan large_place;  // Set if the batch is large.
   };
 
+  // A seed's progress in the engine's memory, which is lost if the engine fails.
+  struct Loaded {
+    std::optional<uint64_t> engine_failures;
+    Bytes next_row;
+    RowTally taken;      // As the source counts.
+    RowTally unflushed;  // What the state must have from the directory's next row to this one.
+    size_t unflushed_bytes = 0;
+  };
+
   Task<SinkState> Describe(Probe probe);
+  Task<> SettleEnd();
   void NoteSource(ClusterId id, Origin source);
   void NoteLag(int64_t lag_ms);
   Task<> Run();
@@ -49,7 +59,10 @@ class Sink {
   Origin OriginOf(ClusterId source, const Filter& filter) const;
   Task<Empty> Load(SeedRows piece);
   Task<> BeginSeed(const SeedRows& piece);
-  const Bytes& WantedRow();
+  Task<RowTally> TallyStored(Bytes from, Bytes to, std::shared_ptr<const Rows> but);
+  Task<> Keep(Loaded loaded, Seed seed, Applied newest);
+  const Loaded& LoadedNow();
+  SeedProgress ProgressOfSeed();
 
   OpenLog& open_log_;
   std::deque<Waiting> waiting_;
@@ -58,12 +71,8 @@ class Sink {
   Duration source_lag_{};
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;
-  // The seed's progress in the engine's memory, which is lost if the engine fails.
-  struct {
-    std::optional<uint64_t> engine_failures;
-    Bytes next_row;
-    size_t unflushed_bytes = 0;
-  } loaded_;
+  Loaded loaded_;
+  Instant piece_at_ = Now();
   uint64_t taken_ = 0;  // Batches.
   std::set<uint64_t> unanswered_;
   Signal work_;

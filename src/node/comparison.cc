@@ -108,7 +108,12 @@ Task<std::shared_ptr<const Snapshot>> Comparisons::RollForward(
 }
 
 Task<PinnedState> Comparisons::Answer(PinState request) {
-  if (!open_log_.whole()) Fail(Fault::kRefused, "the log is still being seeded");
+  const auto check_whole = [this](Position position) {
+    if (!IsWhole(open_log_.state(), position)) {
+      Fail(Fault::kRefused, "the log is still being seeded");
+    }
+  };
+  check_whole(open_log_.entries.last());
   co_await open_log_.landed.CatchUp();
   const Instant give_up = Now() + 2s;
   while (open_log_.entries.last() < request.position) {
@@ -121,6 +126,8 @@ Task<PinnedState> Comparisons::Answer(PinState request) {
                       : co_await open_log_.applier.SnapshotFrom(open_log_.entries.last());
   const uint64_t pin = request.pin != 0 ? request.pin : Random() | 1;
   const Position position = snapshot->applied().position;
+  // An empty log is whole, and a seed may have begun during the waits.
+  check_whole(position);
   const bool first = pins_.empty();
   pins_[pin] = {std::move(snapshot), Now()};
   if (pins_.size() > kMaxPins) {

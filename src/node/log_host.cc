@@ -7,6 +7,7 @@
 #include "cluster/members/landing_streams.h"
 #include "log/owner/heir_warming.h"
 #include "mirror/recollection.h"
+#include "mirror/voiding.h"
 
 namespace harbor {
 namespace {
@@ -175,7 +176,7 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   Claim claim = co_await Claim::Win(cluster_, log);
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;
-  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held));
+  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held), VoidGrantsWhileLost(context));
   if (context.repair != nullptr) context.repair->DeleteReleased();
   if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   co_await context.claim.HandTo(held.heir);
@@ -266,6 +267,11 @@ std::shared_ptr<ServedLog> LogHost::FindLeaving(LogId log) {
 LogHost::Hosted& LogHost::Get(LogId log) {
   if (Find(log) == nullptr) FailNotOpen(log);
   return *held_.at(log).open;
+}
+
+bool LogHost::HasLost(LogId log) const {
+  const auto held = held_.find(log);
+  return held != held_.end() && held->second.context && held->second.context->has_lost;
 }
 
 Lander& LogHost::GetLander(LogId stream) {

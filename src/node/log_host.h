@@ -37,6 +37,8 @@ class LogHost final : public LogRouter {
   // Throws kNotOwner. The result is good until the caller next waits.
   Hosted& Get(LogId log);
   Lander& GetLander(LogId stream);
+  // Whether this node holds the log, and knows it to have lost committed data.
+  bool HasLost(LogId log) const;
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
 

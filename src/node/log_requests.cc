@@ -4,6 +4,7 @@
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "log/owner/heir_warming.h"
+#include "mirror/admission.h"
 #include "mirror/recollection.h"
 #include "node/peer_reach.h"
 #include "node/promotion_requests.h"
@@ -59,6 +60,9 @@ void CheckRoute(const LogHost& host, const Route& route) {
 
 Sink& SinkFor(LogHost& host, const Route& route) {
   CheckRoute(host, route);
+  if (host.HasLost(route.log) && !host.Find(route.log)) {
+    throw DamageAtPeer("it has lost committed data");
+  }
   return host.Get(route.log).mirror.sink();
 }
 
@@ -96,6 +100,11 @@ Task<Landed> OnLand(LogHost& host, Land request) {
 Task<Collected> OnCollect(LogHost& host, Collect request) {
   co_await host.WaitIfOpening(request.stream);
   co_return co_await host.GetLander(request.stream).Answer(request).Get();
+}
+
+Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
+  host.GetLander(request.stream).Void(request.logs);
+  co_return {};
 }
 
 Task<Empty> OnRemind(LogHost& host, Remind request) {
@@ -235,6 +244,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
   server.Handle<Collect>([&host](Collect request) { return OnCollect(host, request); });
+  server.Handle<VoidGrants>(
+      [&host](VoidGrants request) { return OnVoidGrants(host, std::move(request)); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   server.Handle<CheckpointLog>(

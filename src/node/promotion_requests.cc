@@ -1,5 +1,7 @@
 #include "node/promotion_requests.h"
 
+#include <algorithm>
+
 #include "core/runtime/promise.h"
 #include "mirror/following.h"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr int kStateTries = 3;
 
 // A sink's question to its source: is it a primary that can take writes, and ships the log to it?
+// A relay that ships it asks its own sources.
 struct IsLeading {
   static constexpr std::string_view kMethod = "mirror.is_leading";
   using Reply = bool;
@@ -16,33 +19,39 @@ struct IsLeading {
   LogId log{};
   std::string peer;
   Reign followed;
-  bool is_deposed = false;  // It takes no entries then, so it is enough that the primary is there.
-  HARBOR_FIELDS(log, peer, followed, is_deposed);
+  bool is_deposed = false;        // It takes no entries, so a primary only probes it.
+  std::vector<ClusterId> askers;  // So that the question does not circle in a ring.
+  HARBOR_FIELDS(log, peer, followed, is_deposed, askers);
 };
 
-Task<bool> OnIsLeading(LogHost& host, IsLeading request) {
-  LogHost::Hosted& open = host.Get(request.log);
-  const OpenLog& open_log = open.open_log;
-  const bool takes_writes = open_log.state().settings.role == Role::kPrimary &&
-                            open_log.context.writable && open_log.context.problem.empty();
-  const bool is_followed = ReignOf(open_log) == request.followed;
-  if (request.is_deposed) {
-    co_return (takes_writes && (is_followed || ReignOf(open_log).Supersedes(request.followed)));
-  }
-  co_return (takes_writes && is_followed && open.mirror.IsShippingTo(request.peer));
-}
-
-Task<bool> OnHasLivePrimary(Cluster& cluster, LogHost& host, HasLivePrimary request) {
+Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<ClusterId> askers) {
   const Settings& own = cluster.settings();
-  const IsLeading question{request.log, own.name, own.followed, own.role == Role::kDeposed};
+  askers.push_back(own.id);
+  const IsLeading question{log, own.name, own.followed, own.role == Role::kDeposed, askers};
   Gather<bool> answers;
-  for (const Address& source : host.Get(request.log).mirror.sink().SourceOwners()) {
+  for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));
   }
   while (auto answer = co_await answers.Next()) {
     if (answer->result.ok() && *answer->result) co_return true;
   }
   co_return false;
+}
+
+Task<bool> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
+  LogHost::Hosted& open = host.Get(request.log);
+  const OpenLog& open_log = open.open_log;
+  const Reign reign = ReignOf(open_log);
+  const bool serves_asker =
+      request.is_deposed ? reign == request.followed || reign.Supersedes(request.followed)
+                         : reign == request.followed && open.mirror.IsShippingTo(request.peer);
+  const bool is_well = open_log.context.writable && open_log.context.problem.empty();
+  if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
+    co_return false;
+  }
+  const Role role = open_log.state().settings.role;
+  if (role != Role::kStandby) co_return role == Role::kPrimary;
+  co_return co_await AskSources(cluster, host, request.log, std::move(request.askers));
 }
 
 Task<> UntilApplied(OpenLog& open_log, AwaitState::Reply& problem) {
@@ -64,10 +73,13 @@ Task<AwaitState::Reply> ProblemOfState(OpenLog& open_log) {
 void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Predecessor>(
       [&cluster](Predecessor request) { return GiveWayIfReplacing(cluster, std::move(request)); });
-  server.Handle<IsLeading>(
-      [&host](IsLeading request) { return OnIsLeading(host, std::move(request)); });
+  server.Handle<ReignNews>(
+      [&cluster](ReignNews news) { return HearNews(cluster, std::move(news)); });
+  server.Handle<IsLeading>([&cluster, &host](IsLeading request) {
+    return OnIsLeading(cluster, host, std::move(request));
+  });
   server.Handle<HasLivePrimary>([&cluster, &host](HasLivePrimary request) {
-    return OnHasLivePrimary(cluster, host, request);
+    return AskSources(cluster, host, request.log, {});
   });
   server.Handle<AwaitState>([&host](AwaitState request) {
     OpenLog& open_log = host.Get(request.log).open_log;

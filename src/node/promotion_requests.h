@@ -6,7 +6,7 @@
 
 namespace harbor {
 
-// Whether a primary that can take writes is shipping this log here. The owner asks its sources.
+// Whether a primary that can take writes is shipping this log here, if only through relays.
 struct HasLivePrimary {
   static constexpr std::string_view kMethod = "log.has_live_primary";
   using Reply = bool;

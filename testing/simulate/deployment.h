@@ -17,6 +17,8 @@ class Deployment {
   sim::World& world() { return world_; }
   sim::Rng& rng() { return world_.rng(); }
   const Plan& plan() const { return plan_; }
+  // For nodes that start from now on.
+  CoreOptions& options() { return plan_.options; }
   const std::vector<LogId>& logs() const { return logs_; }
   std::deque<Site>& sites() { return sites_; }
   Site& site(std::string_view name);

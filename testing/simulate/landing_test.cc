@@ -310,6 +310,41 @@ TEST(Landing, WhatLandsDuringARevocationIsNotShown) {
   scenario.Finish();
 }
 
+// A batch of a new term starts the revocation, and one of the old term arrives after it has failed.
+TEST(Landing, ASinkWhoseRevocationIsFencedAnswersNoMoreBatches) {
+  Scenario scenario(QuietPair());
+  AwaitLanding(scenario);
+  scenario.RunFor(2s);
+  Node& source = scenario.Owner(scenario.primary());
+  const Epoch first = scenario.dr().view().OwnerOf(kLog).epoch;
+  bool held_back = false;
+  bool fenced = false;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method == Collect::kMethod && message.reply != nullptr) {
+      if (const auto request = Unpack<Collect>(message.request);
+          request.close && request.order.first == first) {
+        *message.reply = Error(Fault::kFenced, "the log has a newer owner");
+        fenced = true;
+      }
+    }
+    if (IsRequest(message, Batch::kMethod) && message.from.name == source.name()) {
+      held_back = true;
+      return Fate{.delay = 1s};
+    }
+    return Fate{.lost = IsRequest(message, Land::kMethod) ||
+                        (fenced && IsRequest(message, Probe::kMethod))};
+  };
+  scenario.Write();
+  ASSERT_TRUE(scenario.RunUntil([&] { return held_back; }, 1s));
+  source.machine.Crash();
+  const Position last = scenario.Write();
+  ASSERT_TRUE(scenario.RunUntil([&] { return fenced; }, 1s));
+  scenario.RunFor(2s);
+  EXPECT_GT(scenario.dr().view().OwnerOf(kLog).epoch, first);
+  scenario.Finish();
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+}
+
 TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
   Scenario scenario(QuietPair());
   AwaitLanding(scenario);

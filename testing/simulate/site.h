@@ -39,6 +39,8 @@ class Site {
 
   // Changes entries on their way into this site's engines, as a bug there would.
   std::function<void(Run&)> tamper;
+  std::function<void(Rows&)> tamper_with_seed;
+  bool engines_fail = false;       // They open, but apply nothing.
   bool engines_have_room = true;   // For a large run.
   bool nodes_are_crowded = false;  // With full write buffers.
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.

@@ -18,6 +18,7 @@ class WatchedEngine final : public Engine {
         verdict_(verdict) {}
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
+    if (site_.engines_fail) Fail(Fault::kUnavailable, "a table is lost");
     Position before = applied().position;
     for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
@@ -34,7 +35,10 @@ class WatchedEngine final : public Engine {
 
   bool HasRoomForLargeRun() const override { return site_.engines_have_room; }
   bool NodeIsCrowded() const override { return site_.nodes_are_crowded; }
-  Task<> Load(Rows rows, Applied at) override { return engine_->Load(std::move(rows), at); }
+  Task<> Load(Rows rows, Applied at) override {
+    if (site_.tamper_with_seed) site_.tamper_with_seed(rows);
+    return engine_->Load(std::move(rows), at);
+  }
   Applied applied() const override { return engine_->applied(); }
   Applied flushed() const override { return engine_->flushed(); }
   Task<> Settle() override { return engine_->Settle(); }

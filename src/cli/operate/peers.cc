@@ -43,6 +43,7 @@ Task<SinkState> ProbeSink(Site& site, const Peer& peer, LogId log, const LogDesc
 // Why a sink cannot go on from what it holds, or nothing.
 Task<std::string> ObstacleAt(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
   const SinkState sink = co_await ProbeSink(site, peer, log, own);
+  if (!sink.damage.empty()) co_return fmt::format("log {}: {}", Raw(log), sink.damage);
   if (sink.last == 0 || sink.has_source_last || !own.whole) co_return "";
   if (sink.last + 1 < own.first) co_return fmt::format("log {} is trimmed past its end", Raw(log));
   // A relay may be behind its own peer, and know too little to tell.
@@ -78,6 +79,7 @@ Task<std::string> AddPeer(Site& site, Peer peer) {
   co_await site.Refresh();
   if (peer.name == site.settings().name) Fail(Fault::kRefused, "a cluster cannot be its own peer");
   std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  peer.id = (co_await LocateAt(site, peer, LogId{})).id;
   co_await site.ForEachLog<void>(
       [&](LogId log) { return CheckSink(site, peer, log, logs[Raw(log)]); });
   co_await site.Update([&peer](Settings& settings) {
@@ -117,11 +119,14 @@ void ShipTo(Settings& settings, const Peer& peer) {
   // It may have been rebuilt on other machines since the entry was made.
   std::vector<Address>& known = Named(settings, peer.name).addresses;
   known = RefreshedAddresses(known, peer.addresses);
+  if (peer.id != ClusterId{}) Named(settings, peer.name).id = peer.id;
   EndPause(settings, peer.name);
 }
 
 Peer PeerFor(const Site& sink) {
-  return {sink.settings().name, SomeLinkAddresses(sink.view(), NodeId{})};
+  return {.name = sink.settings().name,
+          .addresses = SomeLinkAddresses(sink.view(), NodeId{}),
+          .id = sink.settings().id};
 }
 
 Task<> EnsurePeer(Site& source, Settings checked, Peer peer) {

@@ -158,7 +158,7 @@ Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs
   Site& site = change.site();
   Promotion plan{.reign = NextReign(logs), .filter = logs.front().origin.filter};
   // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
-  plan.reign.era = std::max(plan.reign.era, change.unfinished().heirs_reign.era + 1);
+  plan.reign = Outranking(change.unfinished().heirs_reign, plan.reign);
   for (const LogDescription& log : logs) {
     const Term& term = log.history.TimesAt(log.end.position);
     plan.logs.push_back(

@@ -6,6 +6,7 @@ namespace harbor {
 namespace {
 
 constexpr int kRandomStampBits = 20;
+constexpr uint64_t kRandomStampMask = (uint64_t{1} << kRandomStampBits) - 1;
 
 }  // namespace
 
@@ -21,18 +22,28 @@ Reign LatestReign(std::span<const LogDescription> logs) {
   return latest;
 }
 
+Reign Outranking(const Reign& known, Reign reign) {
+  reign.era = std::max(reign.era, known.era + 1);
+  if (reign.stamp <= known.stamp) {
+    reign.stamp = (known.stamp | kRandomStampMask) + 1 + (reign.stamp & kRandomStampMask);
+  }
+  return reign;
+}
+
 Reign NextReign(std::span<const LogDescription> logs) {
   const Reign latest = LatestReign(logs);
-  // Any order of two promotions in one era is safe. The operator means the later one to stand.
-  const uint64_t stamp =
-      static_cast<uint64_t>(WallNow()) << kRandomStampBits | Random() % (1U << kRandomStampBits);
-  return {latest.founder, std::max(latest.era, LatestEra(logs)) + 1, stamp};
+  // Any order of two promotions that do not know of each other is safe. The operator means the
+  // later one to stand.
+  const uint64_t stamp = Reign::kOrderedStamp |
+                         static_cast<uint64_t>(WallNow()) << kRandomStampBits |
+                         (Random() & kRandomStampMask);
+  return Outranking(latest, {latest.founder, LatestEra(logs) + 1, stamp});
 }
 
 void BeginReign(Settings& settings, Reign reign) {
   if (settings.role == Role::kPrimary) return;
-  const uint64_t heard_of = reign.IsForeignTo(settings.followed) ? 0 : settings.followed.era;
-  reign.era = std::max({reign.era, settings.era + 1, heard_of + 1});
+  if (!reign.IsForeignTo(settings.followed)) reign = Outranking(settings.followed, reign);
+  reign.era = std::max(reign.era, settings.era + 1);
   settings.role = Role::kPrimary;
   settings.era = reign.era;
   settings.followed = reign;

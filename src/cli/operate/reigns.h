@@ -15,4 +15,7 @@ Reign NextReign(std::span<const LogDescription> logs);
 // one that is the primary already.
 void BeginReign(Settings& settings, Reign reign);
 
+// Raises a new reign above one that is known, whatever the clocks said then or say now.
+Reign Outranking(const Reign& known, Reign reign);
+
 }  // namespace harbor

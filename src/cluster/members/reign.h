@@ -8,14 +8,19 @@ namespace harbor {
 
 // One primary's time as the writer of a history.
 struct Reign {
+  // Set in each stamp that is above those of all reigns that its cluster knew of. Releases up to
+  // 0.2.0 did not see to that, so their reigns are ordered by era.
+  static constexpr uint64_t kOrderedStamp = uint64_t{1} << 63;
+
   ClusterId founder{};  // Names the history: the cluster that wrote its first entries. 0 for none.
-  uint64_t era = 0;
-  uint64_t stamp = 0;  // Orders the promotions that, unaware of each other, took the same era.
+  uint64_t era = 0;     // One more than any that its cluster knew of.
+  uint64_t stamp = 0;   // From the date, so it orders promotions that did not know of each other.
 
   bool empty() const { return founder == ClusterId{}; }
-  // The eras of two histories mean nothing to each other.
+  auto Rank() const { return std::tuple(stamp >= kOrderedStamp ? stamp : 0, era, stamp); }
+  // The reigns of two histories mean nothing to each other.
   bool Supersedes(const Reign& other) const {
-    return founder == other.founder && std::tie(era, stamp) > std::tie(other.era, other.stamp);
+    return founder == other.founder && Rank() > other.Rank();
   }
   bool IsForeignTo(const Reign& other) const {
     return !empty() && !other.empty() && founder != other.founder;

@@ -15,7 +15,7 @@ namespace harbor {
 enum class Role : uint8_t {
   kStandby = 1,
   kPrimary = 2,
-  kDeposed = 3,  // Was the primary. Serves reads and ships, but takes neither writes nor batches.
+  kDeposed = 3,  // Was the primary. Ships, but takes neither writes nor batches.
 };
 
 // The keys that a copy holds: those with any of these prefixes, or all if there are none.
@@ -36,9 +36,11 @@ struct Peer {
   Filter filter;
   uint64_t bytes_per_second = 0;  // For each server; 0 is unlimited.
   bool paused = false;
+  // The only cluster that is shipped to under this name. 0 until one first answers.
+  ClusterId id{};
 
   bool operator==(const Peer&) const = default;
-  HARBOR_FIELDS(name, addresses, filter, bytes_per_second, paused);
+  HARBOR_FIELDS(name, addresses, filter, bytes_per_second, paused, id);
 };
 
 // Binds a log once that log has committed it to its directory.
@@ -57,13 +59,16 @@ struct Settings {
   // The history of all its logs, and the latest promotion in it that this cluster has joined, made
   // or yielded to. Empty until the first of those.
   Reign followed;
-  int64_t clock_steps_ms = 0;  // The date less the cluster's steady time. See ClusterClock.
+  int64_t clock_steps_ms = 0;          // The date less the cluster's steady time. See ClusterClock.
+  std::vector<std::string> primaries;  // The other clusters that are known to have led its history.
+  // The keys that its logs are known to be meant to hold. One that is emptied takes no fewer.
+  std::optional<Filter> kept;
 
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
   HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
-                followed, clock_steps_ms);
+                followed, clock_steps_ms, primaries, kept);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

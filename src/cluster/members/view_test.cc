@@ -24,7 +24,16 @@ TEST(EtcdRecords, GoldenBytes) {
                           5, Role::kPrimary,        6,   {peer},  8,
                           9, {ClusterId{10}, 6, 11}};
   EXPECT_EQ(Hex(PackMeta(settings)),
+            "019f0304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c0");
+  // As earlier releases wrote it, without the peer's id and the last two fields.
+  Bytes without = PackMeta(settings);
+  without.resize(without.size() - 2);
+  without.erase(31, 1);
+  without[1] = '\x9d';
+  without[16] = '\x95';
+  EXPECT_EQ(Hex(without),
             "019d0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b00");
+  EXPECT_EQ(PackMeta(UnpackMeta<Settings>(without)), PackMeta(settings));
   const Member member{"n",
                       "r",
                       "a",

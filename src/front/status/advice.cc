@@ -164,6 +164,11 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
                       fmt::format("{} refuses {}: {}.", name, forked.Names(), forked.Reason()),
                       "Run `harbor rejoin` on the cluster that is to be the standby. It exports "
                       "the writes that it drops."});
+  } else if (const LogGroup& strange = by_obstacle[Obstacle::kStranger]; !strange.empty()) {
+    advice.push_back({Severity::kCritical, "stranger",
+                      fmt::format("Nothing is shipped to {}: {}.", name, strange.Reason()),
+                      "If it was rebuilt, run `harbor peer add` for it again. Otherwise find out "
+                      "where its addresses lead."});
   } else if (!unseeded.empty()) {
     advice.push_back({peer.lag.current ? Severity::kNote : Severity::kCritical, "seed",
                       fmt::format("{}, {}: {}.", name, unseeded.Names(), unseeded.Reason()),

@@ -68,7 +68,6 @@ Task<> Applier::Run() {
 Task<> Applier::OpenAndFollow() {
   failure_ = {};
   engine_ = co_await engines_.Open(files_);
-  problem_.clear();
   progressed_.Notify();
   co_await FirstOf(Follow(), Await(failure_));
 }
@@ -119,6 +118,7 @@ Task<> Applier::Replay() {
 
 Task<> Applier::Follow() {
   co_await Replay();
+  problem_.clear();
   while (true) {
     while (Next() > entries_.last()) {
       co_await entries_.grew().Wait();

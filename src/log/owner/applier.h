@@ -20,6 +20,7 @@ class Applier {
   Position flushed() const { return engine_ ? engine_->flushed().position : 0; }
   // Counts the times that the engine has lost what it had not flushed.
   uint64_t failures() const { return failures_; }
+  // Set from a failure until the engine has caught up again.
   const std::string& problem() const { return problem_; }
 
   // A snapshot that covers `position`. Throws kUnavailable if the engine fails first.

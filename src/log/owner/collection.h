@@ -12,7 +12,8 @@ struct Collected {
   Epoch context{};  // The lander's epoch.
   bool open = false;
   std::vector<Chunk> chunks;  // In any order, and perhaps with gaps and repeats.
-  HARBOR_FIELDS(context, open, chunks);
+  bool is_void = false;       // The grant opens here no more, and is to be revoked.
+  HARBOR_FIELDS(context, open, chunks, is_void);
 };
 
 // Fetches what has landed under a grant, frees what the log has stored, and opens or closes the
@@ -47,6 +48,17 @@ struct Remind {
 
   LogId log{};
   HARBOR_FIELDS(log);
+};
+
+// Has a lander confirm nothing more for these logs until they have new grants, since entries before
+// those that would land may be lost.
+struct VoidGrants {
+  static constexpr std::string_view kMethod = "landing.void";
+  using Reply = Empty;
+
+  LogId stream{};
+  std::vector<LogId> logs;
+  HARBOR_FIELDS(stream, logs);
 };
 
 // Asks the stream's present owner, once. Gives up if it changes.

@@ -152,6 +152,8 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   Loose loose;
   if (edit.grant) grant = *edit.grant;
   if (edit.settings) settings = *edit.settings;
+  if (edit.history) history = *edit.history;
+  if (edit.widening) widening = edit.widening;
   if (edit.term) AddTerm(*edit.term);
   if (edit.roll) ApplyRoll(*this, *edit.roll, loose);
   if (edit.write_file) ApplyWrite(*this, *edit.write_file, loose);

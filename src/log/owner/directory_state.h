@@ -71,7 +71,8 @@ struct Origin {
   HARBOR_FIELDS(name, addresses, filter);
 };
 
-// A filtered copy that is promoted takes any key from then on, but lacks older ones.
+// A filtered copy that is promoted takes any key from then on, but lacks older ones. So do the
+// copies that it seeds.
 struct Widening {
   Filter before;
   Position at = 0;  // The first entry that is not filtered.
@@ -136,8 +137,11 @@ struct Edit {
   Position committed = 0;      // How far the log had come. The directory fills it in.
   std::optional<Grant> grant;  // An empty one revokes.
   std::optional<Narrow> narrow;
+  // What a seed takes over from its source.
+  std::optional<History> history;
+  std::optional<Widening> widening;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                origin, start_after, seed, rewind_to, committed, grant, narrow);
+                origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.

@@ -63,4 +63,14 @@ Position CommonPrefix(const History& one, Position one_last, const History& othe
   return common;
 }
 
+Position LatestFork(const History& one, Position one_last, const History& other,
+                    Position other_last) {
+  const Position common = CommonPrefix(one, one_last, other, other_last);
+  if (common > 0 || one.terms.empty() || other.terms.empty()) return common;
+  const Term& ours = one.terms.front();
+  const Term& theirs = other.terms.front();
+  if (ours.founder != theirs.founder) return 0;
+  return std::min({one_last, other_last, std::max(ours.first, theirs.first) - 1});
+}
+
 }  // namespace harbor

@@ -50,5 +50,9 @@ struct History {
 // The last position at which two logs are known to agree, or 0.
 Position CommonPrefix(const History& one, Position one_last, const History& other,
                       Position other_last);
+// The last position at which they may agree. It is above CommonPrefix only if they share no term
+// that both remember, and then the fork is not known.
+Position LatestFork(const History& one, Position one_last, const History& other,
+                    Position other_last);
 
 }  // namespace harbor

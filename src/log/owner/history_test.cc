@@ -59,5 +59,14 @@ TEST(History, CommonPrefixEndsAtAForkOrAtTheShorterLog) {
   EXPECT_EQ(CommonPrefix(one, 20, Of({{1, 99}}), 20), 0);
 }
 
+TEST(History, AForkIsUnknownOnlyBelowWhatEitherHasForgotten) {
+  const History one = Of({{1, 10}, {5, 11}});
+  EXPECT_EQ(LatestFork(one, 20, Of({{1, 10}, {4, 12}}), 20), 3);
+  EXPECT_EQ(LatestFork(one, 20, Of({{1, 99}}), 20), 0);
+  EXPECT_EQ(LatestFork(one, 20, Of({{9, 12}}), 30), 8);
+  EXPECT_EQ(LatestFork(one, 20, Of({{25, 12}}), 30), 20);
+  EXPECT_EQ(LatestFork(one, 20, History{{{9, TermId{12}, ClusterId{7}}}}, 30), 0);
+}
+
 }  // namespace
 }  // namespace harbor

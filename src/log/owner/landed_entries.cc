@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/members/landing_streams.h"
+#include "core/runtime/ticks.h"
 #include "log/owner/takeover.h"
 
 namespace harbor {
@@ -38,6 +39,7 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       catching_up_([this] { return CatchUpOnce(); }),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
+  if (context.writable) scope_.Spawn(RevokeWhenDue());
 }
 
 Task<> LandedEntries::CatchUp() {
@@ -47,11 +49,13 @@ Task<> LandedEntries::CatchUp() {
 Task<> LandedEntries::CatchUpOnce() {
   auto done =
       co_await Try(FirstOf(Finish(CollectAll(Round::kLinearizable)), FailAfter(kCatchUpPatience)));
-  if (done.Is(Fault::kFenced)) {
-    context_.Close(done.error());
-    throw Error(Fault::kNotOwner, done.error().what());
-  }
+  if (done.Is(Fault::kFenced)) CloseLog(done.error());
   *done;
+}
+
+void LandedEntries::CloseLog(const Error& reason) {
+  context_.Close(reason);
+  throw Error(Fault::kNotOwner, reason.what());
 }
 
 Task<> LandedEntries::CatchUpTo(Position position) {
@@ -71,9 +75,10 @@ void LandedEntries::Remind() {
 
 Grant LandedEntries::Offer() {
   HARBOR_CHECK(turn_.locked() && !revoking_);
+  if (!MayLand()) return {};
   if (offered_) return grant();
-  wants_grant_ = context_.options.landing;
-  if (wants_grant_) work_.Notify();
+  wants_grant_ = true;
+  work_.Notify();
   return {};
 }
 
@@ -82,14 +87,36 @@ Task<> LandedEntries::Revoke() {
   if (!grant()) co_return;
   revoking_ = true;
   offered_ = false;
+  // A grant that is half closed can neither be used nor replaced. The next owner sorts it out.
+  if (const auto done = co_await Try(DrainAndDropGrant()); !done.ok()) CloseLog(done.error());
+  ++next_serial_;
+  revoking_ = false;
+}
+
+Task<> LandedEntries::DrainAndDropGrant() {
   co_await CollectAll(Round::kLinearizable);
   // What lands later has no receipt, and once the grant is gone no heir would find it.
   drained_ = grant().id;
   co_await entries_.Store();
   co_await directory_.Commit({.grant = Grant{}}).Get();
   HARBOR_CHECK(entries_.stored() == entries_.last());
-  ++next_serial_;
-  revoking_ = false;
+}
+
+std::string_view LandedEntries::WhyUnsound() const {
+  if (context_.has_lost) return "it has lost committed data";
+  if (grant() && grant().id == voided_) return "entries that had landed may be lost";
+  return applier_.problem();
+}
+
+Task<> LandedEntries::RevokeWhenDue() {
+  while (true) {
+    co_await SleepUntil(NextTick(kGrantRetryInterval));
+    if (!grant() || MayLand()) continue;
+    // This closes it where it can. A revocation would hold the turn until every lander answers.
+    if (!co_await CollectAll(Round::kBackground)) continue;
+    const auto turn = co_await turn_.Lock();
+    co_await Revoke();
+  }
 }
 
 Task<> LandedEntries::Run() {
@@ -119,7 +146,7 @@ Task<> LandedEntries::Run() {
 bool LandedEntries::MayGrant() const {
   const DirectoryState& state = directory_.state();
   // A takeover forgets a term that has no entries in the log's own extents.
-  return context_.writable && state.settings.role == Role::kStandby &&
+  return context_.writable && MayLand() && state.settings.role == Role::kStandby &&
          IsWhole(state, entries_.last()) && entries_.stored() > state.trimmed.position &&
          state.history.terms.back().first <= entries_.stored();
 }
@@ -137,7 +164,7 @@ Task<> LandedEntries::MakeGrant() {
 
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
   const Epoch epoch = context_.claim.epoch();
-  const bool live = grant() && !revoking_;
+  const bool live = grant() && !revoking_ && MayLand();
   const auto proven = proven_.find(stream);
   const Duration remind =
       is_relayed && is_relayed() ? kRelayInterval : context_.options.store_interval;
@@ -173,6 +200,7 @@ Task<bool> LandedEntries::CollectAll(Round round) {
     Collected& collected = *answer->result;
     ++answered;
     open += collected.open ? 1 : 0;
+    if (collected.is_void && asked) voided_ = std::max(voided_, asked.id);
     heard_[streams[answer->tag]] = collected.context;
     std::ranges::move(collected.chunks, std::back_inserter(pool));
     if (grant() == asked) co_await Absorb(TakeFollowing(pool, entries_.last()));

@@ -25,8 +25,10 @@ class LandedEntries {
   // The grant that a source may use, if there is one. If not, one is made soon. Needs the turn.
   Grant Offer();
   // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
-  // the turn.
+  // the turn. If it fails, the log closes.
   Task<> Revoke();
+  // Why nothing may be confirmed for this log just now, or empty.
+  std::string_view WhyUnsound() const;
 
   // Whether the log ships on to another cluster, which then waits for each collection.
   std::function<bool()> is_relayed;
@@ -39,6 +41,10 @@ class LandedEntries {
   Task<> Run();
   Task<> MakeGrant();
   bool MayGrant() const;
+  bool MayLand() const { return context_.options.landing && WhyUnsound().empty(); }
+  Task<> RevokeWhenDue();
+  Task<> DrainAndDropGrant();
+  [[noreturn]] void CloseLog(const Error& reason);
   Task<> CatchUpOnce();
   // Yields whether every lander answered.
   Task<bool> CollectAll(Round round);
@@ -59,6 +65,7 @@ class LandedEntries {
   bool offered_ = false;
   bool revoking_ = false;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
+  GrantId voided_;   // The last that a lander has called void.
   bool reminded_ = false;
   bool wants_grant_ = false;
   uint64_t bytes_collected_ = 0;

@@ -9,7 +9,7 @@ class OpenLog::Served final : public ServedLog {
   void Detach() {
     last_settings_ = open_log_->state().settings;
     last_position_ = open_log_->entries.last();
-    last_watermarks_ = open_log_->watermarks;
+    if (open_log_->WatermarksAreOfThisEra()) last_watermarks_ = open_log_->watermarks;
     last_filters_ = open_log_->peer_filters;
     open_log_ = nullptr;
     watermark_moved_.Notify();
@@ -39,6 +39,7 @@ class OpenLog::Served final : public ServedLog {
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {
+    if (!closed() && !open_log_->WatermarksAreOfThisEra()) return std::nullopt;
     return WatermarkOf(closed() ? last_watermarks_ : open_log_->watermarks, peer);
   }
 
@@ -63,6 +64,9 @@ class OpenLog::Served final : public ServedLog {
   }
 
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
+    if (open_log_->IsOutranked()) {
+      Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
+    }
     co_await open_log_->landed.CatchUp();
     co_return co_await open_log_->executor.Read(std::move(job));
   }
@@ -108,6 +112,7 @@ uint64_t OpenLog::era() const {
 }
 
 void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> position) {
+  withdrawn_.erase(peer);
   if (position) {
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
@@ -116,6 +121,44 @@ void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> posi
     watermarks.erase(peer);
   }
   served_->watermark_moved().Notify();
+}
+
+void OpenLog::WithdrawWatermark(const std::string& peer) {
+  const Position confirmed = LastConfirmedBy(peer);
+  SetWatermark(peer, std::nullopt);
+  withdrawn_[peer] = confirmed;
+}
+
+Position OpenLog::LastConfirmedBy(std::string_view peer) const {
+  return WatermarkOf(watermarks, peer).value_or(WatermarkOf(withdrawn_, peer).value_or(0));
+}
+
+bool OpenLog::WatermarksAreOfThisEra() const { return watermarks_era_ == state().settings.era; }
+
+void OpenLog::ForgetWatermarks() {
+  watermarks.clear();
+  withdrawn_.clear();
+  watermarks_era_ = state().settings.era;
+  served_->watermark_moved().Notify();
+}
+
+void OpenLog::YieldTo(const Reign& later) {
+  if (state().settings.role == Role::kPrimary) executor.Depose();
+  if (!yielded_to_.Supersedes(later)) yielded_to_ = later;
+}
+
+bool OpenLog::IsOutranked() const {
+  const Settings& bound = state().settings;
+  if (bound.role == Role::kStandby || state().history.terms.empty()) return false;
+  const Term& term = state().history.terms.back();
+  const Reign own = bound.role == Role::kPrimary
+                        ? Reign{term.founder, bound.era, bound.followed.stamp}
+                        : Reign{term.founder, term.era, term.stamp};
+  // Below full width a log binds no settings.
+  const auto outranks = [&own](const Settings& settings) {
+    return settings.role == Role::kDeposed && settings.followed.Supersedes(own);
+  };
+  return yielded_to_.Supersedes(own) || outranks(bound) || outranks(context.cluster.settings());
 }
 
 Task<Position> OpenLog::ConfirmLast() {

@@ -21,6 +21,16 @@ class OpenLog : public LogStore {
   uint64_t era() const;
 
   void SetWatermark(const std::string& peer, std::optional<Position> position);
+  // For a peer that may no longer have what it confirmed.
+  void WithdrawWatermark(const std::string& peer);
+  // The peer's watermark, or the one that was withdrawn, which tells it how much it has lost.
+  Position LastConfirmedBy(std::string_view peer) const;
+  // False from a promotion until ForgetWatermarks. Clients see none meanwhile.
+  bool WatermarksAreOfThisEra() const;
+  // No answer that a peer gave before this may set a watermark afterwards.
+  void ForgetWatermarks();
+  // Serves clients no more, even before the cluster has recorded this later reign.
+  void YieldTo(const Reign& later);
   // The last committed position, linearizably.
   Task<Position> ConfirmLast();
   // Flushes, trims all that no peer needs, and waits until the space is free.
@@ -49,7 +59,12 @@ class OpenLog : public LogStore {
   class Served;
 
   Task<> BindSettings();
+  // Whether it gets no entries, and knows of a later reign than that of its own.
+  bool IsOutranked() const;
 
+  Watermarks withdrawn_;
+  uint64_t watermarks_era_ = 0;
+  Reign yielded_to_;
   std::shared_ptr<Served> served_;
   Mutex::Guard quiesced_;
 };

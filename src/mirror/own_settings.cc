@@ -1,0 +1,16 @@
+#include "mirror/own_settings.h"
+
+namespace harbor {
+
+Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change) {
+  co_await UpdateSettings(cluster.meta(),
+                          [change, lineage = LineageKey(cluster.settings())](Settings& settings) {
+                            if (LineageKey(settings) != lineage) {
+                              Fail(Fault::kUnavailable, "etcd's contents were lost or replaced");
+                            }
+                            change(settings);
+                          });
+  co_await cluster.Commit({.get = {SettingsKey()}});
+}
+
+}  // namespace harbor

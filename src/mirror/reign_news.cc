@@ -1,0 +1,93 @@
+#include "mirror/reign_news.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "mirror/own_settings.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kSwapInterval = 2s;
+constexpr size_t kMostPrimaries = 64;
+
+// A cluster that follows nothing yet is in its own first era, or in none.
+Reign LatestOf(const Settings& settings, ClusterId founder) {
+  return settings.followed.empty() ? Reign{founder, settings.era} : settings.followed;
+}
+
+Task<> Swap(Cluster& cluster, Peer peer) {
+  if (peer.addresses.empty()) co_return;
+  Gather<ReignNews> answers;
+  for (const Address& address : peer.addresses) {
+    answers.Add(
+        0, cluster.network().Call(address, NewsOf(cluster.settings()), {.timeout = kSwapInterval}));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok()) co_await HearNews(cluster, std::move(*answer->result));
+  }
+}
+
+}  // namespace
+
+ReignNews NewsOf(const Settings& settings) {
+  ReignNews news{LatestOf(settings, settings.id), settings.primaries};
+  if (settings.era > 0) news.primaries.push_back(settings.name);
+  return news;
+}
+
+void AddPrimaries(Settings& settings, const std::vector<std::string>& names) {
+  if (settings.role == Role::kDeposed) return;
+  for (const std::string& name : names) {
+    const bool known = name == settings.name || std::ranges::count(settings.primaries, name) > 0;
+    if (!known && settings.primaries.size() < kMostPrimaries) settings.primaries.push_back(name);
+  }
+}
+
+Task<> NoteReign(Cluster& cluster, Reign later) {
+  const auto is_news = [later](const Settings& settings) {
+    return later.Supersedes(LatestOf(settings, later.founder));
+  };
+  if (!is_news(cluster.settings())) co_return;
+  if (cluster.settings().role == Role::kPrimary) {
+    spdlog::warn("a peer has seen a later promotion; this cluster stops taking writes");
+  }
+  co_await ChangeOwnSettings(cluster, [later, is_news](Settings& settings) {
+    if (!is_news(settings)) return;
+    if (settings.role == Role::kPrimary) settings.role = Role::kDeposed;
+    settings.followed = later;
+  });
+}
+
+Task<ReignNews> HearNews(Cluster& cluster, ReignNews news) {
+  const ClusterId founder = news.latest.founder;
+  if (founder == cluster.settings().founder()) {
+    co_await NoteReign(cluster, news.latest);
+    const auto add_names = [founder, names = news.primaries](Settings& settings) {
+      if (settings.founder() == founder) AddPrimaries(settings, names);
+    };
+    Settings changed = cluster.settings();
+    add_names(changed);
+    if (changed.primaries != cluster.settings().primaries) {
+      co_await ChangeOwnSettings(cluster, add_names);
+    }
+  }
+  co_return NewsOf(cluster.settings());
+}
+
+Task<> KeepSwappingNews(Cluster& cluster) {
+  while (true) {
+    co_await Sleep(kSwapInterval);
+    if (cluster.view().OwnerOf(LogId{}).node != cluster.self()) continue;
+    Gather<> peers;
+    for (const Peer& peer : cluster.settings().peers) {
+      peers.Add(0, Swap(cluster, peer));
+    }
+    // What fails is tried again in the next round.
+    while (co_await peers.Next()) {
+    }
+  }
+}
+
+}  // namespace harbor
