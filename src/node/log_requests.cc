@@ -187,8 +187,7 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
   co_await open_log.ConfirmLast();
-  const Term& term = open_log.state().history.TimesAt(open_log.entries.last());
-  co_return co_await open_log.entries.LastBefore(request.time_ms + term.lead_ms);
+  co_return co_await open_log.entries.LastBefore(request.time_ms);
 }
 
 Task<Empty> Rewind(OpenLog& open_log, RewindLog request) {

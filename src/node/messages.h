@@ -126,7 +126,7 @@ struct DescribeLog {
   HARBOR_FIELDS(log, settings_version);
 };
 
-// The last position whose entry is older than this steady time. kNotFound if that is trimmed.
+// The last position whose entry is older than this time of the log. kNotFound if that is trimmed.
 struct FindPositionBefore {
   static constexpr std::string_view kMethod = "log.position_before";
   using Reply = Position;

@@ -83,7 +83,7 @@ TEST(HeldUpRejoin, DropsNothingAfterALaterDisaster) {
         const Position shared = at.scenario.Status(at.dr).last;
         at.Must(at.crowd.Promote(at.dr, kForce));
         // A new owner makes the command read the settings again.
-        at.scenario.Owner(at.primary).machine.Crash();
+        at.primary.Owner(LogId{1})->machine.Crash();
         at.primary.BootStopped();
         at.scenario.RunFor(3s);
         std::ignore = at.crowd.Resume(first);
@@ -104,21 +104,26 @@ TEST(HeldUpSwitchover, NeverDeposesAPrimaryWhoseWritesWereResumed) {
              });
 }
 
+// Keeps an emptied copy empty.
+Scenario::Fate LoseData(const Scenario::Message& message) {
+  return {.lost = IsOfBatch(message) || message.method == SeedRows::kMethod};
+}
+
 TEST(HeldUpSwitchover, NeverPromotesAStandbyThatWasEmptied) {
-  AtEachStep([](Sites& at) { return at.crowd.Rejoin(at.dr, at.primary, kReseed); },
-             [](Sites& at, Command& reseed) {
-               // Held just before the promotion, if it gets so far.
-               Command& switchover = at.crowd.Begin(at.crowd.Switchover(at.primary, at.dr), 1);
-               while (!switchover.ended() && RoleOf(at.primary) == Role::kPrimary) {
-                 switchover.Resume(1);
-                 at.scenario.RunFor(10ms);
-               }
-               switchover.Resume(5);
-               at.scenario.RunFor(300ms);
-               at.Cut();
-               std::ignore = at.crowd.Resume(reseed);
-               std::ignore = at.crowd.Resume(switchover);
-             });
+  Command* reseed = nullptr;
+  AtEachStep(
+      [&reseed](Sites& at) {
+        // It has read both clusters' roles.
+        reseed = &at.crowd.Begin(at.crowd.Rejoin(at.dr, at.primary, kReseed), 5);
+        return at.crowd.Switchover(at.primary, at.dr);
+      },
+      [&reseed](Sites& at, Command& switchover) {
+        at.scenario.RunFor(100ms);
+        at.scenario.intercept = LoseData;
+        std::ignore = at.crowd.Resume(*reseed);
+        std::ignore = at.crowd.Resume(switchover);
+        at.scenario.intercept = nullptr;
+      });
 }
 
 TEST(KilledSwitchover, IsNotFinishedForAnotherCluster) {
@@ -155,16 +160,13 @@ TEST(Switchover, DoesNotCallAClusterTheStandbyOfAPrimaryThatSendsItNothing) {
 }
 
 TEST(HeldUpPromotion, NeverMakesAPrimaryOfAnEmptiedCopy) {
-  AtEachStep(
-      [](Sites& at) { return at.crowd.Promote(at.dr, kForce); },
-      [](Sites& at, Command& promote) {
-        at.scenario.intercept = [](const Scenario::Message& message) {
-          return Scenario::Fate{.lost = IsOfBatch(message) || message.method == SeedRows::kMethod};
-        };
-        std::ignore = at.crowd.Run(at.crowd.Rejoin(at.dr, at.primary, kReseed));
-        std::ignore = at.crowd.Resume(promote);
-        at.scenario.intercept = nullptr;
-      });
+  AtEachStep([](Sites& at) { return at.crowd.Promote(at.dr, kForce); },
+             [](Sites& at, Command& promote) {
+               at.scenario.intercept = LoseData;
+               std::ignore = at.crowd.Run(at.crowd.Rejoin(at.dr, at.primary, kReseed));
+               std::ignore = at.crowd.Resume(promote);
+               at.scenario.intercept = nullptr;
+             });
 }
 
 TEST(HeldUpPromotion, ThatIsConsistentDoesNotOutliveALaterOne) {

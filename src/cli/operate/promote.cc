@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/operate/given_up.h"
+#include "cli/operate/one_moment.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "log/owner/formats.h"
@@ -24,9 +26,16 @@ struct Logs {
   std::map<LogId, std::string> waiting;  // Those that no node has taken over, and why.
 };
 
+// A log that was given up has forgotten where it came from.
+const Origin& OriginOf(std::span<const LogDescription> logs) {
+  const auto known = [](const LogDescription& log) { return !log.origin.name.empty(); };
+  const auto found = std::ranges::find_if(logs, known);
+  return (found == logs.end() ? logs.front() : *found).origin;
+}
+
 // The cluster that these logs came from, unless they are too narrow ever to be shipped back.
 std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
-  Peer peer{.name = logs.front().origin.name};
+  Peer peer{.name = OriginOf(logs).name};
   for (const LogDescription& log : logs) {
     if (!log.origin.filter.prefixes.empty()) return std::nullopt;
     if (log.origin.name != peer.name) continue;
@@ -145,42 +154,48 @@ WallMs ChosenCut(const Settings& settings) {
   return settings.role == Role::kDeposed ? settings.cut_ms : 0;
 }
 
-void CheckLogs(const RoleChange& change, const Logs& logs) {
+Task<> CheckLogs(RoleChange& change, const Logs& logs) {
   const Reign latest = LatestReign(logs.open);
-  // A log may have had no entry before the cut.
-  const bool may_be_empty = ChosenCut(change.settings()) != 0;
   for (size_t i = 0; i < logs.ids.size(); ++i) {
+    // A log may have had no entry before the cut.
+    bool may_be_empty = ChosenCut(change.settings()) != 0;
+    if (!may_be_empty && logs.open[i].end.position == 0 && !change.unfinished().going_back) {
+      may_be_empty = co_await WasGivenUp(change.site(), logs.ids[i]);
+    }
     CheckLog(logs.open[i], Raw(logs.ids[i]), latest, may_be_empty);
   }
 }
 
+// The moment that an interrupted run chose, if it can be told, or else the latest.
+Task<Moment> ChooseMoment(RoleChange& change, const std::vector<LogDescription>& logs) {
+  const WallMs chosen_ms = ChosenCut(change.settings());
+  const Moment& noted = change.unfinished().moment;
+  if (chosen_ms != 0 && noted.steady_ms == chosen_ms) co_return noted;
+  co_return co_await FindOneMoment(change.site(), logs, chosen_ms);
+}
+
 Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs, bool consistent) {
-  Site& site = change.site();
-  Promotion plan{.reign = NextReign(logs), .filter = logs.front().origin.filter};
+  Promotion plan{.reign = NextReign(logs)};
   // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
   plan.reign = Outranking(change.unfinished().heirs_reign, plan.reign);
   for (const LogDescription& log : logs) {
-    const Term& term = log.history.TimesAt(log.end.position);
-    plan.logs.push_back(
-        {{log.end.position, log.end.time_ms - term.AheadOfDate()}, log.end.position});
-    if (log.end.time_ms - term.lead_ms >= plan.cut_ms) continue;
-    plan.cut_ms = log.end.time_ms - term.lead_ms;
-    plan.complete_ms = plan.logs.back().end.time_ms;
+    const WallMs date_ms = log.end.time_ms - log.history.TimesAt(log.end.position).AheadOfDate();
+    plan.logs.push_back({{log.end.position, date_ms}, log.end.position});
+    if (!log.origin.filter.prefixes.empty()) plan.filter = log.origin.filter;
+    if (log.end.position == 0) continue;
+    plan.complete_ms = plan.complete_ms == 0 ? date_ms : std::min(plan.complete_ms, date_ms);
   }
   if (!consistent) co_return plan;
-  // Logs that an interrupted run has cut already end before the time that it chose.
-  if (const WallMs chosen_ms = ChosenCut(change.settings()); chosen_ms != 0) {
-    plan.complete_ms += chosen_ms - plan.cut_ms;
-    plan.cut_ms = chosen_ms;
-  }
-  const std::vector<Position> kept = co_await site.ForEachLog<Position>(
-      [&](LogId log) { return site.CallOwner(FindPositionBefore{log, plan.cut_ms}); });
+  const Moment moment = co_await ChooseMoment(change, logs);
+  plan.cut_ms = moment.steady_ms;
+  plan.complete_ms = moment.date_ms;
   for (size_t log = 0; log < logs.size(); ++log) {
-    if (kept[log] < logs[log].earliest_rewind && kept[log] < logs[log].end.position) {
+    const Position kept = std::min(moment.kept.at(log), logs[log].end.position);
+    if (kept < logs[log].earliest_rewind && kept < logs[log].end.position) {
       Fail(Fault::kRefused, "log {} has no checkpoint from before the time when all were complete",
            log);
     }
-    plan.logs[log].kept = kept[log];
+    plan.logs[log].kept = kept;
   }
   co_return plan;
 }
@@ -196,7 +211,7 @@ class PrimaryGuard {
     if (force_ || Now() < silent_until_) co_return "";
     silent_until_ = Now() + kSilenceLasts;
     if (!co_await PrimaryShipsEveryLog(change_.site(), logs.ids)) co_return "";
-    const std::string& source = logs.open.front().origin.name;
+    const std::string& source = OriginOf(logs.open).name;
     co_return was_standby_ && !source.empty() ? source : "another cluster";
   }
 
@@ -228,13 +243,16 @@ class PrimaryGuard {
 };
 
 Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Export& out) {
-  co_await change.Commit(
-      [&plan](Settings& settings, Unfinished& /*unfinished*/) { settings.cut_ms = plan.cut_ms; });
-  co_await change.site().DescribeLogs();
   std::vector<Position> kept;
+  kept.reserve(plan.logs.size());
   for (const Promotion::Log& log : plan.logs) {
     kept.push_back(log.kept);
   }
+  co_await change.Commit([&](Settings& settings, Unfinished& unfinished) {
+    settings.cut_ms = plan.cut_ms;
+    unfinished.moment = {plan.cut_ms, plan.complete_ms, kept};
+  });
+  co_await change.site().DescribeLogs();
   const uint64_t exported = co_await ExportWritesAfter(change, kept, out);
   co_await DropEntriesAfter(change, std::move(kept));
   co_return exported;
@@ -267,7 +285,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     done.reign = LatestReign(logs.open);
     co_return co_await Report(site, std::move(done), logs.ids, logs);
   }
-  CheckLogs(change, logs);
+  co_await CheckLogs(change, logs);
   if (was_cut && !consistent) {
     Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
   }
@@ -283,7 +301,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await change.Commit(
       [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kDeposed; });
   co_await Describe(site, logs, needs_all);
-  CheckLogs(change, logs);
+  co_await CheckLogs(change, logs);
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs.open, consistent);
   if (consistent) {

@@ -23,7 +23,7 @@ struct Promotion {
   std::string live_primary;
   Reign reign;
   WallMs complete_ms = 0;  // Every log holds all entries before this time.
-  WallMs cut_ms = std::numeric_limits<WallMs>::max();  // The same, in the source's steady time.
+  WallMs cut_ms = 0;       // Of a consistent one: the same, in the source's steady time.
   std::vector<Log> logs;
   Filter filter;  // The keys that it was sent.
   uint64_t exported = 0;

@@ -6,7 +6,7 @@
 // each step signs a record in etcd, and commits only while that record and the cluster's standing
 // are as its command last saw them. The later command wins, and the earlier one is refused.
 
-#include "cli/operate/site.h"
+#include "cli/operate/one_moment.h"
 
 namespace harbor {
 
@@ -16,7 +16,8 @@ struct Unfinished {
   std::string heir;         // Its writes were paused, for a switchover to this cluster.
   Reign heirs_reign;        // The reign that the heir may have begun.
   Reign paused;             // The reign that it followed then.
-  HARBOR_FIELDS(going_back, heir, heirs_reign, paused);
+  Moment moment;            // To which a consistent promotion is going back.
+  HARBOR_FIELDS(going_back, heir, heirs_reign, paused, moment);
 };
 
 // Throws kRefused if a cluster's role, reign or etcd are no longer those of `checked`.

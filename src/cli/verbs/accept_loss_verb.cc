@@ -1,3 +1,4 @@
+#include "cli/operate/given_up.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "node/messages.h"
@@ -29,6 +30,9 @@ class AcceptLossVerb : public Verb {
     }
     if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
 
+    for (const LogStatus& log : logs) {
+      admin.Run(NoteGivenUp(admin.site(), log.id));
+    }
     const AcceptedLoss loss = empty_ ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
     const auto accept = [&](size_t i) {
       return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, loss});

@@ -1,5 +1,9 @@
 #include "cli/verbs/export_file.h"
 
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "core/system/posix_disk.h"
 #include "testing/fakes/test_support.h"
 
@@ -51,6 +55,42 @@ TEST_F(Exporting, AgainWritesTheEarlierLinesAgainInCaseTheirSyncFailed) {
   ExportThrough(1);
   EXPECT_TRUE(std::filesystem::last_write_time(path_) > long_ago);
   EXPECT_EQ(ReadWholeFile(path_), kFirst);
+}
+
+TEST_F(Exporting, KeepsAWholeLastLineThatLacksItsNewline) {
+  WriteWholeFile(path_, kFirst.substr(0, kFirst.size() - 1));
+  EXPECT_EQ(ExportFile(path_).size(), 1);
+  EXPECT_EQ(ReadWholeFile(path_), kFirst);
+}
+
+TEST_F(Exporting, IsRefusedWhileAnotherCommandHasTheFile) {
+  {
+    const ExportFile other(path_);
+    EXPECT_TRUE(FailedWith(Attempt([&] { ExportThrough(1); }), Fault::kRefused, "another command"));
+  }
+  ExportThrough(1);
+}
+
+TEST_F(Exporting, WritesNothingAfterALineThatALackOfRoomHasCutShort) {
+  constexpr Position kLast = 5000;
+  Bytes effects;
+  AppendEffect(effects, {.kind = EffectKind::kPutString, .key = "k", .value = "\xff"});
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit little{1000, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  {
+    ExportFile file(path_);
+    EXPECT_EQ(::setrlimit(RLIMIT_FSIZE, &little), 0);
+    for (Position position = 1; position <= kLast; ++position) {
+      const auto add = [&] { file.Add(LogId{3}, position, {.time_ms = 9, .effects = effects}); };
+      if (!Attempt(add).ok()) EXPECT_EQ(::setrlimit(RLIMIT_FSIZE, &usual), 0);
+    }
+    EXPECT_EQ(::setrlimit(RLIMIT_FSIZE, &usual), 0);
+    EXPECT_TRUE(FailedWith(Attempt([&] { file.Sync(); }), Fault::kIo, "cannot write"));
+  }
+  std::ignore = std::signal(SIGXFSZ, handler);
+  ExportThrough(kLast);
 }
 
 TEST_F(Exporting, LeavesAnyOtherFileAlone) {

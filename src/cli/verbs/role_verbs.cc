@@ -119,12 +119,20 @@ class PromoteVerb : public Verb {
         fmt::print("{:>5}  {:>14}\n", id, "unknown");
         continue;
       }
+      if (log.end.position == 0) {
+        fmt::print("{:>5}  {:>14}  it holds nothing\n", id, 0);
+        continue;
+      }
       fmt::print("{:>5}  {:>14}  {:<27}{}\n", id, log.end.position, TimeText(log.end.time_ms),
                  consistent_ ? fmt::format("  {:>12}", log.kept) : "");
     }
     const bool all_known = std::ranges::all_of(promotion.logs, &Promotion::Log::known);
-    fmt::print("Every {}log is complete through {}.\n", all_known ? "" : "known ",
-               TimeText(promotion.complete_ms));
+    const auto is_empty = [](const Promotion::Log& log) {
+      return log.known && log.end.position == 0;
+    };
+    fmt::print("Every {}{}log is complete through {}.\n",
+               std::ranges::any_of(promotion.logs, is_empty) ? "other " : "",
+               all_known ? "" : "known ", TimeText(promotion.complete_ms));
     if (!promotion.filter.prefixes.empty()) {
       fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
                  fmt::join(promotion.filter.prefixes, " or "));

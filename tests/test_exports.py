@@ -1,0 +1,57 @@
+"""What an export holds is enough to reconcile from, and is reported in full."""
+
+import json
+
+from harness import wait_until
+
+
+def lines_of(export):
+    return [json.loads(line) for line in export.read_text().splitlines()]
+
+
+def test_an_export_has_amended_values_whole_and_no_expiry(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old = pair.client("primary")
+    old.call("SET", "long", "v" * 300, "EX", 3600)
+    old.call("HSET", "held", "amount", 100)
+    old.call("EXPIRE", "held", 3600)
+    old.call("HSET", "deleted", "amount", 1)
+    old.call("EXPIRE", "deleted", 3600)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.call("PERSIST", "long")
+    old.call("PERSIST", "held")
+    old.call("DEL", "deleted")
+    old.call("HSET", "brief", "amount", 2)
+    old.call("PEXPIRE", "brief", 500)
+
+    def swept():
+        entries = pair.run("primary", "log", "read", "--log", "0").stdout
+        return '{"op":"delete_hash","key":"brief"}' in entries
+
+    wait_until(swept)
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export)
+    found = [(line.get("row", False), *effect.values())
+             for line in lines_of(export) for effect in line["effects"]]
+    assert (False, "delete_hash", "deleted") in found
+    assert (False, "delete_hash", "brief") not in found
+    assert sorted(effect[1:] for effect in found if effect[0]) == [
+        ("set", "long", "v" * 300), ("set_field", "held", "amount", "100"), ("set_hash", "held", 1)]
+
+
+def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
+    pair = start_pair(dr=14, logs=2, link_rtt_ms=2)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    pair.client("primary").pipeline([("SET", f"pay:{i}", "paid") for i in range(20)])
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    for _ in range(2):
+        done = pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--json")
+        assert json.loads(done.stdout)["exported"] == 20
+    done = pair.run("dr", "promote", "--consistent", "--yes", "--export", export, "--json")
+    assert json.loads(done.stdout)["exported"] == 20

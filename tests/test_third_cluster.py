@@ -1,0 +1,65 @@
+"""A third cluster keeps its filter through every verb, and none claims to feed it in vain."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+
+
+@pytest.fixture
+def sites(init_site):
+    """`east` ships all keys to `west`, and only some to `audit`."""
+    east, west, audit = (
+        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 2,
+                  "--set", "log.retention=0").start_all()
+        for name, role in (("east", "primary"), ("west", "standby"), ("audit", "standby")))
+    east.run("peer", "add", "west")
+    east.run("peer", "add", "audit", "--prefix", "pay:", "--rate", "9MiB/s")
+    east.client().pipeline([("SET", "pay:1", "10"), ("SET", "card:1", "4111")])
+    east.wait_mirrored("west")
+    east.wait_mirrored("audit")
+    return east, west, audit
+
+
+def entry_for_audit(site):
+    peers = json.loads(site.run("peer", "list", "--json").stdout)
+    return next(peer for peer in peers if peer["name"] == "audit")
+
+
+def test_a_rejoin_needs_the_primarys_trust_and_keeps_the_filter(sites):
+    east, west, audit = sites
+    for name in list(east.running):
+        east.kill(name)
+    west.run("promote", "--yes")
+    rejoin = ("rejoin", "--from", "west", "--export", audit.dir / "lost.jsonl")
+    assert "peer add" in audit.run(*rejoin, "--reseed", expect=1).stderr
+    assert audit.client().call("GET", "pay:1") == b"10"
+    assert "gets nothing" in audit.run(*rejoin, expect=1).stderr
+    assert entry_for_audit(west)["prefixes"] == ["pay:"]
+
+    west.run("peer", "add", "audit", "--no-wait", expect=None)
+    wait_until(lambda: audit.run(*rejoin, "--reseed", expect=None).returncode == 0)
+    west.wait_mirrored("audit")
+    assert audit.client().pipeline([("GET", "pay:1"), ("GET", "card:1")]) == [b"10", None]
+
+
+def test_adding_a_peer_again_changes_only_what_is_named_and_tells_if_it_cannot_follow(sites):
+    east, _, audit = sites
+    east.run("peer", "add", "audit")
+    entry = entry_for_audit(east)
+    assert (entry["prefixes"], entry["bytes_per_second"]) == (["pay:"], 9 * 2**20)
+
+    east.run("peer", "remove", "audit")
+    east.client().call("SET", "pay:2", "20")
+
+    def trimmed():
+        east.run("checkpoint")
+        logs = zip(east.status()["logs"], audit.status()["logs"])
+        return any(ours["first"] > theirs["last"] + 1 for ours, theirs in logs)
+
+    wait_until(trimmed)
+    assert "rejoin" in east.run("peer", "add", "audit", "--prefix", "pay:", expect=1).stderr
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "none.jsonl", "--reseed")
+    east.wait_mirrored("audit")
+    assert audit.client().pipeline([("GET", "pay:2"), ("GET", "card:1")]) == [b"20", None]
