@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import wait_until
+from harness import Site, wait_until
 
 
 @pytest.fixture
@@ -63,3 +63,21 @@ def test_adding_a_peer_again_changes_only_what_is_named_and_tells_if_it_cannot_f
     audit.run("rejoin", "--from", "east", "--export", audit.dir / "none.jsonl", "--reseed")
     east.wait_mirrored("audit")
     assert audit.client().pipeline([("GET", "pay:2"), ("GET", "card:1")]) == [b"20", None]
+
+
+def test_a_refused_namesake_leaves_the_real_peer_trusted(sites, tmp_path):
+    east, west, _ = sites
+    (tmp_path / "staging").mkdir()
+    namesake = Site(tmp_path / "staging", "west")
+    try:
+        namesake.init("--role", "primary", "--code", "3x", "--nodes", 3, "--logs", 2)
+        namesake.start_all().client().call("SET", "other", "data")
+        refusal = east.run("peer", "add", "west", "--peer-config", namesake.config, expect=1)
+        assert "other data" in refusal.stderr
+    finally:
+        namesake.close()
+    trusted = east.tls_dir / "peers" / "west.crt"
+    assert trusted.read_text() == (west.tls_dir / "ca.crt").read_text()
+    assert not (namesake.tls_dir / "peers" / "east.crt").exists()
+    east.client().call("SET", "pay:2", "20")
+    east.wait_mirrored("west")

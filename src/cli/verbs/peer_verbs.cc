@@ -2,7 +2,7 @@
 
 #include "cli/operate/peers.h"
 #include "cli/verbs/other_cluster.h"
-#include "front/config/tls_folder.h"
+#include "front/config/trust_trial.h"
 #include "front/config/units.h"
 #include "front/status/words.h"
 
@@ -89,11 +89,12 @@ class Add : public PeerVerb {
     Peer peer{.name = ParseName(name_)};
     // Bad options are refused before anything changes.
     options_.ApplyTo(peer);
+    std::optional<TrustTrial> trust;
     if (options_.addresses.empty()) {
       const Config own = LoadConfig(path_);
       if (name_ == own.name()) Fail(Fault::kRefused, "a cluster cannot be its own peer");
       const Config other = LoadOtherConfig(own, name_, peer_path_);
-      TrustEachOther(own, other);
+      trust.emplace(own, other);
       peer = other.AsPeer();
     }
     Admin admin(path_);
@@ -105,7 +106,14 @@ class Add : public PeerVerb {
       peer.paused = known->paused;
     }
     options_.ApplyTo(peer);
-    const std::string obstacle = admin.Run(AddPeer(admin.site(), peer));
+    std::string obstacle;
+    try {
+      obstacle = admin.Run(AddPeer(admin.site(), peer));
+    } catch (const Error& error) {
+      if (trust && error.fault() == Fault::kRefused) trust->Withdraw();
+      throw;
+    }
+    if (trust) trust->Confirm();
     if (!obstacle.empty()) {
       Fail(Fault::kRefused,
            "{0} is a peer now, and the log is kept for it, but nothing can be shipped: {1}. Run "
