@@ -50,6 +50,8 @@ void AtEachStep(const std::function<Crowd::Verb(Sites&)>& prepare,
     SCOPED_TRACE(fmt::format("suspended after {} steps", steps));
     Sites sites(topology);
     Command& command = sites.crowd.Begin(prepare(sites), steps);
+    // What it has sent arrives, or it could rightly stop the next command.
+    sites.scenario.RunFor(100ms);
     if (command.ended()) break;
     meanwhile(sites, command);
     sites.crowd.Finish();
@@ -94,7 +96,6 @@ TEST(HeldUpRejoin, DropsNothingAfterALaterDisaster) {
 TEST(HeldUpSwitchover, NeverDeposesAPrimaryWhoseWritesWereResumed) {
   AtEachStep([](Sites& at) { return at.crowd.Switchover(at.primary, at.dr); },
              [](Sites& at, Command& first) {
-               at.scenario.RunFor(100ms);
                if (RoleOf(at.primary) != Role::kDeposed || RoleOf(at.dr) == Role::kPrimary) return;
                at.Must(at.crowd.Promote(at.primary, !kForce));
                EXPECT_FALSE(at.crowd.Resume(first).ok());
@@ -118,7 +119,6 @@ TEST(HeldUpSwitchover, NeverPromotesAStandbyThatWasEmptied) {
         return at.crowd.Switchover(at.primary, at.dr);
       },
       [&reseed](Sites& at, Command& switchover) {
-        at.scenario.RunFor(100ms);
         at.scenario.intercept = LoseData;
         std::ignore = at.crowd.Resume(*reseed);
         std::ignore = at.crowd.Resume(switchover);
@@ -129,7 +129,6 @@ TEST(HeldUpSwitchover, NeverPromotesAStandbyThatWasEmptied) {
 TEST(KilledSwitchover, IsNotFinishedForAnotherCluster) {
   AtEachStep([](Sites& at) { return at.crowd.Switchover(at.primary, at.dr); },
              [](Sites& at, Command& first) {
-               at.scenario.RunFor(100ms);
                at.crowd.Kill(first);
                at.scenario.RunFor(2s);
                std::ignore = at.crowd.Run(at.crowd.Switchover(at.primary, at.scenario.site("far")));
@@ -193,7 +192,6 @@ TEST(HeldUpPromotion, LooksAgainForAPrimaryThatHasComeBack) {
         return at.crowd.Promote(at.dr, !kForce);
       },
       [](Sites& at, Command& promote) {
-        at.scenario.RunFor(100ms);
         const bool closed = RoleOf(at.dr) == Role::kDeposed;
         if (closed || RoleOf(at.dr) == Role::kPrimary) return;
         at.Heal();
