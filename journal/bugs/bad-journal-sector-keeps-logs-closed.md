@@ -6,11 +6,12 @@
 
 **Cause** Cause 13: the replay gave up at the first error, and so never overwrote the sector.
 
-**Fix** A page counts as lost once it has failed eight times while another page was read. `status` names a disk whose journal cannot be read at all.
+**Fix** A page counts as lost once it has failed eight times while the disk read others. `status` names a disk whose journal cannot be read at all.
 
 **Test** `FaultyDisk.AnUnreadableSectorOfTheJournalLosesOnlyItsOwnAppendsAndIsMended`. `FaultyDisk.ErrorsThatPassLoseNothingFromTheJournal` guards the
 fix.
 
 **Wrong guesses** One try is not enough: the journal is blanked next, so a passing error would lose appends.
+Nor can another page of the same file vouch for the disk: two seeds broke them all. The identity file is read the same way.
 
 **Cost** None.

@@ -11,6 +11,7 @@ counts no holder as lacking a stripe that it could not read.
 
 **Test** `BadSectors.OneInEveryCopyOfALogExtentLosesNoStripe`. `BadSectors.AHolderThatCannotReadTheLastStripeDoesNotLackIt` guards the fix.
 
-**Wrong guesses** None.
+**Wrong guesses** That such a holder can stay unheard. If only it took the last stripe, a `3x` log then waits for ever. After four like answers from a
+disk that reads other files, the sector counts as damage: lacked, but no witness. The seeds now break sectors too.
 
 **Cost** A new message, `blocks.salvage`.

@@ -3,6 +3,7 @@
 #include "core/base/checksum.h"
 #include "core/base/pack.h"
 #include "core/runtime/future.h"
+#include "storage/blocks/bad_pages.h"
 
 namespace harbor {
 namespace {
@@ -22,8 +23,7 @@ Bytes CheckedFileContents(Bytes record) {
 
 Task<Bytes> ReadCheckedFile(std::shared_ptr<Disk> disk, std::string name) {
   co_return co_await Blocking([disk, name] {
-    const auto file = disk->OpenToRead(name);
-    auto checked = Unpack<Checked>(file->Read(0, file->Size()));
+    auto checked = Unpack<Checked>(ReadAllThatIsLeft(*disk, name));
     if (checked.checksum != Crc32c(checked.record)) Fail(Fault::kCorrupt, "its checksum is wrong");
     return std::move(checked.record);
   });

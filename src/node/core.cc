@@ -56,8 +56,10 @@ class RunningCore final : public Core {
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
-    server_.Handle<Ping>(
-        [this](Ping ping) { return AnswerPing(cluster_, ping, health_ && health_->saturated()); });
+    server_.Handle<Ping>([this](Ping ping) {
+      detector_.NotePing(ping);
+      return AnswerPing(cluster_, ping, health_ && health_->saturated());
+    });
     server_.RefuseSuperseded([this](const Party& caller) { return cluster_.Superseded(caller); });
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();

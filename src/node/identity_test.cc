@@ -36,5 +36,16 @@ TEST(Identity, TellsARottenFileFromAMissingOne) {
   EXPECT_TRUE(damaged());
 }
 
+TEST(Identity, InALostSectorIsDamagedButOnADiskThatReadsNothingIsUnknown) {
+  sim::World world;
+  const std::shared_ptr<Disk> disk = world.tester().disk();
+  world.Run(SaveIdentity(disk, {ClusterId{7}, "node"}));
+  disk->Open("other", true)->Write(0, "sound");
+  world.tester().drive().BreakSector("identity", 0);
+  EXPECT_TRUE(world.Run(IdentityIsDamaged(disk)));
+  world.tester().drive().dead = true;
+  EXPECT_TRUE(world.Attempt(LoadIdentity(disk)).Is(Fault::kIo));
+}
+
 }  // namespace
 }  // namespace harbor

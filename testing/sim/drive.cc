@@ -40,7 +40,11 @@ bool Drive::Inode::IsBad(uint64_t offset, uint64_t size) const {
 class Drive::OpenFile final : public File {
  public:
   OpenFile(Drive& drive, SimLoop& loop, std::shared_ptr<Inode> inode)
-      : drive_(drive), loop_(loop), inode_(std::move(inode)) {}
+      : drive_(drive), loop_(loop), inode_(std::move(inode)) {
+    ++inode_->opened;
+  }
+  OpenFile(const OpenFile&) = delete;
+  ~OpenFile() override { --inode_->opened; }
 
   void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
     drive_.Admit(loop_);
@@ -83,6 +87,7 @@ class Drive::OpenFile final : public File {
   void Sync() override {
     drive_.AdmitChange(loop_);
     loop_.Block(drive_.sync_time);
+    if (std::exchange(inode_->writeback_failed, false)) Fail(Fault::kIo, "a write was lost");
     for (const auto& write : inode_->unsynced) {
       Store(inode_->synced, write.offset, write.bytes);
     }
@@ -145,6 +150,7 @@ class Drive::Mounted final : public Disk {
   std::vector<Listed> List(const std::string& folder) override {
     drive_.Admit(loop_);
     RequireFolder(folder);
+    loop_.Block(drive_.list_time);
     std::vector<Listed> listed;
     const size_t skip = folder == "." ? 0 : folder.size() + 1;
     for (const std::string& path : drive_.folders_) {
@@ -303,13 +309,26 @@ void Drive::BreakSector(const std::string& path, uint64_t offset) {
   names_.at(path)->bad_pages.insert(offset - offset % kPageBytes);
 }
 
+void Drive::FailWriteback(const std::string& path) {
+  Inode& inode = *names_.at(path);
+  inode.unsynced.clear();
+  inode.writeback_failed = inode.opened > 0;
+  if (inode.opened == 0) inode.current = inode.synced;
+}
+
 std::string Drive::Rot(std::string_view prefix) {
   auto files = Files();
   std::erase_if(
       files, [&](const auto& file) { return file.second == 0 || !file.first.starts_with(prefix); });
   if (files.empty()) return "";
   const auto& [path, size] = rng_.Pick(files);
-  FlipBit(path, rng_.Below(size));
+  const uint64_t offset = rng_.Below(size);
+  // The system would still have a page that it has yet to write.
+  if (path.starts_with("blocks/") && names_.at(path)->unsynced.empty() && rng_.Chance(0.3)) {
+    BreakSector(path, offset);
+  } else {
+    FlipBit(path, offset);
+  }
   return path;
 }
 

@@ -30,6 +30,7 @@ class Drive {
 
   uint64_t capacity = kCapacity;
   Duration sync_time = kSyncTime;
+  Duration list_time{};
   double error_chance = 0;  // Of kIo, for each call.
   bool read_only = false;   // Every change fails, and so does opening a file for one.
   bool dead = false;        // Reads and changes fail. Names and sizes are still cached.
@@ -54,8 +55,11 @@ class Drive {
   void FlipBitBeneathCache(const std::string& path, uint64_t offset);
   // The page with this byte cannot be read, nor written in part, until it is written whole.
   void BreakSector(const std::string& path, uint64_t offset);
-  // Does one of those to a random file whose path starts with `prefix`. Returns the path, or "" if
-  // there is none.
+  // The system fails to write back the file's unsynced bytes. Its next sync says so, unless nobody
+  // has it open: then Linux may forget the file, and the error with it.
+  void FailWriteback(const std::string& path);
+  // Flips a bit, or breaks a sector, in a random file whose path starts with `prefix`. Returns the
+  // path, or "" if there is none.
   std::string Rot(std::string_view prefix = "");
 
  private:
@@ -72,6 +76,8 @@ class Drive {
     Bytes synced;
     std::vector<Write> unsynced;
     std::set<uint64_t> bad_pages;  // Their offsets.
+    size_t opened = 0;
+    bool writeback_failed = false;
 
     bool IsBad(uint64_t offset, uint64_t size) const;
   };

@@ -92,12 +92,14 @@ Task<> Detector::WatchSuccessor(size_t place) {
     if (watched.node != node) watched = {.node = node};
     const Member member = *cluster_.view().Find(node);
     if (const auto pong = co_await Probe(watched, HoldFor(node, place))) {
+      last_pong_ = Now();
       watched.saturated = pong->saturated;
       if (pong->generation > cluster_.settings().generation) co_return;
       continue;
     }
     cluster_.NoteFailure(node);
-    const auto marked = co_await Try(MarkDown(member));
+    const bool own_fault = co_await CannotCallOut();
+    const auto marked = co_await Try(MarkDown(own_fault ? Self() : member));
     // Its neighbours may have died with it, so look at the next one at once.
     if (!marked.ok() || cluster_.view().Find(node)->up) co_await Sleep(options_.ping_interval);
   }
@@ -107,7 +109,7 @@ Task<std::optional<Pong>> Detector::Probe(Watched& watched, Duration hold) {
   watched.due = Now() + hold;
   Gather<Pong> pings;
   // The time-out has the connection tested, and replaced if it is dead.
-  pings.Add(0, cluster_.Call(watched.node, Ping{static_cast<uint32_t>(hold / 1ms)},
+  pings.Add(0, cluster_.Call(watched.node, Ping{static_cast<uint32_t>(hold / 1ms), cluster_.self()},
                              {kPingPriority, hold + options_.silence_limit / 3}));
   std::optional<Pong> pong;
   auto first = co_await pings.Next(watched.due + least_silence() - round());
@@ -192,6 +194,38 @@ Task<Testimony> Detector::Testify(Witness request) {
   co_return Testimony{answer && answer->result.ok(), Noise() / 1us};
 }
 
+void Detector::NotePing(const Ping& ping) {
+  if (cluster_.view().Find(ping.watcher) != nullptr) last_pings_[ping.watcher] = Now();
+}
+
+std::vector<NodeId> Detector::WatchersSince(Instant time) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, at] : last_pings_) {
+    if (at > time) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// Nobody would accuse such a node, since it answers. It knows by watchers that it cannot reach
+// though they still ping it; with only one, the fault could as well be there.
+Task<bool> Detector::CannotCallOut() {
+  const Instant start = Now();
+  const Instant lately = start - options_.silence_limit;
+  const std::vector<NodeId> watchers = WatchersSince(lately);
+  if (last_pong_ > lately || watchers.size() < 2) co_return false;
+  Gather<Pong> pings;
+  for (const NodeId node : watchers) {
+    pings.Add(0, cluster_.Call(node, Ping{}, {kPingPriority, options_.silence_limit}));
+  }
+  while (auto ping = co_await pings.Next()) {
+    if (ping->result.ok()) co_return false;
+  }
+  co_await SleepUntil(start + options_.silence_limit);
+  const std::vector<NodeId> still = WatchersSince(start);
+  const auto is_alive = [&](NodeId node) { return std::ranges::count(still, node) > 0; };
+  co_return last_pong_ < start&& std::ranges::count_if(watchers, is_alive) >= 2;
+}
+
 Task<> Detector::MarkDown(Member seen) {
   Member member = *cluster_.view().Find(seen.id());
   const bool same_spell =
@@ -209,6 +243,7 @@ Task<> Detector::MarkDown(Member seen) {
        .get = {key, own_key}});
   if (!outcome.applied) co_return;
   spdlog::info("marked {} down", member.name);
+  if (key == own_key) spdlog::error("this node reaches no other, though they reach it");
   TellHeirs(cluster_, member.id(), outcome.got.at(0));
 }
 

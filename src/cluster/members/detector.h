@@ -20,7 +20,8 @@ struct Ping {
 
   // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
   uint32_t hold_ms = 0;
-  HARBOR_FIELDS(hold_ms);
+  NodeId watcher{};  // Set by one.
+  HARBOR_FIELDS(hold_ms, watcher);
 };
 
 Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated);
@@ -51,6 +52,7 @@ class Detector {
 
   // Ends on meeting a node of a later generation.
   Task<> Run();
+  void NotePing(const Ping& ping);
   Task<Testimony> Testify(Witness request);
   // How late the latest pings of most watched nodes were, or are.
   Duration lateness() const;
@@ -81,6 +83,8 @@ class Detector {
   Task<> KeepPinging(NodeId node, Gather<Pong>& pings, std::optional<Pong>& pong);
   Task<> OutlastPatience(const Watched& watched);
   Task<Duration> PatienceOfWitnesses(NodeId node);
+  std::vector<NodeId> WatchersSince(Instant time) const;
+  Task<bool> CannotCallOut();
   Task<> MarkDown(Member seen);
   Task<> DisputeBeingDown();
   Task<bool> ReachesOthers();
@@ -89,6 +93,8 @@ class Detector {
   const Pulse& pulse_;
   DetectorOptions options_;
   std::array<Watched, kWatched> watched_;
+  Instant last_pong_{};
+  std::map<NodeId, Instant> last_pings_;  // Of this node, by each watcher.
 };
 
 }  // namespace harbor

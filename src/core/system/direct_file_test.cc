@@ -1,5 +1,6 @@
 #include "core/system/direct_file.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -43,6 +44,24 @@ bool Forbid(uint32_t call) {
 }
 
 TEST(DirectFile, WritesWholePagesOverAndPastTheEnd) { WriteAndReadBack(); }
+
+// No power cut that a test can make shows this, since those keep what a disk has in its own cache.
+TEST(DirectFile, EachWriteThatPassesTheCacheIsAlsoSynced) {
+  const ScratchFolder scratch;
+  PosixDisk disk(scratch / "data");
+  disk.Open("file", true);
+  const auto file = disk.OpenSynced("file");
+  size_t direct = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored;
+    if (!std::filesystem::equivalent(entry, scratch / "data/file", ignored)) continue;
+    const int flags = fcntl(std::stoi(entry.path().filename()), F_GETFL);
+    if ((flags & O_DIRECT) == 0) continue;
+    ++direct;
+    EXPECT_EQ(flags & O_DSYNC, O_DSYNC);
+  }
+  if (direct == 0) GTEST_SKIP() << "this file system has no direct writes";
+}
 
 TEST(DirectFile, WorksWhereIoUringIsForbidden) {
   for (const uint32_t call : {SYS_io_uring_setup, SYS_io_uring_enter}) {

@@ -38,10 +38,15 @@ std::string SafeListenIp(const Config& config, const NodeConfig& node) {
   return ip;
 }
 
+uint64_t FlushBytes(const Config& config) {
+  return std::min(config.flush_bytes, config.memory_bytes / 8);
+}
+
 CoreOptions OptionsFor(const Config& config, const NodeConfig& node,
                        std::shared_ptr<LocalCache> cache) {
   CoreOptions options = config.core;
   options.blocks.cache = std::move(cache);
+  options.blocks.flush_bytes = FlushBytes(config);
   options.self = node.AsMember();
   options.open_log.all_tails_bytes = config.memory_bytes / 16;
   // A commit is held about ten times over, by its owner and its holders.
@@ -61,7 +66,7 @@ RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
 RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> cache) {
   const size_t memory = config.memory_bytes / 2;
   return {.memory_bytes = memory,
-          .buffer_bytes = std::min(config.flush_bytes, memory / 4),
+          .buffer_bytes = FlushBytes(config),
           .compaction_threads = static_cast<int>(config.compaction_threads),
           .local_cache = std::move(cache)};
 }

@@ -1,9 +1,8 @@
 #include "storage/blocks/bad_pages.h"
 
 #include <algorithm>
-#include <optional>
 
-#include "core/base/error.h"
+#include "storage/blocks/copy_files.h"
 
 namespace harbor {
 namespace {
@@ -45,28 +44,44 @@ uint64_t ReadAroundBadPages(File& file, Bytes& out, uint64_t offset, size_t size
   return unreadable_until;
 }
 
-Bytes ReadAllThatIsLeft(File& file) {
-  const uint64_t length = file.Size();
+bool ReadsAnything(Disk& disk) {
+  for (const std::string& folder : {std::string("."), kBlocksFolder}) {
+    try {
+      for (const auto& [name, size] : disk.List(folder)) {
+        if (size == 0) continue;
+        const auto file =
+            disk.OpenToRead(folder == "." ? name : fmt::format("{}/{}", folder, name));
+        file->Uncache();
+        if (Bytes byte; TryReadOnto(*file, byte, 0, 1)) return true;
+      }
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return false;
+}
+
+Bytes ReadAllThatIsLeft(Disk& disk, const std::string& path) {
+  const auto file = disk.OpenToRead(path);
+  const uint64_t length = file->Size();
   Bytes bytes;
-  if (TryReadOnto(file, bytes, 0, length)) return bytes;
+  if (TryReadOnto(*file, bytes, 0, length)) return bytes;
 
   bytes.resize(length);
   std::vector<uint64_t> unread;
   for (uint64_t offset = 0; offset < length; offset += kPageBytes) {
     unread.push_back(offset);
   }
-  std::optional<uint64_t> sound_page;
   const auto read = [&](uint64_t offset) {
     Bytes page;
-    if (!TryReadOnto(file, page, offset, kPageBytes)) return false;
+    if (!TryReadOnto(*file, page, offset, kPageBytes)) return false;
     bytes.replace(offset, page.size(), page);
-    sound_page = offset;
     return true;
   };
-  for (size_t tries = 0; tries < kTriesOfALostPage && !unread.empty(); ++tries) {
+  for (size_t tries = 0; tries < kTriesOfALostPage; ++tries) {
     std::erase_if(unread, read);
-    file.Uncache();
-    if (!sound_page || !read(*sound_page)) Fail(Fault::kIo, "the disk fails to read");
+    if (unread.empty()) break;
+    if (!ReadsAnything(disk)) Fail(Fault::kIo, "cannot read {}, nor the rest of the disk", path);
   }
   return bytes;
 }

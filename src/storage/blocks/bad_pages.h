@@ -11,8 +11,11 @@ namespace harbor {
 // take seconds over each.
 uint64_t ReadAroundBadPages(File& file, Bytes& out, uint64_t offset, size_t size);
 
-// A whole file that is about to be overwritten, so that zeros stand only for pages that are lost
-// for good: they fail every time, while another page is read. Otherwise throws kIo.
-Bytes ReadAllThatIsLeft(File& file);
+// Whether the disk itself reads just now, which tells a lost sector from an outage.
+bool ReadsAnything(Disk& disk);
+
+// A whole file that is overwritten if it seems damaged. So zeros stand only for pages that are lost
+// for good: they fail every time, while the disk reads others. Otherwise throws kIo, or kNotFound.
+Bytes ReadAllThatIsLeft(Disk& disk, const std::string& path);
 
 }  // namespace harbor

@@ -31,7 +31,7 @@ Task<> Store::Start() {
   if (!loaded.ok()) spdlog::warn("cannot load the blocks yet: {}", loaded.error().what());
   scope_.Spawn(CountAllResting());
   // A full disk takes much longer, and is served meanwhile.
-  if (!counted_) co_await count_ended_.WaitFor(kCountPatience);
+  if (!space_.counted()) co_await count_ended_.WaitFor(kCountPatience);
   co_await MeasureSpace();
   scope_.Spawn(Watch());
   scope_.Spawn(writes_.Run());
@@ -80,7 +80,7 @@ Task<> Store::CountAllResting() {
       co_await Sleep(kWatchPeriod);
     }
   }
-  counted_ = true;
+  space_.NoteCounted();
   count_ended_.Notify();
 }
 

@@ -14,6 +14,7 @@ constexpr uint64_t kLeastAutomaticReserve = 512 * kMiB;
 struct BlockStoreOptions {
   uint64_t disk_limit = 0;          // Use no more than this; 0 is the whole disk.
   uint64_t disk_reserve = 0;        // For takeover and freeing space; 0 follows what is stored.
+  uint64_t flush_bytes = 0;         // Of the largest flush, which the reserve must have room for.
   size_t journal_bytes = 2 * kMiB;  // Each of the two journal files.
   Duration sync_interval = 800us;   // Between shared syncs, once the disk has stalled.
   Duration rest_after = 10min;      // A table's copy takes appends, and memory, for this long.

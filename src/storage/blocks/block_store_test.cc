@@ -296,6 +296,16 @@ TEST(DiskSpace, TheReserveFollowsTheDataUnlessItIsSet) {
   EXPECT_EQ(reserve({.disk_reserve = kMiB}, 8000 * kGiB), kMiB);
 }
 
+TEST(DiskSpace, ASmallFixedReserveStillHasRoomForAMergeOfAFewFlushes) {
+  DiskSpace space({.disk_limit = 200 * kMiB, .disk_reserve = 8 * kMiB, .flush_bytes = 4 * kMiB});
+  space.SetDeviceFree(kGiB);
+  EXPECT_EQ(space.reserve(), 8 * kMiB);
+  while (space.fullness() == Fullness::kRoomy) {
+    space.Take(kMiB);
+  }
+  EXPECT_TRUE(space.Admits(Priority::kCompaction, 24 * kMiB));
+}
+
 TEST(DiskSpace, CompactionsThatTakeAllTheyMayLeaveRoomForDeletesAndThenForAFlush) {
   DiskSpace space({.disk_reserve = 64 * kMiB});
   space.SetDeviceFree(kGiB);

@@ -81,6 +81,7 @@ std::shared_ptr<File> CopyFiles::Find(const CopyId& copy) {
     auto file = FindFile(copy);
     if (file && Reaches(*file, tail->offset)) {
       file->Write(tail->offset, tail->bytes);
+      written_.Keep(copy, file);
       tails_.NoteWritten(copy, tail->end());
     } else {
       tails_.Forget(copy);  // A hole would make a short copy look whole.
@@ -124,6 +125,13 @@ std::shared_ptr<File> CopyFiles::OpenToWrite(const CopyId& copy, uint64_t offset
   return disk_->Open(PathOf(copy), true);
 }
 
+bool CopyFiles::Sync(const CopyId& copy) {
+  const auto file = Find(copy);
+  const auto kept = written_.Take(copy);
+  if (file) file->Sync();
+  return file != nullptr;
+}
+
 void CopyFiles::SyncNames(Folder folder) { disk_->SyncFolder(PathOf(folder)); }
 
 std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
@@ -133,6 +141,7 @@ std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
     sizes.push_back(file ? file->Size() : 0);
     disk_->Remove(PathOf(copy));
     tails_.Forget(copy);
+    written_.Take(copy);
     const std::lock_guard lock(mutex_);
     patches_.erase(copy);
   }

@@ -7,6 +7,7 @@
 #include "core/erasure/stripe.h"
 #include "core/runtime/disk.h"
 #include "storage/blocks/patched_file.h"
+#include "storage/blocks/written_files.h"
 
 namespace harbor {
 
@@ -39,6 +40,7 @@ class CopyFiles {
 
   Disk& disk() { return *disk_; }
   CopyTails& tails() { return tails_; }
+  WrittenFiles& written() { return written_; }
   // Replaces all patches.
   void SetPatches(std::map<CopyId, Patches> patches);
   bool IsAllInFile(const CopyId& copy);
@@ -51,6 +53,8 @@ class CopyFiles {
   std::shared_ptr<File> Find(const CopyId& copy);
   // Creates the file only for offset 0. Throws kRefused if it is gone or ends before `offset`.
   std::shared_ptr<File> OpenToWrite(const CopyId& copy, uint64_t offset);
+  // Makes its bytes durable, but not its name. False if there is no such file.
+  bool Sync(const CopyId& copy);
   // Makes the creations and removals of the folder's files durable.
   void SyncNames(Folder folder);
   // Yields the size that each table had, and 0 for the rest.
@@ -70,6 +74,7 @@ class CopyFiles {
 
   std::shared_ptr<Disk> disk_;
   CopyTails tails_;
+  WrittenFiles written_;
   std::mutex mutex_;
   std::map<CopyId, Patches> patches_;
   std::set<LogId> folders_;  // Made since the start. Making one costs a sync.

@@ -13,6 +13,7 @@ class DiskSpace {
   explicit DiskSpace(const BlockStoreOptions& options)
       : limit_(options.disk_limit == 0 ? UINT64_MAX : options.disk_limit),
         fixed_reserve_(options.disk_reserve),
+        flush_bytes_(options.flush_bytes),
         used_(2 * options.journal_bytes) {}
 
   uint64_t used() const { return used_; }
@@ -22,7 +23,9 @@ class DiskSpace {
   uint64_t reserve() const {
     const uint64_t fitting =
         std::max(kLeastAutomaticReserve, std::min(used_ / 8, 8 * kGiB + used_ / 100));
-    return std::min(fixed_reserve_ > 0 ? fixed_reserve_ : fitting, limit_ / 2);
+    // With less, the compaction that would free the space of deleted keys could never end.
+    const uint64_t least = std::min(used_, kFlushesInAMerge * flush_bytes_);
+    return std::min(std::max(fixed_reserve_ > 0 ? fixed_reserve_ : fitting, least), limit_ / 2);
   }
   // As the reserve goes, work stops in an order that leaves a way out. In sixteenths of it:
   //   16  full       new values and repair
@@ -42,6 +45,16 @@ class DiskSpace {
     if (priority == Priority::kFlush) return bytes + Sixteenths(1) <= free();
     return bytes + (priority == Priority::kCompaction ? Sixteenths(3) : reserve()) <= free();
   }
+
+  // Until the tables are counted, the only room known to be under a limit is that for commits
+  // alone.
+  bool MustAwaitCount(Priority priority, uint64_t bytes) const {
+    if (counted_ || limit_ == UINT64_MAX) return false;
+    return priority >= Priority::kFlush || appended_ + bytes > Sixteenths(1);
+  }
+  bool counted() const { return counted_; }
+  void NoteCounted() { counted_ = true; }
+  void NoteAppend(uint64_t bytes) { appended_ += bytes; }
 
   void Take(uint64_t bytes) {
     used_ += bytes;
@@ -63,13 +76,18 @@ class DiskSpace {
   void SetCached(uint64_t bytes) { Correct(std::exchange(cached_, bytes), bytes); }
 
  private:
+  static constexpr uint64_t kFlushesInAMerge = 8;
+
   uint64_t Sixteenths(uint64_t count) const { return reserve() / 16 * count; }
   uint64_t UnderLimit() const { return limit_ - std::min(limit_, used_); }
 
   uint64_t limit_;
   uint64_t fixed_reserve_;
+  uint64_t flush_bytes_;
   uint64_t used_;
   uint64_t device_free_ = 0;
+  uint64_t appended_ = 0;  // Since the start.
+  bool counted_ = false;
   uint64_t cached_ = 0;  // Part of `used_`.
 };
 

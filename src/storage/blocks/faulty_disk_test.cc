@@ -87,6 +87,39 @@ TEST(FaultyDisk, AJournalThatCannotBeReplayedIsServedFromMemoryAndReplayedLater)
   }
 }
 
+TEST(FaultyDisk, AWriteThatTheSystemLosesIsMadeAgainBeforeTheJournalIsReused) {
+  for (const uint64_t copies : {1, 300}) {
+    Rig rig;
+    rig.options.journal_bytes = 64 * kKiB;
+    rig.Start();
+    for (uint64_t serial = 1; serial <= copies; ++serial) {
+      *rig.Append(Id(serial), 0, "abc");
+    }
+    rig.node.drive().FailWriteback(PathOf(Id(copies)));
+    for (uint64_t page = 0; page < 64; ++page) {
+      *rig.Append(Id(1000), page * kPage, Bytes(kPage, 'x'));
+    }
+    rig.node.LosePower(Unsynced::kLost);
+    rig.Start();
+    EXPECT_EQ(*rig.Read(Id(copies)), "abc");
+  }
+}
+
+TEST(FaultyDisk, OneThatIsSlowToCountDoesNotPassItsLimitMeanwhile) {
+  Rig rig;
+  rig.options.disk_limit = 4 * kMiB;
+  rig.Start();
+  *rig.Append(TableId(1), 0, Bytes(3 * kMiB, 't'), Priority::kFlush);
+  rig.node.drive().list_time = 1s;
+  rig.Start();
+  EXPECT_FALSE(rig.Append(TableId(2), 0, Bytes(kMiB, 't'), Priority::kFlush).ok());
+  EXPECT_FALSE(rig.Append(Id(1), 0, Bytes(kMiB, 'l')).ok());
+  EXPECT_TRUE(rig.Append(Id(2), 0, "a takeover").ok());
+  EXPECT_LE(rig.node.drive().UsedBytes(), rig.options.disk_limit);
+  rig.world.RunFor(10s);
+  EXPECT_TRUE(rig.Append(TableId(3), 0, Bytes(kMiB / 2, 't'), Priority::kFlush).ok());
+}
+
 TEST(FaultyDisk, AReadOnlyDiskServesWhatItHas) {
   Rig rig;
   const Bytes stored = RandomBytes(rig.world.rng(), kMiB);

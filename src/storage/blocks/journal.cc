@@ -216,6 +216,7 @@ Task<> Journal::Free(size_t side) {
     spdlog::warn("cannot sync the copies in the block journal: {}", synced.error().what());
     Distrust();
   }
+  if (files_->written().TakeOverflow()) Distrust();
   while (std::exchange(freed.distrusted, false)) {
     synced = co_await Try(Blocking([files = files_, side] { RewriteCopies(*files, side); }));
     if (synced.ok()) continue;

@@ -22,7 +22,7 @@ void Blank(Disk& disk, File& journal, size_t journal_bytes) {
 std::vector<JournalRecord> ReadSide(Disk& disk, size_t side) {
   Bytes bytes;
   try {
-    bytes = ReadAllThatIsLeft(*disk.OpenToRead(JournalPath(side)));
+    bytes = ReadAllThatIsLeft(disk, JournalPath(side));
   } catch (const Error& error) {
     if (error.fault() != Fault::kNotFound) throw;
   }
@@ -50,7 +50,7 @@ Appends ReadAppends(Disk& disk, std::initializer_list<size_t> sides) {
 
 // Bytes never change once written, so the order of the sides does not matter, nor a second replay.
 void Replay(CopyFiles& files, const Appends& by_copy, bool create) {
-  std::set<CopyId> written;
+  std::set<Folder> folders;
   for (const auto& [copy, appends] : by_copy) {
     const auto file =
         create && appends[0].offset == 0 ? files.OpenToWrite(copy, 0) : files.Find(copy);
@@ -60,9 +60,12 @@ void Replay(CopyFiles& files, const Appends& by_copy, bool create) {
       if (!Reaches(*file, append.offset)) break;
       file->Write(append.offset, append.bytes);
     }
-    written.insert(copy);
+    files.Sync(copy);
+    folders.insert(Folder::Of(copy));
   }
-  SyncCopies(files, written);
+  for (const Folder folder : folders) {
+    files.SyncNames(folder);
+  }
 }
 
 }  // namespace
@@ -109,10 +112,7 @@ void PatchFromJournal(CopyFiles& files) {
 void SyncCopies(CopyFiles& files, const std::set<CopyId>& copies) {
   std::set<Folder> folders;
   for (const CopyId& copy : copies) {
-    if (const auto file = files.Find(copy)) {
-      file->Sync();
-      folders.insert(Folder::Of(copy));
-    }
+    if (files.Sync(copy)) folders.insert(Folder::Of(copy));
   }
   for (const Folder folder : folders) {
     files.SyncNames(folder);
@@ -132,7 +132,7 @@ void UnsyncedCopies::Sync(CopyFiles& files) const {
   SyncCopies(files, created_);
   // Their names were synced with their first bytes.
   for (const CopyId& copy : grown_) {
-    if (const auto file = files.Find(copy)) file->Sync();
+    files.Sync(copy);
   }
 }
 
@@ -152,7 +152,9 @@ std::map<size_t, Error> WriteToCopies(CopyFiles& files, std::span<const JournalR
   for (const size_t place : places) {
     const JournalRecord& record = records[place];
     try {
-      files.OpenToWrite(record.copy, record.offset)->Write(record.offset, record.bytes);
+      auto file = files.OpenToWrite(record.copy, record.offset);
+      file->Write(record.offset, record.bytes);
+      files.written().Keep(record.copy, std::move(file));
     } catch (const Error& error) {
       errors.emplace(place, error);
     }

@@ -45,7 +45,7 @@ struct Salvaged {
   HARBOR_FIELDS(bytes, unreadable_until);
 };
 
-// As ReadBlocks, but a bad sector costs only its own page.
+// As ReadBlocks, but a bad sector costs only its own page. Still kIo if the whole disk fails.
 struct SalvageBlocks {
   static constexpr std::string_view kMethod = "blocks.salvage";
   using Reply = Salvaged;

@@ -1,6 +1,6 @@
 #include "storage/blocks/read_watch.h"
 
-#include "storage/blocks/journal_files.h"
+#include "storage/blocks/bad_pages.h"
 
 namespace harbor {
 namespace {
@@ -8,29 +8,19 @@ namespace {
 constexpr Duration kTestInterval = 5s;
 constexpr Duration kLongestTest = 1min;
 
-Task<bool> FailsToRead(std::shared_ptr<Disk> disk, std::string path) {
-  const Result<> read = co_await Try(Blocking([disk, path] {
-    const auto file = disk->OpenToRead(path);
-    file->Uncache();
-    file->Read(0, 1);
-  }));
-  co_return read.Is(Fault::kIo);
-}
-
 }  // namespace
 
 Task<> ReadWatch::Run() {
   while (true) {
     co_await Sleep(kTestInterval);
-    bool failed = !writes_.problem().empty();
     overdue_at_ = Now() + kLongestTest;
-    // Two files, so that one bad sector condemns no disk.
-    for (size_t side = 0; side < 2 && failed; ++side) {
-      failed = co_await FailsToRead(disk_, JournalPath(side));
-    }
-    failed_ = failed;
+    failed_ = !writes_.problem().empty() && co_await FailsNow();
     overdue_at_ = kNever;
   }
+}
+
+Task<bool> ReadWatch::FailsNow() {
+  return Blocking([disk = disk_] { return !ReadsAnything(*disk); });
 }
 
 }  // namespace harbor

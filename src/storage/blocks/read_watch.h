@@ -12,6 +12,8 @@ class ReadWatch {
 
   // Never ends.
   Task<> Run();
+  // Tries a read of its own.
+  Task<bool> FailsNow();
   // Whether its reads fail or hang, as well as its writes.
   bool failing() const { return failed_ || Now() >= overdue_at_; }
 

@@ -84,7 +84,6 @@ class Store final : public BlockStore {
   KnownLogs logs_;
   RestingTables resting_;
   Mutex listing_;
-  bool counted_ = false;
   Signal count_ended_;
   std::set<CopyId> deleted_;
   std::deque<CopyId> deleted_in_order_;

@@ -48,6 +48,9 @@ Future<> Store::Accept(AppendBlocks request) {
   if (!space_.Admits(request.priority, size)) {
     Fail(Fault::kNoSpace, "the disk is full: {} bytes are free", space_.free());
   }
+  if (space_.MustAwaitCount(request.priority, size)) {
+    Fail(Fault::kUnavailable, "the disk's space is still being counted");
+  }
   if (UnsyncedBytes(request.priority) + size > kMaxUnsyncedBytes) {
     Fail(Fault::kUnavailable, "the disk is overloaded");
   }
@@ -72,6 +75,7 @@ Task<> Store::Write(KnownLog& log, KnownCopy& copy, JournalRecord record, Priori
   const uint32_t turn = copy.turns++;
   const size_t size = record.bytes.size();
   space_.Take(size);
+  space_.NoteAppend(size);
   UnsyncedBytes(priority) += size;
   std::optional<CommitWaits::Wait> wait;
   if (priority == Priority::kCommit) wait = commit_waits_.Begin();

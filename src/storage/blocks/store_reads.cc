@@ -18,7 +18,13 @@ Task<Bytes> Store::Read(ReadBlocks request) {
 }
 
 Task<Salvaged> Store::Salvage(SalvageBlocks request) {
-  return ReadWhatIsLeft({request.copy, {{request.offset, request.size}}});
+  ReadRanges one{request.copy, {{request.offset, request.size}}};
+  Salvaged read = co_await ReadWhatIsLeft(std::move(one));
+  // Such a disk may come back whole, so its errors must not pass for lost sectors.
+  if (read.unreadable_until > 0 && co_await reads_.FailsNow()) {
+    Fail(Fault::kIo, "this disk fails to read");
+  }
+  co_return read;
 }
 
 Task<Bytes> Store::ReadMany(ReadRanges request) {

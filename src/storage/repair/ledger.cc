@@ -113,11 +113,25 @@ void Ledger::FollowOpenExtents() {
 Task<> Ledger::Review() {
   uint64_t stripes = 0;
   uint64_t data_bytes = 0;
+  std::vector<NodeId> drained;
+  for (const auto& [id, member] : cluster_.view().members) {
+    if (member.duty == Duty::kDraining) drained.push_back(id);
+  }
+  const auto forget_holders = [&drained](const Extent& extent) {
+    std::erase_if(drained, [&](NodeId node) {
+      return std::ranges::count(extent.holders, node, &Holder::node) > 0;
+    });
+  };
   const auto visit = [&](const Extent& extent) {
+    forget_holders(extent);
     stripes += extent.stripes;
     data_bytes += extent.payload_bytes;
     Assess(extent.id, &extent);
   };
+  // One that is sealed during the walk may be missed by it.
+  for (const Extent& extent : catalog_.open()) {
+    forget_holders(extent);
+  }
   co_await VisitSealed(catalog_, visit);
   FollowOpenExtents();
   for (const auto& [id, extent] : open_) {
@@ -125,6 +139,7 @@ Task<> Ledger::Review() {
   }
   stripes_ = stripes;
   health_.data_bytes = data_bytes;
+  health_.drained = std::move(drained);
 
   std::vector<CopyId> gone;
   for (const auto& [id, wound] : wounds_) {

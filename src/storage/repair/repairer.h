@@ -16,10 +16,11 @@ struct RepairOptions {
 struct StripeHealth {
   std::vector<uint64_t> stripes_by_lost;  // Index: blocks lost or out of reach.
   uint64_t bytes_to_rebuild = 0;
-  uint64_t data_bytes = 0;     // Payload of all extents.
-  bool surveyed = false;       // False until every live holder has said what it has.
-  uint64_t bytes_waiting = 0;  // Of those to rebuild: not due, since their nodes may yet return.
-  HARBOR_FIELDS(stripes_by_lost, bytes_to_rebuild, data_bytes, surveyed, bytes_waiting);
+  uint64_t data_bytes = 0;      // Payload of all extents.
+  bool surveyed = false;        // False until every live holder has said what it has.
+  uint64_t bytes_waiting = 0;   // Of those to rebuild: not due, since their nodes may yet return.
+  std::vector<NodeId> drained;  // The draining nodes that hold no part of any extent.
+  HARBOR_FIELDS(stripes_by_lost, bytes_to_rebuild, data_bytes, surveyed, bytes_waiting, drained);
 };
 
 struct RepairCounters {

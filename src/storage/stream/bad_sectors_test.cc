@@ -55,6 +55,32 @@ TEST(BadSectors, AHolderThatCannotReadTheLastStripeDoesNotLackIt) {
   EXPECT_FALSE(RecoverAfterRestart(rig, written.extent()));
 }
 
+TEST(BadSectors, OneOverAStripeThatNoOtherHolderTookHoldsUpNoTakeover) {
+  StoreRig rig({1, 2}, 3);
+  const StoreRig::Written written = rig.WriteLog({100, 100});
+  const Extent& extent = written.extent();
+  RestartAll(rig);
+  for (const size_t index : {1, 2}) {
+    rig.Overwrite(extent, index, rig.CopyOf(extent, index).substr(0, extent.length / 2));
+  }
+  rig.BreakSector(extent, 0, 0);
+  const auto recovered = RecoverAfterRestart(rig, extent);
+  ASSERT_TRUE(recovered);
+  EXPECT_EQ(recovered->stripes.size(), 1);
+}
+
+TEST(BadSectors, ADiskThatReadsNothingIsWaitedForSinceItMayComeBack) {
+  StoreRig rig({1, 2}, 3);
+  const StoreRig::Written written = rig.WriteLog({100, 100});
+  const Extent& extent = written.extent();
+  RestartAll(rig);
+  for (const size_t index : {1, 2}) {
+    rig.Overwrite(extent, index, rig.CopyOf(extent, index).substr(0, extent.length / 2));
+  }
+  rig.HolderOf(extent, 0).machine.drive().dead = true;
+  EXPECT_FALSE(RecoverAfterRestart(rig, extent));
+}
+
 TEST(BadSectors, CellsInDifferentPartsOfOneRowAreDecodedAround) {
   for (const bool unreadable : {false, true}) {
     StoreRig rig(kWide, 14);

@@ -13,6 +13,10 @@ constexpr uint64_t kSectorBytes = 512;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kAskAgainInterval = 3s;
+// So many answers in a row show that a sector is lost, and that the error was no passing one.
+constexpr size_t kAnswersWithALostSector = 4;
+// A disk may take many seconds over a bad sector.
+constexpr Duration kLongestRead = 1min;
 
 // What one fenced holder has.
 struct Answer {
@@ -22,7 +26,7 @@ struct Answer {
   uint64_t unreadable_until = 0;  // Zeros before this may stand for bytes that it has.
 };
 
-Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
+Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder, Duration patience) {
   const CallOptions fence_options{Priority::kCommit, 2s};
   auto reply = co_await Try(cluster.Call(holder.node, FenceLog{epoch, holder.copy}, fence_options));
   // That is one lost disk, and says no more and no less than an empty one.
@@ -33,16 +37,17 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder) {
     // Only the process that was fenced speaks for the copy.
     Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(holder.node));
     callee.party.incarnation = fenced.incarnation;
-    Salvaged read = co_await SalvageWholeCopy(cluster.network(), callee, holder.copy);
+    Salvaged read = co_await SalvageWholeCopy(cluster.network(), callee, holder.copy, patience);
     answer.copy = std::move(read.bytes);
     answer.unreadable_until = read.unreadable_until;
   }
   co_return answer;
 }
 
-Task<Answer> AskAfter(Duration pause, Cluster& cluster, Epoch epoch, Holder holder) {
+Task<Answer> AskAfter(Duration pause, Cluster& cluster, Epoch epoch, Holder holder,
+                      Duration patience) {
   if (pause > 0s) co_await Sleep(pause);
-  co_return co_await FenceAndRead(cluster, epoch, holder);
+  co_return co_await FenceAndRead(cluster, epoch, holder, patience);
 }
 
 // Whether these bytes of a copy could be an append that a power cut interrupted. That leaves some
@@ -76,11 +81,16 @@ class Judge {
         extent_(extent),
         end_(end),
         answers_(extent.holders.size()),
-        tried_(extent.holders.size()) {}
+        tried_(extent.holders.size()),
+        unreadable_answers_(extent.holders.size()) {}
 
   void Hear(size_t index, std::optional<Answer> answer) {
     tried_[index] = true;
-    if (answer) answers_[index] = std::move(answer);
+    if (!answer) return;
+    const bool same =
+        answers_[index] && answers_[index]->unreadable_until == answer->unreadable_until;
+    unreadable_answers_[index] = same ? unreadable_answers_[index] + 1 : 1;
+    answers_[index] = std::move(answer);
   }
 
   // A committed stripe may never have reached s holders, where s is the number of extra ones.
@@ -92,7 +102,7 @@ class Judge {
   //  m+s+1 lack it or are evicted, and s+1 know the extent but not it        drop
   //  Otherwise                                                               wait
   //
-  // A damaged block is lacked, but its holder knew the stripe.
+  // A damaged block is lacked, as is one in a lost sector, but its holder knew the stripe.
   // With trailers, it is enough that so many lack the stripe after it: then nothing relied on it.
   bool Decided() {
     while (!AtRecordedEnd() && KeepNextStripe()) {
@@ -127,9 +137,11 @@ class Judge {
   // Where the first stripe that does not count would start.
   uint64_t Cut() const { return std::max(offset_, end_.recorded.value_or(0)); }
 
-  // One that cannot read all that it has from the next stripe on neither lacks it nor has it.
+  // Whether it read all that it has from the next stripe on.
+  bool ReadItsEnd(size_t index) const { return answers_[index]->unreadable_until <= offset_; }
   bool IsHeard(size_t index) const {
-    return answers_[index] && answers_[index]->unreadable_until <= offset_;
+    return answers_[index] &&
+           (ReadItsEnd(index) || unreadable_answers_[index] >= kAnswersWithALostSector);
   }
 
   const Member* MemberAt(size_t index) const {
@@ -207,7 +219,7 @@ class Judge {
     for (size_t i = 0; i < answers_.size(); ++i) {
       const bool lacks = IsHeard(i) && (nth > 1 || !NextBlock(i));
       if (lacks || (!IsHeard(i) && IsEvicted(i))) ++lacking;
-      if (!lacks || !answers_[i]->length) continue;
+      if (!lacks || !answers_[i]->length || !ReadItsEnd(i)) continue;
       if (!HasTraceOf(nth, answers_[i]->copy, extent_.id, offset_)) ++witnesses;
     }
     // So many disks may have forgotten it, though a landing stream's own code would bear more.
@@ -220,17 +232,18 @@ class Judge {
   ExtentEnd end_;
   std::vector<std::optional<Answer>> answers_;
   std::vector<bool> tried_;
+  std::vector<size_t> unreadable_answers_;  // In a row, that could not read the same last page.
   std::vector<Stripe> kept_;
   uint64_t offset_ = 0;
 };
 
 }  // namespace
 
-Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy) {
+Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy, Duration patience) {
   Salvaged all;
   while (true) {
-    auto piece =
-        co_await Try(network.Call(node, SalvageBlocks{copy, all.bytes.size(), kReadBytes}));
+    auto piece = co_await Try(network.Call(node, SalvageBlocks{copy, all.bytes.size(), kReadBytes},
+                                           {.timeout = patience}));
     if (piece.Is(Fault::kNotFound)) co_return all;
     all.bytes += piece->bytes;
     all.unreadable_until = std::max(all.unreadable_until, piece->unreadable_until);
@@ -256,8 +269,9 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
   HARBOR_CHECK(epoch > extent.id.epoch);
   Judge judge(cluster, extent, end);
   Gather<Answer> answers;
+  std::vector<Duration> patience(extent.holders.size(), CallOptions{}.timeout);
   const auto ask = [&](size_t i, Duration pause) {
-    answers.Add(i, AskAfter(pause, cluster, epoch, extent.holders[i]));
+    answers.Add(i, AskAfter(pause, cluster, epoch, extent.holders[i], patience[i]));
   };
   for (size_t i = 0; i < extent.holders.size(); ++i) {
     ask(i, 0s);
@@ -268,6 +282,9 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       if (answer->result.Is(Fault::kFenced)) *answer->result;
       const bool ok = answer->result.ok();
       judge.Hear(answer->tag, ok ? std::optional(std::move(*answer->result)) : std::nullopt);
+      if (answer->result.Is(Fault::kTimeout) && cluster.Healthy(extent.holders[answer->tag].node)) {
+        patience[answer->tag] = std::min(2 * patience[answer->tag], kLongestRead);
+      }
       // A disk that comes back may have more than the one that answered.
       ask(answer->tag, ok ? kAskAgainInterval : kRetryInterval);
       if (Now() < report_at) continue;

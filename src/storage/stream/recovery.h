@@ -43,7 +43,8 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
                                     WaitReport waiting);
 
 // All that a node has of a copy, which may be nothing.
-Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy);
+Task<Salvaged> SalvageWholeCopy(Network& network, Callee node, CopyId copy,
+                                Duration patience = CallOptions{}.timeout);
 // The same, but throws kIo if any of it cannot be read.
 Task<Bytes> ReadWholeCopy(Network& network, Callee node, CopyId copy);
 

@@ -1,0 +1,60 @@
+// A node that answers the others and reaches etcd, but whose own calls to them fail.
+
+#include <gtest/gtest.h>
+
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+void ExpectItAloneToStayDown(size_t nodes, bool refused) {
+  Plan plan = QuietSite({1, 2}, nodes);
+  plan.logs = nodes;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(3s);
+  const std::string broken = scenario.Owner(site).name();
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool is_reply = message.reply != nullptr;
+    const std::string& caller = is_reply ? message.to.name : message.from.name;
+    if (caller != broken || message.from.name == message.to.name) return Scenario::Fate{};
+    if (refused && is_reply) *message.reply = Error(Fault::kUnreachable, "refused");
+    return Scenario::Fate{.lost = !refused};
+  };
+  scenario.RunFor(20s);
+  for (int looks = 0; looks < 100; ++looks) {
+    scenario.RunFor(300ms);
+    for (const View view = site.view(); const auto& [id, member] : view.members) {
+      ASSERT_EQ(member.up, member.name != broken) << member.name;
+    }
+  }
+  scenario.Write();
+  scenario.Finish();
+}
+
+TEST(CannotCallOut, ANodeWhoseCallsAreDroppedMarksItselfDown) {
+  ExpectItAloneToStayDown(4, /*refused=*/false);
+  ExpectItAloneToStayDown(6, /*refused=*/false);
+}
+
+TEST(CannotCallOut, SoDoesOneWhoseCallsAreRefused) { ExpectItAloneToStayDown(6, /*refused=*/true); }
+
+TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(3s);
+  const Node& survivor = scenario.Owner(site);
+  for (Node& node : site.nodes()) {
+    if (&node != &survivor) node.machine.LosePower();
+  }
+  scenario.RunFor(20s);
+  for (const View view = site.view(); const auto& [id, member] : view.members) {
+    EXPECT_EQ(member.up, id == survivor.id()) << member.name;
+  }
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
