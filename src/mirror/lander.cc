@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
+#include "log/owner/loss.h"
 #include "mirror/voiding.h"
 
 namespace harbor {
@@ -16,13 +17,19 @@ constexpr size_t kMaxSealedExtents = 8;
 constexpr Duration kRemindTick = 10ms;
 constexpr Duration kTrimInterval = 500ms;
 constexpr Duration kLagCountsFor = 1s;
+// For repair to find out whether an extent that could not be read is lost.
+constexpr Duration kSurveyTime = 1s;
+
+std::vector<Piece> PiecesOf(const Chunk& record) {
+  return UnpackWhole<std::vector<Piece>>("a landing record", record.bytes);
+}
 
 }  // namespace
 
 std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
   std::vector<std::pair<Piece, Position>> pieces;
   for (const Chunk& record : UnpackStripe<LogStripe>(stripe).chunks) {
-    for (Piece& piece : UnpackWhole<std::vector<Piece>>("a landing record", record.bytes)) {
+    for (Piece& piece : PiecesOf(record)) {
       pieces.emplace_back(std::move(piece), record.first);
     }
   }
@@ -32,7 +39,10 @@ std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
 Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer) {
   TakenOver taken = co_await TakeOver(context);
   auto lander = std::make_unique<Lander>(context, taken, repairer);
-  co_await lander->Replay();
+  const Result<> replayed = co_await Try(lander->Replay());
+  if (replayed.Is(Fault::kUnavailable)) co_await lander->WaitWhileLost();
+  if (!replayed.ok()) throw Error(replayed.error());
+  lander->ReplayLastRecords(taken);
   if (context.accepted_loss != AcceptedLoss::kNone) {
     lander->Void(LogsThatRestOn(lander->state().settings, lander->id()));
   }
@@ -75,6 +85,23 @@ Task<> Lander::ReplayExtent(Extent extent) {
     }
     offset = stripes.back().next_offset;
   }
+}
+
+void Lander::ReplayLastRecords(const TakenOver& taken) {
+  for (const Chunk& record : taken.last_records) {
+    for (Piece& piece : PiecesOf(record)) {
+      if (taken.last_is_unsure) unsure_.push_back(piece);
+      hold_.Add(std::move(piece), record.first);
+    }
+  }
+}
+
+Task<> Lander::WaitWhileLost() {
+  do {
+    co_await context.closing.WaitFor(kSurveyTime);
+    if (context.closed) throw Error(*context.closed);
+    NoteLostExtents(context, state(), repair->LostExtents());
+  } while (context.has_lost);
 }
 
 void Lander::CheckTakes(const Land& batch) {
@@ -169,7 +196,12 @@ Future<Collected> Lander::Answer(Collect request) { return Start(scope, AnswerNo
 Task<Collected> Lander::AnswerNow(Collect request) {
   hold_.Obey(request, Now());
   if (request.linearizable) co_await proof.Prove();
-  co_return hold_.Answer(request);
+  Collected answer = hold_.Answer(request);
+  for (const Piece& piece : unsure_) {
+    const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
+    if (piece.log == request.log && is_news) answer.unsure.push_back(piece.chunk);
+  }
+  co_return answer;
 }
 
 void Lander::Void(std::span<const LogId> logs) {

@@ -35,6 +35,8 @@ class Lander : public LogStore {
 
   Task<> Replay();
   Task<> ReplayExtent(Extent extent);
+  void ReplayLastRecords(const TakenOver& taken);
+  Task<> WaitWhileLost();
   void CheckTakes(const Land& batch);
   Task<> CommitBatches();
   // Yields the record's position.
@@ -44,6 +46,7 @@ class Lander : public LogStore {
   Task<> KeepTrimmed();
 
   LandingHold hold_;
+  std::vector<Piece> unsure_;  // Below full width, those that are on too few disks.
   std::deque<Waiting> waiting_;
   Arrivals arrivals_{3ms};
   size_t waiting_bytes_ = 0;

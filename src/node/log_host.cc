@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
 #include "log/owner/heir_warming.h"
 #include "mirror/recollection.h"
@@ -17,6 +19,11 @@ constexpr Duration kSettleTime = 1s;
 // So that the first nodes of a site to start do not try to adopt everything.
 constexpr size_t kMaxOpening = 16;
 constexpr Duration kHandOverWait = 3s;
+// Each node in line gets this long to claim an ownerless log, before the next tries too.
+constexpr Duration kClaimTime = 5s;
+constexpr Duration kHeirCheckTime = 2s;
+constexpr Duration kLongestStop = 2s;
+constexpr Duration kLastCommitWait = 200ms;
 constexpr Duration kPrepareWait = 1s;
 constexpr Duration kLongestFarewell = 300ms;
 // For those who poll a watermark to see where it ended.
@@ -67,6 +74,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
                    .health = open_log.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
+  status.unreadable = !open_log.applier.problem().empty();
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.role == Role::kStandby && end.position > 0) {
     status.staleness_ms = open_log.executor.clock().StalenessMs();
@@ -100,7 +108,8 @@ Task<> LogHost::Run() {
     const bool settled = Now() >= settled_at;
     Reconcile(logs, settled);
     share_->logs = std::max<size_t>(held_.size(), 1);
-    co_await changed_.Wait(settled ? kNever : settled_at);
+    const Instant look_again = ownerless_since_.empty() ? kNever : Now() + 1s;
+    co_await changed_.Wait(settled ? look_again : settled_at);
     // Changes come in bursts, and planning looks at every node and log.
     co_await Sleep(Duration(20 * view().members.size()));
   }
@@ -114,7 +123,7 @@ Task<> LogHost::ForwardViewChanges() {
 }
 
 void LogHost::Reconcile(Scope& logs, bool balance) {
-  if (!view().Find(self())->Alive()) return;
+  if (!view().Find(self())->Alive() || stopped_) return;
   size_t opening = std::ranges::count_if(held_, [](const auto& held) {
     const std::optional<LogContext>& context = held.second.context;
     return !held.second.open && !held.second.lander && (!context || context->problem.empty());
@@ -132,9 +141,13 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   const bool can_create = balance && view().members.size() >= founders;
   std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
+  auto were_ownerless = std::exchange(ownerless_since_, {});
   for (const Move& move : moves) {
-    if (move.from == NodeId{} && move.to == self()) {
-      if (can_create || view().OwnerOf(move.log).node != NodeId{}) adopt(move.log);
+    if (move.from == NodeId{}) {
+      if (!can_create && view().OwnerOf(move.log).node == NodeId{}) continue;
+      const Instant since = were_ownerless.try_emplace(move.log, Now()).first->second;
+      ownerless_since_[move.log] = since;
+      if (move.to == self() || IsMyTurnToStandIn(move, since)) adopt(move.log);
     } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
       // The plan shifts as other logs land, but the first heir may have begun to prepare.
       const Member* heir = view().Find(held->second.heir);
@@ -143,6 +156,13 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
       changed_.Notify();
     }
   }
+}
+
+// The heir may be cut off from etcd, and then it cannot even say so.
+bool LogHost::IsMyTurnToStandIn(const Move& move, Instant ownerless_since) const {
+  const auto turns = static_cast<size_t>((Now() - ownerless_since) / kClaimTime);
+  if (turns == 0) return false;
+  return std::ranges::count(StandIns(view(), move) | std::views::take(turns), self()) > 0;
 }
 
 Task<> LogHost::Hold(LogId log) {
@@ -176,8 +196,13 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   Claim claim = co_await Claim::Win(cluster_, log);
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;
-  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held), VoidGrantsWhileLost(context));
+  PassOnConsent(context);
+  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held), UntilStopped(held),
+                   VoidGrantsWhileLost(context));
   if (context.repair != nullptr) context.repair->DeleteReleased();
+  // The heir may be about to stop too.
+  if (stopped_ || view().Find(self())->stopping) co_await RecordEnds(held);
+  if (stopped_) co_return;
   if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   co_await context.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
@@ -202,6 +227,7 @@ Task<> LogHost::Serve(Held& held) {
     const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
     held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
+  consents_.erase(log);
   spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
                held.open ? held.open->open_log.entries.last() : held.lander->writer->end().position,
                Raw(context.claim.epoch()), (Now() - start) / 1ms,
@@ -218,11 +244,39 @@ Task<> LogHost::UntilClosed(LogContext& context) {
   Fail(Fault::kFenced, "another node has claimed it");
 }
 
+// Returns once the log has an heir that could claim it. A log that is handed to any other node has
+// a live owner in etcd, so nobody would step in.
+Task<> LogHost::AwaitHeir(Held& held) {
+  const auto can_claim = [this](NodeId node) {
+    return Try(cluster_.Call(node, CheckHeir{}, {.timeout = kHeirCheckTime}));
+  };
+  while (true) {
+    while (held.heir == NodeId{}) {
+      co_await changed_.Wait();
+    }
+    NodeId heir = held.heir;
+    bool found = (co_await can_claim(heir)).ok();
+    // A move that only evens out the load is not worth making to another node.
+    if (!found && !FitOwners(view()).MayKeep(*view().Find(self()))) {
+      for (const NodeId node : StandIns(view(), {held.context->claim.log(), self(), heir})) {
+        heir = node;
+        found = (co_await can_claim(heir)).ok();
+        if (found) break;
+      }
+    }
+    if (found) {
+      held.heir = heir;
+      co_return;
+    }
+    held.heir = {};
+    co_await Sleep(kHeirCheckTime);
+    changed_.Notify();
+  }
+}
+
 // Returns once the log may be closed with no write left in doubt, or has had its time to get there.
 Task<> LogHost::HandOver(Held& held) {
-  while (held.heir == NodeId{}) {
-    co_await changed_.Wait();
-  }
+  co_await AwaitHeir(held);
   if (!held.open) co_return;
   OpenLog& open_log = held.open->open_log;
   co_await WarmHeir(cluster_, open_log.id(), *open_log.directory, held.heir);
@@ -238,7 +292,43 @@ Task<> LogHost::HandOver(Held& held) {
   const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await SleepUntil(source_ready);
-  co_await FirstOf(open_log.Quiesce(), Pause(kHandOverWait));
+  co_await FirstOf(Quiesce(held), Pause(kHandOverWait));
+}
+
+Task<> LogHost::Quiesce(Held& held) {
+  co_await held.open->open_log.Quiesce();
+  held.quiet = true;
+}
+
+Task<> LogHost::UntilStopped(Held& held) {
+  while (!stopped_ || !(held.open || held.lander)) {
+    co_await changed_.Wait();
+  }
+  if (held.open) co_await FirstOf(Quiesce(held), Pause(kLastCommitWait));
+}
+
+Task<> LogHost::RecordEnds(Held& held) {
+  LogStore* store = held.lander.get();
+  if (held.open) store = &held.open->open_log;
+  if (store == nullptr) co_return;
+  const std::optional<Pointer> pointer = store->Freeze();
+  // A standby stores landed entries without the turn.
+  if (!held.quiet || store->state().settings.role != Role::kPrimary) held.Close();
+  if (!pointer) co_return;
+  co_await FirstOf(held.context->claim.MovePointer(PackMeta(*pointer)), Pause(kLongestStop));
+}
+
+Task<> LogHost::Stop() {
+  stopped_ = true;
+  changed_.Notify();
+  const auto is_busy = [](const auto& entry) {
+    const Held& held = entry.second;
+    return held.open || held.lander || !held.context || held.context->problem.empty();
+  };
+  const Instant give_up = Now() + kLongestStop;
+  while (std::ranges::any_of(held_, is_busy) && Now() < give_up) {
+    co_await changed_.Wait(give_up);
+  }
 }
 
 Task<> LogHost::ConnectToSinks(LogId log) {
@@ -291,15 +381,44 @@ void LogHost::FailNotOpen(LogId log) const {
 Position LogHost::Accept(const AcceptLoss& request) {
   const auto held = held_.find(request.log);
   if (held != held_.end() && held->second.context && held->second.context->has_lost) {
-    LogContext& context = *held->second.context;
-    if (context.claim.epoch() != request.epoch)
-      Fail(Fault::kRefused, "it has moved; run this again");
-    if (context.accepted_loss >= request.loss) throw Error(Fault::kRefused, context.problem);
-    context.accepted_loss = request.loss;
-    context.has_lost = false;
+    Consider(request, *held->second.context);
   }
   if (IsLandingStream(request.log)) return GetLander(request.log).writer->end().position;
-  return Get(request.log).open_log.entries.last();
+  OpenLog& open_log = Get(request.log).open_log;
+  const Applier& applier = open_log.applier;
+  const bool replays = applier.applied() < open_log.state().SealedEnd().position;
+  if (open_log.whole() && (replays || !applier.problem().empty())) {
+    Fail(Fault::kNotOwner, "log {} cannot be read yet. {}", Raw(request.log), applier.problem());
+  }
+  open_log.context.accepted_loss = AcceptedLoss::kNone;
+  return open_log.entries.last();
+}
+
+void LogHost::Consider(const AcceptLoss& request, LogContext& context) {
+  if (context.closed) return;
+  const bool is_repeat = context.accepted_loss >= request.loss;
+  // What the takeover was allowed does not cover a loss that came to light after it.
+  if (!context.lost_extents.empty()) context.accepted_loss = AcceptedLoss::kNone;
+  if (context.claim.epoch() != request.epoch) {
+    Fail(Fault::kRefused, "it has been opened anew, so run this again: {}", context.problem);
+  }
+  if (is_repeat || request.loss < context.remedy) throw Error(Fault::kRefused, context.problem);
+  if (context.lost_extents.empty()) {
+    context.accepted_loss = request.loss;
+    context.has_lost = false;
+    return;
+  }
+  consents_[request.log] = {request.epoch, request.loss, context.lost_extents};
+  context.Close(Error(Fault::kNotOwner, "going on without its lost data"));
+}
+
+void LogHost::PassOnConsent(LogContext& context) {
+  auto consent = consents_.extract(context.claim.log());
+  if (!consent || Raw(consent.mapped().epoch) + 1 != Raw(context.claim.epoch())) return;
+  context.accepted_loss = consent.mapped().loss;
+  context.given_up = consent.mapped().extents;
+  consent.mapped().epoch = context.claim.epoch();
+  consents_.insert(std::move(consent));
 }
 
 Task<> LogHost::WaitIfOpening(LogId log) {

@@ -5,6 +5,7 @@
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
 #include "node/core_options.h"
+#include "node/loss_watch.h"
 #include "node/messages.h"
 #include "node/stall_watch.h"
 
@@ -19,6 +20,7 @@ class LogHost final : public LogRouter {
     LogMirror mirror;
     Comparisons comparisons{open_log};
     StallWatch stalls{open_log};
+    LossWatch losses{open_log};
   };
 
   LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)
@@ -26,6 +28,8 @@ class LogHost final : public LogRouter {
 
   // Never ends. Cancelling it closes every log.
   Task<> Run();
+  // Closes the logs that found no heir, and records where they end. Takes a moment at most.
+  Task<> Stop();
 
   std::shared_ptr<ServedLog> Find(LogId log) override;
   std::shared_ptr<ServedLog> FindLeaving(LogId log) override;
@@ -60,7 +64,8 @@ class LogHost final : public LogRouter {
     std::optional<LogContext> context;
     std::unique_ptr<Hosted> open;
     std::unique_ptr<Lander> lander;
-    NodeId heir{};  // Set once it is being handed over.
+    NodeId heir{};       // Set once it is being handed over.
+    bool quiet = false;  // No commit is in flight, and none will start.
 
     void Close() {
       open.reset();
@@ -68,15 +73,29 @@ class LogHost final : public LogRouter {
     }
   };
 
+  // An operator's leave for the next takeover here to do without these extents.
+  struct Consent {
+    Epoch epoch{};  // It lapses if any other node claims the log after this.
+    AcceptedLoss loss{};
+    std::vector<CopyId> extents;
+  };
+
   std::vector<LogStatus> StatusWhere(bool of_streams) const;
+  void Consider(const AcceptLoss& request, LogContext& context);
+  void PassOnConsent(LogContext& context);
   [[noreturn]] void FailNotOpen(LogId log) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);
+  bool IsMyTurnToStandIn(const Move& move, Instant ownerless_since) const;
   Task<> Hold(LogId log);
   Task<> ClaimAndServe(LogId log, Held& held);
   Task<> Serve(Held& held);
   Task<> UntilClosed(LogContext& context);
+  Task<> AwaitHeir(Held& held);
   Task<> HandOver(Held& held);
+  Task<> UntilStopped(Held& held);
+  static Task<> Quiesce(Held& held);
+  static Task<> RecordEnds(Held& held);
 
   Cluster& cluster_;
   EngineFactory& engines_;
@@ -86,6 +105,9 @@ class LogHost final : public LogRouter {
   PeerLinks links_{cluster_};
   FoundingCheck founding_{cluster_, links_};
   std::map<LogId, Held> held_;
+  std::map<LogId, Instant> ownerless_since_;
+  std::map<LogId, Consent> consents_;
+  bool stopped_ = false;
   Signal changed_;
 };
 

@@ -53,6 +53,11 @@ Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit
   co_return {};
 }
 
+Task<Empty> OnCheckHeir(Cluster& cluster) {
+  co_await cluster.Commit({.get = {SettingsKey()}});
+  co_return {};
+}
+
 void CheckRoute(const LogHost& host, const Route& route) {
   const ClusterId own = host.view().settings.id;
   if (route.to != own || route.from == own) Fail(Fault::kRefused, "this is not the peer meant");
@@ -131,8 +136,20 @@ Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
   return sink.Take(std::move(request)).Get();
 }
 
+// For work that would wait until nodes return.
+Task<> FailOnceShortOfNodes(const LogContext& context) {
+  while (!context.LacksNodes()) {
+    co_await Sleep(1s);
+  }
+  Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
+}
+
+Task<> Finish(Future<> work) { co_await work.Get(); }
+
 Task<Empty> FlushAndTrim(OpenLog& open_log, CheckpointLog /*request*/) {
-  co_await open_log.Checkpoint();
+  // A commit must not be cancelled, so the work itself goes on.
+  co_await FirstOf(Finish(Start(open_log.scope, open_log.Checkpoint())),
+                   FailOnceShortOfNodes(open_log.context));
   co_return {};
 }
 
@@ -168,7 +185,9 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
 Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
   while (open_log.state().settings.version < request.settings_version) {
     if (!open_log.context.writable) throw Error(Fault::kUnavailable, open_log.context.problem);
-    co_await open_log.directory->changed().Wait();
+    if (!co_await open_log.directory->changed().WaitFor(5s) && open_log.context.LacksNodes()) {
+      Fail(Fault::kUnavailable, "too few nodes are up to record the cluster's settings");
+    }
   }
   co_await open_log.ConfirmLast();
   const DirectoryState& state = open_log.state();
@@ -233,6 +252,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
+  server.Handle<CheckHeir>([&cluster](CheckHeir) { return OnCheckHeir(cluster); });
   HandleAtOwner(server, cluster, host, OnProbe);
   HandleAtOwner(server, cluster, host, ToSink<Batch>);
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });

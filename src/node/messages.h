@@ -36,9 +36,10 @@ struct LogStatus {
   int64_t stalled_ms = 0;       // For how long it has been unable to commit, if that is long.
   bool has_lost = false;        // It waits for committed data that no node has.
   WallMs last_steady_ms = 0;    // The same moment as `last_time_ms`, in its writer's steady time.
+  bool unreadable = false;      // It is open, but its state is not.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms);
+                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable);
 };
 
 struct NodeStatus {
@@ -66,6 +67,13 @@ struct PrepareToInherit {
   LogId log{};
   std::vector<NodeId> holders;
   HARBOR_FIELDS(log, holders);
+};
+
+// Succeeds if the node reaches etcd, and so could claim a log.
+struct CheckHeir {
+  static constexpr std::string_view kMethod = "node.check_heir";
+  using Reply = Empty;
+  HARBOR_FIELDS();
 };
 
 // Flushes the log's state, trims all that no peer needs, and waits until the space is free.
@@ -148,8 +156,8 @@ struct RewindLog {
   HARBOR_FIELDS(log, settings_version, last);
 };
 
-// Lets a takeover that has found committed data lost go on without it. Yields the log's end once it
-// is open. The epoch keeps a delayed request from accepting a later loss.
+// Lets a log that has found committed data lost go on without it. Yields the log's end once it can
+// be read. The epoch keeps a delayed request from accepting a later loss.
 struct AcceptLoss {
   static constexpr std::string_view kMethod = "log.accept_loss";
   using Reply = Position;

@@ -99,22 +99,19 @@ TEST_P(TornStripe, OnTheStandbyIsShippedAgain) {
   scenario.Finish();
 }
 
-TEST_P(TornStripe, StallsARecoveryOnlyIfTheFourLostHoldersCouldDecideIt) {
+TEST_P(TornStripe, StallsNoRecoveryWithoutFourHolders) {
   Scenario scenario(QuietSite(kWide, 18));
   Site& site = scenario.primary();
   const Position before = scenario.Write(3);
   const std::vector<Node*> holders = scenario.Holders(site);
   const std::span lost = std::span(holders).last(kWide.m);
-  const auto left = [&](Node* node) { return std::ranges::count(lost, node) == 0; };
-  const size_t blocks_left = std::ranges::count_if(TearStripe(scenario, site, GetParam()), left);
+  TearStripe(scenario, site, GetParam());
 
   const Stall stall = RecoverWithout(scenario, site, lost);
   for (Node* node : lost) {
     site.Destroy(*node);
   }
-  const bool decidable = blocks_left >= kWide.k || kWide.k - blocks_left > kWide.m;
-  EXPECT_EQ(stall.nodes, decidable ? std::set<std::string>{} : NamesOf(lost));
-  if (!decidable) site.ReplaceGoneNodes();
+  EXPECT_EQ(stall.nodes, std::set<std::string>{});
   EXPECT_TRUE(scenario.Attempt(Operator::AwaitLogs(site))->logs.empty());
   EXPECT_GE(scenario.ReadAll(site), before);
   site.ReplaceGoneNodes();

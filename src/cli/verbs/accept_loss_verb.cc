@@ -11,7 +11,7 @@ class AcceptLossVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("--log", log_, "Only this log");
-    app.add_flag("--empty", empty_, "Give up the whole log, and not only its lost end");
+    app.add_flag("--empty", empty_, "Give up the whole log, and not only what is lost");
     app.add_flag("--yes", yes_, "Confirm: acknowledged writes are given up for good");
   }
 

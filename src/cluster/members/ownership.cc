@@ -141,4 +141,11 @@ std::vector<Move> PlanMoves(const View& view, bool balance) {
   return moves;
 }
 
+std::vector<NodeId> StandIns(const View& view, const Move& move) {
+  std::vector<NodeId> nodes = FitOwners(view).nodes();
+  std::erase_if(nodes, [&move](NodeId node) { return node == move.to || node == move.from; });
+  std::ranges::sort(nodes, {}, [&move](NodeId node) { return RingPlace(node, Raw(move.log)); });
+  return nodes;
+}
+
 }  // namespace harbor

@@ -50,4 +50,7 @@ struct Move {
 // of a plan stays the same as its moves happen.
 std::vector<Move> PlanMoves(const View& view, bool balance);
 
+// The fit nodes that stand in, in this order, if a move's heir cannot claim the log.
+std::vector<NodeId> StandIns(const View& view, const Move& move);
+
 }  // namespace harbor

@@ -82,11 +82,14 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
   LogGroup unowned;
   LogGroup opening;
   LogGroup troubled;
+  LogGroup lost;
   std::vector<LogReport> all = report.logs;
   all.insert(all.end(), report.streams.begin(), report.streams.end());
   for (const LogReport& log : all) {
     if (!log.owner) {
       unowned.Add(log, *log.problem);
+    } else if (log.has_lost && log.role) {
+      lost.Add(log, *log.problem);
     } else if (!log.open) {
       opening.Add(log, log.problem.value_or("opening"));
     } else if (log.problem) {
@@ -107,6 +110,11 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
          fmt::format("The takeover of {} is not done: {}.", opening.Names(), opening.Reason()),
          "If it waits for nodes, start them. Use `harbor nodes evict` only for a disk that is gone "
          "for good."});
+  }
+  if (!lost.empty()) {
+    advice.push_back({Severity::kCritical, "lost",
+                      fmt::format("Data of {} is lost: {}.", lost.Names(), lost.Reason()),
+                      "`harbor accept-loss` without --yes changes nothing, and lists the logs."});
   }
   if (!troubled.empty()) {
     advice.push_back({Severity::kWarning, "log",
@@ -262,7 +270,8 @@ void AdviseOnStripes(const Report& report, AdviceList& advice) {
     advice.push_back({Severity::kCritical, "unreadable",
                       fmt::format("{} too few blocks in reach to be read.",
                                   CountText(*stripes.unreadable, "stripe has", "stripes have")),
-                      "Bring back the nodes that are down, with their disks. Do not evict them."});
+                      "Bring back the nodes that are down, with their disks. Do not evict them "
+                      "unless those are gone for good."});
   }
   if (const auto last = stripes.by_blocks_remaining.find(report.code.k);
       last != stripes.by_blocks_remaining.end()) {

@@ -73,12 +73,12 @@ Json ToJson(const LogPeerReport& peer) {
 }
 
 Json ToJson(const LogReport& log) {
-  return {FIELD(log, id),         FIELD(log, owner),   FIELD(log, epoch),
-          FIELD(log, open),       FIELD(log, problem), FIELD(log, role),
-          FIELD(log, writable),   FIELD(log, seeding), FIELD(log, first),
-          FIELD(log, last),       FIELD(log, applied), FIELD(log, last_time_ms),
-          FIELD(log, log_bytes),  FIELD(log, source),  FIELD(log, staleness_ms),
-          FIELD(log, stalled_ms), FIELD(log, peers)};
+  return {FIELD(log, id),           FIELD(log, owner),      FIELD(log, epoch),
+          FIELD(log, open),         FIELD(log, has_lost),   FIELD(log, problem),
+          FIELD(log, role),         FIELD(log, writable),   FIELD(log, seeding),
+          FIELD(log, first),        FIELD(log, last),       FIELD(log, applied),
+          FIELD(log, last_time_ms), FIELD(log, log_bytes),  FIELD(log, source),
+          FIELD(log, staleness_ms), FIELD(log, stalled_ms), FIELD(log, peers)};
 }
 
 Json WithLag(const Lag& lag, const Json& rest) {

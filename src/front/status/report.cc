@@ -106,9 +106,10 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   report.owner = claim.node->status.name;
   report.epoch = log.epoch;
   report.problem = UnlessEmpty(log.problem);
+  report.has_lost = log.has_lost;
   if (!log.open) return report;
 
-  report.open = true;
+  report.open = !log.unreadable;
   report.role = log.role;
   report.writable = log.writable;
   report.stalled_ms = log.stalled_ms;
@@ -119,7 +120,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   if (log.last_time_ms != 0) report.last_time_ms = log.last_time_ms;
   report.log_bytes = log.log_bytes;
   report.source = UnlessEmpty(log.source);
-  report.staleness_ms = log.staleness_ms;
+  if (report.open) report.staleness_ms = log.staleness_ms;
   for (const auto& [name, peer] : log.peers) {
     report.peers[name] = {peer.watermark, peer.lag_ms, peer.seeding, UnlessEmpty(peer.problem),
                           peer.obstacle};
@@ -303,6 +304,7 @@ StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
 }
 
 bool IsCurrent(const Report& report) {
+  if (report.stripes.unreadable > 0u) return false;
   if (report.source) return report.source->lag.current;
   const auto current = [](const auto& peer) { return peer.second.lag.current; };
   return report.role == Role::kPrimary && !report.peers.empty() &&
@@ -362,10 +364,10 @@ Report BuildReport(const Survey& survey) {
   }
   if (report.role == Role::kStandby) report.source = ReportSource(survey, report);
 
-  report.current = IsCurrent(report);
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.stripes = ReportStripes(survey, claims);
+  report.current = IsCurrent(report);
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   report.storage = ReportStorage(report.nodes, claims);
   report.advice = Advise(report);

@@ -54,6 +54,7 @@ struct LogReport {
   LogId id{};
   std::optional<std::string> owner;
   bool open = false;
+  bool has_lost = false;
   std::optional<std::string> problem;
   std::optional<Epoch> epoch;
   std::optional<Role> role;

@@ -118,6 +118,18 @@ TEST_F(ReportTest, StandbyTellsASilentSourceFromCatchingUp) {
   EXPECT_HAS(AdviceOn("lag"), "is shipping, but this copy is 10 min behind");
 }
 
+TEST_F(ReportTest, StandbyThatCannotBeReadIsNotCurrent) {
+  MakeStandby();
+  Log(4).unreadable = true;
+  Log(4).problem = "the state cannot be read";
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_EQ(Status()["logs"][Raw(Log(4).id)]["open"], false);
+
+  MakeStandby();
+  Log(4).health.stripes_by_lost = {0, 0, 0, 0, 0, 1};
+  EXPECT_EQ(Status()["current"], false);
+}
+
 TEST_F(ReportTest, CrippledStandbyIsToldNeitherToPromoteNorToEvict) {
   MakeStandby();
   for (size_t node = 1; node <= 5; ++node) {

@@ -123,7 +123,8 @@ void AddNode(const Series& node, const NodeFigures& figures) {
 }
 
 void AddLog(const Series& series, const LogStatus& log) {
-  series.Gauge("harbor_log_open", log.open, "1 if the log is served here, 0 while it is opening.");
+  series.Gauge("harbor_log_open", log.open && !log.unreadable,
+               "1 if the log is served here, 0 while it is opening.");
   if (!log.open) return;
   series.Gauge("harbor_log_first_position", log.first, "The first entry that is kept.");
   series.Gauge("harbor_log_last_position", log.last, "The last committed entry.");

@@ -100,7 +100,8 @@ class Server final : public WebServer {
     if (self == nullptr || !self->up) return TextReply(503, "the cluster counts this node as down");
     if (self->stopping) return TextReply(503, "stopping");
     if (self->duty == Duty::kEvicted) return TextReply(503, "evicted");
-    if (!std::ranges::all_of(node().core.Status().logs, &LogStatus::open)) {
+    const auto is_served = [](const LogStatus& log) { return log.open && !log.unreadable; };
+    if (!std::ranges::all_of(node().core.Status().logs, is_served)) {
       return TextReply(503, "opening logs");
     }
     return TextReply(200, "ready");

@@ -8,6 +8,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kLongestSettle = 20s;
+constexpr Duration kStuckTime = 2s;
 constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
 constexpr Duration kGatherTime = 50ms;
@@ -47,6 +48,7 @@ Applier::Applier(LogContext& context, Directory& directory, LogEntries& entries,
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
   scope_.Spawn(MeasureRate());
+  if (context.writable) scope_.Spawn(CloseOnceStuck());
 }
 
 Task<> Applier::Run() {
@@ -77,6 +79,19 @@ Task<> Applier::MeasureRate() {
     const uint64_t before = entries_.bytes_appended();
     co_await Sleep(1s);
     bytes_per_second_ = entries_.bytes_appended() - before;
+  }
+}
+
+// An engine that may write needs full width to open, and to make room. One for reads needs neither.
+Task<> Applier::CloseOnceStuck() {
+  while (true) {
+    const Position before = applied();
+    const bool had_work = !engine_ || Next() <= entries_.last();
+    co_await Sleep(kStuckTime);
+    const bool has_work = !engine_ || Next() <= entries_.last();
+    if (had_work && has_work && applied() == before && context_.LacksNodes()) {
+      Fail(Fault::kNotOwner, "too few nodes are up to apply its entries; it opens again for reads");
+    }
   }
 }
 
@@ -130,13 +145,14 @@ Task<> Applier::Follow() {
   }
 }
 
-Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position) {
+Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position, Instant give_up) {
   const uint64_t failures = failures_;
   while (!engine_ || applied() < position) {
     if (failures_ != failures) throw Error(Fault::kUnavailable, problem_);
+    if (Now() >= give_up) Fail(Fault::kUnavailable, "the log's entries are still being applied");
     wanted_ = std::max(wanted_, position);
     hurry_.Notify();
-    co_await progressed_.Wait();
+    co_await progressed_.Wait(give_up);
   }
   co_return engine_->TakeSnapshot();
 }

@@ -23,8 +23,9 @@ class Applier {
   // Set from a failure until the engine has caught up again.
   const std::string& problem() const { return problem_; }
 
-  // A snapshot that covers `position`. Throws kUnavailable if the engine fails first.
-  Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position);
+  // A snapshot that covers `position`. Throws kUnavailable if the engine fails first, or at
+  // `give_up`.
+  Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position, Instant give_up = kNever);
   // Waits until at most `bytes` of this owner's commits are still to be applied. Calls
   // `if_closed` when that means waiting for the engine to open. Call it before each commit: it also
   // holds the log to the engine's intake limit.
@@ -49,6 +50,7 @@ class Applier {
   Task<> Replay();
   Task<> Follow();
   Task<> MeasureRate();
+  Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;
   uint64_t IntakeLimit() const { return engine_ ? engine_->intake_limit() : 0; }
   Position Next() const;

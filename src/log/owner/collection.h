@@ -13,7 +13,8 @@ struct Collected {
   bool open = false;
   std::vector<Chunk> chunks;  // In any order, and perhaps with gaps and repeats.
   bool is_void = false;       // The grant opens here no more, and is to be revoked.
-  HARBOR_FIELDS(context, open, chunks, is_void);
+  std::vector<Chunk> unsure;  // Those of them that are on too few disks. See UnsureKeys.
+  HARBOR_FIELDS(context, open, chunks, is_void, unsure);
 };
 
 // Fetches what has landed under a grant, frees what the log has stored, and opens or closes the

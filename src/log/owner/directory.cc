@@ -44,7 +44,14 @@ Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
 Task<> Directory::RecordMark() {
   const auto turn = co_await moving_pointer_.Lock();
   // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
-  if (former_.empty()) co_await MovePointer();
+  if (former_.empty() && !frozen_) co_await MovePointer();
+}
+
+std::optional<uint64_t> Directory::Freeze() {
+  frozen_ = true;
+  scope_.Cancel();
+  if (!writer_ || !former_.empty()) return std::nullopt;
+  return writer_->extent().length;
 }
 
 Task<> Directory::MovePointer() {

@@ -32,6 +32,9 @@ class Directory {
   // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
   Task<> RecordMark();
 
+  // Commits and marks nothing from now on. Yields where it ends, unless it is between two extents.
+  std::optional<uint64_t> Freeze();
+
   // Its extents that may still be needed; the last is the one in use.
   std::vector<Extent> extents() const;
   // The same, but the one in use is without holders that are late.
@@ -65,6 +68,7 @@ class Directory {
   uint64_t snapshot_bytes_ = 0;
   std::deque<Pending> queue_;
   bool abandoned_ = false;
+  bool frozen_ = false;
   bool move_now_ = false;
   Mutex moving_pointer_;
   Signal work_;

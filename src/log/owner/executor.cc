@@ -1,8 +1,10 @@
 #include "log/owner/executor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/members/placement.h"
+#include "core/runtime/ticks.h"
 #include "log/owner/takeover.h"
 
 namespace harbor {
@@ -15,6 +17,10 @@ constexpr size_t kFewReplies = 16;
 constexpr size_t kRunAheadBytes = 96 * kKiB;
 // More is worth a trip to another thread, since a busy log is bound by its loop.
 constexpr size_t kMostLoopBytes = 256 * kKiB;
+// How long writes wait for a log that commits nothing: for want of nodes, or for any other reason.
+constexpr Duration kWaitForNodes = 10s;
+constexpr Duration kLongestStall = 60s;
+constexpr Duration kStallCheckInterval = 500ms;
 
 // Heartbeats fall on ticks of the clock, so that the holders on every site share their syncs.
 // With a single tick, the burst would delay other logs' writes.
@@ -39,6 +45,7 @@ Executor::Executor(LogContext& context, Directory& directory, LogEntries& entrie
       large_turn_(context, applier, work_),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
+  scope_.Spawn(WatchForStalls());
 }
 
 bool Executor::IsPrimary() const {
@@ -53,7 +60,7 @@ std::optional<Error> Executor::WhyNotWritable() const {
   if (!context_.writable) return Error(Fault::kUnavailable, context_.problem);
   if (!IsWhole(state, entries_.last()))
     return Error(Fault::kUnavailable, "the log is being seeded");
-  return std::nullopt;
+  return stall_;
 }
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
@@ -91,6 +98,38 @@ void Executor::Stop() {
 void Executor::FailWaiting(const Error& error) {
   waiting_.FailAll(error);
   large_turn_.Drop();
+}
+
+void Executor::NoteProgress() {
+  progressed_at_ = Now();
+  stall_.reset();
+}
+
+// The commit goes on waiting, since it may have reached some holders. Its clients do not.
+Task<> Executor::WatchForStalls() {
+  while (true) {
+    co_await SleepUntil(NextTick(kStallCheckInterval));
+    if (uncommitted_.empty() && waiting_.empty() && !stall_) progressed_at_ = Now();
+    const Duration waited = Now() - progressed_at_;
+    // Clients that give up and try again leave their jobs behind.
+    const bool piles_up = waited > 1s && waiting_.bytes() > context_.TailBytes();
+    if ((waited >= kWaitForNodes || piles_up) && context_.LacksNodes()) {
+      stall_ = Error(Fault::kUnavailable, "too few nodes are up to write a stripe");
+    } else if (waited >= kLongestStall) {
+      stall_ = Error(Fault::kUnavailable, "the log cannot commit; see 'harbor status'");
+    }
+    if (!stall_) continue;
+    if (!executing_) {
+      waiting_.FailAll(*stall_);
+      if (!large_batch_) large_turn_.Drop();
+      next_heartbeat_ = Now();  // It tells when the stall is over.
+      work_.Notify();
+    }
+    if (waited < kWaitForNodes) continue;
+    for (Promise<Position>& job : started_ | std::views::join) {
+      job.Set(Error(Fault::kUnknownOutcome, stall_->what()));
+    }
+  }
 }
 
 WallMs Executor::Tick() {
@@ -139,6 +178,7 @@ Task<> Executor::Run() {
       co_await applier_.CatchUpTo(context_.TailBytes() / 2, [this] { large_turn_.Drop(); });
     }
     Committer::Place place = co_await committer_.Enter();
+    if (stall_ && uncommitted_.empty()) NoteProgress();
     std::optional<Error> refusal = WhyNotWritable();
     if (!refusal && !HasRoomForDeletes(context_.cluster)) {
       refusal = Error(
@@ -185,23 +225,24 @@ Task<> Executor::RunBatch(Committer::Place place) {
   auto snapshot = co_await PrepareWorkspace();
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
   uncommitted_.push_back(clock_ms_);
+  executing_ = true;
   if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
     co_await BlockingOnTables([execution] { execution->RunOnThread(); });
   }
   workspace_end_ = workspace_->last();
   fetcher_.may_have_hashes = !workspace_->SetsAreBlind();
-  std::vector<Promise<Position>> started = waiting_.TakeStarted(execution->outcomes.size());
-  jobs_in_commits_ += started.size();
+  started_.push_back(waiting_.TakeStarted(execution->outcomes.size()));
+  jobs_in_commits_ += started_.back().size();
+  executing_ = false;
   RunPtr run = std::move(execution->run);
   std::vector<Result<Position>> outcomes = std::move(execution->outcomes);
   execution.reset();  // It has the fetched rows.
   // A short command can write much too, such as RENAME of a large value.
   if (run && run->entries.size() > kFullCommitBytes) {
-    co_await large_turn_.Take();
     large_batch_ = true;
+    co_await large_turn_.Take();
   }
-  scope_.Spawn(
-      CommitAndAnswer(std::move(place), std::move(run), std::move(started), std::move(outcomes)));
+  scope_.Spawn(CommitAndAnswer(std::move(place), std::move(run), std::move(outcomes)));
 }
 
 // Yields the snapshot for the next batch.
@@ -238,8 +279,8 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
 }
 
 Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
-                                 std::vector<Promise<Position>> started,
                                  std::vector<Result<Position>> outcomes) {
+  std::vector<Promise<Position>>& started = started_.back();
   const auto on_start = [&started] {
     std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
   };
@@ -253,6 +294,9 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
   for (size_t i = 0; i < started.size(); ++i) {
     started[i].Set(certain.ok() ? std::move(outcomes[i]) : certain.error());
   }
+  HARBOR_CHECK(&started == &started_.front());
+  started_.pop_front();
+  NoteProgress();
   batch_ended_.Notify();
   work_.Notify();
 }

@@ -44,10 +44,12 @@ class Executor {
   Task<> RunBatch(Committer::Place place);
   Task<std::shared_ptr<const Snapshot>> PrepareWorkspace();
   Execution::Plan PlanBatch(std::shared_ptr<const Snapshot> snapshot);
-  Task<> CommitAndAnswer(Committer::Place place, RunPtr run, std::vector<Promise<Position>> started,
+  Task<> CommitAndAnswer(Committer::Place place, RunPtr run,
                          std::vector<Result<Position>> outcomes);
   Task<> EndLargeTurn();
   void FailWaiting(const Error& error);
+  void NoteProgress();
+  Task<> WatchForStalls();
 
   // In executor_reads.cc.
   Task<> ReachTime(WallMs time_ms);
@@ -65,7 +67,11 @@ class Executor {
   bool large_batch_ = false;        // The present batch has used `large_turn_`.
   WallMs clock_ms_ = 0;             // No later batch is older.
   std::deque<WallMs> uncommitted_;  // The times of the batches that have begun, oldest first.
+  std::deque<std::vector<Promise<Position>>> started_;  // The jobs of those that have run.
   size_t jobs_in_commits_ = 0;
+  bool executing_ = false;         // A batch is taking its jobs from `waiting_`.
+  Instant progressed_at_ = Now();  // Or when it last had nothing to do.
+  std::optional<Error> stall_;
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
   CommitTick tick_{context_.options.commit_interval};

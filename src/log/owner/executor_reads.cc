@@ -11,6 +11,7 @@ constexpr size_t kNodeReadsAtOnce = 64;
 constexpr size_t kLeastReadsAtOnce = 8;
 // Reads share the time of a commit in flight for this long.
 constexpr Duration kStuckCommit = 1s;
+constexpr Duration kLongestWaitForState = 30s;
 
 Error ExpiryIsNotCommitted() {
   return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
@@ -40,6 +41,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
     }
   };
   check_whole(entries_.last());
+  const Instant give_up = Now() + kLongestWaitForState;
   ClusterClock& time = context_.cluster.clock();
   if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
   const Position last = entries_.last();
@@ -51,7 +53,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   // Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
   reads_.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
   const Credit::Loan reading_now = co_await reads_.Take();
-  auto snapshot = co_await applier_.SnapshotFrom(last);
+  auto snapshot = context_.unsure.Guard(co_await applier_.SnapshotFrom(last, give_up));
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);

@@ -34,7 +34,8 @@ struct Pointer {
     std::optional<Bytes> last_payload;
     HARBOR_FIELDS(length, last_offset, last_payload);
   };
-  // Where a takeover below full width found the extents to end. Later takeovers obey it.
+  // Where a takeover below full width, or an owner that stopped, found the extents to end. Later
+  // takeovers obey it.
   struct Ends {
     End directory;
     End open;

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/landing_streams.h"
 #include "log/owner/collection.h"
 #include "log/owner/directory_format.h"
+#include "log/owner/loss.h"
+#include "log/owner/salvage.h"
 #include "storage/stream/recovery.h"
 
 namespace harbor {
@@ -11,27 +14,25 @@ namespace {
 
 using Stripes = std::vector<Stripe>;
 
-constexpr size_t kMaxPayloadInEtcd = 256 * kKiB;
+// So much is worth keeping in etcd even if the stripe is committed.
+constexpr size_t kSmallPayloadBytes = 256 * kKiB;
 constexpr Duration kLookAgainInterval = 2s;
 
-Pointer::End EndOf(const Stripes& stripes) {
+struct Recovered {
+  Stripes stripes;
+  bool last_is_unsure = false;
+};
+
+Pointer::End EndOf(const Recovered& recovered) {
+  const Stripes& stripes = recovered.stripes;
   if (stripes.empty()) return {};
   const Stripe& last = stripes.back();
   Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
-  if (stripes.size() > 1 && last.payload.size() <= kMaxPayloadInEtcd) {
+  if (stripes.size() > 1 &&
+      (recovered.last_is_unsure || last.payload.size() <= kSmallPayloadBytes)) {
     end.last_payload = last.payload;
   }
   return end;
-}
-
-void NoteLoss(LogContext& context, std::string_view what, std::string_view flag = "") {
-  std::string problem = fmt::format(
-      "{}; start every node that still has its disk, or give up what is lost with `harbor "
-      "accept-loss{}`",
-      what, flag);
-  if (problem != context.problem) spdlog::error("log {}: {}", Raw(context.claim.log()), problem);
-  context.problem = std::move(problem);
-  context.has_lost = true;
 }
 
 // One look at the holders.
@@ -42,9 +43,9 @@ class Search {
   // Yields false if not even the directory's snapshot is left.
   Task<bool> Run(Pointer pointer) {
     const Pointer::End* recorded = pointer.ends ? &pointer.ends->directory : nullptr;
-    Stripes stripes = co_await Recover(pointer.directory, recorded);
-    found.pointer = {pointer.directory, {{.directory = EndOf(stripes)}}, pointer.committed};
-    DirectoryReplay replay = co_await Blocking([stripes = std::move(stripes)] {
+    Recovered directory = co_await Recover(pointer.directory, recorded);
+    found.pointer = {pointer.directory, {{.directory = EndOf(directory)}}, pointer.committed};
+    DirectoryReplay replay = co_await Blocking([stripes = std::move(directory.stripes)] {
       DirectoryReplay all;
       for (const Stripe& stripe : stripes) {
         all.Add(stripe);
@@ -79,9 +80,10 @@ class Search {
     return false;
   }
 
-  Task<Stripes> Recover(Extent extent, const Pointer::End* recorded) {
+  Task<Recovered> Recover(Extent extent, const Pointer::End* recorded) {
     const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
-    ExtentEnd end;
+    const bool reads_only = !context_.writable;
+    ExtentEnd end{.hear_all = reads_only};
     if (recorded != nullptr) {
       extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
       end.recorded = recorded->length;
@@ -94,8 +96,10 @@ class Search {
     context_.awaited.clear();
     if (last_in_etcd && !stripes.empty() && stripes.back().next_offset == recorded->last_offset) {
       stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
+      if (!stripes.back().IsTrailer()) last = LastStripe::kUnsure;
     }
-    co_return std::move(stripes);
+    if (reads_only && last == LastStripe::kUnused) stripes.pop_back();
+    co_return Recovered{std::move(stripes), reads_only && last == LastStripe::kUnsure};
   }
 
   Task<> RecoverLog(std::optional<Pointer::Ends> recorded) {
@@ -108,12 +112,13 @@ class Search {
       std::ranges::copy(extent.holders, std::back_inserter(found.copies));
     }
 
-    Gather<Stripes> open_stripes;
+    Gather<Recovered> open_stripes;
     open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr));
-    Stripes stripes;
+    Recovered last;
+    Stripes& stripes = last.stripes;
     if (spare) {
-      stripes = co_await Recover(*spare, recorded ? &recorded->spare : nullptr);
-      ends.spare = EndOf(stripes);
+      last = co_await Recover(*spare, recorded ? &recorded->spare : nullptr);
+      ends.spare = EndOf(last);
     }
     if (stripes.size() > 1) {
       // The writer had moved on, and said where the open extent ends.
@@ -125,10 +130,12 @@ class Search {
       state.PushSegment(open, before->segment);
       SealAfter(state, *spare, stripes);
     } else {
-      stripes = std::move(*(co_await open_stripes.Next())->result);
-      ends.open = EndOf(stripes);
+      last = std::move(*(co_await open_stripes.Next())->result);
+      ends.open = EndOf(last);
       SealAfter(state, open, stripes);
     }
+    const Position marked = std::max(found.pointer->committed, state.committed);
+    found.last_is_unsure = last.last_is_unsure && marked < state.SealedEnd().position;
     if (stripes.size() > 1) found.last_stripes = std::move(stripes);
   }
 
@@ -161,6 +168,7 @@ Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState
   std::vector<Chunk> pool;
   while (answers.pending() > 0) {
     if (auto answer = co_await answers.Next(Now() + 1s)) {
+      context.unsure.Add(answer->result->unsure);
       std::ranges::move(answer->result->chunks, std::back_inserter(pool));
     } else if (!context.has_lost) {
       context.problem = "its landing streams are not open";
@@ -178,6 +186,26 @@ bool GoBackToEnd(DirectoryState& state) {
   return true;
 }
 
+// Without the sealed extents that an operator has given up. Yields false if too little is left.
+bool GoOnWithout(const LogContext& context, Inheritance& found) {
+  std::vector<CopyId> lost = context.given_up;
+  // This one has just been read.
+  if (!found.last_stripes.empty() && !found.state.segments.empty()) {
+    std::erase(lost, found.state.segments.back().extent);
+  }
+  if (lost.empty()) return true;
+  if (context.accepted_loss == AcceptedLoss::kWholeLog) return false;
+  if (IsLandingStream(context.claim.log())) {
+    DropLostRecords(found.state, lost);
+    return true;
+  }
+  const std::optional<Salvage> salvage = PlanSalvage(found.state, lost);
+  if (!salvage) return false;
+  ApplySalvage(found.state, *salvage, lost);
+  if (found.state.rewind_to) found.landed.clear();
+  return true;
+}
+
 // Yields nothing, having said why, if committed entries are missing.
 Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeers& ask_peers) {
   Search search(context);
@@ -189,7 +217,8 @@ Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeer
   landed = co_await CollectLanded(context, search.found.state);
   const Position last =
       landed.empty() ? search.found.state.SealedEnd().position : landed.back().last;
-  if (has_directory && !search.gave_up && last >= known.committed) {
+  const bool is_enough = has_directory && GoOnWithout(context, search.found);
+  if (is_enough && !search.gave_up && last >= known.committed) {
     co_return std::move(search.found);
   }
   if (context.accepted_loss == AcceptedLoss::kWholeLog) {
@@ -200,8 +229,8 @@ Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeer
     NoteLoss(context,
              fmt::format("it is lost after position {}, but {} knows that {} was committed", last,
                          known.cluster, known.committed));
-  } else if (!has_directory || !GoBackToEnd(search.found.state)) {
-    NoteLoss(context, "too little of it is left to go on from", " --empty");
+  } else if (!is_enough || !GoBackToEnd(search.found.state)) {
+    NoteLoss(context, "too little of it is left to go on from", AcceptedLoss::kWholeLog);
   } else {
     spdlog::warn("log {} ends at {}, as an operator agreed", Raw(context.claim.log()),
                  *search.found.state.rewind_to);

@@ -13,6 +13,7 @@ struct Inheritance {
   std::optional<Pointer> pointer;  // With the ends that were found. Empty for a new log.
   DirectoryState state;
   std::vector<Stripe> last_stripes;  // Of the last segment, if its final stripe is uncertain.
+  bool last_is_unsure = false;       // That stripe is not known to bear the loss of m more disks.
   std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
   std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
 };

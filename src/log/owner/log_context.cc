@@ -1,11 +1,14 @@
 #include "log/owner/log_context.h"
 
 #include "cluster/members/placement.h"
+#include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
 
 constexpr size_t kAttemptsWithExtras = 3;
+constexpr Duration kOpeningPatience = 5s;
+constexpr Duration kTrialInterval = 2s;
 
 // Holders for a new extent. Leaves out the `missing` nodes, if k+m others remain.
 std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId> missing,
@@ -32,19 +35,29 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
       hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
   std::vector<NodeId> missing;  // From the attempts so far.
   size_t attempts = 0;
+  const Instant give_up = Now() + kOpeningPatience;
   for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {
     // Extra holders get little time. Where someone is late every time, it does without them.
     const size_t extras =
         attempts++ < kAttemptsWithExtras ? MostExtras(cluster.settings().code) : 0;
     const std::vector<NodeId> nodes = PlaceWithout(cluster, missing, avoid, extras);
-    auto writer =
-        std::make_unique<ExtentWriter>(cluster, NewExtent(cluster, ids, kind, nodes), feeding);
+    DraftExtent fresh = NewExtent(cluster, ids, kind, nodes);
+    fresh.extent.trailers = NeedsTrailers(cluster.settings(), fresh.extent);
+    auto writer = std::make_unique<ExtentWriter>(cluster, std::move(fresh), feeding);
     const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
-    if (late.empty()) co_return writer;
+    if (late.empty()) {
+      opening_failed_at.reset();
+      co_return writer;
+    }
     if (extras > 0) missing.insert(missing.end(), late.begin(), late.end());
     std::vector<Holder> copies = writer->extent().holders;
     writer.reset();
     Release(std::move(copies));
+    if (extras == 0 && Now() >= give_up) {
+      opening_failed_at = Now();
+      Fail(Fault::kUnavailable, "too few nodes can write a stripe: {} takes no writes",
+           cluster.NameOf(late.front()));
+    }
     co_await Sleep(pause);
   }
 }
@@ -55,6 +68,28 @@ bool LogContext::FullWidth() const {
     return true;
   } catch (const Error&) {
     return false;
+  }
+}
+
+bool LogContext::LacksNodes() const {
+  return (opening_failed_at && Now() < *opening_failed_at + 2 * kOpeningPatience) || !FullWidth();
+}
+
+Task<> LogContext::AwaitNodes() {
+  while (true) {
+    while (!FullWidth()) {
+      co_await Sleep(500ms);
+    }
+    const std::vector<NodeId> nodes = PlaceNearSelf(cluster);
+    ExtentWriter trial(cluster, NewExtent(cluster, ids, StreamKind::kLog, nodes),
+                       {Priority::kCommit, options.slow_holder});
+    const std::vector<NodeId> late = co_await trial.Open({});
+    // Repair deletes nothing below full width. A call is sent at once.
+    for (const NodeId node : nodes) {
+      std::ignore = cluster.Call(node, DeleteCopies{claim.epoch(), {trial.extent().id}});
+    }
+    if (late.empty()) co_return;
+    co_await Sleep(kTrialInterval);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "log/owner/node_share.h"
 #include "log/owner/options.h"
 #include "log/owner/unfinished_extents.h"
+#include "log/owner/unsure_keys.h"
 #include "storage/repair/repairer.h"
 #include "storage/stream/extent_reader.h"
 #include "storage/stream/extent_writer.h"
@@ -19,12 +20,16 @@ struct LogContext {
         claim(std::move(won)),
         ids(claim.log(), claim.epoch(), cluster.settings().id) {}
 
-  // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes until it works,
-  // and throws kUnavailable if there are too few.
+  // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes for some seconds,
+  // and throws kUnavailable if there are too few or it never works.
   Task<std::unique_ptr<ExtentWriter>> OpenExtent(StreamKind kind, std::vector<NodeId> avoid,
                                                  std::function<Bytes(const Extent&)> first_stripe);
   // Whether there are enough nodes for a new extent.
   bool FullWidth() const;
+  // Whether too few are up, or have lately taken a new extent.
+  bool LacksNodes() const;
+  // Returns once enough nodes have taken a trial extent.
+  Task<> AwaitNodes();
   size_t TailBytes() const {
     return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
   }
@@ -45,13 +50,18 @@ struct LogContext {
   CopyIds ids;
   UnfinishedExtents unfinished;
   std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
-  bool writable = true;         // False if it was taken over below full width.
+  bool writable = true;         // False if it is taken over below full width.
   std::string problem;          // What it is waiting for, for operators.
   std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
-  bool has_lost = false;        // Its takeover waits for committed data that no node has.
+  bool has_lost = false;        // It has committed data that no node has. See log/owner/loss.h.
+  std::vector<CopyId> lost_extents;  // Empty if that data is its end.
+  AcceptedLoss remedy = AcceptedLoss::kNone;
   AcceptedLoss accepted_loss = AcceptedLoss::kNone;
+  std::vector<CopyId> given_up;  // The lost extents that the takeover is to do without.
   Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
-  LogRepair* repair = nullptr;  // Set while the log is open.
+  UnsureKeys unsure;
+  std::optional<Instant> opening_failed_at;  // Of an extent, unless one has opened since.
+  LogRepair* repair = nullptr;               // Set while the log is open.
   // By the takeover, before there was a repair to tell.
   std::vector<Holder> released_early;
   std::optional<Error> closed;

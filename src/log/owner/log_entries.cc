@@ -85,6 +85,7 @@ Task<> LogEntries::Store() {
     }
     co_await writer_.Append(std::move(chunks));
     context_.committed = last();
+    context_.unsure.NoteStored(stored());
     for (auto& [run, frames] : runs) {
       Show(std::move(run), std::move(frames));
     }

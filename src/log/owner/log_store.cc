@@ -20,6 +20,17 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
 
 LogStore::~LogStore() { context.repair = nullptr; }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): it stops the directory.
+std::optional<Pointer> LogStore::Freeze() {
+  const std::optional<uint64_t> length = directory->Freeze();
+  if (!length) return std::nullopt;
+  auto pointer = UnpackMeta<Pointer>(context.claim.pointer());
+  HARBOR_CHECK(pointer.directory.id == directory->extents().back().id);
+  pointer.ends = {.directory = {*length}, .open = {writer->LengthOf(*state().open)}};
+  if (state().spare) pointer.ends->spare = {writer->LengthOf(*state().spare)};
+  return pointer;
+}
+
 Task<> LogStore::KeepMark(std::function<Position()> last_change) {
   for (Position marked = 0;;) {
     co_await Sleep(MarkInterval(state().settings));
@@ -28,9 +39,7 @@ Task<> LogStore::KeepMark(std::function<Position()> last_change) {
 }
 
 Task<> LogStore::CloseOnceWritable() {
-  while (!context.FullWidth()) {
-    co_await Sleep(500ms);
-  }
+  co_await context.AwaitNodes();
   Fail(Fault::kNotOwner, "enough nodes are back to write again");
 }
 

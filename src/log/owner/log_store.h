@@ -14,6 +14,10 @@ class LogStore {
   LogId id() const { return context.claim.log(); }
   const DirectoryState& state() const { return directory->state(); }
 
+  // Yields the pointer that tells the next takeover where everything ends, which spares it from
+  // hearing all holders. No commit may finish after this call. Empty if there is nothing to tell.
+  std::optional<Pointer> Freeze();
+
   LogContext& context;
   const std::unique_ptr<Directory> directory;
   const std::unique_ptr<LogWriter> writer;

@@ -74,6 +74,11 @@ std::vector<LogExtent> LogWriter::unsealed() const {
   return extents;
 }
 
+uint64_t LogWriter::LengthOf(const Extent& recorded) const {
+  if (open_->extent().id == recorded.id) return open_->extent().length;
+  return left_ && left_->extent.id == recorded.id ? left_->extent.length : recorded.length;
+}
+
 bool LogWriter::WantsToMove() const {
   const Extent& extent = open_->extent();
   size_t limit = context_.options.extent_bytes;

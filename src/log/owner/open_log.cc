@@ -30,7 +30,7 @@ class OpenLog::Served final : public ServedLog {
 
   Task<Position> ConfirmLast() override {
     if (closed()) return Gone<Position>().Get();
-    return Start(open_log_->scope, open_log_->ConfirmLast()).Get();
+    return Start(open_log_->scope, ConfirmSureLast()).Get();
   }
 
   Task<std::vector<RunPtr>> ReadLog(Position from, size_t byte_limit, Priority priority) override {
@@ -71,9 +71,15 @@ class OpenLog::Served final : public ServedLog {
     co_return co_await open_log_->executor.Read(std::move(job));
   }
 
+  Task<Position> ConfirmSureLast() {
+    const Position last = co_await open_log_->ConfirmLast();
+    open_log_->context.unsure.RequireNone();
+    co_return last;
+  }
+
   Task<std::vector<RunPtr>> ReadConfirmed(Position from, size_t byte_limit, Priority priority) {
     // A former owner would show the log ending too early.
-    co_await open_log_->ConfirmLast();
+    co_await ConfirmSureLast();
     co_return co_await open_log_->entries.Read(from, byte_limit, priority);
   }
 

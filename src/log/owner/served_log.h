@@ -13,8 +13,9 @@ class ServedLog {
 
   // Runs a job that may write, after all that its sender submitted before it. Yields, once its
   // entries are committed and all it read is certain, the log's position after it. Also fails, with
-  // nothing done, with kReadOnly, kNoSpace or kUnavailable. Once one fails with kNotOwner, so do
-  // all later ones. Callers bound the bytes they have waiting.
+  // nothing done, with kReadOnly, kNoSpace or kUnavailable; and with kUnknownOutcome if its commit
+  // is stuck. Once one fails with kNotOwner, so do all later ones. Callers bound the bytes they
+  // have waiting.
   virtual Future<Position> Submit(std::shared_ptr<Job> job) = 0;
 
   // Runs a job that only reads, beside other jobs, on a state that has all committed before the

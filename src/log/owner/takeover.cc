@@ -1,5 +1,7 @@
 #include "log/owner/takeover.h"
 
+#include "cluster/members/landing_streams.h"
+#include "log/owner/loss.h"
 #include "log/owner/witnesses.h"
 #include "storage/stream/recovery.h"
 
@@ -7,6 +9,9 @@ namespace harbor {
 namespace {
 
 using Stripes = std::vector<Stripe>;
+
+// etcd takes requests of 1.5 MiB. This has room for a landing stream's record.
+constexpr size_t kMaxPointerBytes = 1400 * kKiB;
 
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
@@ -24,6 +29,17 @@ std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripe
   return tail;
 }
 
+Task<Stripes> ReadExtent(LogContext& context, Extent extent) {
+  Stripes stripes;
+  for (uint64_t offset = 0; offset < extent.length; offset = stripes.back().next_offset) {
+    Stripes more =
+        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
+                             Priority::kRead, context.ReportDamage());
+    std::ranges::move(more, std::back_inserter(stripes));
+  }
+  co_return stripes;
+}
+
 // Goes back to the newest checkpoint that is not past `last`, and drops the entries after `last`.
 Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Position last) {
   state.rewind_to.reset();
@@ -37,14 +53,15 @@ Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Posi
   }
   if (state.segments.empty()) co_return {};
   const Extent extent = state.extents.at(state.segments.back().extent);
-  Stripes stripes;
-  for (uint64_t offset = 0; offset < extent.length; offset = stripes.back().next_offset) {
-    Stripes more =
-        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
-                             Priority::kRead, context.ReportDamage());
-    std::ranges::move(more, std::back_inserter(stripes));
+  while (true) {
+    Result<Stripes> stripes = co_await Try(ReadExtent(context, extent));
+    const bool lost =
+        stripes.Is(Fault::kUnavailable) && co_await IsLostForGood(context.cluster, extent);
+    NoteLostExtents(context, state, lost ? std::vector{extent.id} : std::vector<CopyId>{});
+    if (!lost) co_return CutTail(state, *stripes, last);
+    if (!context.closed) co_await context.closing.WaitFor(2s);
+    if (context.closed) throw Error(*context.closed);
   }
-  co_return CutTail(state, stripes, last);
 }
 
 using Writer = std::unique_ptr<ExtentWriter>;
@@ -54,10 +71,10 @@ Task<Writer> OpenEmpty(LogContext& context) {
                             [](const Extent&) { return PackStripe(LogStripe{}); });
 }
 
-// `open` is an empty extent that may be stale, or null.
+// `open` is an empty extent that may be stale.
 Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<Chunk> tail) {
   LogStripe stripe{.chunks = std::move(tail)};
-  if (!open || !open->Sound()) open = co_await OpenEmpty(context);
+  if (!open->Sound()) open = co_await OpenEmpty(context);
   while (true) {
     stripe.whole = open->Whole().to_ullong();
     if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
@@ -71,20 +88,67 @@ Task<std::vector<Unpacked>> UnpackLanded(std::vector<Chunk> landed) {
                     [all = std::move(landed)]() mutable { return UnpackChunks(std::move(all)); });
 }
 
+// Later takeovers will demand all that it covers, so etcd must have what the holders may lose.
+Task<> RecordEnd(LogContext& context, const Inheritance& found) {
+  Pointer pointer = *found.pointer;
+  const Position last = found.state.SealedEnd().position;
+  if (!found.last_is_unsure) {
+    if (IsWhole(found.state, last)) pointer.committed = std::max(pointer.committed, last);
+    if (PackMeta(pointer).size() > kMaxPointerBytes) {
+      pointer.ends->open.last_payload = pointer.ends->spare.last_payload = std::nullopt;
+    }
+  }
+  Bytes packed = PackMeta(pointer);
+  if (packed.size() <= kMaxPointerBytes) {
+    co_return co_await context.claim.MovePointer(std::move(packed));
+  }
+  context.problem = "too few nodes are up to store its last stripe, which is too large for etcd";
+  co_await context.AwaitNodes();
+  Fail(Fault::kNotOwner, "enough nodes are back to write again");
+}
+
 Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
-  context.writable = false;
   context.problem = "too few nodes are up to write a stripe; only reads are served";
   if (!found.pointer || found.state.rewind_to) {
     Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
   }
-  co_await context.claim.MovePointer(PackMeta(*found.pointer));
-  const Segment end = SegmentAfter({}, found.state.SealedEnd());
-  found.state.DropTermsAfter(end.last);
-  auto directory =
-      std::make_unique<Directory>(context, std::move(found.state), found.pointer->directory);
-  auto writer = std::make_unique<LogWriter>(context, *directory, nullptr, end);
-  co_return {std::move(directory), std::move(writer),
-             co_await UnpackLanded(std::move(found.landed))};
+  co_await RecordEnd(context, found);
+  DirectoryState& state = found.state;
+  const Position last = state.SealedEnd().position;
+  state.DropTermsAfter(last);
+  // The last stripe is served from memory, since its holders may be too few to decode it again.
+  std::vector<Chunk> tail;
+  if (!found.last_stripes.empty()) tail = CutTail(state, found.last_stripes, last);
+  const Segment end = SegmentAfter({}, state.SealedEnd());
+  // A primary's clients must read what they have written, with one node of three down too.
+  const bool withholds = found.last_is_unsure && state.settings.role != Role::kPrimary;
+
+  TakenOver taken{.last_is_unsure = found.last_is_unsure};
+  taken.directory =
+      std::make_unique<Directory>(context, std::move(state), found.pointer->directory);
+  taken.writer = std::make_unique<LogWriter>(context, *taken.directory, nullptr, end);
+  if (IsLandingStream(context.claim.log())) {
+    taken.last_records = std::move(tail);
+    co_return taken;
+  }
+  std::ranges::move(found.landed, std::back_inserter(tail));
+  taken.landed = co_await UnpackLanded(std::move(tail));
+  for (const Unpacked& entries : taken.landed) {
+    if (withholds && entries.run->last <= last) context.unsure.Add(*entries.run);
+  }
+  co_return taken;
+}
+
+// Null if too few nodes take one.
+Task<Writer> FirstExtent(LogContext& context, Gather<Writer>& opening) {
+  if (!context.FullWidth()) co_return nullptr;
+  if (auto early = co_await opening.Next(); early && early->result.ok()) {
+    co_return std::move(*early->result);
+  }
+  if (context.LacksNodes()) co_return nullptr;
+  auto opened = co_await Try(OpenEmpty(context));
+  if (opened.Is(Fault::kUnavailable)) co_return nullptr;
+  co_return std::move(*opened);
 }
 
 }  // namespace
@@ -106,8 +170,16 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   // The next extent opens while the last is read. Not on a retry, where each would be garbage.
   Gather<Writer> opening;
   if (context.claim.is_seized()) opening.Add(0, OpenEmpty(context));
-  Inheritance found = co_await InheritUnlessInDoubt(context, std::move(ask_peers));
-  if (!context.FullWidth()) co_return co_await ServeReadsOnly(context, std::move(found));
+  const auto inherit = [&] { return InheritUnlessInDoubt(context, ask_peers); };
+  context.writable = context.FullWidth();
+  Inheritance found = co_await inherit();
+  Writer early = co_await FirstExtent(context, opening);
+  const bool meant_to_write = std::exchange(context.writable, early != nullptr);
+  if (!early) {
+    // Only a search for reads looks closely at the last stripe.
+    if (meant_to_write) found = co_await inherit();
+    co_return co_await ServeReadsOnly(context, std::move(found));
+  }
 
   DirectoryState& state = found.state;
   const Position last = state.SealedEnd().position;
@@ -122,9 +194,6 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   for (const Chunk& chunk : tail) {
     Extend(segment, chunk);
   }
-  Writer early;
-  if (auto opened = co_await opening.Next(); opened && opened->result.ok())
-    early = std::move(*opened->result);
   // Only going back may drop what was found.
   HARBOR_CHECK(segment.last == last || goes_back);
   auto open = co_await OpenWithTail(context, std::move(early), std::move(tail));

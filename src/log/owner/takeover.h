@@ -10,6 +10,10 @@ struct TakenOver {
   std::unique_ptr<LogWriter> writer;
   std::vector<Unpacked> landed;   // Entries after the writer's, from landing streams.
   std::vector<Holder> inherited;  // Copies of which the new directory names few or none.
+  // Below full width, a landing stream's last records, which the writer does not cover. A log has
+  // its last entries in `landed`.
+  std::vector<Chunk> last_records;
+  bool last_is_unsure = false;
 };
 
 // Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes

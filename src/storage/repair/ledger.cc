@@ -319,6 +319,8 @@ std::vector<CopyId> Ledger::LostExtents() const {
   std::vector<CopyId> lost;
   for (const auto& [id, wound] : wounds_) {
     if (wound.lost.count() <= cluster_.settings().code.m) continue;
+    // Copies that are damaged in different places may still give every stripe.
+    if (wound.due.any() && wound.failures == 0) continue;
     const std::optional<Extent> extent = catalog_.sealed().Find(id);
     if (!extent) continue;
     const auto damage = damage_.find(id);

@@ -5,6 +5,7 @@
 
 #include "core/runtime/ticks.h"
 #include "storage/repair/messages.h"
+#include "storage/stream/extent_reader.h"
 
 namespace harbor {
 namespace {
@@ -33,7 +34,6 @@ Task<> Narrower::Run() {
       if (may_work && catalog_.writable() && Now() >= retry.at) {
         retry.pause = std::min(2 * retry.pause + kTick, kLongestPause);
         retry.at = Now() + retry.pause;
-        // It fails only when the log is closing.
         (void)co_await Try(TryToNarrow(std::move(*extent)));
       }
       ledger_.Reassess(id);
@@ -44,7 +44,7 @@ Task<> Narrower::Run() {
 Task<> Narrower::TryToNarrow(Extent extent) {
   const BlockSet intact = co_await FindIntact(extent);
   const auto wide = ledger_.wide().find(extent.id);
-  if (wide == ledger_.wide().end() || intact.count() < extent.code.k) co_return;
+  if (wide == ledger_.wide().end()) co_return;
   const BlockSet due = wide->second;
   if (intact.count() < extent.code.width() && (due & ~intact).count() < extent.extras()) co_return;
 
@@ -58,6 +58,16 @@ Task<> Narrower::TryToNarrow(Extent extent) {
   BlockSet kept;
   for (const size_t place : std::span(places).first(extent.code.width())) {
     kept.set(place);
+  }
+  if (intact.count() < extent.code.k) {
+    // Copies that are damaged in different places may still give every stripe. If not, this throws.
+    Extent rest = extent;
+    rest.KeepOnly(kept);
+    for (uint64_t offset = 0; offset < rest.length;) {
+      const auto stripes =
+          co_await ReadStripes(cluster_, rest, offset, kMiB, Priority::kRepair, {});
+      offset = stripes.back().next_offset;
+    }
   }
   co_await catalog_.Narrow(extent.id, kept);
 }

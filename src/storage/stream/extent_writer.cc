@@ -16,7 +16,7 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
 }
 
 // After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
-// holders that stay off could tell. A standby must do without m of them, in one of two ways. See
+// holders that stay off could tell. A cluster must do without m of them, in one of two ways. See
 // journal/torn-stripes.md.
 
 // A stripe that does not decode from k-m blocks is lacked by enough holders to be dropped. That
@@ -28,20 +28,17 @@ Code CodeFor(const Settings& settings, const CopyId& extent) {
   return {static_cast<uint8_t>(k - m), static_cast<uint8_t>(2 * m)};
 }
 
-// Trailers cost a second round of syncs, which a primary's clients would wait for. They tell
-// nothing if one block decodes.
-bool WantsTrailers(const Settings& settings, const Extent& extent) {
-  return settings.role == Role::kStandby && extent.id.kind != StreamKind::kTable &&
-         extent.code == settings.code && extent.code.k > 1;
-}
-
 }  // namespace
+
+// Trailers cost a second round of syncs. They tell nothing if one block decodes.
+bool NeedsTrailers(const Settings& settings, const Extent& extent) {
+  return extent.code == settings.code && extent.code.k > 1;
+}
 
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes) {
   const Draft draft = ids.Next(kind);
   Extent extent{.id = *draft, .code = CodeFor(cluster.settings(), *draft)};
-  extent.trailers = WantsTrailers(cluster.settings(), extent);
   for (const NodeId node : nodes) {
     extent.holders.push_back({node, *draft, cluster.view().Find(node)->incarnation});
   }
@@ -142,8 +139,7 @@ bool ExtentWriter::Sound() {
   for (size_t place = 0; place < extent().holders.size(); ++place) {
     if (!Fit(place)) return false;
   }
-  return !failed_ && extent().trailers == WantsTrailers(cluster_.settings(), extent()) &&
-         !CouldHaveMoreHolders();
+  return !failed_ && !CouldHaveMoreHolders();
 }
 
 bool ExtentWriter::Runs(size_t place) const {

@@ -12,6 +12,9 @@ namespace harbor {
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes);
 
+// For a takeover of this log or directory extent to do without m of its holders.
+bool NeedsTrailers(const Settings& settings, const Extent& extent);
+
 // Appends `blocks[i]` to holder i of a table extent at its length, and returns once all have
 // synced. Throws as HolderFeeds::Append does.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
@@ -46,8 +49,7 @@ class ExtentWriter {
   Task<bool> Append(Bytes payload);
   bool failed() const { return failed_; }
   // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
-  // or needlessly full or slow, it has the extra holders that it could have, and it suits the
-  // cluster's role.
+  // or needlessly full or slow, and it has the extra holders that it could have.
   bool Sound();
 
  private:

@@ -1,0 +1,142 @@
+// What a takeover below full width shows of a stripe that too few holders have.
+
+#include <gtest/gtest.h>
+
+#include "cluster/members/landing_streams.h"
+#include "mirror/messages.h"
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum Clients::Request;
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+constexpr Code kWide{10, 4};
+constexpr LogId kLog = Scenario::kLog;
+constexpr LogId kStream{kFirstLandingStream};
+
+Plan NarrowStandby(Code code, bool landing) {
+  Plan plan = MakePlan(Topology::kPair, code);
+  plan.sites[1].nodes = code.width();
+  plan.options.open_log.heartbeat_interval = 24h;
+  plan.options.open_log.extent_bytes = 4 * kMiB;
+  plan.options.open_log.landing = landing;
+  return plan;
+}
+
+Plan WithValuesOf(size_t bytes, Plan plan) {
+  plan.every_value_bytes = bytes;
+  plan.engine.buffer_bytes = 64 * kMiB;
+  plan.options.blocks.disk_reserve = 64 * kMiB;
+  return plan;
+}
+
+// Lets one write's stripe in `site` reach all but `missed` nodes, and yields those. They stay off,
+// as does any other site. The stripe's writer restarts; so do all others, unless it is a plain
+// copy.
+std::vector<Node*> TearAndRestart(Scenario& scenario, Site& site, size_t missed) {
+  std::vector<Node*> away;
+  for (Node& node : site.nodes()) {
+    const auto owns = [&](LogId log) { return site.view().OwnerOf(log).node == node.id(); };
+    if (away.size() < missed && !owns(kLog) && !owns(kStream)) away.push_back(&node);
+  }
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = AppendsEntries(message) &&
+                        std::ranges::count(away, message.to.name, &Node::name) > 0};
+  };
+  scenario.Begin(scenario.primary(), scenario.Owner(scenario.primary()), kBlindWrite);
+  scenario.RunFor(150ms);
+  const Node* writer = site.Owner(kLog);
+  const NodeId lander = site.view().OwnerOf(kStream).node;
+  if (lander != NodeId{}) writer = &site.node(lander);
+  for (Site& each : scenario.sites()) {
+    for (Node& node : each.nodes()) {
+      const bool stays = &each == &site && site.plan().code.k == 1 && &node != writer &&
+                         std::ranges::count(away, &node) == 0;
+      if (!stays) node.machine.LosePower();
+    }
+  }
+  scenario.intercept = nullptr;
+  for (Node& node : site.nodes()) {
+    if (node.core == nullptr && std::ranges::count(away, &node) == 0) site.Boot(node);
+  }
+  return away;
+}
+
+void LoseADiskAndBootAll(Scenario& scenario, Site& site) {
+  Node& victim = scenario.Owner(site);
+  victim.machine.LosePower();
+  victim.machine.drive().Wipe();
+  site.BootStopped();
+}
+
+TEST(ReadsOnly, TheLastStripeIsServedFromEtcdOnceItNoLongerDecodes) {
+  Scenario scenario(WithValuesOf(100, QuietSite({1, 2}, 3)));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  Node& away = *TearAndRestart(scenario, site, 1).front();
+  const Position shown = scenario.Status(site).last;
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  site.Boot(away);
+  // Another node must be up to mark the dead ones down.
+  site.AddNode();
+  scenario.Await("the state", [&] { return scenario.Status(site).applied == shown; });
+  scenario.Finish();
+}
+
+TEST(ReadsOnly, ALargeTornStripeOfAStandbyIsNotNeededLater) {
+  Scenario scenario(WithValuesOf(1500 * kKiB, NarrowStandby(kWide, /*landing=*/false)));
+  const Position covered = scenario.Write();
+  scenario.AwaitWatermark(covered);
+  scenario.RunFor(2s);
+  TearAndRestart(scenario, scenario.dr(), 4);
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), covered);
+  LoseADiskAndBootAll(scenario, scenario.dr());
+  EXPECT_GE(scenario.ReadAll(scenario.dr()), covered);
+  scenario.Finish();
+}
+
+TEST(ReadsOnly, ALargeTornStripeThatIsShownIsKeptInEtcd) {
+  Scenario scenario(WithValuesOf(600 * kKiB, QuietSite({1, 2}, 3)));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(2s);
+  TearAndRestart(scenario, site, 1);
+  const Position shown = scenario.Status(site).last;
+  for (Node& node : site.nodes()) {
+    if (node.core == nullptr) continue;
+    node.machine.LosePower();
+    node.machine.drive().Wipe();
+  }
+  site.BootStopped();
+  EXPECT_GE(scenario.ReadAll(site), shown);
+  scenario.Finish();
+}
+
+class UnsureKeysOfAStandby : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Landing, UnsureKeysOfAStandby, testing::Bool());
+
+TEST_P(UnsureKeysOfAStandby, GetAnErrorUntilTheirStripeIsAtFullWidth) {
+  Scenario scenario(NarrowStandby({1, 2}, GetParam()));
+  Position covered = 0;
+  for (int i = 0; i < 20; ++i) {
+    scenario.AwaitWatermark(covered = scenario.Write());
+  }
+  scenario.RunFor(3s);
+  TearAndRestart(scenario, scenario.dr(), 1);
+  scenario.RunFor(10s);
+  for (const auto request : {kRead, kReadAll, kConfirmLast, kReadLog}) {
+    EXPECT_TRUE(scenario.TryOnce(scenario.dr(), request).Is(Fault::kUnavailable));
+  }
+  EXPECT_GT(scenario.Status(scenario.dr()).last, covered);
+  scenario.dr().BootStopped();
+  EXPECT_GT(scenario.ReadAll(scenario.dr()), covered);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
