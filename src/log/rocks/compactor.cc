@@ -52,7 +52,7 @@ Compactor::Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, TreeS
       horizon_(std::move(horizon)),
       on_tree_(std::move(on_tree)),
       gauges_(gauges),
-      plan_(shape) {
+      plan_(shape, db.GetDBOptions().max_background_compactions) {
   const std::lock_guard lock(mutex_);
   StartWork();
 }
@@ -195,8 +195,8 @@ void Compactor::StartMerge(const Merge& merge) {
                         MostMergeThreads(db_.GetOptions(), recent_row_bytes_));
   }
   ++merges_;
-  // Level 0 has threads of its own, so that it never waits for a long slice.
-  StartJob(of_level0 ? rocksdb::Env::HIGH : rocksdb::Env::LOW, [=, this] {
+  // Level 0 has threads of its own, so that it never waits for a long slice. It needs level 1.
+  StartJob(merge.from_level <= 1 ? rocksdb::Env::HIGH : rocksdb::Env::LOW, [=, this] {
     std::vector<std::string> paths;
     std::ranges::transform(merge.tables, std::back_inserter(paths), TablePath);
     const rocksdb::Status status = db_.CompactFiles(options, paths, merge.to_level);

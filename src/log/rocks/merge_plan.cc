@@ -84,6 +84,13 @@ Sizes SliceSizes(const Tree& tree, std::span<const TreeTable> tables, int level,
   return slice.sizes();
 }
 
+bool IsBeyondLevel0(const Tree& tree, const TreeTable& table) {
+  const auto ends_before = [&](const TreeTable& flushed) {
+    return flushed.last_key < table.first_key;
+  };
+  return !tree[0].empty() && std::ranges::all_of(tree[0], ends_before);
+}
+
 std::vector<uint64_t> NumbersOf(std::span<const TreeTable> tables) {
   std::vector<uint64_t> numbers;
   for (const TreeTable& table : tables) {
@@ -118,9 +125,7 @@ std::optional<Merge> MergePlan::Next(const Tree& tree) {
   if (wanted_ != Cleaning::kNone) StartCleaning(tree);
   if (wanted_ == Cleaning::kNone) {
     // Sweeps come first, or a busy level 0 could keep the runs that they need.
-    do {
-      if (auto merge = NextOfAnySweep(tree)) return merge;
-    } while (StartSweepOfLikeRuns(tree));
+    if (auto merge = NextOfAnySweep(tree)) return merge;
   }
   return NextOfLevel0(tree);
 }
@@ -174,16 +179,19 @@ void MergePlan::StartCleaning(const Tree& tree) {
   StartSweep(tree, top, kLastLevel, std::exchange(wanted_, Cleaning::kNone));
 }
 
-bool MergePlan::StartSweepOfLikeRuns(const Tree& tree) {
-  for (int top = 1; top < kLastLevel; ++top) {
+bool MergePlan::StartSweepOfLikeRuns(const Tree& tree, uint64_t most_in_all) {
+  // Level 0 would have to wait for a sweep of level 1, and can as well take that run along.
+  for (int top = IsLevel0Due(tree) ? 2 : 1; top < kLastLevel; ++top) {
     if (tree[top].empty() || IsTaken(top)) continue;
     const uint64_t top_bytes = BytesOf(tree, top);
     const uint64_t most_bytes =
         std::max(kLikeRunsFactor * top_bytes, kTablesInSmallSlice * shape_.table_bytes);
     const int oldest = OldestDue(tree, top, most_bytes, 0);
-    // The next merge of level 0 moves small runs down.
-    const bool is_large = top_bytes > kTablesInSmallSlice * shape_.table_bytes / 2;
-    if (oldest == top && !(is_large && ShouldMoveDown(tree, top))) continue;
+    // The next merge of level 0 moves small runs down, as far as its keys reach.
+    const bool needs_sweep = top_bytes > kTablesInSmallSlice * shape_.table_bytes / 2 ||
+                             IsBeyondLevel0(tree, tree[top].back());
+    if (oldest == top && !(needs_sweep && ShouldMoveDown(tree, top))) continue;
+    if (SizesOf(tree, top, oldest).bytes > most_in_all) continue;
     StartSweep(tree, top, LastEmptyBelow(tree, oldest), Cleaning::kNone);
     return true;
   }
@@ -210,35 +218,47 @@ int MergePlan::OldestDue(const Tree& tree, int top, uint64_t most_bytes,
   return oldest;
 }
 
+bool MergePlan::IsLevel0Due(const Tree& tree) const {
+  return tree[0].size() >= shape_.level0_tables || BytesOf(tree, 0) >= shape_.level0_bytes;
+}
+
 std::optional<Merge> MergePlan::NextOfLevel0(const Tree& tree) {
-  const uint64_t level0_bytes = BytesOf(tree, 0);
-  const bool due = tree[0].size() >= shape_.level0_tables || level0_bytes >= shape_.level0_bytes;
-  if (level0_merges_to_ || IsTaken(1) || !(due || drain_level0_)) return std::nullopt;
+  if (level0_merges_to_ || IsTaken(1) || !(IsLevel0Due(tree) || drain_level0_)) return std::nullopt;
 
   // Runs that are small, or that would be due next, are taken along.
   const uint64_t small_bytes =
       wanted_ != Cleaning::kNone ? shape_.level0_bytes : shape_.table_bytes / 8;
-  const int oldest = OldestDue(tree, 0, kTablesTakenWithLevel0 * shape_.table_bytes, small_bytes);
+  const uint64_t most_bytes = kTablesTakenWithLevel0 * shape_.table_bytes;
+  // A run in level 1 is rewritten in any case.
+  const int oldest = std::max(OldestDue(tree, 0, most_bytes, small_bytes), tree[1].empty() ? 0 : 1);
   level0_merges_to_ = std::max(LastEmptyBelow(tree, oldest), 1);
   draining_level0_ = std::exchange(drain_level0_, false);
   return Merge{NumbersOf(tree[0]), 0, *level0_merges_to_, shape_.table_bytes};
 }
 
+// The smallest goes first. New runs pile up above a sweep, so one that queued behind the long
+// slices of older ones would use up the free levels.
 std::optional<Merge> MergePlan::NextOfAnySweep(const Tree& tree) {
-  for (auto sweep = sweeps_.begin(); sweep != sweeps_.end();) {
-    if (sweep->merging) {
-      ++sweep;
-    } else if (auto merge = NextSlice(tree, *sweep)) {
-      sweep->merging = true;
-      return merge;
-    } else {
-      sweep = sweeps_.erase(sweep);
-    }
+  sweeps_.remove_if([&](Sweep& sweep) { return !sweep.merging && !Advance(tree, sweep); });
+  if (std::cmp_greater_equal(std::ranges::count(sweeps_, true, &Sweep::merging), threads_)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  Sweep* next = nullptr;
+  uint64_t least_bytes = UINT64_MAX;
+  for (Sweep& sweep : sweeps_) {
+    const uint64_t bytes = SizesOf(tree, sweep.level, sweep.bottom).bytes;
+    if (sweep.merging || bytes >= least_bytes) continue;
+    next = &sweep;
+    least_bytes = bytes;
+  }
+  // One of like size waits for those begun, and then finds their levels free.
+  if (StartSweepOfLikeRuns(tree, least_bytes / 2)) next = &sweeps_.back();
+  if (next == nullptr) return std::nullopt;
+  next->merging = true;
+  return SliceFrom(tree, *next, Advance(tree, *next).value());
 }
 
-std::optional<Merge> MergePlan::NextSlice(const Tree& tree, Sweep& sweep) const {
+std::optional<Level::const_iterator> MergePlan::Advance(const Tree& tree, Sweep& sweep) const {
   const auto is_wanted = [&](const TreeTable& table) {
     if (sweep.done_through && table.first_key <= *sweep.done_through) return false;
     // Tables at the bottom are rewritten in place, and only to clean them.
@@ -253,7 +273,7 @@ std::optional<Merge> MergePlan::NextSlice(const Tree& tree, Sweep& sweep) const 
   for (; sweep.level <= sweep.bottom; ++sweep.level, sweep.done_through.reset()) {
     const Level& run = tree[sweep.level];
     const auto first = std::ranges::find_if(run, is_wanted);
-    if (first != run.end()) return SliceFrom(tree, sweep, first);
+    if (first != run.end()) return first;
   }
   return std::nullopt;
 }

@@ -23,7 +23,8 @@ class MergePlan {
  public:
   enum class Cleaning { kNone, kDeadSlices, kEverySlice };
 
-  explicit MergePlan(TreeShape shape) : shape_(shape) {}
+  // Sweeps share `threads`. Level 0 has one of its own.
+  MergePlan(TreeShape shape, size_t threads) : shape_(shape), threads_(threads) {}
 
   // A merge that can start beside those not yet finished. `tree` must show all that have finished.
   std::optional<Merge> Next(const Tree& tree);
@@ -58,16 +59,20 @@ class MergePlan {
   bool ShouldMoveDown(const Tree& tree, int level) const;
   void StartSweep(const Tree& tree, int top, int bottom, Cleaning cleaning);
   void StartCleaning(const Tree& tree);
-  bool StartSweepOfLikeRuns(const Tree& tree);
+  bool StartSweepOfLikeRuns(const Tree& tree, uint64_t most_in_all);
   // The deepest level to merge with `top`, or else `top`. The runs beneath it total at most
   // `most_bytes`, and are all due while they total at most `small_bytes`.
   int OldestDue(const Tree& tree, int top, uint64_t most_bytes, uint64_t small_bytes) const;
+  bool IsLevel0Due(const Tree& tree) const;
   std::optional<Merge> NextOfLevel0(const Tree& tree);
   std::optional<Merge> NextOfAnySweep(const Tree& tree);
-  std::optional<Merge> NextSlice(const Tree& tree, Sweep& sweep) const;
+  // The first table of its next slice, after moving it down to that one's level. None if it is
+  // over.
+  std::optional<Level::const_iterator> Advance(const Tree& tree, Sweep& sweep) const;
   Merge SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator first) const;
 
   const TreeShape shape_;
+  const size_t threads_;
   std::list<Sweep> sweeps_;
   std::optional<int> level0_merges_to_;
   Cleaning wanted_ = Cleaning::kNone;

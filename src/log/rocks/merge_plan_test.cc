@@ -19,7 +19,8 @@ class ModelTree {
 
   // Each merge writes `speed` times as fast as flushes do.
   ModelTree(double merge_ratio, uint64_t speed)
-      : plan_(ShapeOf(LogId{}, 64 * kMiB, merge_ratio)), speed_(speed) {}
+      : plan_(ShapeOf(LogId{}, 64 * kMiB, merge_ratio), RocksOptions().compaction_threads),
+        speed_(speed) {}
 
   void Flush() {
     Add(0, 0, kKeys, kFlushBytes);
@@ -139,6 +140,61 @@ TEST(MergePlan, LevelsHaveFewerRunsAndRewriteMore) {
   ModelTree leveled(0.25, 50);
   EXPECT_GT(RewritesOf(leveled), 1.5 * RewritesOf(tiered));
   EXPECT_LT(leveled.most_runs, tiered.most_runs);
+}
+
+// Its runs are of tables that line up.
+class CrowdedTree : public testing::Test {
+ protected:
+  void AddRuns(int top, int bottom, int tables) {
+    for (int level = top; level <= bottom; ++level) {
+      for (int i = 0; i < tables; ++i) {
+        const std::string key = std::to_string(1000 + i);
+        tree_[level].push_back({++tables_, key + "a", key + "z", shape_.table_bytes});
+      }
+    }
+  }
+
+  void FillLevel0() {
+    while (tree_[0].size() < shape_.level0_tables) {
+      tree_[0].push_back({++tables_, "0", "9", shape_.table_bytes / 8});
+    }
+  }
+
+  const TreeShape shape_ = ShapeOf(LogId{}, 64 * kMiB, RocksOptions().merge_ratio);
+  Tree tree_ = Tree(kLevels);
+  uint64_t tables_ = 0;
+};
+
+TEST_F(CrowdedTree, Level0TakesTheRunOfLevel1DownAndWaitsForNoSweep) {
+  MergePlan plan(shape_, 2);
+  AddRuns(1, 1, 20);
+  AddRuns(kLastLevel, kLastLevel, 200);
+  FillLevel0();
+  const Merge merge = plan.Next(tree_).value();
+  EXPECT_EQ(merge.from_level, 0);
+  EXPECT_EQ(merge.to_level, kLastLevel - 1);
+}
+
+TEST_F(CrowdedTree, ASweepOfNewRunsGoesBeforeTheNextSliceOfOldOnes) {
+  MergePlan plan(shape_, 1);
+  AddRuns(kLastLevel - 6, kLastLevel, 50);
+  const Merge old = plan.Next(tree_).value();
+  AddRuns(kLastLevel - 13, kLastLevel - 7, 2);
+  EXPECT_FALSE(plan.Next(tree_));
+  plan.Finished(old);
+  EXPECT_EQ(plan.Next(tree_).value().from_level, kLastLevel - 13);
+  EXPECT_FALSE(plan.Next(tree_));
+}
+
+// It would stay near the top, and hold writers back for good.
+TEST_F(CrowdedTree, ASmallRunThatNoFlushOverlapsIsMovedDownToo) {
+  MergePlan plan(shape_, 2);
+  AddRuns(10, 10, 1);
+  AddRuns(kLastLevel, kLastLevel, 200);
+  tree_[0].push_back({++tables_, "0", "9", 1});
+  EXPECT_FALSE(plan.Next(tree_));
+  tree_[0].back().last_key = "1";
+  EXPECT_EQ(plan.Next(tree_).value().to_level, kLastLevel - 1);
 }
 
 }  // namespace
