@@ -80,3 +80,19 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
         dr.kill(node["name"])
     dr.wait_serving()
     assert_holds(dr, held["primary"])
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive, init_site,
+                                                                         tmp_path):
+    site = init_site("dr", *init_arguments("dr", tmp_path))
+    with tarfile.open(archive) as packed:
+        records = json.load(packed.extractfile("dr.json"))["etcd"]
+    start_etcd_with(site, records)
+    before = etcd_of(site).records()
+    node = site.processes("node")[0]["name"]
+    for verb in (["nodes", "drain", node], ["nodes", "drain", node, "--cancel"],
+                 ["peer", "remove", "primary"]):
+        assert site.run(*verb, expect=1).stderr
+        assert etcd_of(site).records() == before
+    assert "earlier release" in site.run("peer", "pause", "primary", expect=1).stderr

@@ -17,5 +17,8 @@ and clocks that stay wrong, nothing tells the error from a long outage. Gaps of 
 **Wrong guesses** Letting the log's time run on, and jumping once the date is confirmed, was the first idea. It shows keys that expired in a real
 outage, and the jump cuts short every key written meanwhile. Asking the peer before the first write would make writes wait on DR.
 
+The first form heard the peer's date only from a receipt, so a key that was set in the first 100 ms lived a day too long, and
+`test_logs_written_a_day_ahead_work_once_the_clocks_are_corrected` failed. The answer that a takeover already awaits now carries the date.
+
 **Cost** After a boot with no peer in reach, reads of keys that have expired since the outage began get `CLUSTERDOWN` for two minutes. Keys written
 while the clocks were ahead live longer by the error. `Term` gains a stored field.

@@ -33,9 +33,18 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
                     own.Plus(*ahead_ms_ - own.steady_ms)};
 }
 
-std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
-  const ClusterClock& clock = open_log.context.cluster.clock();
+std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
   return clock.agreed() ? std::optional(clock.Read()) : std::nullopt;
+}
+
+void HearFirstAnswer(ClusterClock& clock, const std::optional<SiteTime>& time,
+                     Duration round_trip) {
+  if (!time || !Plausible({time->steady_ms, time->civil_ms, time->machines_ms})) return;
+  if (!clock.Peer() && round_trip < 1ms * kClockToleranceMs) clock.HearPeer(*time);
+}
+
+std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
+  return TimeToTell(open_log.context.cluster.clock());
 }
 
 void HearSource(OpenLog& open_log, const SourceTime& source) {

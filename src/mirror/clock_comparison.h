@@ -29,6 +29,10 @@ class ClockComparison {
   std::optional<int64_t> ahead_ms_;  // This site's steady time less the sink's.
 };
 
+// For any answer to another site, and for its asker, whose logs may wait for that after a boot.
+std::optional<SiteTime> TimeToTell(const ClusterClock& clock);
+void HearFirstAnswer(ClusterClock& clock, const std::optional<SiteTime>& time, Duration round_trip);
+
 // The sink's half.
 std::optional<SiteTime> TimeForReceipt(OpenLog& open_log);
 void HearSource(OpenLog& open_log, const SourceTime& source);

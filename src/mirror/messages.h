@@ -16,7 +16,8 @@ struct Location {
   Address owner;  // Empty if the log has no live owner.
   Epoch epoch{};
   std::vector<Address> others;  // More nodes to ask next time.
-  HARBOR_FIELDS(name, id, logs, owner, epoch, others);
+  std::optional<SiteTime> time;
+  HARBOR_FIELDS(name, id, logs, owner, epoch, others, time);
 };
 
 // Any node answers.

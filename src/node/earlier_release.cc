@@ -8,9 +8,7 @@ namespace harbor {
 Task<> RequireNoEarlierRelease(Network& network, const View& view) {
   Gather<NodeIdentity> answers;
   for (const auto& [id, member] : view.members) {
-    // Only that release writes records with no checksum.
-    if (view.records().at(MemberKey(member.name)).check != MetaStore::Check::kAbsent) continue;
-    if (member.duty == Duty::kEvicted) continue;
+    if (member.release >= kRelease || member.duty == Duty::kEvicted) continue;
     answers.Add(Raw(id), network.Call(CalleeFor(view, member), GetIdentity{}, {.timeout = 2s}));
   }
   while (const auto answer = co_await answers.Next()) {

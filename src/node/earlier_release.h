@@ -4,7 +4,7 @@
 
 namespace harbor {
 
-// Throws kRefused while a member runs the first release, which would close its logs on meeting a
+// Throws kRefused while a member runs an earlier release, which would close its logs on meeting a
 // record that this one wrote.
 Task<> RequireNoEarlierRelease(Network& network, const View& view);
 

@@ -31,7 +31,8 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
                      .logs = view.settings.logs,
                      .owner = member != nullptr && member->Alive() ? member->link_address : "",
                      .epoch = owner.epoch,
-                     .others = SomeLinkAddresses(view, cluster.self())};
+                     .others = SomeLinkAddresses(view, cluster.self()),
+                     .time = TimeToTell(cluster.clock())};
 }
 
 Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit request) {

@@ -160,6 +160,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
                   .domain = node.name(),
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
+  options.self.release = kRelease;
   options.listed_nodes = plan_.nodes;
   options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};
   options.initial.role = name() == plan.sites.front().name ? Role::kPrimary : Role::kStandby;

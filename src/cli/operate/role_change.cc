@@ -95,7 +95,7 @@ Task<> RoleChange::Check() { Accept(co_await Exchange({})); }
 
 Task<> RoleChange::Commit(Step step) {
   MetaStore::Outcome read = co_await Exchange({});
-  if (read.got[0].check == MetaStore::Check::kAbsent) RequireUpgraded(site_.view());
+  RequireUpgraded(site_.view());
   Accept(read);
   for (const uint64_t before = known_.record.signature; known_.record.signature == before;) {
     const State next = After(step);

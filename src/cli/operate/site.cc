@@ -1,6 +1,7 @@
 #include "cli/operate/site.h"
 
 #include "cluster/members/record_check.h"
+#include "cluster/members/record_upkeep.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
@@ -32,6 +33,8 @@ Task<> Site::Refresh() {
 }
 
 Task<Settings> Site::Update(std::function<void(Settings&)> change) {
+  co_await Refresh();
+  RequireUpgraded(view());
   Settings settings = co_await UpdateSettings(meta_, std::move(change));
   co_await Refresh();
   co_return settings;

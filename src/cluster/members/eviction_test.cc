@@ -9,7 +9,8 @@ namespace {
 class Eviction : public testing::Test {
  protected:
   void Put(const std::string& name, bool up) {
-    world_.etcd().Apply({.put = {{MemberKey(name), PackMeta(Member{.name = name, .up = up})}}});
+    world_.etcd().Apply({.put = {{MemberKey(name),
+                                  PackMeta(Member{.name = name, .up = up, .release = kRelease})}}});
   }
   bool Evicted(const std::string& name) {
     return UnpackMeta<Member>(world_.etcd().Get(MemberKey(name)).value).duty == Duty::kEvicted;

@@ -97,13 +97,13 @@ Task<> BlankDamagedRecords(MetaStore& meta) {
 }
 
 void RequireUpgraded(const View& view) {
-  const auto is_sealed = [](const Record& record) {
-    return record.check == Check::kPassed && !record.value.empty();
-  };
-  if (std::ranges::any_of(std::views::values(view.records()), is_sealed)) return;
-  Fail(Fault::kRefused,
-       "this cluster last ran Harbor 0.1.0; use that release's command, or stop all its nodes and "
-       "start them with this one");
+  const auto is_upgraded = [](const Member& member) { return member.release >= kRelease; };
+  if (view.members.empty() || std::ranges::any_of(std::views::values(view.members), is_upgraded))
+    return;
+  Fail(
+      Fault::kRefused,
+      "this cluster last ran an earlier release; use that release's command, or stop all its nodes "
+      "and start them with this one");
 }
 
 }  // namespace harbor

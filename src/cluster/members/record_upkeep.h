@@ -17,8 +17,8 @@ Task<Salvage> SalvageView(MetaStore& meta);
 // Only for after a rebuild, which has written every record that is needed.
 Task<> BlankDamagedRecords(MetaStore& meta);
 
-// Throws kRefused if only release 0.1.0 has written this view. Its nodes may still be running, and
-// would close their logs at the first record with a checksum.
+// Throws kRefused if only earlier releases have run this view's members. They may still be running,
+// and would close their logs at the first record of this one.
 void RequireUpgraded(const View& view);
 
 }  // namespace harbor

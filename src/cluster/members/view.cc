@@ -20,8 +20,10 @@ Task<T> Update(MetaStore& meta, std::string key, std::string missing,
     const MetaStore::Record found = outcome.got.at(0);
     if (found.value.empty()) throw Error(Fault::kNotFound, missing);
     if (found.check == MetaStore::Check::kFailed) throw Error(Fault::kCorrupt, DescribeDamage(key));
-    if (found.check == MetaStore::Check::kAbsent) RequireUpgraded(co_await ReadView(meta));
     auto value = UnpackMeta<T>(found.value);
+    if constexpr (std::is_same_v<T, Member>) {
+      if (value.release < kRelease) RequireUpgraded(co_await ReadView(meta));
+    }
     change(value);
     if (PackMeta(value) == found.value) co_return value;
     outcome = co_await meta.Commit(

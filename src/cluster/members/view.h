@@ -76,6 +76,9 @@ enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
 // What makes a node slow.
 enum class Symptom : uint8_t { kDisk = 1, kCpu = 2, kNetwork = 3 };
 
+// Nodes of different ones refuse each other, and the earlier cannot read the later's records.
+constexpr uint8_t kRelease = 3;
+
 struct Member {
   std::string name;
   std::string domain;    // Its failure domain.
@@ -92,6 +95,7 @@ struct Member {
   bool slow = false;                 // Much slower than the others, and so shunned.
   Symptom symptom = Symptom::kDisk;  // Why, while it is slow.
   bool warming = false;              // Has returned, and has not yet been seen to be quick.
+  uint8_t release = 0;               // kRelease of the build that it last ran, or 0 before 0.3.0.
 
   NodeId id() const;
   bool Full() const { return fullness >= Fullness::kFull; }
@@ -101,7 +105,7 @@ struct Member {
   // Whether it should be, while there is a choice.
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                since_ms, stopping, fullness, duty, slow, symptom, warming);
+                since_ms, stopping, fullness, duty, slow, symptom, warming, release);
 };
 
 struct Owner {

@@ -46,11 +46,11 @@ TEST(EtcdRecords, GoldenBytes) {
                       false,
                       Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "019fa16ea172a161a16ca163a16809c305c20302c201c2");
-  // As an earlier release wrote it, with no symptom and no warming.
+  EXPECT_EQ(Hex(PackMeta(member)), "01dc0010a16ea172a161a16ca163a16809c305c20302c201c200");
+  // As an earlier release wrote it, with no symptom, warming or release.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 2);
-  earlier[1] = '\x9d';
+  earlier.resize(earlier.size() - 3);
+  earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));
   EXPECT_EQ(Hex(PackMeta(Owner{NodeId{300}, Epoch{2}})), "0192cd012c02");

@@ -56,7 +56,10 @@ Task<> Client::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<Serve
     if (const Route route = node.RouteOf(log); route.elsewhere) {
       throw Rejection(Redirect(slot, *route.elsewhere));
     } else if (route.here) {
+      const Instant began = Now();
       Result<> result = co_await Try(work(route.here));
+      // Only the time without a log counts.
+      if (give_up != kNever) give_up += Now() - began;
       if (result.ok()) co_return;
       if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome)) {
         throw Error(result.error());

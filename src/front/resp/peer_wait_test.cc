@@ -247,5 +247,18 @@ TEST_F(WaitTest, NoWaitConfirmsBehindARefusedWrite) {
   EXPECT_THAT(Connect().Ask("SET a 1;WAIT 1 50"), testing::HasSubstr(" -ERR"));
 }
 
+TEST_F(WaitTest, ALongWaitIsHeldThroughEachHandoff) {
+  Caller& caller = Connect();
+  caller.Ask("SET b 1;HARBOR.WAIT b 0");
+  for (int handoff = 0; handoff < 2; ++handoff) {
+    router.Close(0);
+    world.RunFor(1s);
+    router.Open(0);
+    world.RunFor(2 * options.handoff_hold);
+  }
+  CatchUp("dr");
+  EXPECT_EQ(caller.Replies(), ":1");
+}
+
 }  // namespace
 }  // namespace harbor::resp
