@@ -180,6 +180,18 @@ Crowd::Verb Crowd::DrawVerb() {
   return Promote(*other, force, rng.Chance(0.3));
 }
 
+void Crowd::Disturb(Site& site) {
+  const LogId log = deployment_.rng().Pick(deployment_.logs());
+  Node* owner = site.Owner(log);
+  if (owner == nullptr) return;
+  if (deployment_.rng().Chance(0.5)) {
+    std::ignore = deployment_.Attempt(site.CallOwner(log, CheckpointLog{log}));
+    return;
+  }
+  owner->machine.Crash();
+  site.BootStopped();
+}
+
 void Crowd::Bustle() {
   sim::Rng& rng = deployment_.rng();
   for (Site& site : deployment_.sites()) {
@@ -202,6 +214,7 @@ void Crowd::Bustle() {
       Command& command = *std::next(commands_.begin(), rng.Below(commands_.size()));
       draw < 8 ? Kill(command) : command.Resume(rng.Between(1, kMostSteps));
     }
+    if (rng.Chance(0.3)) Disturb(rng.Pick(deployment_.sites()));
     deployment_.RunFor(rng.OneOf<Duration>({0ms, 10ms, 200ms, 2s, 12s}));
   }
 }

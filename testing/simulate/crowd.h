@@ -27,7 +27,7 @@ class Crowd {
   Result<> Resume(Command& command);
   void Kill(Command& command);
 
-  // Random verbs on random clusters, beside cuts of the links and faults of etcd.
+  // Random verbs on random clusters, beside cuts, restarts, trims and faults of etcd.
   void Bustle();
 
   // Lets every command end, and makes one cluster the primary of all. Then requires that it has the
@@ -40,6 +40,7 @@ class Crowd {
   Task<> Write(Site& site, LogId log);
   std::set<Bytes> KeysOf(Site& site);
   Verb DrawVerb();
+  void Disturb(Site& site);
   void AwaitStandstill(const Command& command);
   Site* Leader();
   bool Mend();

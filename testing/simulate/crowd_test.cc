@@ -260,7 +260,9 @@ TEST(Crowd, LosesNothingOnTwoSitesOrThree) {
   }
   for (uint64_t seed = first; seed <= last; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Sites at(seed % 2 == 0 ? Topology::kPair : Topology::kFanOut, seed);
+    constexpr std::array kTopologies{Topology::kPair,  Topology::kFanOut, Topology::kPair,
+                                     Topology::kChain, Topology::kFanOut, Topology::kRing};
+    Sites at(kTopologies[seed % kTopologies.size()], seed);
     try {
       at.crowd.Bustle();
       at.crowd.Finish();
