@@ -48,6 +48,11 @@ Task<> ListKeys(Site& site, LogId log, std::set<Bytes>& keys) {
   } while (!request.from.empty());
 }
 
+template <class T>
+Task<> Discard(Task<T> task) {
+  co_await task;
+}
+
 Role RoleOf(Site& site) { return site.view().settings.role; }
 
 }  // namespace
@@ -109,29 +114,29 @@ std::set<Bytes> Crowd::KeysOf(Site& site) {
 }
 
 Crowd::Verb Crowd::Promote(Site& site, bool force, bool consistent) {
-  return [=, this, &site](Command& command) -> Task<> {
+  return [=, this, &site](Command& command) {
     spdlog::info("COMMAND promote {}, force {}, consistent {}", site.name(), force, consistent);
     promoted_ = true;
-    Exporter out(*this);
-    co_await harbor::Promote(command.Open(site),
-                             {.consistent = consistent ? &out : nullptr, .force = force});
+    Export* out = consistent ? &NewExport() : nullptr;
+    return Discard(harbor::Promote(command.Open(site), {.consistent = out, .force = force}));
   };
 }
 
 Crowd::Verb Crowd::Switchover(Site& from, Site& to) {
-  return [&from, &to](Command& command) -> Task<> {
+  return [&from, &to](Command& command) {
     spdlog::info("COMMAND switchover from {} to {}", from.name(), to.name());
-    co_await harbor::Switchover(command.Open(from), command.Open(to));
+    return Discard(harbor::Switchover(command.Open(from), command.Open(to)));
   };
 }
 
 Crowd::Verb Crowd::Rejoin(Site& site, Site& primary, bool reseed) {
-  return [=, this, &site, &primary](Command& command) -> Task<> {
+  return [=, this, &site, &primary](Command& command) {
     spdlog::info("COMMAND rejoin {} from {}, reseed {}", site.name(), primary.name(), reseed);
-    Exporter out(*this);
-    co_await harbor::Rejoin(command.Open(site), command.Open(primary), out, reseed);
+    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed));
   };
 }
+
+Export& Crowd::NewExport() { return *exports_.emplace_back(std::make_unique<Exporter>(*this)); }
 
 void Crowd::AwaitStandstill(const Command& command) {
   const auto stands = [&command] { return command.ended() || command.suspended(); };
@@ -238,8 +243,8 @@ bool Crowd::Mend() {
     if (Run(Rejoin(site, leader, true)).ok()) continue;
     all = false;
     // It may be empty, or know of a later promotion.
-    std::ignore = Run([&](Command& command) -> Task<> {
-      co_await AddPeer(command.Open(leader), leader.PeerFor(site.name()));
+    std::ignore = Run([&](Command& command) {
+      return Discard(AddPeer(command.Open(leader), leader.PeerFor(site.name())));
     });
     if (site.view().settings.followed.Supersedes(leader.view().settings.followed)) {
       std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.cut_ms != 0));

@@ -3,6 +3,7 @@
 #include <list>
 #include <set>
 
+#include "cli/operate/export.h"
 #include "testing/simulate/command.h"
 
 namespace harbor::simulate {
@@ -39,6 +40,7 @@ class Crowd {
 
   Task<> Write(Site& site, LogId log);
   std::set<Bytes> KeysOf(Site& site);
+  Export& NewExport();
   Verb DrawVerb();
   void Disturb(Site& site);
   void AwaitStandstill(const Command& command);
@@ -51,6 +53,7 @@ class Crowd {
   std::set<Bytes> exported_;
   bool promoted_ = false;
   uint64_t writes_ = 0;
+  std::vector<std::unique_ptr<Export>> exports_;
   std::list<Command> commands_;
   Scope writers_;
 };

@@ -49,6 +49,7 @@ Reign EarliestReignAtAnEnd(const std::vector<LogDescription>& logs) {
 
 // In the log's own time.
 Task<WallMs> TimeAt(Site& site, LogId id, const LogDescription& log, Position position) {
+  if (position == 0) co_return 0;
   if (position == log.end.position) co_return log.end.time_ms;
   if (position < log.first) Fail(Fault::kNotFound, "log {} is trimmed past that time", Raw(id));
   const EntryPage page = co_await site.CallOwner(ReadLogEntries{id, position});
@@ -93,6 +94,13 @@ Position LastComparable(const Stretch& own, const std::vector<Stretch>& all) {
   return own.last;
 }
 
+Task<Position> LastBefore(Site& site, LogId id, const LogDescription& log, Position most,
+                          WallMs steady_ms) {
+  if (most == 0) co_return 0;
+  const WallMs time_ms = steady_ms + log.history.TimesAt(most).lead_ms;
+  co_return std::min(most, co_await site.CallOwner(FindPositionBefore{id, time_ms}));
+}
+
 }  // namespace
 
 Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, WallMs chosen_ms) {
@@ -104,11 +112,8 @@ Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, 
   for (const Stretch& stretch : stretches) {
     last.push_back(LastComparable(stretch, stretches));
   }
-  const std::vector<WallMs> times =
-      co_await site.ForEachLog<WallMs>([&](LogId log) -> Task<WallMs> {
-        co_return last[Raw(log)] == 0 ? 0
-                                      : co_await TimeAt(site, log, logs[Raw(log)], last[Raw(log)]);
-      });
+  const std::vector<WallMs> times = co_await site.ForEachLog<WallMs>(
+      [&](LogId log) { return TimeAt(site, log, logs[Raw(log)], last[Raw(log)]); });
 
   Moment moment{.steady_ms = std::numeric_limits<WallMs>::max()};
   for (size_t log = 0; log < logs.size(); ++log) {
@@ -119,11 +124,8 @@ Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, 
   }
   // Logs that an interrupted run has cut already end before the time that it chose.
   if (chosen_ms != 0) moment.date_ms += chosen_ms - std::exchange(moment.steady_ms, chosen_ms);
-  moment.kept = co_await site.ForEachLog<Position>([&](LogId log) -> Task<Position> {
-    const Position most = last[Raw(log)];
-    if (most == 0) co_return 0;
-    const WallMs time_ms = moment.steady_ms + logs[Raw(log)].history.TimesAt(most).lead_ms;
-    co_return std::min(most, co_await site.CallOwner(FindPositionBefore{log, time_ms}));
+  moment.kept = co_await site.ForEachLog<Position>([&](LogId log) {
+    return LastBefore(site, log, logs[Raw(log)], last[Raw(log)], moment.steady_ms);
   });
   co_return moment;
 }

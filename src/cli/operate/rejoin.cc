@@ -69,12 +69,15 @@ Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, c
   return reign;
 }
 
+Task<> CheckCanReplace(const LogDescription& ours, Site& primary, LogId log) {
+  if (!HoldsNothing(ours)) co_await CheckReadsEveryRow(primary, log);
+}
+
 // A reseed drops even what the two clusters share, and exports none of that.
 Task<> CheckCanSeed(Site& site, const std::vector<LogDescription>& ours, Site& primary) {
   co_await CheckReaches(primary, site);
-  co_await primary.ForEachLog<void>([&](LogId log) -> Task<> {
-    if (!HoldsNothing(ours[Raw(log)])) co_await CheckReadsEveryRow(primary, log);
-  });
+  co_await primary.ForEachLog<void>(
+      [&](LogId log) { return CheckCanReplace(ours[Raw(log)], primary, log); });
 }
 
 // Checks all that can be known beforehand, and then stops the cluster's writes and batches.
