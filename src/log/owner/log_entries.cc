@@ -204,14 +204,21 @@ Task<std::vector<RunPtr>> LogEntries::ReadStored(Position from, size_t byte_limi
                                               priority, context_.ReportDamage());
     for (const Stripe& stripe : stripes) {
       if (bytes >= byte_limit && !chunks.empty()) break;
+      Position next = place.next;
+      bool whole = true;
       for (Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
-        HARBOR_CHECK(chunk.first == place.next);
-        place.next = chunk.last + 1;
+        HARBOR_CHECK(chunk.first == next);
+        next = chunk.last + 1;
         if (chunk.last < from) continue;
+        // A stripe is bounded only as it is compressed. The next read goes on within it.
+        whole = bytes < std::max(byte_limit, kFullCommitBytes);
+        if (!whole) break;
         packed_bytes += chunk.bytes.size();
         bytes += EntryBytesOf(chunk);
         chunks.push_back(std::move(chunk));
       }
+      if (!whole) break;
+      place.next = next;
       place.offset = stripe.next_offset;
     }
   }

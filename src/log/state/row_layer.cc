@@ -10,6 +10,7 @@ namespace {
 // For one call of GetMany. What is left out can be read at once anyway.
 constexpr size_t kMostCopiedBytes = 256 * kKiB;
 constexpr size_t kMostGrownBytes = 4 * kMiB;
+constexpr size_t kMostHiddenRows = 256;
 
 void PatchRow(const RowLayer& layer, BytesView row_key, std::optional<Bytes>& value) {
   if (!value) return;
@@ -135,12 +136,17 @@ void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, cons
   };
   const std::unique_ptr<Cursor> cursor = Seek(from, to);
   bool wanted = true;
-  // The scan of `base` starts afresh after each deleted prefix, however many rows that hides.
+  // The scan of `base` starts afresh after a deleted prefix that hides many rows. Not after each,
+  // since every layer beneath would pass its own deleted rows again.
+  size_t hidden = 0;
+  Bytes hiding;
   std::optional<Bytes> restart(from);
   const RowVisitor on_row = [&](BytesView key, BytesView value) {
     wanted = VisitBelow(*cursor, key, visit_patched, gap);
     if (!wanted) return false;
     if (const auto prefix = DeletedPrefixOf(key)) {
+      if (*prefix != hiding) std::tie(hiding, hidden) = std::pair(*prefix, 0);
+      if (++hidden <= kMostHiddenRows) return wanted = !gap || gap(key, 1);
       restart = PrefixEnd(*prefix);
       return false;
     }
