@@ -6,10 +6,10 @@
 
 **Cause** Cause 1: only a standby looked for a live primary.
 
-**Fix** A deposed cluster looks too. It takes no entries, so it is enough that a primary of its reign, or a later one, probes every log.
+**Fix** A deposed cluster looks too. It takes no entries, so it is enough that a primary of its reign, or a later one, answers for every log.
 
-**Test** `Promote.OfTheOldPrimaryIsRefusedBesideAHealthyNewOne`.
+**Test** `Promote.OfTheOldPrimaryIsRefusedBesideAHealthyNewOne` and `Promote.OfTheOldPrimaryIsRefusedEvenIfTheNewOneHasRemovedIt`.
 
-**Wrong guesses** None.
+**Wrong guesses** Asking only the clusters that probe it missed a primary that had run `peer remove`. It asks its own peers too.
 
 **Cost** Up to 1.5 s more to promote a deposed cluster.

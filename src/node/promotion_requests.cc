@@ -24,6 +24,13 @@ struct IsLeading {
   HARBOR_FIELDS(log, peer, followed, is_deposed, askers);
 };
 
+Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
+  PeerLink link(cluster);
+  const Location found = co_await link.Find(std::move(peer), {question.log});
+  if (found.owner.empty()) co_return false;
+  co_return co_await cluster.network().Call(found.owner, question);
+}
+
 Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<ClusterId> askers) {
   const Settings& own = cluster.settings();
   askers.push_back(own.id);
@@ -31,6 +38,10 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
   Gather<bool> answers;
   for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));
+  }
+  // Its successor may never call it.
+  for (const Peer& peer : own.peers) {
+    if (question.is_deposed) answers.Add(0, AskPeer(cluster, peer, question));
   }
   while (auto answer = co_await answers.Next()) {
     if (answer->result.ok() && *answer->result) co_return true;

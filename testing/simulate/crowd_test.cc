@@ -249,6 +249,23 @@ TEST(Promote, OfTheOldPrimaryIsRefusedBesideAHealthyNewOne) {
   at.crowd.Finish();
 }
 
+TEST(Promote, OfTheOldPrimaryIsRefusedEvenIfTheNewOneHasRemovedIt) {
+  Sites at;
+  at.Cut();
+  at.Must(at.crowd.Promote(at.dr, !kForce));
+  at.dr.ChangeSettings([](Settings& settings) { settings.peers.clear(); });
+  // So that they remember no call from the other cluster.
+  for (Node& node : at.primary.nodes()) {
+    node.machine.Crash();
+  }
+  at.primary.BootStopped();
+  at.scenario.RunFor(10s);
+  at.Heal();
+  at.scenario.Await("its stepping down", [&] { return RoleOf(at.primary) == Role::kDeposed; });
+  EXPECT_TRUE(at.crowd.Run(at.crowd.Promote(at.primary, !kForce)).Is(Fault::kRefused));
+  at.crowd.Finish();
+}
+
 // CROWD_SEEDS=FIRST-LAST runs others.
 TEST(Crowd, LosesNothingOnTwoSitesOrThree) {
   uint64_t first = 1;

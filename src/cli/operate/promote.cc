@@ -220,7 +220,7 @@ class PrimaryGuard {
     if (primary.empty()) co_return;
     if (!was_standby_ || change_.unfinished().going_back) {
       Fail(Fault::kRefused,
-           "{} is a healthy primary, and reaches every log here. To follow it, use `harbor "
+           "{} is a healthy primary, and answers for every log. To follow it, use `harbor "
            "rejoin`. To depose it anyway, and leave its writes behind, add --force",
            primary);
     }

@@ -143,7 +143,7 @@ class PromoteVerb : public Verb {
       return;
     }
     if (!promotion.live_primary.empty()) {
-      fmt::print("{} is healthy and shipping every log: use `harbor switchover`, or add --force.\n",
+      fmt::print("{} is a healthy primary: use `harbor switchover` or `rejoin`, or add --force.\n",
                  promotion.live_primary);
     }
     if (dry_run_) {
