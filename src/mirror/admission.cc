@@ -40,6 +40,14 @@ void CheckSource(const DirectoryState& state, Position end, const Reign& source)
   if (standing != Standing::kFollowed) Fail(Fault::kRefused, "{}", RefusalFor(standing));
 }
 
+void CheckFills(const Settings& settings, const Filter& offered) {
+  if (settings.kept && !offered.Covers(*settings.kept)) {
+    Fail(Fault::kRefused,
+         "the peer is meant to hold keys that this source does not ship; `harbor rejoin --reseed` "
+         "there changes that");
+  }
+}
+
 void CheckFollows(const DirectoryState& state, Position end, const Batch& batch) {
   const Chunk& chunk = batch.chunk;
   if (batch.term.first == 0 || batch.term.first > chunk.first || chunk.first > chunk.last) {
@@ -51,6 +59,7 @@ void CheckFollows(const DirectoryState& state, Position end, const Batch& batch)
   if (ends_seed && !seed.EndsIn(batch.term.id, batch.route.from, batch.term.era)) {
     Fail(Fault::kRefused, "the peer's seed has rows from a fork of this log");
   }
+  if (end == 0) CheckFills(state.settings, batch.filter);
   if (end > 0 && batch.filter != state.origin.filter) {
     Fail(Fault::kRefused, "the peer's copy has another filter");
   }

@@ -27,6 +27,8 @@ std::string_view RefusalFor(Standing standing);
 // These throw kRefused, or kInvalid for nonsense. `end` is where the sink's log ends.
 // Role, history and era, which bind batches and seeds alike.
 void CheckSource(const DirectoryState& state, Position end, const Reign& source);
+// For an empty log, which takes on the filter of its first source.
+void CheckFills(const Settings& settings, const Filter& offered);
 // Filter, position and term.
 void CheckFollows(const DirectoryState& state, Position end, const Batch& batch);
 

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "mirror/own_settings.h"
+
 namespace harbor {
 
 LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& options)
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
+  scope_.Spawn(RecordWhatIsKept());
   open_log.landed.is_relayed = [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) { return one.second->streaming(); });
   };
@@ -46,6 +49,29 @@ Task<> LogMirror::FollowPeers() {
     while (open_log_.state().settings.version == version) {
       co_await open_log_.directory->changed().Wait();
     }
+  }
+}
+
+// So that, if a log is ever emptied, no source with a narrower filter fills it first.
+Task<> LogMirror::RecordWhatIsKept() {
+  Cluster& cluster = open_log_.context.cluster;
+  while (true) {
+    const DirectoryState& state = open_log_.state();
+    const auto is_news = [held = state.origin.filter,
+                          demotions = state.settings.demotions](const Settings& settings) {
+      // A `rejoin` since this log last looked has set it anew.
+      if (settings.role != Role::kStandby || settings.demotions != demotions) return false;
+      return !settings.kept || (held.Covers(*settings.kept) && !settings.kept->Covers(held));
+    };
+    if (state.history.terms.empty() || !is_news(cluster.settings())) {
+      co_await open_log_.directory->changed().Wait();
+      continue;
+    }
+    const auto record = [is_news, held = state.origin.filter](Settings& settings) {
+      if (is_news(settings)) settings.kept = held;
+    };
+    std::ignore = co_await Try(ChangeOwnSettings(cluster, record));
+    co_await Sleep(1s);
   }
 }
 

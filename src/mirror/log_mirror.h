@@ -23,6 +23,7 @@ class LogMirror {
 
  private:
   Task<> FollowPeers();
+  Task<> RecordWhatIsKept();
   void StartShipper(const Peer& peer);
 
   OpenLog& open_log_;

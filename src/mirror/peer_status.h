@@ -7,7 +7,7 @@
 namespace harbor {
 
 // What kind of problem shipping has. All but the first need an operator.
-enum class Obstacle : uint8_t { kOther, kFork, kNeedsSeed, kStranger };
+enum class Obstacle : uint8_t { kOther, kFork, kNeedsSeed, kStranger, kTooNarrow };
 
 struct PeerStatus {
   std::optional<Position> watermark;

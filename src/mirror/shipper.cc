@@ -232,7 +232,7 @@ Filter Shipper::ChooseFilter(const SinkState& sink) {
   }
   if (!wanted.Covers(offered) || !offered.Covers(wanted)) {
     problem_ = {"the peer's copy keeps its old filter, and needs a new seed to change it",
-                Obstacle::kNeedsSeed};
+                wanted.Covers(offered) ? Obstacle::kNeedsSeed : Obstacle::kTooNarrow};
   }
   return wanted;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/state/rows.h"
+#include "mirror/admission.h"
 #include "mirror/sink.h"
 
 namespace harbor {
@@ -63,6 +64,7 @@ SeedProgress Sink::ProgressOfSeed() {
 
 Task<> Sink::BeginSeed(const SeedRows& piece) {
   CheckStart(piece);
+  CheckFills(open_log_.state().settings, piece.filter);
   const auto no_trimming = co_await open_log_.trimmer.turn().Lock();
   Edit edit{.origin = OriginOf(piece.route.from, piece.filter),
             .start_after = piece.start,

@@ -87,6 +87,16 @@ TEST_F(SeedWholeness, RowsThatTheSinkLosesAreSentAgain) {
   EXPECT_GT(pieces, 3);
 }
 
+TEST_F(SeedWholeness, ItShowsClientsNeitherAPositionNorEntries) {
+  scenario_.intercept = [](const Message& message) {
+    return Fate{.lost = IsLaterPiece(message, "dr")};
+  };
+  Connect(primary_, dr_);
+  AwaitSeedsStart(dr_);
+  EXPECT_TRUE(scenario_.TryOnce(dr_, Clients::Request::kConfirmLast).Is(Fault::kUnavailable));
+  EXPECT_TRUE(scenario_.TryOnce(dr_, Clients::Request::kReadLog).Is(Fault::kUnavailable));
+}
+
 TEST_F(SeedWholeness, OneWhoseSourceIsLostIsFinishedByAnother) {
   Connect(primary_, dr_);
   ExpectSameAsPrimary(dr_);
@@ -151,6 +161,31 @@ TEST_F(FilteredSeed, NamesNoOtherKey) {
   Connect(primary_, far_);
   ExpectSameAsPrimary(far_);
   EXPECT_GT(pieces, 3);
+}
+
+TEST_F(FilteredSeed, ItNeverFillsAFullCopyThatWasEmptied) {
+  Connect(primary_, dr_);
+  Connect(primary_, far_);
+  ExpectSameAsPrimary(dr_);
+  ExpectSameAsPrimary(far_);
+  Connect(far_, dr_);
+  scenario_.intercept = [](const Message& message) {
+    return Fate{.lost = message.method == SeedRows::kMethod && message.from.site == "primary"};
+  };
+  user_.Complete("rejoin", [&] { return user_.Rejoin(dr_, primary_, true); });
+  scenario_.RunFor(5s);
+  EXPECT_EQ(scenario_.Status(dr_).last, 0);
+  scenario_.intercept = nullptr;
+  ExpectSameAsPrimary(dr_);
+}
+
+TEST_F(FilteredSeed, FailsVerifyWhereMoreKeysAreWanted) {
+  Connect(primary_, far_);
+  ExpectSameAsPrimary(far_);
+  primary_.ChangeSettings([](Settings& settings) { settings.peers[0].filter = {}; });
+  scenario_.RunFor(1s);
+  EXPECT_TRUE(scenario_.Attempt(user_.Verify(primary_, far_)).Is(Fault::kRefused));
+  EXPECT_EQ(scenario_.Status(primary_).peers["far"].obstacle, Obstacle::kTooNarrow);
 }
 
 TEST_F(FilteredSeed, ACopyOfItKnowsWhatItLacksAfterItsPromotion) {

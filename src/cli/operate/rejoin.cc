@@ -107,7 +107,10 @@ Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool res
 }
 
 void CheckCanGoBack(const ForkedLog& forked) {
-  const auto& [id, ours, theirs, fork] = forked;
+  const auto& [id, ours, theirs, fork, is_known] = forked;
+  if (!is_known) {
+    Fail(Fault::kRefused, "the clusters no longer know where log {} forked; add --reseed", Raw(id));
+  }
   const bool goes_back = fork < ours.end.position;
   if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
     Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", Raw(id));
@@ -119,10 +122,10 @@ void CheckCanGoBack(const ForkedLog& forked) {
 Task<> CheckStillLeads(Site& primary, const Settings& leader,
                        const std::vector<ForkedLog>& forked) {
   const std::vector<LogDescription> now = co_await primary.DescribeLogs();
-  for (const auto& [id, ours, theirs, fork] : forked) {
+  for (const auto& [id, ours, theirs, fork, is_known] : forked) {
     const LogDescription& log = now[Raw(id)];
     // `accept-loss` shortens a log, and leaves its cluster's standing alone.
-    const Term* term = log.history.At(fork);
+    const Term* term = is_known ? log.history.At(fork) : nullptr;
     if (log.end.position < fork || (term != nullptr && term->id != ours.history.IdAt(fork))) {
       Fail(Fault::kRefused, "log {} of {} has gone back meanwhile", Raw(id), primary.name());
     }
@@ -152,10 +155,11 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   for (size_t log = 0; log < ours.size(); ++log) {
     RequireSameStanding(leader, theirs[log].settings);
     const Position last = ours[log].end.position;
-    const Position fork =
-        CommonPrefix(ours[log].history, last, theirs[log].history, theirs[log].end.position);
-    rejoined.logs.push_back({last, fork});
-    forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork});
+    const Position their_last = theirs[log].end.position;
+    const Position shared = CommonPrefix(ours[log].history, last, theirs[log].history, their_last);
+    const Position fork = LatestFork(ours[log].history, last, theirs[log].history, their_last);
+    rejoined.logs.push_back({last, shared});
+    forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork, fork == shared});
     if (!reseed) CheckCanGoBack(forked.back());
     exported_after.push_back(std::max(fork, ours[log].first - 1));
     kept.push_back(reseed ? 0 : fork);
@@ -176,8 +180,11 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   }
   co_await CheckStillLeads(primary, leader, forked);
   co_await DropEntriesAfter(change, std::move(kept));
-  co_await change.Commit(
-      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
+  co_await change.Commit([&theirs](Settings& settings, Unfinished& /*unfinished*/) {
+    settings.role = Role::kStandby;
+    const Peer* entry = theirs.front().settings.FindPeer(settings.name);
+    if (entry != nullptr) settings.kept = entry->filter;
+  });
   co_await site.DescribeLogs();
   co_return rejoined;
 }

@@ -7,7 +7,7 @@ namespace harbor {
 struct Rejoined {
   struct Log {
     Position last = 0;  // Before going back.
-    Position fork = 0;  // The last position that both clusters share.
+    Position fork = 0;  // The last position that both clusters are known to share.
   };
 
   std::vector<Log> logs;

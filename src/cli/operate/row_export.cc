@@ -152,7 +152,7 @@ bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) 
 }
 
 bool ForkedLog::EntriesTellAll() const {
-  return fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
+  return fork_is_known && fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
 }
 
 Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out) {
@@ -165,7 +165,8 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
   const auto offer = [&](BytesView row_key, const Effect& effect) {
     if (ours.written().Has(row_key)) return;
     // An unfinished seed's row may be from before the fork, and the primary's may have expired.
-    const bool certain = log.ours.whole && theirs.written().SurelyLacks(row_key) &&
+    const bool certain = log.fork_is_known && log.ours.whole &&
+                         theirs.written().SurelyLacks(row_key) &&
                          !HasExpired(effect.expires_ms, theirs.time_ms());
     out.AddRow(log.id, log.ours.end, effect, certain);
     ++exported;

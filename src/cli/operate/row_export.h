@@ -18,9 +18,11 @@ struct ForkedLog {
   const LogDescription& ours;
   const LogDescription& theirs;
   Position fork = 0;
+  // If not, the two remember no term in common, and the fork may be anywhere up to `fork`.
+  bool fork_is_known = true;
 
   // Whether our entries after the fork are all that we hold and they may lack. Otherwise some are
-  // trimmed, or an unfinished seed has rows from past the log's end.
+  // trimmed, the fork is unknown, or an unfinished seed has rows from past the log's end.
   bool EntriesTellAll() const;
 };
 

@@ -40,6 +40,15 @@ Task<> NameDifferences(const Side& ours, const Side& theirs, HashRows request,
   }
 }
 
+// Only the keys that both hold are compared, which must not hide those that one is meant to get.
+void CheckHoldsWhatIsShipped(const Side& source, const Side& sink) {
+  const Peer* entry = source.site.settings().FindPeer(sink.site.settings().name);
+  const Filter& held = sink.pinned.filter;
+  if (entry == nullptr || held.Covers(entry->filter) || held.Covers(source.pinned.filter)) return;
+  Fail(Fault::kRefused, "{} lacks keys that {} is set to ship to it; use `rejoin --reseed`",
+       sink.site.name(), source.site.name());
+}
+
 Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
   // The peer pins a state no older than ours, and ours is then rolled forward to meet it.
   Side ours{site, co_await site.CallOwner(PinState{log})};
@@ -48,6 +57,8 @@ Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
   if (ours.pinned.term != theirs.pinned.term) {
     Fail(Fault::kRefused, "log {} has forked between the two clusters", Raw(log));
   }
+  CheckHoldsWhatIsShipped(ours, theirs);
+  CheckHoldsWhatIsShipped(theirs, ours);
   const Filter& filter =
       ours.pinned.filter.Covers(theirs.pinned.filter) ? theirs.pinned.filter : ours.pinned.filter;
   LogComparison comparison{.position = ours.pinned.position};

@@ -162,7 +162,9 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
   std::map<Obstacle, LogGroup> by_obstacle;
   for (const LogReport& log : report.logs) {
     const LogPeerReport& shipping = log.peers.at(name);
-    if (shipping.problem) by_obstacle[shipping.obstacle].Add(log, *shipping.problem);
+    const Obstacle kind =
+        shipping.obstacle == Obstacle::kTooNarrow ? Obstacle::kNeedsSeed : shipping.obstacle;
+    if (shipping.problem) by_obstacle[kind].Add(log, *shipping.problem);
   }
   const LogGroup& forked = by_obstacle[Obstacle::kFork];
   const LogGroup& unseeded = by_obstacle[Obstacle::kNeedsSeed];

@@ -166,6 +166,10 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
     const bool proven = shipped.watermark || shipped.lag_ms > kCurrentWithinMs;
     return LogLag{proven ? shipped.lag_ms : std::nullopt, shipped.seeding == true};
   });
+  // It lacks some keys altogether, however recent the others are.
+  result.lag.current &= std::ranges::none_of(report.logs, [&](const LogReport& log) {
+    return log.peers.at(peer.name).obstacle == Obstacle::kTooNarrow;
+  });
   result.entries_behind = 0;
   for (const LogReport& log : report.logs) {
     const std::optional<Position> watermark = log.peers.at(peer.name).watermark;

@@ -74,6 +74,8 @@ class OpenLog::Served final : public ServedLog {
   Task<Position> ConfirmSureLast() {
     const Position last = co_await open_log_->ConfirmLast();
     open_log_->context.unsure.RequireNone();
+    // A seed puts the log's end at its start, long before the rows are there.
+    if (!open_log_->whole()) Fail(Fault::kUnavailable, "the log is being seeded");
     co_return last;
   }
 
