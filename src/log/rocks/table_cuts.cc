@@ -10,6 +10,8 @@ namespace {
 
 // Bounds the slice that merges a table with the next run, however large that run is.
 constexpr ptrdiff_t kMostTablesBeneath = 16;
+// Bounds a table's index, however well its keys compress.
+constexpr uint64_t kMostLongKeyBytes = 64 * kMiB;
 
 // The keys of the last two large rows that this thread met. No row has an empty key.
 thread_local Bytes latest_key;
@@ -52,11 +54,14 @@ class TableCuts::Partitioner final : public rocksdb::SstPartitioner {
     const uint64_t bytes = request.current_output_file_size;
     const bool at_start = next_ != passed && (bytes >= guide_->table_bytes / 2 ||
                                               next_ - *table_start_ >= kMostTablesBeneath);
-    const bool full = bytes >= guide_->table_bytes * (starts.empty() ? 1 : 2);
+    if (before.size() > kLongKeyBytes) long_key_bytes_ += before.size();
+    const bool full = bytes >= guide_->table_bytes * (starts.empty() ? 1 : 2) ||
+                      long_key_bytes_ >= kMostLongKeyBytes;
     const bool large = large_rows_alone_ && (IsLarge(before) || IsLarge(after));
     // The versions of one row stay together.
     if (!(at_start || full || large) || before == after) return rocksdb::kNotRequired;
     table_start_ = next_;
+    long_key_bytes_ = 0;
     return rocksdb::kRequired;
   }
 
@@ -65,6 +70,7 @@ class TableCuts::Partitioner final : public rocksdb::SstPartitioner {
  private:
   const std::shared_ptr<const Guide> guide_;
   const bool large_rows_alone_;
+  uint64_t long_key_bytes_ = 0;  // In this table.
   // The first of the starts beneath that lie after the last key, and after this table's first.
   std::vector<Bytes>::const_iterator next_;
   std::optional<std::vector<Bytes>::const_iterator> table_start_;

@@ -15,6 +15,9 @@ constexpr BytesView kFirstRowKey = "A";
 constexpr int kLevels = 64;
 constexpr int kLastLevel = kLevels - 1;
 
+// Longer keys take much room in a table's index.
+constexpr size_t kLongKeyBytes = 512;
+
 struct TreeTable {
   uint64_t number = 0;  // Later tables have higher ones.
   Bytes first_key;

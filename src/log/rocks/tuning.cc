@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/flush_block_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
@@ -45,6 +46,40 @@ class BlockAllocator final : public rocksdb::MemoryAllocator {
   size_t UsableSize(void* block, size_t) const override { return malloc_usable_size(block); }
 };
 
+// Each block puts a whole key in the index, and a long one also in its top level, which stays in
+// memory. So a block of long keys takes more of them than its size would allow.
+class BlockCuts final : public rocksdb::FlushBlockPolicyFactory {
+ public:
+  const char* Name() const override { return "BlockCuts"; }
+  rocksdb::FlushBlockPolicy* NewFlushBlockPolicy(
+      const rocksdb::BlockBasedTableOptions& options,
+      const rocksdb::BlockBuilder& block) const override {
+    return new Policy(rocksdb::FlushBlockBySizePolicyFactory().NewFlushBlockPolicy(options, block));
+  }
+
+ private:
+  class Policy final : public rocksdb::FlushBlockPolicy {
+   public:
+    explicit Policy(FlushBlockPolicy* by_size) : by_size_(by_size) {}
+
+    bool Update(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
+      const bool is_full =
+          by_size_->Update(key, value) &&
+          (last_key_bytes_ <= kLongKeyBytes || bytes_ >= kKeysInBlock * last_key_bytes_);
+      bytes_ = (is_full ? 0 : bytes_) + key.size() + value.size();
+      last_key_bytes_ = key.size();
+      return is_full;
+    }
+
+   private:
+    static constexpr size_t kKeysInBlock = 32;
+
+    const std::unique_ptr<FlushBlockPolicy> by_size_;
+    size_t bytes_ = 0;
+    size_t last_key_bytes_ = 0;
+  };
+};
+
 rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   rocksdb::LRUCacheOptions cache;
@@ -55,6 +90,7 @@ rocksdb::BlockBasedTableOptions TableOptions(size_t cache_bytes) {
   table.format_version = kTableFormatVersion;
   // A cold lookup fetches and unpacks one block.
   table.block_size = 4 * kKiB;
+  table.flush_block_policy_factory = std::make_shared<BlockCuts>();
   // A lookup tries about ten tables, and each false positive is a read from another node.
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(FilterKey::kBitsPerKey));
   table.optimize_filters_for_memory = true;
