@@ -256,9 +256,9 @@ bool User::ReadSnapshot(Site& site, uint32_t log, uint32_t group) {
 }
 
 bool User::WaitForStandby(uint32_t log) {
-  const Command wait = {"HARBOR.WAIT", recorder_.Key(log, 0, ""), recorder_.standby().name(),
-                        reckless_ ? "120" : "2000"};
-  const Answer answer = Ask(recorder_.source(), log, {wait});
+  const Bytes key = recorder_.Key(log, 0, "");
+  const Command wait = {"HARBOR.WAIT", key, recorder_.standby().name(), reckless_ ? "120" : "2000"};
+  const Answer answer = Ask(recorder_.source(), log, {{"EXISTS", key}, wait});
   if (!answer.done()) return false;
   if (answer.last().integer != 1) {
     problem_ = "HARBOR.WAIT timed out";

@@ -116,7 +116,8 @@ class WaitProber : public Prober {
     } else if (options.kind == LagProbe::kWaitAof) {
       commands_ = {write, {"WAITAOF", "0", "1", "0"}};
     } else {
-      commands_ = {{"HARBOR.WAIT", key, options.peer, "0"}};
+      // After a promotion, a wait for a missing key must follow a read of it.
+      commands_ = {{"EXISTS", key}, {"HARBOR.WAIT", key, options.peer, "0"}};
     }
     for (int i = 0; i <= kOverlap / interval_; ++i) {
       probes_.emplace_back(place, slot, std::bind_front(&WaitProber::OnAnswer, this));
