@@ -1,4 +1,5 @@
-// A node that answers the others and reaches etcd, but whose own calls to them fail.
+// A node that answers the others and reaches etcd, but whose own calls to them fail, or its large
+// ones.
 
 #include <gtest/gtest.h>
 
@@ -39,6 +40,30 @@ TEST(CannotCallOut, ANodeWhoseCallsAreDroppedMarksItselfDown) {
 }
 
 TEST(CannotCallOut, SoDoesOneWhoseCallsAreRefused) { ExpectItAloneToStayDown(6, /*refused=*/true); }
+
+TEST(CannotCallOut, ANodeWhosePathDropsLargeMessagesDoesNotReturnOnSmallOnes) {
+  for (const bool inbound : {false, true}) {
+    Scenario scenario(QuietSite({1, 2}, 6));
+    Site& site = scenario.primary();
+    scenario.Write();
+    Node& node = scenario.Owner(site);
+    const auto is_up = [&] { return site.view().Find(node.id())->up; };
+    node.machine.Pause();
+    scenario.Await("it to be marked down", [&] { return !is_up(); });
+    scenario.intercept = [&](const Scenario::Message& message) {
+      Result<Bytes> body = message.reply ? *message.reply : Bytes(message.request);
+      const bool large = body.ok() && body->size() > 9000;
+      return Scenario::Fate{.lost =
+                                large && (inbound ? message.to : message.from).name == node.name()};
+    };
+    node.machine.Resume();
+    scenario.RunFor(30s);
+    EXPECT_FALSE(is_up());
+    scenario.intercept = {};
+    scenario.Await("it to return", is_up);
+    scenario.Finish();
+  }
+}
 
 TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
   Scenario scenario(QuietSite({1, 2}, 5));

@@ -18,6 +18,8 @@ constexpr int kNoiseFactor = 3;
 constexpr Priority kPingPriority = Priority::kCommit;
 constexpr size_t kWitnesses = 4;
 constexpr size_t kDisputePings = 3;
+// More than a jumbo frame, since a path with the wrong MTU still passes small messages.
+constexpr size_t kDisputeBytes = 16 * kKiB;
 constexpr Duration kLongestDispute = 16s;
 
 Duration LowerMedian(std::vector<Duration> times) {
@@ -29,7 +31,7 @@ Duration LowerMedian(std::vector<Duration> times) {
 
 Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated) {
   if (ping.hold_ms > 0) co_await Sleep(1ms * ping.hold_ms);
-  co_return Pong{cluster.settings().generation, saturated};
+  co_return Pong{cluster.settings().generation, saturated, std::move(ping.echo)};
 }
 
 Task<> Detector::Run() {
@@ -281,10 +283,11 @@ Task<bool> Detector::ReachesOthers() {
     if (id != cluster_.self() && member.duty != Duty::kEvicted) others.push_back(id);
   }
   if (others.empty()) co_return true;
+  const Ping large{.echo = Bytes(kDisputeBytes, 'e')};
   Gather<Pong> pings;
   for (size_t i = 0; i < kDisputePings; ++i) {
     const CallOptions options{kPingPriority, options_.silence_limit / 3};
-    pings.Add(i, cluster_.Call(others[Random() % others.size()], Ping{}, options));
+    pings.Add(i, cluster_.Call(others[Random() % others.size()], large, options));
   }
   size_t reached = 0;
   while (auto ping = co_await pings.Next()) {

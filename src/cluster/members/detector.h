@@ -11,7 +11,8 @@ namespace harbor {
 struct Pong {
   uint32_t generation = 0;  // That the node has joined.
   bool saturated = false;   // It has more work than it can do, and may stall without warning.
-  HARBOR_FIELDS(generation, saturated);
+  Bytes echo;
+  HARBOR_FIELDS(generation, saturated, echo);
 };
 
 struct Ping {
@@ -21,7 +22,8 @@ struct Ping {
   // The answer waits this long. A ping is then always under way, and fails the moment a node dies.
   uint32_t hold_ms = 0;
   NodeId watcher{};  // Set by one.
-  HARBOR_FIELDS(hold_ms, watcher);
+  Bytes echo;        // Comes back.
+  HARBOR_FIELDS(hold_ms, watcher, echo);
 };
 
 Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated);
