@@ -58,6 +58,7 @@ def test_follows_a_live_pair_through_faults(browser, start_pair):
 
     browser.get(f"http://{pair.process('dr-0')['http']}/")
     browser.wait_for("#verdict", "Following primary")
+    pair.run("dr", "checkpoint")  # An open extent has a holder to spare; a table has none.
     pair.kill("dr-7")
     browser.wait_for("#nodes .tile.down", "dr-7")
     browser.wait_for("#stripes .row:not(.none)", "13 of 14")

@@ -10,6 +10,6 @@
 
 **Test** `testing/simulate/lost_extent_test.cc`; each case failed before.
 
-**Wrong guesses** None.
+**Wrong guesses** A stream first just dropped its lost segments. The gap in its positions then stopped the node, in one real run of four; `Salvage.AStreamHasNoGapWhereItsLostRecordsWere` shows it.
 
 **Cost** Going on drops the older checkpoints. The consent is kept in memory, so if another node takes the log meanwhile, the verb must be run again.

@@ -67,11 +67,15 @@ void ApplySalvage(DirectoryState& state, const Salvage& salvage, std::span<const
 }
 
 void DropLostRecords(DirectoryState& state, std::span<const CopyId> lost) {
-  std::erase_if(state.segments, [&](const Segment& segment) {
-    if (!Contains(lost, segment.extent)) return false;
+  for (const Segment& segment : std::exchange(state.segments, {})) {
+    if (!Contains(lost, segment.extent)) {
+      state.segments.push_back(segment);
+      continue;
+    }
     state.log_bytes -= state.extents.Take(segment.extent).payload_bytes;
-    return true;
-  });
+    // Each segment must start where the one before ends.
+    (state.segments.empty() ? state.trimmed.position : state.segments.back().last) = segment.last;
+  }
 }
 
 }  // namespace harbor
