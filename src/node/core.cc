@@ -48,8 +48,7 @@ class RunningCore final : public Core {
   Task<> Open() {
     store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
                                        options_.blocks);
-    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, options_.self,
-                        options_.initial);
+    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, options_);
     co_await membership_->Load();
     co_await roster_.Load();
     server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });
@@ -97,8 +96,9 @@ class RunningCore final : public Core {
 
  private:
   Task<> RunUntilDismissed() {
-    Result<> ended = co_await Try(
-        FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(), roster_.Run(), Run()));
+    Result<> ended =
+        co_await Try(FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(),
+                             membership_->WatchAbsentFounders(), roster_.Run(), Run()));
     surroundings_.network.Serve(nullptr);
     dismissed_.Set(std::move(ended));
   }

@@ -12,8 +12,8 @@ struct CoreOptions {
   Member self;  // Its name, domain and addresses.
   // Name, code, logs, role and peers. Used only by the node that creates the cluster.
   Settings initial;
-  size_t listed_nodes = 0;  // In the config file.
-  std::string boot;         // Differs after each start of the machine.
+  std::vector<Callee> listed_nodes;  // In the config file, as of any cluster.
+  std::string boot;                  // Differs after each start of the machine.
 
   BlockStoreOptions blocks;
   DetectorOptions detector;

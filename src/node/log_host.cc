@@ -137,7 +137,8 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
     if (view().OwnerOf(log).node == self()) adopt(log);
   }
   // A few empty nodes in an etcd that was lost must not pass for a new cluster.
-  const size_t founders = std::max(view().settings.code.width(), options_.listed_nodes / 2 + 1);
+  const size_t founders =
+      std::max(view().settings.code.width(), options_.listed_nodes.size() / 2 + 1);
   const bool can_create = balance && view().members.size() >= founders;
   std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));

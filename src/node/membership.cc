@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/earlier_cluster.h"
 #include "node/earlier_release.h"
 
 namespace harbor {
@@ -68,6 +69,10 @@ Task<> Membership::Join() {
 
 Task<> Membership::TryToJoin() {
   View view = co_await ReadView(cluster_.meta());
+  if (!identity_ && view.OwnerOf(LogId{0}).epoch == Epoch{}) {
+    is_founder_ = true;
+    co_await RequireNoEarlierCluster(cluster_, view, listed_);
+  }
   if (view.settings.version == 0) {
     co_await Create();
     view = co_await ReadView(cluster_.meta());
@@ -252,6 +257,10 @@ Task<> Membership::KeepIdentity() {
     spdlog::warn("the identity file was damaged; {}",
                  saved.ok() ? "rewritten" : saved.error().what());
   }
+}
+
+Task<> Membership::WatchAbsentFounders() {
+  return WatchForEarlierCluster(cluster_, is_founder_ ? listed_ : std::vector<Callee>{});
 }
 
 Task<> Membership::AnnounceStop() {

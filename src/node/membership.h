@@ -11,13 +11,14 @@ namespace harbor {
 class Membership {
  public:
   Membership(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, BlockStore& store,
-             Member self, Settings initial)
+             const CoreOptions& options)
       : cluster_(cluster),
         server_(server),
         disk_(std::move(disk)),
         store_(store),
-        self_(std::move(self)),
-        initial_(std::move(initial)) {}
+        self_(options.self),
+        initial_(options.initial),
+        listed_(options.listed_nodes) {}
 
   // Finds out whose the disk is, and tells the server. Throws if it is another node's.
   Task<> Load();
@@ -31,6 +32,8 @@ class Membership {
   Task<> KeepIdentity();
   // Throws kRefused once another process has joined under this node's name.
   Task<> UntilSuperseded();
+  // As WatchForEarlierCluster, if this process took part in founding the cluster.
+  Task<> WatchAbsentFounders();
   Task<> AnnounceStop();
 
   NodeIdentity Describe() const;
@@ -54,6 +57,8 @@ class Membership {
   BlockStore& store_;
   Member self_;
   Settings initial_;
+  std::vector<Callee> listed_;
+  bool is_founder_ = false;  // It joined with a new disk, before there were any logs.
   std::optional<Identity> identity_;
   bool was_superseded_ = false;
   Instant stop_yielding_at_ = kNever;

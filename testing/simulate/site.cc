@@ -161,7 +161,10 @@ CoreOptions Site::OptionsFor(const Node& node) const {
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
   options.self.release = kRelease;
-  options.listed_nodes = plan_.nodes;
+  for (size_t number = 0; number < plan_.nodes; ++number) {
+    const std::string listed = NodeName(name(), number);
+    options.listed_nodes.push_back({listed + ":1", {.node = NodeIdOf(listed)}});
+  }
   options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};
   options.initial.role = name() == plan.sites.front().name ? Role::kPrimary : Role::kStandby;
   for (const std::string& site : plan_.ships_to) {

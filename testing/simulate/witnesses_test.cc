@@ -339,5 +339,37 @@ TEST_F(Witnesses, RecoverFindsTheNodesThatAnOlderFileLacks) {
   EXPECT_GE(scenario_->ReadAll(*site_), last);
 }
 
+TEST_F(Witnesses, KeepEmptiedNodesFromFoundingAClusterBesideTheData) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  Nodes emptied = AllOf(*site_);
+  emptied.resize(3);
+  CutPower(emptied);
+  site_->etcd().Wipe();
+  for (Node* node : emptied) {
+    node->machine.drive().Wipe();
+  }
+  site_->BootStopped();
+  scenario_->RunFor(20s);
+  EXPECT_TRUE(site_->etcd().records().empty());
+}
+
+TEST_F(Witnesses, StopAClusterThatWasFoundedWhileTheyWereOff) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  const Nodes nodes = AllOf(*site_);
+  CutPower(nodes);
+  site_->etcd().Wipe();
+  site_->ledger(kLog).AllowGoingBack();
+  site_->ledger(kLog).Fork(Epoch{}, 0);
+  for (Node* node : std::span(nodes).first(3)) {
+    node->machine.drive().Wipe();
+    site_->Boot(*node);
+  }
+  scenario_->Owner(*site_);
+  site_->BootStopped();
+  ExpectClosed("founded beside the data of an earlier one");
+}
+
 }  // namespace
 }  // namespace harbor::simulate

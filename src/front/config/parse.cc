@@ -1,5 +1,6 @@
 #include <set>
 
+#include "cluster/members/callee.h"
 #include "core/base/slots.h"
 #include "core/system/posix_disk.h"
 #include "front/config/config.h"
@@ -75,7 +76,9 @@ class Parser {
 
     if (config_.etcd.empty()) root.Refuse("etcd", "the file lists no [[etcd]] member");
     CheckWidth(cluster);
-    config_.core.listed_nodes = config_.nodes.size();
+    for (const NodeConfig& node : config_.nodes) {
+      config_.core.listed_nodes.push_back(CalleeFor(ClusterId{}, node.AsMember()));
+    }
     CheckLimits(root.Table("detector", tunable_keys["detector"]),
                 root.Table("storage", tunable_keys["storage"]));
     return std::move(config_);

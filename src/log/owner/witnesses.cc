@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/members/record_check.h"
 #include "core/runtime/promise.h"
 #include "log/owner/directory_remains.h"
 #include "storage/blocks/directory_listing.h"
@@ -155,30 +156,6 @@ Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
   context.problem.clear();
 }
 
-Task<> RecordDoubt(LogContext& context, Pointer::Doubt doubt) {
-  Cluster& cluster = context.cluster;
-  const Epoch epoch = context.claim.epoch();
-  const std::string owner_key = OwnerKey(context.claim.log());
-  const std::string pointer_key = PointerKey(context.claim.log());
-  MetaStore::Transaction record{.get = {owner_key, pointer_key}};
-  while (true) {
-    const MetaStore::Outcome outcome = co_await cluster.Commit(record);
-    if (outcome.applied && !record.put.empty()) co_return;
-    const MetaStore::Record& owner = outcome.got.at(0);
-    const MetaStore::Record& held = outcome.got.at(1);
-    // What looks like a witness to a former owner is its heir's directory.
-    if (UnpackMeta<Owner>(owner.value).epoch != epoch) {
-      Fail(Fault::kFenced, "log {} has a later owner", Raw(context.claim.log()));
-    }
-    Pointer pointer = held.value.empty() ? Pointer{} : UnpackMeta<Pointer>(held.value);
-    pointer.doubt = doubt;
-    record.expect = {{owner_key, owner.revision}, {pointer_key, held.revision}};
-    // Ending the claim keeps this owner's next mark from wiping the doubt out.
-    record.put = {{owner_key, PackMeta(Owner{cluster.self(), Epoch{Raw(epoch) + 1}})},
-                  {pointer_key, PackMeta(pointer)}};
-  }
-}
-
 }  // namespace
 
 Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) {
@@ -231,8 +208,30 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   co_return false;
 }
 
+Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt, std::optional<Epoch> epoch) {
+  MetaStore::Transaction record{.get = {OwnerKey(log), PointerKey(log)}};
+  while (true) {
+    const MetaStore::Outcome outcome = co_await cluster.Commit(record);
+    const MetaStore::Record& claim = outcome.got.at(0);
+    const MetaStore::Record& held = outcome.got.at(1);
+    if (held.check == MetaStore::Check::kFailed)
+      throw Error(Fault::kCorrupt, DescribeDamage(held.key));
+    Pointer pointer = held.value.empty() ? Pointer{} : UnpackMeta<Pointer>(held.value);
+    if (pointer.doubt) co_return;
+    const Owner owner = claim.revision == 0 ? Owner{} : UnpackMeta<Owner>(claim.value);
+    // What looks like a witness to a former owner is its heir's work.
+    if (epoch && owner.epoch != *epoch) Fail(Fault::kFenced, "log {} has a later owner", Raw(log));
+    pointer.doubt = doubt;
+    record.expect = {{OwnerKey(log), claim.revision}, {PointerKey(log), held.revision}};
+    // Ending the claim keeps the owner's next mark from wiping the doubt out.
+    record.put = {{OwnerKey(log), PackMeta(Owner{owner.node, Epoch{Raw(owner.epoch) + 1}})},
+                  {PointerKey(log), PackMeta(pointer)}};
+  }
+}
+
 Task<> StopLog(LogContext& context, Pointer::Doubt doubt) {
-  const Result<> recorded = co_await Try(RecordDoubt(context, doubt));
+  const Result<> recorded =
+      co_await Try(RecordDoubt(context.cluster, context.claim.log(), doubt, context.claim.epoch()));
   context.Close(recorded.ok() ? Error(Fault::kNotOwner, doubt.reason) : recorded.error());
 }
 

@@ -18,7 +18,12 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
 Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
                      const CopyList& list);
 
-// Notes the doubt in the pointer, where every later owner finds it, and closes the log.
+// Notes the doubt in a log's pointer, where every later owner finds it, and ends its owner's claim.
+// Throws kFenced if that is not of `epoch`, and etcd's errors.
+Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt,
+                   std::optional<Epoch> epoch = {});
+
+// The same for the owner, which closes the log whatever etcd says.
 Task<> StopLog(LogContext& context, Pointer::Doubt doubt);
 
 }  // namespace harbor

@@ -1,0 +1,18 @@
+#pragma once
+
+// Emptied nodes and an emptied etcd look like a new cluster. The file's other nodes may know
+// better.
+
+#include "cluster/members/cluster.h"
+
+namespace harbor {
+
+// For a node with a new disk, before the cluster has any logs. Throws kUnavailable if a node of
+// `listed` has been in another cluster than etcd's.
+Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed);
+
+// Goes on asking the nodes of `listed` until all have joined. Stops every log if one has been in
+// another cluster. Never ends.
+Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed);
+
+}  // namespace harbor
