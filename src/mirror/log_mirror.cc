@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mirror/own_settings.h"
+#include "mirror/recollection.h"
 
 namespace harbor {
 
@@ -10,6 +11,11 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
+  scope_.Spawn(HeedLateWitnesses(open_log, [this] {
+    return std::ranges::any_of(shippers_, [](const auto& one) {
+      return one.second->status().obstacle == Obstacle::kFork;
+    });
+  }));
   open_log.landed.is_relayed = [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) { return one.second->streaming(); });
   };

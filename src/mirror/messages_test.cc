@@ -124,10 +124,9 @@ TEST(GoldenMessages, SeedingAndRecalling) {
                         .tally = {60, 61}},
                R"([[1,2,3,true], 50, [51,52], [[[10,11,12,13,[14],15,16,-17]]], [["k"]], 53,
                    "a", "b", "c", [54,55], 56, 57, 58, [4,5,6], [[["k"]],59], [60,61]])");
-  ExpectPinned(
-      "mirror.recall",
-      Recall{.route = kRoute, .name = "dr", .is_standby = true, .last = 50, .term = TermId{51}},
-      R"([[1,2,3,true], "dr", true, 50, 51])");
+  ExpectPinned("mirror.recall",
+               Recall{.route = kRoute, .name = "dr", .last = 50, .term = TermId{51}},
+               R"([[1,2,3,true], "dr", 50, 51])");
   ExpectPinned("mirror.predecessor", Predecessor{.holder = "dr", .name = "p", .reign = kReign},
                R"(["dr", "p", [4,5,6]])");
 }

@@ -2,60 +2,195 @@
 
 #include <algorithm>
 
+#include "log/owner/takeover.h"
+#include "log/owner/witnesses.h"
+#include "mirror/admission.h"
+#include "mirror/following.h"
+
 namespace harbor {
 namespace {
 
 // Enough for two new connections across the link. A peer that is down must not hold up the log.
 constexpr Duration kPatience = 1s;
+constexpr Duration kLookInterval = 500ms;
+constexpr Duration kAskAgainInterval = 5s;
 
-Task<Position> Ask(Cluster& cluster, Peer peer, Recall request) {
+using Answers = std::map<std::string, Recalled>;
+
+Task<Recalled> Ask(Cluster& cluster, Peer peer, Recall request) {
   PeerLink link(cluster);
   const Location found = co_await link.Find(std::move(peer), {request.route.log});
-  if (found.owner.empty()) co_return 0;
+  if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   request.route.to = found.id;
   co_return co_await cluster.network().Call(found.owner, request);
 }
 
+bool IsSource(const DirectoryState& state, const std::string& name) {
+  return state.settings.role == Role::kStandby && name == state.origin.name;
+}
+
+Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, Position last) {
+  const Recall request{
+      {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
+  std::vector<Peer> peers = state.settings.peers;
+  std::erase_if(peers, [&](const Peer& peer) { return IsSource(state, peer.name); });
+  if (state.settings.role == Role::kStandby && !state.origin.name.empty()) {
+    peers.push_back({state.origin.name, state.origin.addresses});
+  }
+  Gather<Recalled> calls;
+  for (size_t i = 0; i < peers.size(); ++i) {
+    calls.Add(i, Ask(cluster, peers[i], request));
+  }
+  Answers answers;
+  const Instant give_up = Now() + kPatience;
+  while (auto call = co_await calls.Next(give_up)) {
+    if (call->result.ok()) answers[peers[call->tag].name] = std::move(*call->result);
+  }
+  co_return answers;
+}
+
+Reign ReignOf(const Term& term) { return {term.founder, term.era, term.stamp}; }
+
+// Weighs the answers against a log that ends at `last`. What a cluster dropped on purpose, when it
+// went back or an operator accepted a loss, proves nothing.
+class Scales {
+ public:
+  Scales(const DirectoryState& state, Position last)
+      : state_(state), last_(last), reign_(ReignOf(state.history.terms.back())) {
+    if (state.settings.role != Role::kDeposed)
+      reign_ = LatestKnown(state.settings.followed, reign_);
+  }
+
+  // Whether it may be catching up on entries that it once passed on.
+  bool MayRetrace() const {
+    return state_.settings.role == Role::kStandby &&
+           (state_.settings.demotions > 0 || state_.accepted_end);
+  }
+
+  Position FromSource(const Recalled& source, Position claimed) const {
+    return reign_.Supersedes(source.reign) || claimed <= last_ || IsGivenUp(last_) ? 0 : claimed;
+  }
+
+  // The last entry that the peer has from this cluster, if the log lacks it. A relay is sure only
+  // of the first entries of terms, unless it is taken to be the peer's `only_source`.
+  Position FromPeer(const Recalled& peer, bool only_source) const {
+    // A deposed cluster may be going back, which only a peer of a later reign has done already.
+    if (state_.settings.role == Role::kDeposed && !peer.reign.Supersedes(reign_)) return 0;
+    const Position fork = LatestFork(state_.history, last_, peer.history, peer.last);
+    if (fork >= peer.last || IsGivenUp(fork)) return 0;
+    Position known = 0;
+    for (const Term& term : peer.history.terms) {
+      const Position end = peer.history.EndOfTerm(term.first, peer.last);
+      if (end <= fork || term.first > peer.last) continue;
+      const Reign reign = ReignOf(term);
+      if (reign_.Supersedes(reign) || reign_.IsForeignTo(reign)) break;
+      if (std::ranges::count(term.tags, state_.settings.id) == 0) break;
+      const bool has_all = only_source || state_.settings.role != Role::kStandby;
+      known = has_all ? end : term.first > fork ? term.first : known;
+    }
+    return known;
+  }
+
+ private:
+  bool IsGivenUp(Position after) const {
+    return state_.accepted_end && after <= *state_.accepted_end;
+  }
+
+  const DirectoryState& state_;
+  Position last_;
+  Reign reign_;
+};
+
+bool CanBeWeighed(const DirectoryState& state, Position last) {
+  if (state.history.terms.empty() || !IsWhole(state, last) || state.rewind_to) return false;
+  // A standby is deposed only in order to go back.
+  return state.settings.role != Role::kDeposed ||
+         (state.history.terms.back().tags.empty() && state.settings.cut_ms == 0);
+}
+
+void KeepFurthest(Recollection& best, const std::string& name, Position known) {
+  if (known > best.committed) best = {"cluster " + name, known};
+}
+
+Task<> AskAgain(OpenLog& open_log) {
+  LogContext& context = open_log.context;
+  const DirectoryState& state = open_log.state();
+  const Role role = state.settings.role;
+  if (!CanBeWeighed(state, open_log.entries.last())) co_return;
+  const Answers answers =
+      co_await AskAll(context.cluster, open_log.id(), state, open_log.entries.last());
+  if (answers.empty()) co_return;
+  // Only now, so that it covers all that the answers can rightly know of.
+  const Position last = co_await open_log.ConfirmLast();
+  if (state.settings.role != role || !CanBeWeighed(state, last)) co_return;
+  const Scales scales(state, last);
+  Recollection best;
+  for (const auto& [name, answer] : answers) {
+    // What the source still has, it ships again.
+    if (IsSource(state, name)) {
+      KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
+    } else if (role == Role::kPrimary ||
+               !(scales.MayRetrace() || answers.contains(state.origin.name))) {
+      KeepFurthest(best, name, scales.FromPeer(answer, /*only_source=*/false));
+    }
+  }
+  if (best.committed == 0) co_return;
+  co_await StopLog(context,
+                   {fmt::format("it has lost entries: {} knows of others, up to position {}",
+                                best.cluster, best.committed)});
+}
+
 }  // namespace
 
-Task<Position> AnswerRecall(OpenLog& open_log, Recall request) {
+Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source) {
   const Position last = co_await open_log.ConfirmLast();
-  const History& history = open_log.state().history;
-  if (request.is_standby) {
-    const bool follows = request.last <= last && history.Has(request.last, request.term);
-    co_return follows ? open_log.LastConfirmedBy(request.name) : 0;
+  const DirectoryState& state = open_log.state();
+  Recalled answer{.reign = ReignOf(open_log), .history = state.history, .last = last};
+  answer.has_other_source = has_other_source || state.origin.name != request.name;
+  const bool is_forgotten = state.history.At(request.last) == nullptr;
+  if (request.last <= last && (is_forgotten || state.history.Has(request.last, request.term))) {
+    const auto trimmed = state.trimmed_for.find(request.route.from);
+    if (trimmed != state.trimmed_for.end()) answer.trimmed = trimmed->second;
+    answer.confirmed = std::max(answer.trimmed, open_log.LastConfirmedBy(request.name));
   }
-  const auto term = std::ranges::find(history.terms, request.term, &Term::id);
-  if (term == history.terms.end() || term->first > last) co_return 0;
-  co_return history.EndOfTerm(term->first, last);
+  co_return answer;
 }
 
 Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state) {
-  if (state.history.terms.empty()) co_return {};
   const Position last = state.SealedEnd().position;
-  Recall request{{log, state.settings.id}, state.settings.name, false, last};
-  std::vector<Peer> peers;
-  if (state.settings.role == Role::kStandby && !state.origin.name.empty()) {
-    request.is_standby = true;
-    request.term = state.history.IdAt(last);
-    peers.push_back({state.origin.name, state.origin.addresses});
-  } else if (const Term& term = state.history.terms.back();
-             state.settings.role == Role::kPrimary && term.tags.empty()) {
-    request.term = term.id;
-    peers = state.settings.peers;
-  }
-
-  Gather<Position> answers;
-  for (size_t i = 0; i < peers.size(); ++i) {
-    answers.Add(i, Ask(cluster, peers[i], request));
-  }
+  if (!CanBeWeighed(state, last)) co_return {};
+  const Answers answers = co_await AskAll(cluster, log, state, last);
+  const bool source_answers = answers.contains(state.origin.name);
+  const Scales scales(state, last);
   Recollection best;
-  const Instant give_up = Now() + kPatience;
-  while (auto answer = co_await answers.Next(give_up)) {
-    if (!answer->result.ok() || *answer->result <= best.committed) continue;
-    best = {"cluster " + peers[answer->tag].name, *answer->result};
+  for (const auto& [name, answer] : answers) {
+    if (IsSource(state, name)) {
+      KeepFurthest(best, name, scales.FromSource(answer, answer.confirmed));
+    } else if (!scales.MayRetrace() || !source_answers) {
+      // The peer's word may be wrong about that, so it counts only if the source has none.
+      const bool only_source = !source_answers && !answer.has_other_source;
+      KeepFurthest(best, name, scales.FromPeer(answer, only_source));
+    }
   }
   co_return best;
+}
+
+Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork) {
+  Position seen = 0;
+  Instant may_ask_at{};
+  while (true) {
+    const Role role = open_log.state().settings.role;
+    if (role == Role::kStandby && seen != open_log.entries.last()) {
+      seen = open_log.entries.last();
+      may_ask_at = Now() + kAskAgainInterval;
+    }
+    const bool is_due = role == Role::kPrimary ? has_fork() : role == Role::kStandby;
+    if (is_due && Now() >= may_ask_at) {
+      std::ignore = co_await Try(AskAgain(open_log));
+      may_ask_at = Now() + kAskAgainInterval;
+    }
+    co_await Sleep(kLookInterval);
+  }
 }
 
 }  // namespace harbor

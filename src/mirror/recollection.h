@@ -8,22 +8,37 @@
 
 namespace harbor {
 
-// Yields the last position that the asking cluster is known to have committed, or 0.
-struct Recall {
-  static constexpr std::string_view kMethod = "mirror.recall";
-  using Reply = Position;
-
-  Route route;
-  std::string name;  // Of the asking cluster.
-  bool is_standby = false;
-  Position last = 0;  // Where the log seems to end.
-  TermId term{};      // For a standby, that of `last`. For a primary, the one that it was writing.
-  HARBOR_FIELDS(route, name, is_standby, last, term);
+// What one cluster knows of how far another has come.
+struct Recalled {
+  Reign reign;
+  // If it ships to the asker: what that has confirmed, and of that, what it has trimmed since.
+  Position confirmed = 0;
+  Position trimmed = 0;
+  // Its own log. A term's tags say through whom its first entry came.
+  History history;
+  Position last = 0;
+  bool has_other_source = false;  // Which may have shipped the rest of a term.
+  HARBOR_FIELDS(reign, confirmed, trimmed, history, last, has_other_source);
 };
 
-Task<Position> AnswerRecall(OpenLog& open_log, Recall request);
+struct Recall {
+  static constexpr std::string_view kMethod = "mirror.recall";
+  using Reply = Recalled;
 
-// Asks a primary's peers, or a standby's source. Gives up on them after a second.
+  Route route;
+  std::string name;   // Of the asking cluster.
+  Position last = 0;  // Where the log seems to end.
+  TermId term{};      // Of `last`.
+  HARBOR_FIELDS(route, name, last, term);
+};
+
+Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source);
+
+// For a takeover. Asks the log's peers, and a standby's source. Gives up on them after a second.
 Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state);
+
+// Stops the log if one that was not in reach then turns out to know of more. They are asked while
+// `has_fork` on a primary, and while nothing arrives on a standby. Never ends.
+Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork);
 
 }  // namespace harbor

@@ -25,6 +25,8 @@ class Sink {
   uint64_t bytes_received() const { return bytes_received_ + open_log_.landed.bytes_collected(); }
   // For each source that has probed this sink, the node that did so last.
   std::vector<Address> SourceOwners() const;
+  // Whether this owner has heard from a source besides that one.
+  bool HasOtherSource(ClusterId id) const { return sources_.size() > sources_.count(id); }
 
  private:
   struct Waiting {

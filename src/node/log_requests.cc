@@ -123,10 +123,13 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   co_return {};
 }
 
-Task<Position> OnRecall(LogHost& host, Recall request) {
+Task<Recalled> OnRecall(LogHost& host, Recall request) {
   CheckRoute(host, request.route);
-  OpenLog& open_log = host.Get(request.route.log).open_log;
-  co_return co_await Start(open_log.scope, AnswerRecall(open_log, std::move(request))).Get();
+  LogHost::Hosted& open = host.Get(request.route.log);
+  const bool has_other_source = open.mirror.sink().HasOtherSource(request.route.from);
+  co_return co_await Start(open.open_log.scope,
+                           AnswerRecall(open.open_log, std::move(request), has_other_source))
+      .Get();
 }
 
 Task<Position> OnAcceptLoss(LogHost& host, AcceptLoss request) { co_return host.Accept(request); }

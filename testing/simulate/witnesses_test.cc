@@ -114,6 +114,20 @@ TEST_F(Witnesses, KeepARestoredEtcdFromRollingALogBack) {
   scenario_->Finish();
 }
 
+TEST_F(Witnesses, TellAPlainRecoverThatEtcdIsOld) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  const auto restore = site_->etcd().Backup();
+  LeaveTwoBehind();
+  const Position last = scenario_->Write(3);
+  CutPower(AllOf(*site_));
+  restore();
+  site_->BootStopped();
+  ExpectClosed("etcd is older than the disks");
+  ASSERT_TRUE(TryToRecover().ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
 TEST_F(Witnesses, AreHeardThoughTheOldHoldersNeverRestarted) {
   Start(QuietSite({1, 2}, 5));
   scenario_->Write(3);

@@ -89,13 +89,27 @@ void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
   }
 }
 
+// Nothing if it is empty or damaged.
+Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
+  const auto record = (co_await meta.Commit({.get = {PointerKey(log)}})).got.at(0);
+  if (record.check == MetaStore::Check::kFailed || record.value.empty()) co_return std::nullopt;
+  co_return UnpackMeta<Pointer>(record.value);
+}
+
+// Whether a takeover has found that etcd was restored from a backup.
+Task<bool> IsKnownToBeOld(MetaStore& meta, const View& view) {
+  const std::vector<LogId> logs = LogsAndStreams(view);
+  const auto read = [&](size_t i) { return ReadPointer(meta, logs[i]); };
+  for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {
+    const std::optional<Pointer>& pointer = *read_one;
+    if (pointer && pointer->doubt && pointer->doubt->etcd_is_old) co_return true;
+  }
+  co_return false;
+}
+
 Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log, bool ask_etcd) {
   std::optional<Pointer> old;
-  if (ask_etcd) {
-    const auto record = (co_await site.meta().Commit({.get = {PointerKey(log)}})).got.at(0);
-    const bool is_sound = record.check != MetaStore::Check::kFailed && !record.value.empty();
-    if (is_sound) old = UnpackMeta<Pointer>(record.value);
-  }
+  if (ask_etcd) old = co_await ReadPointer(site.meta(), log);
   co_return co_await FindDirectory(site.network(), search, log, std::move(old));
 }
 
@@ -206,7 +220,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     if (identity->cluster != cluster || identity->blank) emptied.push_back(identity->member);
   }
   if (!force && !damaged && before.settings.id == cluster &&
-      before.settings.generation >= generation) {
+      before.settings.generation >= generation && !co_await IsKnownToBeOld(site.meta(), before)) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
   RestoreDuties(nodes, roster, emptied);

@@ -141,6 +141,11 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
     state.segments.pop_front();
   }
   state.history.ForgetBefore(state.trimmed.position);
+  for (const Peer& peer : state.settings.peers) {
+    if (peer.id == ClusterId{}) continue;
+    Position& trimmed = state.trimmed_for[peer.id];
+    trimmed = std::max(trimmed, std::min(trim.through, state.trimmed.position));
+  }
 }
 
 }  // namespace

@@ -165,6 +165,8 @@ struct DirectoryState {
   Grant grant;
   // The last directories of the earlier epochs that this one descends from, oldest first.
   std::vector<CopyId> ancestors;
+  std::map<ClusterId, Position> trimmed_for;  // How far it was trimmed on each peer's word.
+  std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -188,7 +190,7 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
-                rewind_to, widening, committed, grant, ancestors);
+                rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end);
 };
 
 }  // namespace harbor

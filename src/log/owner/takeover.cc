@@ -202,6 +202,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   context.committed = state.committed =
       found.landed.empty() ? segment.last : found.landed.back().last;
 
+  if (context.accepted_loss != AcceptedLoss::kNone) state.accepted_end = segment.last;
   state.DropTermsAfter(segment.last);
   const Settings& latest = context.cluster.settings();
   // With a grant, the open log binds them, after revoking it.

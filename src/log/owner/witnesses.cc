@@ -149,6 +149,7 @@ Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
                                    has_directory ? "" : " --empty");
   }
   spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  context.remedy = needed;
   while (context.accepted_loss < needed) {
     context.has_lost = !pointer.doubt->etcd_is_old;
     co_await Sleep(kConsentInterval);
