@@ -1,67 +1,14 @@
 """`harbor etcd` alone: its limits, and members that start with no data."""
 
-import json
 import re
-import shutil
-import ssl
-from base64 import b64decode, b64encode
 from urllib.error import HTTPError
-from urllib.request import urlopen
 
 import pytest
 
 from harness import wait_until
+from harness.etcd_member import Member, start_all
 
 MIB = 2**20
-
-
-class Member:
-    def __init__(self, site, process):
-        self._site = site
-        self._process = process
-        self._tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")
-        self._tls.load_cert_chain(site.tls_dir / "admin.crt", site.tls_dir / "admin.key")
-        self._log = site.dir / f"{process['name']}.log"
-        self._earlier_text = ""
-
-    def start(self, *options):
-        self._earlier_text = self._log.read_text() if self._log.exists() else ""
-        self._site.start(self._process, options=options)
-
-    def kill(self):
-        self._site.running[self._process["name"]].kill()
-        self._site.running[self._process["name"]].wait()
-
-    def wipe(self):
-        shutil.rmtree(self._process["data_dir"])
-
-    def running(self):
-        return self._site.running[self._process["name"]].poll() is None
-
-    def said(self, words):
-        """Since its last start."""
-        return words in self._log.read_text().removeprefix(self._earlier_text)
-
-    def has_data(self):
-        return (self._site.dir / self._process["data_dir"] / "member/wal").exists()
-
-    def fetch(self, path, body=None, timeout=60):
-        url = f"https://{self._process['client']}{path}"
-        with urlopen(url, body, timeout, context=self._tls) as reply:
-            return reply.read()
-
-    def put(self, value):
-        request = {"key": b64encode(b"key").decode(), "value": b64encode(value).decode()}
-        self.fetch("/v3/kv/put", json.dumps(request).encode())
-
-    def get(self):
-        """A list of the key's one value, or of None if it has none. Empty without a quorum."""
-        request = json.dumps({"key": b64encode(b"key").decode()}).encode()
-        try:
-            reply = json.loads(self.fetch("/v3/kv/range", request, timeout=2))
-        except OSError:
-            return []
-        return [b64decode(reply["kvs"][0]["value"]) if "kvs" in reply else None]
 
 
 @pytest.fixture
@@ -69,13 +16,6 @@ def members(init_site):
     site = init_site("alone", "--role", "primary", "--nodes", 3,
                      "--etcd-hosts", "127.0.0.1,127.0.0.1,127.0.0.1")
     return [Member(site, process) for process in site.processes("etcd")]
-
-
-def start_all(members):
-    for member in members:
-        member.start()
-    for member in members:
-        wait_until(member.get, "a quorum")
 
 
 def test_members_may_start_one_by_one(members):
@@ -104,13 +44,7 @@ def check_that_emptying_undoes_no_commit(emptied, behind, current):
 
     current.start()
     assert wait_until(behind.get, "a quorum") == [b"committed"]
-
-    def rejoined():
-        if not emptied.running():  # As systemd would, if the others took over 30 s.
-            emptied.start()
-        return emptied.get()
-
-    assert wait_until(rejoined, "the emptied member to rejoin") == [b"committed"]
+    assert wait_until(emptied.revive_and_get, "the emptied member to rejoin") == [b"committed"]
 
 
 def test_an_emptied_member_that_starts_first_undoes_no_commit(members):

@@ -3,6 +3,7 @@
 import http.client
 import ssl
 import threading
+import time
 from base64 import b64encode
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -11,6 +12,7 @@ import pytest
 from harness import wait_until
 
 COMPACTED = b'{"result":{"header":{"revision":"1"},"canceled":true,"compact_revision":"1"}}\n'
+OLD_PROGRESS = b'{"result":{"header":{"revision":"1"}}}\n'
 VIEW = b64encode(b"harbor/view/")
 
 
@@ -51,8 +53,11 @@ class Forwarder(BaseHTTPRequestHandler):
             return proxy.old_range
 
     def watch(self, reply):
-        proxy, upsets = self.server, self.server.upsets
+        proxy, upsets, hangs = self.server, self.server.upsets, self.server.hangs
         for line in reply:
+            while proxy.hangs != hangs:
+                yield OLD_PROGRESS
+                time.sleep(0.2)
             if b"events" in line:
                 proxy.old_events = proxy.old_events or line
             yield line
@@ -74,7 +79,7 @@ def site_and_proxy(init_site):
     proxy.as_client.load_cert_chain(site.tls_dir / "admin.crt", site.tls_dir / "admin.key")
     proxy.target, proxy.lock = member["client"], threading.Lock()
     proxy.old_range = proxy.old_events = None
-    proxy.stale_ranges = proxy.upsets = 0
+    proxy.stale_ranges = proxy.upsets = proxy.hangs = 0
     threading.Thread(target=proxy.serve_forever).start()
     try:
         port = member["client"].split(":")[1]
@@ -104,3 +109,15 @@ def test_nodes_follow_etcd_after_answers_from_the_past(site_and_proxy, upset):
     site.run("nodes", "drain", site.status()["logs"][0]["owner"], timeout=120)
     assert site.client().call("GET", "key") == b"value"
     assert not any("has lost its contents" in log.read_text() for log in site.dir.glob("*.log"))
+
+
+def test_nodes_leave_a_watch_that_reports_progress_and_never_advances(site_and_proxy):
+    """That is what a member does while its disk hangs."""
+    site, proxy = site_and_proxy
+    site.client().call("SET", "key", "value")
+    owner = site.status()["logs"][0]["owner"]
+    wait_until(lambda: proxy.old_events, "a watch to see a change")
+    proxy.hangs += 1
+
+    site.run("nodes", "drain", owner, timeout=60)
+    assert site.client().call("GET", "key") == b"value"

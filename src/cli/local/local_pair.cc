@@ -12,7 +12,7 @@
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
 #include "front/config/tls_folder.h"
-#include "front/server/etcd_member.h"
+#include "front/server/etcd_folder.h"
 #include "front/server/listeners.h"
 
 namespace harbor {

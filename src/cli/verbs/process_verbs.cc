@@ -45,7 +45,7 @@ class EtcdVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("name,--name", name_, "One of the file's [[etcd]] members")->required();
-    app.add_flag("--new", all_new_, "No member has any data, so do not look for running ones");
+    app.add_flag("--new", all_new_, "No member has any data, so do not wait for the others");
   }
 
   int Run() override { RunEtcdMember(MainLoop(), LoadConfig(path_), name_, all_new_); }

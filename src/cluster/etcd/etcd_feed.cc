@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/etcd/etcd_json.h"
+#include "core/runtime/promise.h"
 
 namespace harbor {
 namespace {
@@ -43,13 +44,24 @@ bool EtcdFeed::Abandoned() const { return Now() - last_asked_ > 2 * kWaitLimit; 
 Task<> EtcdFeed::Follow() {
   for (size_t failures = 1; !Abandoned(); ++failures) {
     const size_t member = gateway_.member();
-    const Result<> result = co_await Try(Stream(member));
+    const Result<> result = co_await Try(FirstOf(Stream(member), FailIfLeftBehind()));
     if (result.ok()) break;
     problem_ = gateway_.GiveUpOn(member, result.error());
     if (failures % gateway_.members() == 0) co_await Sleep(kRetryPause);
   }
   ended_ = true;
   changed_.Notify();
+}
+
+Task<> EtcdFeed::FailIfLeftBehind() {
+  const std::string request = etcd_json::TransactionRequest({});
+  for (Revision due = 0;;) {
+    co_await Sleep(kLongestSilence);
+    if (through_ < due)
+      Fail(Fault::kTimeout, "its watch stays at revision {} of {}", through_, due);
+    auto reply = co_await Try(gateway_.Post(EtcdGateway::Kind::kRead, "/v3/kv/txn", request));
+    if (reply.ok()) due = etcd_json::ParseOutcome({}, *reply).revision;
+  }
 }
 
 Task<> EtcdFeed::Stream(size_t member) {

@@ -28,6 +28,9 @@ class EtcdFeed {
   Task<> Follow();
   // Returns when changes may have been missed, or the feed is abandoned.
   Task<> Stream(size_t member);
+  // Throws once the stream has stayed behind etcd for long. A member whose disk hangs never learns
+  // that it has lost its leader, and goes on reporting progress at its old revision.
+  Task<> FailIfLeftBehind();
 
   EtcdGateway& gateway_;
   const std::string prefix_;

@@ -9,6 +9,7 @@
 #include "core/runtime/for_each.h"
 #include "core/system/tls_network.h"
 #include "front/config/tls_folder.h"
+#include "front/server/etcd_folder.h"
 #include "front/server/listeners.h"
 
 namespace harbor {
@@ -20,6 +21,8 @@ constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kRetryPause = 500ms;
 // etcd refuses to add a member until the others have been connected for 5 s.
 constexpr Duration kRejoinPatience = 30s;
+// Time for a founder to start etcd, during which those that backed it back no other.
+constexpr Duration kBackingTime = 20s;
 
 // Answered on the peer port of a member that has no data either, and is waiting too.
 struct IsWaiting {
@@ -29,23 +32,64 @@ struct IsWaiting {
   HARBOR_FIELDS(asker);
 };
 
-enum class Memory {
-  kHasRun,
-  kNeverRan,  // From a member that has applied every commit.
-  kNone,      // From one that is empty too, or may have missed commits.
+// From one that has found most members empty, and would found etcd. Yields whether it may.
+struct BackFounder {
+  static constexpr std::string_view kMethod = "etcd.back";
+  using Reply = bool;
+  std::string founder;
+  HARBOR_FIELDS(founder);
 };
 
-std::optional<Json> FindMember(const Json& members, const std::string& peer_url) {
-  for (const Json& member : members) {
-    if (member.value("peerURLs", Json::array()) == Json::array({peer_url})) return member;
+// What another member knows of this one.
+enum class Memory {
+  kNone,
+  kEmpty,     // It has no data either.
+  kAwaited,   // It has not seen this one run, but may have missed commits.
+  kNeverRan,  // The same, from one that has applied every commit.
+  kHasRun,
+};
+
+struct Answer {
+  Memory memory = Memory::kNone;
+  std::string suffix;  // Of the token, if this member is yet to run.
+};
+
+enum class Step { kWait, kFound, kJoin };
+
+bool IsAt(const Json& entry, const EtcdMember& member) {
+  return entry.value("peerURLs", Json::array()) == Json::array({EtcdUrl(member.peer_address())});
+}
+
+std::optional<Json> FindEntry(const Json& members, const EtcdMember& member) {
+  for (const Json& entry : members) {
+    if (IsAt(entry, member)) return entry;
   }
   return std::nullopt;
 }
 
+// etcd does not tell its token, so the founder adds the fresh part to each member's first name.
+constexpr char kSuffixMark = '@';
+
+std::string SuffixOf(const Json& entry) {
+  const std::string name = entry.value("name", "");
+  return name.substr(std::min(name.find(kSuffixMark), name.size()));
+}
+
 // Founders are listed by name from the start, and with client URLs once they have run.
-bool HasRun(const Json& members, const std::string& peer_url) {
-  const std::optional<Json> entry = FindMember(members, peer_url);
-  return !entry || !entry->contains("name") || entry->contains("clientURLs");
+bool IsAwaitedFounder(const std::optional<Json>& entry) {
+  return entry && entry->contains("name") && !entry->contains("clientURLs");
+}
+
+// Deleting a key that nobody writes changes nothing, but is applied after every earlier commit.
+Task<> CatchUp(EtcdGateway& etcd) {
+  co_await etcd.Post(EtcdGateway::Kind::kWrite, "/v3/kv/deleterange", R"({"key":"AQ=="})");
+}
+
+// Yields the members afterwards. It is never repeated on another member, which may be behind.
+Task<Json> CallMembersApi(EtcdGateway& etcd, std::string verb, Json request) {
+  const Bytes reply =
+      co_await etcd.Post(EtcdGateway::Kind::kWrite, "/v3/cluster/member/" + verb, request.dump());
+  co_return Json::parse(reply).value("members", Json::array());
 }
 
 class Joiner {
@@ -56,51 +100,85 @@ class Joiner {
                          [&](const EtcdMember& member) { return member.name != self.name; });
   }
 
-  Task<bool> HasRunBefore() {
+  EtcdEntry AsFounder(const std::string& suffix = "") const {
+    EtcdEntry entry{.name = self_.name + suffix, .token = "harbor-" + config_.name() + suffix};
+    for (const EtcdMember& member : config_.etcd) {
+      entry.peer_urls[member.name + suffix] = EtcdUrl(member.peer_address());
+    }
+    return entry;
+  }
+
+  // Whether a quorum knows this member by another id than its data has.
+  Task<bool> HasOutdatedData() {
+    const std::optional<uint64_t> id = StoredEtcdId(self_);
+    if (!id) co_return false;
+    const auto ask = [&](size_t index) { return KnowsAnotherId(others_[index], *id); };
+    auto answers = co_await ForEach<bool>(others_.size(), others_.size(), ask);
+    co_return std::ranges::any_of(answers, [](auto& answer) { return answer.ok() && *answer; });
+  }
+
+  Task<EtcdEntry> EnterWithoutData(bool all_new) {
+    std::optional<EtcdEntry> entry = co_await EnterIfNew(all_new);
+    if (entry) co_return std::move(*entry);
+    spdlog::warn("{} has lost its data, and asks the others to take it back", self_.name);
+    co_return AsNewcomerTo(co_await ReplaceOldSelf());
+  }
+
+ private:
+  // etcd demands just the members that the others list, which may not be those of the file.
+  EtcdEntry AsNewcomerTo(const Json& members) const {
+    EtcdEntry entry{.name = self_.name};
+    for (const Json& member : members) {
+      const std::string unnamed = fmt::format("unnamed-{}", entry.peer_urls.size());
+      const std::string name = IsAt(member, self_) ? self_.name : member.value("name", unnamed);
+      entry.peer_urls[name] = member.at("peerURLs").at(0);
+    }
+    return entry;
+  }
+
+  bool IsMost(size_t others) const { return 1 + others > config_.etcd.size() / 2; }
+  bool MostWereEmpty() const { return !backed_.empty() || IsMost(found_empty_.size()); }
+
+  // Yields nothing if this member has run before.
+  Task<std::optional<EtcdEntry>> EnterIfNew(bool all_new) {
     RpcServer server;
     server.Handle<IsWaiting>([this](IsWaiting request) { return NoteEmpty(std::move(request)); });
+    server.Handle<BackFounder>([this](BackFounder request) { return Back(std::move(request)); });
     TlsNetwork network(loop_, credentials_);
     network.Listen(JoinAddress(ListenIp(config_, self_.host), self_.peer_port));
     network.Serve(&server);
 
-    // A member that is replaying its log shows its past for a moment, so two rounds must agree.
-    for (int round = 0, agreeing = 0; agreeing < 2; ++round) {
+    Step last = Step::kWait;
+    for (int round = 0;; ++round) {
       if (round > 0) co_await Sleep(kRetryPause);
-      const auto ask = [&](size_t index) { return Ask(network, others_[index]); };
-      bool never_ran = false;
-      for (auto& memory : co_await ForEach<Memory>(others_.size(), others_.size(), ask)) {
-        if (memory.ok() && *memory == Memory::kHasRun) co_return true;
-        never_ran |= memory.ok() && *memory == Memory::kNeverRan;
+      const auto ask = [&](size_t index) { return Ask(network, others_[index], all_new); };
+      auto answers = co_await ForEach<Answer>(others_.size(), others_.size(), ask);
+      Answer best;
+      std::vector<EtcdMember> waiting;
+      for (size_t index = 0; index < answers.size(); ++index) {
+        if (!answers[index].ok()) continue;
+        if (answers[index]->memory == Memory::kEmpty) waiting.push_back(others_[index]);
+        if (answers[index]->memory > best.memory) best = std::move(*answers[index]);
       }
-      const bool most_were_empty = 1 + found_empty_.size() > config_.etcd.size() / 2;
-      agreeing = never_ran || most_were_empty ? agreeing + 1 : 0;
-      if (round == 1 && agreeing == 0) {
+      if (best.memory == Memory::kHasRun) co_return std::nullopt;
+
+      Step step = Step::kWait;
+      if (best.memory == Memory::kNeverRan || all_new || MostWereEmpty()) {
+        step = best.memory >= Memory::kAwaited ? Step::kJoin : Step::kFound;
+      }
+      if (round == 1 && step == Step::kWait) {
         spdlog::warn("{} has no data, and waits until most members answer", self_.name);
       }
-    }
-    co_return false;
-  }
-
-  Task<> ReplaceOldSelf() {
-    std::vector<Address> addresses;
-    std::ranges::transform(others_, std::back_inserter(addresses), &EtcdMember::address);
-    EtcdGateway etcd(loop_, credentials_, addresses);
-    const Instant deadline = Now() + kRejoinPatience;
-    while (true) {
-      const auto replaced = co_await Try(ReplaceEntry(etcd));
-      if (replaced.ok()) co_return;
-      if (Now() > deadline) {
-        Fail(Fault::kUnavailable,
-             "{} has no data, and the other members cannot take it back: {}. If most members are "
-             "lost, empty them all, start them, and run 'harbor recover'",
-             self_.name, replaced.error().what());
+      // Those that are started together, with nobody to agree with, need the same token.
+      if (step == Step::kFound && all_new) co_return AsFounder();
+      // A member that is replaying its log shows its past for a moment, so two rounds must agree.
+      if (std::exchange(last, step) != step) continue;
+      if (step == Step::kJoin) co_return AsFounder(best.suffix);
+      if (step == Step::kFound && co_await WinBacking(network, std::move(waiting))) {
+        co_return AsFounder(fmt::format("{}{:x}", kSuffixMark, Random()));
       }
-      co_await Sleep(kRetryPause);
     }
   }
-
- private:
-  std::string peer_url() const { return EtcdUrl(self_.peer_address()); }
 
   // The asker may found the cluster, and stop answering, before it is asked in turn.
   Task<Empty> NoteEmpty(IsWaiting request) {
@@ -108,33 +186,65 @@ class Joiner {
     co_return {};
   }
 
+  Task<bool> Back(BackFounder request) {
+    if (request.founder != backed_ && Now() < backed_until_) co_return false;
+    backed_ = std::move(request.founder);
+    backed_until_ = Now() + kBackingTime;
+    co_return true;
+  }
+
+  // Only the first by name stands, so that the backing is seldom split.
+  Task<bool> WinBacking(Network& network, std::vector<EtcdMember> waiting) {
+    const auto comes_first = [&](const EtcdMember& other) { return other.name < self_.name; };
+    if (Now() < backed_until_ || !IsMost(waiting.size()) ||
+        std::ranges::any_of(waiting, comes_first)) {
+      co_return false;
+    }
+    const auto ask = [&](size_t index) {
+      return network.Call(AnyoneAt(waiting[index].peer_address()), BackFounder{self_.name},
+                          {.timeout = kAnswerLimit});
+    };
+    auto answers = co_await ForEach<bool>(waiting.size(), waiting.size(), ask);
+    const auto backs = [](auto& answer) { return answer.ok() && *answer; };
+    co_return Now() >= backed_until_&& IsMost(std::ranges::count_if(answers, backs));
+  }
+
   // Throws if `other` does not answer.
-  Task<Memory> Ask(Network& network, const EtcdMember& other) {
+  Task<Answer> Ask(Network& network, const EtcdMember& other, bool all_new) {
     auto members = co_await Try(ListMembers(other));
     if (!members.ok()) {
       const IsWaiting question{self_.name};
       co_await network.Call(AnyoneAt(other.peer_address()), question, {.timeout = kAnswerLimit});
       found_empty_.insert(other.name);
-      co_return Memory::kNone;
+      co_return Answer{Memory::kEmpty};
     }
-    if (HasRun(*members, peer_url())) co_return Memory::kHasRun;
-    if (found_empty_.contains(other.name)) co_return Memory::kNone;
+    // A member that is starting lists the others one by one, so a missing entry proves nothing.
+    const std::optional<Json> entry = FindEntry(*members, self_);
+    if (entry && !IsAwaitedFounder(entry)) co_return Answer{Memory::kHasRun};
+    const Answer unproven = entry ? Answer{Memory::kAwaited, SuffixOf(*entry)} : Answer{};
+    if (entry && (all_new || MostWereEmpty())) co_return unproven;
 
     // It may have been down, or behind, for all of this member's life.
-    if (const auto caught_up = co_await Try(CatchUp(other)); !caught_up.ok()) {
+    members = co_await Try(ListCurrentMembers(other));
+    if (!members.ok()) {
       if (doubted_.insert(other.name).second) {
         spdlog::warn("{} has no quorum, so it cannot say whether {} has run", other.name,
                      self_.name);
       }
-      co_return Memory::kNone;
+      co_return unproven;
     }
-    co_return HasRun(co_await ListMembers(other), peer_url()) ? Memory::kHasRun : Memory::kNeverRan;
+    const std::optional<Json> current = FindEntry(*members, self_);
+    if (!IsAwaitedFounder(current)) co_return Answer{Memory::kHasRun};
+    co_return Answer{Memory::kNeverRan, SuffixOf(*current)};
   }
 
-  // Deleting a key that nobody writes changes nothing, but is applied after every earlier commit.
-  Task<> CatchUp(const EtcdMember& other) {
-    EtcdGateway etcd(loop_, credentials_, {other.address()});
-    co_await etcd.Post(EtcdGateway::Kind::kWrite, "/v3/kv/deleterange", R"({"key":"AQ=="})");
+  Task<bool> KnowsAnotherId(const EtcdMember& other, uint64_t id) {
+    const auto differs = [&](const Json& members) {
+      const std::optional<Json> entry = FindEntry(members, self_);
+      return entry && entry->at("id") != id;
+    };
+    if (!differs(co_await ListMembers(other))) co_return false;
+    co_return differs(co_await ListCurrentMembers(other));
   }
 
   // The peer port answers even without a quorum, unlike the client port.
@@ -144,25 +254,56 @@ class Joiner {
     co_await connection.AwaitSecured(deadline);
     connection.Get("/members");
     Json members = Json::parse(co_await connection.AwaitBody(deadline), nullptr, false);
-    // A member that is starting lists the others one by one.
-    if (!members.is_array() || members.size() < others_.size()) {
-      Fail(Fault::kUnavailable, "{} does not know its members yet", other.name);
-    }
+    if (!members.is_array()) Fail(Fault::kUnavailable, "{} lists no members", other.name);
     co_return members;
   }
 
-  // One try at leaving an entry for this member that has never run.
-  Task<> ReplaceEntry(EtcdGateway& etcd) {
-    using enum EtcdGateway::Kind;
-    const Json listing = Json::parse(co_await etcd.Post(kRead, "/v3/cluster/member/list", "{}"));
-    const auto entry = FindMember(listing.value("members", Json::array()), peer_url());
-    if (entry && !entry->contains("clientURLs")) co_return;
-    if (entry) {
-      const Json removal = {{"ID", entry->at("ID")}};
-      co_await etcd.Post(kWrite, "/v3/cluster/member/remove", removal.dump());
+  Task<Json> ListCurrentMembers(const EtcdMember& other) {
+    EtcdGateway etcd(loop_, credentials_, {other.address()});
+    co_await CatchUp(etcd);
+    co_return co_await ListMembers(other);
+  }
+
+  // Yields the members, with the new entry.
+  Task<Json> ReplaceOldSelf() {
+    std::vector<Address> addresses;
+    std::ranges::transform(others_, std::back_inserter(addresses), &EtcdMember::address);
+    EtcdGateway etcd(loop_, credentials_, addresses);
+    const Instant deadline = Now() + kRejoinPatience;
+    while (true) {
+      auto members = co_await Try(ReplaceEntry(etcd));
+      if (members.ok()) co_return std::move(*members);
+      if (Now() > deadline) {
+        Fail(Fault::kUnavailable,
+             "{} has no data, and the other members cannot take it back: {}. Start those that are "
+             "down. If most members are lost, empty them all, start them, and run 'harbor recover'",
+             self_.name, members.error().what());
+      }
+      co_await Sleep(kRetryPause);
     }
-    const Json addition = {{"peerURLs", Json::array({peer_url()})}};
-    co_await etcd.Post(kWrite, "/v3/cluster/member/add", addition.dump());
+  }
+
+  // Whether the entry is of this member's earlier life, here or on another machine, or was added
+  // for an address that no member has any more. etcd adds nobody while such a one is listed.
+  bool IsLeftOver(const Json& entry) const {
+    if (IsAt(entry, self_)) return entry.contains("clientURLs");
+    if (entry.contains("name")) return entry["name"] == self_.name + SuffixOf(entry);
+    return std::ranges::none_of(others_, [&](auto& other) { return IsAt(entry, other); });
+  }
+
+  // One try at leaving just one entry for this member, which has never run.
+  Task<Json> ReplaceEntry(EtcdGateway& etcd) {
+    co_await CatchUp(etcd);
+    const Json listed = co_await CallMembersApi(etcd, "list", Json::object());
+    Json members = listed;
+    for (const Json& entry : listed) {
+      if (!IsLeftOver(entry)) continue;
+      const Json removal = {{"ID", entry.at("ID")}};
+      members = co_await CallMembersApi(etcd, "remove", removal);
+    }
+    if (FindEntry(members, self_)) co_return members;
+    const Json addition = {{"peerURLs", Json::array({EtcdUrl(self_.peer_address())})}};
+    co_return co_await CallMembersApi(etcd, "add", addition);
   }
 
   AsioLoop& loop_;
@@ -172,19 +313,27 @@ class Joiner {
   TlsCredentials credentials_;
   std::set<std::string> found_empty_;
   std::set<std::string> doubted_;
+  std::string backed_;  // The founder, if any has asked.
+  Instant backed_until_{};
 };
 
 }  // namespace
 
 std::string EtcdUrl(const Address& address) { return "https://" + address; }
 
-Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self) {
-  if (config.etcd.size() == 1) co_return EtcdEntry::kFounder;
+Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self,
+                                  bool all_new) {
   Joiner joiner(loop, config, self);
-  if (!co_await joiner.HasRunBefore()) co_return EtcdEntry::kFounder;
-  spdlog::warn("{} has lost its data, and asks the others to take it back", self.name);
-  co_await joiner.ReplaceOldSelf();
-  co_return EtcdEntry::kReplacement;
+  const bool alone = config.etcd.size() == 1;
+  if (HasEtcdData(self)) {
+    if (alone || !co_await joiner.HasOutdatedData()) co_return joiner.AsFounder();
+    spdlog::warn(
+        "etcd was founded anew, or {} was replaced, since it last ran; its data is set aside",
+        self.name);
+  }
+  SetEtcdDataAside(self);
+  if (alone) co_return joiner.AsFounder();
+  co_return co_await joiner.EnterWithoutData(all_new);
 }
 
 }  // namespace harbor

@@ -15,26 +15,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& self, bool rejoining) {
+std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& self,
+                                     const EtcdEntry& entry) {
   std::vector<std::string> members;
-  for (const EtcdMember& member : config.etcd) {
-    members.push_back(member.name + "=" + EtcdUrl(member.peer_address()));
+  for (const auto& [name, url] : entry.peer_urls) {
+    members.push_back(fmt::format("{}={}", name, url));
   }
   const std::string ip = ListenIp(config, self.host);
   std::vector<std::string> flags = {
-      "--name=" + self.name,
+      "--name=" + entry.name,
       "--data-dir=" + self.data_dir.string(),
       "--listen-client-urls=" + EtcdUrl(JoinAddress(ip, self.port)),
       "--advertise-client-urls=" + EtcdUrl(self.address()),
       "--listen-peer-urls=" + EtcdUrl(JoinAddress(ip, self.peer_port)),
       "--initial-advertise-peer-urls=" + EtcdUrl(self.peer_address()),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-      "--initial-cluster-token=harbor-" + config.name(),
-      fmt::format("--initial-cluster-state={}", rejoining ? "existing" : "new"),
+      fmt::format("--initial-cluster-state={}", entry.token ? "new" : "existing"),
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10m",
       "--log-level=warn",
   };
+  if (entry.token) flags.push_back("--initial-cluster-token=" + *entry.token);
   const TlsFiles tls = MemberTlsFiles(config, self.name);
   for (const std::string side : {"--", "--peer-"}) {
     flags.push_back(side + "client-cert-auth");
@@ -53,19 +54,16 @@ std::string EtcdProgram() {
 
 }  // namespace
 
-bool HasEtcdData(const EtcdMember& member) { return fs::exists(member.data_dir / "member/wal"); }
-
 void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name, bool all_new) {
   const EtcdMember& self = config.Etcd(name);
   RequireFreePorts(config, self);
   std::string program = EtcdProgram();
   std::vector<std::string> flags = EtcdFlagsFor(program);
-  const bool rejoining = !all_new && !HasEtcdData(self) &&
-                         loop.Run(PrepareToJoinEtcd(loop, config, self)) == EtcdEntry::kReplacement;
+  const EtcdEntry entry = loop.Run(PrepareToJoinEtcd(loop, config, self, all_new));
 
   fs::create_directories(self.data_dir);
   fs::permissions(self.data_dir, fs::perms::owner_all);
-  std::ranges::move(MemberFlags(config, self, rejoining), std::back_inserter(flags));
+  std::ranges::move(MemberFlags(config, self, entry), std::back_inserter(flags));
   std::vector<char*> argv = {program.data()};
   for (std::string& flag : flags) {
     argv.push_back(flag.data());

@@ -6,11 +6,8 @@ namespace harbor {
 
 class AsioLoop;
 
-// Whether the member's folder holds etcd's data.
-bool HasEtcdData(const EtcdMember& member);
-
-// Turns this process into etcd, as the member `name`. A member with no data first asks the others
-// whether it has run before, unless `all_new` says that none has.
+// Turns this process into etcd, as the member `name`. A member with no data first waits to learn
+// from the others whether it has run before, unless `all_new` says that none has.
 [[noreturn]] void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name,
                                 bool all_new);
 

@@ -1,0 +1,81 @@
+#include "front/server/etcd_folder.h"
+
+#include <fstream>
+
+namespace harbor {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcd's log is a series of frames, and then zeros. A frame is a length, a protobuf message of a
+// type, a checksum and data, and padding to 8 bytes.
+constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
+constexpr uint64_t kMetadataType = 1;  // Its data starts with the member's id.
+constexpr uint64_t kStateType = 3;     // Saved before a member votes or confirms anything.
+constexpr int kTagOfData = 0x1a;
+
+struct LogHead {
+  std::optional<uint64_t> id;
+  bool ends_before_any_state = false;
+};
+
+// Reads a field's tag, and yields the number or length after it.
+uint64_t ReadField(std::istream& in) {
+  in.ignore();
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64; shift += 7) {
+    const int byte = in.get();
+    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+    if ((byte & 0x80) == 0) break;
+  }
+  return value;
+}
+
+LogHead ReadHead(const fs::path& path) {
+  std::ifstream in(path, std::ios::binary);
+  LogHead head;
+  for (uint64_t length = 0; in.read(reinterpret_cast<char*>(&length), sizeof(length));) {
+    if (length == 0) return {head.id, head.id.has_value()};
+    const std::streamoff next = in.tellg() + std::streamoff(((length & kLengthMask) + 7) / 8 * 8);
+    const uint64_t type = ReadField(in);
+    ReadField(in);
+    if (type == kStateType) break;
+    if (type == kMetadataType && in.peek() == kTagOfData) {
+      ReadField(in);
+      head.id = ReadField(in);
+    }
+    in.seekg(next);
+  }
+  return head;
+}
+
+fs::path LogFolder(const EtcdMember& member) { return member.data_dir / "member/wal"; }
+
+std::vector<fs::path> LogFiles(const EtcdMember& member) {
+  std::vector<fs::path> files;
+  for (const fs::path& path : fs::directory_iterator(LogFolder(member))) {
+    if (path.extension() == ".wal") files.push_back(path);
+  }
+  return files;
+}
+
+}  // namespace
+
+bool HasEtcdData(const EtcdMember& member) {
+  if (!fs::exists(LogFolder(member))) return false;
+  return std::ranges::any_of(
+      LogFiles(member), [](const fs::path& path) { return !ReadHead(path).ends_before_any_state; });
+}
+
+std::optional<uint64_t> StoredEtcdId(const EtcdMember& member) {
+  const std::vector<fs::path> files = LogFiles(member);
+  return files.empty() ? std::nullopt : ReadHead(files.front()).id;
+}
+
+void SetEtcdDataAside(const EtcdMember& member) {
+  if (!fs::exists(member.data_dir / "member")) return;
+  fs::remove_all(member.data_dir / "member.old");
+  fs::rename(member.data_dir / "member", member.data_dir / "member.old");
+}
+
+}  // namespace harbor

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "front/config/config.h"
+
+namespace harbor {
+
+// Whether the member's folder holds etcd's data. A log that etcd made, and was killed before it
+// saved anything in, is none: a founder would run on it for ever as a member of nothing.
+bool HasEtcdData(const EtcdMember& member);
+
+// The id under which the folder's data was written, if that can be read.
+std::optional<uint64_t> StoredEtcdId(const EtcdMember& member);
+
+// Leaves the folder without data. What it had replaces `member.old` in it.
+void SetEtcdDataAside(const EtcdMember& member);
+
+}  // namespace harbor
