@@ -61,7 +61,7 @@ Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
   CheckHoldsWhatIsShipped(theirs, ours);
   const Filter& filter =
       ours.pinned.filter.Covers(theirs.pinned.filter) ? theirs.pinned.filter : ours.pinned.filter;
-  LogComparison comparison{.position = ours.pinned.position};
+  LogComparison comparison{.position = ours.pinned.position, .filter = filter};
   Bytes from;
   Gather<std::vector<RangeHash>> ours_next;
   const auto ask_ours = [&](const Bytes& start) {

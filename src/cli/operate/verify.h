@@ -8,6 +8,7 @@ namespace harbor {
 
 struct LogComparison {
   Position position = 0;
+  Filter filter;  // No other key was compared.
   uint64_t rows = 0;
   uint64_t ranges_differing = 0;
   std::set<Bytes> keys;  // That differ; at most kMaxKeysNamed.

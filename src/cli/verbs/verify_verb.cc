@@ -30,14 +30,17 @@ class VerifyVerb : public Verb {
     nlohmann::ordered_json report{{"same", true}, {"rows", 0}};
     uint64_t rows = 0;
     size_t same = 0;
+    std::set<Bytes> prefixes;
     for (size_t id = 0; id < logs.size(); ++id) {
       report["logs"].push_back(Describe(id, logs[id]));
       if (!logs[id].ok()) continue;
       rows += logs[id]->rows;
+      prefixes.insert(logs[id]->filter.prefixes.begin(), logs[id]->filter.prefixes.end());
       same += logs[id]->ranges_differing == 0 ? 1 : 0;
     }
     report["same"] = same == logs.size();
     report["rows"] = rows;
+    report["prefixes"] = prefixes;
     json_ ? fmt::print("{}\n", report.dump()) : Print(report, same);
     return same == logs.size() ? kExitSuccess : kExitFailure;
   }
@@ -67,6 +70,8 @@ class VerifyVerb : public Verb {
     }
     fmt::print("{} of {} logs are the same in {} ({} compared).\n", same, report["logs"].size(),
                peer_.name(), CountText(report["rows"].get<uint64_t>(), "row", "rows"));
+    if (report["prefixes"].empty()) return;
+    fmt::print("Only keys that start with one of {} were compared.\n", report["prefixes"].dump());
   }
 
   std::string path_;

@@ -149,6 +149,16 @@ WatchMessage ParseWatchMessage(BytesView line) {
   });
 }
 
+std::set<std::string> ParseAlarms(BytesView response) {
+  return Parse(response, [](const json& parsed) {
+    std::set<std::string> alarms;
+    for (const json& alarm : List(parsed, "alarms")) {
+      alarms.insert(alarm.at("alarm").get<std::string>());
+    }
+    return alarms;
+  });
+}
+
 std::string ParseErrorText(BytesView response) {
   const json parsed = json::parse(response, nullptr, /*allow_exceptions=*/false);
   for (const auto& place : {"/message"_json_pointer, "/error/message"_json_pointer}) {

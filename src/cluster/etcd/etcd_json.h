@@ -2,6 +2,8 @@
 
 // The gateway's JSON. Functions that parse throw kUnreachable for anything else.
 
+#include <set>
+
 #include "cluster/members/meta_store.h"
 
 namespace harbor::etcd_json {
@@ -23,6 +25,8 @@ struct WatchMessage {
 
 std::string WatchRequest(const std::string& prefix, MetaStore::Revision since);
 WatchMessage ParseWatchMessage(BytesView line);
+
+std::set<std::string> ParseAlarms(BytesView response);
 
 // The text of an error response.
 std::string ParseErrorText(BytesView response);

@@ -2,6 +2,7 @@
 
 #include "cluster/etcd/etcd_feed.h"
 #include "cluster/etcd/etcd_json.h"
+#include "core/runtime/future.h"
 
 namespace harbor {
 
@@ -42,6 +43,21 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
 }
 
 void EtcdStore::SwitchMember() { gateway_->UseNextMember(); }
+
+Task<StoreHealth> EtcdStore::AskEachMember(Instant deadline) {
+  // The question goes through etcd's log, so a member whose disk hangs does not answer it.
+  Gather<Bytes> asking;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    asking.Add(member, members_[member]->Post(Kind::kWrite, "/v3/maintenance/alarm", "{}"));
+  }
+  StoreHealth health{.silent = gateway_->addresses()};
+  while (auto answer = co_await asking.Next(deadline)) {
+    if (!answer->result.ok()) continue;
+    std::erase(health.silent, gateway_->addresses()[answer->tag]);
+    health.alarms.merge(etcd_json::ParseAlarms(*answer->result));
+  }
+  co_return health;
+}
 
 std::vector<std::string> EtcdStore::MemberNames() const { return gateway_->addresses(); }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/members/checked_store.h"
+#include "cluster/members/store_health.h"
 #include "core/system/tls_credentials.h"
 
 namespace harbor {
@@ -13,7 +14,7 @@ class EtcdGateway;
 class EtcdFeed;
 
 // The real etcd, through its JSON gateway and mutual TLS.
-class EtcdStore final : public CheckedStore {
+class EtcdStore final : public CheckedStore, public HasStoreHealth {
  public:
   // Endpoints are "host:port" or "https://host:port", and each member's certificate must name its
   // host. `loop` and `credentials` must outlive the store. Connects when first used.
@@ -21,6 +22,7 @@ class EtcdStore final : public CheckedStore {
   ~EtcdStore() override;
 
   void SwitchMember() override;
+  Task<StoreHealth> AskEachMember(Instant deadline) override;
 
  private:
   Task<Outcome> CommitStored(Transaction transaction) override;

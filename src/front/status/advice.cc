@@ -4,6 +4,7 @@
 #include <list>
 
 #include "front/status/clock_advice.h"
+#include "front/status/etcd_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -372,6 +373,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnRole(report, advice);
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
+  if (report.etcd_answers) advice.splice(advice.end(), AdviseOnEtcd(report.etcd));
   AdviseOnUnwritableDisks(report, advice);
   AdviseOnLogs(report, advice);
   AdviseOnStalls(report, advice);

@@ -94,8 +94,11 @@ Json WithLag(const Lag& lag, const Json& rest) {
 }
 
 Json ToJson(const PeerReport& peer) {
-  return WithLag(peer.lag, {FIELD(peer, paused), FIELD(peer, entries_behind),
-                            FIELD(peer, bytes_per_second), FIELD(peer, limit_bytes_per_second)});
+  return WithLag(peer.lag, {FIELD(peer, paused),
+                            FIELD(peer, entries_behind),
+                            FIELD(peer, bytes_per_second),
+                            FIELD(peer, limit_bytes_per_second),
+                            {"holds_all_keys", peer.filter.prefixes.empty() && !peer.too_narrow}});
 }
 
 Json ToJson(const SourceReport& source) {

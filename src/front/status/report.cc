@@ -159,7 +159,7 @@ std::optional<double> SumRate(const Survey& survey, std::function<double(const R
 }
 
 PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& peer) {
-  PeerReport result{.paused = peer.paused};
+  PeerReport result{.paused = peer.paused, .filter = peer.filter};
   result.lag = SumUpLag(report.logs, [&](const LogReport& log) {
     const LogPeerReport& shipped = log.peers.at(peer.name);
     // With no watermark nothing says that the peer holds anything, whatever the lag is.
@@ -167,9 +167,10 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
     return LogLag{proven ? shipped.lag_ms : std::nullopt, shipped.seeding == true};
   });
   // It lacks some keys altogether, however recent the others are.
-  result.lag.current &= std::ranges::none_of(report.logs, [&](const LogReport& log) {
+  result.too_narrow = std::ranges::any_of(report.logs, [&](const LogReport& log) {
     return log.peers.at(peer.name).obstacle == Obstacle::kTooNarrow;
   });
+  result.lag.current &= !result.too_narrow;
   result.entries_behind = 0;
   for (const LogReport& log : report.logs) {
     const std::optional<Position> watermark = log.peers.at(peer.name).watermark;
@@ -350,7 +351,8 @@ Report BuildReport(const Survey& survey) {
                 .role = settings.role,
                 .code = settings.code,
                 .time_ms = survey.time_ms,
-                .etcd_answers = survey.etcd_answers};
+                .etcd_answers = survey.etcd_answers,
+                .etcd = survey.etcd};
 
   for (const auto& [id, member] : survey.view.members) {
     report.nodes.push_back(ReportNode(survey, id, member));

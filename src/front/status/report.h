@@ -85,6 +85,8 @@ struct Lag {
 struct PeerReport {
   Lag lag;
   bool paused = false;
+  Filter filter;            // No other key is shipped to it.
+  bool too_narrow = false;  // It holds fewer keys than that, until it is seeded again.
   std::optional<uint64_t> entries_behind;  // What would be lost now.
   std::optional<double> bytes_per_second;
   std::optional<uint64_t> limit_bytes_per_second;  // For all servers together, if there is one.
@@ -141,6 +143,7 @@ struct Report {
   Code code;
   WallMs time_ms = 0;
   bool etcd_answers = false;
+  StoreHealth etcd;
   // A primary's peers, of which it has some, are all current; or a standby is.
   bool current = false;
   std::optional<WallMs> complete_through_ms;

@@ -70,12 +70,19 @@ std::string LagText(const Lag& lag) {
 
 std::string LossText(const PeerReport& peer) {
   if (peer.lag.logs_seeding > 0) return "all of each log that is still being seeded";
+  if (peer.too_narrow) return "the keys outside its earlier filter, until it is reseeded";
   if (!peer.lag.worst_ms) return "unknown";
   if (peer.entries_behind == 0u) return "nothing";
   const std::string entries = peer.entries_behind
                                   ? CountText(*peer.entries_behind, "entry", "entries")
                                   : "an unknown number of entries";
   return fmt::format("{}, from the last {}", entries, SpanText(*peer.lag.worst_ms));
+}
+
+std::string FilteredLossText(const PeerReport& peer) {
+  if (peer.filter.prefixes.empty()) return LossText(peer);
+  return fmt::format("every key that does not start with {}; of the others, {}",
+                     ListText(peer.filter.prefixes), LossText(peer));
 }
 
 std::string LinkText(std::optional<double> bytes_per_second) {
@@ -100,7 +107,7 @@ void ShowMirror(const Report& report, Screen& screen) {
     screen.Row("Peer", fmt::format("{}: {}", name, LagText(peer.lag)),
                peer.lag.current ? kGood : kBad);
     if (report.source) continue;  // What a standby has yet to pass on is still at its source.
-    screen.Row("Would lose", LossText(peer));
+    screen.Row("Would lose", FilteredLossText(peer));
     std::string link = LinkText(peer.bytes_per_second);
     if (peer.limit_bytes_per_second) link += " of " + LinkText(*peer.limit_bytes_per_second);
     screen.Row("Link", peer.paused ? "paused" : link);

@@ -23,6 +23,12 @@ Task<Result<T>> Before(Instant deadline, Task<T> task) {
   co_return std::move(finished->result);
 }
 
+Task<StoreHealth> AskEtcdMembers(MetaStore& meta) {
+  auto* store = dynamic_cast<HasStoreHealth*>(&meta);
+  if (store == nullptr) co_return {};
+  co_return co_await store->AskEachMember(Now() + kEtcdPatience);
+}
+
 Task<> AskMembers(Network& network, Survey& survey) {
   const Duration patience = kNodePatience + kPatiencePerMember * survey.view.members.size();
   Gather<NodeReading> asking;
@@ -85,14 +91,23 @@ Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
   }
 }
 
+Task<> AskAll(Network& network, MetaStore& meta, Survey& survey) {
+  Gather<StoreHealth> etcd;
+  if (survey.etcd_answers) etcd.Add(0, AskEtcdMembers(meta));
+  co_await AskMembers(network, survey);
+  if (auto health = co_await etcd.Next(); health && health->result.ok()) {
+    survey.etcd = std::move(*health->result);
+  }
+}
+
 }  // namespace
 
 Task<Survey> SurveyFromNode(Network& network, MetaStore& meta, View view) {
-  Survey survey{.view = std::move(view)};
+  Survey survey{.view = std::move(view), .etcd_answers = true};  // Until the probe says.
   const Instant deadline = Now() + kEtcdPatience;
   Gather<MetaStore::Outcome> probe;
   probe.Add(0, meta.Commit({.get = {SettingsKey()}}));
-  co_await AskMembers(network, survey);
+  co_await AskAll(network, meta, survey);
   const auto probed = co_await probe.Next(deadline);
   survey.etcd_answers = probed && probed->result.ok();
   co_return survey;
@@ -115,7 +130,7 @@ Task<Survey> SurveyFromOutside(Network& network, MetaStore& meta, std::vector<Ad
            stored.error().what(), addresses.size());
     }
   }
-  co_await AskMembers(network, survey);
+  co_await AskAll(network, meta, survey);
   // Nodes of another release are not down, though this command cannot ask them.
   for (const auto& [id, error] : survey.failures) {
     if (survey.readings.empty() && error.fault() == Fault::kRefused) throw Error(error);

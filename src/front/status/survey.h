@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/members/store_health.h"
 #include "front/status/reading.h"
 
 namespace harbor {
@@ -9,6 +10,7 @@ struct Survey {
   WallMs time_ms = 0;
   View view;
   bool etcd_answers = false;
+  StoreHealth etcd;  // Means nothing unless it answers.
   // For each member that is not evicted.
   std::map<NodeId, NodeReading> readings;
   std::map<NodeId, Error> failures;

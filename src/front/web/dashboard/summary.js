@@ -56,6 +56,9 @@ function lossFigure(report, copy) {
     return figure("Complete through", exactClock(through), detail);
   }
   const { entries_behind: entries, worst_lag_ms: lag } = copy.summary;
+  if (copy.summary.holds_all_keys === false) {
+    return figure("Would lose now", "some keys", "the peer holds only those with certain prefixes");
+  }
   if (entries === null) return figure("Would lose now", "unknown", "not every log has a watermark");
   if (entries === 0) return figure("Would lose now", "nothing", "the peer holds every entry");
   return figure("Would lose now", counted(entries, "entry", "entries"), `from the last ${span(lag)}`);
