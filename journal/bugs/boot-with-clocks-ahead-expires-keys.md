@@ -19,6 +19,7 @@ outage, and the jump cuts short every key written meanwhile. Asking the peer bef
 
 The first form heard the peer's date only from a receipt, so a key that was set in the first 100 ms lived a day too long, and
 `test_logs_written_a_day_ahead_work_once_the_clocks_are_corrected` failed. The answer that a takeover already awaits now carries the date.
+It also took a cluster whose etcd had been rebuilt for a new one, with no past to misjudge, which a second tester found.
 
 **Cost** After a boot with no peer in reach, reads of keys that have expired since the outage began get `CLUSTERDOWN` for two minutes. Keys written
 while the clocks were ahead live longer by the error. `Term` gains a stored field.

@@ -13,7 +13,8 @@ the surviving one by the key alone: that needs the client to name the write, or 
 
 **Test** `WaitTest.AfterAPromotionAMissingKeyMayBeADroppedWrite`.
 
-**Wrong guesses** None.
+**Wrong guesses** The first form counted any command that may write as a change. A second tester got a 1 after another connection's `EXPIRE` of the
+missing key. Now only an entry's effects count. The tools that waited on a missing key as a barrier had to read it first.
 
 **Cost** On a promoted cluster, a hash and an insert for each key used, and 3 MB. A wait for a deletion that is retried on a new owner must read the
 key first.

@@ -11,6 +11,6 @@ got OK and 1 for a write that DR never had.
 
 **Test** `WaitTest.NoWaitConfirmsBehindARefusedWrite`.
 
-**Wrong guesses** None.
+**Wrong guesses** The first form missed `NOSCRIPT`, after which libraries also send the write again. A second tester showed that with node-redis.
 
 **Cost** A pool's connection whose last write was refused fails one wait, even if the write has since succeeded on another.

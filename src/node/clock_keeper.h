@@ -50,7 +50,8 @@ class ClockKeeper {
   ClusterClock& clock_;
   const std::shared_ptr<Disk> disk_;
   const std::string boot_;
-  const bool has_past_ = cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
+  const bool has_past_ = cluster_.settings().generation > 0 ||
+                         cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;
   std::optional<int64_t> remembered_ms_;
   // A step that most machines have made, and since when.

@@ -255,6 +255,20 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyIfTheyAreSoonCorrected) {
   }
 }
 
+TEST(BootWithClocksAhead, ExpiresNothingEarlyThoughEtcdIsRebuilt) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 1h);
+  const std::vector<Member> nodes = ListedNodes(site);
+  clocks.Stop(site, /*new_boot=*/true);
+  site.etcd().Wipe();
+  clocks.Skew(site, 2h);
+  site.BootStopped();
+  Operator user(clocks);
+  user.Complete("recover", [&] { return user.Recover(site, nodes); });
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+}
+
 TEST(BootWithRightClocks, ShowsNoKeyThatExpiredInTheOutageAndSparesNewOnes) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   Site& site = clocks.primary();

@@ -29,7 +29,8 @@ uint16_t Client::UseKeys(const Command& command, Args args) {
   const Settings& settings = node.view().settings;
   command.ForEachKey(args, [&](BytesView key) {
     used_keys.Add(key, settings.peers);
-    node.recent_keys.Note(settings, command.writes() ? RecentKeys::kWriter : id, key);
+    // What a transaction queues may never run.
+    if (!multi) node.recent_keys.Note(settings, id, RecentKeys::Hash(key));
   });
   return slot ? *slot : NearestSlot();
 }

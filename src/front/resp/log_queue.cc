@@ -108,6 +108,9 @@ void LogQueue::Accept(Flight& flight) {
     seen_ = **flight.outcome;
     if (!first_reign_) first_reign_.emplace(settings);
   }
+  for (const size_t key : std::exchange(answers.changed_keys, {})) {
+    node_.recent_keys.Note(settings, RecentKeys::kWriter, key);
+  }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
   Keep(std::move(answers));
   EndHolds();
@@ -184,7 +187,9 @@ bool LogQueue::LaunchFirst() {
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
   auto job = std::make_shared<RequestJob>(
-      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes}, node_.jobs, halt_);
+      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes,
+                       RecentKeys::AreNeeded(served_->settings())},
+      node_.jobs, halt_);
   Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
   return true;

@@ -210,6 +210,9 @@ TEST_F(WaitTest, AfterAPromotionAMissingKeyMayBeADroppedWrite) {
   EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
   EXPECT_EQ(AskWithPeer(Connect(), "GET b;" + wait, "dr"), "$-1 :1");
   EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
+  Connect().Ask("EXPIRE b 5;SET b 1 XX;MULTI;DEL b;DISCARD");
+  EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
+  EXPECT_EQ(AskWithPeer(Connect(), "DEL b;" + wait, "dr"), ":0 :1");
   Connect().Ask("SET b 1;SET {b}x 1;DEL {b}x");
   EXPECT_EQ(AskWithPeer(Connect(), "HARBOR.WAIT {b}x 50", "dr"), ":1");
   router.settings().era = 3;
@@ -240,6 +243,8 @@ TEST_F(WaitTest, NoWaitConfirmsBehindARefusedWrite) {
     EXPECT_THAT(AskWithPeer(caller, wait, "dr"), refused);
     caller.Ask("SET b 1");
     router.log(0).refusal.reset();
+    EXPECT_THAT(AskWithPeer(caller, "SET b 1;EVALSHA " + Bytes(40, '0') + " 1 b;" + wait, "dr"),
+                refused);
     EXPECT_EQ(AskWithPeer(caller, "SET b 1;" + wait, "dr"), "+OK :1");
   }
   router.Close(1);

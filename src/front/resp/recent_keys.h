@@ -11,27 +11,29 @@ namespace harbor::resp {
 // one a missing key may be the very write that a wait asks about. These keys are known not to be.
 class RecentKeys {
  public:
-  // In place of a connection's id: a write speaks for all connections, and a read for its own.
+  // In place of a connection's id: a change speaks for all connections, and any other use for its
+  // own.
   static constexpr uint64_t kWriter = 0;
 
   static bool AreNeeded(const Settings& settings) { return settings.era > 1; }
 
-  void Note(const Settings& settings, uint64_t user, BytesView key) {
+  static size_t Hash(BytesView key) { return std::hash<BytesView>()(key); }
+
+  void Note(const Settings& settings, uint64_t user, size_t key_hash) {
     if (!AreNeeded(settings) || settings.role != Role::kPrimary) return;
     if (newer_.size() == kLeastKept) older_ = std::exchange(newer_, {});
-    newer_.insert(Fingerprint(settings, user, key));
+    newer_.insert(Fingerprint(settings, user, key_hash));
   }
 
   bool Has(const Settings& settings, uint64_t user, BytesView key) const {
-    const size_t fingerprint = Fingerprint(settings, user, key);
+    const size_t fingerprint = Fingerprint(settings, user, Hash(key));
     return newer_.contains(fingerprint) || older_.contains(fingerprint);
   }
 
  private:
   static constexpr size_t kLeastKept = 32768;
 
-  static size_t Fingerprint(const Settings& settings, uint64_t user, BytesView key) {
-    size_t hash = std::hash<BytesView>()(key);
+  static size_t Fingerprint(const Settings& settings, uint64_t user, size_t hash) {
     for (const uint64_t part : {settings.era, settings.demotions, user}) {
       boost::hash_combine(hash, part);
     }

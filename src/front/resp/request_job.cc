@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "front/resp/read_hints.h"
+#include "front/resp/recent_keys.h"
 
 namespace harbor::resp {
 namespace {
@@ -60,7 +61,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
-      if (writes) transaction.EndEntry();
+      if (writes) EndEntry(transaction);
       answers_.writes += writes;
     }
   } catch (const Error& error) {
@@ -78,6 +79,17 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   }
   answers_.errors += reply.errors();
   answers_.ends.push_back(answers_.text.size());
+}
+
+void RequestJob::EndEntry(Transaction& transaction) {
+  std::vector<size_t> changed;
+  BytesView rest = plan_.notes_changes ? transaction.effects() : BytesView();
+  while (const std::optional<Effect> effect = TakeEffect(rest)) {
+    const size_t hash = RecentKeys::Hash(effect->key);
+    if (changed.empty() || changed.back() != hash) changed.push_back(hash);
+  }
+  transaction.EndEntry();
+  answers_.changed_keys.insert(answers_.changed_keys.end(), changed.begin(), changed.end());
 }
 
 void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
@@ -99,6 +111,9 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
                               script_time_, answers_.undeclared_keys});
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
+    // Libraries then send the script's text.
+    answers_.refuses_write |=
+        request.writes() && BytesView(rejection.what()).starts_with("NOSCRIPT");
   }
 }
 

@@ -23,6 +23,7 @@ struct Answers {
   uint32_t errors = 0;
   uint32_t writes = 0;
   bool refuses_write = false;
+  std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
   bool undeclared_keys = false;
 };
 
@@ -39,6 +40,7 @@ class RequestJob final : public Job, private Reply::Bound {
     size_t first = 0;          // The requests before it are answered.
     std::string refusal;       // If set, the error that answers each write.
     size_t prepaid_bytes = 0;  // The room that the caller has set aside for replies.
+    bool notes_changes = false;
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -69,6 +71,7 @@ class RequestJob final : public Job, private Reply::Bound {
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);
+  void EndEntry(Transaction& transaction);
   void Allow(size_t buffer_bytes) override;
 
   const Plan plan_;

@@ -62,6 +62,9 @@ class Transaction {
   // changes no result and never throws. It replaces the last call's hints.
   virtual void Prefetch(std::span<const ReadHint> hints) = 0;
 
+  // Those of the open entry.
+  virtual BytesView effects() const { return {}; }
+
   // Replaces a key of any type.
   virtual void SetString(BytesView key, BytesView value, WallMs expires_ms) = 0;
   // Writes `part` at `offset`, padding with zeros. `old` is what Get gives, and is no hash.

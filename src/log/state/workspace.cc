@@ -62,6 +62,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   const Snapshot& rows() override { return log_; }
   ReadAhead& base() override { return log_.base(); }
   bool MayHaveHashes() const override { return may_have_hashes_; }
+  BytesView effects() const override { return log_.effects(); }
   bool CommitIsFull() const override { return log_.batch_bytes() >= kFullCommitBytes; }
 
   void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
