@@ -55,3 +55,22 @@ def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
         assert json.loads(done.stdout)["exported"] == 20
     done = pair.run("dr", "promote", "--consistent", "--yes", "--export", export, "--json")
     assert json.loads(done.stdout)["exported"] == 20
+
+
+def test_a_trimmed_expiry_is_not_surely_a_delete_of_a_hash_that_the_primary_kept(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old, new = pair.client("primary"), pair.client("dr")
+    old.call("HSET", "held", "amount", 100)
+    old.call("EXPIRE", "held", 3600)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.call("PEXPIRE", "held", 1)
+    wait_until(lambda: "delete_hash" in pair.run("primary", "log", "read", "--log", "0").stdout)
+    pair.run("primary", "peer", "remove", "dr")
+    pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes")
+    assert new.call("PERSIST", "held") == 1
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    assert [line["certain"] for line in lines_of(export)] == [False]

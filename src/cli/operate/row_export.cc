@@ -165,7 +165,10 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
   const auto offer = [&](BytesView row_key, const Effect& effect) {
     if (ours.written().Has(row_key)) return;
     // An unfinished seed's row may be from before the fork, and the primary's may have expired.
-    const bool certain = log.fork_is_known && log.ours.whole &&
+    // Our hash may have expired, while the primary gave its own a new deadline.
+    const bool may_be_expiry = effect.kind == EffectKind::kDeleteField &&
+                               theirs.written().Has(RowKey(RowKind::kHash, effect.key));
+    const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
                          theirs.written().SurelyLacks(row_key) &&
                          !HasExpired(effect.expires_ms, theirs.time_ms());
     out.AddRow(log.id, log.ours.end, effect, certain);
