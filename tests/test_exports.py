@@ -1,6 +1,9 @@
 """What an export holds is enough to reconcile from, and is reported in full."""
 
 import json
+import os
+import shutil
+from pathlib import Path
 
 from harness import wait_until
 
@@ -74,3 +77,28 @@ def test_a_trimmed_expiry_is_not_surely_a_delete_of_a_hash_that_the_primary_kept
     export = pair.dir / "lost.jsonl"
     pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
     assert [line["certain"] for line in lines_of(export)] == [False]
+
+
+def test_a_log_whose_tables_are_lost_is_still_exported_and_reseeded(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    old = pair.client("primary")
+    old.call("SET", "long", "v" * 300)
+    # Enough for a table that the directory does not hold itself.
+    old.pipeline([("SET", f"pay:{i}", os.urandom(3000)) for i in range(300)])
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+    pair.link("--cut")
+    old.call("APPEND", "long", "late")
+    nodes = pair.names("primary")
+    pair.stop(*nodes)
+    for node in nodes:
+        shutil.rmtree(Path(pair.process(node)["data_dir"], "blocks", "0", "tables"))
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    pair.start(*nodes)
+    export = pair.dir / "lost.jsonl"
+    done = pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    assert "may lack values" in done.stderr
+    assert [line["effects"][0]["value"] for line in lines_of(export)] == ["late"]
+    pair.wait_mirrored("dr", "primary")
+    pair.assert_holds("primary", {"long": b"v" * 300})

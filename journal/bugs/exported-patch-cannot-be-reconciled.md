@@ -10,6 +10,7 @@
 
 **Test** `test_an_export_has_amended_values_whole_and_no_expiry`.
 
-**Wrong guesses** None.
+**Wrong guesses** The first fix failed the whole command if those rows could not be read, so a lost table blocked `rejoin --reseed` and `promote --consistent` for good,
+as a model testing it found. The writes are now exported alone then, and the command says so: `test_a_log_whose_tables_are_lost_is_still_exported_and_reseeded`.
 
 **Cost** A larger export, and a call for each such key.

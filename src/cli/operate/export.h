@@ -12,6 +12,8 @@ class Export {
   // A row in which the log that ends at `end` differs from the primary's, as the effect that would
   // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
+  // The whole values that the log's writes only amend cannot all be read.
+  virtual void NoteMissingRows(LogId /*log*/, std::string_view /*why*/) {}
   // Makes all that was added durable.
   virtual void Sync() = 0;
 };

@@ -38,6 +38,27 @@ void NoteAmendedRows(const Entry& entry, std::set<Bytes>& row_keys) {
   }
 }
 
+// The writes themselves are exported by now, so a state that is damaged must not stop the command.
+Task<> ExportAmendedRows(Site& site, LogId log, Applied end, const std::set<Bytes>& row_keys,
+                         Export& out) {
+  // An unfinished seed's rows are of no one position.
+  if (!(co_await site.CallOwner(DescribeLog{log})).whole) co_return;
+  Gather<> running;
+  for (auto next = row_keys.begin(); next != row_keys.end() || running.pending() > 0;) {
+    for (; next != row_keys.end() && running.pending() < kKeysExportedAtOnce; ++next) {
+      running.Add(0, ExportRowsOfKey(site, log, end, *next, out));
+    }
+    Result<> exported = (co_await running.Next())->result;
+    if (exported.ok()) continue;
+    if (exported.Is(Fault::kRefused)) *exported;
+    // These throw if it is the file or the log's owner that has failed.
+    out.Sync();
+    co_await site.CallOwner(DescribeLog{log}, {}, Duration{});
+    out.NoteMissingRows(log, exported.error().what());
+    co_return;
+  }
+}
+
 Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export& out) {
   Site& site = change.site();
   uint64_t writes = 0;
@@ -56,13 +77,7 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
       ++writes;
     }
   }
-  // An unfinished seed's rows are of no one position.
-  if (amended.empty() || !(co_await site.CallOwner(DescribeLog{log})).whole) co_return writes;
-  auto next = amended.begin();
-  const auto export_key = [&](size_t) { return ExportRowsOfKey(site, log, end, *next++, out); };
-  for (auto& outcome : co_await ForEach<void>(amended.size(), kKeysExportedAtOnce, export_key)) {
-    *outcome;
-  }
+  if (!amended.empty()) co_await ExportAmendedRows(site, log, end, amended, out);
   co_return writes;
 }
 

@@ -118,6 +118,12 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   Write(line);
 }
 
+void ExportFile::NoteMissingRows(LogId log, std::string_view why) {
+  fmt::print(stderr,
+             "\n{} has every write of log {}, but may lack values that they only amend ({}).\n",
+             path_.string(), Raw(log), why);
+}
+
 void ExportFile::Sync() {
   Flush();
   if (::fsync(::fileno(file_.get())) != 0) FailToWrite(Fault::kIo, path_);

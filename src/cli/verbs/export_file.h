@@ -19,6 +19,8 @@ class ExportFile final : public Export {
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
+  // Says so on standard error.
+  void NoteMissingRows(LogId log, std::string_view why) override;
   void Sync() override;
   // How many entries and rows the file holds.
   size_t size() const { return lines_.size() - rows_; }

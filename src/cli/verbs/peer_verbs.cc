@@ -63,6 +63,10 @@ Task<> WaitForSeed(Admin& admin, std::string name) {
       const auto peer = log.peers.find(name);
       if (peer == log.peers.end()) continue;
       if (peer->second.watermark) mirrored.insert(log.id);
+      if (!peer->second.watermark && peer->second.obstacle != Obstacle::kOther) {
+        Fail(Fault::kRefused, "{0} is a peer now, but {1}. Run `harbor rejoin --reseed` on {0}",
+             name, peer->second.problem);
+      }
       if (!peer->second.problem.empty()) problem = "; " + peer->second.problem;
       sent += peer->second.bytes_sent;
     }
