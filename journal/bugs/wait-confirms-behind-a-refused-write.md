@@ -7,10 +7,12 @@ got OK and 1 for a write that DR never had.
 
 **Cause** A wait let the connection's earlier commands be answered, however they were.
 
-**Fix** It is an error if one of those writes was refused, or the connection's last write to the log was. Libraries do not retry that error.
+**Fix** A connection remembers the keys of its refused writes, until it writes them. A wait that arrives before such a refusal, or within a second
+after it, is an error, which libraries do not retry.
 
 **Test** `WaitTest.NoWaitConfirmsBehindARefusedWrite`.
 
-**Wrong guesses** The first form missed `NOSCRIPT`, after which libraries also send the write again. A second tester showed that with node-redis.
+**Wrong guesses** The first form kept one flag, which the first wait cleared, and missed `NOSCRIPT`, after which libraries also send the write again.
+A second tester got round both.
 
-**Cost** A pool's connection whose last write was refused fails one wait, even if the write has since succeeded on another.
+**Cost** A pool's connection fails its waits for a second after a refusal, even if the write has since succeeded on another.

@@ -96,6 +96,13 @@ bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
 
 void LogQueue::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
+  if (!answers.refused.empty() || !refused_writes_.empty()) {
+    const RequestList& list = *flight.work.list;
+    for (size_t i = 0; i < answers.ends.size(); ++i) {
+      refused_writes_.Note(list, list.requests()[flight.work.first + i],
+                           std::ranges::binary_search(answers.refused, i));
+    }
+  }
   flight.work.first += answers.ends.size();
   flight.work.prepaid_bytes = flight.job->room_wanted();
   if (flight.job->complete()) {
@@ -132,7 +139,7 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
     Reply reply(answers.text, request.protocol);
     request.Refuse(error(request.slot), reply);
     answers.errors += reply.errors();
-    answers.refuses_write |= request.writes();
+    refused_writes_.Note(*work.list, request, /*refused=*/true);
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));
@@ -142,8 +149,6 @@ void LogQueue::Keep(Answers answers) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
   answered_ += answers.ends.size();
-  refusals_ += answers.refuses_write;
-  last_write_refused_ = answers.refuses_write || (last_write_refused_ && answers.writes == 0);
   answers_.push_back(std::move(answers));
   answered_more_.Notify();
 }
@@ -152,12 +157,6 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
   while (answered_ < count) {
     co_await answered_more_.Wait();
   }
-}
-
-Task<bool> LogQueue::AwaitTaken(uint64_t count, uint64_t refusals_before) {
-  co_await AwaitAnswered(count);
-  // Each refusal that came before the call fails only one such call.
-  co_return refusals_ == refusals_before && !std::exchange(last_write_refused_, false);
 }
 
 void LogQueue::Launch(bool may_pile_up) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "front/resp/node.h"
+#include "front/resp/refused_writes.h"
 
 namespace harbor::resp {
 
@@ -34,9 +35,7 @@ class LogQueue {
   uint64_t added() const { return added_; }
   // Returns once that many have their replies, whether or not those have been taken.
   Task<> AwaitAnswered(uint64_t count);
-  // The same. Yields false if a write was refused since `refusals_before`, or the last one was.
-  Task<bool> AwaitTaken(uint64_t count, uint64_t refusals_before);
-  uint64_t refusals() const { return refusals_; }
+  const RefusedWrites& refused_writes() const { return refused_writes_; }
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
@@ -102,8 +101,7 @@ class LogQueue {
   size_t answers_taken_ = 0;  // From the first Answers.
   uint64_t added_ = 0;
   uint64_t answered_ = 0;
-  uint64_t refusals_ = 0;
-  bool last_write_refused_ = false;
+  RefusedWrites refused_writes_;
   Signal answered_more_;
   Position seen_ = 0;
   std::optional<Reign> first_reign_;

@@ -239,8 +239,11 @@ TEST_F(WaitTest, NoWaitConfirmsBehindARefusedWrite) {
     Caller& caller = Connect();
     router.log(0).refusal = Fault::kUnavailable;
     EXPECT_THAT(AskWithPeer(caller, "SET b 1;" + wait, "dr"), refused);
-    caller.Ask("SET b 1");
+    caller.Ask("SET b 1;SET {b}x 1");
     EXPECT_THAT(AskWithPeer(caller, wait, "dr"), refused);
+    EXPECT_THAT(AskWithPeer(caller, wait, "dr"), refused);
+    world.RunFor(2s);
+    EXPECT_EQ(AskWithPeer(caller, wait, "dr"), ":1");
     caller.Ask("SET b 1");
     router.log(0).refusal.reset();
     EXPECT_THAT(AskWithPeer(caller, "SET b 1;EVALSHA " + Bytes(40, '0') + " 1 b;" + wait, "dr"),

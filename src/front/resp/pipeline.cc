@@ -32,19 +32,22 @@ std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
 Task<bool> Pipeline::AwaitEarlier(LogId log) {
   const auto found = queues_.find(log);
   if (found == queues_.end()) co_return true;
-  LogQueue& queue = found->second;
-  co_return co_await queue.AwaitTaken(queue.added(), queue.refusals());
+  const Instant called = Now();
+  co_await found->second.AwaitAnswered(found->second.added());
+  co_return !found->second.refused_writes().Concern(called);
 }
 
 Task<bool> Pipeline::AwaitEarlier() {
-  std::vector<Task<bool>> logs;
-  logs.reserve(queues_.size());
+  const Instant called = Now();
+  std::vector<std::pair<LogQueue*, uint64_t>> used;
+  used.reserve(queues_.size());
   for (auto& [log, queue] : queues_) {
-    logs.push_back(queue.AwaitTaken(queue.added(), queue.refusals()));
+    used.emplace_back(&queue, queue.added());
   }
-  bool taken = !std::exchange(write_redirected_, false);
-  for (Task<bool>& log : logs) {
-    taken &= co_await std::move(log);
+  bool taken = !redirected_writes_.Concern(called);
+  for (const auto& [queue, added] : used) {
+    co_await queue->AwaitAnswered(added);
+    taken &= !queue->refused_writes().Concern(called);
   }
   co_return taken;
 }

@@ -24,7 +24,7 @@ class Pipeline {
   // false if a write among the last was refused, which a library may yet send again.
   Task<bool> AwaitEarlier(LogId log);
   Task<bool> AwaitEarlier();
-  void NoteRedirectedWrite() { write_redirected_ = true; }
+  void NoteRedirectedWrite() { redirected_writes_.NoteUnknown(); }
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
@@ -78,7 +78,7 @@ class Pipeline {
   size_t ready_taken_ = 0;
   std::deque<Late> late_;
   size_t late_bytes_ = 0;
-  bool write_redirected_ = false;  // Since the last wait for all logs.
+  RefusedWrites redirected_writes_;
 };
 
 }  // namespace harbor::resp

@@ -57,7 +57,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   try {
     if (writes && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
-      answers_.refuses_write = true;
+      answers_.refused.push_back(answers_.ends.size());
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
@@ -67,7 +67,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   } catch (const Error& error) {
     undo();
     request.Refuse(ErrorText(error), reply);
-    answers_.refuses_write |= writes && error.fault() == Fault::kUnavailable;
+    if (error.fault() == Fault::kUnavailable) answers_.refused.push_back(answers_.ends.size());
   } catch (const NeedsThread&) {
     undo();
     throw;
@@ -112,8 +112,9 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
     // Libraries then send the script's text.
-    answers_.refuses_write |=
-        request.writes() && BytesView(rejection.what()).starts_with("NOSCRIPT");
+    if (BytesView(rejection.what()).starts_with("NOSCRIPT")) {
+      answers_.refused.push_back(answers_.ends.size());
+    }
   }
 }
 

@@ -22,7 +22,7 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
-  bool refuses_write = false;
+  std::vector<size_t> refused;       // Which of them a library may send again, in order.
   std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
   bool undeclared_keys = false;
 };
