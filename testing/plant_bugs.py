@@ -90,7 +90,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("log/owner/inheritance.cc", " && last >= known.committed", ""),
     ],
     "no-tail-rewrite": [
-        Edit("log/owner/takeover.cc", "(!found.last_stripes.empty())", "(false)"),
+        Edit("log/owner/takeover.cc", "else if (!found.last_stripes.empty())", "else if (false)"),
     ],
     "tail-not-kept-in-etcd": [
         Edit("log/owner/inheritance.cc", "end.last_payload = last.payload;", ""),

@@ -6,9 +6,9 @@
 
 **Cause** Cause 6: a seal chose k+m holders from what the writer knew of their syncs, and not of their disks now.
 
-**Fix** An heir seals with every holder. A live owner narrows at once only if k+m whole holders still run and no damage is known. Repair's `Narrower` takes the extra holders off once it has checked k+m intact copies, or, if k are intact, once as many others are due for a rebuild anyway.
+**Fix** An heir seals with every holder. A live owner narrows at once only if k+m whole holders still run and no damage is known. Repair's `Narrower` takes the extra holders off once it has checked k+m intact copies. An extent with fewer is first rebuilt from all of its holders.
 
-**Test** `testing/simulate/sealing_test.cc`: three cases, each of which failed before.
+**Test** `testing/simulate/sealing_test.cc`: the first three cases, each of which failed before.
 
 **Wrong guesses** Ranking the holders at the seal is not enough: among seven that are off, nothing tells which two still have their disks.
 

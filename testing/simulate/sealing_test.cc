@@ -69,5 +69,27 @@ TEST_F(Sealing, AnOwnerThatHasFoundDamageKeepsTheIntactCopies) {
   ExpectNothingLost();
 }
 
+TEST_F(Sealing, AnExtentThatNeedsEveryCopyToBeReadIsMended) {
+  for (int i = 0; i < 10; ++i) {
+    last_ = scenario_.Write();
+  }
+  scenario_.RunFor(3s);
+  ASSERT_EQ(scenario_.Holders(site_), holders_);
+  for (size_t place = 0; place < 12; ++place) {
+    sim::Drive& drive = holders_[place]->machine.drive();
+    for (const auto& [path, size] : drive.Files()) {
+      if (path.ends_with(".log") && size > 100) drive.FlipBit(path, place < 6 ? 20 : size / 2);
+    }
+    ASSERT_GT(drive.bits_flipped(), 0);
+  }
+  site_.SetDuty(*holders_[0], Duty::kDraining);
+  scenario_.RunFor(20s);
+  const LogStatus status = scenario_.Status(site_);
+  EXPECT_EQ(status.first, 1);
+  EXPECT_EQ(status.health.bytes_to_rebuild, 0);
+  site_.SetDuty(*holders_[0], Duty::kServing);
+  ExpectNothingLost();
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -33,13 +33,12 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
   }
 }
 
-bool SyncedBlocks::IsRightlySealed(const Extent& extent) {
+bool SyncedBlocks::IsRightlySealed(const Extent& extent) const {
   const size_t whole = std::ranges::count_if(extent.holders, [&](const Holder& holder) {
     const auto found = lengths_.find({holder.copy, holder.node});
     return holder.copy != extent.id || (found != lengths_.end() && found->second >= extent.length);
   });
-  if (whole >= extent.code.width()) rightly_sealed_.insert(extent.id);
-  return rightly_sealed_.contains(extent.id);
+  return whole >= extent.code.width();
 }
 
 std::optional<Stripe> DecodeFullWidth(Code code, const StripeId& id,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "storage/blocks/messages.h"
 #include "storage/stream/extent_reader.h"
@@ -13,15 +12,13 @@ class SyncedBlocks {
  public:
   // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
   std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
-  // Whether k+m of its holders have confirmed all of it, or are rebuilt ones, or did so when it was
-  // sealed. Repair may narrow it to a holder that it is about to replace.
-  bool IsRightlySealed(const Extent& extent);
+  // Whether k+m of its holders have confirmed all of it, or are rebuilt ones.
+  bool IsRightlySealed(const Extent& extent) const;
 
  private:
   // The blocks of stripes that too few holders have confirmed, by extent and offset.
   std::map<std::pair<CopyId, uint64_t>, std::map<NodeId, Bytes>> partial_;
   std::map<std::pair<CopyId, NodeId>, uint64_t> lengths_;
-  std::set<CopyId> rightly_sealed_;
 };
 
 // The stripe at the start of these copies, given in any order. Empty unless k+m distinct blocks are

@@ -171,9 +171,11 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
 
   Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
   wide_.erase(id);
-  if (extent != nullptr && extent->extras() > 0 && catalog_.sealed().contains(id)) {
+  if (extent != nullptr && extent->extras() > 0 && catalog_.sealed().contains(id) &&
+      wound.lost.none()) {
     wide_[id] = std::exchange(wound.due, {});
   }
+  if (id == narrowing_) wound.due.reset();
   if (extent == nullptr || wound.lost.any() || wound.due.any()) moves_.erase(id);
   if (const auto move = moves_.find(id); move != moves_.end()) wound.due.set(move->second.first);
   if (auto old = wounds_.extract(id)) {
@@ -193,7 +195,7 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
 Ledger::Wound Ledger::Examine(const Extent& extent) {
   Wound wound{.stripes = std::max<uint64_t>(extent.stripes, 1), .length = extent.length};
   BlockSet down_a_while;
-  size_t unreachable = 0;
+  BlockSet away;
   const auto damage = damage_.find(extent.id);
   for (size_t i = 0; i < extent.holders.size(); ++i) {
     const Holder& holder = extent.holders[i];
@@ -206,20 +208,32 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
     wound.lost[i] = damaged || !live;
     wound.due[i] = damaged || condition == Condition::kDraining || condition == Condition::kGone;
     down_a_while[i] = condition == Condition::kDown;
-    unreachable += live ? 0 : 1;
+    away[i] = !live;
     if (live && NeedsSurvey(holder, incarnation) && unsurveyed_.insert(holder.node).second) {
       changed_.Notify();
     }
   }
   wound.due |= Crowding(extent, wound.due, wound.lost);
-  // Extra holders may be lost before a stripe is short of any block.
-  for (size_t i = 0, extras = extent.extras(); extras > 0 && wound.lost.any(); ++i) {
-    extras -= wound.lost[i] ? 1 : 0;
-    wound.lost.reset(i);
-  }
-  if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while;
-  if (unreachable > extent.code.m + extent.extras()) wound.due.reset();
+  SpareExtras(extent, away, wound);
+  if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while & wound.lost;
+  if (away.count() > extent.code.m + extent.extras()) wound.due.reset();
   return wound;
+}
+
+// Extra holders may be lost before a stripe is short of any block, and a sealed extent does without
+// them. Those that are away are spared first, since the others can be mended in place.
+void Ledger::SpareExtras(const Extent& extent, BlockSet away, Wound& wound) const {
+  size_t extras = extent.extras();
+  if (extras == 0) return;
+  const bool sealed = catalog_.sealed().contains(extent.id);
+  for (const BlockSet first : {away, wound.lost}) {
+    for (size_t i = 0; i < extent.holders.size() && extras > 0; ++i) {
+      if (!first[i] || !wound.lost[i]) continue;
+      --extras;
+      wound.lost.reset(i);
+      if (sealed) wound.due.reset(i);
+    }
+  }
 }
 
 // The blocks to move so that no failure domain keeps more than m, as after a node has changed its.
@@ -355,6 +369,17 @@ void Ledger::NoteSilence(NodeId node) {
   if (member == members_.end() || member->second.condition > Condition::kDraining) return;
   if (unsurveyed_.insert(node).second) changed_.Notify();
 }
+
+bool Ledger::StartNarrowing(const CopyId& extent) {
+  HARBOR_CHECK(!narrowing_);
+  Reassess(extent);
+  // One that lacks no block has a wound only while a rebuild runs.
+  if (!wide_.contains(extent) || wounds_.contains(extent)) return false;
+  narrowing_ = extent;
+  return true;
+}
+
+void Ledger::EndNarrowing() { Reassess(*std::exchange(narrowing_, std::nullopt)); }
 
 bool Ledger::ProposeMove(const CopyId& extent, size_t index, NodeId target) {
   if (wounds_.contains(extent) || wide_.contains(extent)) return false;

@@ -49,9 +49,13 @@ class Ledger {
   // `serials` are the copies of this epoch from earlier incarnations that were looked for.
   void NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials);
 
-  // The sealed extents that have extra holders, each with the copies that are due. None of those is
-  // rebuilt until the extent is narrowed.
+  // The sealed extents that have extra holders and seem to lack no block, each with the copies that
+  // had better go. Those are not rebuilt.
   const std::map<CopyId, BlockSet>& wide() const { return wide_; }
+  // Narrowing moves holders to other places, so no rebuild of the extent may run beside it. Yields
+  // false unless the extent is in wide().
+  bool StartNarrowing(const CopyId& extent);
+  void EndNarrowing();
   // The sealed extents of which too many copies are damaged, missing or on evicted nodes.
   std::vector<CopyId> LostExtents() const;
 
@@ -116,6 +120,7 @@ class Ledger {
   void FollowOpenExtents();
   void Assess(const CopyId& id, const Extent* extent);
   Wound Examine(const Extent& extent);
+  void SpareExtras(const Extent& extent, BlockSet away, Wound& wound) const;
   BlockSet Crowding(const Extent& extent, BlockSet due, BlockSet lost) const;
   bool NeedsSurvey(const Holder& holder, Incarnation incarnation) const;
   void Enter(const Extent& extent, Wound& wound);
@@ -136,6 +141,7 @@ class Ledger {
   std::map<NodeId, Instant> failing_since_;
 
   std::map<CopyId, BlockSet> wide_;
+  std::optional<CopyId> narrowing_;
   std::map<CopyId, Wound> wounds_;
   std::set<Rank> ready_;
   std::set<std::pair<Instant, CopyId>> deferred_;

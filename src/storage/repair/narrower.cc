@@ -1,11 +1,10 @@
 #include "storage/repair/narrower.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "core/runtime/ticks.h"
 #include "storage/repair/messages.h"
-#include "storage/stream/extent_reader.h"
 
 namespace harbor {
 namespace {
@@ -26,15 +25,13 @@ Task<> Narrower::Run() {
     co_await SleepUntil(NextTick(kTick));
     std::erase_if(retries_, [&](const auto& one) { return !ledger_.wide().contains(one.first); });
     const std::map<CopyId, BlockSet> wide = ledger_.wide();
-    for (const auto& [id, due] : wide) {
+    for (const CopyId& id : std::views::keys(wide)) {
       std::optional<Extent> extent = catalog_.sealed().Find(id);
-      const bool may_work =
-          extent && (ledger_.LostBlocks(id) == 0 || due.count() >= extent->extras());
       Retry& retry = retries_[id];
-      if (may_work && catalog_.writable() && Now() >= retry.at) {
+      if (extent && catalog_.writable() && Now() >= retry.at) {
         retry.pause = std::min(2 * retry.pause + kTick, kLongestPause);
         retry.at = Now() + retry.pause;
-        (void)co_await Try(TryToNarrow(std::move(*extent)));
+        co_await TryToNarrow(std::move(*extent));
       }
       ledger_.Reassess(id);
     }
@@ -43,33 +40,19 @@ Task<> Narrower::Run() {
 
 Task<> Narrower::TryToNarrow(Extent extent) {
   const BlockSet intact = co_await FindIntact(extent);
-  const auto wide = ledger_.wide().find(extent.id);
-  if (wide == ledger_.wide().end()) co_return;
-  const BlockSet due = wide->second;
-  if (intact.count() < extent.code.width() && (due & ~intact).count() < extent.extras()) co_return;
-
-  std::vector<size_t> places(extent.holders.size());
-  std::iota(places.begin(), places.end(), 0);
-  std::ranges::sort(places, {}, [&](size_t place) {
-    // A copy that is due and whose node is away may yet be intact.
-    const bool is_known_bad = due[place] && cluster_.Healthy(extent.holders[place].node);
-    return std::tuple(!intact[place], due[place], is_known_bad, place);
-  });
+  const std::optional<Extent> now = catalog_.sealed().Find(extent.id);
+  if (intact.count() < extent.code.width() || !now || now->holders != extent.holders) co_return;
+  if (!ledger_.StartNarrowing(extent.id)) co_return;
+  const BlockSet unwanted = ledger_.wide().at(extent.id);
   BlockSet kept;
-  for (const size_t place : std::span(places).first(extent.code.width())) {
-    kept.set(place);
-  }
-  if (intact.count() < extent.code.k) {
-    // Copies that are damaged in different places may still give every stripe. If not, this throws.
-    Extent rest = extent;
-    rest.KeepOnly(kept);
-    for (uint64_t offset = 0; offset < rest.length;) {
-      const auto stripes =
-          co_await ReadStripes(cluster_, rest, offset, kMiB, Priority::kRepair, {});
-      offset = stripes.back().next_offset;
+  for (const BlockSet choice : {intact & ~unwanted, intact}) {
+    for (size_t place = 0; place < choice.size() && kept.count() < extent.code.width(); ++place) {
+      if (choice[place]) kept.set(place);
     }
   }
-  co_await catalog_.Narrow(extent.id, kept);
+  // It fails only when the log is closing.
+  (void)co_await Try(catalog_.Narrow(extent.id, kept));
+  ledger_.EndNarrowing();
 }
 
 Task<BlockSet> Narrower::FindIntact(const Extent& extent) {

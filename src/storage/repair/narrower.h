@@ -4,8 +4,8 @@
 
 namespace harbor {
 
-// Takes the extra holders off sealed extents: once k+m copies are seen to be intact, or else, if
-// the extent can be rebuilt, once as many others are due to be replaced anyway.
+// Takes the extra holders off sealed extents, once k+m copies are seen to be intact. An extent that
+// has fewer is rebuilt first, from all of its holders.
 class Narrower {
  public:
   Narrower(Cluster& cluster, Catalog& catalog, Ledger& ledger);

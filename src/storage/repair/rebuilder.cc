@@ -24,7 +24,9 @@ constexpr size_t kTargetDraws = 6;
 std::vector<uint64_t> ReadsOf(const RebuildCopies& request) {
   const Extent& extent = request.extent;
   const Coder coder(extent.code, extent.layout);
-  const auto recipe = coder.Plan(~BlockSet(request.lost), coder.PartsOf(request.Wanted()));
+  const auto recipe = extent.extras() > 0
+                          ? nullptr
+                          : coder.Plan(~BlockSet(request.lost), coder.PartsOf(request.Wanted()));
   std::vector<uint64_t> reads(extent.code.width());
   if (!recipe) {
     std::fill_n(reads.begin(), extent.code.k, extent.length);
@@ -39,7 +41,7 @@ std::vector<uint64_t> ReadsOf(const RebuildCopies& request) {
 // A stripe bears the loss of m nodes only while each has one block of it, and a copy that shared
 // its id with the one it replaces would be deleted with it.
 void CheckReplacement(const Extent& extent, const NewCopy& copy) {
-  HARBOR_CHECK(extent.extras() == 0 && copy.index < extent.holders.size());
+  HARBOR_CHECK(copy.index < extent.holders.size());
   for (size_t index = 0; index < extent.holders.size(); ++index) {
     HARBOR_CHECK(extent.holders[index].copy != copy.holder.copy);
     HARBOR_CHECK(index == copy.index || extent.holders[index].node != copy.holder.node);

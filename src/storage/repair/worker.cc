@@ -17,7 +17,7 @@ constexpr CallOptions kStoreOptions{Priority::kRepair, 60s};
 // The writer's encoding is repeatable, so these are the very blocks that it stored.
 std::vector<Bytes> EncodeAgain(const RebuildCopies& request, std::span<const Stripe> stripes) {
   const Extent& extent = request.extent;
-  const size_t extras = std::popcount(extent.left_out);
+  const size_t extras = std::popcount(extent.left_out) + extent.extras();
   std::vector<Bytes> pieces(request.copies.size());
   for (const Stripe& stripe : stripes) {
     const std::vector<Bytes> blocks =
@@ -32,7 +32,7 @@ std::vector<Bytes> EncodeAgain(const RebuildCopies& request, std::span<const Str
 // Copies are computed in order of index, so any other list would put blocks in the wrong places.
 void CheckIndices(const RebuildCopies& request) {
   const std::vector<NewCopy>& copies = request.copies;
-  if (copies.empty() || copies.back().index >= request.extent.code.width() ||
+  if (copies.empty() || copies.back().index >= request.extent.holders.size() ||
       std::ranges::adjacent_find(copies, std::greater_equal(), &NewCopy::index) != copies.end()) {
     Fail(Fault::kInvalid, "a rebuild must name blocks of its extent, each once and in order");
   }
