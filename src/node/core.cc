@@ -90,6 +90,7 @@ class RunningCore final : public Core {
   Task<> Leave() override {
     const auto left = co_await Try(FirstOf(HandOverEverything(), Pause(kLeaveTimeout)));
     if (!left.ok()) spdlog::warn("stopping without a handover: {}", left.error().what());
+    co_await host_->Stop();
   }
 
   Task<> UntilDismissed() override { co_await dismissed_.Get(); }

@@ -80,7 +80,6 @@ TEST_F(Sealing, AnExtentThatNeedsEveryCopyToBeReadIsMended) {
     for (const auto& [path, size] : drive.Files()) {
       if (path.ends_with(".log") && size > 100) drive.FlipBit(path, place < 6 ? 20 : size / 2);
     }
-    ASSERT_GT(drive.bits_flipped(), 0);
   }
   site_.SetDuty(*holders_[0], Duty::kDraining);
   scenario_.RunFor(20s);

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+Task<> LeaveAfter(Duration delay, Node& node, size_t& left) {
+  co_await Sleep(delay);
+  co_await node.core->Leave();
+  ++left;
+}
+
+TEST(CleanStop, EveryLogOpensWithANodeMissing) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan = QuietSite({1, 2}, 4);
+    plan.logs = 4;
+    Scenario scenario(plan, seed);
+    Site& site = scenario.primary();
+    scenario.clients().Start(5ms);
+    scenario.RunFor(5s);
+    size_t left = 0;
+    for (Node& node : site.nodes()) {
+      node.machine.Spawn(LeaveAfter(scenario.rng().Between(0ms, 20ms), node, left));
+    }
+    scenario.Await("a stop", [&] { return left == site.nodes().size(); });
+    for (Node& node : site.nodes()) {
+      node.machine.LosePower();
+    }
+    for (size_t i = 0; i < site.nodes().size(); ++i) {
+      if (i != seed % 4) site.Boot(site.nodes()[i]);
+    }
+    for (const LogId log : scenario.logs()) {
+      AwaitAnswer(scenario, site, log, Clients::Request::kReadThenWrite);
+    }
+    scenario.Finish();
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
