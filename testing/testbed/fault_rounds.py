@@ -163,6 +163,12 @@ def slow_disks(run: AuditedRun) -> None:
         sleep(1)
         run.start([owner])
         sleep(3)
+    # No slow disk holds a watermark still, which `no-early-trim` needs. A cut link does.
+    slow = owner_and_others(run, run.primary, 2)
+    run.cap(slow, 100, 1)
+    cut_link(run)
+    run.heal()
+    run.cap(slow, 0, 0)
 
 
 def slow_machines(run: AuditedRun) -> None:
@@ -198,9 +204,7 @@ def busy_log(run: AuditedRun) -> None:
             wait_for(lambda: rocksdb_threads(run, owner) > LEVEL0_THREADS,
                      "a shared compaction", poll_seconds=0.01)
             outage(run, fault, [owner], 1)
-    # A scan reads the whole log, which takes longer than the time between two faults.
     run.end_client("load")
-    run.await_scan()
 
 
 def switchover(run: AuditedRun) -> None:
