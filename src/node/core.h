@@ -18,6 +18,8 @@ struct Surroundings {
   std::function<size_t()> backlog = [] { return size_t{0}; };
   // See MeasureSpeed.
   std::function<Task<int>()> measure_speed;
+  // How long the loop has waited for a core at each turn, on average since the last call.
+  std::function<Duration()> take_core_wait = [] { return Duration{}; };
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

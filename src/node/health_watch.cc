@@ -20,6 +20,8 @@ constexpr Duration kALittleLate = 2ms;
 // A fifth of a second of a busy log's writes.
 constexpr size_t kBacklogBytes = 256 * kKiB;
 constexpr Duration kBacklogLag = 500ms;
+// Ten times what a loop waits on a machine with cores to spare.
+constexpr Duration kStarvedWait = 2ms;
 constexpr Duration kIdleProbeGap = 2s;
 constexpr size_t kIdleProbeBytes = 512;
 constexpr Duration kFailedProbe = 1min;
@@ -83,6 +85,7 @@ Task<> HealthWatch::TakeSamples() {
     co_await SleepUntil(NextTick(kSamplePeriod));
     const Pulse::Delays loop = pulse_.Take();
     delays_.Add(Symptom::kCpu, loop.starved);
+    delays_.core_waits.Add(surroundings_.take_core_wait());
     const Duration used_before = std::exchange(used, surroundings_.cpu_time());
     may_be_slowed_ = loop.late >= kALittleLate && used - used_before >= kSamplePeriod / 10;
     delays_.AddBacklog(HasBacklog());
@@ -94,6 +97,10 @@ Task<> HealthWatch::TakeSamples() {
     }
     sampled_.Notify();
   }
+}
+
+bool HealthWatch::saturated() const {
+  return delays_.Saturated(4, 8) || delays_.core_waits.Reached(2, 8) >= kStarvedWait;
 }
 
 // A standby's backlog waits at its source.

@@ -41,8 +41,8 @@ class HealthWatch {
 
   // Never ends. The view must be filled.
   Task<> Run();
-  // Whether its logs have lately had more work than they could do.
-  bool saturated() const { return delays_.Saturated(4, 8); }
+  // Whether its logs have lately had more work than they could do, or its cores have.
+  bool saturated() const;
 
  private:
   struct Fellows {

@@ -11,6 +11,11 @@ constexpr size_t kSamples = 40;
 // Work queues unevenly in a saturated cluster, and shunning a node only adds to the others' load.
 // So a fellow with a backlog counts as at least this late.
 constexpr Duration kBacklogDelay = 100ms;
+// Where cores are short, a node is late once it has work, and an idle one only seems quick. So a
+// fellow counts as late by its waits for this many turns on a core.
+constexpr int kTurnsOfWork = 32;
+// A fellow that waits this long has none to spare, and with this node's work would wait as it does.
+constexpr Duration kNoSpareCore = 500us;
 
 struct Rule {
   size_t latest;
@@ -32,20 +37,31 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
     if (!fellow) return false;
     const bool saturated = fellow->Saturated(rule.fellow_count, rule.latest);
     if (saturated && delay / rule.factor <= kBacklogDelay) return false;
+    Duration core_wait = fellow->core_waits.Reached(rule.fellow_count, rule.latest);
+    if (core_wait >= kNoSpareCore) {
+      core_wait = std::max(core_wait, own.core_waits.Reached(rule.own_count, rule.latest));
+    }
     // Where all are starved, what is left of their other delays is noise.
-    return std::max(fellow->Reached(symptom, rule.fellow_count, rule.latest),
-                    fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest)) <
-           delay / rule.factor;
+    return std::max({fellow->Reached(symptom, rule.fellow_count, rule.latest),
+                     fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest),
+                     kTurnsOfWork * core_wait}) < delay / rule.factor;
   });
   return delay >= floor && 2 * quicker >= fellows.size();
 }
 
 }  // namespace
 
-void Delays::Add(Symptom symptom, Duration delay) {
-  std::vector<int64_t>& all = samples[symptom];
-  all.insert(all.begin(), delay / 1us);
-  if (all.size() > kSamples) all.pop_back();
+void Samples::Add(Duration time) {
+  newest_first_us.insert(newest_first_us.begin(), time / 1us);
+  if (newest_first_us.size() > kSamples) newest_first_us.pop_back();
+}
+
+Duration Samples::Reached(size_t count, size_t latest) const {
+  if (newest_first_us.size() < count) return {};
+  std::vector<int64_t> sorted = newest_first_us;
+  sorted.resize(std::min(latest, sorted.size()));
+  std::ranges::sort(sorted, std::greater());
+  return sorted.at(count - 1) * 1us;
 }
 
 bool Delays::Saturated(size_t count, size_t latest) const {
@@ -53,12 +69,8 @@ bool Delays::Saturated(size_t count, size_t latest) const {
 }
 
 Duration Delays::Reached(Symptom symptom, size_t count, size_t latest) const {
-  const auto found = samples.find(symptom);
-  if (found == samples.end() || found->second.size() < count) return {};
-  std::vector<int64_t> sorted = found->second;
-  sorted.resize(std::min(latest, sorted.size()));
-  std::ranges::sort(sorted, std::greater());
-  return sorted.at(count - 1) * 1us;
+  const auto found = longest.find(symptom);
+  return found == longest.end() ? Duration{} : found->second.Reached(count, latest);
 }
 
 bool StandsOut(Symptom symptom, Duration floor, const Delays& own,

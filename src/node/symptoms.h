@@ -8,18 +8,27 @@
 
 namespace harbor {
 
-// For each symptom, the longest delay in each of the latest periods, in µs and newest first.
+// A time for each of the latest periods.
+struct Samples {
+  std::vector<int64_t> newest_first_us;
+
+  void Add(Duration time);
+  // The time that `count` of the `latest` have reached. 0 if there are too few.
+  Duration Reached(size_t count, size_t latest) const;
+  HARBOR_FIELDS(newest_first_us);
+};
+
 struct Delays {
-  std::map<Symptom, std::vector<int64_t>> samples;
+  std::map<Symptom, Samples> longest;
+  Samples core_waits;     // The loop's mean wait for a core.
   uint64_t backlogs = 0;  // A bit for each period in which work was piled up for its logs.
 
-  void Add(Symptom symptom, Duration delay);
+  void Add(Symptom symptom, Duration delay) { longest[symptom].Add(delay); }
   void AddBacklog(bool had_one) { backlogs = backlogs << 1 | (had_one ? 1 : 0); }
   // Whether `count` of the `latest` periods had one.
   bool Saturated(size_t count, size_t latest) const;
-  // The delay that `count` of the `latest` samples have reached. 0 if there are too few.
   Duration Reached(Symptom symptom, size_t count, size_t latest) const;
-  HARBOR_FIELDS(samples, backlogs);
+  HARBOR_FIELDS(longest, core_waits, backlogs);
 };
 
 // A fellow's delays. Empty if it did not answer, which counts as slow.

@@ -143,6 +143,18 @@ TEST(Health, ANodeAtHalfSpeedIsShunnedUntilItIsQuickAgain) {
   ExpectShunnedUntilCured(fleet, {{4, Symptom::kCpu}}, [&] { fleet.Steady(); });
 }
 
+TEST(Health, ALateNodeIsNotShunnedWhileItsFellowsWaitForCoresToo) {
+  Fleet fleet(8);
+  fleet.primary().core_wait = 2ms;
+  fleet.Stutter(6);
+  fleet.Delay(3, 20ms);
+  EXPECT_FALSE(fleet.RecordsChangeIn(20s));
+  fleet.primary().core_wait = 100us;
+  fleet.RunFor(4s);
+  EXPECT_EQ(fleet.Shunned(), (Symptoms{{3, Symptom::kNetwork}, {6, Symptom::kCpu}}));
+  fleet.Finish();
+}
+
 TEST(Health, NobodyIsShunnedWhileAllAreAtHalfSpeed) {
   Fleet fleet(8, 1, {1, 2}, /*cpu_percent=*/30);
   for (size_t index = 0; index < 8; ++index) {
@@ -233,6 +245,18 @@ TEST(Health, OneCongestedConnectionThatBreaksIsNoDeath) {
 TEST(Health, ASaturatedNodeMayBeSilentForTheWholeLimit) {
   Fleet fleet(8);
   fleet.primary().backlog_bytes = kMiB;
+  fleet.RunFor(2s);
+  fleet.node(3).machine.Pause();
+  const Duration took = fleet.TimeUntil([&] { return !fleet.member(3).up; });
+  EXPECT_GT(took, 1400ms);
+  EXPECT_LT(took, 2s);
+  fleet.node(3).machine.Resume();
+  fleet.Finish();
+}
+
+TEST(Health, ANodeThatWaitsForCoresMayBeSilentForTheWholeLimit) {
+  Fleet fleet(8);
+  fleet.primary().core_wait = 2ms;
   fleet.RunFor(2s);
   fleet.node(3).machine.Pause();
   const Duration took = fleet.TimeUntil([&] { return !fleet.member(3).up; });

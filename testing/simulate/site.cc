@@ -198,10 +198,10 @@ Task<> Site::ServeAs(Node& node) {
   const auto cpu_time = [this] {
     return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
   };
-  std::unique_ptr<Core> core =
-      co_await Core::Start({machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
-                            [this] { return backlog_bytes; }, MeasureSimulatedSpeed},
-                           OptionsFor(node));
+  std::unique_ptr<Core> core = co_await Core::Start(
+      {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
+       [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; }},
+      OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });
   co_await FirstOf(deployment_.monitor().WatchNode(*this, node), node.core->UntilDismissed());

@@ -44,6 +44,7 @@ class Site {
   bool engines_have_room = true;   // For a large run.
   bool nodes_are_crowded = false;  // With full write buffers.
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.
+  Duration core_wait{};            // Of each node, at each turn of its loop.
 
   // What etcd holds now.
   View view();

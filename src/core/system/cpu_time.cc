@@ -13,17 +13,35 @@ Duration Read(clockid_t clock) {
   return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
 }
 
-// The time, less what this thread has spent waiting for a core that other threads were using.
-Duration TimeOutsideQueue() {
+// What this thread has spent waiting for a core that other threads were using.
+struct Queued {
+  Duration time{};
+  int64_t turns = 0;
+};
+
+Queued ReadQueued() {
   int64_t ran_ns = 0;
   int64_t queued_ns = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> queued_ns;
-  return Read(CLOCK_MONOTONIC) - queued_ns / 1000 * 1us;
+  int64_t turns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> queued_ns >> turns;
+  return {queued_ns / 1000 * 1us, turns};
+}
+
+Duration TimeOutsideQueue() {
+  const Duration queued = ReadQueued().time;
+  return Read(CLOCK_MONOTONIC) - queued;
 }
 
 }  // namespace
 
 Duration ProcessCpuTime() { return Read(CLOCK_PROCESS_CPUTIME_ID); }
+
+Duration TakeMeanCoreWait() {
+  thread_local Queued last;
+  const Queued before = std::exchange(last, ReadQueued());
+  const int64_t turns = last.turns - before.turns;
+  return before.turns > 0 && turns > 0 ? (last.time - before.time) / turns : Duration{};
+}
 
 Task<int> MeasureCpuSpeed() {
   return Blocking([] {

@@ -101,9 +101,9 @@ class NodeProcess {
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
     const auto backlog = [this] { return clients_ ? clients_->backlog_bytes() : 0; };
-    core_ = co_await Core::Start(
-        {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed},
-        OptionsFor(config_, node_, cache_));
+    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime, backlog,
+                                  MeasureCpuSpeed, TakeMeanCoreWait},
+                                 OptionsFor(config_, node_, cache_));
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
     client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));
