@@ -20,6 +20,10 @@ constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
 constexpr Duration kDoorDrainTime = 500ms;
 constexpr Duration kCheckInInterval = 500ms;
+// Ample for the sink to collect what has landed.
+constexpr Duration kCollectTime = 5s;
+// Longer than a takeover. A log that stays away may have lost what the landers' entries follow.
+constexpr Duration kLongestWithoutSink = 10s;
 
 }  // namespace
 
@@ -38,6 +42,7 @@ Task<> BatchSender::Run(Terms terms) {
   in_flight_.emplace(cluster_.network(), terms_->sink, landers_, peer_.bytes_per_second,
                      bytes_sent_);
   window_.Restart();
+  confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
   Result<> ended =
       co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(), FollowSink()));
@@ -155,6 +160,7 @@ Task<> BatchSender::CollectReceipts() {
     // The sink may be further on, with entries that came by another way.
     const Position held = same_history ? receipt.last : sent.last;
     terms_->next = std::max(terms_->next, held + 1);
+    confirmed_through_ = held;
     confirmed_(held);
     const Duration round_trip = Now() - sent.at;
     NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
@@ -173,15 +179,28 @@ Task<> BatchSender::CollectReceipts() {
 }
 
 Task<> BatchSender::CheckInWhileLanding() {
-  while (true) {
+  Position due = 0;
+  Position due_next = 0;
+  Instant next_at = Now();
+  for (Instant well_at = Now();;) {
     co_await SleepUntil(NextTick(kCheckInInterval));
-    if (std::exchange(landed_, false)) sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner);
+    if (Now() >= next_at) {
+      due = std::exchange(due_next, confirmed_through_);
+      next_at = Now() + kCollectTime;
+    }
+    if (std::exchange(landed_, false) || sink_is_quiet_) {
+      sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner, due);
+    }
+    if (!sink_is_quiet_) well_at = Now();
+    if (Now() > well_at + kLongestWithoutSink) {
+      Fail(Fault::kTimeout, "the peer's log does not take in what has landed");
+    }
   }
 }
 
-// Yields whether the log is open there.
-Task<bool> BatchSender::CheckInAt(Address sink) {
-  const CheckIn request{terms_->route, OriginFrom(cluster_), LagForSink(), clocks_.ForSink()};
+// Yields whether the log is open there, and has reached `due`.
+Task<bool> BatchSender::CheckInAt(Address sink, Position due) {
+  const CheckIn request{terms_->route, OriginFrom(cluster_), LagForSink(), clocks_.ForSink(), due};
   const Instant sent_at = Now();
   auto time =
       co_await Try(cluster_.network().Call(sink, request, {Priority::kCommit, kLeastPatience / 2}));
@@ -205,7 +224,7 @@ Task<> BatchSender::FollowSink() {
     }
     auto [answered, heir] = co_await link_.AwaitMove(peer_, open_log_.id(), sink.epoch);
     if (heir && heir->id != sink.id) Fail(Fault::kNotOwner, "the peer is another cluster now");
-    if (heir && co_await CheckInAt(heir->owner)) {
+    if (heir && co_await CheckInAt(heir->owner, 0)) {
       if (IsDoor(sink)) co_await DrainDoor();
       sink = std::move(*heir);
       terms_->route.pass_on = sink_is_quiet_ = false;

@@ -47,7 +47,7 @@ class BatchSender {
   int64_t LagForSink() const;
   Task<> CollectReceipts();
   Task<> CheckInWhileLanding();
-  Task<bool> CheckInAt(Address sink);
+  Task<bool> CheckInAt(Address sink, Position due);
   Task<> FollowSink();
   Task<> DrainDoor();
   Duration StalledFor() const;
@@ -73,6 +73,7 @@ class BatchSender {
   // While it runs.
   std::optional<Terms> terms_;
   std::optional<BatchesInFlight> in_flight_;
+  Position confirmed_through_ = 0;
   bool landed_ = false;         // Since the last check-in.
   bool sink_is_quiet_ = false;  // The last check-in failed.
   bool link_is_quick_ = false;  // By the last large batch.

@@ -166,7 +166,8 @@ struct CheckIn {
   Origin source;
   int64_t lag_ms = 0;
   std::optional<SourceTime> time;
-  HARBOR_FIELDS(route, source, lag_ms, time);
+  Position confirmed = 0;  // Some seconds ago. kUnavailable if the log has not reached it.
+  HARBOR_FIELDS(route, source, lag_ms, time, confirmed);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.

@@ -100,8 +100,9 @@ TEST(GoldenMessages, Landing) {
                CheckIn{.route = kRoute,
                        .source = {.name = "p", .addresses = {"a:1"}, .filter = kFilter},
                        .lag_ms = 50,
-                       .time = kSourceTime},
-               R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [33,[30,31,32]]])");
+                       .time = kSourceTime,
+                       .confirmed = 51},
+               R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [33,[30,31,32]], 51])");
 }
 
 TEST(GoldenMessages, SeedingAndRecalling) {

@@ -147,6 +147,42 @@ TEST_F(Confirmation, NoneComesBeyondWhatALandingStreamHasLost) {
   EXPECT_GT(LandedOf(30), 0);
 }
 
+// It may be waiting for disks that will turn out to be gone.
+TEST_F(Confirmation, LandersAloneAreNotBelievedForLong) {
+  scenario_.intercept = [](const Message& message) {
+    return Fate{.lost = message.method == FenceLog::kMethod &&
+                        Unpack<FenceLog>(message.request).copy.log == kLog &&
+                        message.to.site == "dr"};
+  };
+  dr_.Boot(scenario_.Owner(dr_));
+  Position last = 0;
+  for (int seconds = 0; seconds < 20; ++seconds) {
+    last = scenario_.Write();
+    scenario_.RunFor(1s);
+  }
+  EXPECT_LT(scenario_.Watermark(), last);
+  scenario_.Finish();
+}
+
+// No fault is known that does this unnoticed, so a lander's answer is forged.
+TEST_F(Confirmation, AGapThatNobodyReportsIsFoundAndFilled) {
+  scenario_.monitor().ExcuseWatermarks(true);
+  const Position missing = scenario_.Status(primary_).last + 1;
+  scenario_.intercept = [missing](const Message& message) {
+    if (message.method == Collect::kMethod && message.reply != nullptr && message.reply->ok()) {
+      auto collected = Unpack<Collected>(**message.reply);
+      std::erase_if(collected.chunks, [=](const Chunk& chunk) { return chunk.first == missing; });
+      *message.reply = Pack(collected);
+    }
+    return Fate{};
+  };
+  for (int seconds = 0; seconds < 30; ++seconds) {
+    scenario_.Write();
+    scenario_.RunFor(1s);
+  }
+  EXPECT_GT(scenario_.Status(dr_).last, missing);
+}
+
 TEST_F(Confirmation, NoneComesFromACopyThatCannotBeRead) {
   dr_.engines_fail = true;
   scenario_.Write();
