@@ -16,7 +16,7 @@ each peer's word. An open log asks again while a peer reports a fork, or nothing
 either: hence the comparison of reigns, and the end that `accept-loss` now records.
 
 Seeds showed that tags prove only a term's first entry: where two relays feed one cluster, either may ship the rest. So the rest counts against a relay
-only at a takeover, with its source silent, and if the peer knows of no other source.
+only while its source is silent, and if the peer knows of no other source.
 
 **Cost** A primary that has lost confirmed entries stops when its peer returns, until `accept-loss`. A standby that hears nothing asks every 5 s. The
 directory gains two fields, and `mirror.recall` changes.

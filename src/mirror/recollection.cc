@@ -131,7 +131,7 @@ Task<> AskAgain(OpenLog& open_log) {
       KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
     } else if (role == Role::kPrimary ||
                !(scales.MayRetrace() || answers.contains(state.origin.name))) {
-      KeepFurthest(best, name, scales.FromPeer(answer, /*only_source=*/false));
+      KeepFurthest(best, name, scales.FromPeer(answer, !answer.has_other_source));
     }
   }
   if (best.committed == 0) co_return;

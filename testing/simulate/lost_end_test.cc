@@ -57,6 +57,10 @@ void TrimThrough(Scenario& scenario, Position last) {
   });
 }
 
+void AwaitFar(Scenario& scenario, Position last) {
+  scenario.Await("far", [&] { return scenario.Status(scenario.site("far")).last >= last; });
+}
+
 TEST(LostEnd, IsKnownToAPeerThatHasLaterTerms) {
   Scenario scenario(Quiet());
   scenario.AwaitWatermark(scenario.Write(3));
@@ -111,14 +115,25 @@ TEST(LostEnd, IsNotHeldAgainstAPeerThatWasRemovedMeanwhile) {
 
 TEST(LostEnd, OfARelayIsKnownToItsOwnPeer) {
   Scenario scenario(Quiet(Topology::kChain));
-  const auto reach_far = [&](Position last) {
-    scenario.Await("far", [&] { return scenario.Status(scenario.site("far")).last >= last; });
-  };
-  reach_far(scenario.Write(3));
+  AwaitFar(scenario, scenario.Write(3));
   const auto restore = BackUp(scenario, scenario.dr());
-  reach_far(scenario.Write(3));
+  AwaitFar(scenario, scenario.Write(3));
   CutPower(scenario.primary());
   restore();
+  ExpectStopped(scenario, scenario.dr(), "cluster far knows");
+}
+
+TEST(LostEnd, StopsARelayWhenItsPeerComesIntoReach) {
+  Scenario scenario(Quiet(Topology::kChain));
+  AwaitFar(scenario, scenario.Write(3));
+  const auto restore = BackUp(scenario, scenario.dr());
+  AwaitFar(scenario, scenario.Write(3));
+  CutPower(scenario.primary());
+  scenario.world().fabric().Cut("dr", "far");
+  scenario.monitor().ExcuseWatermarks(true);
+  restore();
+  scenario.Owner(scenario.dr());
+  scenario.world().fabric().Heal();
   ExpectStopped(scenario, scenario.dr(), "cluster far knows");
 }
 
