@@ -205,7 +205,8 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .writable = open_log.context.writable,
                            .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
                            .widening = state.widening,
-                           .seed = state.seed};
+                           .seed = state.seed,
+                           .date_ms = open_log.context.cluster.clock().Civil()};
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {

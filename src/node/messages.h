@@ -120,8 +120,9 @@ struct LogDescription {
   Position earliest_rewind = 0;
   std::optional<Widening> widening;
   Seed seed;
+  WallMs date_ms = 0;  // As its cluster agrees on it.
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed);
+                seed, date_ms);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

@@ -33,9 +33,9 @@ Reign Outranking(const Reign& known, Reign reign) {
 Reign NextReign(std::span<const LogDescription> logs) {
   const Reign latest = LatestReign(logs);
   // Any order of two promotions that do not know of each other is safe. The operator means the
-  // later one to stand.
+  // later one to stand. The clock of the command's own machine is checked by nothing.
   const uint64_t stamp = Reign::kOrderedStamp |
-                         static_cast<uint64_t>(WallNow()) << kRandomStampBits |
+                         static_cast<uint64_t>(logs.front().date_ms) << kRandomStampBits |
                          (Random() & kRandomStampMask);
   return Outranking(latest, {latest.founder, LatestEra(logs) + 1, stamp});
 }

@@ -137,7 +137,7 @@ Task<> HandOver(RoleChange& from, RoleChange& to, Reign reign) {
   if (!done.ok() && to.in_doubt()) done = co_await Try(Crown(to, reign));
   if (done.ok()) co_return;
   const Settings& heir = to.site().settings();
-  if (to.in_doubt() || heir.role == Role::kPrimary || heir.followed.era >= reign.era) *done;
+  if (to.in_doubt() || heir.era >= reign.era || !reign.Supersedes(heir.followed)) *done;
   // This also voids a pause that is still on its way to etcd.
   co_await from.Commit(
       [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kPrimary; });
