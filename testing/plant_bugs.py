@@ -34,6 +34,10 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/stream/extent_writer.cc", "const BlockSet whole = Whole();",
              "const BlockSet whole = feeds_.Having(0);"),
     ],
+    "narrowed-unchecked": [
+        Edit("storage/repair/narrower.cc", "intact[check->tag] = *check->result;",
+             "intact[check->tag] = true;"),
+    ],
     "one-absent-is-enough": [
         Edit("storage/stream/recovery.cc", "absent > extent_.extras()", "absent > 0"),
     ],

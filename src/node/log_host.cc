@@ -255,6 +255,10 @@ Task<> LogHost::AwaitHeir(Held& held) {
     while (held.heir == NodeId{}) {
       co_await changed_.Wait();
     }
+    // An heir could not commit either, and its takeover might wait where this owner serves reads.
+    while (held.open && held.open->open_log.writer->stuck() && view().Find(self())->TakesWork()) {
+      co_await Sleep(500ms);
+    }
     NodeId heir = held.heir;
     bool found = (co_await can_claim(heir)).ok();
     // A move that only evens out the load is not worth making to another node.

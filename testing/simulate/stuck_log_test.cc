@@ -75,6 +75,22 @@ TEST(StuckLog, IsOpenedForReadsWhileOneDiskTakesNoWrites) {
   scenario.Finish();
 }
 
+// Disks that fail at once look quicker than one that works.
+TEST(StuckLog, StaysWithAnOwnerThatSeemsSlow) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(10s);
+  Node& owner = scenario.Owner(site);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  holders[1]->machine.drive().read_only = holders[2]->machine.drive().read_only = true;
+  scenario.Begin(site, owner, kBlindWrite);
+  owner.machine.drive().sync_time = 100ms;
+  scenario.Await("a shunned owner", [&] { return site.view().Find(owner.id())->slow; });
+  scenario.RunFor(20s);
+  EXPECT_EQ(site.Owner(kLog), &owner);
+}
+
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {
   for (size_t cut = 0; cut < 5; ++cut) {
     Scenario scenario(QuietSite({1, 2}, 5));

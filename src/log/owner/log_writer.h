@@ -32,6 +32,8 @@ class LogWriter {
   // The extents with entries that the directory does not have as sealed yet, in order, each with
   // k+m or more holders that have all of it.
   std::vector<LogExtent> unsealed() const;
+  // Whether it has no extent to commit to.
+  bool stuck() const { return open_ && open_->failed() && !spare_; }
   // How much is committed in the directory's open or spare extent.
   uint64_t LengthOf(const Extent& recorded) const;
   // Null below full width.
