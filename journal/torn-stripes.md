@@ -49,3 +49,23 @@ A takeover after all holders restart is prompt, with m missing, only if k > m an
 - An entry that was never committed can be shown below full width, and is then remembered only by etcd. The manual did not say so.
 
 **Wrong guess:** that one mechanism would do, since landing streams are few. Their commits are most of DR's messages.
+
+## Can `3x` be helped?
+
+A model that wrote none of this tried to refute the claim above. **It holds for a commit on three holders, and not for `3x` as such.**
+
+Let a commit need c of n holders, of which f may forget it unawares, and let o stay off. A committed stripe can be lacked by n-c+f holders, so only more than that may drop it.
+Only n-o answer. So a takeover is safe and prompt exactly if c > f+o. With c = 3 and f = 2, not one may be off, whatever the stripes say. But c is the writer's choice.
+
+| Option | Verdict |
+| --- | --- |
+| **Commit the open extent on five holders,** and keep three once it is sealed | Works. Any one block decodes, and three that lack it may drop it, with two off. It is the shorter code's idea, and takes one round. It needs five nodes up, and two thirds more bytes for each commit. Not built. |
+| Commit on three, and then a trailer on five | Works by the same count, with small blocks on the other two, at a second round. Not built. |
+| Commit on all four of today's holders | Bears one that is off, by the same count. No late holder could then be passed over. Not built. |
+| A mark in etcd before each reply | The only way on three nodes, where it would gain only reads. Writes would stop whenever etcd does. Not built. |
+| Count a holder that is off among the two that may forget | Prompt, but two disks that went back and one that is off would then give a false nil, with only m blocks lost. A weaker promise. |
+
+`takeover.pml` with `K=3 M=2 SHORT_CODE RECOVERERS=1` is the first option: five holders, a commit on all, and one block to decode. No property fails in 1,189,948 states,
+and it must finish with two silent and none evicted. In a copy that asks the same of three and of four holders, `not_stuck` fails. The other options were only reasoned about.
+
+So the wait is inherent on three nodes that commit without etcd. On five or more it is an open bug with a known fix. It costs time, and no data unless the operator evicts a disk that had the stripe.
