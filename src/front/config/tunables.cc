@@ -137,7 +137,7 @@ void AddDetector(Rows& rows, DetectorOptions& detector) {
   rows.Table("detector");
   rows.Time("ping_interval", detector.ping_interval, 10ms, 1min, "How often nodes are probed.");
   rows.Time("silence_limit", detector.silence_limit, 50ms, 1h,
-            "A node this silent is marked down, or a fifth as silent if all others are quick.");
+            "A node is marked down after a fifth to four times this much silence.");
   rows.Time("slow_node", detector.slow_node, 1ms, kYear,
             "A node is shunned if its CPU or network keeps it this late, and others far less.");
 }
