@@ -60,6 +60,7 @@ class PeerCount {
     // Its reply waits for that one's anyway, and thousands must not wake at each watermark.
     co_await earlier_wait_.Get();
     CheckRole();
+    JoinRounds();
     while (CountConfirming() < wanted_ && Now() < deadline_) {
       CheckStillKnowable();
       co_await AwaitNews();
@@ -114,10 +115,8 @@ class PeerCount {
                                  [&](const Peer& peer) { return Holds(peer, goal); });
   }
 
-  // A deposed cluster may have logs that no peer will ever catch up with.
   void JoinRounds() {
     const Settings& settings = node_.view().settings;
-    if (settings.role != Role::kPrimary) return;
     for (const Peer& peer : settings.peers) {
       auto& round = rounds_[peer.name];
       if (!round) round = node_.peer_rounds.Join(peer.name, settings.logs);
@@ -129,8 +128,8 @@ class PeerCount {
     return std::ranges::count_if(node_.view().settings.peers, [&](const Peer& peer) {
       if (!Holds(peer, goal_)) return false;
       const auto round = rounds_.find(peer.name);
-      if (round == rounds_.end()) return true;
-      return round->second->held && std::ranges::all_of(*round->second->held, keeps);
+      return round != rounds_.end() && round->second->held &&
+             std::ranges::all_of(*round->second->held, keeps);
     });
   }
 

@@ -268,5 +268,13 @@ TEST_F(WaitTest, ALongWaitIsHeldThroughEachHandoff) {
   EXPECT_EQ(caller.Replies(), ":1");
 }
 
+TEST_F(WaitTest, CountsNoPeerThatLacksAnotherNodesLogEvenOnceDeposed) {
+  options.await_peer = [](LogId, std::string) { return Future<Filter>().Get(); };
+  Caller& caller = Connect();
+  EXPECT_EQ(AskWithPeer(caller, "SET b 1;WAIT 1 50", "dr"), "+OK :0");
+  router.settings().role = Role::kDeposed;
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "dr"), ":0");
+}
+
 }  // namespace
 }  // namespace harbor::resp

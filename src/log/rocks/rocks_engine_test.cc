@@ -289,7 +289,8 @@ TEST_F(RocksTest, LongKeysDoNotMakeEveryFlushRewriteTheManifest) {
   RocksEngineFactory factory({.buffer_bytes = 16 * kKiB});
   auto engine = loop_.Run(factory.Open(store_));
   const auto flush = [&](const Bytes& key) {
-    loop_.Run(engine->Apply({Set(key, 40 * kKiB)}));
+    // Each row fills a block, and so a table.
+    loop_.Run(engine->Apply({Set(key, 700 * kKiB)}));
     loop_.Run(engine->Flush());
   };
   for (int i = 0; i < 40; ++i) {
