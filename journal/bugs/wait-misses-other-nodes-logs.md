@@ -14,6 +14,8 @@ are paced by the number of logs.
 
 **Wrong guesses** Asking all logs only for a connection that has written nothing would be cheaper, but a pool's connection has usually written
 something else.
+The first form held no round on a deposed cluster, where a second tester then got a 1 for a write that was left behind
+(`WaitTest.CountsNoPeerThatLacksAnotherNodesLogEvenOnceDeposed`).
 
 **Cost** `WAIT` is as slow as the slowest log, and counts nobody while any log is unserved. At 400 logs it may take 200 ms more, and a node that is in
 constant use for it makes 2,000 calls a second for each peer. `HARBOR.WAIT` is unchanged. A new message.

@@ -117,6 +117,18 @@ User::Answer User::Ask(Site& site, uint32_t log, const std::vector<Command>& com
   return answer;
 }
 
+User::Answer User::AskWaiting(uint32_t log, BytesView key, std::vector<Command> commands) {
+  Answer answer = Ask(recorder_.source(), log, commands);
+  const auto misses_key = [](const Reply& reply) {
+    return reply.IsError() && reply.text.starts_with("ERR the key does not exist");
+  };
+  if (std::ranges::none_of(answer.replies, misses_key)) return answer;
+  commands.insert(commands.begin(), Command{"EXISTS", Bytes(key)});
+  answer = Ask(recorder_.source(), log, commands);
+  if (!answer.replies.empty()) answer.replies.erase(answer.replies.begin());
+  return answer;
+}
+
 bool User::Guarded(uint32_t log, const std::function<bool()>& action) {
   try {
     return action();
@@ -258,7 +270,7 @@ bool User::ReadSnapshot(Site& site, uint32_t log, uint32_t group) {
 bool User::WaitForStandby(uint32_t log) {
   const Bytes key = recorder_.Key(log, 0, "");
   const Command wait = {"HARBOR.WAIT", key, recorder_.standby().name(), reckless_ ? "120" : "2000"};
-  const Answer answer = Ask(recorder_.source(), log, {{"EXISTS", key}, wait});
+  const Answer answer = AskWaiting(log, key, {wait});
   if (!answer.done()) return false;
   if (answer.last().integer != 1) {
     problem_ = "HARBOR.WAIT timed out";

@@ -55,6 +55,8 @@ class User {
   // Sends the commands in one pipeline; on the same connection, if they follow an answer.
   Answer Ask(Site& site, uint32_t log, const std::vector<Command>& commands,
              const Answer* follows = nullptr);
+  // Asks the source. If a wait is refused for its missing key, reads that and asks again.
+  Answer AskWaiting(uint32_t log, BytesView key, std::vector<Command> commands);
   // Runs `action`, and reports a reply of an impossible shape as a violation.
   bool Guarded(uint32_t log, const std::function<bool()>& action);
   std::vector<Command> WriteCommands(uint32_t log, uint32_t group, Object object, Token token);

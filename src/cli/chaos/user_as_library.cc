@@ -46,11 +46,10 @@ void User::WaitWithoutWriting(uint32_t log) {
     // The positions show that the node had the log before the waits began, and after.
     const Bytes key = recorder_.Key(log, 0, "");
     const Command position = {"HARBOR.POSITION", key};
-    const Answer answer = Ask(
-        recorder_.source(), log,
-        {position, {"WAIT", "1", "120"}, {"EXISTS", key}, {"HARBOR.WAIT", key, "120"}, position});
+    const Answer answer = AskWaiting(
+        log, key, {position, {"WAIT", "1", "120"}, {"HARBOR.WAIT", key, "120"}, position});
     if (!answer.done() || std::ranges::any_of(answer.replies, &Reply::IsError)) return false;
-    if (answer.replies[1].AsInteger() + answer.replies[3].AsInteger() == 0) return false;
+    if (answer.replies[1].AsInteger() + answer.replies[2].AsInteger() == 0) return false;
     recorder_.AddCover(log, answer.span);
     if (answer.replies[1].integer > 0) recorder_.AddCheck("idle_waits");
     return ReadSnapshot(recorder_.standby(), log, recorder_.NewestGroup(log));
