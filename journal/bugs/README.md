@@ -1,0 +1,197 @@
+# Bugs
+
+One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models found them all. [What the fixes cost](../results-0.3.0.md) is measured together.
+
+## Open
+
+- [Large reads hold up small ones (open)](large-reads-hold-up-small-ones.md)
+- [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
+- [One entry of HARBOR.LOG passes the limit on replies (open)](log-page-passes-the-reply-limit.md)
+- [After a boot with no peer, keys that expire are refused for two minutes (open)](new-keys-are-in-doubt-after-a-boot.md)
+
+## 1. Role changes committed on stale checks
+
+- [An abandoned consistent promotion blocked the next one](abandoned-consistent-promotion-blocks-the-next-disaster.md)
+- [A resumed consistent promotion promoted emptied logs](consistent-promotion-skips-its-checks.md)
+- [A suspended promotion outlived a later one](held-up-consistent-promotion-drops-later-writes.md)
+- [A suspended `rejoin` emptied the primary](held-up-rejoin-empties-the-primary.md)
+- [A suspended `rejoin` took a log back after a later disaster](held-up-rejoin-passes-the-fence.md)
+- [A suspended `switchover` deposed a primary whose writes had been resumed](hung-switchover-deposes-the-resumed-primary.md)
+- [`promote` on the old primary deposed the healthy new one](promote-on-the-old-primary-deposes-the-healthy-one.md)
+- [A killed `switchover` could be finished for another cluster](second-switchover-loses-writes.md)
+- [A reseed beside a `switchover` or `promote` made an empty primary](switchover-beside-a-reseed-makes-an-empty-primary.md)
+- [`switchover` called a forked cluster a standby of the primary](switchover-claims-an-unfed-standby.md)
+- [A fault of etcd left a `switchover` paused for good](switchover-leaves-writes-paused.md)
+- [Two drains at once stopped all writes](two-drains-stop-all-writes.md)
+
+## 2. `rejoin` dropped data before proving the other copy
+
+- [The export listed a hash's expiry as a lost delete](export-lists-expiry-as-a-lost-delete.md)
+- [An exported `PERSIST` lacked its value](exported-patch-cannot-be-reconciled.md)
+- [`peer add` succeeded for a peer that could not follow](peer-add-succeeds-but-nothing-can-ship.md)
+- [`rejoin --reseed` emptied the only whole copy](rejoin-empties-the-only-whole-copy.md)
+- [`rejoin` shipped every key to a filtered copy](rejoin-ships-every-key-to-a-filtered-peer.md)
+- [`rejoin` made a standby that the primary could not reach](rejoined-third-cluster-never-catches-up.md)
+- [A second `peer add` erased the filter](repeated-peer-add-erases-the-filter.md)
+- [A rerun reported an empty export](rerun-consistent-promotion-reports-no-export.md)
+- [`rejoin --reseed` emptied the only readable copy](reseed-from-an-unreadable-primary-destroys-the-data.md)
+- [Two commands corrupted one export](two-rejoins-corrupt-the-export.md)
+
+## 3. A seed's source was unchecked
+
+- [`rejoin` accepts a copy of a filtered copy](rejoin-accepts-a-copy-of-a-filtered-copy.md)
+- [`rejoin` takes an unknown fork for position 0](rejoin-takes-an-unknown-fork-for-position-zero.md)
+- [A relay seeds its peer from half a seed](relay-seeds-its-peer-from-half-a-seed.md)
+- [A seed has a hole after an outage](seed-has-a-hole-after-an-outage.md)
+- [A standby that is being seeded claims a position](seeding-standby-claims-a-position.md)
+- [`verify` names keys of half a seed](verify-names-keys-of-half-a-seed.md)
+
+## 4. A confirmation outlived its grounds
+
+- [Landers confirm writes for a lost log, or beyond a lost stream](landers-confirm-writes-for-a-lost-log.md)
+- [`mirror.landing = off` is ignored after a restart](landing-off-is-ignored-after-a-restart.md)
+- [An unreadable standby confirms new writes](unreadable-standby-confirms-new-writes.md)
+- [A wait counts a peer known to hold other data](wait-counts-a-peer-known-to-hold-other-data.md)
+- [A wait counts the dead site after a promotion](wait-counts-dead-site-after-promotion.md)
+
+## 5. News of a promotion travelled one way
+
+- [An earlier promotion deposes a later one](earlier-promotion-deposes-a-later-one.md)
+- [News of a promotion travels one way](news-of-a-promotion-travels-one-way.md)
+- [`promote` deposes a healthy primary through a relay](promote-deposes-a-healthy-primary-through-a-relay.md)
+
+## 6. Sealing deleted good copies
+
+- [Sealing deleted the copies that kept an extent readable](sealing-deletes-intact-copies.md)
+
+## 7. Writability was decided once, and waits had no end
+
+- [A last stripe that was shown below full width stopped its log later](last-stripe-below-full-width.md)
+- [Reads got no answer once the engine needed full width](reads-hang-below-full-width.md)
+- [One disk that took no writes kept a log from opening](unwritable-disk-keeps-log-closed.md)
+- [Writes got no answer while a log could not commit](writes-hang-below-full-width.md)
+
+## 8. Loss was seen only at a log's end
+
+- [A half-made landing stream blocked `recover`](half-made-landing-stream-blocks-recover.md)
+- [A log that had lost a sealed extent could be neither used nor given up](lost-sealed-extent-has-no-remedy.md)
+- [A log that was given up blocked `promote` for good](promote-refuses-for-good-after-accept-loss-empty.md)
+- [`status --check` passed on a standby that could not be read](unreadable-standby-passes-the-check.md)
+
+## 9. A rolled-back etcd outranked the disks
+
+- [An accepted release of etcd lost acknowledged writes](accepted-old-etcd-loses-acknowledged-writes.md)
+- [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
+- [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
+- [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
+
+## 10. Answering pings counted as health
+
+- [A dead disk under a running node was never rebuilt](dead-disk-is-never-rebuilt.md)
+- [A drain of an unwritable disk never ended](drain-of-a-failed-disk-never-ends.md)
+- [A log stayed unserved because its heir could not reach etcd](heir-without-etcd-leaves-log-unserved.md)
+- [One hung disk under etcd blocked a promotion](hung-etcd-disk-blocks-promotion.md)
+- [A node replaced in another rack left five blocks of a stripe there](moved-node-crowds-a-domain.md)
+- [A node that could not call out marked the healthy ones down](node-that-cannot-call-out.md)
+- [A node whose path dropped large packets kept logs closed](node-that-drops-large-packets.md)
+- [The background scrub missed old blocks under writes, and after handoffs](scrub-misses-its-round.md)
+- [`harbor scrub` exited 0 with copies unchecked](scrub-passes-unchecked-copies.md)
+- [`status` found nothing to do while etcd was full, or lacked a member](status-passes-while-etcd-is-full.md)
+- [Stripes counted as whole while etcd and their holders were down](stripes-whole-without-etcd.md)
+
+## 11. Budgets counted input, not what it became
+
+- [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
+- [A landed backlog stopped a relay for good](landed-backlog-stops-a-relay.md)
+- [With long keys, memory grew with the data](long-keys-outgrow-the-memory.md)
+- [A script ran 30 times as long as its limit](script-outruns-its-time-limit.md)
+- [60 KB of SETRANGE took 2.4 GiB, and the node](setrange-takes-gigabytes.md)
+- [150 KB of HMGET took a gigabyte](small-hmget-takes-gigabytes.md)
+- [Watches took memory outside of the clients' budget](watches-outside-the-budget.md)
+- [Piled-up write buffers overflowed the stack](write-buffers-overflow-the-stack.md)
+
+## 12. Error paths left half a change
+
+- [A site that booted before its name servers stayed down](boot-before-name-servers-is-final.md)
+- [The next deploy trusted a revoked peer again](deploy-brings-back-a-revoked-peer.md)
+- [An init that failed could not run again](failed-init-cannot-run-again.md)
+- [A failed script changed a hash's deadline](failed-script-changes-a-deadline.md)
+- [A failed WATCH was forgotten, and a redirected one was not](failed-watch-is-misjudged.md)
+- [A held pipeline got CLUSTERDOWN from the node that served it](held-pipeline-gets-clusterdown.md)
+- [Scripts answered unlike Redis's](lua-answers-unlike-redis.md)
+- [A node's own bad certificate kept a revoked peer trusted](own-bad-certificate-keeps-a-peer-trusted.md)
+- [A pipeline crashed the node that lost its log](pipeline-crashes-on-unknown-outcome.md)
+- [A removed user came back](removed-user-returns.md)
+- [Root's edit locked the nodes out of their file](root-edit-locks-nodes-out.md)
+- [A script's map put its connection out of step](script-map-reply-is-short.md)
+- [A silent first name server blocked promotion](silent-name-server-blocks-promotion.md)
+- [A standby refused a script that only read](standby-refuses-a-reading-script.md)
+
+## 13. A small fault of a disk was taken for a large one
+
+- [An unreadable sector in a journal kept logs closed](bad-journal-sector-keeps-logs-closed.md)
+- [One unreadable sector cost its whole copy](bad-sector-loses-its-copy.md)
+- [Five damaged cells in one row made a table unreadable](five-cells-lose-a-row.md)
+- [A disk that filled up after a crash kept logs closed](full-disk-keeps-logs-closed.md)
+- [A damaged first sector lost all of a journal's appends](journal-header-loses-its-lap.md)
+- [One bad sector made `recover` fail](one-bad-disk-makes-recover-fail.md)
+- [A read-only disk served no reads](read-only-disk-serves-no-reads.md)
+- [The scrub checked the kernel's cache, and not the disk](scrub-reads-the-page-cache.md)
+
+## 14. Knowing nothing was taken for knowing of nothing
+
+- [Emptied nodes founded a cluster beside the data](empty-nodes-found-a-cluster-beside-the-data.md)
+- [A forced `recover` forgot a loss that was known](forced-recover-forgets-a-known-loss.md)
+- [Peers that answered missed a lost end](peers-that-answer-miss-a-lost-end.md)
+- [`recover` fell back to an old directory](recover-falls-back-to-an-old-directory.md)
+- [`recover` started a wiped log or landing stream empty](recover-starts-a-wiped-log-empty.md)
+- [`recover` trusted a rolled-back disk, and the good copies were deleted](recover-trusts-a-rolled-back-disk.md)
+- [`recover` with an older copy of the file deleted logs](recover-with-an-older-file-deletes-logs.md)
+
+## Others
+
+- [An aborted transaction kept the effects of commands without keys](aborted-transaction-keeps-keyless-effects.md)
+- [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
+- [A brief lack of room tore the export](brief-lack-of-room-tears-the-export.md)
+- [After a clean stop, logs waited for one node that stayed off](clean-stop-needs-every-node.md)
+- [redis-py could not read CLIENT INFO](client-info-lacks-fields.md)
+- [`promote --consistent` compared times of different clocks](consistent-promotion-mixes-two-sites-clocks.md)
+- [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
+- [A deposed primary serves old data](deposed-primary-serves-old-data.md)
+- [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
+- [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
+- [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
+- [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
+- [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
+- [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
+- [A write error that Linux forgot lost appends silently](forgotten-write-error.md)
+- [A half-sent request behind a wait never timed out](half-sent-request-behind-a-wait.md)
+- [One page of HSCAN walked any number of deleted fields](hscan-walks-deleted-fields.md)
+- [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
+- [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
+- [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
+- [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
+- [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
+- [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
+- [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
+- [After a power cut, a promoted `rs(10,4)` site could wait for nodes that stayed off](promoted-site-waits-after-a-power-cut.md)
+- [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
+- [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
+- [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
+- [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
+- [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
+- [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
+- [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
+- [With a small reserve, the space of deleted keys never returned](small-reserve-never-frees-space.md)
+- [A standby aborts when a revocation is fenced](standby-aborts-when-revocation-is-fenced.md)
+- [A filtered copy was said to lose nothing](status-says-a-filtered-copy-would-lose-nothing.md)
+- [A log that could not commit was handed to a node whose disk took no writes](stuck-log-is-handed-over.md)
+- [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
+- [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
+- [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)
+- [HARBOR.WAIT confirmed a payment that rejoin had dropped](wait-confirms-a-dropped-write.md)
+- [A wait confirmed a write that a library then sent again](wait-confirms-behind-a-refused-write.md)
+- [WAIT confirmed a write that another node had taken](wait-misses-other-nodes-logs.md)
+- [An extent that kept its extra holders was not always mended](wide-extent-is-never-mended.md)
+- [A write waited for DR behind a large reply](write-waits-behind-a-large-reply.md)
+- [Writers stopped when compaction ran out of free levels](writers-stop-for-a-free-level.md)
