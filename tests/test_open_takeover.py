@@ -32,3 +32,23 @@ def test_what_a_primary_shows_below_full_width_outlasts_two_disks_and_etcd(start
     pair.start(owner, stalled, last, *etcd)
     wait_until(lambda: pair.run("primary", "recover", expect=None).returncode == 0, "a recovery")
     assert shown != b"1" or pair.client("primary").call("GET", "second") == shown
+
+
+# Lenient, since a log that opened before all nodes had joined may have no holder among those two.
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="after a power cut, a 3x log waits for any holder that stays off")
+def test_a_3x_primary_opens_after_a_power_cut_with_two_nodes_off(start_pair):
+    pair = start_pair(primary=5, logs=1)
+    pair.kill(*pair.names("dr"))
+    pair.client("primary").call("SET", "k", "v")
+    names = pair.names("primary")
+    pair.kill(*names)
+    pair.start(*names[2:])
+
+    def decided():
+        log = pair.status("primary")["logs"][0]
+        return log if log["open"] or "waiting for" in (log["problem"] or "") else None
+
+    wait_until(decided, "a takeover to end or wait")
+    time.sleep(5)  # The nodes that it waits for may only be starting.
+    assert pair.status("primary")["logs"][0]["open"]

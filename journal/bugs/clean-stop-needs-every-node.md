@@ -10,6 +10,6 @@
 
 **Test** `CleanStop.EveryLogOpensWithANodeMissing`, which failed before.
 
-**Wrong guesses** Recording only the logs that find no heir is not enough: the heir may stop before its takeover ends. A second model tried to refute [the claim](../torn-stripes.md) that nothing helps `3x` after a power cut, and failed. Three holders that lack a stripe look the same whether it was never sent, or two of them forgot it and the fourth has it.
+**Wrong guesses** Recording only the logs that find no heir is not enough: the heir may stop before its takeover ends. After a power cut a `3x` log still waits. That is inherent only on three nodes: see the end of [torn stripes](../torn-stripes.md).
 
 **Cost** One more write to etcd for each log at a stop, which may take 2 s longer. etcd must outlive the nodes.

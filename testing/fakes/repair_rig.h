@@ -19,6 +19,7 @@ class MemoryCatalog final : public Catalog {
   bool Fading(const CopyId& extent) const override { return fading.contains(extent); }
   bool writable() const override { return can_write; }
 
+  Task<> CatchUpExtras() override { co_return; }
   void Abandon(const CopyId& extent) override { abandoned.insert(extent); }
 
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft /*draft*/) override {

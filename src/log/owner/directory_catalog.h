@@ -16,6 +16,7 @@ class DirectoryCatalog final : public Catalog {
   CopyIds& ids() override { return context_.ids; }
   const ExtentTable& sealed() const override { return directory_.state().extents; }
   std::vector<Extent> open() const override;
+  Task<> CatchUpExtras() override { return writer_.CatchUpExtras(); }
   void Abandon(const CopyId& extent) override;
   bool Fading(const CopyId& extent) const override;
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;

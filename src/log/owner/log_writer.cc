@@ -74,6 +74,15 @@ std::vector<LogExtent> LogWriter::unsealed() const {
   return extents;
 }
 
+Task<> LogWriter::CatchUpExtras() {
+  if (!open_) co_return;
+  open_->CatchUpExtras();
+  const Instant give_up = Now() + context_.options.slow_holder;
+  while (open_->Whole().count() < open_->extent().holders.size() && Now() < give_up) {
+    co_await Sleep(5ms);
+  }
+}
+
 uint64_t LogWriter::LengthOf(const Extent& recorded) const {
   if (open_->extent().id == recorded.id) return open_->extent().length;
   return left_ && left_->extent.id == recorded.id ? left_->extent.length : recorded.length;

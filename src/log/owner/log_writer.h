@@ -40,6 +40,8 @@ class LogWriter {
   const Extent* open() const { return open_ ? &open_->extent() : nullptr; }
   // The open extent, without holders that are late.
   Extent OpenToCheck() const { return open_->ToCheck(); }
+  // Gives those a moment to catch up.
+  Task<> CatchUpExtras();
 
  private:
   bool WantsToMove() const;

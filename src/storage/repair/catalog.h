@@ -18,6 +18,8 @@ class Catalog {
   // of unfinished tables. These are never rebuilt: Abandon moves their writers on, which seals or
   // drops them.
   virtual std::vector<Extent> open() const = 0;
+  // open() leaves out an extra holder that lags. This gives such ones a moment to catch up.
+  virtual Task<> CatchUpExtras() = 0;
   virtual void Abandon(const CopyId& extent) = 0;
   // Whether only a checkpoint or the log's retention time keeps this extent, so it will go soon.
   virtual bool Fading(const CopyId& extent) const = 0;

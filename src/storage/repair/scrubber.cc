@@ -20,6 +20,7 @@ Task<ScrubReport> Scrubber::ScrubNow() {
   Findings findings;
   std::set<CopyId> ids;
   co_await VisitSealed(catalog_, [&ids](const Extent& extent) { ids.insert(extent.id); });
+  co_await catalog_.CatchUpExtras();
   for (const Extent& extent : catalog_.open()) {
     co_await CheckAll(extent, findings);
   }

@@ -40,6 +40,8 @@ class ExtentWriter {
   // What repair should check: every copy, since a later commit may count on any, but for those
   // that are late and would look damaged.
   Extent ToCheck() const;
+  // Starts bringing the holders that stand by up to date.
+  void CatchUpExtras() { feeds_.SendToAll(); }
 
   // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
   // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.

@@ -35,6 +35,8 @@ class HolderFeeds {
   Task<> Append(std::vector<Bytes> blocks);
   // Gives the extra holders a moment to catch up. Yields whether all did.
   Task<bool> AwaitAll();
+  // Sends the blocks that were held back.
+  void SendToAll();
 
   // The holders that have synced this many bytes.
   BlockSet Having(uint64_t length) const;
@@ -52,7 +54,6 @@ class HolderFeeds {
 
   void Queue(size_t place, Bytes block);
   void SendToQuickest();
-  void SendToAll();
   void Send(size_t place);
   Task<> Drain(size_t place);
   Bytes TakePiece(Feed& feed);
