@@ -14,5 +14,7 @@ stops the log.
 **Wrong guesses** Comparing terms fails, since `rejoin` drops some rightly. Two records are too few here: `recover` may rightly pass over a second
 that was never committed.
 
+Leaving the search to repair's sweep found the witness only after many seconds, so an owner also asks each node that joins.
+
 **Cost** Until a witness returns, the old state is served: nothing in reach knows better. A witness must decode, so on `rs(10,4)` it takes ten nodes.
 The two histories cannot be merged.

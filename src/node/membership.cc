@@ -200,7 +200,9 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
     if (known->duty == Duty::kEvicted && !disk_is_new) {
       Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
     }
-    if (known->duty == Duty::kDraining) record.duty = Duty::kDraining;
+    record.duty = known->duty;
+    record.duty_changes = known->duty_changes;
+    if (record.duty == Duty::kEvicted) record.SetDuty(Duty::kServing);
   }
   const std::string key = MemberKey(self_.name);
   const auto outcome = co_await cluster_.meta().Commit(

@@ -1,6 +1,7 @@
 #include "node/roster.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "node/checked_file.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kRetryPause = 5s;
 // In what `recover` needs.
 bool AreAlike(const Roster& one, const Roster& other) {
   const auto gist = [](const Member& member) {
-    return std::tie(member.name, member.domain, member.address, member.duty);
+    return std::tie(member.name, member.domain, member.address, member.duty, member.duty_changes);
   };
   return one.cluster == other.cluster &&
          std::ranges::equal(one.members, other.members, {}, gist, gist);
@@ -37,14 +38,34 @@ Roster RosterOf(const View& view) {
   return roster;
 }
 
+Roster Merged(Roster one, Roster other) {
+  if (std::pair(other.generation, other.revision) > std::pair(one.generation, one.revision)) {
+    std::swap(one, other);
+  }
+  std::map<NodeId, Member> members;
+  for (Member& member : one.members) {
+    members[member.id()] = std::move(member);
+  }
+  // A restored etcd's revisions catch up, so they say nothing of duties.
+  for (const Member& member : other.members) {
+    Member& kept = members.try_emplace(member.id(), member).first->second;
+    if (member.duty_changes <= kept.duty_changes) continue;
+    kept.duty = member.duty;
+    kept.duty_changes = member.duty_changes;
+  }
+  one.members.clear();
+  std::ranges::move(std::views::values(members), std::back_inserter(one.members));
+  return one;
+}
+
 Task<> RosterKeeper::Load() {
   if (auto roster = co_await Try(Read(disk_)); roster.ok()) saved_ = std::move(*roster);
 }
 
 Roster RosterKeeper::Latest() const {
   const Roster seen = RosterOf(cluster_.view());
-  const bool has_moved = seen.cluster != ClusterId{} && seen.cluster != saved_.cluster;
-  return has_moved || seen.IsLaterThan(saved_) ? seen : saved_;
+  if (seen.cluster == ClusterId{}) return saved_;
+  return seen.cluster == saved_.cluster ? Merged(saved_, seen) : seen;
 }
 
 Task<> RosterKeeper::Run() {

@@ -14,13 +14,12 @@ struct Roster {
   MetaStore::Revision revision = 0;
   std::vector<Member> members;
 
-  bool IsLaterThan(const Roster& other) const {
-    return std::pair(generation, revision) > std::pair(other.generation, other.revision);
-  }
   HARBOR_FIELDS(cluster, generation, revision, members);
 };
 
 Roster RosterOf(const View& view);
+// All that two rosters of one cluster know.
+Roster Merged(Roster one, Roster other);
 
 // Answered even by a node that cannot join.
 struct GetRoster {
@@ -37,7 +36,7 @@ class RosterKeeper {
   // A file that is missing or damaged counts as knowing nothing.
   Task<> Load();
   Task<> Run();
-  // The view's, unless that is older than the disk's.
+  // What the view and the disk know.
   Roster Latest() const;
 
  private:

@@ -17,11 +17,15 @@ TEST(Duties, OfTwoDrainsThatLeaveTooFewNodesOneIsRefused) {
   Scenario scenario(QuietSite({1, 2}, 4));
   Site& site = scenario.primary();
   scenario.Write();
-  Scope commands;
-  const Future<> one = Start(commands, Drain(site, site.nodes()[0]));
-  const Future<> other = Start(commands, Drain(site, site.nodes()[1]));
-  const bool one_began = scenario.Attempt(one.Get()).ok();
-  EXPECT_NE(one_began, scenario.Attempt(other.Get()).ok());
+  // Each time they overlap in another way.
+  for (int round = 0; round < 20; ++round) {
+    Scope commands;
+    const Future<> one = Start(commands, Drain(site, site.nodes()[0]));
+    const Future<> other = Start(commands, Drain(site, site.nodes()[1]));
+    const bool one_began = scenario.Attempt(one.Get()).ok();
+    ASSERT_NE(one_began, scenario.Attempt(other.Get()).ok());
+    site.SetDuty(site.nodes()[one_began ? 0 : 1], Duty::kServing);
+  }
 }
 
 }  // namespace

@@ -124,7 +124,8 @@ void Site::ReplaceGoneNodes() {
 }
 
 void Site::SetDuty(const Node& node, Duty duty) {
-  ChangeRecord<Member>(etcd(), MemberKey(node.name()), [=](Member& member) { member.duty = duty; });
+  ChangeRecord<Member>(etcd(), MemberKey(node.name()),
+                       [=](Member& member) { member.SetDuty(duty); });
 }
 
 void Site::ChangeSettings(const std::function<void(Settings&)>& change) {

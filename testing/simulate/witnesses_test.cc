@@ -199,6 +199,8 @@ TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
   scenario_->Owner(*site_);
   scenario_->RunFor(5s);
   site_->BootStopped();
+  scenario_->RunFor(1s);
+  EXPECT_EQ(site_->Owner(kLog), nullptr);
   ExpectClosed("`recover` missed some writes");
 
   // The next owner knows, and an operator can give those writes up.
@@ -212,6 +214,79 @@ TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
       Call(site_->node(owner.node), AcceptLoss{kLog, owner.epoch, AcceptedLoss::kTail}));
   scenario_->RunFor(60s);
   EXPECT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
+}
+
+TEST_F(Witnesses, OfAnEpochThatARestoredEtcdGaveOutAgainAreNoGarbage) {
+  Start(QuietSite({1, 2}, 3));
+  const Position kept = scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const Nodes first = AllOf(*site_);
+  const Epoch next{Raw(site_->view().OwnerOf(kLog).epoch) + 1};
+  const auto restore = site_->etcd().Backup();
+  CutPower(first);
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node* node : first) {
+    images[node] = node->machine.drive().SyncedImage();
+  }
+  // One takeover puts the log on three new nodes.
+  for (Node* node : first) {
+    site_->SetDuty(*node, Duty::kDraining);
+  }
+  for (int i = 0; i < 3; ++i) {
+    site_->AddNode();
+  }
+  scenario_->Await("an heir", [&] { return site_->view().OwnerOf(kLog).epoch >= next; });
+  site_->BootStopped();
+  scenario_->Write(20);
+  scenario_->RunFor(30s);
+  ASSERT_EQ(site_->view().OwnerOf(kLog).epoch, next);
+
+  CutPower(AllOf(*site_));
+  restore();
+  site_->ledger(kLog).AllowGoingBack();
+  site_->ledger(kLog).Fork(next, kept);
+  for (Node* node : first) {
+    node->machine.drive().Restore(images.at(node));
+    site_->Boot(*node);
+  }
+  scenario_->Owner(*site_);
+  ASSERT_EQ(site_->view().OwnerOf(kLog).epoch, next);
+  scenario_->RunFor(5s);
+  site_->BootStopped();
+  ExpectClosed("etcd is older than the disks");
+
+  for (const char* reason : {"it is back at", "it is as it ran on", "it is back at"}) {
+    ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+    ExpectClosed(reason);
+  }
+  const auto pointer = UnpackMeta<Pointer>(site_->etcd().Get(PointerKey(kLog)).value);
+  for (const Holder& holder : pointer.directory.holders) {
+    const Node* node = &site_->node(holder.node);
+    EXPECT_EQ(std::ranges::count(first, node), 0);
+  }
+}
+
+TEST_F(Witnesses, RecoverKeepsTheDutiesThatARestoredEtcdLacks) {
+  Start(QuietSite({1, 2}, 7));
+  scenario_->Write(3);
+  const auto restore = site_->etcd().Backup();
+  const Nodes nodes = AllOf(*site_);
+  const std::vector<Member> listed = ListedNodes(*site_);
+  site_->SetDuty(*nodes[0], Duty::kDraining);
+  site_->Destroy(*nodes[1]);
+  site_->SetDuty(*nodes[1], Duty::kEvicted);
+  scenario_->RunFor(1s);
+  CutPower(nodes);
+  restore();
+  // Its revisions pass those that the nodes remember.
+  for (int i = 0; i < 1000; ++i) {
+    site_->etcd().Apply({.put = {{"other", ""}}});
+  }
+  site_->BootStopped();
+  scenario_->RunFor(10s);
+  ASSERT_TRUE(scenario_->Attempt(user_->Recover(*site_, listed, /*force=*/true)).ok());
+  EXPECT_EQ(site_->view().Find(nodes[0]->id())->duty, Duty::kDraining);
+  EXPECT_EQ(site_->view().Find(nodes[1]->id())->duty, Duty::kEvicted);
 }
 
 TEST_F(Witnesses, RecoverDoesNotStartAWipedLogEmpty) {

@@ -66,7 +66,8 @@ Task<> BeginDrain(Site& site, std::string name) {
     if (!member.up) {
       Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", name);
     }
-    if (std::exchange(member.duty, Duty::kDraining) == Duty::kDraining) co_return;
+    if (member.duty == Duty::kDraining) co_return;
+    member.SetDuty(Duty::kDraining);
     RequireUpgraded(view);
     MetaStore::Transaction drain{.put = {{MemberKey(name), PackMeta(member)}}};
     for (const auto& [id, other] : view.members) {

@@ -37,14 +37,14 @@ class Finder {
 
   Task<FoundDirectory> Run(std::optional<Pointer> old) {
     co_await List();
+    if (old && old->doubt && old->doubt->witness && co_await TurnToWitness(*old)) {
+      co_return std::move(found_);
+    }
     const bool old_leads_somewhere = old && !old->directory.holders.empty();
     std::optional<DirectoryRemains> last;
     for (const auto& [extent, holders] : copies_) {
       if (extent.kind != StreamKind::kDirectory) continue;
-      auto remains = co_await ReadDirectoryRemains(network_, holders, search_.code, extent);
-      for (const auto& [node, error] : remains.unread) {
-        found_.failed.insert(node);
-      }
+      DirectoryRemains remains = co_await Read(extent);
       const bool is_named = old_leads_somewhere && old->directory.id == extent;
       if (remains.established() || (is_named && remains.replay.records() > 0)) {
         last = std::move(remains);
@@ -53,16 +53,12 @@ class Finder {
       if (remains.broken_off) found_.trace = "too much of its last directory is lost";
       const DirectoryState& state = remains.replay.directory().state;
       found_.half_made =
-          remains.replay.records() == 1 && state.ancestors.empty() && state.committed == 0;
+          remains.replay.records() == 1 && state.segments.empty() && state.committed == 0;
     }
 
     const DirectorySnapshot none;
     const DirectorySnapshot& directory = last ? last->replay.directory() : none;
-    if (last) {
-      found_.pointer = Pointer{directory.self};
-      found_.settings = directory.state.settings;
-      found_.grant = directory.state.grant;
-    }
+    if (last) Take(directory);
     // A takeover judges a directory that breaks off.
     if (!(last && last->broken_off) && co_await WentBeyond(directory)) {
       found_.trace = last ? "it has blocks that are later than the last directory that is left"
@@ -73,6 +69,43 @@ class Finder {
   }
 
  private:
+  Task<DirectoryRemains> Read(CopyId extent) {
+    auto remains =
+        co_await ReadDirectoryRemains(network_, copies_.at(extent), search_.code, extent);
+    for (const auto& [node, error] : remains.unread) {
+      found_.failed.insert(node);
+    }
+    co_return remains;
+  }
+
+  void Take(const DirectorySnapshot& directory) {
+    found_.pointer = Pointer{directory.self};
+    found_.settings = directory.state.settings;
+    found_.grant = directory.state.grant;
+  }
+
+  // If the log has run on beside the witness's history, the order of ids does not say which of the
+  // two is wanted. So each run turns to the other, and the log stays closed until one is given up.
+  Task<bool> TurnToWitness(const Pointer& old) {
+    for (const auto& [extent, holders] : copies_) {
+      if (extent.kind != StreamKind::kDirectory) continue;
+      DirectoryRemains remains = co_await Read(extent);
+      const DirectorySnapshot& directory = remains.replay.directory();
+      const Lineage lineage = LineageThrough(directory.state.ancestors, extent);
+      if (!remains.established() || !IsAncestor(*old.doubt->witness, lineage)) continue;
+      if (!IsStranger(old.directory.id, lineage)) co_return false;
+      Take(directory);
+      const bool has_turned = !old.doubt->has_turned;
+      found_.pointer->doubt = {
+          has_turned ? "it is back at the writes that were missed, but ran on without them for a "
+                       "while, which made another history"
+                     : "it is as it ran on, and the writes that were missed are another history",
+          false, old.directory.id, has_turned};
+      co_return true;
+    }
+    co_return false;
+  }
+
   Task<> List() {
     const std::vector<Callee>& nodes = search_.nodes;
     auto lists = co_await ForEach<CopyList>(nodes.size(), kParallel, [&](size_t i) {

@@ -62,7 +62,7 @@ Task<Roster> LatestRoster(Site& site, const std::vector<Member>& nodes, ClusterI
                           const View& before) {
   Roster latest = before.settings.id == cluster ? RosterOf(before) : Roster{};
   for (auto& roster : co_await site.CallEach(nodes, GetRoster{}, kAnyCluster)) {
-    if (roster.ok() && roster->cluster == cluster && roster->IsLaterThan(latest)) latest = *roster;
+    if (roster.ok() && roster->cluster == cluster) latest = Merged(std::move(latest), *roster);
   }
   co_return latest;
 }
@@ -75,17 +75,26 @@ void AddUnlisted(std::vector<Member>& nodes, const Roster& roster, bool evicted)
     nodes.push_back({known.name, known.domain, known.address, known.link_address,
                      known.client_address, known.http_address});
     nodes.back().duty = known.duty;
+    nodes.back().duty_changes = known.duty_changes;
   }
 }
 
 void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
-                   const std::vector<Member>& emptied) {
+                   const std::vector<Member>& emptied, const std::vector<Member>& live,
+                   const View& before) {
   for (Member& node : nodes) {
     const auto known = std::ranges::find(roster.members, node.name, &Member::name);
     if (known == roster.members.end()) continue;
+    node.duty = known->duty;
+    node.duty_changes = known->duty_changes;
+    if (node.duty != Duty::kEvicted) continue;
     // That is how an evicted node joins again.
-    const bool is_emptied = std::ranges::count(emptied, node.name, &Member::name) > 0;
-    if (known->duty != Duty::kEvicted || !is_emptied) node.duty = known->duty;
+    if (std::ranges::count(emptied, node.name, &Member::name) > 0) node.SetDuty(Duty::kServing);
+    // A restored etcd has let it back in, so it may have the only copies of new data.
+    const Member* restored = before.Find(node.id());
+    const bool is_back = restored != nullptr && restored->Alive() &&
+                         std::ranges::count(live, node.name, &Member::name) > 0;
+    if (node.duty == Duty::kEvicted && is_back) node.SetDuty(Duty::kDraining);
   }
 }
 
@@ -223,7 +232,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
       before.settings.generation >= generation && !co_await IsKnownToBeOld(site.meta(), before)) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
-  RestoreDuties(nodes, roster, emptied);
+  RestoreDuties(nodes, roster, emptied, live, before);
   // Or a takeover would wait for them.
   AddUnlisted(nodes, roster, /*evicted=*/true);
   // An evicted node is not waited for: its disk is as good as empty.

@@ -56,7 +56,7 @@ class Drain : public NodeVerb {
     } else {
       co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
         if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
-        current.duty = Duty::kServing;
+        current.SetDuty(Duty::kServing);
       });
       fmt::print("{} takes logs and blocks again.\n", name_);
       co_return;

@@ -22,7 +22,7 @@ Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
       }
       RequireDown(*found);
       Member member = *found;
-      member.duty = Duty::kEvicted;
+      member.SetDuty(Duty::kEvicted);
       eviction.expect.emplace_back(MemberKey(name), view.RevisionOf(MemberKey(name)));
       eviction.put.emplace_back(MemberKey(name), PackMeta(member));
     }

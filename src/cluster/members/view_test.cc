@@ -46,10 +46,10 @@ TEST(EtcdRecords, GoldenBytes) {
                       false,
                       Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "01dc0010a16ea172a161a16ca163a16809c305c20302c201c200");
-  // As an earlier release wrote it, with no symptom, warming or release.
+  EXPECT_EQ(Hex(PackMeta(member)), "01dc0011a16ea172a161a16ca163a16809c305c20302c201c20000");
+  // As an earlier release wrote it, without the last four fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 3);
+  earlier.resize(earlier.size() - 4);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));

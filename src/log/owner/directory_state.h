@@ -7,6 +7,7 @@
 
 #include "log/owner/grant.h"
 #include "log/owner/history.h"
+#include "log/owner/lineage.h"
 #include "log/state/engine.h"
 #include "storage/stream/extent_table.h"
 
@@ -163,8 +164,7 @@ struct DirectoryState {
   std::optional<Widening> widening;
   Position committed = 0;  // The log may never be found to end before this.
   Grant grant;
-  // The last directories of the earlier epochs that this one descends from, oldest first.
-  std::vector<CopyId> ancestors;
+  Lineage ancestors;  // Ends with the beginning of the claim that wrote this.
   std::map<ClusterId, Position> trimmed_for;  // How far it was trimmed on each peer's word.
   std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
 

@@ -46,8 +46,10 @@ struct Pointer {
   // recover` finds the rest, or an operator gives that up.
   struct Doubt {
     std::string reason;
-    bool etcd_is_old = false;  // Then nothing is lost, and only `recover` will do.
-    HARBOR_FIELDS(reason, etcd_is_old);
+    bool etcd_is_old = false;       // Then nothing is lost, and only `recover` will do.
+    std::optional<CopyId> witness;  // A directory of another history, which `recover` turns to.
+    bool has_turned = false;        // So that the witness is of the history that ran on meanwhile.
+    HARBOR_FIELDS(reason, etcd_is_old, witness, has_turned);
   };
 
   Extent directory;  // With a doubt, it has no holders if none is known.

@@ -1,6 +1,7 @@
 #include "log/owner/log_context.h"
 
 #include "cluster/members/placement.h"
+#include "core/base/checksum.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -25,6 +26,12 @@ std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId>
 }
 
 }  // namespace
+
+uint64_t SeedForIds(const Cluster& cluster) {
+  const Member* self = cluster.view().Find(cluster.self());
+  const uint64_t process = self != nullptr ? Raw(self->incarnation) : 0;
+  return Mix(Raw(cluster.settings().id) ^ Mix(process + Now().time_since_epoch().count()));
+}
 
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {

@@ -12,13 +12,16 @@
 
 namespace harbor {
 
+// Differs from one claim to the next.
+uint64_t SeedForIds(const Cluster& cluster);
+
 // What all the parts of an open log share, for one epoch.
 struct LogContext {
   LogContext(Cluster& own_cluster, const LogOptions& own_options, Claim won)
       : cluster(own_cluster),
         options(own_options),
         claim(std::move(won)),
-        ids(claim.log(), claim.epoch(), cluster.settings().id) {}
+        ids(claim.log(), claim.epoch(), SeedForIds(cluster)) {}
 
   // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes for some seconds,
   // and throws kUnavailable if there are too few or it never works.

@@ -1,5 +1,7 @@
 #include "log/owner/log_store.h"
 
+#include "log/owner/witnesses.h"
+
 namespace harbor {
 
 LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer,
@@ -15,6 +17,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
   // The sweep would take minutes to find them all, and starts afresh with each owner.
   context.Release(std::move(taken.inherited));
   context.Release(std::exchange(context.released_early, {}));
+  upkeep_.Spawn(VetNewcomers(context, state()));
   upkeep_.Spawn(context.writable ? KeepMark(std::move(last_change)) : CloseOnceWritable());
 }
 

@@ -12,7 +12,6 @@
 namespace harbor {
 namespace {
 
-using Ancestors = std::vector<CopyId>;
 using Candidates = std::map<CopyId, std::set<NodeId>, std::greater<>>;
 
 constexpr size_t kAncestorsKept = 64;
@@ -21,14 +20,11 @@ constexpr Duration kNodePatience = 2s;
 // A node that etcd has as down may be running, above all if etcd is from a backup.
 constexpr Duration kDownNodePatience = 50ms;
 constexpr Duration kLookAgainInterval = 2s;
+constexpr Duration kNewcomerInterval = 200ms;
 constexpr Duration kConsentInterval = 200ms;
 
-// Whether a copy is of a directory later than the oldest of these, but none of theirs. Each stands
-// for the earlier ones of its epoch.
-bool IsStranger(const CopyId& copy, const Ancestors& ancestors) {
-  const auto covers = [&](const CopyId& one) { return one.epoch == copy.epoch && copy <= one; };
-  return copy.kind == StreamKind::kDirectory && copy > ancestors.front() &&
-         std::ranges::none_of(ancestors, covers);
+Ancestor OwnDirectories(const CopyIds& ids) {
+  return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
 }
 
 Callee AnyProcessOf(const Cluster& cluster, NodeId node) {
@@ -58,7 +54,7 @@ Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
   co_return false;
 }
 
-Task<Candidates> AskAllNodes(LogContext& context, const Ancestors& ancestors) {
+Task<Candidates> AskAllNodes(LogContext& context, const Lineage& ancestors) {
   Cluster& cluster = context.cluster;
   const ListDirectories request{context.claim.log()};
   Gather<CopyList> lists;
@@ -103,21 +99,23 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Candidates 
       if (error.fault() != Fault::kIo) silence = error;
     }
     if (!remains.established()) continue;
+    // This owner may have begun it since the nodes were asked.
+    if (OwnDirectories(context.ids).Has(extent)) continue;
     if (remains.replay.directory().state.settings.id != cluster.settings().id) continue;
     const bool etcd_is_old = GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
     // `recover` rightly passes over a second record that was never committed. A third shows it was.
     if (!etcd_is_old && remains.replay.records() < 3) continue;
     co_return Pointer::Doubt{
-        fmt::format("{}: a later state of it is on {}",
+        fmt::format("{}: another history of it is on {}",
                     etcd_is_old ? "etcd is older than the disks" : "`recover` missed some writes",
                     fmt::join(names, ", ")),
-        etcd_is_old};
+        etcd_is_old, extent};
   }
   if (silence) throw Error(*silence);
   co_return std::nullopt;
 }
 
-Task<> RequireNoWitness(LogContext& context, Ancestors ancestors) {
+Task<> RequireNoWitness(LogContext& context, Lineage ancestors) {
   Candidates candidates = co_await AskAllNodes(context, ancestors);
   if (auto doubt = co_await FindWitness(context, std::move(candidates))) {
     co_await StopLog(context, std::move(*doubt));
@@ -129,7 +127,7 @@ Task<> RequireNoWitness(LogContext& context, Ancestors ancestors) {
 Task<> WatchForWitness(LogContext& context, CopyId directory) {
   while (true) {
     co_await Sleep(kLookAgainInterval);
-    Result<> looked = co_await Try(RequireNoWitness(context, {directory}));
+    Result<> looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
     if (context.closed) *looked;
   }
 }
@@ -141,12 +139,14 @@ Task<> InheritInto(Inheritance& found, LogContext& context, AskPeers ask_peers) 
 Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
   const bool has_directory = !pointer.directory.holders.empty();
   const AcceptedLoss needed = has_directory ? AcceptedLoss::kTail : AcceptedLoss::kWholeLog;
+  const Pointer::Doubt& doubt = *pointer.doubt;
+  const std::string accept = fmt::format("`harbor accept-loss{}`", has_directory ? "" : " --empty");
   context.problem =
       fmt::format("{}; start every node that still has its disk and run `harbor recover --force`",
-                  pointer.doubt->reason);
-  if (!pointer.doubt->etcd_is_old) {
-    context.problem += fmt::format(", or give up what is lost with `harbor accept-loss{}`",
-                                   has_directory ? "" : " --empty");
+                  doubt.reason);
+  if (!doubt.etcd_is_old) {
+    context.problem += doubt.witness ? " to turn to that history, or give it up with " + accept
+                                     : ", or give up what is lost with " + accept;
   }
   spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
   context.remedy = needed;
@@ -176,19 +176,21 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
   Inheritance found;
   co_await FirstOf(InheritInto(found, context, std::move(ask_peers)),
                    WatchForWitness(context, pointer.directory.id));
-  Ancestors ancestors = found.state.ancestors;
+  Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
-  ancestors.push_back(pointer.directory.id);
   // Only now, since the search may have waited for the nodes that know.
   if (!*(co_await vouched.Next())->result) co_await RequireNoWitness(context, ancestors);
-  if (found.pointer) found.state.ancestors = std::move(ancestors);
+  ancestors.push_back(OwnDirectories(context.ids));
+  // A log that an operator has emptied has given up all earlier directories.
+  if (found.pointer || pointer.directory.holders.empty())
+    found.state.ancestors = std::move(ancestors);
   co_return found;
 }
 
 Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
                      const CopyList& list) {
-  Ancestors ancestors = state.ancestors;
-  ancestors.push_back({context.claim.log(), context.claim.epoch(), UINT64_MAX});
+  Lineage ancestors = state.ancestors;
+  ancestors.push_back(OwnDirectories(context.ids));
   std::vector<CopyId> strangers;
   for (const StoredCopy& copy : list.copies) {
     if (IsStranger(copy.id, ancestors)) strangers.push_back(copy.id);
@@ -207,6 +209,31 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   if (!*doubt) co_return true;
   co_await StopLog(context, std::move(**doubt));
   co_return false;
+}
+
+Task<> VetNewcomers(LogContext& context, const DirectoryState& state) {
+  Cluster& cluster = context.cluster;
+  const LogId log = context.claim.log();
+  const MetaStore::Revision claimed_at = cluster.view().RevisionOf(OwnerKey(log));
+  std::map<NodeId, Incarnation> vetted;
+  for (const auto& [node, member] : cluster.view().members) {
+    if (cluster.view().RevisionOf(MemberKey(member.name)) < claimed_at)
+      vetted[node] = member.incarnation;
+  }
+  while (true) {
+    Gather<CopyList> lists;
+    for (const auto& [node, member] : cluster.view().members) {
+      if (!member.Alive() || vetted[node] == member.incarnation) continue;
+      lists.Add(Raw(node), cluster.Call(node, ListDirectories{log}, {.timeout = kNodePatience}));
+    }
+    if (lists.pending() == 0) co_await cluster.changed().Wait();
+    while (auto list = co_await lists.Next()) {
+      const auto node = static_cast<NodeId>(list->tag);
+      if (!list->result.ok() || !co_await VetCopies(context, state, node, *list->result)) continue;
+      vetted[node] = list->result->incarnation;
+    }
+    co_await Sleep(kNewcomerInterval);
+  }
 }
 
 Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt, std::optional<Epoch> epoch) {

@@ -18,6 +18,9 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
 Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
                      const CopyList& list);
 
+// Vets each node that joins while the log is open, which repair might not do for minutes.
+Task<> VetNewcomers(LogContext& context, const DirectoryState& state);
+
 // Notes the doubt in a log's pointer, where every later owner finds it, and ends its owner's claim.
 // Throws kFenced if that is not of `epoch`, and etcd's errors.
 Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt,

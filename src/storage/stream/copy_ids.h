@@ -13,11 +13,14 @@ using Draft = std::shared_ptr<const CopyId>;
 // Hands out the ids of one epoch of one log.
 class CopyIds {
  public:
-  // Each cluster counts from its own start. Ids name files and start checksums, so a file that is
-  // copied in from another cluster is not taken for one of this one's.
-  CopyIds(LogId log, Epoch epoch, ClusterId cluster = {})
-      : log_(log), epoch_(epoch), serial_(Raw(cluster) % kStarts) {}
+  // Each claim counts from its own start, given by `seed`. Ids name files and start checksums, so
+  // another cluster's file, or one from before etcd was restored, is not taken for one of its own.
+  CopyIds(LogId log, Epoch epoch, uint64_t seed = 0)
+      : log_(log), epoch_(epoch), start_(seed % kStarts), serial_(start_) {}
 
+  // The serials given out are above the one, and up to the other.
+  uint64_t start() const { return start_; }
+  uint64_t serial() const { return serial_; }
   LogId log() const { return log_; }
   Epoch epoch() const { return epoch_; }
 
@@ -39,6 +42,7 @@ class CopyIds {
 
   LogId log_;
   Epoch epoch_;
+  uint64_t start_;
   uint64_t serial_;
   std::map<CopyId, std::weak_ptr<const CopyId>> drafts_;
 };
