@@ -220,7 +220,7 @@ class AuditedRun:
         wait_for(lambda: all(node["down_for_ms"] is not None for node in self.status(site)["nodes"]
                              if node["name"] in names), f"{names} to be marked down")
         for name in names:
-            self.operate(site, "nodes", "evict", "--accept-loss", name)
+            self.operate(site, "nodes", "evict", name)
 
     def await_whole(self, site: Site) -> None:
         def is_whole() -> bool:
