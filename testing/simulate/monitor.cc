@@ -7,6 +7,7 @@
 #include "cluster/members/landing_streams.h"
 #include "log/owner/formats.h"
 #include "mirror/lander.h"
+#include "storage/blocks/copy_files.h"
 #include "testing/simulate/deployment.h"
 
 namespace harbor::simulate {
@@ -98,9 +99,12 @@ void Monitor::SawEntries(Site& site, LogId log, const Chunk& chunk) {
 
 // A takeover may seal two extents at once.
 void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state) {
+  const auto on_disk = [&site](const Holder& holder) -> uint64_t {
+    return site.node(holder.node).machine.drive().SyncedImage().files[PathOf(holder.copy)].size();
+  };
   for (const Segment& segment : state.segments | std::views::reverse | std::views::take(2)) {
     deployment_.verdict().Require(
-        Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent)),
+        Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent), on_disk),
         "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
         Raw(log), segment.last);
   }

@@ -33,10 +33,13 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
   }
 }
 
-bool SyncedBlocks::IsRightlySealed(const Extent& extent) const {
+bool SyncedBlocks::IsRightlySealed(const Extent& extent,
+                                   const std::function<uint64_t(const Holder&)>& on_disk) const {
   const size_t whole = std::ranges::count_if(extent.holders, [&](const Holder& holder) {
     const auto found = lengths_.find({holder.copy, holder.node});
-    return holder.copy != extent.id || (found != lengths_.end() && found->second >= extent.length);
+    if (holder.copy != extent.id) return true;
+    return (found != lengths_.end() && found->second >= extent.length) ||
+           on_disk(holder) >= extent.length;
   });
   return whole >= extent.code.width();
 }

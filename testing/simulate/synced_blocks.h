@@ -13,7 +13,9 @@ class SyncedBlocks {
   // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
   std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
   // Whether k+m of its holders have confirmed all of it, or are rebuilt ones.
-  bool IsRightlySealed(const Extent& extent) const;
+  // `on_disk` gives the synced length of a copy, since a power cut may have swallowed the answer.
+  bool IsRightlySealed(const Extent& extent,
+                       const std::function<uint64_t(const Holder&)>& on_disk) const;
 
  private:
   // The blocks of stripes that too few holders have confirmed, by extent and offset.
