@@ -14,4 +14,5 @@ each `recover --force` turns to the other history, and `accept-loss` keeps the p
 
 **Wrong guesses** Taking the highest directory picks either history by chance.
 
-**Cost** Until a node with the true directory is up, the old state is served, and the other nodes' copies of the true one are swept.
+**Cost** Until a node with the true directory is up, the old state is served. Meanwhile repair leaves alone any node with a table of an unknown claim
+(`Witnesses.ThatAreOffKeepTheirTablesOnOtherNodes`), but may sweep that history's other copies.

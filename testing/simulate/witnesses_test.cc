@@ -266,6 +266,29 @@ TEST_F(Witnesses, OfAnEpochThatARestoredEtcdGaveOutAgainAreNoGarbage) {
   }
 }
 
+TEST_F(Witnesses, ThatAreOffKeepTheirTablesOnOtherNodes) {
+  Start(QuietSite({1, 2}, 6));
+  scenario_->Write(3);
+  Node& owner = scenario_->Owner(*site_);
+  Nodes others = AllOf(*site_);
+  std::erase(others, &owner);
+  CutPower({others[0]});
+  scenario_->RunFor(5s);
+  // As another claim of this epoch would have left it.
+  const View view = site_->view();
+  const CopyId table{kLog, view.OwnerOf(kLog).epoch, 1, StreamKind::kTable};
+  const AppendBlocks append{table, view.Find(owner.id())->incarnation, 0, Priority::kFlush, "rows"};
+  ASSERT_TRUE(scenario_->Attempt(Call(owner, append)).ok());
+  const auto is_kept = [&] {
+    return std::ranges::count(CopiesOn(owner, kLog, StreamKind::kTable), table) > 0;
+  };
+  scenario_->RunFor(60s);
+  EXPECT_TRUE(is_kept());
+  site_->BootStopped();
+  scenario_->RunFor(60s);
+  EXPECT_FALSE(is_kept());
+}
+
 TEST_F(Witnesses, RecoverKeepsTheDutiesThatARestoredEtcdLacks) {
   Start(QuietSite({1, 2}, 7));
   scenario_->Write(3);

@@ -27,6 +27,23 @@ Ancestor OwnDirectories(const CopyIds& ids) {
   return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
 }
 
+// Only a claim with a directory writes tables, so this one's may be on a node that is down.
+bool HintsAtWitness(const CopyId& copy, const Lineage& ancestors) {
+  const Ancestor& own = ancestors.back();
+  const auto may_have_written = [&](const Ancestor& one) {
+    return copy.epoch == one.last.epoch && copy.serial >= one.first_serial &&
+           (&one != &own || own.Has(copy));
+  };
+  return copy.kind == StreamKind::kTable && copy.epoch > ancestors.front().last.epoch &&
+         std::ranges::none_of(ancestors, may_have_written);
+}
+
+bool AnyNodeIsDown(const View& view) {
+  return std::ranges::any_of(view.members, [](const auto& one) {
+    return !one.second.up && one.second.duty != Duty::kEvicted;
+  });
+}
+
 Callee AnyProcessOf(const Cluster& cluster, NodeId node) {
   Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(node));
   callee.party.incarnation = {};
@@ -195,9 +212,11 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   for (const StoredCopy& copy : list.copies) {
     if (IsStranger(copy.id, ancestors)) strangers.push_back(copy.id);
   }
-  if (strangers.empty()) co_return true;
+  const auto hints = [&](const StoredCopy& copy) { return HintsAtWitness(copy.id, ancestors); };
+  const bool has_hint = std::ranges::any_of(list.copies, hints);
+  if (strangers.empty() && !has_hint) co_return true;
   // A later epoch's is most likely an heir's.
-  const bool is_later = strangers.back().epoch > context.claim.epoch();
+  const bool is_later = !strangers.empty() && strangers.back().epoch > context.claim.epoch();
   if (is_later && !(co_await Try(context.claim.Confirm())).ok()) co_return false;
 
   Candidates candidates = co_await AskAllNodes(context, ancestors);
@@ -206,7 +225,7 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   }
   auto doubt = co_await Try(FindWitness(context, std::move(candidates)));
   if (!doubt.ok()) co_return false;
-  if (!*doubt) co_return true;
+  if (!*doubt) co_return !(has_hint && AnyNodeIsDown(context.cluster.view()));
   co_await StopLog(context, std::move(**doubt));
   co_return false;
 }
