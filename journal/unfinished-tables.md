@@ -28,7 +28,7 @@ bug `weakened-table`.
 false. Repair already had a kind of extent that it watches but cannot rebuild: the open ones, whose writers it asks to move on. Unfinished extents are now listed
 with those, and the request makes the table's writer store one again. Nothing new is stored.
 
-**Left:** holders can go while the directory's own commit is stalled, when repair is stalled too.
+**Left:** while the directory's own commit is stalled, repair is stalled too. Holders that go then are [now seen](bugs/table-is-lost-while-its-commit-stalls.md).
 
 **Not repeated at full size.** The run that was meant to do so offered no load: its clients were started a second after their common start time, and
 refused. Nobody looked until it had ended, and there was no machine time for another. Its faults did run, on 133 GB of still data, and left no stripe unreadable.

@@ -23,11 +23,18 @@ class Table final : public FileStore::TableWriter {
     co_await Mend();
     Edit::WriteFile write{.name = std::move(name)};
     std::vector<Draft> drafts;
-    for (const Held& part : std::exchange(parts_, {})) {
+    // Repair sees them for as long as they are held, and the commit may stall.
+    const std::vector<Held> parts = std::exchange(parts_, {});
+    for (const Held& part : parts) {
       write.extents.push_back(part->stored.extent);
       drafts.push_back(part->stored.draft);
     }
     co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts)).Get();
+    for (const Held& part : parts) {
+      const Extent& extent = part->stored.extent;
+      // Throws if it was lost meanwhile, so that the engine keeps the tables that it replaces.
+      if (HoldersThatLeft(extent) > extent.code.m) co_await Read(extent);
+    }
   }
 
  private:
@@ -49,22 +56,28 @@ class Table final : public FileStore::TableWriter {
   }
 
   // A holder that has restarted may have done so on a new disk.
-  Held* FindWeakened() {
-    const auto has_left = [this](const Holder& holder) {
+  size_t HoldersThatLeft(const Extent& extent) const {
+    return std::ranges::count_if(extent.holders, [this](const Holder& holder) {
       return !context_.cluster.StillRuns(holder.node, holder.incarnation);
-    };
+    });
+  }
+
+  Held* FindWeakened() {
     for (Held& part : parts_) {
-      if (part->abandoned || std::ranges::any_of(part->stored.extent.holders, has_left))
-        return &part;
+      if (part->abandoned || HoldersThatLeft(part->stored.extent) > 0) return &part;
     }
     return nullptr;
+  }
+
+  Task<Bytes> Read(const Extent& extent) {
+    return ReadTableExtent(context_.cluster, extent, 0, extent.payload_bytes, priority_,
+                           context_.ReportDamage());
   }
 
   // Throws if too much is lost. The engine then starts again from the files that it had.
   Task<> Rewrite(Held& part) {
     const Extent old = part->stored.extent;
-    Bytes payload = co_await ReadTableExtent(context_.cluster, old, 0, old.payload_bytes, priority_,
-                                             context_.ReportDamage());
+    Bytes payload = co_await Read(old);
     part = co_await Store(std::move(payload), kRewriteSpeedup);
     context_.Release(old.holders);
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/runtime/promise.h"
+#include "storage/blocks/messages.h"
 #include "testing/fakes/log_rig.h"
 
 namespace harbor {
@@ -33,6 +35,23 @@ class SlowTable : public testing::Test {
     return added.ok() ? rig.world.Run(Try(table->Finish("1.sst"))) : added;
   }
 
+  Future<> FinishWithAStalledCommit() {
+    rig.world.fabric().intercept = [](const sim::Fabric::Message& message) {
+      return sim::Fabric::Fate{
+          .lost = message.method == AppendBlocks::kMethod && message.reply == nullptr &&
+                  Unpack<AppendBlocks>(message.request).copy.kind == StreamKind::kDirectory};
+    };
+    const Future<> finished = Start(scope, table->Finish("1.sst"));
+    rig.world.RunFor(100ms);
+    return finished;
+  }
+
+  void ReplaceHolders(const Extent& extent, size_t holders) {
+    for (size_t i = 0; i < holders; ++i) {
+      Replace(rig.HolderOf(extent, i));
+    }
+  }
+
   LogRig rig{{3, 2}, 30};
   const std::unique_ptr<LogContext> context = rig.Win();
   const std::unique_ptr<OpenLog> open_log = rig.Open(*context);
@@ -40,6 +59,7 @@ class SlowTable : public testing::Test {
   const std::unique_ptr<FileStore::TableWriter> table = files.NewTable();
   const Bytes first = RandomBytes(rig.world.rng(), 50'000);
   const Bytes second = RandomBytes(rig.world.rng(), 50'000);
+  Scope scope;
 };
 
 TEST_F(SlowTable, SurvivesMLossesFromTheMomentThatItIsFinished) {
@@ -100,6 +120,37 @@ TEST_F(SlowTable, IsScrubbedAndStoredAgainIfDamaged) {
   EXPECT_FALSE(open_log->state().extents.contains(extent.id));
   EXPECT_EQ(rig.world.Run(open_log->repair->Scrub()).copies_damaged, 0);
   EXPECT_EQ(rig.world.Run(files.Read("1.sst", 0, kMiB, Priority::kRead)), first + second);
+}
+
+TEST_F(SlowTable, CountsAsDegradedWhileItsCommitIsStalled) {
+  const Extent extent = context->unfinished.List().at(0);
+  const Future<> finished = FinishWithAStalledCommit();
+  ReplaceHolders(extent, 1);
+  ASSERT_FALSE(finished.ready());
+  EXPECT_GE(open_log->repair->health().stripes_by_lost[1], extent.stripes);
+}
+
+TEST_F(SlowTable, IsNeverFinishedIfItsHoldersWereReplacedWhileItsCommitWasStalled) {
+  const Extent extent = context->unfinished.List().at(0);
+  const Future<> finished = FinishWithAStalledCommit();
+  ReplaceHolders(extent, 3);
+  ASSERT_FALSE(finished.ready());
+  rig.world.fabric().intercept = nullptr;
+  EXPECT_TRUE(rig.world.Run(Try(finished.Get())).Is(Fault::kUnavailable));
+}
+
+TEST_F(SlowTable, IsFinishedIfItsHoldersOnlyRestartedWhileItsCommitWasStalled) {
+  const Extent extent = context->unfinished.List().at(0);
+  const Future<> finished = FinishWithAStalledCommit();
+  for (size_t i = 0; i < 3; ++i) {
+    rig.Kill(rig.HolderOf(extent, i));
+    rig.Start(rig.HolderOf(extent, i));
+  }
+  rig.world.RunFor(10s);
+  ASSERT_FALSE(finished.ready());
+  rig.world.fabric().intercept = nullptr;
+  ASSERT_TRUE(rig.world.Run(Try(finished.Get())).ok());
+  EXPECT_EQ(rig.world.Run(files.Read("1.sst", 0, kMiB, Priority::kRead)), first);
 }
 
 TEST_F(SlowTable, IsWrittenOnceIfNoHolderLeaves) {
