@@ -47,6 +47,6 @@ still go whole, since that is cheaper than a read on each site. An export of dif
 ## What remains
 
 - The primary still reads the whole string for each `APPEND`.
-- A flush that cannot read a patched row fails, and the state is opened again, as after a failed compaction.
+- A flush that cannot read a patched row [for over a minute](bugs/flush-gives-up-on-a-patched-row.md) fails, and the state is opened again, as after a failed compaction.
 - `HSCAN` does not count deleted fields.
 - Once a log has had a hash, `SET` looks for one under its key until the next takeover. The old sweep noticed sooner that none was left.

@@ -78,7 +78,9 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
     if (FetchedRows easy = fetcher_.GetEasy(row_key); !easy.empty()) {
       return std::move(easy.begin()->second);
     }
-    const ScopedRole role(ThreadRole::kReader);
+    // A flush that needs a patched row waits out failing reads, as it does for its own tables.
+    const bool flushing = thread_role == ThreadRole::kFlusher;
+    const ScopedRole role(flushing ? ThreadRole::kFlusher : ThreadRole::kReader);
     std::optional<Bytes> value;
     CheckRead(TryGet(row_key, value));
     return value;

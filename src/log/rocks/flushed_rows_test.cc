@@ -1,5 +1,6 @@
 #include "log/rocks/flushed_rows.h"
 
+#include "core/runtime/promise.h"
 #include "log/rocks/rocks_engine.h"
 #include "log/state/scan_page.h"
 #include "testing/fakes/engine_fixture.h"
@@ -83,6 +84,22 @@ TEST_F(FlushedRowsTest, CompactionSparesAStringThatAPatchRenewed) {
     EXPECT_EQ(Get("sk"), "\x63v");
     Flush();
   }
+}
+
+TEST_F(FlushedRowsTest, AFlushOutlastsFailingReadsOfAPatchedRow) {
+  Bytes value(100 * kKiB, '\0');
+  std::ranges::generate(value, std::ref(random_));
+  Apply({{.kind = kPutString, .key = "k", .value = value}});
+  Flush();
+  Apply({{.kind = kPutRange, .key = "k", .value = "w", .offset = 0, .size = value.size()}});
+  store_.reads_fail = true;
+  const uint64_t reads = store_.reads;
+  Scope scope;
+  const Future<> flushed = Start(scope, engine_->Flush());
+  RunUntil([&] { return store_.reads >= reads + 5 || flushed.ready(); });
+  store_.reads_fail = false;
+  ASSERT_TRUE(loop_.Run(Try(flushed.Get())).ok());
+  EXPECT_TRUE(Get("sk") == Bytes("\0w", 2) + value.substr(1));
 }
 
 TEST_F(FlushedRowsTest, OnlyALargeHashTakesARangeDelete) {
