@@ -64,7 +64,6 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
 - The manifest's limit is fixed while a log is open. A log whose list of tables outgrows it rewrites the list at each change
   until its next handoff. From empty, that takes about 2,000 tables with short keys, or 130 with keys of 1 KiB.
 - RocksDB rewrites each table once it is 30 days old, since we have a compaction filter. That also drops expired strings.
-- A full read of the view does not go through etcd's log, so the bug above could make it stale. Views decide only when to act.
 - A member cut off from its leader ends its watches after about 5 s. Nodes that follow it see changes that much later.
 - `harbor status` does not show etcd's quota alarm. The [runbook](../docs/runbook.md#etcd-is-lost) has the cure.
 - Linux can forget a write error on a closed file that it evicts before our sync. The copy then fails its checksum, and is one of

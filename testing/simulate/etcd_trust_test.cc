@@ -91,6 +91,22 @@ TEST(UnsealedRecords, OpenAndGetTheirChecksums) {
   }
 }
 
+TEST(StaleReplies, NeverPassForAFullReadOfTheView) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.Write();
+  site.etcd().stale_reply_chance = 0.5;
+  int answered = 0;
+  for (int step = 0; step < 100; ++step) {
+    site.ChangeSettings([](Settings& /*settings*/) {});
+    auto view = scenario.Attempt(ReadView(site.admin().meta()));
+    if (!view.ok()) continue;
+    ++answered;
+    EXPECT_EQ(view->settings.version, site.view().settings.version);
+  }
+  EXPECT_GT(answered, 50);
+}
+
 TEST(StaleReplies, NeitherStopANodeFollowingNorTakeItsViewBack) {
   for (const double chance : {0.5, 1.0}) {
     Scenario scenario(QuietSite({1, 2}, 4));
