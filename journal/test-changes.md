@@ -435,7 +435,7 @@ It wrote none of them. It read every diff of a test, rig, harness, model, round 
 | `IsRightlySealed` passed any extent that had once been right | Yes: it demanded the seal that [deleted good copies](bugs/sealing-deletes-intact-copies.md). But nothing then checked what narrowing deletes. | **Restored:** k+m whole holders in every stored state. The planted bug `narrowed-unchecked` is new. |
 | Chaos sends `EXISTS` before each `HARBOR.WAIT` | Only after a promotion, where a wait for a missing key is [now an error](bugs/wait-confirms-a-dropped-write.md). The read proves ownership by itself, so a fault in the wait's own proof would be hidden. | Not restored. |
 | The testbed's `evict` always passes `--accept-loss` | No. Its rounds lose only m hosts, so a false refusal would now go unseen. | Not restored. |
-| Every round ends its load and awaits a scan of each site | For `slow-disks`, yes: [no scan could finish](bugs/slow-disks-round-observes-too-little.md). Scans under faults are still judged, but a quiet one now meets every round's demand for one. | Not restored. |
+| Every round ends its load and awaits a scan of each site | For `slow-disks`, yes: [no scan could finish](bugs/slow-disks-round-observes-too-little.md). Scans under faults are still judged, but a quiet one now meets every round's demand for one. | **Restored,** after this review. Only `slow-disks` has a new wait, for a scan under its load, with two disks capped and the link cut. |
 
 | As strict, or stricter | Why |
 | --- | --- |

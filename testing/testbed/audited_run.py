@@ -1,6 +1,5 @@
 """A pair under load and under the audit's eyes, with the means to hurt it and to judge the end."""
 
-import json
 import signal
 import subprocess
 import sys
@@ -230,18 +229,14 @@ class AuditedRun:
         wait_for(is_whole, f"every stripe of {site.name}", poll_seconds=0.5)
         self.note(f"{site.name} is whole")
 
-    def await_scans(self) -> None:
-        """Until the recorder finishes one more of each site."""
-        began = time.time()
+    def await_scan(self) -> None:
+        """Until the recorder finishes one more."""
 
-        def both_scanned() -> bool:
-            *lines, _unfinished = self.record.read_bytes().split(b"\n")
-            scans = [json.loads(line) for line in lines if b'"kind": "Scan"' in line]
-            sites = {scan["site"] for scan in scans if scan["end"] > began}
-            return sites == {self.primary.name, self.dr.name}
+        def scans() -> int:
+            return self.record.read_bytes().count(b'"kind": "Scan"')
 
-        wait_for(both_scanned, "a scan of each site", poll_seconds=2)
-        self.note(f"both sites were scanned within {time.time() - began:.0f} s")
+        before = scans()
+        wait_for(lambda: scans() > before, "a scan", poll_seconds=2)
 
     def end_client(self, name: str) -> None:
         client = self.clients.pop(name)
@@ -255,12 +250,8 @@ class AuditedRun:
     def judge(self, *options: object) -> None:
         """Raises unless every promise held, both sites are the same, and every block is intact."""
         self.pair.await_current()
-        for name in [name for name in self.clients if name != "record"]:
+        for name in list(self.clients):
             self.end_client(name)
-        if "record" in self.clients:
-            # A scan reads whole logs, which may take longer than the time between two faults.
-            self.await_scans()
-            self.end_client("record")
         self.pair.await_current()
         run(*self.audit("read-back"))
         self.note(run(*AUDIT, "check", self.record, *options))

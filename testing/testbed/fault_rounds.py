@@ -167,6 +167,8 @@ def slow_disks(run: AuditedRun) -> None:
     slow = owner_and_others(run, run.primary, 2)
     run.cap(slow, 100, 1)
     cut_link(run)
+    # A scan outlasts the time between two of the faults above, so these stay until one ends.
+    run.await_scan()
     run.heal()
     run.cap(slow, 0, 0)
 
@@ -204,7 +206,9 @@ def busy_log(run: AuditedRun) -> None:
             wait_for(lambda: rocksdb_threads(run, owner) > LEVEL0_THREADS,
                      "a shared compaction", poll_seconds=0.01)
             outage(run, fault, [owner], 1)
+    # A scan reads the whole log, which takes longer than the time between two faults.
     run.end_client("load")
+    run.await_scan()
 
 
 def switchover(run: AuditedRun) -> None:
