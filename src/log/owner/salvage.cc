@@ -60,7 +60,10 @@ void ApplySalvage(DirectoryState& state, const Salvage& salvage, std::span<const
   }
   // A log that is going back takes no trims. The sweep finds the copies that this lets go of.
   state.rewind_to.reset();
+  // No peer has confirmed what this trim takes.
+  const auto confirmed = state.trimmed_for;
   state.Apply({.trim = trim});
+  state.trimmed_for = confirmed;
   if (salvage.last == UINT64_MAX) return;
   state.rewind_to = salvage.last;
   state.grant = {};

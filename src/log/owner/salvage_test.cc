@@ -39,6 +39,16 @@ TEST(Salvage, LostEntriesBeforeACheckpointCostOnlyATrim) {
   EXPECT_FALSE(state.rewind_to);
 }
 
+// A standby would take that for entries that it had confirmed and lost.
+TEST(Salvage, IsNoTrimOnAPeersWord) {
+  DirectoryState state = WithSegments(3);
+  state.settings.peers = {{.name = "dr", .id = ClusterId{9}}};
+  state.Apply({.checkpoint = Checkpoint{20, {22}}});
+  const std::array lost = {IdOf(0)};
+  ApplySalvage(state, *PlanSalvage(state, lost), lost);
+  EXPECT_EQ(state.trimmed_for[ClusterId{9}], 0);
+}
+
 TEST(Salvage, NothingIsLeftWithoutTheFirstEntriesOrACheckpoint) {
   EXPECT_FALSE(PlanSalvage(WithSegments(3), std::array{IdOf(0)}));
 }
