@@ -4,10 +4,14 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Open
 
+- [A full standby takes no deletes, and trims what a consistent promotion needs (open)](full-standby-cannot-free-itself.md)
 - [Large reads hold up small ones (open)](large-reads-hold-up-small-ones.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [One entry of HARBOR.LOG passes the limit on replies (open)](log-page-passes-the-reply-limit.md)
 - [After a boot with no peer, keys that expire are refused for two minutes (open)](new-keys-are-in-doubt-after-a-boot.md)
+- [A peer whose nodes were all replaced during a cut is not found again (open)](peer-replaced-during-a-cut-is-not-found.md)
+- [One closed log with no mark blocks the promotion of all (open)](unmarked-closed-log-blocks-promotion.md)
+- [An unrelated primary with the same name and peer stops (open)](unrelated-primary-of-one-name-stops.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -82,6 +86,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [An accepted release of etcd lost acknowledged writes](accepted-old-etcd-loses-acknowledged-writes.md)
 - [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
+- [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
 - [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
 
@@ -151,6 +156,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## Others
 
 - [An aborted transaction kept the effects of commands without keys](aborted-transaction-keeps-keyless-effects.md)
+- [A loss that the primary accepted stopped its intact standby](accepted-loss-stops-the-intact-standby.md)
 - [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
 - [A brief lack of room tore the export](brief-lack-of-room-tears-the-export.md)
 - [After a clean stop, logs waited for one node that stayed off](clean-stop-needs-every-node.md)
@@ -164,12 +170,16 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
 - [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
+- [One failed read of a patched string reopened a log's state](flush-gives-up-on-a-patched-row.md)
 - [A write error that Linux forgot lost appends silently](forgotten-write-error.md)
+- [A full read of the view was thought to be stale at times (it is not)](full-read-of-the-view-may-be-stale.md)
 - [A half-sent request behind a wait never timed out](half-sent-request-behind-a-wait.md)
 - [One page of HSCAN walked any number of deleted fields](hscan-walks-deleted-fields.md)
 - [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
+- [One machine with its old disk stopped a rebuilt standby](old-machine-stops-a-rebuilt-site.md)
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
+- [Orphaned copies were thought to outlast frequent handoffs (they do not)](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
@@ -179,13 +189,17 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
+- [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
+- [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
+- [The simulator took a lost answer for a lost copy](simulator-took-a-lost-answer-for-a-lost-copy.md)
 - [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
 - [With a small reserve, the space of deleted keys never returned](small-reserve-never-frees-space.md)
 - [A standby aborts when a revocation is fenced](standby-aborts-when-revocation-is-fenced.md)
 - [A filtered copy was said to lose nothing](status-says-a-filtered-copy-would-lose-nothing.md)
 - [A log that could not commit was handed to a node whose disk took no writes](stuck-log-is-handed-over.md)
+- [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
 - [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)

@@ -1,5 +1,7 @@
 #include "node/earlier_cluster.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "log/owner/witnesses.h"
@@ -53,6 +55,13 @@ Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed) {
          !std::ranges::all_of(listed, has_joined)) {
     co_await Sleep(kLookInterval);
     veteran = co_await FindVeteran(cluster.network(), cluster.view(), listed);
+  }
+  // A cluster whose history comes from a peer gives no false nil, and may be the only copy.
+  const Settings& settings = cluster.settings();
+  if (veteran && (settings.role == Role::kStandby || settings.founder() != settings.id)) {
+    spdlog::warn("{} has the disk of an earlier cluster, and stays down until that is emptied",
+                 veteran->member.name);
+    veteran.reset();
   }
   for (uint32_t log = 0; veteran && log < cluster.settings().logs;) {
     const Pointer::Doubt doubt{

@@ -12,7 +12,7 @@ namespace harbor {
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed);
 
 // Goes on asking the nodes of `listed` until all have joined. Stops every log if one has been in
-// another cluster. Never ends.
+// another cluster, and this one has begun a history of its own. Never ends.
 Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed);
 
 }  // namespace harbor
