@@ -146,7 +146,7 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
   const Position last = co_await open_log.ConfirmLast();
   const DirectoryState& state = open_log.state();
   Recalled answer{.reign = ReignOf(open_log), .history = state.history, .last = last};
-  answer.has_other_source = has_other_source || state.origin.name != request.name;
+  answer.has_other_source = has_other_source || state.sole_source != request.route.from;
   const bool is_forgotten = state.history.At(request.last) == nullptr;
   if (request.last <= last && (is_forgotten || state.history.Has(request.last, request.term))) {
     const auto trimmed = state.trimmed_for.find(request.route.from);

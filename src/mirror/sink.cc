@@ -147,6 +147,11 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
 // Yields no run for a repeat. Landed entries may be absorbed at any moment, even in the log's turn.
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   CheckTakesEntries(batch.reign, committer_.end().position);
+  // Even for a repeat, since its receipt lets that source land entries without this sink.
+  if (const ClusterId sole = open_log_.state().sole_source;
+      sole != ClusterId{} && sole != batch.route.from) {
+    co_await open_log_.directory->Commit({.sole_source = ClusterId{}}).Get();
+  }
   if (const Grant& grant = open_log_.state().grant; grant && batch.term.id == grant.term) {
     // The source sends no batch here before those ahead of it are here or have landed.
     if (batch.chunk.first > committer_.end().position + 1) {
@@ -183,9 +188,11 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     Term term = resumes ? *open_log_.state().history.At(end) : batch.term;
     if (!resumes && term.first != end + 1) Fail(Fault::kInvalid, "a batch skips its term's start");
     // A term with no entries yet is harmless: the next takeover or the next term drops it.
-    co_await open_log_.directory
-        ->Commit({.term = std::move(term), .origin = OriginOf(batch.route.from, batch.filter)})
-        .Get();
+    const ClusterId source = batch.route.from;
+    Edit edit{.term = std::move(term),
+              .origin = OriginOf(source, batch.filter),
+              .sole_source = HasOtherSource(source) ? ClusterId{} : source};
+    co_await open_log_.directory->Commit(std::move(edit)).Get();
   }
   // Decompressing and the term's edit let other tasks run.
   const DirectoryState& state = open_log_.state();

@@ -74,7 +74,8 @@ Task<> Sink::BeginSeed(const SeedRows& piece) {
                          .ready_at = piece.start.position,
                          .ready_term = piece.history.terms.back().id},
             .history = piece.history,
-            .widening = piece.widening};
+            .widening = piece.widening,
+            .sole_source = piece.route.from};
   co_await open_log_.directory->Commit(std::move(edit)).Get();
   open_log_.writer->StartAfter(piece.start);
 }

@@ -137,6 +137,35 @@ TEST(LostEnd, StopsARelayWhenItsPeerComesIntoReach) {
   ExpectStopped(scenario, scenario.dr(), "cluster far knows");
 }
 
+TEST(LostEnd, IsNotHeldAgainstARelayWhosePeerHadTheRestFromThePrimary) {
+  Scenario scenario(Quiet(Topology::kChain));
+  Site& far = scenario.site("far");
+  const Position relayed = scenario.Write(3);
+  AwaitFar(scenario, relayed);
+  scenario.world().fabric().Cut("primary", "dr");
+  const Peer direct = scenario.dr().view().settings.peers.front();
+  scenario.primary().ChangeSettings([&](Settings& settings) { settings.peers.push_back(direct); });
+  scenario.AwaitWatermark(scenario.Write(3), "far");
+  CutPower(scenario.primary());
+  Restart(scenario, far);
+  CutPower(scenario.dr());
+  scenario.dr().BootStopped();
+  scenario.RunFor(20s);
+  ASSERT_NE(scenario.dr().Owner(kLog), nullptr) << scenario.Describe();
+  EXPECT_EQ(scenario.ReadAll(scenario.dr()), relayed);
+}
+
+TEST(LostEnd, OfARelayIsKnownToAPeerThatHasRestarted) {
+  Scenario scenario(Quiet(Topology::kChain));
+  AwaitFar(scenario, scenario.Write(3));
+  const auto restore = BackUp(scenario, scenario.dr());
+  AwaitFar(scenario, scenario.Write(3));
+  CutPower(scenario.primary());
+  Restart(scenario, scenario.site("far"));
+  restore();
+  ExpectStopped(scenario, scenario.dr(), "cluster far knows");
+}
+
 TEST(LostEnd, StopsAPrimaryWhenItsPeerReturnsUntilItIsAccepted) {
   Scenario scenario(Quiet());
   Site& primary = scenario.primary();

@@ -166,6 +166,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.replace_holder) ApplyReplace(*this, *edit.replace_holder, loose);
   if (edit.narrow) ApplyNarrow(*this, *edit.narrow, loose);
   if (edit.origin) origin = *edit.origin;
+  if (edit.sole_source) sole_source = *edit.sole_source;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);
     trimmed = *edit.start_after;

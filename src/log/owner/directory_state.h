@@ -141,8 +141,10 @@ struct Edit {
   // What a seed takes over from its source.
   std::optional<History> history;
   std::optional<Widening> widening;
+  std::optional<ClusterId> sole_source;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
-                origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening);
+                origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
+                sole_source);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -167,6 +169,7 @@ struct DirectoryState {
   Lineage ancestors;  // Ends with the beginning of the claim that wrote this.
   std::map<ClusterId, Position> trimmed_for;  // How far it was trimmed on each peer's word.
   std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
+  ClusterId sole_source{};  // The cluster that shipped all of the last term, or 0 if unknown.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -190,7 +193,8 @@ struct DirectoryState {
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
-                rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end);
+                rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
+                sole_source);
 };
 
 }  // namespace harbor
