@@ -1,5 +1,6 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -136,6 +137,34 @@ TEST_P(UnsureKeysOfAStandby, GetAnErrorUntilTheirStripeIsAtFullWidth) {
   scenario.dr().BootStopped();
   EXPECT_GT(scenario.ReadAll(scenario.dr()), covered);
   scenario.Finish();
+}
+
+// The last landing stripe misses `missed` nodes. After a power cut, four others stay off.
+Result<Position> ReadWithFourNodesOff(size_t missed) {
+  Scenario scenario(NarrowStandby(kWide, /*landing=*/true));
+  Site& dr = scenario.dr();
+  for (int i = 0; i < 20; ++i) {
+    scenario.AwaitWatermark(scenario.Write());
+  }
+  scenario.RunFor(3s);
+  const std::vector<Node*> away = TearAndRestart(scenario, dr, missed);
+  size_t off = 0;
+  for (Node& node : dr.nodes()) {
+    if (std::ranges::count(away, &node) > 0) {
+      dr.Boot(node);
+    } else if (off++ < kWide.m) {
+      node.machine.LosePower();
+    }
+  }
+  scenario.RunFor(30s);
+  return scenario.TryOnce(dr, kReadAll);
+}
+
+// See journal/bugs/power-cut-leaves-confirmed-keys-unreadable.md.
+TEST(OpenBug, ATornLandingStripeHidesConfirmedKeysWhileFourNodesAreOff) {
+  EXPECT_TRUE(ReadWithFourNodesOff(0).ok());
+  const Result<Position> read = ReadWithFourNodesOff(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.ok()) << read.error().what(), "too few disks");
 }
 
 }  // namespace
