@@ -8,25 +8,25 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | Caveat of 0.2.0 | Now |
 | --- | --- |
 | Disks keep what they sync, and no process is hostile | **Inherent** for disks: if all lie, nothing is left. Hostile processes are outside the [design](who-answered.md#calls). **Open:** any trusted peer may ship to a standby. |
-| Operators must not evict a node that may return, restore etcd, or misuse `--new` | **Fixed** for [eviction](bugs/evicting-paused-nodes-loses-data-for-good.md), which needs consent, and a [restored etcd](bugs/restored-etcd-rolls-logs-back.md), which stops logs. **Open:** [`--new`](bugs/returning-etcd-member-wedges-rebuilt-etcd.md) is taken at its word. |
+| Operators must not evict a node that may return, restore etcd, or misuse `--new` | **Fixed** for [eviction](bugs/evicting-paused-nodes-loses-data-for-good.md), which needs consent, and a [restored etcd](bugs/restored-etcd-rolls-logs-back.md), which stops logs once a node with the true directory answers. **Open:** until then the old state is served, and [`--new`](bugs/returning-etcd-member-wedges-rebuilt-etcd.md) is taken at its word. |
 | A filtered peer covers only its keys | **Inherent:** it is sent no others. `status` [now says so](bugs/status-says-a-filtered-copy-would-lose-nothing.md). |
 | Two standbys of one name are not told apart | **[Fixed](bugs/twin-standby-takes-confirmed-writes.md).** A copy of a standby's disks and etcd is **inherent**: it holds all that the original could show. |
 | `promote --consistent` and `rejoin` drop entries | **Inherent:** one moment, or one history, means dropping what lies beyond it. Both export it. |
 | An entry read below full width may vanish with etcd | **[Fixed](bugs/entry-shown-below-full-width-vanishes.md)** on a standby. **Open** on a `3x` primary, with a test that is expected to fail. |
 | Positions agree only with no fork; a seed serves no reads | **Inherent:** two primaries out of touch number their own entries, and half a seed cannot tell a missing key from one to come. |
-| A resent command may count twice; overload gives unknown outcomes | **Inherent:** the protocol gives a command no id. The [overload](results-0.2.0.md) is **open**: it has not been measured again. |
-| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer. |
+| A resent command may count twice; overload gives unknown outcomes | **Inherent:** the protocol gives a command no id. The [overload](results-0.2.0.md) is **open** until its run is repeated with the fix. |
+| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer, and [new keys are in doubt](bugs/new-keys-are-in-doubt-after-a-boot.md) too. |
 | A loss past m with no trace goes unnoticed | **Fixed** where there is a trace: a [damaged block](bugs/damaged-end-read-as-never-written.md), a [peer](bugs/peers-that-answer-miss-a-lost-end.md), or [etcd's mark](bugs/forced-recover-forgets-a-known-loss.md). The rest is **inherent**: it leaves what a torn write does. `accept-loss` is the operator's consent. |
 | Another cluster's files may be served | **Inherent** for files of 0.1.0, which [name no cluster](who-answered.md#disks). **Open** for files that are there at a `recover`. |
 | A rebuilt or old primary answers while cut off, and an old one until it rejoins | **Fixed** once [either](bugs/rebuilt-primary-in-touch-answers-nil.md) [is in touch](bugs/deposed-primary-serves-old-data.md). **Inherent** while cut off: to ask first, writes would wait on DR. |
 | A primary that is full of unshipped log refuses writes | **Inherent:** the only other way is to skip entries. |
 | A takeover waits 1 s for DR, a new primary 3 s, and `switchover` 5 s | **Inherent** in asking: they are the bounds on finding a [lost end](lost-tails.md) or an [earlier primary](one-history.md), and on draining. A pause that [outlasted its bound](bugs/switchover-leaves-writes-paused.md) is fixed. |
 | A disaster loses what is above the watermark; nothing ships during an upgrade; a promoted site is alone | **Inherent** while writes do not wait on DR, and with one site left. **Open:** shipping between two releases. |
-| Order holds only within a log | **Inherent** in logs that ship independently. `promote --consistent` is **[fixed](bugs/consistent-promotion-mixes-two-sites-clocks.md)** across boots and reigns. A full standby [must trim](going-back.md#a-checkpoint-on-a-standby) what it needs. |
+| Order holds only within a log | **Inherent** in logs that ship independently. `promote --consistent` is **[fixed](bugs/consistent-promotion-mixes-two-sites-clocks.md)** across boots and reigns. **Open:** a full standby [trims](bugs/full-standby-cannot-free-itself.md) what it needs. |
 | Promotion needs an operator, 14 nodes, etcd, a whole seed, the files and enough cores | **Inherent:** DR cannot tell a dead primary from a cut link, and a stripe needs k+m nodes. The rest is what any site needs to run. |
-| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **Open** for `3x`: [a fix exists](torn-stripes.md#can-3x-be-helped) on five nodes or more. |
+| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **Open** for `3x`: [a fix exists](torn-stripes.md#can-3x-be-helped) on five nodes or more. A standby may also [refuse some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md), which is **open**. |
 | Only strings and hashes; a fixed number of logs | **Open,** as features. Neither loses data or answers wrongly. |
-| No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. |
+| No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. That a full standby [cannot free itself](bugs/full-standby-cannot-free-itself.md) is **open**. |
 | Repair keeps a floor whatever the lag; long rebuilds are unmeasured | The floor is a [choice](repair-pace.md): without it a lagging site never repairs. The measurements are **open**. |
 | A down node waits `repair.delay`; an unfinished table stays degraded; damage is forgotten with its owner | The delay is **inherent** in not knowing whether a node returns, and is a setting. The other two are **open**, though the scrub [now finds](bugs/scrub-misses-its-round.md) damage again within a period. |
 | No change of owner while etcd is down; a silent machine costs a second | **Inherent** while etcd decides owners, and since silence takes time to tell from delay. |
@@ -45,7 +45,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | `storage.disk_limit` just after a start | **[Fixed](bugs/disk-limit-passed-at-start.md).** |
 | What ends a watermark, or shrinks a prefix | **Fixed:** a watermark ends at a promotion, a standby [shows only what stays](bugs/entry-shown-below-full-width-vanishes.md), and `accept-loss` acts only past the tolerance. |
 | The peer "serves every entry", but trims them | **Fixed:** the promise says that their effects remain. |
-| Reads go on down to k holders | **Open:** not on `3x` after a power cut, nor for an [unsure last stripe](bugs/entry-shown-below-full-width-vanishes.md), nor one [too large for etcd](bugs/last-stripe-below-full-width.md). |
+| Reads go on down to k holders | The manual now names the exceptions, which are **open**: not on `3x` after a power cut, nor for an [unsure last stripe](bugs/entry-shown-below-full-width-vanishes.md), nor one [too large for etcd](bugs/last-stripe-below-full-width.md). |
 | When a silent node is marked down | **Fixed:** the setting's line gives the range. |
 | Commands without keys stand after `EXECABORT` | **[Fixed](bugs/aborted-transaction-keeps-keyless-effects.md).** |
 | The oldest etcd | **[Fixed](bugs/accepted-old-etcd-loses-acknowledged-writes.md).** 3.5 and later are still untested. |

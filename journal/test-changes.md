@@ -430,19 +430,19 @@ A model that wrote none of those three read their diffs, and agrees with each. I
 
 It wrote none of them. It read every diff of a test, rig, harness, model, round and planted bug that 0.2.0 had, and ran none. No person has reviewed this.
 
-| Weaker | Was the old one wrong? | Now |
+| Was weaker | Was the old one wrong? | Now |
 | --- | --- | --- |
-| `IsRightlySealed` passed any extent that had once been right | Yes: it demanded the seal that [deleted good copies](bugs/sealing-deletes-intact-copies.md). But nothing then checked what narrowing deletes. | **Restored:** k+m whole holders in every stored state. The planted bug `narrowed-unchecked` is new. |
-| Chaos sends `EXISTS` before each `HARBOR.WAIT` | Only after a promotion, where a wait for a missing key is [now an error](bugs/wait-confirms-a-dropped-write.md). The read proves ownership by itself, so a fault in the wait's own proof would be hidden. | Not restored. |
-| The testbed's `evict` always passes `--accept-loss` | No. Its rounds lose only m hosts, so a false refusal would now go unseen. | Not restored. |
-| Every round ends its load and awaits a scan of each site | For `slow-disks`, yes: [no scan could finish](bugs/slow-disks-round-observes-too-little.md). Scans under faults are still judged, but a quiet one now meets every round's demand for one. | **Restored,** after this review. Only `slow-disks` has a new wait, for a scan under its load, with two disks capped and the link cut. |
+| `IsRightlySealed` passed any extent that had once been right | Yes: it demanded the seal that [deleted good copies](bugs/sealing-deletes-intact-copies.md). But nothing then checked what narrowing deletes. | **Restored:** k+m whole holders in every stored state. A copy also counts if it is synced and only its answer was lost. The author then saw `sealed-with-a-late-holder` and the new `narrowed-unchecked` caught, by seeds 9 and 16. |
+| Chaos sends `EXISTS` before each `HARBOR.WAIT` | Only after a promotion, where a wait for a missing key is [now an error](bugs/wait-confirms-a-dropped-write.md). The read proves ownership by itself, so a fault in the wait's own proof would be hidden. | **Restored:** it sends the bare wait, and reads only after that error. |
+| The testbed's `evict` always passes `--accept-loss` | No. Its rounds lose only m hosts, so a false refusal would go unseen. | **Restored.** |
+| Every round ends its load and awaits a scan of each site | For `slow-disks`, yes: [no scan could finish](bugs/slow-disks-round-observes-too-little.md). Scans under faults are still judged, but a quiet one met every round's demand for one. | **Restored.** Only `slow-disks` has a new wait, for a scan under its load, with two disks capped and the link cut. |
 
 | As strict, or stricter | Why |
 | --- | --- |
 | `TornStripe.StallsNoRecoveryWithoutFourHolders` | The old test demanded the stall. `Takeover.WaitsForAFifthHolderAndNamesIt` still checks that nodes are named. |
 | `ExtraHolders.OneMoreStops...` | It demanded the seal that lost data, and pins the new one as exactly. |
 | `Hiccup.LeavesASealedExtent...` | It awaits the narrowing, which is now a later step. The check and the loss after it are the same. |
-| `Seal` in `takeover.pml` | It follows the new rule, and `SEAL_BY_GUESS` must still fail. It leaves out one case of the code: narrowing to fewer than k+m intact copies, when the rest are due for a rebuild. |
+| `Seal` in `takeover.pml` | It follows the new rule, and `SEAL_BY_GUESS` must still fail. |
 | `sealed-with-a-late-holder`, `no-tail-rewrite` | The same bugs, where the code now is. |
 | `test_a_copy_emptied_for_a_seed...`, the story `RejoinBesideDeposed` | Both reseeded over a cut link, which is [now refused](bugs/rejoined-third-cluster-never-catches-up.md). The refusal is asserted. A simulation has the source that hears nothing, and the story lets only `mirror.locate` through. |
 | `test_a_promoted_filtered_copy...` | It read from a deposed primary, which was [a bug](bugs/deposed-primary-serves-old-data.md). It reads the same keys after promoting that cluster. |
@@ -451,7 +451,8 @@ It wrote none of them. It read every diff of a test, rig, harness, model, round 
 | `UnsealedRecords.OpenAndGetTheirChecksums`, `Eviction` | An earlier release is now known by its members' records. A new test checks the refusal on each release's real data. |
 | `EtcdFlags` | It accepted a release that [loses writes](bugs/accepted-old-etcd-loses-acknowledged-writes.md). |
 | The simulated drive | Three in ten rots of a synced block file are now a bad sector, and a power cut empties the cache. Seeds with rot draw other faults, and no fewer. |
-| The round `slow-disks` | A cut link is added after its faults. |
+| The round `slow-disks` | After its old faults it cuts the link and caps two disks, until a scan ends under load. The old round could fail with no promise broken. |
+| `LongKeysDoNotMakeEveryFlushRewriteTheManifest` | Larger values, so that the manifest still reaches the size that it needs. That size and the check are the same. |
 | Golden bytes, and the wire's version | New fields. The stored records whose bytes changed keep the old ones as tests, but for the pointer, which only `test_a_released_builds_data_opens_whole` covers. |
 | The lag's prober | It reads before it waits, as chaos does, but judges nothing. |
 | `BlockStore`'s rig, etcd's `Member`, `Clocks`, `ModelTree`, `SessionTest`, the simulator's sites and operator | Moved, or given new arguments. No assertion changed. |
