@@ -179,6 +179,7 @@ Task<> LogHost::Hold(LogId log) {
   const Release release{*this, log};
   const Result<> ended = co_await Try(ClaimAndServe(log, held));
   held.Close();
+  held.recording_ends = false;
   changed_.Notify();
   if (ended.ok() || ended.Is(Fault::kNotOwner)) co_return;
   // Such as for an unknown format, which trying again soon will not mend.
@@ -320,6 +321,7 @@ Task<> LogHost::RecordEnds(Held& held) {
   // A standby stores landed entries without the turn.
   if (!held.quiet || store->state().settings.role != Role::kPrimary) held.Close();
   if (!pointer) co_return;
+  held.recording_ends = true;
   co_await FirstOf(held.context->claim.MovePointer(PackMeta(*pointer)), Pause(kLongestStop));
 }
 
@@ -328,7 +330,8 @@ Task<> LogHost::Stop() {
   changed_.Notify();
   const auto is_busy = [](const auto& entry) {
     const Held& held = entry.second;
-    return held.open || held.lander || !held.context || held.context->problem.empty();
+    return held.open || held.lander || held.recording_ends || !held.context ||
+           held.context->problem.empty();
   };
   const Instant give_up = Now() + kLongestStop;
   while (std::ranges::any_of(held_, is_busy) && Now() < give_up) {

@@ -64,8 +64,9 @@ class LogHost final : public LogRouter {
     std::optional<LogContext> context;
     std::unique_ptr<Hosted> open;
     std::unique_ptr<Lander> lander;
-    NodeId heir{};       // Set once it is being handed over.
-    bool quiet = false;  // No commit is in flight, and none will start.
+    NodeId heir{};                // Set once it is being handed over.
+    bool quiet = false;           // No commit is in flight, and none will start.
+    bool recording_ends = false;  // From then until it is let go, a stop waits for it.
 
     void Close() {
       open.reset();

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "log/owner/formats.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -36,6 +37,34 @@ TEST(CleanStop, EveryLogOpensWithANodeMissing) {
     }
     scenario.Finish();
   }
+}
+
+// The process ends as soon as it has left, so the ends must be in etcd by then.
+Task<> LeaveAndExpectEnds(Site& site, Node& node, std::vector<LogStatus> logs, bool& left) {
+  co_await node.core->Leave();
+  for (const LogStatus& log : logs) {
+    EXPECT_TRUE(UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log.id)).value).ends) << Raw(log.id);
+  }
+  left = true;
+}
+
+TEST(CleanStop, ALogThatLacksNodesRecordsItsEndsToo) {
+  Plan plan = QuietSite({1, 2}, 4);
+  plan.logs = 16;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.clients().Start(5ms);
+  scenario.RunFor(5s);
+  Node& owner = scenario.Owner(site);
+  const std::vector<LogStatus> logs = owner.core->Status().logs;
+  ASSERT_GT(logs.size(), 1);
+  for (Node& node : site.nodes()) {
+    if (&node != &owner) node.machine.Crash();
+  }
+  scenario.RunFor(1s);
+  bool left = false;
+  owner.machine.Spawn(LeaveAndExpectEnds(site, owner, logs, left));
+  scenario.Await("a stop", [&] { return left; });
 }
 
 }  // namespace
