@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "core/system/posix_disk.h"
+
 namespace harbor {
 namespace {
 
@@ -50,6 +52,7 @@ LogHead ReadHead(const fs::path& path) {
 }
 
 fs::path LogFolder(const EtcdMember& member) { return member.data_dir / "member/wal"; }
+fs::path BackingFile(const EtcdMember& member) { return member.data_dir / "backed-founder"; }
 
 std::vector<fs::path> LogFiles(const EtcdMember& member) {
   std::vector<fs::path> files;
@@ -76,6 +79,20 @@ void SetEtcdDataAside(const EtcdMember& member) {
   if (!fs::exists(member.data_dir / "member")) return;
   fs::remove_all(member.data_dir / "member.old");
   fs::rename(member.data_dir / "member", member.data_dir / "member.old");
+}
+
+std::string StoredBacking(const EtcdMember& member) {
+  return fs::exists(BackingFile(member)) ? ReadWholeFile(BackingFile(member)) : "";
+}
+
+void StoreBacking(const EtcdMember& member, const std::string& founder) {
+  WriteWholeFile(BackingFile(member), founder);
+}
+
+void ForgetBacking(const EtcdMember& member) {
+  if (!fs::exists(BackingFile(member))) return;
+  StoreBacking(member, "");  // Unlike the removal, this outlasts a power cut.
+  fs::remove(BackingFile(member));
 }
 
 }  // namespace harbor

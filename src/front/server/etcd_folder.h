@@ -16,4 +16,10 @@ std::optional<uint64_t> StoredEtcdId(const EtcdMember& member);
 // Leaves the folder without data. What it had replaces `member.old` in it.
 void SetEtcdDataAside(const EtcdMember& member);
 
+// The founder that the member has backed since it last ran etcd, or an empty name.
+std::string StoredBacking(const EtcdMember& member);
+void StoreBacking(const EtcdMember& member, const std::string& founder);
+// Must precede each run of etcd: the backing is proof that the member has had no vote since.
+void ForgetBacking(const EtcdMember& member);
+
 }  // namespace harbor

@@ -98,6 +98,8 @@ class Joiner {
       : loop_(loop), config_(config), self_(self), credentials_(MemberTlsFiles(config, self.name)) {
     std::ranges::copy_if(config.etcd, std::back_inserter(others_),
                          [&](const EtcdMember& member) { return member.name != self.name; });
+    backed_ = StoredBacking(self);
+    if (!backed_.empty()) backed_until_ = Now() + kBackingTime;
   }
 
   EtcdEntry AsFounder(const std::string& suffix = "") const {
@@ -158,6 +160,11 @@ class Joiner {
       for (size_t index = 0; index < answers.size(); ++index) {
         if (!answers[index].ok()) continue;
         if (answers[index]->memory == Memory::kEmpty) waiting.push_back(others_[index]);
+        // This member has not run since it backed the founder, so only an earlier etcd can know it.
+        if (others_[index].name == backed_ && answers[index]->memory == Memory::kAwaited) {
+          best = std::move(*answers[index]);
+          break;
+        }
         if (answers[index]->memory > best.memory) best = std::move(*answers[index]);
       }
       if (best.memory == Memory::kHasRun) co_return std::nullopt;
@@ -188,6 +195,8 @@ class Joiner {
 
   Task<bool> Back(BackFounder request) {
     if (request.founder != backed_ && Now() < backed_until_) co_return false;
+    // The founder will have no quorum to vouch for this member after a restart.
+    StoreBacking(self_, request.founder);
     backed_ = std::move(request.founder);
     backed_until_ = Now() + kBackingTime;
     co_return true;

@@ -7,6 +7,7 @@
 #include "cluster/etcd/etcd_flags.h"
 #include "core/system/asio_loop.h"
 #include "front/config/tls_folder.h"
+#include "front/server/etcd_folder.h"
 #include "front/server/etcd_joining.h"
 #include "front/server/listeners.h"
 
@@ -59,10 +60,11 @@ void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name
   RequireFreePorts(config, self);
   std::string program = EtcdProgram();
   std::vector<std::string> flags = EtcdFlagsFor(program);
-  const EtcdEntry entry = loop.Run(PrepareToJoinEtcd(loop, config, self, all_new));
-
   fs::create_directories(self.data_dir);
   fs::permissions(self.data_dir, fs::perms::owner_all);
+  const EtcdEntry entry = loop.Run(PrepareToJoinEtcd(loop, config, self, all_new));
+
+  ForgetBacking(self);
   std::ranges::move(MemberFlags(config, self, entry), std::back_inserter(flags));
   std::vector<char*> argv = {program.data()};
   for (std::string& flag : flags) {
