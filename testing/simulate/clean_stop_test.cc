@@ -61,7 +61,8 @@ TEST(CleanStop, ALogThatLacksNodesRecordsItsEndsToo) {
   for (Node& node : site.nodes()) {
     if (&node != &owner) node.machine.Crash();
   }
-  scenario.RunFor(1s);
+  scenario.RunFor(10s);
+  site.etcd().latency = 100ms;
   bool left = false;
   owner.machine.Spawn(LeaveAndExpectEnds(site, owner, logs, left));
   scenario.Await("a stop", [&] { return left; });
