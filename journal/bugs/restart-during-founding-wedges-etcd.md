@@ -10,4 +10,4 @@
 
 **Test** `tests/test_etcd_founding.py`, which failed before.
 
-**Cost** A small file in the member's folder during a founding. The backing cannot be kept while etcd runs, since it would then vouch for a member that lost its votes. So a member that is killed between starting etcd and etcd's first save still waits, until all are emptied again.
+**Cost** A small file in the member's folder during a founding. The backing cannot be kept while etcd runs, since it would then vouch for a member that lost its votes.
