@@ -49,9 +49,10 @@ class Source {
     const Applied start{Near(std::max<Position>(end().position, 1)), static_cast<WallMs>(Near(5))};
     const Applied newest{Near(start.position), static_cast<WallMs>(Near(5))};
     const Term term = TermAt(start.position);
+    const History history{{term}};
     const Seed& seed = open_log_.state().seed;
-    return Damaged(SeedRows{Way(), Near(1), start, term, Keys(), kRowFormatVersion, Text(), Text(),
-                            Compress(Pack(rows)), newest, TermAt(newest.position).id,
+    return Damaged(SeedRows{Way(), Near(1), start, history, Keys(), kRowFormatVersion, Text(),
+                            Text(), Compress(Pack(rows)), newest, TermAt(newest.position).id,
                             seed.copying ? seed.ready_at : start.position,
                             seed.copying ? seed.ready_term : term.id, Offered()});
   }
