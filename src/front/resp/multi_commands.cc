@@ -130,6 +130,16 @@ void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
   }
 }
 
+void NoteKeys(Client& client, const RequestList& commands) {
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& request : commands.requests()) {
+    if (request.command == nullptr) continue;
+    request.command->ForEachKey(commands.ArgsOf(request, scratch), [&](BytesView key) {
+      client.node.recent_keys.Note(client.node.view().settings, client.id, RecentKeys::Hash(key));
+    });
+  }
+}
+
 void Exec(Client& client, Args args, Reply& reply) {
   // Checked here and not by the table, since even a malformed EXEC ends the transaction.
   if (args.size() > 1) {
@@ -159,6 +169,8 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
     return reply.NilArray();
   }
+  // With no watch, it is as sure to run as a single command.
+  if (watching.watches.empty()) NoteKeys(client, open.commands);
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   client.pipeline.Extend(*slot).Add(std::move(multi), *slot, client.protocol);

@@ -1,5 +1,6 @@
 // Which peers a wait counts, and what goes on while it is pending.
 
+#include "front/resp/script_api.h"
 #include "testing/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -213,6 +214,7 @@ TEST_F(WaitTest, AfterAPromotionAMissingKeyMayBeADroppedWrite) {
   Connect().Ask("EXPIRE b 5;SET b 1 XX;MULTI;DEL b;DISCARD");
   EXPECT_THAT(AskWithPeer(Connect(), wait, "dr"), StartsWith("-ERR the key does not exist"));
   EXPECT_EQ(AskWithPeer(Connect(), "DEL b;" + wait, "dr"), ":0 :1");
+  EXPECT_THAT(AskWithPeer(Connect(), "MULTI;GET b;EXEC;" + wait, "dr"), testing::EndsWith(" :1"));
   Connect().Ask("SET b 1;SET {b}x 1;DEL {b}x");
   EXPECT_EQ(AskWithPeer(Connect(), "HARBOR.WAIT {b}x 50", "dr"), ":1");
   router.settings().era = 3;
@@ -248,11 +250,23 @@ TEST_F(WaitTest, NoWaitConfirmsBehindARefusedWrite) {
     router.log(0).refusal.reset();
     EXPECT_THAT(AskWithPeer(caller, "SET b 1;EVALSHA " + Bytes(40, '0') + " 1 b;" + wait, "dr"),
                 refused);
+    EXPECT_THAT(AskWithPeer(caller, "SET b 1;" + wait, "dr"), refused);
+    world.RunFor(2s);
     EXPECT_EQ(AskWithPeer(caller, "SET b 1;" + wait, "dr"), "+OK :1");
   }
   router.Close(1);
   router.SetOwner(1, "there");
   EXPECT_THAT(Connect().Ask("SET a 1;WAIT 1 50"), testing::HasSubstr(" -ERR"));
+}
+
+TEST_F(WaitTest, OnlyTheSameWriteMakesUpForARefusedOne) {
+  const std::string by_sha = "EVALSHA " + Sha1Hex("return(7)") + " 1 b;";
+  const auto refused = testing::HasSubstr("-ERR an earlier write");
+  const std::string wait = "HARBOR.WAIT b 50";
+  Caller& caller = Connect();
+  EXPECT_THAT(AskWithPeer(caller, by_sha + "SET b 1;" + wait, "dr"), refused);
+  EXPECT_THAT(AskWithPeer(caller, "EVAL return(8) 1 b;" + wait, "dr"), refused);
+  EXPECT_EQ(AskWithPeer(caller, "EVAL return(7) 1 b;" + wait, "dr"), ":7 :1");
 }
 
 TEST_F(WaitTest, ALongWaitIsHeldThroughEachHandoff) {

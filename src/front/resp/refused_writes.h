@@ -14,15 +14,15 @@ class RefusedWrites {
   // A wait that arrives so much later was not sent together with the write.
   static constexpr Duration kMemory = 1s;
 
-  bool empty() const { return keys_.empty(); }
+  bool empty() const { return writes_.empty(); }
   void Note(const RequestList& list, const RequestList::Request& request, bool refused);
-  // One whose keys are not known, so that no success makes up for it.
+  // One that is not kept, so that no success makes up for it.
   void NoteUnknown() { unknown_at_ = Now(); }
   // Whether any may have been sent together with a wait that arrived then.
   bool Concern(Instant wait_arrived) const;
 
  private:
-  std::map<size_t, Instant> keys_;  // By their hashes.
+  std::map<size_t, Instant> writes_;  // By their hashes.
   std::optional<Instant> unknown_at_;
 };
 

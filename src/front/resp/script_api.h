@@ -9,6 +9,8 @@ namespace harbor::resp {
 
 std::string Sha1Hex(BytesView text);
 
+inline bool NamesScriptBySha(Args args) { return Is(args[0].substr(0, 7), "evalsha"); }
+
 int OpenRedisLibrary(lua_State* lua);
 
 // Calls the function on the stack for an EVAL or the like, and returns its encoded reply. Raises

@@ -1,6 +1,7 @@
 // EVAL, EVALSHA, their _RO forms, and SCRIPT.
 
 #include "front/resp/client.h"
+#include "front/resp/script_api.h"
 #include "front/resp/scripts.h"
 
 namespace harbor::resp {
@@ -16,12 +17,10 @@ std::string RefusalText(Bar bar) {
   return bar == kStandby ? ErrorText(Error(Fault::kReadOnly, "")) : "";
 }
 
-bool NamesBySha(Args args) { return Is(args[0].substr(0, 7), "evalsha"); }
-
 template <Bar kBar>
 void Eval(const Call& call) {
-  const auto script = NamesBySha(call.args) ? call.scripts.Find(call.args[1])
-                                            : std::make_shared<const Script>(call.args[1]);
+  const auto script = NamesScriptBySha(call.args) ? call.scripts.Find(call.args[1])
+                                                  : std::make_shared<const Script>(call.args[1]);
   if (!script) Reject("NOSCRIPT No matching script. Please use EVAL.");
   call.data.Attempt([&] {
     call.scripts.Run(*script, call, RefusalText(script->no_writes ? kReadOnlyCommand : kBar));
@@ -43,7 +42,7 @@ const Command& ChooseForm(Client& client, Args args) {
   const bool has_keys = !CountedKeys(args).empty();
   Node& node = client.node;
   // Now, since an EVALSHA that follows for another log may run first.
-  if (!NamesBySha(args)) node.jobs->scripts.Add(std::make_shared<const Script>(args[1]));
+  if (!NamesScriptBySha(args)) node.jobs->scripts.Add(std::make_shared<const Script>(args[1]));
   if (!kMayWrite) return Form<kReadOnlyCommand>();
   if (client.access < Access::kReadWrite) return Form<kReadOnlyUser>();
   if (!has_keys) return Form<kNoKeys>();
