@@ -5,11 +5,13 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## Open
 
 - [A full standby takes no deletes, and trims what a consistent promotion needs (open)](full-standby-cannot-free-itself.md)
+- [A member killed just as it starts etcd stalls a founding (open)](kill-before-etcds-first-save-stalls-a-founding.md)
 - [Large reads hold up small ones (open)](large-reads-hold-up-small-ones.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [One entry of HARBOR.LOG passes the limit on replies (open)](log-page-passes-the-reply-limit.md)
 - [After a boot with no peer, keys that expire are refused for two minutes (open)](new-keys-are-in-doubt-after-a-boot.md)
 - [A peer whose nodes were all replaced during a cut is not found again (open)](peer-replaced-during-a-cut-is-not-found.md)
+- [After a power cut with four nodes off, an rs(10,4) standby cannot read some confirmed keys (open)](power-cut-leaves-confirmed-keys-unreadable.md)
 - [One closed log with no mark blocks the promotion of all (open)](unmarked-closed-log-blocks-promotion.md)
 - [An unrelated primary with the same name and peer stops (open)](unrelated-primary-of-one-name-stops.md)
 
@@ -160,10 +162,13 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
 - [A brief lack of room tore the export](brief-lack-of-room-tears-the-export.md)
 - [After a clean stop, logs waited for one node that stayed off](clean-stop-needs-every-node.md)
+- [After a clean stop under load, logs still waited for a node that stayed off](clean-stop-under-load-leaves-a-log-waiting.md)
 - [redis-py could not read CLIENT INFO](client-info-lacks-fields.md)
+- [A consistent promotion that could not export left DR unpromotable](consistent-promotion-is-stuck-on-a-lost-extent.md)
 - [`promote --consistent` compared times of different clocks](consistent-promotion-mixes-two-sites-clocks.md)
 - [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
+- [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
 - [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
@@ -185,10 +190,12 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
 - [After a power cut, a promoted `rs(10,4)` site could wait for nodes that stayed off](promoted-site-waits-after-a-power-cut.md)
+- [After a promotion, a read inside MULTI did not allow a wait for a missing key](read-in-a-transaction-allows-no-wait.md)
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
+- [A member restarted during a founding left etcd without a quorum](restart-during-founding-wedges-etcd.md)
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)

@@ -8,6 +8,8 @@
 
 **Fix** None yet: start more nodes. Nothing is lost. A fix could store the stripe again on the nodes that are up, or take a holder that lacks it as proof that no receipt was given. Neither has been tried.
 
+The earlier fix stays, because its bug was worse: a wrong answer, where this is an error that ends when a node starts. The promise stands, and this breaks it.
+
 **Test** `OpenBug.ATornLandingStripeHidesConfirmedKeysWhileFourNodesAreOff` in `testing/simulate/reads_only_test.cc`, which is expected to fail.
 
 **Wrong guesses** None.

@@ -7,12 +7,12 @@ got OK and 1 for a write that DR never had.
 
 **Cause** A wait let the connection's earlier commands be answered, however they were.
 
-**Fix** A connection remembers the keys of its refused writes, until it writes them. A wait that arrives before such a refusal, or within a second
+**Fix** A connection remembers its refused writes, until the same ones succeed. A wait that arrives before such a refusal, or within a second
 after it, is an error, which libraries do not retry.
 
-**Test** `WaitTest.NoWaitConfirmsBehindARefusedWrite`.
+**Test** `WaitTest.NoWaitConfirmsBehindARefusedWrite`, `WaitTest.OnlyTheSameWriteMakesUpForARefusedOne`.
 
 **Wrong guesses** The first form kept one flag, which the first wait cleared, and missed `NOSCRIPT`, after which libraries also send the write again.
-A second tester got round both.
+A second tester got round both. The next form remembered keys, and a third got round that with another write of the same key.
 
-**Cost** A pool's connection fails its waits for a second after a refusal, even if the write has since succeeded on another.
+**Cost** A pool's connection fails its waits for a second after a refusal, even if the write has since succeeded on another, or with other arguments.

@@ -223,6 +223,16 @@ TEST(KilledPromotion, ThatWasGivenUpDoesNotBlockTheNext) {
   at.crowd.Finish();
 }
 
+TEST(KilledPromotion, ThatHasDroppedNothingYieldsToAForcedPlainOne) {
+  Sites at;
+  AbandonConsistentPromotion(at);
+  at.Cut();
+  EXPECT_TRUE(at.crowd.Run(at.crowd.Promote(at.dr, !kForce)).Is(Fault::kRefused));
+  at.Must(at.crowd.Promote(at.dr, kForce));
+  EXPECT_EQ(RoleOf(at.dr), Role::kPrimary);
+  at.crowd.Finish();
+}
+
 TEST(KilledPromotion, IsNotFinishedOnLogsThatWereEmptiedSince) {
   AtEachStep(
       [](Sites& at) {

@@ -154,6 +154,17 @@ WallMs ChosenCut(const Settings& settings) {
   return settings.role == Role::kDeposed ? settings.cut_ms : 0;
 }
 
+// Its export may be impossible, so it can be given up until it drops entries. Earlier releases
+// noted neither their moment nor that they had begun to.
+void RequireCutGivenUp(const RoleChange& change, bool force) {
+  const Unfinished& unfinished = change.unfinished();
+  const bool is_intact =
+      !unfinished.going_back && unfinished.moment.steady_ms == ChosenCut(change.settings());
+  if (is_intact && force) return;
+  Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent{}",
+       is_intact ? ". To keep every entry instead, discard its export and add --force" : "");
+}
+
 Task<> CheckLogs(RoleChange& change, const Logs& logs) {
   const Reign latest = LatestReign(logs.open);
   for (size_t i = 0; i < logs.ids.size(); ++i) {
@@ -288,9 +299,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     co_return co_await Report(site, std::move(done), logs.ids, logs);
   }
   co_await CheckLogs(change, logs);
-  if (was_cut && !consistent) {
-    Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent");
-  }
+  if (was_cut && !consistent) RequireCutGivenUp(change, options.force);
   Promotion plan = co_await Plan(change, logs.open, consistent);
   PrimaryGuard guard(change, options.force);
   if (options.dry_run) {
@@ -300,8 +309,10 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await guard.RefuseBesidePrimary(logs);
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
-  co_await change.Commit(
-      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kDeposed; });
+  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
+    settings.role = Role::kDeposed;
+    if (!consistent) settings.cut_ms = 0;
+  });
   co_await Describe(site, logs, needs_all);
   co_await CheckLogs(change, logs);
   const std::vector<LogId> planned = logs.ids;
