@@ -4,12 +4,15 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Open
 
+- [After a power cut, a 3x log waits for holders that stay off (open)](3x-log-waits-after-a-power-cut.md)
+- [Below full width, a 3x primary shows a write that is on too few disks (open)](3x-primary-shows-a-write-on-too-few-disks.md)
 - [A full standby takes no deletes, and trims what a consistent promotion needs (open)](full-standby-cannot-free-itself.md)
 - [A member killed just as it starts etcd stalls a founding (open)](kill-before-etcds-first-save-stalls-a-founding.md)
 - [Large reads hold up small ones (open)](large-reads-hold-up-small-ones.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [One entry of HARBOR.LOG passes the limit on replies (open)](log-page-passes-the-reply-limit.md)
 - [After a boot with no peer, keys that expire are refused for two minutes (open)](new-keys-are-in-doubt-after-a-boot.md)
+- [A log serves its old state while its true holders are off (open)](old-state-is-served-while-its-holders-are-off.md)
 - [A peer whose nodes were all replaced during a cut is not found again (open)](peer-replaced-during-a-cut-is-not-found.md)
 - [After a power cut with four nodes off, an rs(10,4) standby cannot read some confirmed keys (open)](power-cut-leaves-confirmed-keys-unreadable.md)
 - [One closed log with no mark blocks the promotion of all (open)](unmarked-closed-log-blocks-promotion.md)

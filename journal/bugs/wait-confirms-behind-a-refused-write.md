@@ -10,6 +10,8 @@ got OK and 1 for a write that DR never had.
 **Fix** A connection remembers its refused writes, until the same ones succeed. A wait that arrives before such a refusal, or within a second
 after it, is an error, which libraries do not retry.
 
+A script that declares no keys cannot write, so its `NOSCRIPT` fails no wait.
+
 **Test** `WaitTest.NoWaitConfirmsBehindARefusedWrite`, `WaitTest.OnlyTheSameWriteMakesUpForARefusedOne`.
 
 **Wrong guesses** The first form kept one flag, which the first wait cleared, and missed `NOSCRIPT`, after which libraries also send the write again.
