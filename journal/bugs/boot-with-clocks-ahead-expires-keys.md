@@ -21,5 +21,5 @@ The first form heard the peer's date only from a receipt, so a key that was set 
 `test_logs_written_a_day_ahead_work_once_the_clocks_are_corrected` failed. The answer that a takeover already awaits now carries the date.
 It also took a cluster whose etcd had been rebuilt for a new one, with no past to misjudge, which a second tester found.
 
-**Cost** After a boot with no peer in reach, reads of keys that have expired since the outage began get `CLUSTERDOWN` for two minutes. Keys written
+**Cost** After a boot with no peer in reach, reads of [older keys](new-keys-are-in-doubt-after-a-boot.md) that may have expired get `CLUSTERDOWN` for two minutes. Keys written
 while the clocks were ahead live longer by the error. `Term` gains a stored field.

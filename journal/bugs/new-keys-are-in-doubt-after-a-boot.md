@@ -1,18 +1,28 @@
-# After a boot with no peer, keys that expire are refused for two minutes (open)
+# After a boot with no peer, new locks were refused for two minutes
 
 **Found by** a model testing the fix of clocks at a boot.
 
 **Showed** A site booted with right clocks while DR was down. A lock that was taken after that, and had expired, could not be taken again:
-`CLUSTERDOWN`. The entries of those minutes also carry the time from before the outage.
+`CLUSTERDOWN`. `status` and `promote` also dated the entries of those minutes before the outage.
 
-**Cause** [That fix](boot-with-clocks-ahead-expires-keys.md). A deadline does not say whether it was set before the boot, and entries keep the earlier
-time so that nothing is dropped.
+**Cause** [That fix](boot-with-clocks-ahead-expires-keys.md). A deadline did not say whether it was set before the boot. Entries were translated to
+dates as deadlines are, though they leave out the doubted time.
 
-**Fix** None yet; the fix stays, since the bug that it replaced lost confirmed keys. Hiding such a key needs a mark in its row, and its deletion in
-the log, or it would return if the clocks then proved wrong.
+**Fix** While the time is doubted, a deadline that is counted from now gets a row with the life that was asked for. If the site has been up for that
+long, the key has expired whatever the outage was, even across a second boot. It is then deleted in the log before any reply shows it missing.
+Compaction drops the row. Entries are dated without the doubt.
 
-**Test** `test_a_lock_that_was_taken_after_a_boot_expires_with_no_peer_in_reach`, expected to fail.
+Reading the code showed two more faults. `EXPIREAT` deleted a key on the word of the doubted clocks, and now stores the deadline. A pause of over 5 s
+after the boot was added to the doubt, though steady time had measured it.
 
-**Wrong guesses** Counting short lives from the earlier time puts their deadlines in the doubted gap while they are still alive.
+What is left has no cure. For a deadline from before the outage, or one given as a date, right clocks after a long outage and wrong ones after a short
+outage look the same, and demand opposite answers.
 
-**Cost** None.
+**Test** `tests/test_expiry_after_boot.py`, `BootWithClocksAhead.ExpiresNewKeysOnTimeAndForGood`,
+`BootWithClocksAhead.ExpiresNothingEarlyThatWasSetAfterAnEarlierBoot` and `BootWithRightClocks.DatesNewEntriesAfterTheOutage`.
+
+**Wrong guesses** Counting short lives from the earlier time puts their deadlines in the doubted gap while they are still alive. A list in the owner's
+memory would not survive the handoffs that follow a boot.
+
+**Cost** A new kind of effect and of row. During the doubt, a short life costs a second row, and the first read of such a key after its expiry costs
+a commit. An `EXEC` may answer nil once if it watches a key that is deleted in this way.

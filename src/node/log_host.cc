@@ -66,7 +66,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
                    .first = open_log.entries.first(),
                    .last = end.position,
                    .applied = open_log.applier.applied(),
-                   .last_time_ms = end.time_ms - term.AheadOfDate(),
+                   .last_time_ms = term.DateOf(end.time_ms),
                    .seeding = !open_log.whole(),
                    .source = state.origin.name,
                    .log_bytes = open_log.entries.stored_bytes(),

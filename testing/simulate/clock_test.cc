@@ -47,7 +47,10 @@ class Clocks : public Scenario {
     Await("an answer", [&] { return Try(site, writes, run).ok(); });
   }
   void SetFor(Site& site, const Bytes& key, Duration life) {
-    Do(site, true, [&](Transaction& data) { data.SetString(key, "", data.now_ms() + life / 1ms); });
+    Do(site, true, [&](Transaction& data) {
+      data.SetString(key, "", data.now_ms() + life / 1ms);
+      data.NoteLife(key, data.now_ms() + life / 1ms);
+    });
   }
   void SetUntil(Site& site, const Bytes& key, WallMs date) {
     Do(site, true,
@@ -280,6 +283,53 @@ TEST(BootWithRightClocks, ShowsNoKeyThatExpiredInTheOutageAndSparesNewOnes) {
   EXPECT_TRUE(clocks.Has(site, "meanwhile"));
   clocks.RunFor(11s);
   EXPECT_FALSE(clocks.Has(site, "meanwhile"));
+}
+
+TEST(BootWithClocksAhead, ExpiresNewKeysOnTimeAndForGood) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", 2h);
+  Site& site = clocks.primary();
+  for (const char* key : {"read", "written"}) {
+    clocks.SetFor(site, key, 30s);
+  }
+  clocks.Owner(site).machine.Crash();
+  clocks.RunFor(10s);
+  site.BootStopped();
+  EXPECT_TRUE(clocks.Has(site, "read"));
+  clocks.RunFor(21s);
+  EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
+  ASSERT_FALSE(clocks.IsInDoubt(site, "read"));
+  EXPECT_FALSE(clocks.Has(site, "read"));
+  const auto delete_nothing = [](Transaction& data) { EXPECT_FALSE(data.Delete("written")); };
+  EXPECT_TRUE(clocks.Try(site, true, delete_nothing).ok());
+
+  clocks.Skew(site, {});
+  clocks.RunFor(kClockTrial);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  EXPECT_FALSE(clocks.Has(site, "read"));
+  EXPECT_FALSE(clocks.Has(site, "written"));
+}
+
+TEST(BootWithClocksAhead, ExpiresNothingEarlyThatWasSetAfterAnEarlierBoot) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", {});
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "long", 200s);
+  clocks.SetFor(site, "short", 10s);
+  clocks.Skew(site, 2h);
+  clocks.Restart(site, /*new_boot=*/true);
+  EXPECT_TRUE(clocks.IsInDoubt(site, "short"));
+  clocks.RunFor(10s);
+  EXPECT_FALSE(clocks.IsInDoubt(site, "short"));
+  EXPECT_TRUE(clocks.IsInDoubt(site, "long"));
+  clocks.Skew(site, {});
+  clocks.RunFor(kClockTrial);
+  EXPECT_TRUE(clocks.Has(site, "long"));
+  EXPECT_FALSE(clocks.Has(site, "short"));
+}
+
+TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", {});
+  ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));
+  EXPECT_NEAR(clocks.Status(clocks.primary()).last_time_ms, WallNow(), 2000);
 }
 
 TEST(Clock, FollowsASmallStepBySlewing) {

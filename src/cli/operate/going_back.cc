@@ -10,16 +10,17 @@ namespace {
 constexpr size_t kLogsExportedAtOnce = 16;
 constexpr size_t kKeysExportedAtOnce = 8;
 
-// False for a heartbeat, and for a primary's own removal of hashes that had expired.
+// False for a heartbeat, and for a primary's own removal of keys that had expired.
 bool IsClientsWrite(const Entry& entry) {
   std::set<BytesView> deleted;
   std::set<BytesView> expired;
   for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
     const EffectKind kind = effect->kind;
-    if (kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) {
+    if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
+        (kind == EffectKind::kPutLife && HasExpired(effect->expires_ms, entry.time_ms))) {
       expired.insert(effect->key);
     } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
-               kind == EffectKind::kDeleteFields) {
+               kind == EffectKind::kDeleteFields || kind == EffectKind::kDeleteString) {
       deleted.insert(effect->key);
     } else if (!IsBookkeeping(kind)) {
       return true;

@@ -120,7 +120,7 @@ Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, 
     const Term& term = logs[log].history.TimesAt(last[log]);
     if (last[log] == 0 || times[log] - term.lead_ms >= moment.steady_ms) continue;
     moment.steady_ms = times[log] - term.lead_ms;
-    moment.date_ms = times[log] - term.AheadOfDate();
+    moment.date_ms = term.DateOf(times[log]);
   }
   // Logs that an interrupted run has cut already end before the time that it chose.
   if (chosen_ms != 0) moment.date_ms += chosen_ms - std::exchange(moment.steady_ms, chosen_ms);

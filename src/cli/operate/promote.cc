@@ -190,7 +190,7 @@ Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs
   // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
   plan.reign = Outranking(change.unfinished().heirs_reign, plan.reign);
   for (const LogDescription& log : logs) {
-    const WallMs date_ms = log.end.time_ms - log.history.TimesAt(log.end.position).AheadOfDate();
+    const WallMs date_ms = log.history.TimesAt(log.end.position).DateOf(log.end.time_ms);
     plan.logs.push_back({{log.end.position, date_ms}, log.end.position});
     if (!log.origin.filter.prefixes.empty()) plan.filter = log.origin.filter;
     if (log.end.position == 0) continue;

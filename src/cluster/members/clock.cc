@@ -39,8 +39,8 @@ Task<> ClusterClock::AwaitAgreed() {
 
 bool ClusterClock::OnTrial() const {
   const SiteTime now = Read();
-  // A correction takes a while to be believed.
-  const Duration trial = ClocksAgree(now.machines_ms, now.civil_ms) ? kClockTrial : 2 * kClockTrial;
+  const Duration trial =
+      ClocksAgree(now.machines_ms, now.civil_ms) ? kClockTrial : kLongestClockTrial;
   return booted_ms_ != 0 && now.steady_ms < booted_ms_ + trial / 1ms;
 }
 

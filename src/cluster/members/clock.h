@@ -10,6 +10,8 @@ constexpr int64_t kClockToleranceMs = 1000;
 
 // How long a site that has booted gives its machines to correct their clocks.
 constexpr Duration kClockTrial = 2min;
+// A correction takes a while to be believed.
+constexpr Duration kLongestClockTrial = 2 * kClockTrial;
 
 constexpr bool ClocksAgree(WallMs one, WallMs other) {
   return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;

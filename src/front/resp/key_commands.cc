@@ -49,6 +49,7 @@ bool Move(const Call& call, bool only_new) {
   if (from == to || (only_new && call.data.Get(to).type != kNone)) return false;
   key.type == kHash ? CopyHash(call, from, to, key.expires_ms)
                     : call.data.SetString(to, key.value, key.expires_ms);
+  if (key.expires_ms != 0) call.data.CarryLife(from, to);
   return call.data.Delete(from);
 }
 
@@ -100,10 +101,16 @@ template <TimeUnit kUnit>
 void Expire(const Call& call) {
   const BytesView name = call.args[1];
   const ExpiryCondition condition = ParseCondition(call.args.subspan(3));
-  const WallMs when = ExpiryTime(call, IntegerArg(call.args[2]), kUnit);
+  const Expiry when = ExpiryTime(call, IntegerArg(call.args[2]), kUnit);
   const Key key = call.data.Get(name);
-  if (key.type == kNone || !condition.Holds(key.expires_ms, when)) return call.reply.Integer(0);
-  when <= call.data.now_ms() ? call.data.Delete(name) : call.data.SetExpiry(name, when);
+  if (key.type == kNone || !condition.Holds(key.expires_ms, when.at_ms))
+    return call.reply.Integer(0);
+  if (when.HasPassed(call)) {
+    call.data.Delete(name);
+  } else {
+    call.data.SetExpiry(name, when.at_ms);
+    when.NoteLife(call, name);
+  }
   call.reply.Integer(1);
 }
 

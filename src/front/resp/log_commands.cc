@@ -144,6 +144,7 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
     case EffectKind::kPutDeadline:
     case EffectKind::kDeleteDeadline:
     case EffectKind::kPutFiledBelow:
+    case EffectKind::kPutLife:
       HARBOR_CHECK(!IsBookkeeping(effect.kind));
   }
 }

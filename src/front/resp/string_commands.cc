@@ -13,7 +13,7 @@ void ReplyValue(Reply& reply, const Key& key) {
   key.type == kString ? reply.Bulk(key.value) : reply.Nil();
 }
 
-WallMs PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
+Expiry PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
   const int64_t amount = IntegerArg(text);
   if (amount <= 0) RejectExpiry(call);
   return ExpiryTime(call, amount, unit);
@@ -34,9 +34,8 @@ class ExpiryOption {
   }
 
   bool given() const { return unit_ != nullptr; }
-  // 0 if none was given.
-  WallMs Time(const Call& call) const {
-    return given() ? PositiveExpiry(call, amount_, unit_->second) : 0;
+  Expiry Time(const Call& call) const {
+    return given() ? PositiveExpiry(call, amount_, unit_->second) : Expiry();
   }
 
  private:
@@ -52,7 +51,7 @@ struct SetOptions {
   std::optional<BytesView> only_equal;
   bool get = false;
   bool keep_expiry = false;
-  WallMs expires_ms = 0;
+  Expiry expiry;
 
   bool Allow(const Key& old) const {
     if (old.type == kNone) return !only_existing && !only_equal;
@@ -81,7 +80,7 @@ SetOptions ParseSetOptions(const Call& call) {
   }
   const int conditions = options.only_new + options.only_existing + options.only_equal.has_value();
   if (conditions > 1 || (options.keep_expiry && expiry.given())) RejectSyntax();
-  options.expires_ms = expiry.Time(call);
+  options.expiry = expiry.Time(call);
   return options;
 }
 
@@ -95,11 +94,12 @@ void Set(const Call& call) {
     old = call.data.Get(key);
   }
   const bool applies = options.Allow(old);
-  if (applies && options.expires_ms != 0 && options.expires_ms <= call.data.now_ms()) {
+  if (applies && options.expiry.HasPassed(call)) {
     call.data.Delete(key);
   } else if (applies) {
     call.data.SetString(key, call.args[2],
-                        options.keep_expiry ? old.expires_ms : options.expires_ms);
+                        options.keep_expiry ? old.expires_ms : options.expiry.at_ms);
+    options.expiry.NoteLife(call, key);
   }
   applies && !options.get ? call.reply.Ok() : ReplyValue(call.reply, options.get ? old : Key());
 }
@@ -111,7 +111,9 @@ bool SetIsBlind(Args args) {
 bool Always(Args /*args*/) { return true; }
 
 void SetExpiring(const Call& call, TimeUnit unit) {
-  call.data.SetString(call.args[1], call.args[3], PositiveExpiry(call, call.args[2], unit));
+  const Expiry expiry = PositiveExpiry(call, call.args[2], unit);
+  call.data.SetString(call.args[1], call.args[3], expiry.at_ms);
+  expiry.NoteLife(call, call.args[1]);
   call.reply.Ok();
 }
 
@@ -138,11 +140,12 @@ void GetEx(const Call& call) {
   if (persist && expiry.given()) RejectSyntax();
   const Key key = call.Get(call.args[1], kString);
   if (key.type == kNone) return call.reply.Nil();
-  const WallMs when = expiry.Time(call);
-  if (expiry.given() && when <= call.data.now_ms()) {
+  const Expiry when = expiry.Time(call);
+  if (when.HasPassed(call)) {
     call.data.Delete(call.args[1]);
   } else if (expiry.given() || (persist && key.expires_ms != 0)) {
-    call.data.SetExpiry(call.args[1], when);
+    call.data.SetExpiry(call.args[1], when.at_ms);
+    when.NoteLife(call, call.args[1]);
   }
   call.reply.Bulk(key.value);
 }

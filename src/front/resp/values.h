@@ -44,7 +44,22 @@ constexpr TimeUnit kAtMillisecond = {1, false};
   Reject("ERR invalid expire time in '{}' command", Lower(call.args[0]));
 }
 
-inline WallMs ExpiryTime(const Call& call, int64_t amount, TimeUnit unit) {
+// A deadline that a command has stated.
+struct Expiry {
+  WallMs at_ms = 0;  // 0 is never.
+  bool from_now = false;
+
+  // A date has not surely passed on the word of clocks that are in doubt.
+  bool HasPassed(const Call& call) const {
+    return at_ms != 0 && at_ms <= call.data.now_ms() - (from_now ? 0 : call.data.doubted_ms);
+  }
+  // Call it once the key has this deadline.
+  void NoteLife(const Call& call, BytesView key) const {
+    if (from_now) call.data.NoteLife(key, at_ms);
+  }
+};
+
+inline Expiry ExpiryTime(const Call& call, int64_t amount, TimeUnit unit) {
   WallMs when = 0;
   if (__builtin_mul_overflow(amount, unit.milliseconds, &when) ||
       __builtin_add_overflow(when, unit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms,
@@ -52,7 +67,7 @@ inline WallMs ExpiryTime(const Call& call, int64_t amount, TimeUnit unit) {
     RejectExpiry(call);
   }
   // 0 would mean never.
-  return std::max<WallMs>(when, 1);
+  return {std::max<WallMs>(when, 1), unit.from_now};
 }
 
 }  // namespace harbor::resp

@@ -273,6 +273,7 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
           .now_ms = Tick(),
           .ahead_of_date_ms = clock_.AheadOfDate(),
           .doubted_ms = clock_.DoubtedMs(),
+          .booted_ms = clock_.BootedMs(),
           .log_time_ms = committer_.end().time_ms,
           .byte_limit = committer_.room(),
           .heartbeat = beat_due || NeedsHeartbeat()};

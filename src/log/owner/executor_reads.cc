@@ -47,6 +47,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   const Position last = entries_.last();
   const WallMs clock_ms = TimeForRead();
   const int64_t doubted_ms = clock_.DoubtedMs();
+  const WallMs booted_ms = clock_.BootedMs();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
@@ -58,18 +59,26 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
-  const WallMs expiry_ms = co_await BlockingOnTables(
-      [job, snapshot = std::move(snapshot), now_ms, doubted_ms, ahead_ms = clock_.AheadOfDate()] {
+  const auto [expiry_ms, deletion] =
+      co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubted_ms, booted_ms,
+                                 ahead_ms = clock_.AheadOfDate()] {
         const LargeRowTurn turn;
         const auto reading = Reading::Create(snapshot, now_ms);
         reading->transaction().ahead_of_date_ms = ahead_ms;
         reading->transaction().doubted_ms = doubted_ms;
+        reading->transaction().booted_ms = booted_ms;
         PrefetchFor(*job, reading->transaction());
         job->Run(reading->transaction());
-        return reading->latest_expiry_seen();
+        return std::pair(reading->latest_expiry_seen(), reading->TakeDeletion());
       });
   // A commit under way may yet renew the key.
   if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
+  if (deletion) {
+    const Future<Position> deleted = Submit(deletion);
+    const Result<Position> outcome = co_await deleted.Outcome();
+    if (outcome.Is(Fault::kNotOwner)) throw outcome.error();
+    if (!outcome.ok()) throw ExpiryIsNotCommitted();
+  }
   co_await ReachTime(expiry_ms);
   co_return at.position;
 }

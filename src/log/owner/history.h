@@ -19,6 +19,8 @@ struct Term {
   int64_t doubted_ms = 0;
 
   int64_t AheadOfDate() const { return lead_ms + doubted_ms - clock_steps_ms; }
+  // When an entry of this time was written. Unlike deadlines, entries leave out what is doubted.
+  WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + clock_steps_ms; }
   // The lead over the steady time of another cluster, which has these steps and the same date.
   int64_t LeadIn(int64_t steps_ms) const { return AheadOfDate() + steps_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms);

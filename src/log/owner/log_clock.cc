@@ -37,14 +37,14 @@ LogClock::Times LogClock::Wanted() const {
   const bool idle_since_boot =
       entries_.last() > 0 && entries_.end().time_ms - of_term.lead_ms < booted_ms;
   if (!doubted && !idle_since_boot) return of_term;
-  const Times after = AfterBoot();
+  const Times after = AfterBoot(idle_since_boot);
   const bool same = ClocksAgree(after.lead_ms, of_term.lead_ms) &&
                     ClocksAgree(after.doubted_ms, of_term.doubted_ms);
   return same ? of_term : after;
 }
 
 // It rests on the last entry's term, so later terms with no entry change nothing.
-LogClock::Times LogClock::AfterBoot() const {
+LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
   const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
@@ -57,8 +57,15 @@ LogClock::Times LogClock::AfterBoot() const {
     return {std::max(least, ahead > kClockToleranceMs ? claimed - ahead : claimed)};
   }
   if (!clock.OnTrial()) return {std::max(least, claimed)};
-  const int64_t lead = TermLead() > least + kLeastDoubtedMs ? least : std::max(least, TermLead());
+  // A pause since the boot is beyond doubt.
+  const bool jumps = idle_since_boot && TermLead() > least + kLeastDoubtedMs;
+  const int64_t lead = jumps ? least : std::max(least, TermLead());
   return {lead, claimed > lead + kClockToleranceMs ? claimed - lead : 0};
+}
+
+WallMs LogClock::BootedMs() const {
+  const Times times = Wanted();
+  return context_.cluster.clock().booted_ms() + times.lead_ms + times.doubted_ms;
 }
 
 int64_t LogClock::AheadOfDate() const {

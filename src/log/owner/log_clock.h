@@ -18,6 +18,8 @@ class LogClock {
   WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
   int64_t Lead() const { return Wanted().lead_ms; }
   int64_t DoubtedMs() const { return Wanted().doubted_ms; }
+  // When the site booted, in the log's time with what is doubted.
+  WallMs BootedMs() const;
   // The log's time, with what is doubted, less the date.
   int64_t AheadOfDate() const;
   // How long ago the log's time was this.
@@ -40,7 +42,7 @@ class LogClock {
 
   int64_t TermLead() const;
   Times Wanted() const;
-  Times AfterBoot() const;
+  Times AfterBoot(bool idle_since_boot) const;
   int64_t LeadToReach(WallMs reached_ms) const;
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }

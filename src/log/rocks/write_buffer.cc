@@ -110,7 +110,8 @@ WriteBuffer::WriteBuffer(size_t expected_rows)
                {Raw(RowKind::kField)},
                {Raw(RowKind::kHash)},
                {Raw(RowKind::kDeadline)},
-               {Raw(RowKind::kFiledBelow)}}} {
+               {Raw(RowKind::kFiledBelow)},
+               {Raw(RowKind::kLife)}}} {
   Grow(std::bit_ceil(std::max(kMinSlots, expected_rows * 4 / 3)));
 }
 

@@ -72,7 +72,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   std::atomic<Table*> table_ = nullptr;
   std::vector<std::unique_ptr<Table>> tables_;  // Readers may still be in an outgrown one.
-  mutable std::array<Range, 7> ranges_;
+  mutable std::array<Range, 8> ranges_;
 
   std::vector<std::unique_ptr<char[]>> chunks_;
   std::span<char> free_;

@@ -80,7 +80,7 @@ std::optional<Effect> TakeEffect(BytesView& effects) {
   const bool expires = (tag & kExpiresFlag) != 0;
   const bool named = (tag & kNamesFlag) != 0;
   Effect effect{.kind = static_cast<EffectKind>(tag & ~(kExpiresFlag | kNamesFlag))};
-  if (effect.kind < EffectKind::kPutString || effect.kind > EffectKind::kPutFiledBelow ||
+  if (effect.kind < EffectKind::kPutString || effect.kind > EffectKind::kPutLife ||
       (expires && !MayExpire(effect.kind)) || (named && effect.kind != EffectKind::kPutHash)) {
     Fail(Fault::kCorrupt, "an effect has the unknown kind {}", tag);
   }

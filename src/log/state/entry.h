@@ -38,6 +38,7 @@ enum class EffectKind : uint8_t {
   kPutDeadline = 10,     // key, due_ms
   kDeleteDeadline = 11,  // key, due_ms
   kPutFiledBelow = 12,   // value; its key is empty
+  kPutLife = 13,         // key, value, expires_ms. See log/state/rows.h.
 };
 
 constexpr bool HasField(EffectKind kind) {
@@ -45,13 +46,15 @@ constexpr bool HasField(EffectKind kind) {
 }
 constexpr bool HasValue(EffectKind kind) {
   return kind == EffectKind::kPutString || kind == EffectKind::kPutField ||
-         kind == EffectKind::kPutRange || kind == EffectKind::kPutFiledBelow;
+         kind == EffectKind::kPutRange || kind == EffectKind::kPutFiledBelow ||
+         kind == EffectKind::kPutLife;
 }
 constexpr bool IsPatch(EffectKind kind) {
   return kind == EffectKind::kPutRange || kind == EffectKind::kPutExpiry;
 }
 constexpr bool MayExpire(EffectKind kind) {
-  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash || IsPatch(kind);
+  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash || IsPatch(kind) ||
+         kind == EffectKind::kPutLife;
 }
 // Such effects change no key, and users are not shown them.
 constexpr bool IsBookkeeping(EffectKind kind) { return kind >= EffectKind::kPutDeadline; }

@@ -46,6 +46,7 @@ const char* NameOf(EffectKind kind) {
     case EffectKind::kPutDeadline:
     case EffectKind::kDeleteDeadline:
     case EffectKind::kPutFiledBelow:
+    case EffectKind::kPutLife:
       break;
   }
   __builtin_unreachable();

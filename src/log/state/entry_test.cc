@@ -100,7 +100,7 @@ TEST(Entry, BadEffectsAreRejected) {
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutString, .value = long_value}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 0}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{0}}})));
-  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{13}}})));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{14}}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 2, .names = "\1f"}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutRange, .value = "ab", .offset = 2, .size = 3}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutExpiry, .size = kMaxValueBytes + 1}})));

@@ -1,5 +1,8 @@
 #include "log/state/key_reader.h"
 
+#include <utility>
+
+#include "core/base/varint.h"
 #include "log/state/scan_page.h"
 
 namespace harbor {
@@ -10,15 +13,31 @@ constexpr size_t kMostRows = 10'000;
 
 }  // namespace
 
-bool KeyReader::Hides(WallMs expires_ms) {
+bool KeyReader::Hides(BytesView key, WallMs expires_ms) {
   if (!HasExpired(expires_ms, now_ms())) return false;
   if (!HasExpired(expires_ms, now_ms_)) {
-    Fail(Fault::kUnavailable,
-         "a key may have expired, but the site has just booted and no peer "
-         "has confirmed its clocks; try again in two minutes");
+    // Deleting the key takes further reads, once the job has run.
+    if (base().on_loop) throw NeedsThread();
+    if (!HasOutlivedItsLife(key, expires_ms)) {
+      Fail(Fault::kUnavailable,
+           "a key may have expired, but the site has just booted and no peer "
+           "has confirmed its clocks; try again in two minutes");
+    }
+    overdue_.insert_or_assign(Bytes(key), expires_ms);
+    expires_ms -= doubted_ms;
   }
   latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
   return true;
+}
+
+bool KeyReader::HasOutlivedItsLife(BytesView key, WallMs expires_ms) {
+  const Bytes row_key = RowKey(RowKind::kLife, key);
+  const std::optional<Bytes> stored = rows().Get(row_key);
+  if (!stored) return false;
+  Row life = ParseRow(row_key, *stored);
+  if (life.expires_ms != expires_ms) return false;
+  const std::optional<uint64_t> life_ms = TryTakeVarint(life.value);
+  return life_ms && std::cmp_less_equal(*life_ms, now_ms() - booted_ms);
 }
 
 Transaction::Key KeyReader::StoredString(BytesView key) {
@@ -47,8 +66,8 @@ Transaction::Key KeyReader::StoredHash(BytesView key) {
 }
 
 Transaction::Key KeyReader::Get(BytesView key) {
-  if (Key string = StoredString(key); IsLive(string)) return string;
-  if (Key hash = StoredHash(key); IsLive(hash)) return hash;
+  if (Key string = StoredString(key); IsLive(key, string)) return string;
+  if (Key hash = StoredHash(key); IsLive(key, hash)) return hash;
   return {};
 }
 
@@ -84,7 +103,7 @@ std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVis
     if (bytes >= kMostBytes) return false;
     bytes += row_key.size() + value.size();
     const Row row = ParseRow(row_key, value);
-    return Hides(row.expires_ms) || visit(row.key, type);
+    return Hides(row.key, row.expires_ms) || visit(row.key, type);
   };
   const auto next =
       ScanPage(rows(), RowKey(kind, from), PrefixEnd(RowKey(kind, "")), kMostRows, look);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "log/state/read_ahead.h"
 #include "log/state/rows.h"
 #include "log/state/transaction.h"
@@ -31,14 +33,21 @@ class KeyReader : public Transaction {
   // Call it before any hash's row changes.
   void ForgetLastHash() { last_hash_.reset(); }
   // Whether the key exists now.
-  bool IsLive(const Key& stored) { return stored.type != Type::kNone && !Hides(stored.expires_ms); }
+  bool IsLive(BytesView key, const Key& stored) {
+    return stored.type != Type::kNone && !Hides(key, stored.expires_ms);
+  }
   // Whether this expiry time has come. If so, it counts as seen.
-  bool Hides(WallMs expires_ms);
+  bool Hides(BytesView key, WallMs expires_ms);
 
   WallMs now_ms_ = 0;
   WallMs latest_expiry_seen_ = 0;
+  // The hidden keys whose deadlines are in the doubted time, with those. They must be deleted
+  // before a reply is shown, or they would be back if that time proved not to have passed.
+  std::map<Bytes, WallMs, std::less<>> overdue_;
 
  private:
+  bool HasOutlivedItsLife(BytesView key, WallMs expires_ms);
+
   // A command looks a key up, and then the change that it makes does so again.
   std::optional<Key> last_hash_;
   Bytes last_hash_key_;

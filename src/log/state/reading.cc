@@ -4,6 +4,24 @@
 namespace harbor {
 namespace {
 
+// A workspace deletes the overdue keys that it is asked for.
+class Deletion final : public Job {
+ public:
+  explicit Deletion(std::map<Bytes, WallMs, std::less<>> overdue) : overdue_(std::move(overdue)) {}
+
+  void Run(Transaction& transaction) override {
+    for (const auto& [key, expires_ms] : overdue_) {
+      if (!HasExpired(expires_ms, transaction.now_ms())) {
+        Fail(Fault::kUnavailable, "the clocks have been corrected meanwhile");
+      }
+      transaction.Get(key);
+    }
+  }
+
+ private:
+  const std::map<Bytes, WallMs, std::less<>> overdue_;
+};
+
 class SnapshotReading final : public Reading, private KeyReader {
  public:
   SnapshotReading(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) {
@@ -14,6 +32,9 @@ class SnapshotReading final : public Reading, private KeyReader {
 
   Transaction& transaction() override { return *this; }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
+  std::shared_ptr<Job> TakeDeletion() override {
+    return overdue_.empty() ? nullptr : std::make_shared<Deletion>(std::exchange(overdue_, {}));
+  }
 
  private:
   [[noreturn]] static void Refuse() { Fail(Fault::kReadOnly, "this transaction only reads"); }
@@ -25,6 +46,8 @@ class SnapshotReading final : public Reading, private KeyReader {
   void SetRange(BytesView, Key, size_t, BytesView) override { Refuse(); }
   bool Delete(BytesView) override { Refuse(); }
   bool SetExpiry(BytesView, WallMs) override { Refuse(); }
+  void NoteLife(BytesView, WallMs) override { Refuse(); }
+  void CarryLife(BytesView, BytesView) override { Refuse(); }
   bool SetField(BytesView, BytesView, BytesView) override { Refuse(); }
   bool DeleteField(BytesView, BytesView) override { Refuse(); }
   void TidyHashes(std::span<const Bytes>, std::optional<BytesView>) override { Refuse(); }

@@ -98,6 +98,7 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
       break;
     case RowKind::kFiledBelow:
       break;
+    case RowKind::kLife:
     case RowKind::kString:
       row.expires_ms = TakeVarint(row.value, kMaxNumber, "an expiry time");
       break;
@@ -112,7 +113,7 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
 }
 
 bool IsDroppable(BytesView row_key, BytesView row_value, WallMs time_ms) {
-  return row_key.starts_with(Raw(RowKind::kString)) &&
+  return (row_key.starts_with(Raw(RowKind::kString)) || row_key.starts_with(Raw(RowKind::kLife))) &&
          HasExpired(ParseRow(row_key, row_value).expires_ms, time_ms);
 }
 
@@ -123,9 +124,10 @@ void RowChange::Assign(const Effect& effect) {
   RowKind kind = RowKind::kField;
   op = Op::kDelete;
   switch (effect.kind) {
+    case EffectKind::kPutLife:
     case EffectKind::kPutString:
       op = Op::kPut;
-      kind = RowKind::kString;
+      kind = effect.kind == EffectKind::kPutLife ? RowKind::kLife : RowKind::kString;
       AppendVarint(value_head, effect.expires_ms);
       break;
     case EffectKind::kDeleteString:

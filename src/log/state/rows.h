@@ -6,10 +6,14 @@
 //   'f', key length, key, field  ->  value
 //   'h', key                     ->  expires_ms, field_count, [field names]
 //   'i'                          ->  a row key
+//   'l', key                     ->  expires_ms, life_ms
 //   's', key                     ->  expires_ms, value
 //
 // A hash that expires has a deadline row, 'e', by which it is found when its time has come. Harbor
 // 0.1.0 wrote none; 'i' says below which header they have all been filed since.
+//
+// While a log's time is doubted, a deadline that is counted from now gets a row 'l', which says how
+// long a life that was. It speaks only for a key with that very deadline, and expires with it.
 //
 // Each effect overwrites or deletes rows, or bytes of one, without reading any. So a copy whose
 // rows were taken at different positions becomes exact once the log is replayed from before the
@@ -27,12 +31,13 @@ enum class RowKind : char {
   kField = 'f',
   kHash = 'h',
   kFiledBelow = 'i',
+  kLife = 'l',
   kString = 's'
 };
 
 // Such rows belong to no user's key, and are not exported.
 constexpr bool IsBookkeeping(RowKind kind) {
-  return kind == RowKind::kDeadline || kind == RowKind::kFiledBelow;
+  return kind == RowKind::kDeadline || kind == RowKind::kFiledBelow || kind == RowKind::kLife;
 }
 
 constexpr bool HasExpired(WallMs expires_ms, WallMs now_ms) {

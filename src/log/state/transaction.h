@@ -42,8 +42,10 @@ class Transaction {
   virtual WallMs now_ms() const = 0;
   int64_t ahead_of_date_ms = 0;
   // How much of that time may not have passed after all. Entries are that much earlier, and reading
-  // a key that expires in between throws kUnavailable.
+  // a key that expires in between throws kUnavailable, unless its whole life is known to fit in the
+  // time since `booted_ms`, which is beyond doubt.
   int64_t doubted_ms = 0;
+  WallMs booted_ms = 0;
 
   virtual Key Get(BytesView key) = 0;
   // `key` must be a hash, here and in ScanFields.
@@ -72,6 +74,10 @@ class Transaction {
   // Each returns whether the key or field existed.
   virtual bool Delete(BytesView key) = 0;
   virtual bool SetExpiry(BytesView key, WallMs expires_ms) = 0;
+  // Call it after setting a deadline that was counted from now.
+  virtual void NoteLife(BytesView key, WallMs expires_ms) = 0;
+  // Call it when a deadline moves to another key.
+  virtual void CarryLife(BytesView from, BytesView to) = 0;
   // `key` must not be a string. A hash appears with its first field and goes with its last.
   virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
   virtual bool DeleteField(BytesView key, BytesView field) = 0;

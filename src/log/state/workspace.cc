@@ -1,5 +1,7 @@
 #include "log/state/workspace.h"
 
+#include "cluster/members/clock.h"
+#include "core/base/varint.h"
 #include "log/state/field_names.h"
 #include "log/state/key_reader.h"
 #include "log/state/pending_log.h"
@@ -40,6 +42,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     log_.Begin(std::move(snapshot), oldest_fetch);
     now_ms_ = std::max(now_ms, log_.applied().time_ms);
     latest_expiry_seen_ = 0;
+    overdue_.clear();
     watches_.Tidy();
     return *this;
   }
@@ -51,6 +54,20 @@ class LogWorkspace final : public Workspace, private KeyReader {
   Position last() const override { return log_.applied().position; }
   size_t batch_bytes() const override { return log_.batch_bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
+
+  void DeleteOverdue() override {
+    if (overdue_.empty()) return;
+    for (const auto& [key, expires_ms] : std::exchange(overdue_, {})) {
+      if (StoredString(key).expires_ms == expires_ms) {
+        log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+      }
+      if (const Key hash = StoredHash(key); hash.expires_ms == expires_ms) DropHash(key, hash);
+      if (log_.effects().empty()) continue;  // The job has written it again.
+      // A life that is over tells this from a client's delete.
+      log_.Add({.kind = EffectKind::kPutLife, .key = key, .expires_ms = 1});
+      EndEntry();
+    }
+  }
 
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
     AbandonEntry();
@@ -117,14 +134,36 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return found.type != Type::kNone;
   }
 
+  void NoteLife(BytesView key, WallMs expires_ms) override {
+    const int64_t life_ms = expires_ms - now_ms();
+    if (doubted_ms == 0 || life_ms > kLongestClockTrial / 1ms) return;
+    Bytes life;
+    AppendVarint(life, life_ms);
+    log_.Add({.kind = EffectKind::kPutLife, .key = key, .value = life, .expires_ms = expires_ms});
+  }
+
+  void CarryLife(BytesView from, BytesView to) override {
+    if (doubted_ms == 0) return;
+    const Bytes row_key = RowKey(RowKind::kLife, from);
+    const std::optional<Bytes> stored = log_.Get(row_key);
+    if (!stored) return;
+    const Row life = ParseRow(row_key, *stored);
+    log_.Add({.kind = EffectKind::kPutLife,
+              .key = to,
+              .value = life.value,
+              .expires_ms = life.expires_ms});
+  }
+
   bool SetField(BytesView key, BytesView field, BytesView value) override {
     if (disks_full_) log_.Spoil(DisksFull());
     Key hash = StoredHash(key);
     bool existed = false;
-    if (IsLive(hash)) {
+    if (IsLive(key, hash)) {
       existed = HasField(key, hash, field);
     } else {
       // An expired string may stay: no entry is older than this one, so it never shows again.
+      // That does not hold for one that is overdue.
+      if (overdue_.contains(key)) log_.Add({.kind = EffectKind::kDeleteString, .key = key});
       DropHash(key, std::exchange(hash, {}));
     }
     if (!existed) log_.RetractHeader(key);
@@ -137,7 +176,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   bool DeleteField(BytesView key, BytesView field) override {
     Key hash = StoredHash(key);
-    if (!IsLive(hash) || !HasField(key, hash, field)) return false;
+    if (!IsLive(key, hash) || !HasField(key, hash, field)) return false;
     log_.RetractHeader(key);
     log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
     if (--hash.field_count > 0) {
@@ -191,7 +230,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   bool Changed(const KeyWatch& watch) override {
-    return watches_.Changed(watch) || Hides(watch.expires_ms);
+    return watches_.Changed(watch) || Hides(watch.key, watch.expires_ms);
   }
 
   // Entries hold no negative times; any time in the past does as well.

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "log/state/job.h"
 #include "log/state/prefetched.h"
 
 namespace harbor {
@@ -16,6 +17,9 @@ class Reading {
   // The latest expiry time that hid a key, or 0. The log must reach that time before a reply is
   // shown, or an owner with a slower clock could bring the key back.
   virtual WallMs latest_expiry_seen() const = 0;
+  // If it hid keys whose deadlines are in the doubted time, a job that makes sure that they are
+  // gone, or throws. It too must be committed before a reply is shown.
+  virtual std::shared_ptr<Job> TakeDeletion() = 0;
 };
 
 // Where a primary's writes become entries, one batch after another. Remembers entries until the
@@ -47,6 +51,9 @@ class Workspace {
   virtual size_t batch_bytes() const = 0;
   // As Reading's, for this batch.
   virtual WallMs latest_expiry_seen() const = 0;
+  // Deletes the keys that were hidden although their deadlines are in the doubted time, in entries
+  // of their own. Call it after each job. Blocks if there are any, and may throw as reads do.
+  virtual void DeleteOverdue() = 0;
   // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
   virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
 };

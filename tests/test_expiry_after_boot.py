@@ -1,0 +1,51 @@
+"""Keys that expire, on a site that has just booted and has no peer to confirm its clocks."""
+
+import time
+
+import pytest
+
+from harness import ReplyError
+
+OUTAGE_MS = 600_000
+
+
+def boot_later(site):
+    """Returns a client, once the site serves again with its clocks ten minutes on."""
+    nodes = site.processes("node")
+    skew = site.dir / "skew"
+    skew.write_text(str(OUTAGE_MS))
+    for node in nodes:
+        site.kill(node["name"])
+        (site.dir / node["data_dir"] / "clock").unlink(missing_ok=True)  # As after a boot.
+    for node in nodes:
+        site.start(node, options=("--clock-skew-file", skew))
+    site.wait_serving()
+    return site.client()
+
+
+def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "{a}old", "lease", "EX", 500)
+    client = boot_later(site)
+    client.call("SET", "{a}lock", "first", "NX", "PX", 1)
+    client.call("PSETEX", "{a}token", 1, "v")
+    client.call("SET", "{a}read", "v")
+    client.call("GETEX", "{a}read", "PX", 1)
+    client.call("HSET", "{a}hash", "field", "v")
+    client.call("PEXPIRE", "{a}hash", 1)
+    client.call("EVAL", "redis.call('SET', KEYS[1], 1, 'PX', 1) redis.call('INCR', KEYS[1]) "
+                "redis.call('RENAME', KEYS[1], KEYS[2])", 2, "{a}counter", "{a}renamed", key="{a}")
+    # By clocks that are wrong, this date would be five minutes away.
+    client.call("SET", "{a}dated", "v")
+    client.call("EXPIREAT", "{a}dated", int(time.time()) + 300)
+    time.sleep(0.01)
+    assert client.call("SET", "{a}lock", "second", "NX") == "OK"
+    assert client.call("HSET", "{a}token", "field", "v") == 1
+    assert client.call("EXISTS", "{a}read", "{a}hash", "{a}renamed") == 0
+    assert client.call("MGET", "{a}lock", "{a}token") == [b"second", None]
+    assert abs(site.status()["logs"][0]["last_time_ms"] - OUTAGE_MS - 1000 * time.time()) < 60_000
+
+    # This also shows that the answers above did not wait for the doubt to end.
+    for key in ("{a}old", "{a}dated"):
+        with pytest.raises(ReplyError, match="just booted"):
+            client.call("GET", key)
