@@ -41,9 +41,12 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
     if (core_wait >= kNoSpareCore) {
       core_wait = std::max(core_wait, own.core_waits.Reached(rule.own_count, rule.latest));
     }
+    // Over twice as long too, since noisy fellows may all have a lull at once.
+    const Duration late =
+        std::max(fellow->Reached(symptom, rule.fellow_count, rule.latest),
+                 fellow->Reached(symptom, 2 * rule.fellow_count, 2 * rule.latest));
     // Where all are starved, what is left of their other delays is noise.
-    return std::max({fellow->Reached(symptom, rule.fellow_count, rule.latest),
-                     fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest),
+    return std::max({late, fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest),
                      kTurnsOfWork * core_wait}) < delay / rule.factor;
   });
   return delay >= floor && 2 * quicker >= fellows.size();

@@ -21,5 +21,19 @@ TEST(Symptoms, WaitingForCoresStandsOutOnlyIfFellowsHaveSomeToSpare) {
   EXPECT_TRUE(stands_out(1ms, 1ms));
 }
 
+TEST(Symptoms, ALullAmongNoisyFellowsMakesNoNodeStandOut) {
+  const auto stands_out = [](Duration fellows_before) {
+    Delays own;
+    Delays fellow;
+    for (int period = 0; period < 16; ++period) {
+      own.Add(Symptom::kDisk, period < 12 ? 16ms : 110ms);
+      fellow.Add(Symptom::kDisk, period < 8 && period % 2 == 0 ? fellows_before : 16ms);
+    }
+    return StandsOut(Symptom::kDisk, 40ms, own, std::vector<FellowDelays>(7, fellow));
+  };
+  EXPECT_TRUE(stands_out(16ms));
+  EXPECT_FALSE(stands_out(64ms));
+}
+
 }  // namespace
 }  // namespace harbor
