@@ -39,7 +39,7 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
 
 Task<> BatchSender::Run(Terms terms) {
   terms_.emplace(std::move(terms));
-  in_flight_.emplace(cluster_.network(), terms_->sink, landers_, peer_.bytes_per_second,
+  in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
                      bytes_sent_);
   window_.Restart();
   confirmed_through_ = 0;
@@ -139,9 +139,7 @@ Task<> BatchSender::Send() {
     last_sent = Now();
     batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, log.last()), raw_bytes);
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
-    // Earlier batches may have crossed the link more than once.
-    const uint64_t owed = std::max(bytes_sent_, bytes_paid_) + batch.chunk.bytes.size();
-    co_await link_.Spend(peer_.bytes_per_second, owed - std::exchange(bytes_paid_, owed));
+    co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.reign = ReignOf(open_log_);
     batch.lag_ms = LagForSink();
     batch.time = clocks_.ForSink();

@@ -64,7 +64,6 @@ class BatchSender {
   LagMeter lag_{open_log_, peer_.name};
   ClockComparison clocks_{open_log_};
   uint64_t bytes_sent_ = 0;
-  uint64_t bytes_paid_ = 0;  // To the link's budget.
   Instant receipt_at_{};
   Duration patience_ = kLeastPatience;  // Grows while the link is too slow to deliver a batch.
   Duration pace_{};

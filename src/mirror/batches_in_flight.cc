@@ -50,10 +50,17 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   }
 }
 
-Task<Landed> BatchesInFlight::CallLander(const Batch& batch, GrantId grant, LogId stream) {
-  bytes_sent_ += batch.chunk.bytes.size();
+Task<> BatchesInFlight::PayForCopy(Flying& flying) {
+  const size_t bytes = flying.batch->chunk.bytes.size();
+  if (flying.copies++ > 0) co_await link_.Spend(bytes_per_second_, bytes);
+  bytes_sent_ += bytes;
+}
+
+Task<Landed> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
+  co_await PayForCopy(*flying);
+  const Batch& batch = *flying->batch;
   const Land request{batch.route, stream, grant, batch.term.id, batch.lag_ms, batch.chunk};
-  return network_.Call(landers_.AddressOf(stream), request, kLandCall);
+  co_return co_await network_.Call(landers_.AddressOf(stream), request, kLandCall);
 }
 
 // A limit suggests a link that is not much quicker, where a batch is late only because of the bytes
@@ -72,7 +79,7 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   std::vector<std::pair<LogId, Instant>> asked;
   Gather<Landed> answers;
   const auto ask = [&](LogId lander) {
-    answers.Add(asked.size(), CallLander(*flying->batch, grant.id, lander));
+    answers.Add(asked.size(), CallLander(flying, grant.id, lander));
     asked.emplace_back(lander, Now());
   };
   const auto other = [&] {
@@ -113,10 +120,7 @@ void BatchesInFlight::SendToSinkThrough(Position last) {
   for (const FlyingPtr& flying : flying_) {
     if (flying->sent.last > last) break;
     if (HasLanded(*flying) || std::exchange(flying->at_sink, true)) continue;
-    bytes_sent_ += flying->batch->chunk.bytes.size();
-    flying->batch->route.pass_on = IsDoor(sink_);
-    sink_calls_.Spawn(AwaitReceipt(flying, network_.Call(sink_.owner, *flying->batch, kBatchCall)));
-    if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
+    sink_calls_.Spawn(CallSink(flying));
   }
 }
 
@@ -133,7 +137,13 @@ void BatchesInFlight::SendAgainToSink() {
   SendToSinkThrough(through);
 }
 
-Task<> BatchesInFlight::AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call) {
+Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
+  Mutex::Guard turn = co_await sink_order_.Lock();
+  co_await PayForCopy(*flying);
+  flying->batch->route.pass_on = IsDoor(sink_);
+  Task<BatchReceipt> call = network_.Call(sink_.owner, *flying->batch, kBatchCall);
+  if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
+  turn.reset();
   const Instant asked = Now();
   auto receipt = co_await Try(std::move(call));
   if (receipt.ok()) {

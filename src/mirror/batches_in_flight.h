@@ -18,14 +18,16 @@ class BatchesInFlight {
   };
 
   // Every byte that crosses the link is added to `bytes_sent`.
-  BatchesInFlight(Network& network, const Location& sink, Landers& landers,
-                  uint64_t bytes_per_second, uint64_t& bytes_sent)
+  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
+                  const uint64_t& bytes_per_second, uint64_t& bytes_sent)
       : network_(network),
+        link_(link),
         sink_(sink),
         landers_(landers),
         bytes_per_second_(bytes_per_second),
         bytes_sent_(bytes_sent) {}
 
+  // The caller has paid the link for one copy. Any further one waits for its own turn.
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
   Task<Sent> TakeOldest();
@@ -45,6 +47,7 @@ class BatchesInFlight {
     Credit::Loan large_turn;
     std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
+    size_t copies = 0;
     bool landing = false;
     bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
@@ -54,14 +57,16 @@ class BatchesInFlight {
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
   Duration TimeToCross() const;
   Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
-  Task<Landed> CallLander(const Batch& batch, GrantId grant, LogId stream);
+  Task<> PayForCopy(Flying& flying);
+  Task<Landed> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
   void SendToSinkThrough(Position last);
-  Task<> AwaitReceipt(FlyingPtr flying, Task<BatchReceipt> call);
+  Task<> CallSink(FlyingPtr flying);
 
   Network& network_;
+  PeerLink& link_;
   const Location& sink_;
   Landers& landers_;
-  const uint64_t bytes_per_second_;  // The peer's limit, or 0.
+  const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
   uint64_t& bytes_sent_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
@@ -69,6 +74,7 @@ class BatchesInFlight {
   Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
   Instant land_from_{};
   Signal answered_;
+  Mutex sink_order_;  // Keeps a first copy behind an earlier batch that waits for its turn.
   Scope sink_calls_;
   Scope scope_;
 };
