@@ -5,8 +5,11 @@ import shutil
 
 import pytest
 
-from harness import wait_until
+from harness import HARBOR, wait_until
 from harness.etcd_member import Member, start_all
+
+FIRST_LOG = "member/wal/0000000000000000-0000000000000000.wal"
+ENTRY_FRAME = 2
 
 # Stands in for etcd, and holds its start back until told to go on.
 SLOW_ETCD = """#!/bin/sh
@@ -64,15 +67,66 @@ def test_a_member_that_backed_the_founder_joins_after_a_restart(site, members, t
     assert not list(site.dir.rglob("backed-founder"))
 
 
-@pytest.mark.xfail(reason="a member forgets its backing just before it runs etcd")
-def test_a_member_killed_before_etcds_first_save_joins_after_a_restart(members, tmp_path):
+def hold_backer_before_etcd(members, gate):
+    """Two of three found etcd, and the second is about to run it."""
     founder, backer, _ = members
-    gate = tmp_path / "gate"
+    if (HARBOR.parent / "etcd").exists():
+        pytest.skip("an etcd that is bundled beside harbor cannot be held back")
     founder.start()
     start_behind_gate(backer, gate)
-    wait_until(lambda: (gate / "reached").exists() or backer.has_data(), "it to run etcd")
-    backer.kill()
+    wait_until((gate / "reached").exists, "the backer to run etcd")
 
+
+def let_backer_save_unheard(site, members, gate):
+    """Kills it once it has saved a state, of which the founder knows nothing. Yields its log."""
+    founder, backer, _ = members
+    hold_backer_before_etcd(members, gate)
+    wait_until(lambda: first_entry_in(log_of(site, 0)), "the founder's first save")
+    founder.kill()
+    (gate / "go").touch()
+    wait_until(lambda: first_entry_in(log_of(site, 1)), "the backer's first save")
+    backer.kill()
+    founder.start()
+    return log_of(site, 1)
+
+
+def log_of(site, index):
+    return site.dir / site.processes("etcd")[index]["data_dir"] / FIRST_LOG
+
+
+def first_entry_in(log):
+    """The offset of the first frame that holds a Raft entry, or None."""
+    if not log.exists():
+        return None
+    with log.open("rb") as frames:
+        while length := int.from_bytes(frames.read(8)[:7], "little"):
+            offset = frames.tell() - 8
+            if frames.read(-(-length // 8) * 8)[1] == ENTRY_FRAME:
+                return offset
+    return None
+
+
+def test_a_member_killed_before_etcds_first_save_joins_after_a_restart(members, tmp_path):
+    backer = members[1]
+    hold_backer_before_etcd(members, tmp_path / "gate")
+    backer.kill()
     backer.start()
-    wait_until(lambda: backer.get() or backer.said("waits until most members"), "it to decide")
-    assert backer.get() == [None]
+    assert wait_until(backer.get, "a quorum") == [None]
+
+
+def test_a_member_killed_with_an_empty_log_joins_after_a_restart(site, members, tmp_path):
+    log = let_backer_save_unheard(site, members, tmp_path / "gate")
+    size = log.stat().st_size
+    os.truncate(log, first_entry_in(log))
+    os.truncate(log, size)
+    members[1].start()
+    assert wait_until(members[1].get, "a quorum") == [None]
+
+
+def test_a_member_that_lost_its_log_is_not_taken_for_one_that_never_saved(site, members, tmp_path):
+    log = let_backer_save_unheard(site, members, tmp_path / "gate")
+    log.unlink()
+    backer = members[1]
+    backer.start()
+    wait_until(lambda: backer.said("has no quorum") or backer.has_data(), "it to meet the founder")
+    assert not backer.has_data()

@@ -37,7 +37,7 @@ class Member:
         return words in self._log.read_text().removeprefix(self._earlier_text)
 
     def has_data(self):
-        return (self._site.dir / self._process["data_dir"] / "member/wal").exists()
+        return any((self._site.dir / self._process["data_dir"]).glob("member/wal/*.wal"))
 
     def fetch(self, path, body=None, timeout=60):
         url = f"https://{self._process['client']}{path}"

@@ -53,6 +53,10 @@ LogHead ReadHead(const fs::path& path) {
 
 fs::path LogFolder(const EtcdMember& member) { return member.data_dir / "member/wal"; }
 fs::path BackingFile(const EtcdMember& member) { return member.data_dir / "backed-founder"; }
+fs::path TokenFile(const EtcdMember& member) { return member.data_dir / "first-token"; }
+// etcd makes its log in a draft folder, removes the one with this mark, and renames the draft.
+fs::path UnusedMark(const EtcdMember& member) { return LogFolder(member) / "unused"; }
+fs::path LogDraft(const EtcdMember& member) { return member.data_dir / "member/wal.tmp"; }
 
 std::vector<fs::path> LogFiles(const EtcdMember& member) {
   std::vector<fs::path> files;
@@ -60,6 +64,20 @@ std::vector<fs::path> LogFiles(const EtcdMember& member) {
     if (path.extension() == ".wal") files.push_back(path);
   }
   return files;
+}
+
+// Unlike a log that is missing, which may have been lost.
+bool HasUnusedLog(const EtcdMember& member) {
+  if (HasEtcdData(member)) return false;
+  if (fs::exists(UnusedMark(member)) || fs::exists(LogDraft(member))) return true;
+  return fs::exists(LogFolder(member)) && !LogFiles(member).empty();
+}
+
+void MarkLogUnused(const EtcdMember& member) {
+  fs::create_directories(LogFolder(member));
+  // etcd warns of a folder that others may read.
+  fs::permissions(member.data_dir / "member", fs::perms::owner_all);
+  WriteWholeFile(UnusedMark(member), "");
 }
 
 }  // namespace
@@ -93,6 +111,25 @@ void ForgetBacking(const EtcdMember& member) {
   if (!fs::exists(BackingFile(member))) return;
   StoreBacking(member, "");  // Unlike the removal, this outlasts a power cut.
   fs::remove(BackingFile(member));
+}
+
+void NoteFirstRun(const EtcdMember& member, const std::string& token) {
+  WriteWholeFile(TokenFile(member), token);
+  MarkLogUnused(member);
+}
+
+std::optional<std::string> UndoFirstRun(const EtcdMember& member) {
+  if (!fs::exists(TokenFile(member))) return std::nullopt;
+  if (!HasUnusedLog(member)) {
+    fs::remove(TokenFile(member));
+    return std::nullopt;
+  }
+  MarkLogUnused(member);
+  fs::remove_all(member.data_dir / "member/snap");
+  for (const fs::path& file : LogFiles(member)) {
+    fs::remove(file);
+  }
+  return ReadWholeFile(TokenFile(member));
 }
 
 }  // namespace harbor

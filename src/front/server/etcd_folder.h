@@ -22,4 +22,10 @@ void StoreBacking(const EtcdMember& member, const std::string& founder);
 // Must precede each run of etcd: the backing is proof that the member has had no vote since.
 void ForgetBacking(const EtcdMember& member);
 
+// Notes the token of a founding, before the member first runs etcd in it.
+void NoteFirstRun(const EtcdMember& member, const std::string& token);
+// That token, if the folder proves that etcd has saved nothing since, and so has given no vote.
+// What the run left is then cleared away, and otherwise the note is.
+std::optional<std::string> UndoFirstRun(const EtcdMember& member);
+
 }  // namespace harbor

@@ -47,6 +47,7 @@ enum class Memory {
   kAwaited,   // It has not seen this one run, but may have missed commits.
   kNeverRan,  // The same, from one that has applied every commit.
   kHasRun,
+  kResumed,  // It awaits this one in the founding in which this one is known not to have voted.
 };
 
 struct Answer {
@@ -103,7 +104,7 @@ class Joiner {
   }
 
   EtcdEntry AsFounder(const std::string& suffix = "") const {
-    EtcdEntry entry{.name = self_.name + suffix, .token = "harbor-" + config_.name() + suffix};
+    EtcdEntry entry{.name = self_.name + suffix, .token = TokenWith(suffix)};
     for (const EtcdMember& member : config_.etcd) {
       entry.peer_urls[member.name + suffix] = EtcdUrl(member.peer_address());
     }
@@ -119,9 +120,13 @@ class Joiner {
     co_return std::ranges::any_of(answers, [](auto& answer) { return answer.ok() && *answer; });
   }
 
-  Task<EtcdEntry> EnterWithoutData(bool all_new) {
-    std::optional<EtcdEntry> entry = co_await EnterIfNew(all_new);
-    if (entry) co_return std::move(*entry);
+  Task<EtcdEntry> EnterWithoutData(bool all_new, std::optional<std::string> unused_token) {
+    unused_token_ = std::move(unused_token);
+    if (std::optional<EtcdEntry> entry = co_await EnterIfNew(all_new)) {
+      // The others may have no quorum to vouch for this member, if it is killed as etcd starts.
+      NoteFirstRun(self_, *entry->token);
+      co_return std::move(*entry);
+    }
     spdlog::warn("{} has lost its data, and asks the others to take it back", self_.name);
     co_return AsNewcomerTo(co_await ReplaceOldSelf());
   }
@@ -136,6 +141,10 @@ class Joiner {
       entry.peer_urls[name] = member.at("peerURLs").at(0);
     }
     return entry;
+  }
+
+  std::string TokenWith(const std::string& suffix) const {
+    return "harbor-" + config_.name() + suffix;
   }
 
   bool IsMost(size_t others) const { return 1 + others > config_.etcd.size() / 2; }
@@ -170,7 +179,7 @@ class Joiner {
       if (best.memory == Memory::kHasRun) co_return std::nullopt;
 
       Step step = Step::kWait;
-      if (best.memory == Memory::kNeverRan || all_new || MostWereEmpty()) {
+      if (best.memory >= Memory::kNeverRan || all_new || MostWereEmpty()) {
         step = best.memory >= Memory::kAwaited ? Step::kJoin : Step::kFound;
       }
       if (round == 1 && step == Step::kWait) {
@@ -231,6 +240,9 @@ class Joiner {
     const std::optional<Json> entry = FindEntry(*members, self_);
     if (entry && !IsAwaitedFounder(entry)) co_return Answer{Memory::kHasRun};
     const Answer unproven = entry ? Answer{Memory::kAwaited, SuffixOf(*entry)} : Answer{};
+    if (entry && TokenWith(unproven.suffix) == unused_token_) {
+      co_return Answer{Memory::kResumed, unproven.suffix};
+    }
     if (entry && (all_new || MostWereEmpty())) co_return unproven;
 
     // It may have been down, or behind, for all of this member's life.
@@ -324,6 +336,7 @@ class Joiner {
   std::set<std::string> doubted_;
   std::string backed_;  // The founder, if any has asked.
   Instant backed_until_{};
+  std::optional<std::string> unused_token_;  // Of a first run that saved nothing.
 };
 
 }  // namespace
@@ -334,15 +347,16 @@ Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const Et
                                   bool all_new) {
   Joiner joiner(loop, config, self);
   const bool alone = config.etcd.size() == 1;
+  std::optional<std::string> unused_token = UndoFirstRun(self);
   if (HasEtcdData(self)) {
     if (alone || !co_await joiner.HasOutdatedData()) co_return joiner.AsFounder();
     spdlog::warn(
         "etcd was founded anew, or {} was replaced, since it last ran; its data is set aside",
         self.name);
   }
-  SetEtcdDataAside(self);
+  if (!unused_token) SetEtcdDataAside(self);
   if (alone) co_return joiner.AsFounder();
-  co_return co_await joiner.EnterWithoutData(all_new);
+  co_return co_await joiner.EnterWithoutData(all_new, std::move(unused_token));
 }
 
 }  // namespace harbor
