@@ -1,101 +1,13 @@
 // etcd is restored from a backup, or rebuilt from too little. No log may open on less than the
 // disks know.
 
-#include <gtest/gtest.h>
-
 #include "cluster/members/landing_streams.h"
-#include "testing/simulate/operator.h"
-#include "testing/simulate/scenario.h"
+#include "testing/simulate/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
 namespace {
 
-constexpr LogId kLog = Scenario::kLog;
-using Nodes = std::vector<Node*>;
-
-Nodes AllOf(Site& site) {
-  Nodes nodes;
-  for (Node& node : site.nodes()) {
-    nodes.push_back(&node);
-  }
-  return nodes;
-}
-
-void CutPower(const Nodes& nodes) {
-  for (Node* node : nodes) {
-    node->machine.LosePower();
-  }
-}
-
-class Witnesses : public testing::Test {
- protected:
-  void Start(Plan plan, const std::string& name = "primary") {
-    scenario_.emplace(std::move(plan));
-    user_.emplace(*scenario_);
-    site_ = &scenario_->site(name);
-  }
-
-  Result<> TryToRecover(bool force = false) {
-    scenario_->RunFor(3s);
-    return scenario_->Attempt(user_->Recover(*site_, ListedNodes(*site_), force));
-  }
-
-  std::vector<CopyId> CopiesOn(Node& node, LogId log, std::optional<StreamKind> kind) {
-    auto list = scenario_->Attempt(Call(node, ListCopies{log}));
-    std::vector<CopyId> copies;
-    for (const StoredCopy& copy : list.ok() ? list->copies : std::vector<StoredCopy>{}) {
-      if (!kind || copy.id.kind == *kind) copies.push_back(copy.id);
-    }
-    return copies;
-  }
-
-  template <class Request>
-  Task<typename Request::Reply> Call(Node& node, const Request& request) {
-    return site_->admin().network().Call(AnyoneAt(node.machine.address()), request);
-  }
-
-  // The nodes with any copy of the log, or of this kind.
-  Nodes HoldersOf(LogId log, std::optional<StreamKind> kind = {}) {
-    Nodes nodes = AllOf(*site_);
-    std::erase_if(nodes, [&](Node* node) { return CopiesOn(*node, log, kind).empty(); });
-    return nodes;
-  }
-
-  void Erase(Node& node, LogId log, std::optional<StreamKind> kind = {}) {
-    const DeleteCopies request{Epoch{UINT64_MAX}, CopiesOn(node, log, kind)};
-    ASSERT_TRUE(scenario_->Attempt(Call(node, request)).ok());
-  }
-
-  // The whole site loses power, and returns without etcd's contents and these disks.
-  void LoseEtcdAnd(const Nodes& wiped) {
-    CutPower(AllOf(*site_));
-    site_->etcd().Wipe();
-    for (Node* node : wiped) {
-      node->machine.drive().Wipe();
-    }
-    site_->BootStopped();
-  }
-
-  void ExpectClosed(std::string_view reason, LogId log = kLog) {
-    scenario_->RunFor(20s);
-    EXPECT_EQ(site_->Owner(log), nullptr);
-    EXPECT_NE(scenario_->Describe().find(reason), std::string::npos) << scenario_->Describe();
-  }
-
-  // Two holders miss the log's move to other nodes. Yields them.
-  Nodes LeaveTwoBehind() {
-    Nodes stale = HoldersOf(kLog, StreamKind::kDirectory);
-    std::erase(stale, &scenario_->Owner(*site_));
-    stale[1] = &scenario_->Owner(*site_);
-    stale.resize(2);
-    CutPower(stale);
-    return stale;
-  }
-
-  std::optional<Scenario> scenario_;
-  std::optional<Operator> user_;
-  Site* site_ = nullptr;
-};
+using Witnesses = LostEtcdTest;
 
 TEST_F(Witnesses, KeepARestoredEtcdFromRollingALogBack) {
   Start(QuietSite({1, 2}, 5));
@@ -181,6 +93,7 @@ TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
   scenario_->RunFor(2s);
   const Nodes on = AllOf(*site_);
   const sim::Drive::Image snapshot = on[0]->machine.drive().SyncedImage();
+  const std::vector<Member> older_file = ListedNodes(*site_);
   CutPower({on[1], on[2]});
   site_->AddNode();
   site_->AddNode();
@@ -189,13 +102,14 @@ TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
   CutPower(AllOf(*site_));
   site_->etcd().Wipe();
   on[0]->machine.drive().Restore(snapshot);
-  // Nothing in reach knows better, so the log does go back for now.
+  // Nothing in reach knows of the added nodes, so the log does go back for now.
   site_->ledger(kLog).AllowGoingBack();
   site_->ledger(kLog).Fork(Epoch{uint64_t{1} << kGenerationShift}, kept);
   for (Node* node : on) {
     site_->Boot(*node);
   }
-  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->RunFor(3s);
+  ASSERT_TRUE(scenario_->Attempt(user_->Recover(*site_, older_file)).ok());
   scenario_->Owner(*site_);
   scenario_->RunFor(5s);
   site_->BootStopped();

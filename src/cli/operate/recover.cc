@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/operate/find_directory.h"
+#include "cluster/members/domains.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/record_upkeep.h"
 #include "node/roster.h"
@@ -25,32 +26,18 @@ void KeepAnswering(std::vector<Member>& nodes, const std::vector<Result<Reply>>&
   nodes = std::move(answering);
 }
 
-// How many blocks of one stripe these nodes may have.
-size_t MostBlocksOn(const std::vector<Member>& nodes, const std::vector<Member>& others,
-                    Code code) {
-  std::map<std::string, std::set<std::string>> domains;
-  for (const std::vector<Member>* group : {&nodes, &others}) {
-    for (const Member& node : *group) {
-      domains[node.domain].insert(node.name);
-    }
-  }
-  size_t blocks = 0;
-  for (const auto& [domain, names] : domains) {
-    blocks += std::min<size_t>(names.size(), code.m);
-  }
-  return blocks;
-}
-
 // Throws if a missing node might have the newest blocks that are left of some stripe.
 void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Member>& emptied,
                      Code code) {
   std::vector<std::string> names;
   std::ranges::transform(missing, std::back_inserter(names), &Member::name);
-  if (MostBlocksOn(missing, {}, code) > code.m) {
+  if (MostBlocksOn(missing, code) > code.m) {
     Fail(Fault::kUnavailable, "all but {} nodes must be running, even if empty; no answer from {}",
          code.m, fmt::join(names, ", "));
   }
-  if (MostBlocksOn(missing, emptied, code) > code.m && !missing.empty()) {
+  std::vector<Member> both = missing;
+  std::ranges::copy(emptied, std::back_inserter(both));
+  if (MostBlocksOn(both, code) > code.m && !missing.empty()) {
     Fail(Fault::kUnavailable,
          "{} nodes are empty or evicted, so the others must be running too; no answer from {}",
          emptied.size(), fmt::join(names, ", "));
@@ -251,7 +238,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
   DirectorySearch search{.code = initial.code,
                          .epoch = epoch,
-                         .too_many_lost = MostBlocksOn(emptied, {}, initial.code) > initial.code.m};
+                         .too_many_lost = MostBlocksOn(emptied, initial.code) > initial.code.m};
   for (const Member& node : live) {
     search.nodes.push_back(CalleeFor(cluster, node));
   }

@@ -12,6 +12,8 @@ constexpr size_t kMaxStripeBytes = 1 * kMiB;
 // Byte for byte, edits take a few times longer to replay than a snapshot takes to read.
 constexpr uint64_t kSnapshotBytesPerEditByte = 4;
 
+Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
+
 }  // namespace
 
 Duration MarkInterval(const Settings& settings) {
@@ -27,7 +29,7 @@ Directory::Directory(LogContext& context, DirectoryState state, std::optional<Ex
 }
 
 Task<> Directory::Establish() {
-  co_await MoveToNewExtent(Pack(std::vector<Edit>{}));
+  co_await MoveToNewExtent(NoEdits());
   scope_.Spawn(CommitEdits());
   scope_.Spawn(WatchHolders());
 }
@@ -137,7 +139,8 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
       const auto turn = co_await moving_pointer_.Lock();
       co_await MovePointer();
     }
-    if (co_await AppendRecord(edits)) break;
+    // The third record shows the second committed, to one who finds only some of the copies.
+    if (co_await AppendRecord(edits) && co_await AppendRecord(NoEdits())) break;
   }
   abandoned_ = move_now_ = false;
   for (Extent& extent : std::exchange(former_, {})) {

@@ -2,23 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "cluster/members/record_check.h"
 #include "core/runtime/promise.h"
+#include "log/owner/census.h"
 #include "log/owner/directory_remains.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
 namespace {
 
-using Candidates = std::map<CopyId, std::set<NodeId>, std::greater<>>;
-
 constexpr size_t kAncestorsKept = 64;
 constexpr Duration kHolderPatience = 200ms;
 constexpr Duration kNodePatience = 2s;
-// A node that etcd has as down may be running, above all if etcd is from a backup.
-constexpr Duration kDownNodePatience = 50ms;
 constexpr Duration kLookAgainInterval = 2s;
 constexpr Duration kNewcomerInterval = 200ms;
 constexpr Duration kConsentInterval = 200ms;
@@ -44,12 +39,6 @@ bool AnyNodeIsDown(const View& view) {
   });
 }
 
-Callee AnyProcessOf(const Cluster& cluster, NodeId node) {
-  Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(node));
-  callee.party.incarnation = {};
-  return callee;
-}
-
 // An owner that moves on deletes its directory. So if more than m holders have run ever since, and
 // still have it, there is no later one, and the other nodes need not be asked.
 Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
@@ -71,38 +60,11 @@ Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
   co_return false;
 }
 
-Task<Candidates> AskAllNodes(LogContext& context, const Lineage& ancestors) {
-  Cluster& cluster = context.cluster;
-  const ListDirectories request{context.claim.log()};
-  Gather<CopyList> lists;
-  std::set<NodeId> unheard;
-  for (const auto& [node, member] : cluster.view().members) {
-    unheard.insert(node);
-    lists.Add(Raw(node), cluster.network().Call(AnyProcessOf(cluster, node), request,
-                                                {.timeout = kNodePatience}));
-  }
-  const auto is_awaited = [&](NodeId node) { return cluster.Healthy(node) && !cluster.Slow(node); };
-  Candidates candidates;
-  while (true) {
-    auto list = co_await lists.Next(Now() + kDownNodePatience);
-    if (!list) {
-      if (std::ranges::none_of(unheard, is_awaited)) co_return candidates;
-      continue;
-    }
-    const auto node = static_cast<NodeId>(list->tag);
-    unheard.erase(node);
-    if (!list->result.ok()) continue;
-    for (const StoredCopy& copy : list->result->copies) {
-      if (IsStranger(copy.id, ancestors)) candidates[copy.id].insert(node);
-    }
-  }
-}
-
 // Throws if there is none, but a holder that may have one did not answer.
-Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Candidates candidates) {
+Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Strangers strangers) {
   Cluster& cluster = context.cluster;
   std::optional<Error> silence;
-  for (const auto& [extent, nodes] : candidates) {
+  for (const auto& [extent, nodes] : strangers) {
     std::vector<Callee> holders;
     std::vector<std::string> names;
     for (const NodeId node : nodes) {
@@ -132,11 +94,22 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Candidates 
   co_return std::nullopt;
 }
 
-Task<> RequireNoWitness(LogContext& context, Lineage ancestors) {
-  Candidates candidates = co_await AskAllNodes(context, ancestors);
-  if (auto doubt = co_await FindWitness(context, std::move(candidates))) {
+Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
+  Census census = co_await TakeCensus(context, ancestors, patient);
+  if (auto doubt = co_await FindWitness(context, census.strangers)) {
     co_await StopLog(context, std::move(*doubt));
     throw Error(*context.closed);
+  }
+  co_return census;
+}
+
+// Returns once enough nodes have answered to rule a witness out. Yields whether that took a wait.
+Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const Extent& directory) {
+  for (bool waited = false;; waited = true) {
+    const Census census = co_await RequireNoWitness(context, ancestors, /*patient=*/waited);
+    if (co_await AwaitSilentNodes(context, census, directory)) continue;
+    context.awaited.clear();
+    co_return waited;
   }
 }
 
@@ -144,7 +117,7 @@ Task<> RequireNoWitness(LogContext& context, Lineage ancestors) {
 Task<> WatchForWitness(LogContext& context, CopyId directory) {
   while (true) {
     co_await Sleep(kLookAgainInterval);
-    Result<> looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
+    auto looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
     if (context.closed) *looked;
   }
 }
@@ -191,12 +164,16 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
   Gather<bool> vouched;
   vouched.Add(0, HoldersVouchFor(context, pointer.directory));
   Inheritance found;
-  co_await FirstOf(InheritInto(found, context, std::move(ask_peers)),
+  co_await FirstOf(InheritInto(found, context, ask_peers),
                    WatchForWitness(context, pointer.directory.id));
   Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
   // Only now, since the search may have waited for the nodes that know.
-  if (!*(co_await vouched.Next())->result) co_await RequireNoWitness(context, ancestors);
+  const bool is_vouched = *(co_await vouched.Next())->result;
+  if (!is_vouched && co_await RuleOutWitness(context, ancestors, pointer.directory)) {
+    // The nodes that have come may know more of its end.
+    found = co_await Inherit(context, std::move(ask_peers));
+  }
   ancestors.push_back(OwnDirectories(context.ids));
   // A log that an operator has emptied has given up all earlier directories.
   if (found.pointer || pointer.directory.holders.empty())
@@ -219,11 +196,11 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   const bool is_later = !strangers.empty() && strangers.back().epoch > context.claim.epoch();
   if (is_later && !(co_await Try(context.claim.Confirm())).ok()) co_return false;
 
-  Candidates candidates = co_await AskAllNodes(context, ancestors);
+  Census census = co_await TakeCensus(context, ancestors);
   for (const CopyId& copy : strangers) {
-    candidates[copy].insert(node);
+    census.strangers[copy].insert(node);
   }
-  auto doubt = co_await Try(FindWitness(context, std::move(candidates)));
+  auto doubt = co_await Try(FindWitness(context, std::move(census.strangers)));
   if (!doubt.ok()) co_return false;
   if (!*doubt) co_return !(has_hint && AnyNodeIsDown(context.cluster.view()));
   co_await StopLog(context, std::move(**doubt));

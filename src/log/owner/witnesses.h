@@ -9,8 +9,8 @@
 
 namespace harbor {
 
-// As Inherit, but waits for an operator if the pointer is in doubt, and throws kNotOwner once it
-// has put it in doubt.
+// As Inherit, but waits for the nodes that may have a witness, and for an operator if the pointer
+// is in doubt. Throws kNotOwner once it has put it in doubt.
 Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
 
 // Whether the copies on `node` that an open log with this state does not need are garbage. Stops

@@ -1,0 +1,23 @@
+# A past that nothing running can tell from the present is served (open)
+
+**Found by** a model fixing [the wait for absent holders](old-state-is-served-while-its-holders-are-off.md).
+
+**Showed** etcd and one node were put back from the same moment, and the two nodes that had joined since stayed off. A confirmed key read as nil.
+
+**Cause** Every copy of the later directory is off or rolled back, and what is running looks just as it would after a fault that Harbor must ride out:
+
+| What happened | What it looks like |
+| --- | --- |
+| etcd, or the file given to `recover`, is from before the true holders were added | A site that never had them |
+| etcd is restored, at most m true holders are off, and the others are rolled back or emptied | A power cut from which m nodes stay away |
+| etcd is restored, the true holders are off, and an old holder was cut off throughout and never restarted | Three deaths in a large site, and a pause of etcd |
+| etcd is lost, and more than m disks are rolled back | The loss of etcd alone |
+
+**Fix** None. In the first row etcd, the disks and the answers can be byte for byte those of the harmless case, so a rule that refuses one refuses every start of every site.
+The same holds for the others, where the price is the promise to go on without m nodes, or every takeover beside three dead ones.
+A bystander that ran during the lost time may remember a later revision of etcd. That is not used: revisions catch up, and there may be no bystander.
+A peer that remembers more does stop the log. So does the first node that returns with the true directory, but repair may by then have deleted other copies of that history.
+
+**Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off`, which is expected to fail.
+
+**Cost** A wrong answer until then, and two histories that cannot be merged. Start every node, and run `harbor recover --force` with the current file, after restoring anything.
