@@ -101,8 +101,9 @@ Task<> Operator::Switchover(Site& from, Site& to) {
 }
 
 Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
-  changes_[site.name()].primary = &primary;
-  AllowGoingBack(site);
+  const auto running = std::make_shared<Site*>(&primary);
+  rejoining_[site.name()] = running;
+  ExpectRejoin(site, primary);
   Console console(site);
   Console primary_console(primary);
   Exporter exporter(*this);
@@ -161,6 +162,11 @@ void Operator::Complete(std::string_view name, const Verb& verb) {
   spdlog::info("{} is complete", name);
 }
 
+void Operator::ExpectRejoin(Site& site, Site& primary) {
+  changes_[site.name()].primary = &primary;
+  AllowGoingBack(site);
+}
+
 void Operator::AllowGoingBack(Site& site) {
   if (std::exchange(changes_[site.name()].going_back, true)) return;
   deployment_.monitor().ExcuseWatermarks(true);
@@ -174,6 +180,9 @@ void Operator::SawCommit(Site& site, const MetaStore::Transaction& transaction) 
     if (key != SettingsKey()) continue;
     Change& change = changes_[site.name()];
     const Role role = UnpackMeta<Settings>(value).role;
+    // A killed run's last commit may have come after this one began, and used up its consent.
+    const std::shared_ptr<Site*> primary = rejoining_[site.name()].lock();
+    if (primary && role == Role::kDeposed) ExpectRejoin(site, **primary);
     if (std::exchange(change.role, role) != Role::kDeposed || role == Role::kDeposed) continue;
     const bool branches = role == Role::kPrimary ? change.promoting : change.primary != nullptr;
     if (branches) BranchOff(site, std::exchange(change, {.role = role}));

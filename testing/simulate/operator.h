@@ -59,6 +59,7 @@ class Operator {
     bool going_back = false;
   };
 
+  void ExpectRejoin(Site& site, Site& primary);
   void AllowGoingBack(Site& site);
   void SawCommit(Site& site, const MetaStore::Transaction& transaction);
   void BranchOff(Site& site, const Change& change);
@@ -68,6 +69,7 @@ class Operator {
   Deployment& deployment_;
   bool far_is_apart_ = false;
   std::map<std::string, Change> changes_;
+  std::map<std::string, std::weak_ptr<Site*>> rejoining_;  // Their primaries, while a verb runs.
   std::vector<Abandoned> abandoned_;
   std::set<std::pair<LogId, Bytes>> exported_;  // The receipts of exported writes.
 };
