@@ -10,8 +10,8 @@
 **Fix** `promote --force` gives the cut up, if the record of the change shows that no log has been told to drop entries. It takes the flag because the
 export then lists writes that are kept.
 
-**Test** `KilledPromotion.ThatHasDroppedNothingYieldsToAForcedPlainOne`.
+**Test** `KilledPromotion.ThatHasDroppedNothingYieldsToAForcedPlainOne` and `KilledPromotion.ThatHasBegunToDropEntriesRefusesAForcedPlainOne`.
 
 **Wrong guesses** The first fix of a failing export forgave unreadable rows only.
 
-**Cost** None. `rejoin` uses the same export, and has not been tried with a lost extent.
+**Cost** None.

@@ -233,6 +233,33 @@ TEST(KilledPromotion, ThatHasDroppedNothingYieldsToAForcedPlainOne) {
   at.crowd.Finish();
 }
 
+TEST(KilledPromotion, ThatHasBegunToDropEntriesRefusesAForcedPlainOne) {
+  Sites at;
+  at.Cut();
+  bool log_0_went_back = false;
+  at.scenario.intercept = [&](const Scenario::Message& message) {
+    if (message.method != RewindLog::kMethod) return Scenario::Fate{};
+    const bool is_log_0 = Unpack<RewindLog>(message.request).log == LogId{0};
+    log_0_went_back |= is_log_0 && message.reply != nullptr && message.reply->ok();
+    return Scenario::Fate{.lost = !is_log_0};
+  };
+  Command& promote =
+      at.crowd.Begin(at.crowd.Promote(at.dr, !kForce, kConsistent), /*steps_before_suspension=*/0);
+  promote.Resume();
+  at.scenario.Await("one log to go back", [&] { return log_0_went_back; });
+  at.crowd.Kill(promote);
+  at.scenario.intercept = nullptr;
+
+  const Result<> forced = at.crowd.Run(at.crowd.Promote(at.dr, kForce));
+  ASSERT_TRUE(forced.Is(Fault::kRefused));
+  EXPECT_STREQ(forced.error().what(),
+               "a consistent promotion was interrupted; run it again with --consistent");
+  EXPECT_EQ(RoleOf(at.dr), Role::kDeposed);
+  at.Must(at.crowd.Promote(at.dr, !kForce, kConsistent));
+  EXPECT_EQ(RoleOf(at.dr), Role::kPrimary);
+  at.crowd.Finish();
+}
+
 TEST(KilledPromotion, IsNotFinishedOnLogsThatWereEmptiedSince) {
   AtEachStep(
       [](Sites& at) {
