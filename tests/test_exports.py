@@ -102,3 +102,29 @@ def test_a_log_whose_tables_are_lost_is_still_exported_and_reseeded(start_pair):
     assert [line["effects"][0]["value"] for line in lines_of(export)] == ["late"]
     pair.wait_mirrored("dr", "primary")
     pair.assert_holds("primary", {"long": b"v" * 300})
+
+
+def test_an_unreadable_value_keeps_no_other_amended_value_from_the_export(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    old = pair.client("primary")
+    keys = [f"pay:{i:04}" for i in range(2000)]
+    old.pipeline([("SET", key, os.urandom(3000)) for key in keys])
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+    pair.link("--cut")
+    old.pipeline([("APPEND", key, "late") for key in keys])
+    nodes = pair.names("primary")
+    pair.kill(*nodes)
+    for node in nodes:
+        for table in Path(pair.process(node)["data_dir"], "blocks", "0", "tables").rglob("*.*"):
+            with table.open("r+b") as copy:
+                copy.seek(table.stat().st_size // 3)
+                copy.write(bytes(200_000))
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    pair.start(*nodes)
+    export = pair.dir / "lost.jsonl"
+    done = pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    assert "may lack values" in done.stderr
+    rows = {line["effects"][0]["key"] for line in lines_of(export) if line.get("row")}
+    assert keys[-1] in rows and len(keys) // 2 < len(rows) < len(keys)

@@ -177,13 +177,32 @@ Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
                                                    : scrub(host.Get(request.log).open_log));
 }
 
+// The last position of the lost extent that had this one, if it is in one.
+std::optional<Position> EndOfLoss(const OpenLog& open_log, Position position) {
+  for (const Segment& segment : open_log.state().segments) {
+    const bool has_it = segment.first <= position && position <= segment.last;
+    if (has_it && std::ranges::count(open_log.context.lost_extents, segment.extent) > 0) {
+      return segment.last;
+    }
+  }
+  return std::nullopt;
+}
+
 Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
   co_await open_log.ConfirmLast();
   EntryPage reply{.first = request.from == 0 ? open_log.entries.first() : request.from};
-  for (const RunPtr& run : co_await open_log.entries.Read(reply.first, kMiB, Priority::kRead)) {
-    reply.entries += run->entries;
+  while (true) {
+    auto runs = co_await Try(open_log.entries.Read(reply.first, kMiB, Priority::kRead));
+    const bool may_skip = request.skips_lost && runs.Is(Fault::kUnavailable);
+    if (const auto last = may_skip ? EndOfLoss(open_log, reply.first) : std::nullopt) {
+      reply.first = *last + 1;
+      continue;
+    }
+    for (const RunPtr& run : *runs) {
+      reply.entries += run->entries;
+    }
+    co_return reply;
   }
-  co_return reply;
 }
 
 Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {

@@ -106,7 +106,8 @@ struct ReadLogEntries {
 
   LogId log{};
   Position from = 0;
-  HARBOR_FIELDS(log, from);
+  bool skips_lost = false;  // If `from` is lost for good, the page starts after the loss.
+  HARBOR_FIELDS(log, from, skips_lost);
 };
 
 struct LogDescription {

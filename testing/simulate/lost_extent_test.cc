@@ -3,62 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
-#include "testing/simulate/scenario.h"
-#include "testing/simulate/storage_audit.h"
+#include "testing/simulate/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
 
 constexpr LogId kLog = Scenario::kLog;
-
-// Restarts a quiet site without any copy of the extent, or a journal that would bring one back.
-void Lose(Site& site, const CopyId& extent) {
-  const std::string name = fmt::format("/{}-{}.", Raw(extent.epoch), extent.serial);
-  const std::string folder = fmt::format("blocks/{}/", Raw(extent.log));
-  for (Node& node : site.nodes()) {
-    node.machine.Crash();
-    node.machine.drive().LosePower(sim::Drive::Unsynced::kKept);
-    sim::Drive::Image image = node.machine.drive().SyncedImage();
-    std::erase_if(image.files, [&](const auto& file) {
-      const std::string& path = file.first;
-      return path.starts_with("blocks/journal") ||
-             (path.starts_with(folder) && path.find(name) != std::string::npos);
-    });
-    node.machine.drive().Restore(image);
-  }
-  site.BootStopped();
-}
-
-std::optional<LogStatus> FindLost(Site& site, LogId log) {
-  for (Node& node : site.nodes()) {
-    if (node.core == nullptr) continue;
-    const auto entered = node.machine.Enter();
-    const NodeStatus status = node.core->Status();
-    for (const LogStatus& held : IsLandingStream(log) ? status.streams : status.logs) {
-      if (held.id == log && held.has_lost) return held;
-    }
-  }
-  return std::nullopt;
-}
-
-// As `harbor accept-loss` does it.
-Result<Position> Accept(Scenario& scenario, Site& site, LogId log, AcceptedLoss loss) {
-  scenario.Await("a loss", [&] { return FindLost(site, log).has_value(); });
-  const AcceptLoss request{log, FindLost(site, log)->epoch, loss};
-  std::optional<Result<Position>> outcome;
-  scenario.Await("an answer", [&] {
-    const Node& owner = site.node(site.view().OwnerOf(log).node);
-    outcome =
-        scenario.Attempt(site.admin().network().Call(AnyoneAt(owner.machine.address()), request));
-    return !outcome->Is(Fault::kNotOwner);
-  });
-  return *outcome;
-}
-
-DirectoryState StateOf(Scenario& scenario, Site& site, LogId log = kLog) {
-  scenario.RunFor(3s);
-  return scenario.Attempt(ReadDirectory(site, log))->state;
-}
 
 Plan ShortExtents(size_t buffer_bytes) {
   Plan plan = QuietSite({1, 2}, 3);

@@ -3,12 +3,14 @@
 #include <set>
 
 #include "cli/operate/row_export.h"
+#include "node/promotion_requests.h"
 
 namespace harbor {
 namespace {
 
 constexpr size_t kLogsExportedAtOnce = 16;
 constexpr size_t kKeysExportedAtOnce = 8;
+constexpr Duration kRetryPause = 1s;
 
 // False for a heartbeat, and for a primary's own removal of keys that had expired.
 bool IsClientsWrite(const Entry& entry) {
@@ -39,24 +41,39 @@ void NoteAmendedRows(const Entry& entry, std::set<Bytes>& row_keys) {
   }
 }
 
+// Tries each once, and leaves those that could not be read. Yields the last reason.
+Task<std::string> TryExportingRows(Site& site, LogId log, Applied end, std::vector<Bytes>& row_keys,
+                                   Export& out) {
+  if (auto problem = co_await site.CallOwner(AwaitState{log}, {.timeout = Site::kPatience})) {
+    co_return *problem;
+  }
+  const std::vector<Bytes> tried = std::exchange(row_keys, {});
+  const auto export_rows = [&](size_t i) { return ExportRowsOfKey(site, log, end, tried[i], out); };
+  auto outcomes = co_await ForEach<void>(tried.size(), kKeysExportedAtOnce, export_rows);
+  std::string problem;
+  for (size_t i = 0; i < tried.size(); ++i) {
+    if (outcomes[i].ok()) continue;
+    if (outcomes[i].Is(Fault::kRefused)) *outcomes[i];
+    row_keys.push_back(tried[i]);
+    problem = outcomes[i].error().what();
+  }
+  // This throws if it is the file that has failed.
+  if (!row_keys.empty()) out.Sync();
+  co_return problem;
+}
+
 // The writes themselves are exported by now, so a state that is damaged must not stop the command.
-Task<> ExportAmendedRows(Site& site, LogId log, Applied end, const std::set<Bytes>& row_keys,
+Task<> ExportAmendedRows(Site& site, LogId log, Applied end, std::vector<Bytes> row_keys,
                          Export& out) {
   // An unfinished seed's rows are of no one position.
   if (!(co_await site.CallOwner(DescribeLog{log})).whole) co_return;
-  Gather<> running;
-  for (auto next = row_keys.begin(); next != row_keys.end() || running.pending() > 0;) {
-    for (; next != row_keys.end() && running.pending() < kKeysExportedAtOnce; ++next) {
-      running.Add(0, ExportRowsOfKey(site, log, end, *next, out));
-    }
-    Result<> exported = (co_await running.Next())->result;
-    if (exported.ok()) continue;
-    if (exported.Is(Fault::kRefused)) *exported;
-    // These throw if it is the file or the log's owner that has failed.
-    out.Sync();
-    co_await site.CallOwner(DescribeLog{log}, {}, Duration{});
-    out.NoteMissingRows(log, exported.error().what());
-    co_return;
+  for (Instant give_up = Now() + Site::kPatience;; co_await Sleep(kRetryPause)) {
+    const size_t before = row_keys.size();
+    const std::string problem = co_await TryExportingRows(site, log, end, row_keys, out);
+    if (row_keys.empty()) co_return;
+    if (row_keys.size() < before) give_up = Now() + Site::kPatience;
+    if (Now() < give_up) continue;
+    co_return out.NoteMissingRows(log, fmt::format("{} keys; {}", row_keys.size(), problem));
   }
 }
 
@@ -65,8 +82,12 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
   uint64_t writes = 0;
   std::set<Bytes> amended;
   Applied end{.position = after};
+  Position lost = 0;
   while (true) {
-    const EntryPage read = co_await site.CallOwner(ReadLogEntries{log, end.position + 1});
+    const EntryPage read = co_await site.CallOwner(
+        ReadLogEntries{.log = log, .from = end.position + 1, .skips_lost = true});
+    lost += read.first - 1 - end.position;
+    end.position = read.first - 1;
     if (read.entries.empty()) break;
     // Under a later command the log may have other entries, which nobody is going to drop.
     co_await change.Check();
@@ -78,8 +99,17 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
       ++writes;
     }
   }
-  if (!amended.empty()) co_await ExportAmendedRows(site, log, end, amended, out);
-  co_return writes;
+  if (!amended.empty()) {
+    if (lost > 0) end = (co_await site.CallOwner(DescribeLog{log})).end;
+    co_await ExportAmendedRows(site, log, end, {amended.begin(), amended.end()}, out);
+  }
+  if (lost == 0) co_return writes;
+  // Accepting the loss may drop the entries after it too.
+  out.Sync();
+  Fail(Fault::kUnavailable,
+       "{} entries of log {} are lost, and the export has its other writes; start every node that "
+       "still has its disk, or run `harbor accept-loss`; then run this again with the same export",
+       lost, Raw(log));
 }
 
 // The version keeps a request that is delayed from reaching the log under a later command.

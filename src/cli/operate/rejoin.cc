@@ -167,10 +167,14 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   const auto export_rows = [&](LogId log) {
     return ExportDifferingRows(change, primary, forked[Raw(log)], out);
   };
-  for (const uint64_t rows : co_await site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce)) {
-    rejoined.rows += rows;
+  auto rows = co_await Try(site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce));
+  // If the rows cannot be read, the way on is `accept-loss`, which may drop these entries.
+  if (rows.ok() || rows.Is(Fault::kUnavailable)) {
+    rejoined.exported = co_await ExportWritesAfter(change, std::move(exported_after), out);
   }
-  rejoined.exported = co_await ExportWritesAfter(change, std::move(exported_after), out);
+  for (const uint64_t count : *rows) {
+    rejoined.rows += count;
+  }
   if (reseed) {
     co_await CheckReaches(primary, site);
     // Being deposed, this cluster makes no new claim until it has been emptied.

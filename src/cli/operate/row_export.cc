@@ -116,7 +116,7 @@ Effect EffectThatDeletes(BytesView row_key) {
 Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, Export& out) {
   bool any = false;
   do {
-    RowPage page = co_await site.CallOwner(request, kPageCall);
+    RowPage page = co_await site.CallOwner(request, kPageCall, /*patience=*/{});
     if (page.applied.position != end.position || page.applied.time_ms != end.time_ms) {
       Fail(Fault::kRefused, "log {} has changed meanwhile", Raw(request.log));
     }

@@ -7,6 +7,7 @@
 namespace harbor {
 
 // Exports a string's row, or a hash's with its fields, if it exists in a log that stays at `end`.
+// It tries only once.
 Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, Export& out);
 
 // Whether `theirs` has every entry that the rows of our unfinished seed came from, if there is one.
