@@ -24,7 +24,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | A disaster loses what is above the watermark; nothing ships during an upgrade; a promoted site is alone | **Inherent** while writes do not wait on DR, and with one site left. **Open:** shipping between two releases. |
 | Order holds only within a log | **Inherent** in logs that ship independently. `promote --consistent` is **[fixed](bugs/consistent-promotion-mixes-two-sites-clocks.md)** across boots and reigns. **Open:** a full standby [trims](bugs/full-standby-cannot-free-itself.md) what it needs. |
 | Promotion needs an operator, 14 nodes, etcd, a whole seed, the files and enough cores | **Inherent:** DR cannot tell a dead primary from a cut link, and a stripe needs k+m nodes. The rest is what any site needs to run. |
-| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **Open** for `3x`: [a fix exists](torn-stripes.md#can-3x-be-helped) on five nodes or more. A standby may also [refuse some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md), which is **open**. |
+| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **Open** for `3x`: [a fix exists](torn-stripes.md#can-3x-be-helped) on five nodes or more. A standby that [refused some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md) is **fixed**. |
 | Only strings and hashes; a fixed number of logs | **Open,** as features. Neither loses data or answers wrongly. |
 | No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. That a full standby [cannot free itself](bugs/full-standby-cannot-free-itself.md) is **open**. |
 | Repair keeps a floor whatever the lag; long rebuilds are unmeasured | The floor is a [choice](repair-pace.md): without it a lagging site never repairs. The measurements are **open**. |

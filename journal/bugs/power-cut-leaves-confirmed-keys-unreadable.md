@@ -1,4 +1,4 @@
-# After a power cut with four nodes off, an rs(10,4) standby cannot read some confirmed keys (open)
+# After a power cut with four nodes off, an rs(10,4) standby could not read some confirmed keys
 
 **Found by** a model testing power cuts after the fix of [an entry that was shown and later lost](entry-shown-below-full-width-vanishes.md).
 
@@ -6,12 +6,12 @@
 
 **Cause** A landing stripe of that cluster is RS(6,8). It decodes from the nine blocks in sight, but needs ten to bear four more losses. Landing streams have no trailers, so `JudgeLast` cannot tell whether it was confirmed, and the standby withholds its keys.
 
-**Fix** None yet: start more nodes. Nothing is lost. A fix could store the stripe again on the nodes that are up, or take a holder that lacks it as proof that no receipt was given. Neither has been tried.
+**Fix** With four nodes off, ten holders are up. Once the end is recorded in etcd, the lander encodes the stripe again and gives each of them the block that it lacks (`blocks.complete`). With ten synced, the stripe bears four more losses and is shown. A holder writes only from the first byte that differs, so a second power cut tears nothing that it had.
 
-The earlier fix stays, because its bug was worse: a wrong answer, where this is an error that ends when a node starts. The promise stands, and this breaks it.
+If fewer than ten answer, the lander tries again whenever the members change, and tells the logs' owners once it succeeds. Before, keys stayed withheld until 14 nodes were up, even if the stripe was whole and its holders had merely started late.
 
-**Test** `OpenBug.ATornLandingStripeHidesConfirmedKeysWhileFourNodesAreOff` in `testing/simulate/reads_only_test.cc`, which is expected to fail.
+**Test** `TornLanding` in `testing/simulate/torn_landing_test.cc` failed before for 6, 7 and 9 blocks, and for a tenth holder that is late. It also loses etcd and four disks after the read. `ReadsOnly.ATornLandingStripeHidesNoKeyWhileFourNodesAreOff` is the former expected failure. The script of real processes failed before, and passed three times after.
 
-**Wrong guesses** None.
+**Wrong guesses** That a holder which lacks the stripe proves that it had no receipt. A disk that went back looks the same, and the standby would then show an old value of a confirmed key. A new extent on the ten nodes would not do either, since no directory could name it for `recover`.
 
-**Cost** Those reads fail while the four nodes are off.
+**Cost** A new call between nodes, and a round of syncs in such a takeover. No stored format changes. Keys are still withheld while fewer than ten of the stream's holders are up, which is past the promise.

@@ -17,6 +17,7 @@ constexpr size_t kMaxSealedExtents = 8;
 constexpr Duration kRemindTick = 10ms;
 constexpr Duration kTrimInterval = 500ms;
 constexpr Duration kLagCountsFor = 1s;
+constexpr Duration kCompleteInterval = 2s;
 // For repair to find out whether an extent that could not be read is lost.
 constexpr Duration kSurveyTime = 1s;
 
@@ -43,6 +44,10 @@ Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repair
   if (replayed.Is(Fault::kUnavailable)) co_await lander->WaitWhileLost();
   if (!replayed.ok()) throw Error(replayed.error());
   lander->ReplayLastRecords(taken);
+  if (taken.unsure) {
+    co_await lander->TryToComplete(taken.unsure);
+    lander->tasks_.Spawn(lander->KeepCompleting(taken.unsure));
+  }
   if (context.accepted_loss != AcceptedLoss::kNone) {
     lander->Void(LogsThatRestOn(lander->state().settings, lander->id()));
   }
@@ -90,9 +95,21 @@ Task<> Lander::ReplayExtent(Extent extent) {
 void Lander::ReplayLastRecords(const TakenOver& taken) {
   for (const Chunk& record : taken.last_records) {
     for (Piece& piece : PiecesOf(record)) {
-      if (taken.last_is_unsure) unsure_.push_back(piece);
+      if (taken.unsure) unsure_.push_back(piece);
       hold_.Add(std::move(piece), record.first);
     }
+  }
+}
+
+Task<> Lander::TryToComplete(std::shared_ptr<const TornExtent> torn) {
+  if (co_await CompleteLastStripe(context.cluster, context.claim.epoch(), torn)) unsure_.clear();
+}
+
+// More holders may start, though still too few nodes for a new extent.
+Task<> Lander::KeepCompleting(std::shared_ptr<const TornExtent> torn) {
+  while (!unsure_.empty()) {
+    co_await context.cluster.changed().WaitFor(kCompleteInterval);
+    co_await TryToComplete(torn);
   }
 }
 
@@ -197,9 +214,10 @@ Task<Collected> Lander::AnswerNow(Collect request) {
   hold_.Obey(request, Now());
   if (request.linearizable) co_await proof.Prove();
   Collected answer = hold_.Answer(request);
+  if (!unsure_.empty()) answer.unsure.emplace();
   for (const Piece& piece : unsure_) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
-    if (piece.log == request.log && is_news) answer.unsure.push_back(piece.chunk);
+    if (piece.log == request.log && is_news) answer.unsure->push_back(piece.chunk);
   }
   co_return answer;
 }

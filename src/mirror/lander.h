@@ -36,6 +36,8 @@ class Lander : public LogStore {
   Task<> Replay();
   Task<> ReplayExtent(Extent extent);
   void ReplayLastRecords(const TakenOver& taken);
+  Task<> TryToComplete(std::shared_ptr<const TornExtent> torn);
+  Task<> KeepCompleting(std::shared_ptr<const TornExtent> torn);
   Task<> WaitWhileLost();
   void CheckTakes(const Land& batch);
   Task<> CommitBatches();

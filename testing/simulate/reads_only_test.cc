@@ -1,6 +1,5 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -160,11 +159,10 @@ Result<Position> ReadWithFourNodesOff(size_t missed) {
   return scenario.TryOnce(dr, kReadAll);
 }
 
-// See journal/bugs/power-cut-leaves-confirmed-keys-unreadable.md.
-TEST(OpenBug, ATornLandingStripeHidesConfirmedKeysWhileFourNodesAreOff) {
+TEST(ReadsOnly, ATornLandingStripeHidesNoKeyWhileFourNodesAreOff) {
   EXPECT_TRUE(ReadWithFourNodesOff(0).ok());
   const Result<Position> read = ReadWithFourNodesOff(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.ok()) << read.error().what(), "too few disks");
+  EXPECT_TRUE(read.ok()) << read.error().what();
 }
 
 }  // namespace

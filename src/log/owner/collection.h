@@ -13,7 +13,8 @@ struct Collected {
   bool open = false;
   std::vector<Chunk> chunks;  // In any order, and perhaps with gaps and repeats.
   bool is_void = false;       // The grant opens here no more, and is to be revoked.
-  std::vector<Chunk> unsure;  // Those of them that are on too few disks. See UnsureKeys.
+  // Set while the stream's last stripe is on too few disks: the chunks in it. See UnsureKeys.
+  std::optional<std::vector<Chunk>> unsure;
   HARBOR_FIELDS(context, open, chunks, is_void, unsure);
 };
 

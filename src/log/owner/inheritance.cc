@@ -163,13 +163,15 @@ Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState
                           .grant = state.grant.id,
                           .linearizable = true,
                           .shown = stored};
-    answers.Add(0, CollectUntilAnswered(context.cluster, request));
+    answers.Add(Raw(stream), CollectUntilAnswered(context.cluster, request));
   }
   std::vector<Chunk> pool;
   while (answers.pending() > 0) {
     if (auto answer = co_await answers.Next(Now() + 1s)) {
-      context.unsure.Add(answer->result->unsure);
-      std::ranges::move(answer->result->chunks, std::back_inserter(pool));
+      Collected& collected = *answer->result;
+      context.unsure.NoteAnswer(static_cast<LogId>(answer->tag), collected.context,
+                                collected.unsure);
+      std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.has_lost) {
       context.problem = "its landing streams are not open";
     }

@@ -202,7 +202,7 @@ Task<bool> LandedEntries::CollectAll(Round round) {
     open += collected.open ? 1 : 0;
     if (collected.is_void && asked) voided_ = std::max(voided_, asked.id);
     heard_[streams[answer->tag]] = collected.context;
-    context_.unsure.Add(collected.unsure);
+    context_.unsure.NoteAnswer(streams[answer->tag], collected.context, collected.unsure);
     std::ranges::move(collected.chunks, std::back_inserter(pool));
     if (grant() == asked) co_await Absorb(TakeFollowing(pool, entries_.last()));
   }

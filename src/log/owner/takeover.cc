@@ -116,6 +116,12 @@ Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
   DirectoryState& state = found.state;
   const Position last = state.SealedEnd().position;
   state.DropTermsAfter(last);
+  TakenOver taken;
+  const bool lands = IsLandingStream(context.claim.log());
+  if (lands && found.last_is_unsure) {
+    taken.unsure = std::make_shared<const TornExtent>(
+        TornExtent{state.extents.at(state.segments.back().extent), found.last_stripes});
+  }
   // The last stripe is served from memory, since its holders may be too few to decode it again.
   std::vector<Chunk> tail;
   if (!found.last_stripes.empty()) tail = CutTail(state, found.last_stripes, last);
@@ -123,11 +129,10 @@ Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
   // A primary's clients must read what they have written, with one node of three down too.
   const bool withholds = found.last_is_unsure && state.settings.role != Role::kPrimary;
 
-  TakenOver taken{.last_is_unsure = found.last_is_unsure};
   taken.directory =
       std::make_unique<Directory>(context, std::move(state), found.pointer->directory);
   taken.writer = std::make_unique<LogWriter>(context, *taken.directory, nullptr, end);
-  if (IsLandingStream(context.claim.log())) {
+  if (lands) {
     taken.last_records = std::move(tail);
     co_return taken;
   }

@@ -2,6 +2,7 @@
 
 #include "log/owner/inheritance.h"
 #include "log/owner/log_writer.h"
+#include "storage/stream/completion.h"
 
 namespace harbor {
 
@@ -13,7 +14,7 @@ struct TakenOver {
   // Below full width, a landing stream's last records, which the writer does not cover. A log has
   // its last entries in `landed`.
   std::vector<Chunk> last_records;
-  bool last_is_unsure = false;
+  std::shared_ptr<const TornExtent> unsure;  // Set if those records may be on too few disks.
 };
 
 // Makes a claimed log this epoch's: fences the directory and the log, finds where they end, writes

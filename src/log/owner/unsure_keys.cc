@@ -41,25 +41,51 @@ class UnsureKeys::Guarded final : public Snapshot {
 };
 
 void UnsureKeys::Add(const Run& run) {
-  RowKeys rows = rows_ ? *rows_ : RowKeys{};
-  ForEachEffect(run.entries, [&rows](const Effect& effect) {
-    if (IsBookkeeping(effect.kind)) return;
-    rows.insert(RowKey(RowKind::kString, effect.key));
-    rows.insert(RowKey(RowKind::kHash, effect.key));
-  });
-  if (rows.empty()) return;
-  rows_ = std::make_shared<const RowKeys>(std::move(rows));
-  last_ = std::max(last_, run.last);
+  Note(run, own_rows_);
+  Publish();
 }
 
-void UnsureKeys::Add(const std::vector<Chunk>& chunks) {
-  for (const Chunk& chunk : chunks) {
-    Add(*RunOf(chunk));
+void UnsureKeys::NoteAnswer(LogId stream, Epoch lander,
+                            const std::optional<std::vector<Chunk>>& unsure) {
+  OfStream& known = streams_[stream];
+  if (!unsure) {
+    known.sure_at = std::max(known.sure_at, lander);
+    if (lander < known.unsure_at || known.rows.empty()) return;
+    known.rows.clear();
+  } else {
+    if (lander <= known.sure_at || unsure->empty()) return;
+    known.unsure_at = std::max(known.unsure_at, lander);
+    for (const Chunk& chunk : *unsure) {
+      Note(*RunOf(chunk), known.rows);
+    }
   }
+  Publish();
 }
 
 void UnsureKeys::NoteStored(Position position) {
-  if (position >= last_) rows_.reset();
+  if (!rows_ || position < last_) return;
+  own_rows_.clear();
+  for (auto& [id, stream] : streams_) {
+    stream.rows.clear();
+  }
+  Publish();
+}
+
+void UnsureKeys::Note(const Run& run, RowKeys& rows) {
+  ForEachEffect(run.entries, [&](const Effect& effect) {
+    if (IsBookkeeping(effect.kind)) return;
+    rows.insert(RowKey(RowKind::kString, effect.key));
+    rows.insert(RowKey(RowKind::kHash, effect.key));
+    last_ = std::max(last_, run.last);
+  });
+}
+
+void UnsureKeys::Publish() {
+  RowKeys all = own_rows_;
+  for (const auto& [id, stream] : streams_) {
+    all.insert(stream.rows.begin(), stream.rows.end());
+  }
+  rows_ = all.empty() ? nullptr : std::make_shared<const RowKeys>(std::move(all));
 }
 
 void UnsureKeys::RequireNone() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "log/owner/chunk.h"
@@ -12,8 +13,9 @@ namespace harbor {
 class UnsureKeys {
  public:
   void Add(const Run& run);
-  // For a landing stream's few and small batches.
-  void Add(const std::vector<Chunk>& chunks);
+  // A lander's answer: its few and small batches that are unsure, or nothing if it has no such
+  // stripe. Answers may come out of order.
+  void NoteAnswer(LogId stream, Epoch lander, const std::optional<std::vector<Chunk>>& unsure);
   // The log's own extents have all entries through here at full width.
   void NoteStored(Position position);
 
@@ -26,7 +28,18 @@ class UnsureKeys {
   using RowKeys = std::set<Bytes, std::less<>>;
   class Guarded;
 
-  std::shared_ptr<const RowKeys> rows_;  // Null if there are none. Other threads read it.
+  struct OfStream {
+    RowKeys rows;
+    Epoch unsure_at{};  // The latest lander that named any.
+    Epoch sure_at{};    // The latest that had none. It will have none later either.
+  };
+
+  void Note(const Run& run, RowKeys& rows);
+  void Publish();
+
+  RowKeys own_rows_;
+  std::map<LogId, OfStream> streams_;
+  std::shared_ptr<const RowKeys> rows_;  // All of them. Null if none. Other threads read it.
   Position last_ = 0;
 };
 

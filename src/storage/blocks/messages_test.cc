@@ -2,6 +2,7 @@
 
 #include "storage/blocks/messages.h"
 
+#include "storage/blocks/complete_copy.h"
 #include "testing/fakes/pinned_message.h"
 
 namespace harbor {
@@ -18,6 +19,9 @@ TEST(GoldenMessages, Writes) {
                             .priority = Priority::kRepair,
                             .bytes = "ab"},
                R"([[7,8,9,2], 11, 300, 4, "ab"])");
+  ExpectPinned("blocks.complete",
+               CompleteCopy{.epoch = Epoch{5}, .copy = kCopy, .offset = 300, .bytes = "ab"},
+               R"([5, [7,8,9,2], 300, "ab"])");
   ExpectPinned("blocks.delete", DeleteCopies{.epoch = Epoch{5}, .copies = {kCopy}},
                "[5, [[7,8,9,2]]]");
 }

@@ -3,6 +3,7 @@
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/cached_reads.h"
 #include "storage/blocks/commit_waits.h"
+#include "storage/blocks/complete_copy.h"
 #include "storage/blocks/disk_scheduler.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal.h"
@@ -50,6 +51,10 @@ class Store final : public BlockStore {
   Task<> AppendsFinished(CopyId id);
   Task<FenceReply> Fence(FenceLog request);
   Task<Empty> Vouch(VouchForOwner request);
+
+  // In store_completion.cc.
+  Task<Empty> Complete(CompleteCopy request);
+  Task<> WriteCompletion(KnownLog& log, KnownCopy& copy, CompleteCopy request, Future<> done);
 
   // In store_reads.cc.
   Task<> PrepareForScrub(CopyId id);

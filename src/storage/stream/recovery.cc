@@ -267,6 +267,9 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
   }
   // Or the fence would not stop its writer.
   HARBOR_CHECK(epoch > extent.id.epoch);
+  // A takeover below full width may have shown a stripe that m holders never took, and etcd, which
+  // kept that, has been lost since.
+  if (GenerationOf(epoch) > GenerationOf(extent.id.epoch)) end.hear_all = true;
   Judge judge(cluster, extent, end);
   Gather<Answer> answers;
   std::vector<Duration> patience(extent.holders.size(), CallOptions{}.timeout);
