@@ -456,3 +456,12 @@ It wrote none of them. It read every diff of a test, rig, harness, model, round 
 | Golden bytes, and the wire's version | New fields. The stored records whose bytes changed keep the old ones as tests, but for the pointer, which only `test_a_released_builds_data_opens_whole` covers. |
 | The lag's prober | It reads before it waits, as chaos does, but judges nothing. |
 | `BlockStore`'s rig, etcd's `Member`, `Clocks`, `ModelTree`, `SessionTest`, the simulator's sites and operator | Moved, or given new arguments. No assertion changed. |
+
+### A second look at two of them
+
+Another model, which wrote neither, read these diffs from 5df8414 to cf64b7e beside the code that they test.
+
+| Change | Verdict |
+| --- | --- |
+| `GoldenBytes.DirectoryEdits`, `DirectorySnapshot` | As strict. Both still pin every byte. The old bytes are kept unchanged, and must now decode to the same records, which was not checked before. But the samples leave the new fields empty, so two of those could change places unseen. The pointer's old bytes had been dropped, and are now checked too. |
+| `sink_fuzz.cc` | As strict. A seed's term became a history of that one term, drawn from the same input, and no check changed. `CheckStart` refuses a single term just where the old check did. Only damage to the message gives it several terms. |

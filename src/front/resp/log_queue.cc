@@ -5,6 +5,8 @@
 namespace harbor::resp {
 namespace {
 
+using Fate = RefusedWrites::Fate;
+
 constexpr size_t kFullListBytes = 512 * kKiB;
 // Past this, requests gather in the open list.
 constexpr size_t kMaxFlights = 32;
@@ -99,8 +101,9 @@ void LogQueue::Accept(Flight& flight) {
   if (!answers.refused.empty() || !refused_writes_.empty()) {
     const RequestList& list = *flight.work.list;
     for (size_t i = 0; i < answers.ends.size(); ++i) {
-      refused_writes_.Note(list, list.requests()[flight.work.first + i],
-                           std::ranges::binary_search(answers.refused, i));
+      refused_writes_.Note(
+          log_, list, list.requests()[flight.work.first + i],
+          std::ranges::binary_search(answers.refused, i) ? Fate::kRefused : Fate::kRan);
     }
   }
   flight.work.first += answers.ends.size();
@@ -137,9 +140,10 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
   Answers answers;
   for (const RequestList::Request& request : std::span(work.list->requests()).subspan(work.first)) {
     Reply reply(answers.text, request.protocol);
-    request.Refuse(error(request.slot), reply);
+    const std::string text = error(request.slot);
+    request.Refuse(text, reply);
     answers.errors += reply.errors();
-    refused_writes_.Note(*work.list, request, /*refused=*/true);
+    refused_writes_.Note(log_, *work.list, request, RefusedWrites::FateOf(text));
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));

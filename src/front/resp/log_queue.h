@@ -19,8 +19,13 @@ class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
   LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
-           const Redirector& redirect)
-      : node_(node), log_(log), account_(account), wake_(wake), redirect_(redirect) {}
+           const Redirector& redirect, RefusedWrites& refused_writes)
+      : node_(node),
+        log_(log),
+        account_(account),
+        wake_(wake),
+        redirect_(redirect),
+        refused_writes_(refused_writes) {}
 
   // The list to which the next request must be added.
   RequestList& OpenList();
@@ -35,7 +40,6 @@ class LogQueue {
   uint64_t added() const { return added_; }
   // Returns once that many have their replies, whether or not those have been taken.
   Task<> AwaitAnswered(uint64_t count);
-  const RefusedWrites& refused_writes() const { return refused_writes_; }
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
@@ -92,6 +96,7 @@ class LogQueue {
   Budget::Account& account_;
   const std::function<void()>& wake_;
   const Redirector& redirect_;
+  RefusedWrites& refused_writes_;
 
   std::deque<Work> waiting_;
   std::deque<Flight> flying_;
@@ -101,7 +106,6 @@ class LogQueue {
   size_t answers_taken_ = 0;  // From the first Answers.
   uint64_t added_ = 0;
   uint64_t answered_ = 0;
-  RefusedWrites refused_writes_;
   Signal answered_more_;
   Position seen_ = 0;
   std::optional<Reign> first_reign_;

@@ -173,7 +173,13 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.watches.empty()) NoteKeys(client, open.commands);
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
-  client.pipeline.Extend(*slot).Add(std::move(multi), *slot, client.protocol);
+  try {
+    client.pipeline.Extend(*slot).Add(multi, *slot, client.protocol);
+  } catch (const Rejection& rejection) {
+    client.pipeline.refused_writes().Note(client.node.LogOf(*slot), multi->commands,
+                                          RefusedWrites::FateOf(rejection.what()));
+    throw;
+  }
 }
 
 void QueueOnKeys(Client& client, const Command& command, Args args) {

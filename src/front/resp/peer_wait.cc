@@ -7,6 +7,8 @@
 namespace harbor::resp {
 namespace {
 
+using Fate = RefusedWrites::Fate;
+
 bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   const std::optional<Position> watermark = log.Watermark(peer.name);
   return watermark && *watermark >= position;
@@ -37,9 +39,10 @@ class PeerCount {
         earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
-    const bool taken = co_await client_.pipeline.AwaitEarlier();
+    const Instant arrived = client_.last_input;
+    co_await client_.pipeline.AwaitEarlier();
     CheckRole();
-    if (!taken) RejectBehindRefusal();
+    if (client_.pipeline.refused_writes().WorstBefore(arrived) != Fate::kRan) RejectBehindRefusal();
     goal_ = client_.pipeline.Seen();
     // Any key may be meant then.
     if (client_.pipeline.UsedUndeclaredKeys()) keys_ = {};
@@ -190,11 +193,12 @@ struct KeyWait {
   Instant deadline;
   bool may_be_dropped;  // If the key does not exist.
   Future<> earlier_wait;
+  bool behind_refusal = false;
   bool held = false;
 };
 
 Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wait) {
-  const auto& [key, name, deadline, may_be_dropped, earlier_wait, _] = wait;
+  const auto& [key, name, deadline, may_be_dropped, earlier_wait, behind_refusal, _] = wait;
   const auto lookup = std::make_shared<KeyExists>(key);
   const bool looks = may_be_dropped && log->settings().role == Role::kPrimary;
   if (looks) co_await log->Read(lookup).Get();
@@ -204,6 +208,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   if (log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
   }
+  if (behind_refusal) RejectBehindRefusal();
   if (may_be_dropped && !lookup->exists) {
     Reject(
         "ERR the key does not exist, and a promotion may have dropped its write; read it on this "
@@ -238,12 +243,16 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
                               !recent.Has(settings, client.id, key);
   KeyWait wait{key, std::move(name), deadline, may_be_dropped, client.earlier_wait};
   const LogId id = client.node.LogOf(slot);
-  const bool taken = co_await client.pipeline.AwaitEarlier(id);
+  const Instant arrived = client.last_input;
+  co_await client.pipeline.AwaitEarlier(id);
+  const Fate fate = client.pipeline.refused_writes().WorstBefore(arrived, id);
+  wait.behind_refusal = fate != Fate::kRan;
   // Other errors say more, and after MOVED the wait follows the write.
   const std::shared_ptr<ServedLog> here = client.node.RouteOf(id).here;
-  const bool fails_anyway = client.node.RouteOf(id).elsewhere != nullptr ||
-                            (here && here->settings().role != Role::kPrimary);
-  if (!taken && !fails_anyway) RejectBehindRefusal();
+  const bool fails_anyway =
+      (client.node.RouteOf(id).elsewhere != nullptr && fate == Fate::kRedirected) ||
+      (here && here->settings().role != Role::kPrimary);
+  if (wait.behind_refusal && !fails_anyway) RejectBehindRefusal();
   co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   co_return wait.held;
 }

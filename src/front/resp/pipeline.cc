@@ -11,7 +11,7 @@ RequestList& Pipeline::Extend(uint16_t slot) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found = queues_.try_emplace(log, node_, log, account_, wake_, redirect_).first;
+    found = queues_.try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_).first;
   }
   Expect(&found->second, 1);
   return found->second.OpenList();
@@ -25,31 +25,25 @@ void Pipeline::AddReply(BytesView reply) {
 
 std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
   order_.push_back({nullptr, 0});
+  ++expected_;
   late_bytes_ += bytes;
   return late_.emplace_back(bytes).reply;
 }
 
-Task<bool> Pipeline::AwaitEarlier(LogId log) {
+Task<> Pipeline::AwaitEarlier(LogId log) {
   const auto found = queues_.find(log);
-  if (found == queues_.end()) co_return true;
-  const Instant called = Now();
-  co_await found->second.AwaitAnswered(found->second.added());
-  co_return !found->second.refused_writes().Concern(called);
+  if (found != queues_.end()) co_await found->second.AwaitAnswered(found->second.added());
 }
 
-Task<bool> Pipeline::AwaitEarlier() {
-  const Instant called = Now();
+Task<> Pipeline::AwaitEarlier() {
   std::vector<std::pair<LogQueue*, uint64_t>> used;
   used.reserve(queues_.size());
   for (auto& [log, queue] : queues_) {
     used.emplace_back(&queue, queue.added());
   }
-  bool taken = !redirected_writes_.Concern(called);
   for (const auto& [queue, added] : used) {
     co_await queue->AwaitAnswered(added);
-    taken &= !queue->refused_writes().Concern(called);
   }
-  co_return taken;
 }
 
 void Pipeline::Expect(LogQueue* queue, size_t count) {
@@ -57,6 +51,7 @@ void Pipeline::Expect(LogQueue* queue, size_t count) {
     order_.push_back({queue, 0});
   }
   order_.back().count += count;
+  expected_ += count;
 }
 
 void Pipeline::Advance(Bytes& out, size_t out_limit) {
@@ -85,15 +80,20 @@ void Pipeline::Emit(Bytes& out) {
       out += *late_.front().reply;
       late_bytes_ -= late_.front().bytes;
       late_.pop_front();
+      ++emitted_;
     } else if (next.queue == nullptr) {
       out.append(ready_, ready_taken_, next.count);
       ready_taken_ += next.count;
+      emitted_ += next.count;
     } else {
-      next.count -= next.queue->TakeReplies(next.count, out);
+      const size_t taken = next.queue->TakeReplies(next.count, out);
+      next.count -= taken;
+      emitted_ += taken;
       if (next.count > 0) break;
     }
     order_.pop_front();
   }
+  refused_writes_.NoteReplies(expected_, emitted_);
   if (2 * ready_taken_ > ready_.size()) {
     Bytes(ready_, std::exchange(ready_taken_, 0)).swap(ready_);
   }

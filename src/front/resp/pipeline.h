@@ -20,11 +20,10 @@ class Pipeline {
   // as `bytes`.
   std::optional<Bytes>& AddLateReply(size_t bytes);
 
-  // These return once the requests added before the call have run: one log's, or all. They yield
-  // false if a write among the last was refused, which a library may yet send again.
-  Task<bool> AwaitEarlier(LogId log);
-  Task<bool> AwaitEarlier();
-  void NoteRedirectedWrite() { redirected_writes_.NoteUnknown(); }
+  // These return once the requests added before the call have run: one log's, or all.
+  Task<> AwaitEarlier(LogId log);
+  Task<> AwaitEarlier();
+  RefusedWrites& refused_writes() { return refused_writes_; }
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
@@ -72,13 +71,16 @@ class Pipeline {
   Budget::Account& account_;
   const std::function<void()> wake_;
   const Redirector redirect_;
+  RefusedWrites refused_writes_;
   std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;
   Bytes ready_;
   size_t ready_taken_ = 0;
   std::deque<Late> late_;
   size_t late_bytes_ = 0;
-  RefusedWrites redirected_writes_;
+  // The sums of the stretches that were added and emitted, with one for each late reply.
+  uint64_t expected_ = 0;
+  uint64_t emitted_ = 0;
 };
 
 }  // namespace harbor::resp

@@ -9,7 +9,9 @@
 namespace harbor::resp {
 namespace {
 
-constexpr size_t kMostWrites = 64;
+constexpr size_t kMostWrites = 256;
+// Stands for a log's further ones, for which no retry makes up.
+constexpr size_t kAnyOtherWrite = 0;
 
 // A script is the same whether it is named by its text or by its digest.
 size_t Fingerprint(const Command& command, Args all) {
@@ -26,31 +28,69 @@ size_t Fingerprint(const Command& command, Args all) {
 
 }  // namespace
 
-void RefusedWrites::Note(const RequestList& list, const RequestList::Request& request,
-                         bool refused) {
-  if (!request.writes()) return;
-  if (request.multi) {
-    for (const RequestList::Request& part : request.multi->commands.requests()) {
-      Note(request.multi->commands, part, refused);
-    }
-    return;
-  }
-  std::vector<BytesView> scratch;
-  const size_t hash = Fingerprint(*request.command, list.ArgsOf(request, scratch));
-  writes_.erase(hash);
-  if (!refused) return;
-  if (writes_.size() == kMostWrites) {
-    const auto oldest = std::ranges::min_element(writes_, {}, [](auto& one) { return one.second; });
-    unknown_at_ = std::max(unknown_at_, std::optional(oldest->second));
-    writes_.erase(oldest);
-  }
-  writes_[hash] = Now();
+RefusedWrites::Fate RefusedWrites::FateOf(std::string_view error) {
+  const std::string_view code = error.substr(0, error.find(' '));
+  if (code == "MOVED") return Fate::kRedirected;
+  const bool passes =
+      code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM" || code == "NOSCRIPT";
+  return passes ? Fate::kRefused : Fate::kRan;
 }
 
-bool RefusedWrites::Concern(Instant wait_arrived) const {
-  const auto recent = [&](Instant refused_at) { return refused_at + kMemory > wait_arrived; };
-  return (unknown_at_ && recent(*unknown_at_)) ||
-         std::ranges::any_of(writes_, recent, [](auto& one) { return one.second; });
+void RefusedWrites::Note(LogId log, const Command& command, Args args, Fate fate) {
+  if (!command.writes()) return;
+  std::pair key(log, Fingerprint(command, args));
+  if (const auto tried = writes_.find(key);
+      tried != writes_.end() && tried->second.before_pause > 0) {
+    --tried->second.before_pause;
+    if (--tried->second.count == 0) writes_.erase(tried);
+  }
+  if (fate == Fate::kRan) return;
+  if (writes_.size() >= kMostWrites && !writes_.contains(key)) key.second = kAnyOtherWrite;
+  Alike& alike = writes_[key];
+  alike = {alike.count + 1, alike.before_pause, std::max(alike.worst, fate)};
+  all_sent_ = false;
+}
+
+void RefusedWrites::Note(LogId log, const RequestList& list, const RequestList::Request& request,
+                         Fate fate) {
+  if (!request.writes()) return;
+  if (request.multi) return Note(log, request.multi->commands, fate);
+  std::vector<BytesView> scratch;
+  Note(log, *request.command, list.ArgsOf(request, scratch), fate);
+}
+
+void RefusedWrites::Note(LogId log, const RequestList& list, Fate fate) {
+  for (const RequestList::Request& request : list.requests()) {
+    Note(log, list, request, fate);
+  }
+}
+
+void RefusedWrites::NoteReplies(uint64_t expected, uint64_t sent) {
+  if (std::exchange(all_sent_, true)) return;
+  for (auto& [key, alike] : writes_) {
+    if (alike.sent_at) continue;
+    if (!alike.reply_end) alike.reply_end = expected;
+    if (sent >= *alike.reply_end) alike.sent_at = Now();
+    all_sent_ &= alike.sent_at.has_value();
+  }
+}
+
+void RefusedWrites::NotePause() {
+  std::erase_if(writes_, [](const auto& one) { return one.second.ForgottenBy(Now()); });
+  for (auto& [key, alike] : writes_) {
+    alike.before_pause = alike.count;
+  }
+}
+
+RefusedWrites::Fate RefusedWrites::WorstBefore(Instant wait_arrived,
+                                               std::optional<LogId> log) const {
+  Fate worst = Fate::kRan;
+  for (const auto& [key, alike] : writes_) {
+    if (key.first == log.value_or(key.first) && !alike.ForgottenBy(wait_arrived)) {
+      worst = std::max(worst, alike.worst);
+    }
+  }
+  return worst;
 }
 
 }  // namespace harbor::resp

@@ -7,23 +7,49 @@
 
 namespace harbor::resp {
 
-// One connection's writes that were refused, and have not succeeded since. A library may send them
+// One connection's writes that were refused, and have not been tried again. A library may send them
 // again unseen, and its caller would take a wait that it had sent behind them to cover that.
 class RefusedWrites {
  public:
-  // A wait that arrives so much later was not sent together with the write.
+  // A wait that arrives so long after a refusal has left was not sent together with the write.
   static constexpr Duration kMemory = 1s;
 
+  // From the mildest to the worst.
+  enum class Fate : uint8_t { kRan, kRedirected, kRefused };
+  // kRan for an error that no library retries.
+  static Fate FateOf(std::string_view error);
+
   bool empty() const { return writes_.empty(); }
-  void Note(const RequestList& list, const RequestList::Request& request, bool refused);
-  // One that is not kept, so that no success makes up for it.
-  void NoteUnknown() { unknown_at_ = Now(); }
-  // Whether any may have been sent together with a wait that arrived then.
-  bool Concern(Instant wait_arrived) const;
+  // These ignore what does not write.
+  void Note(LogId log, const Command& command, Args args, Fate fate);
+  void Note(LogId log, const RequestList& list, const RequestList::Request& request, Fate fate);
+  void Note(LogId log, const RequestList& list, Fate fate);
+
+  // How much of the connection's replies has been asked for, and has left, in any one unit.
+  void NoteReplies(uint64_t expected, uint64_t sent);
+  // The client has been sent all of its replies, and has begun no other request. Only what follows
+  // can be a retry: a like write that came sooner is another write.
+  void NotePause();
+
+  // The worst among those that may have been sent with a wait that arrived then: of one log, or
+  // all.
+  Fate WorstBefore(Instant wait_arrived, std::optional<LogId> log = {}) const;
 
  private:
-  std::map<size_t, Instant> writes_;  // By their hashes.
-  std::optional<Instant> unknown_at_;
+  // Refusals of writes that are alike.
+  struct Alike {
+    size_t count = 0;
+    size_t before_pause = 0;
+    Fate worst = Fate::kRan;
+    // Of the last.
+    std::optional<uint64_t> reply_end;
+    std::optional<Instant> sent_at;
+
+    bool ForgottenBy(Instant time) const { return sent_at && *sent_at + kMemory <= time; }
+  };
+
+  std::map<std::pair<LogId, size_t>, Alike> writes_;  // By log and hash.
+  bool all_sent_ = true;
 };
 
 }  // namespace harbor::resp

@@ -4,6 +4,7 @@
 
 #include "front/resp/read_hints.h"
 #include "front/resp/recent_keys.h"
+#include "front/resp/refused_writes.h"
 
 namespace harbor::resp {
 namespace {
@@ -67,7 +68,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   } catch (const Error& error) {
     undo();
     request.Refuse(ErrorText(error), reply);
-    if (error.fault() == Fault::kUnavailable) answers_.refused.push_back(answers_.ends.size());
+    NoteError(ErrorText(error));
   } catch (const NeedsThread&) {
     undo();
     throw;
@@ -111,11 +112,13 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
                               script_time_, answers_.undeclared_keys});
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
-    // Libraries then send the script's text.
-    if (BytesView(rejection.what()).starts_with("NOSCRIPT")) {
-      answers_.refused.push_back(answers_.ends.size());
-    }
+    NoteError(rejection.what());
   }
+}
+
+void RequestJob::NoteError(std::string_view error) {
+  if (RefusedWrites::FateOf(error) == RefusedWrites::Fate::kRan) return;
+  answers_.refused.push_back(answers_.ends.size());
 }
 
 void RequestJob::Allow(size_t buffer_bytes) {

@@ -71,6 +71,7 @@ class RequestJob final : public Job, private Reply::Bound {
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);
+  void NoteError(std::string_view error);
   void EndEntry(Transaction& transaction);
   void Allow(size_t buffer_bytes) override;
 

@@ -27,6 +27,18 @@ void CheckAccess(const Client& client, const Command& command) {
   Reject("NOPERM this user has no permissions to run the '{}' command", command.name);
 }
 
+// With a command, a library sends again all of the transaction that it was to join.
+void NoteRejected(Client& client, const Command& command, Args args, const Rejection& rejection) {
+  const RefusedWrites::Fate fate = RefusedWrites::FateOf(rejection.what());
+  if (fate == RefusedWrites::Fate::kRan) return;
+  const std::optional<uint16_t> slot = SlotOfKeys(command, args);
+  if (!slot) return;
+  RefusedWrites& refused = client.pipeline.refused_writes();
+  const LogId log = client.node.LogOf(*slot);
+  if (client.multi) refused.Note(log, client.multi->commands, fate);
+  refused.Note(log, command, args, fate);
+}
+
 }  // namespace
 
 Session::Session(Node& node, std::string address, std::function<void()> wake)
@@ -51,6 +63,9 @@ Session::~Session() {
 
 void Session::Feed(BytesView bytes) {
   if (client_.quitting || input_ended_) return;
+  if (!parser_.within_request() && !lone_ && pipeline_.empty() && output_.empty()) {
+    pipeline_.refused_writes().NotePause();
+  }
   parser_.Feed(bytes);
   client_.last_input = Now();
   out_of_input_ = false;
@@ -168,12 +183,12 @@ void Session::Dispatch(Args args, Reply& reply) {
     client_.quitting = true;
     return reply.Error("ERR this port speaks the Redis protocol, not HTTP");
   }
-  bool writes = false;
+  const Command* on_keys = nullptr;
   try {
     const Command& named = ResolveCommand(args);
     CheckAccess(client_, named);
     const Command& command = named.choose ? named.choose(client_, args) : named;
-    writes = command.writes();
+    if (command.on_keys) on_keys = &command;
     if (client_.multi && !command.steers_multi) {
       QueueInMulti(client_, command, args);
       reply.Status("QUEUED");
@@ -188,7 +203,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       command.at_once(client_, args, reply);
     }
   } catch (const Rejection& rejection) {
-    if (writes && rejection.redirects()) pipeline_.NoteRedirectedWrite();
+    if (on_keys != nullptr) NoteRejected(client_, *on_keys, args, rejection);
     Refuse(rejection.what(), reply);
   }
 }

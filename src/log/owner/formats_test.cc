@@ -135,6 +135,11 @@ TEST(GoldenBytes, Pointer) {
   EXPECT_EQ(Hex(PackMeta(pointer)),
             "01949a94070205019201019293cd012c9407020501059309940702050106281801009000c293932800c0"
             "93321ea17a931400c000c0");
+  // As earlier releases wrote it.
+  const Bytes earlier = FromHex(
+      "01939a94070205019201019293cd012c9407020501059309940702050106281801009000c293932800c0"
+      "93321ea17a931400c000");
+  EXPECT_EQ(PackMeta(UnpackMeta<Pointer>(earlier)), PackMeta(pointer));
 }
 
 // A log as a later build might have left it.

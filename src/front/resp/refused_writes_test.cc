@@ -1,0 +1,148 @@
+// A library may send a refused write again unseen, so no wait that was sent with it may confirm.
+
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+const auto kFails = HasSubstr("-ERR an earlier write");
+
+// Its parameter is a wait. The key b is in log 0, and a in log 1.
+class RefusedWrite : public SessionTest, public testing::WithParamInterface<std::string> {
+ protected:
+  // All replies, once the peer has caught up.
+  std::string Confirmed() {
+    for (const uint32_t log : {0, 1}) {
+      router.log(log).SetWatermark("dr", router.log(log).last());
+    }
+    return caller.Replies();
+  }
+
+  std::string AskAndWait(const std::string& commands) {
+    caller.Send(commands + GetParam());
+    return Confirmed();
+  }
+
+  void SendRefused(const std::string& commands, Fault fault = Fault::kUnavailable) {
+    router.log(0).refusal = fault;
+    caller.Send(commands);
+    router.log(0).refusal.reset();
+  }
+
+  void MoveAway() {
+    router.Close(0);
+    router.SetOwner(0, "there");
+  }
+
+  void MoveBack() {
+    router.SetOwner(0, "here");
+    router.Open(0);
+  }
+
+  Caller& caller = Connect();
+};
+
+INSTANTIATE_TEST_SUITE_P(Waits, RefusedWrite, testing::Values("HARBOR.WAIT b 50", "WAIT 1 50"));
+
+TEST_P(RefusedWrite, ItsRetryMakesUpForItAtOnce) {
+  for (const std::string write : {"SET b 1", "INCR b", "MULTI;INCR b;INCR b;EXEC"}) {
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      SendRefused(write);
+    }
+    EXPECT_THAT(AskAndWait(""), kFails) << write;
+    EXPECT_THAT(AskAndWait(write + ";"), EndsWith(" :1")) << write;
+  }
+}
+
+TEST_P(RefusedWrite, EachOfTwoAlikeNeedsItsOwnRetry) {
+  SendRefused("INCR b;INCR b");
+  EXPECT_THAT(AskAndWait("INCR b;"), kFails);
+  EXPECT_EQ(AskAndWait("INCR b;"), ":2 :1");
+}
+
+TEST_P(RefusedWrite, ALikeOneThatWasSentWithItIsNoRetry) {
+  // The log refuses the first, and is well again by the time that WATCH lets the second go.
+  router.log(1).manual = true;
+  SendRefused("INCR b;WATCH a;INCR b;" + GetParam());
+  router.log(1).manual = false;
+  router.log(1).RunNext();
+  world.RunFor(1ms);
+  const std::string replies = Confirmed();
+  EXPECT_THAT(replies, testing::MatchesRegex("-CLUSTERDOWN.*OK :1 .*"));
+  EXPECT_THAT(replies, kFails);
+}
+
+TEST_P(RefusedWrite, FailsAWaitThatWasHeldUpBehindIt) {
+  router.log(1).manual = true;
+  SendRefused("INCR b;WATCH a;" + GetParam());
+  world.RunFor(3s);
+  router.log(1).manual = false;
+  router.log(1).RunNext();
+  world.RunFor(1ms);
+  EXPECT_THAT(Confirmed(), kFails);
+}
+
+TEST_P(RefusedWrite, IsRememberedUntilASecondAfterItsReplyHasLeft) {
+  router.log(1).manual = true;
+  SendRefused("INCR a;INCR b");
+  world.RunFor(3s);
+  caller.Send(GetParam());
+  router.log(1).manual = false;
+  router.log(1).RunNext();
+  world.RunFor(1ms);
+  EXPECT_THAT(Confirmed(), kFails);
+  world.RunFor(2s);
+  EXPECT_EQ(AskAndWait(""), ":1");
+}
+
+TEST_P(RefusedWrite, CountsIfItWasRedirectedAndTheLogHasSinceCome) {
+  for (const std::string write : {"INCR b", "MULTI;INCR b;EXEC"}) {
+    Caller& fresh = Connect();
+    MoveAway();
+    EXPECT_THAT(fresh.Ask(write), HasSubstr("-MOVED"));
+    MoveBack();
+    fresh.Send(GetParam());
+    Confirmed();
+    EXPECT_THAT(fresh.Replies(), kFails) << write;
+    fresh.Send(write + ";" + GetParam());
+    Confirmed();
+    EXPECT_THAT(fresh.Replies(), EndsWith(" :1")) << write;
+  }
+}
+
+TEST_P(RefusedWrite, CountsIfOnlyExecOrAReadOfItsTransactionWasRedirected) {
+  for (const std::string rest : {"EXEC", "GET b;EXEC"}) {
+    Caller& fresh = Connect();
+    fresh.Ask("MULTI;INCR b");
+    MoveAway();
+    EXPECT_THAT(fresh.Ask(rest), HasSubstr("-MOVED"));
+    MoveBack();
+    fresh.Send(GetParam());
+    Confirmed();
+    EXPECT_THAT(fresh.Replies(), kFails) << rest;
+  }
+}
+
+// A library follows MOVED at once, but pauses after CLUSTERDOWN, so the wait would get there first.
+TEST_P(RefusedWrite, IsNotOvertakenByARedirectedWait) {
+  SendRefused("INCR b");
+  MoveAway();
+  EXPECT_THAT(caller.Ask(GetParam()), kFails);
+}
+
+using RedirectedWrite = SessionTest;
+
+TEST_F(RedirectedWrite, IsFollowedByItsWait) {
+  Caller& caller = Connect();
+  router.log(0).refusal = Fault::kUnavailable;
+  caller.Ask("INCR b");
+  router.Close(0);
+  router.SetOwner(0, "there");
+  EXPECT_THAT(caller.Ask("INCR b;HARBOR.WAIT b 50"), testing::MatchesRegex("-MOVED.* -MOVED.*"));
+}
+
+}  // namespace
+}  // namespace harbor::resp
