@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/slots.h"
+#include "front/resp/log_page.h"
 #include "front/resp/peer_wait.h"
 
 namespace harbor::resp {
@@ -10,7 +11,6 @@ namespace {
 
 using Log = std::shared_ptr<ServedLog>;
 
-constexpr size_t kLogPageBytes = kMiB;
 // Longer timeouts are for ever, which keeps the arithmetic from overflowing.
 constexpr std::chrono::milliseconds kLongestTimeout = 100 * 365 * 24h;
 
@@ -114,97 +114,20 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
-void ReplyEffect(const Effect& effect, Reply& reply) {
-  const auto list = [&](std::initializer_list<BytesView> words,
-                        std::initializer_list<int64_t> numbers = {}) {
-    reply.Array(words.size() + numbers.size());
-    std::ranges::for_each(words, [&](BytesView word) { reply.Bulk(word); });
-    std::ranges::for_each(numbers, [&](int64_t number) { reply.Integer(number); });
-  };
-  switch (effect.kind) {
-    case EffectKind::kPutString:
-      return list({"set", effect.key, effect.value}, {effect.expires_ms});
-    case EffectKind::kDeleteString:
-      return list({"del", effect.key});
-    case EffectKind::kPutHash:
-      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.expires_ms});
-    case EffectKind::kDeleteHash:
-      return list({"delhash", effect.key});
-    case EffectKind::kPutField:
-      return list({"hset", effect.key, effect.field, effect.value});
-    case EffectKind::kDeleteField:
-      return list({"hdel", effect.key, effect.field});
-    case EffectKind::kDeleteFields:
-      return list({"hclear", effect.key});
-    case EffectKind::kPutRange:
-      return list({"setrange", effect.key, effect.value},
-                  {int64_t(effect.offset), effect.expires_ms});
-    case EffectKind::kPutExpiry:
-      return list({"expire", effect.key}, {effect.expires_ms});
-    case EffectKind::kPutDeadline:
-    case EffectKind::kDeleteDeadline:
-    case EffectKind::kPutFiledBelow:
-    case EffectKind::kPutLife:
-      HARBOR_CHECK(!IsBookkeeping(effect.kind));
-  }
-}
-
-// An entry may have millions of effects, so they are not gathered.
-void ReplyEntry(Position position, const Entry& entry, Reply& reply) {
-  const auto for_each_shown = [&entry](const std::function<void(const Effect&)>& visit) {
-    BytesView rest = entry.effects;
-    while (const std::optional<Effect> effect = TakeEffect(rest)) {
-      if (!IsBookkeeping(effect->kind)) visit(*effect);
-    }
-  };
-  size_t count = 0;
-  for_each_shown([&count](const Effect&) { ++count; });
-  reply.Array(3);
-  reply.Integer(position);
-  reply.Integer(entry.time_ms);
-  reply.Array(count);
-  for_each_shown([&reply](const Effect& effect) { ReplyEffect(effect, reply); });
-}
-
-Task<> ReplyEntries(Log log, Position from, uint64_t count, Reply& reply) {
-  // A former owner must not pass its own end off as the log's.
-  const Position last = co_await log->ConfirmLast();
-  std::vector<std::shared_ptr<const Run>> runs;
-  size_t bytes = 0;
-  // One read ends with its extent.
-  for (Position next = from; next <= last && next - from < count && bytes < kLogPageBytes;) {
-    const auto more = co_await log->ReadLog(next, kLogPageBytes - bytes, Priority::kRead);
-    if (more.empty()) break;
-    for (const auto& run : more) {
-      bytes += run->entries.size();
-      runs.push_back(run);
-    }
-    next = more.back()->last + 1;
-  }
-  std::vector<Entry> entries;
-  for (const auto& run : runs) {
-    BytesView rest = run->entries;
-    for (Position at = run->first; at <= run->last && entries.size() < count; ++at) {
-      const std::optional<Entry> entry = TakeEntry(rest);
-      if (!entry || at > from + entries.size()) Fail(Fault::kCorrupt, "entry {} is missing", at);
-      if (at >= from) entries.push_back(*entry);
-    }
-  }
-  reply.Array(entries.size());
-  for (const Entry& entry : entries) {
-    ReplyEntry(from++, entry, reply);
-  }
-}
-
 Task<> HarborLog(Client& client, Args args, Reply& reply) {
+  if (args.size() > 5) RejectArity("harbor.log");
   const uint32_t logs = client.node.view().settings.logs;
   const uint64_t id = CountArg(args[1]);
   if (id >= logs) Reject("ERR no such log: this cluster has logs 0 to {}", logs - 1);
   const Position from = CountArg(args[2]);
   if (from == 0) Reject("ERR positions start at 1");
-  const uint64_t count = CountArg(args[3]);
+  LogPage page{from, CountArg(args[3]), {}, client.node.options.max_reply_bytes};
+  if (args.size() == 5) {
+    if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
+    page.skip = CountArg(args[4]);
+  }
   co_await client.WithLog(FirstSlot(id, logs),
-                          [&](Log log) { return ReplyEntries(log, from, count, reply); });
+                          [&](Log log) { return ReplyLogPage(log, page, reply); });
 }
 
 Command Overlapping(Command command) {
@@ -227,8 +150,8 @@ Commands LogCommands() {
                         HarborWatermark, kOneKey)),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
-       .usage = "log from count",
-       .arity = 4,
+       .usage = "log from count [skip]",
+       .arity = -4,
        .access = kAdmin,
        .alone = HarborLog,
        .prepaid = true},

@@ -1,0 +1,150 @@
+#include "front/resp/log_page.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+namespace {
+
+constexpr size_t kLogPageBytes = kMiB;
+// More than the lengths and numbers before an entry's effects, with the length of the page.
+constexpr size_t kEntryHeadBytes = 80;
+
+void ReplyEffect(const Effect& effect, Reply& reply) {
+  const auto list = [&](std::initializer_list<BytesView> words,
+                        std::initializer_list<int64_t> numbers = {}) {
+    reply.Array(words.size() + numbers.size());
+    std::ranges::for_each(words, [&](BytesView word) { reply.Bulk(word); });
+    std::ranges::for_each(numbers, [&](int64_t number) { reply.Integer(number); });
+  };
+  switch (effect.kind) {
+    case EffectKind::kPutString:
+      return list({"set", effect.key, effect.value}, {effect.expires_ms});
+    case EffectKind::kDeleteString:
+      return list({"del", effect.key});
+    case EffectKind::kPutHash:
+      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.expires_ms});
+    case EffectKind::kDeleteHash:
+      return list({"delhash", effect.key});
+    case EffectKind::kPutField:
+      return list({"hset", effect.key, effect.field, effect.value});
+    case EffectKind::kDeleteField:
+      return list({"hdel", effect.key, effect.field});
+    case EffectKind::kDeleteFields:
+      return list({"hclear", effect.key});
+    case EffectKind::kPutRange:
+      return list({"setrange", effect.key, effect.value},
+                  {int64_t(effect.offset), effect.expires_ms});
+    case EffectKind::kPutExpiry:
+      return list({"expire", effect.key}, {effect.expires_ms});
+    case EffectKind::kPutDeadline:
+    case EffectKind::kDeleteDeadline:
+    case EffectKind::kPutFiledBelow:
+    case EffectKind::kPutLife:
+      HARBOR_CHECK(!IsBookkeeping(effect.kind));
+  }
+}
+
+// An entry may have millions of effects, so they are not gathered. `visit` returns false to stop.
+void ForEachShown(BytesView effects, size_t skip, const std::function<bool(const Effect&)>& visit) {
+  while (const std::optional<Effect> effect = TakeEffect(effects)) {
+    if (IsBookkeeping(effect->kind)) continue;
+    if (skip > 0) {
+      --skip;
+    } else if (!visit(*effect)) {
+      return;
+    }
+  }
+}
+
+// How many of an entry's effects fit a reply.
+struct Fit {
+  size_t effects = 0;
+  bool whole = true;
+};
+
+// Takes their bytes from `room`.
+Fit Measure(const Entry& entry, size_t skip, size_t& room) {
+  if (room < kEntryHeadBytes) return {.whole = false};
+  room -= kEntryHeadBytes;
+  Fit fit;
+  Bytes text;
+  ForEachShown(entry.effects, skip, [&](const Effect& effect) {
+    text.clear();
+    Reply reply(text, Protocol::kResp2);
+    ReplyEffect(effect, reply);
+    fit.whole = text.size() <= room;
+    if (!fit.whole) return false;
+    room -= text.size();
+    ++fit.effects;
+    return true;
+  });
+  return fit;
+}
+
+void ReplyWhatFits(const LogPage& page, std::span<const Entry> entries, Reply& reply) {
+  const size_t skip = page.skip.value_or(0);
+  size_t room = page.most_bytes;
+  std::vector<size_t> counts;
+  for (const Entry& entry : entries) {
+    const Fit fit = Measure(entry, skip, room);
+    if (!fit.whole && !counts.empty()) break;
+    if (!fit.whole && fit.effects == 0) {
+      Reject("ERR an effect of entry {} exceeds the limit of {} bytes for a reply", page.from,
+             page.most_bytes);
+    }
+    if (!fit.whole && !page.skip) {
+      Reject(
+          "ERR entry {} exceeds the limit of {} bytes for a reply; read it in parts, by adding how "
+          "many of its effects to skip",
+          page.from, page.most_bytes);
+    }
+    counts.push_back(fit.effects);
+  }
+  reply.Array(counts.size());
+  for (size_t i = 0; i < counts.size(); ++i) {
+    reply.Array(3);
+    reply.Integer(page.from + i);
+    reply.Integer(entries[i].time_ms);
+    reply.Array(counts[i]);
+    ForEachShown(entries[i].effects, skip,
+                 [&reply, left = counts[i]](const Effect& effect) mutable {
+                   if (left == 0) return false;
+                   --left;
+                   ReplyEffect(effect, reply);
+                   return true;
+                 });
+  }
+}
+
+}  // namespace
+
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply) {
+  const Position from = page.from;
+  const uint64_t count = page.count;
+  // A former owner must not pass its own end off as the log's.
+  const Position last = co_await log->ConfirmLast();
+  std::vector<std::shared_ptr<const Run>> runs;
+  size_t bytes = 0;
+  // One read ends with its extent.
+  for (Position next = from; next <= last && next - from < count && bytes < kLogPageBytes;) {
+    const auto more = co_await log->ReadLog(next, kLogPageBytes - bytes, Priority::kRead);
+    if (more.empty()) break;
+    for (const auto& run : more) {
+      bytes += run->entries.size();
+      runs.push_back(run);
+    }
+    next = more.back()->last + 1;
+  }
+  std::vector<Entry> entries;
+  for (const auto& run : runs) {
+    BytesView rest = run->entries;
+    for (Position at = run->first; at <= run->last && entries.size() < count; ++at) {
+      const std::optional<Entry> entry = TakeEntry(rest);
+      if (!entry || at > from + entries.size()) Fail(Fault::kCorrupt, "entry {} is missing", at);
+      if (at >= from) entries.push_back(*entry);
+    }
+  }
+  ReplyWhatFits(page, entries, reply);
+}
+
+}  // namespace harbor::resp

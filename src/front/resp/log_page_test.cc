@@ -1,0 +1,74 @@
+// HARBOR.LOG keeps to the limit on replies.
+
+#include <regex>
+
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::StartsWith;
+
+class LogPageTest : public SessionTest {
+ protected:
+  static constexpr size_t kLimit = kKiB;
+
+  LogPageTest() { options.max_reply_bytes = kLimit; }
+
+  std::string Read(const std::string& args) {
+    Caller& caller = Connect();
+    caller.Send("HARBOR.LOG 0 " + args);
+    EXPECT_LE(caller.received.size(), kLimit);
+    return caller.Replies();
+  }
+
+  // Writes one entry, and returns its keys.
+  std::vector<std::string> Write(size_t count) {
+    std::vector<std::string> keys;
+    for (size_t i = 0; i < count; ++i) {
+      keys.push_back(fmt::format("{{b}}{}", next_key_++));
+    }
+    EXPECT_EQ(Connect().Ask(fmt::format("MSET {} v", fmt::join(keys, " v "))), "+OK");
+    return keys;
+  }
+
+  static std::vector<std::string> KeysIn(const std::string& reply) {
+    const std::regex key(R"(\{b\}\d+)");
+    return {std::sregex_token_iterator(reply.begin(), reply.end(), key), {}};
+  }
+
+ private:
+  size_t next_key_ = 0;
+};
+
+TEST_F(LogPageTest, EndsBeforeTheEntryThatWouldPassTheLimit) {
+  const std::vector<std::vector<std::string>> entries = {Write(20), Write(20), Write(200)};
+  EXPECT_EQ(KeysIn(Read("1 10")), entries[0]);
+  EXPECT_EQ(KeysIn(Read("2 10")), entries[1]);
+}
+
+TEST_F(LogPageTest, AnEntryAboveTheLimitIsReadInParts) {
+  const std::vector<std::string> keys = Write(200);
+  Write(1);
+  EXPECT_THAT(Read("1 10"), StartsWith("-ERR entry 1 exceeds the limit of 1024 bytes"));
+  std::vector<std::string> read;
+  for (bool more = true; more;) {
+    const std::string reply = Read(fmt::format("1 1 {}", read.size()));
+    ASSERT_THAT(reply, StartsWith("*1 *3 :1 "));
+    const std::vector<std::string> part = KeysIn(reply);
+    read.insert(read.end(), part.begin(), part.end());
+    more = !part.empty();
+  }
+  EXPECT_EQ(read, keys);
+  EXPECT_EQ(Read("3 1 0"), "*0");
+  EXPECT_THAT(Read("1 2 0"), StartsWith("-ERR the count must be 1"));
+  EXPECT_THAT(Read("1 1 0 0"), StartsWith("-ERR wrong number"));
+}
+
+TEST_F(LogPageTest, AnEffectAboveTheLimitIsNotTakenForTheEnd) {
+  Connect().Ask("SET b " + Bytes(kLimit, 'v'));
+  EXPECT_THAT(Read("1 1 0"), StartsWith("-ERR an effect of entry 1 exceeds"));
+}
+
+}  // namespace
+}  // namespace harbor::resp
