@@ -103,6 +103,7 @@ class RecordingJob final : public Job {
   }
 
   void Look(Transaction& transaction) {
+    observation.seen.clear();  // A read that stopped at a large row goes on in a later state.
     if (request_ == Request::kReadAll) {
       observation.saw_all = true;
       for (std::optional<Bytes> from = ""; from;) {

@@ -52,6 +52,8 @@ class Executor {
   Task<> WatchForStalls();
 
   // In executor_reads.cc.
+  // Yields nothing if the job stopped at a large row.
+  Task<std::optional<Position>> ReadIn(Credit& line, std::shared_ptr<Job> job);
   Task<> ReachTime(WallMs time_ms);
   WallMs TimeForRead();
 
@@ -85,7 +87,8 @@ class Executor {
   Committer committer_;
   LargeTurn large_turn_;
   Signal batch_ended_;
-  Credit reads_{0};
+  Credit small_reads_{0};
+  Credit other_reads_{0};
   Scope scope_;
 };
 

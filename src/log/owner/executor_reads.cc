@@ -17,6 +17,14 @@ Error ExpiryIsNotCommitted() {
   return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
 }
 
+bool RunUnlessStopped(Job& job, Transaction& transaction) try {
+  PrefetchFor(job, transaction);
+  job.Run(transaction);
+  return true;
+} catch (const NeedsThread&) {
+  return false;
+}
+
 }  // namespace
 
 // A standby has only its entries. A primary that cannot write still shows no key past its deadline.
@@ -28,7 +36,16 @@ WallMs Executor::TimeForRead() {
   return stuck ? clock_.Now() : uncommitted_.front();
 }
 
+// Reads of large rows wait for memory on their threads, so they have a line of their own. So have
+// jobs that could not be stopped at such a row.
 Task<Position> Executor::Read(std::shared_ptr<Job> job) {
+  std::optional<Position> position;
+  if (job->brief()) position = co_await ReadIn(small_reads_, job);
+  if (!position) position = co_await ReadIn(other_reads_, job);
+  co_return position.value();
+}
+
+Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job> job) {
   const auto check_whole = [this](Position position) {
     // A copy with no entries is yet to be seeded, or was emptied for a new seed.
     const bool awaits_source = position == 0 && directory_.state().settings.role != Role::kPrimary;
@@ -52,24 +69,23 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
   // Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
-  reads_.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
-  const Credit::Loan reading_now = co_await reads_.Take();
+  line.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
+  const Credit::Loan reading_now = co_await line.Take();
   auto snapshot = context_.unsure.Guard(co_await applier_.SnapshotFrom(last, give_up));
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
-  const auto [expiry_ms, deletion] =
+  const auto [done, expiry_ms, deletion] =
       co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubted_ms, booted_ms,
-                                 ahead_ms = clock_.AheadOfDate()] {
-        const LargeRowTurn turn;
+                                 ahead_ms = clock_.AheadOfDate(), small = &line == &small_reads_] {
+        const LargeRowTurn turn(small);
         const auto reading = Reading::Create(snapshot, now_ms);
         reading->transaction().ahead_of_date_ms = ahead_ms;
         reading->transaction().doubted_ms = doubted_ms;
         reading->transaction().booted_ms = booted_ms;
-        PrefetchFor(*job, reading->transaction());
-        job->Run(reading->transaction());
-        return std::pair(reading->latest_expiry_seen(), reading->TakeDeletion());
+        const bool done = RunUnlessStopped(*job, reading->transaction());
+        return std::tuple(done, reading->latest_expiry_seen(), reading->TakeDeletion());
       });
   // A commit under way may yet renew the key.
   if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
@@ -80,7 +96,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
     if (!outcome.ok()) throw ExpiryIsNotCommitted();
   }
   co_await ReachTime(expiry_ms);
-  co_return at.position;
+  co_return done ? std::optional(at.position) : std::nullopt;
 }
 
 Task<> Executor::ReachTime(WallMs time_ms) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "log/rocks/thread_role.h"
+#include "log/state/large_rows.h"
 
 namespace harbor {
 namespace {
@@ -38,6 +39,8 @@ class RowFetcher::Fetch {
     } else {
       hard_ = std::move(row_keys);
     }
+    // Here no helper is at work, and RocksDB, which cannot throw, has not been asked.
+    if (met_large_row_) LargeRowTurn::Foresee(kMaxValueBytes);
     if (effort_ == Effort::kAllRows) Share(hard_, kMinHardReadsPerThread, &Fetch::ReadInTurn);
     return std::move(fetched_);
   }
@@ -152,6 +155,7 @@ class RowFetcher::Fetch {
         return left.remote.push_back(std::move(row));
       case kHard:
         const std::lock_guard lock(mutex_);
+        met_large_row_ |= row.is_large;
         hard_.push_back(std::move(row.key));
     }
   }
@@ -180,6 +184,7 @@ class RowFetcher::Fetch {
   std::mutex mutex_;
   FetchedRows fetched_;
   std::vector<Bytes> hard_;
+  bool met_large_row_ = false;
 };
 
 FetchedRows RowFetcher::GetMany(std::vector<Bytes> row_keys) {

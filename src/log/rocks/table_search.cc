@@ -44,7 +44,8 @@ class TableSearch::Try {
       at_.passed_filter = true;
     }
     if (!at_.rows && !FindRows()) return stop_.value_or(Outcome::kAbsent);
-    if (at_.rows->size > kLargeReadBytes) return Outcome::kHard;
+    lookup_.is_large = at_.rows->size > kLargeReadBytes;
+    if (lookup_.is_large) return Outcome::kHard;
     const BlockCache::Held rows = Block(*at_.rows, kMostUnpackedRowsBytes);
     if (!rows) return *stop_;
     const std::optional<StoredRow> row = SeekInRows(rows.bytes(), lookup_.key);
@@ -138,6 +139,7 @@ class TableSearch::Try {
     if (!stored) return {};
     std::optional<Bytes> block = UnpackBlock(*end_, *stored, most_bytes);
     if (block) return cache_.Add({search_.id_, place.offset}, std::move(*block));
+    lookup_.is_large = true;
     stop_ = Outcome::kHard;
     return {};
   }

@@ -23,6 +23,7 @@ struct Lookup {
   FilterKey filter_key;
   std::optional<Bytes> value;
   FileRange lacking;
+  bool is_large = false;  // Why it is hard.
   // How far it has come: the table, and what it has learned there.
   size_t run = 0;
   std::optional<size_t> table;

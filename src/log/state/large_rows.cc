@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "log/state/transaction.h"
+
 namespace harbor {
 namespace {
 
@@ -12,9 +14,17 @@ thread_local LargeRowTurn* current = nullptr;
 
 }  // namespace
 
-LargeRowTurn::LargeRowTurn() { current = this; }
+LargeRowTurn::LargeRowTurn(bool is_for_small_rows) : is_for_small_rows_(is_for_small_rows) {
+  current = this;
+}
 
 LargeRowTurn::~LargeRowTurn() { current = nullptr; }
+
+void LargeRowTurn::Foresee(size_t bytes) {
+  if (current != nullptr && current->is_for_small_rows_ && bytes >= ThreadCredit::kFreeBytes) {
+    throw NeedsThread();
+  }
+}
 
 void LargeRowTurn::Await(size_t bytes) {
   if (current == nullptr || bytes <= current->held_) return;

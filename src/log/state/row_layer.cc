@@ -116,7 +116,9 @@ bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit
 std::optional<Bytes> RowLayer::GetOver(const Snapshot& base, BytesView row_key) const {
   std::optional<Bytes> value;
   if (const auto found = Find(row_key)) {
-    if (*found) LargeRowTurn::Await((*found)->size());
+    const size_t bytes = *found ? (*found)->size() : 0;
+    LargeRowTurn::Foresee(bytes);
+    LargeRowTurn::Await(bytes);
     value = *found;
   } else if (!DeletedPrefixOf(row_key)) {
     value = base.Get(row_key);
