@@ -25,6 +25,8 @@ def start_nodes(site):
     for node in site.processes("node"):
         site.start(node)
     site.wait_serving()
+    # A log is served as soon as it can be read, which a busy machine's last node may follow late.
+    wait_until(lambda: all(node["state"] == "up" for node in site.status()["nodes"]), "all nodes")
 
 
 def assert_holds(site, held):

@@ -138,6 +138,44 @@ TEST_P(UnsureKeysOfAStandby, GetAnErrorUntilTheirStripeIsAtFullWidth) {
   scenario.Finish();
 }
 
+TEST_P(UnsureKeysOfAStandby, AreWaitedForIfTheLastNodeIsAboutToStart) {
+  Scenario scenario(NarrowStandby({1, 2}, GetParam()));
+  Position covered = 0;
+  for (int i = 0; i < 20; ++i) {
+    scenario.AwaitWatermark(covered = scenario.Write());
+  }
+  scenario.RunFor(3s);
+  TearAndRestart(scenario, scenario.dr(), 1);
+  const auto read = scenario.Begin(scenario.dr(), scenario.Owner(scenario.dr()), kReadAll);
+  scenario.RunFor(1s);
+  scenario.dr().BootStopped();
+  EXPECT_FALSE(scenario.Attempt(read.Get()).Is(Fault::kUnavailable));
+  EXPECT_GT(scenario.ReadAll(scenario.dr()), covered);
+  scenario.Finish();
+}
+
+// Clients' ports hold a request that gets kNotOwner, and send it again.
+TEST(ReadsOnly, AWriteIsHeldUnlessNodesStayAway) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  TearAndRestart(scenario, site, 1);
+  const auto write = [&] {
+    return scenario.Attempt(scenario.Begin(site, scenario.Owner(site), kBlindWrite).Get());
+  };
+  ASSERT_FALSE(scenario.Status(site).writable);
+  EXPECT_TRUE(write().Is(Fault::kNotOwner));
+  scenario.RunFor(10s);
+  EXPECT_TRUE(write().Is(Fault::kUnavailable));
+  site.BootStopped();
+  scenario.Await("all nodes", [&] {
+    return std::ranges::all_of(scenario.Owner(site).core->cluster().view().members,
+                               [](const auto& member) { return member.second.TakesWork(); });
+  });
+  EXPECT_FALSE(write().Is(Fault::kUnavailable));
+  scenario.Finish();
+}
+
 // The last landing stripe misses `missed` nodes. After a power cut, four others stay off.
 Result<Position> ReadWithFourNodesOff(size_t missed) {
   Scenario scenario(NarrowStandby(kWide, /*landing=*/true));

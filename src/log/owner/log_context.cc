@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kAttemptsWithExtras = 3;
 constexpr Duration kOpeningPatience = 5s;
 constexpr Duration kTrialInterval = 2s;
+constexpr Duration kStartingTime = 5s;
 
 // Holders for a new extent. Leaves out the `missing` nodes, if k+m others remain.
 std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId> missing,
@@ -82,6 +83,10 @@ bool LogContext::LacksNodes() const {
   return (opening_failed_at && Now() < *opening_failed_at + 2 * kOpeningPatience) || !FullWidth();
 }
 
+bool LogContext::ExpectsNodes(Instant short_since) const {
+  return Now() < short_since + kStartingTime || !LacksNodes();
+}
+
 Task<> LogContext::AwaitNodes() {
   while (true) {
     while (!FullWidth()) {
@@ -96,6 +101,7 @@ Task<> LogContext::AwaitNodes() {
       std::ignore = cluster.Call(node, DeleteCopies{claim.epoch(), {trial.extent().id}});
     }
     if (late.empty()) co_return;
+    opening_failed_at = Now();
     co_await Sleep(kTrialInterval);
   }
 }

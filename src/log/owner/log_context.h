@@ -31,6 +31,8 @@ struct LogContext {
   bool FullWidth() const;
   // Whether too few are up, or have lately taken a new extent.
   bool LacksNodes() const;
+  // Whether there are enough again, or may be in a moment: a site's nodes do not start all at once.
+  bool ExpectsNodes(Instant short_since) const;
   // Returns once enough nodes have taken a trial extent.
   Task<> AwaitNodes();
   size_t TailBytes() const {

@@ -16,7 +16,11 @@ class OpenLog::Served final : public ServedLog {
   }
 
   Future<Position> Submit(std::shared_ptr<Job> job) override {
-    return closed() ? Gone<Position>() : open_log_->executor.Submit(std::move(job));
+    if (closed()) return Gone<Position>();
+    if (!open_log_->context.writable && open_log_->context.ExpectsNodes(opened_at_)) {
+      return Failed<Position>(Fault::kNotOwner, "the log is waiting for nodes to start");
+    }
+    return open_log_->executor.Submit(std::move(job));
   }
 
   Future<Position> Read(std::shared_ptr<Job> job) override {
@@ -63,16 +67,26 @@ class OpenLog::Served final : public ServedLog {
     return Failed<T>(Fault::kNotOwner, "the log has moved to another node");
   }
 
+  // With enough nodes, the log soon opens again or stores those keys' entries.
+  void PutOffWhileUnsure() const {
+    const std::optional<Instant> since = open_log_->context.unsure.since();
+    if (since && open_log_->context.ExpectsNodes(*since)) {
+      Fail(Fault::kNotOwner, "the log's last change is about to be stored again");
+    }
+  }
+
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
     if (open_log_->IsOutranked()) {
       Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
     }
     co_await open_log_->landed.CatchUp();
+    PutOffWhileUnsure();
     co_return co_await open_log_->executor.Read(std::move(job));
   }
 
   Task<Position> ConfirmSureLast() {
     const Position last = co_await open_log_->ConfirmLast();
+    PutOffWhileUnsure();
     open_log_->context.unsure.RequireNone();
     // A seed puts the log's end at its start, long before the rows are there.
     if (!open_log_->whole()) Fail(Fault::kUnavailable, "the log is being seeded");
@@ -86,6 +100,7 @@ class OpenLog::Served final : public ServedLog {
   }
 
   OpenLog* open_log_;
+  const Instant opened_at_ = Now();
   Settings last_settings_;
   Position last_position_ = 0;
   Watermarks last_watermarks_;

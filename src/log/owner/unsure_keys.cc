@@ -1,5 +1,6 @@
 #include "log/owner/unsure_keys.h"
 
+#include "core/runtime/loop.h"
 #include "log/state/rows.h"
 
 namespace harbor {
@@ -85,6 +86,7 @@ void UnsureKeys::Publish() {
   for (const auto& [id, stream] : streams_) {
     all.insert(stream.rows.begin(), stream.rows.end());
   }
+  if (!rows_) since_ = Now();
   rows_ = all.empty() ? nullptr : std::make_shared<const RowKeys>(std::move(all));
 }
 

@@ -19,6 +19,8 @@ class UnsureKeys {
   // The log's own extents have all entries through here at full width.
   void NoteStored(Position position);
 
+  // Since when there have been any.
+  std::optional<Instant> since() const { return rows_ ? std::optional(since_) : std::nullopt; }
   // Throws kUnavailable if there are any.
   void RequireNone() const;
   // Makes the reads that could meet one of them throw kUnavailable.
@@ -41,6 +43,7 @@ class UnsureKeys {
   std::map<LogId, OfStream> streams_;
   std::shared_ptr<const RowKeys> rows_;  // All of them. Null if none. Other threads read it.
   Position last_ = 0;
+  Instant since_;
 };
 
 }  // namespace harbor
