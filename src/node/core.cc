@@ -48,7 +48,7 @@ class RunningCore final : public Core {
   Task<> Open() {
     store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
                                        options_.blocks);
-    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, options_);
+    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, roster_, options_);
     co_await membership_->Load();
     co_await roster_.Load();
     server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });

@@ -186,6 +186,19 @@ Task<bool> Membership::HoldsBlocks() {
   co_return false;
 }
 
+void Membership::RefuseAsEvicted(const Member& known, ClusterId cluster) const {
+  const Roster roster = roster_.Latest();
+  const auto own = std::ranges::find(roster.members, self_.name, &Member::name);
+  // It stays up, since `recover` needs its blocks.
+  if (roster.cluster == cluster && own != roster.members.end() &&
+      own->duty_changes > known.duty_changes) {
+    Fail(Fault::kUnavailable,
+         "etcd is older than the disks: this node has joined again since it was evicted; keep its "
+         "data, and run `harbor recover --force`");
+  }
+  Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
+}
+
 Task<> Membership::Register(const View& view, bool disk_is_new) {
   Member record = self_;
   record.up = true;
@@ -197,9 +210,7 @@ Task<> Membership::Register(const View& view, bool disk_is_new) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
     }
-    if (known->duty == Duty::kEvicted && !disk_is_new) {
-      Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
-    }
+    if (known->duty == Duty::kEvicted && !disk_is_new) RefuseAsEvicted(*known, view.settings.id);
     record.duty = known->duty;
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.SetDuty(Duty::kServing);

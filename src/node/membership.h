@@ -4,6 +4,7 @@
 #include "node/core_options.h"
 #include "node/identity.h"
 #include "node/messages.h"
+#include "node/roster.h"
 
 namespace harbor {
 
@@ -11,11 +12,12 @@ namespace harbor {
 class Membership {
  public:
   Membership(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, BlockStore& store,
-             const CoreOptions& options)
+             const RosterKeeper& roster, const CoreOptions& options)
       : cluster_(cluster),
         server_(server),
         disk_(std::move(disk)),
         store_(store),
+        roster_(roster),
         self_(options.self),
         initial_(options.initial),
         listed_(options.listed_nodes) {}
@@ -48,6 +50,7 @@ class Membership {
   Task<> Create();
   Task<> CheckSettings(const Settings& settings);
   Task<bool> HoldsBlocks();
+  void RefuseAsEvicted(const Member& known, ClusterId cluster) const;
   Task<> Register(const View& view, bool disk_is_new);
   Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank);
 
@@ -55,6 +58,7 @@ class Membership {
   RpcServer& server_;
   std::shared_ptr<Disk> disk_;
   BlockStore& store_;
+  const RosterKeeper& roster_;
   Member self_;
   Settings initial_;
   std::vector<Callee> listed_;

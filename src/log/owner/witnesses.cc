@@ -94,11 +94,25 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Str
   co_return std::nullopt;
 }
 
+Task<> StopOpening(LogContext& context, Pointer::Doubt doubt) {
+  co_await StopLog(context, std::move(doubt));
+  throw Error(*context.closed);
+}
+
+// A log binds only what etcd has held, so later settings show a backup even if no log has moved.
+Task<> RequireSettingsAsLate(LogContext& context, uint64_t version) {
+  Cluster& cluster = context.cluster;
+  // The former owner may have bound them since the claim.
+  if (version > cluster.settings().version) co_await cluster.Commit({.get = {SettingsKey()}});
+  if (version <= cluster.settings().version) co_return;
+  co_await StopOpening(context, {"etcd is older than the disks: the log has later settings",
+                                 /*etcd_is_old=*/true});
+}
+
 Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
   Census census = co_await TakeCensus(context, ancestors, patient);
   if (auto doubt = co_await FindWitness(context, census.strangers)) {
-    co_await StopLog(context, std::move(*doubt));
-    throw Error(*context.closed);
+    co_await StopOpening(context, std::move(*doubt));
   }
   co_return census;
 }
@@ -174,6 +188,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
     // The nodes that have come may know more of its end.
     found = co_await Inherit(context, std::move(ask_peers));
   }
+  co_await RequireSettingsAsLate(context, found.state.settings.version);
   ancestors.push_back(OwnDirectories(context.ids));
   // A log that an operator has emptied has given up all earlier directories.
   if (found.pointer || pointer.directory.holders.empty())
