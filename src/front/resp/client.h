@@ -43,6 +43,7 @@ struct Client {
 
   const Instant connected = Now();
   Instant last_input = connected;
+  const uint64_t drops_before = DropsOf(node.view().settings);
   Protocol protocol = Protocol::kResp2;
   std::string user;
   Access access = Access::kNone;

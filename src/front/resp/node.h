@@ -18,6 +18,9 @@ struct Route {
   const Member* elsewhere = nullptr;
 };
 
+// Grows whenever the cluster may have dropped writes that it had acknowledged.
+inline uint64_t DropsOf(const Settings& settings) { return settings.demotions; }
+
 // While it lasts, no position of a log is used for a second entry.
 class Reign {
  public:

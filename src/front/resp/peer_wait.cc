@@ -20,6 +20,12 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   Reject("UNBLOCKED the cluster's role has changed, and writes from before may have been dropped");
 }
 
+// It may have made its write on another connection, so this one need not have used any key.
+bool IsFromBeforeADrop(const Client& client) {
+  return client.drops_before != DropsOf(client.node.view().settings) ||
+         client.pipeline.UsedInFormerRole();
+}
+
 // The caller may never see that refusal, and would take the wait to cover the library's next try.
 [[noreturn]] void RejectBehindRefusal() {
   Reject("ERR an earlier write of this connection was refused; wait again once it has succeeded");
@@ -150,7 +156,7 @@ class PeerCount {
   }
 
   void CheckRole() const {
-    if (client_.pipeline.UsedInFormerRole() || reign_.EndedBy(node_.view().settings)) {
+    if (IsFromBeforeADrop(client_) || reign_.EndedBy(node_.view().settings)) {
       RejectAfterRoleChange(client_);
     }
   }
@@ -203,7 +209,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   const bool looks = may_be_dropped && log->settings().role == Role::kPrimary;
   if (looks) co_await log->Read(lookup).Get();
   const Position last = co_await log->ConfirmLast();
-  if (client.pipeline.UsedInFormerRole()) RejectAfterRoleChange(client);
+  if (IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
   // Such a log may have gone back to before the write that the caller means.
   if (log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
@@ -253,7 +259,13 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
       (client.node.RouteOf(id).elsewhere != nullptr && fate == Fate::kRedirected) ||
       (here && here->settings().role != Role::kPrimary);
   if (wait.behind_refusal && !fails_anyway) RejectBehindRefusal();
-  co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
+  try {
+    co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
+  } catch (const Rejection& rejection) {
+    // The next node may know nothing of this connection.
+    if (rejection.redirects() && IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
+    throw;
+  }
   co_return wait.held;
 }
 

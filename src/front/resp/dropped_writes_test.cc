@@ -1,0 +1,53 @@
+// No wait on a connection from before writes were dropped may confirm.
+
+#include "testing/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::StartsWith;
+
+// Its parameter is a wait.
+class DroppedWrites : public SessionTest, public testing::WithParamInterface<std::string> {
+ protected:
+  std::string Wait(Caller& caller) {
+    caller.Send(GetParam());
+    for (const uint32_t log : {0, 1}) {
+      router.log(log).SetWatermark("dr", router.log(log).last());
+    }
+    return caller.Replies();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Waits, DroppedWrites, testing::Values("HARBOR.WAIT b 50", "WAIT 1 50"));
+
+// A cluster client may have made the write on another of its connections.
+TEST_P(DroppedWrites, ARejoinEndsTheWaitsOfAConnectionThatUsedNoKey) {
+  Caller& older = Connect();
+  Connect().Ask("SET b 1");
+  ++router.settings().demotions;
+  EXPECT_THAT(Wait(older), StartsWith("-UNBLOCKED"));
+  EXPECT_TRUE(older.session().finished());
+  EXPECT_EQ(Wait(Connect()), ":1");
+}
+
+TEST_P(DroppedWrites, AWaitIsNotSentOnToANodeThatKnowsNothingOfThem) {
+  Caller& older = Connect();
+  older.Ask("SET b 1");
+  ++router.settings().demotions;
+  router.Close(0);
+  router.SetOwner(0, "there");
+  EXPECT_THAT(older.Ask(GetParam()), StartsWith("-UNBLOCKED"));
+}
+
+TEST_P(DroppedWrites, AConnectionToAStandbyOutlastsItsPromotion) {
+  router.settings().role = Role::kStandby;
+  Caller& caller = Connect();
+  router.settings().role = Role::kPrimary;
+  ++router.settings().era;
+  caller.Ask("SET b 1");
+  EXPECT_EQ(Wait(caller), ":1");
+}
+
+}  // namespace
+}  // namespace harbor::resp
