@@ -31,7 +31,7 @@ the bytes written were back at 260 to 410 MB a value. To build that, drop the `/
 | Direct I/O for tables | Writing to the page cache is a fifth of the CPU, and `dd` was twice as fast without it. But cells are not aligned, and compactions would read from the disk. |
 
 **The price.** A node peaks 40 to 50 MiB higher in `blobs-crowd` and `blobs-crowd-16`. A log has more tables, so the rule stops at 16,384.
-Past about 2,000, each change [rewrites the manifest's list](library-assumptions.md) until the next handoff. By our estimate that is up to 2 MB.
+Past about 2,000, each change [used to store the manifest's list](bugs/each-change-stores-the-list-of-tables.md).
 Small rows between the large ones share the gain only in part, since their tables span the lone ones. We did not measure such a mix.
 
 ## Skipping the compaction

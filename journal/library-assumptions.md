@@ -61,8 +61,8 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
 
 ## Left as it is
 
-- The manifest's limit is fixed while a log is open. A log whose list of tables outgrows it rewrites the list at each change
-  until its next handoff. From empty, that takes about 2,000 tables with short keys, or 130 with keys of 1 KiB.
+- The manifest's limit is fixed while a log is open. Once a log's list of tables outgrows it, RocksDB rewrites the list in memory at each change,
+  and [only the change is stored](bugs/each-change-stores-the-list-of-tables.md).
 - RocksDB rewrites each table once it is 30 days old, since we have a compaction filter. That also drops expired strings.
 - A member cut off from its leader ends its watches after about 5 s. Nodes that follow it see changes that much later.
 - `harbor status` does not show etcd's quota alarm. The [runbook](../docs/runbook.md#etcd-is-lost) has the cure.

@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 
+#include "log/rocks/stored_manifest.h"
 #include "log/rocks/table_copy.h"
 #include "log/rocks/table_files.h"
 #include "log/rocks/thread_role.h"
@@ -196,12 +197,12 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
     std::string current = ReadInMemory(kCurrent);
     current.pop_back();
     const Bytes manifest = ReadInMemory(kRocksFolder + "/" + current);
-    if (current != published_name_) published_bytes_ = 0;
-    if (manifest.size() == published_bytes_) return Health();
+    StoredManifest next = published_;
+    StoredManifest::Write write = next.Follow(current, manifest);
+    if (write.bytes.empty()) return Health();
     return StatusOf([&] {
-      bridge_->WriteSmall(kStoredManifest, manifest.substr(published_bytes_), published_bytes_ > 0);
-      published_name_ = current;
-      published_bytes_ = manifest.size();
+      bridge_->WriteSmall(kStoredManifest, std::move(write.bytes), write.appends);
+      published_ = next;
     });
   }
 
@@ -214,8 +215,7 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   std::map<std::string, std::shared_ptr<TableCopy>> incoming_;  // By path.
 
   std::mutex manifest_mutex_;
-  std::string published_name_;
-  size_t published_bytes_ = 0;
+  StoredManifest published_;
 };
 
 }  // namespace
