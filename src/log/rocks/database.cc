@@ -5,6 +5,7 @@
 #include <rocksdb/snapshot.h>
 
 #include "log/rocks/flushed_rows.h"
+#include "log/rocks/row_kinds.h"
 #include "log/rocks/thread_role.h"
 #include "log/rocks/tuning.h"
 #include "log/state/large_rows.h"
@@ -19,8 +20,8 @@ constexpr size_t kMinManifestRollBytes = 256 * kKiB;
 constexpr size_t kManifestRollBytesPerTable = 512;
 
 // Small, since the manifest is part of the directory, which each takeover writes afresh. But
-// RocksDB counts the list of tables against this, and rewrites a longer list at every change. The
-// list has two keys for each table, so the manifest's present size matters too.
+// RocksDB counts the list of tables against this, and rewrites a longer list in memory at every
+// change. The list has two keys for each table, so the manifest's present size matters too.
 size_t ManifestRollBytes(const StoredFiles& stored) {
   const size_t present = stored.manifest ? stored.manifest->size() : 0;
   return std::max(kMinManifestRollBytes + kManifestRollBytesPerTable * stored.tables->All().size(),
@@ -102,6 +103,7 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
     const std::optional<BytesView> hash = FieldsPrefix(from);
     options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
     options.total_order_seek = !options.prefix_same_as_start;
+    SkipTablesOfOtherKinds(from, to, options);
     if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
     uint64_t failures = failed_table_reads;
     std::unique_ptr<rocksdb::Iterator> row;

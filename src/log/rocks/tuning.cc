@@ -7,6 +7,7 @@
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
+#include "log/rocks/row_kinds.h"
 #include "log/rocks/row_samples.h"
 #include "log/rocks/table_format.h"
 #include "log/rocks/table_opener.h"
@@ -128,6 +129,7 @@ rocksdb::Options TunedOptions(size_t cache_bytes, size_t buffer_bytes, int compa
   options.compression = rocksdb::kZSTD;
   options.compression_opts.level = 1;
   options.table_properties_collector_factories.push_back(NewRowSampler());
+  options.table_properties_collector_factories.push_back(NewKindLister());
 
   // A Compactor chooses the compactions.
   options.disable_auto_compactions = true;
