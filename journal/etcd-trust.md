@@ -20,7 +20,7 @@ etcd, and the node then waited for a `recover` that nobody would run.
 | etcd's own corruption checks | Off. | They stop the whole cluster's writes for one member's damage, and name no record. |
 
 A member whose copy has another key or revision is named and not mended: a conditional write would apply on the others and not on it.
-The seal cannot cover the revision, which is not known before the write.
+The seal cannot cover the revision, which is not known before the write, so [a second member checks each transaction](bugs/a-damaged-revision-splits-etcd.md).
 
 ## Unknown fields
 
@@ -29,8 +29,18 @@ struct, and an old build would still act without what the field says. Messages s
 
 ## etcd's releases
 
-The newest etcd that conda-forge offered here was 3.4.16, so 3.6 and 3.7 were not run. Their flags are chosen by `etcd --version`.
+The newest etcd that conda-forge offered here was 3.4.16, and Debian 12's is 3.4.23, so 3.5 to 3.7 were not run. Their flags are chosen by `etcd --version`.
 Passing both spellings through the environment would need no version, but could not be tried against a release that knows both.
+
+A model read these parts of their source instead, at tags from 3.5.5 to 3.7.1, and found nothing to change:
+
+| Part | Found |
+| --- | --- |
+| Answering before a sync | The fix is in 3.4.21 and 3.5.5, and not in 3.4.20 or 3.5.4. From 3.6 on, Raft counts the leader's own entry only once it is saved. |
+| Harbor's limits and tuning flags | Each exists under the name that Harbor gives it. The gateway is on by default. |
+| The gateway's JSON in 3.6 | It keeps the protocol's field names, and leaves empty fields out. |
+| `/members` on the peer port | The same fields |
+| The log's records and folder | The same fields and type numbers. The folder is replaced whole, and only `*.wal` files count as data. |
 
 The first scrub read every key in one range. Testing with 3.4.16 showed that its gateway refuses replies above 4 MiB, which six
 pointers with tails can exceed, and on any release such a read would hold all tails in memory. Pointers are now read one at a time.

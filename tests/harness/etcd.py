@@ -5,6 +5,10 @@ from pathlib import Path
 from urllib.request import urlopen
 
 
+def _varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + _varint(number // 128)
+
+
 class Etcd:
     """One member of a cluster's etcd, with its records as they are stored."""
 
@@ -28,6 +32,13 @@ class Etcd:
     def records(self):
         found = self._post("range", key=b"harbor/", range_end=b"harbor0").get("kvs", [])
         return {b64decode(pair["key"]).decode(): b64decode(pair.get("value", "")) for pair in found}
+
+    def head_of(self, key):
+        """How the database begins this record, and the offset of its revision in that."""
+        (pair,) = self._post("range", key=key.encode())["kvs"]
+        head = bytes([0x0A, len(key)]) + key.encode()
+        head += b"\x10" + _varint(int(pair["create_revision"])) + b"\x18"
+        return head + _varint(int(pair["mod_revision"])), len(head)
 
     def put(self, key, value):
         self._post("put", key=key.encode(), value=value)

@@ -39,6 +39,12 @@ Task<std::optional<MetaStore::Changes>> EtcdFeed::ChangesAfter(Revision since) {
   co_return changes;
 }
 
+void EtcdFeed::End() {
+  scope_.Cancel();
+  ended_ = true;
+  changed_.Notify();
+}
+
 bool EtcdFeed::Abandoned() const { return Now() - last_asked_ > 2 * kWaitLimit; }
 
 Task<> EtcdFeed::Follow() {

@@ -21,6 +21,8 @@ class EtcdFeed {
   // Waits some seconds for changes after `since`. Yields nothing if the feed has ended because it
   // may have missed some. Throws if no member serves the watch.
   Task<std::optional<MetaStore::Changes>> ChangesAfter(Revision since);
+  // Makes ChangesAfter yield nothing from now on.
+  void End();
 
  private:
   // Whether nobody has asked for long. The feed then ends, to spare etcd.

@@ -31,7 +31,7 @@ EtcdGateway::EtcdGateway(AsioLoop& loop, TlsCredentials& credentials,
   member_ = loop.Random() % addresses_.size();  // Spreads the nodes over the members.
 }
 
-Task<Bytes> EtcdGateway::Post(Kind kind, std::string path, std::string json) {
+Task<Bytes> EtcdGateway::Post(Kind kind, std::string path, std::string json, size_t* answered_by) {
   const Duration for_size = static_cast<int64_t>(json.size() / kMiB) * kTimePerMiB;
   const Instant deadline =
       Now() + (kind == Kind::kLargeRead ? kLargeReadLimit : kCallLimit) + for_size;
@@ -55,6 +55,7 @@ Task<Bytes> EtcdGateway::Post(Kind kind, std::string path, std::string json) {
     if (kind == Kind::kRead) attempt.answer_by = attempt.connect_by;
     if (kind == Kind::kWrite) attempt.answer_by = within(2 * patience + for_size);
     Result<Bytes> response = co_await Try(TryOn(attempt, kind, path, json));
+    if (answered_by != nullptr) *answered_by = attempt.member;
     if (response.ok() || response.Is(Fault::kInvalid)) co_return std::move(*response);
 
     const Error error = GiveUpOn(attempt.member, response.error());

@@ -16,7 +16,8 @@ class EtcdGateway {
   EtcdGateway(AsioLoop& loop, TlsCredentials& credentials, std::vector<std::string> endpoints);
 
   // Yields the response's body. Throws kUnreachable or kTimeout; kInvalid if etcd rejects it.
-  Task<Bytes> Post(Kind kind, std::string path, std::string json);
+  // Notes in `answered_by` which member that is from.
+  Task<Bytes> Post(Kind kind, std::string path, std::string json, size_t* answered_by = nullptr);
 
   // The member in use.
   size_t member() const { return member_; }

@@ -1,5 +1,8 @@
 #include "cluster/etcd/etcd_store.h"
 
+#include <spdlog/spdlog.h>
+
+#include "cluster/etcd/etcd_cross_check.h"
 #include "cluster/etcd/etcd_feed.h"
 #include "cluster/etcd/etcd_json.h"
 #include "core/runtime/future.h"
@@ -8,9 +11,43 @@ namespace harbor {
 
 using Kind = EtcdGateway::Kind;
 
+namespace {
+
+Task<MetaStore::Outcome> Transact(EtcdGateway& etcd, const MetaStore::Transaction& transaction,
+                                  size_t* answered_by = nullptr) {
+  const Kind kind = transaction.put.empty() ? Kind::kRead : Kind::kWrite;
+  const Bytes response = co_await etcd.Post(
+      kind, "/v3/kv/txn", etcd_json::TransactionRequest(transaction), answered_by);
+  co_return etcd_json::ParseOutcome(transaction, response);
+}
+
+Task<MetaStore::Changes> ReadKeys(EtcdGateway& etcd, std::vector<std::string> keys) {
+  MetaStore::Outcome outcome = co_await Transact(etcd, {.get = std::move(keys)});
+  co_return MetaStore::Changes{outcome.revision, std::move(outcome.got)};
+}
+
+Task<MetaStore::Changes> ReadRange(EtcdGateway& etcd, std::string prefix, Kind kind,
+                                   size_t* answered_by = nullptr) {
+  co_return etcd_json::ParseRange(
+      co_await etcd.Post(kind, "/v3/kv/range", etcd_json::RangeRequest(prefix), answered_by));
+}
+
+// One of the records that it puts shows whether another member has decided alike.
+void GetOnePut(MetaStore::Transaction& transaction) {
+  const auto is_got = [&](const auto& put) {
+    return std::ranges::count(transaction.get, put.first) > 0;
+  };
+  if (transaction.put.empty() || std::ranges::any_of(transaction.put, is_got)) return;
+  const auto size = [](const auto& put) { return put.second.size(); };
+  transaction.get.push_back(std::ranges::min_element(transaction.put, {}, size)->first);
+}
+
+}  // namespace
+
 EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
                      std::vector<std::string> endpoints)
-    : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))) {
+    : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))),
+      cross_check_(std::make_unique<EtcdCrossCheck>(members_)) {
   for (const std::string& address : gateway_->addresses()) {
     members_.push_back(std::make_unique<EtcdGateway>(loop, credentials, std::vector{address}));
   }
@@ -19,10 +56,31 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
 EtcdStore::~EtcdStore() = default;
 
 Task<MetaStore::Outcome> EtcdStore::CommitStored(Transaction transaction) {
-  const Kind kind = transaction.put.empty() ? Kind::kRead : Kind::kWrite;
-  const Bytes response =
-      co_await gateway_->Post(kind, "/v3/kv/txn", etcd_json::TransactionRequest(transaction));
-  co_return etcd_json::ParseOutcome(transaction, response);
+  const size_t gets = transaction.get.size();
+  if (members_.size() > 1) GetOnePut(transaction);
+  const auto read = [&](EtcdGateway& other) { return ReadKeys(other, transaction.get); };
+  for (size_t tries = 1;; ++tries) {
+    size_t member = 0;
+    Outcome outcome = co_await Transact(*gateway_, transaction, &member);
+    const Changes answer{outcome.revision, outcome.got};
+    if (answer.records.empty() || !co_await cross_check_->Refutes(member, answer, read)) {
+      outcome.got.resize(gets);
+      co_return outcome;
+    }
+    const Error error = Distrust(member);
+    if (!transaction.put.empty() || tries == members_.size()) throw error;
+  }
+}
+
+Error EtcdStore::Distrust(size_t member) {
+  const Error error = gateway_->GiveUpOn(
+      member, Error(Fault::kUnreachable, "the other members contradict its answer"));
+  spdlog::warn("{}", error.what());
+  // Its watches may have left changes out, so everything is read again.
+  for (const auto& [prefix, feed] : feeds_) {
+    if (feed) feed->End();
+  }
+  return error;
 }
 
 Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision since) {
@@ -71,8 +129,14 @@ Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::s
 }
 
 Task<MetaStore::Changes> EtcdStore::ReadAll(std::string prefix) {
-  co_return etcd_json::ParseRange(
-      co_await gateway_->Post(Kind::kLargeRead, "/v3/kv/range", etcd_json::RangeRequest(prefix)));
+  const auto read = [&](EtcdGateway& other) { return ReadRange(other, prefix, Kind::kRead); };
+  for (size_t tries = 1;; ++tries) {
+    size_t member = 0;
+    Changes all = co_await ReadRange(*gateway_, prefix, Kind::kLargeRead, &member);
+    if (!co_await cross_check_->Refutes(member, all, read)) co_return all;
+    const Error error = Distrust(member);
+    if (tries == members_.size()) throw error;
+  }
 }
 
 }  // namespace harbor

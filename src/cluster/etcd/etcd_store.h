@@ -10,6 +10,7 @@
 namespace harbor {
 
 class AsioLoop;
+class EtcdCrossCheck;
 class EtcdGateway;
 class EtcdFeed;
 
@@ -30,9 +31,12 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) override;
   std::vector<std::string> MemberNames() const override;
   Task<Changes> ReadAll(std::string prefix);
+  // Turns away from a member that the others contradict. Yields the error for its answer.
+  Error Distrust(size_t member);
 
   std::unique_ptr<EtcdGateway> gateway_;
   std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
+  std::unique_ptr<EtcdCrossCheck> cross_check_;
   std::map<std::string, std::shared_ptr<EtcdFeed>> feeds_;
 };
 

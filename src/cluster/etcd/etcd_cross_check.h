@@ -1,0 +1,33 @@
+#pragma once
+
+// No checksum covers a record's revision. A member on which one is damaged decides a conditional
+// write otherwise than the rest, and then differs from them for good, in records that all pass
+// their check. So an answer counts only if another member does not contradict it.
+
+#include "cluster/etcd/etcd_gateway.h"
+#include "cluster/members/meta_store.h"
+
+namespace harbor {
+
+class EtcdCrossCheck {
+ public:
+  using Members = std::vector<std::unique_ptr<EtcdGateway>>;
+  // Reads the same keys again, through the given member.
+  using Read = std::function<Task<MetaStore::Changes>(EtcdGateway&)>;
+
+  // Each of `members` talks to one member only.
+  explicit EtcdCrossCheck(const Members& members) : members_(members) {}
+
+  // Whether some other member contradicts what `member` answered, and none bears it out. Others
+  // that stay silent for a second do neither.
+  Task<bool> Refutes(size_t member, const MetaStore::Changes& answer, Read read);
+
+ private:
+  Task<bool> BearsOut(size_t other, size_t member, const MetaStore::Changes& answer,
+                      const Read& read);
+
+  const Members& members_;
+  size_t preferred_ = 0;  // The last that bore an answer out.
+};
+
+}  // namespace harbor
