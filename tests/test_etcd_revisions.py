@@ -9,7 +9,8 @@ def test_a_damaged_revision_on_one_member_undoes_no_eviction(init_site):
                      "--etcd-hosts", "127.0.0.1,127.0.0.1,127.0.0.1").start_all()
 
     def node():
-        return next(one for one in site.status()["nodes"] if one["name"] == "east-3")
+        nodes = wait_until(lambda: site.status().get("nodes"), "a status")
+        return next(one for one in nodes if one["name"] == "east-3")
 
     site.kill("east-3")
     wait_until(lambda: node()["state"] == "down", "the node to be marked down")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.rollback import write_and_roll_back
+from harness.rollback import answer_to, write_and_roll_back
 
 
 class FalseNil(Exception):
@@ -14,6 +14,5 @@ class FalseNil(Exception):
 def test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
     write_and_roll_back(site, keep_etcd=True)
-    site.wait_serving()
-    if site.client().call("GET", "key") is None:
+    if answer_to(site, "GET", "key") is None:
         raise FalseNil

@@ -1,15 +1,21 @@
+import os
 import shutil
 import signal
 from contextlib import suppress
 from pathlib import Path
 
+from harness.client import ReplyError
 from harness.waiting import wait_until
 
 
-def _is_written(site):
-    with suppress(ConnectionError):  # The outcome is unknown, since the owner has just gone.
-        return site.client().call("SET", "key", "value") == "OK"
-    return False
+def answer_to(site, *command):
+    """Sends it again while the log changes hands."""
+    def answer():
+        with suppress(ConnectionError, ReplyError):
+            return [site.client().call(*command)]
+        return None
+
+    return wait_until(answer, f"an answer to {command[0]}")[0]
 
 
 def write_and_roll_back(site, keep_etcd):
@@ -22,17 +28,19 @@ def write_and_roll_back(site, keep_etcd):
     for process in (etcd, first, *old):
         site.start(process)
     site.wait_serving()
-    rolled_back = [first, etcd] if keep_etcd else [first]
+    rolled_back = [etcd, first] if keep_etcd else [first]
     for process in rolled_back:
         site.running[process["name"]].send_signal(signal.SIGSTOP)
+        os.waitpid(site.running[process["name"]].pid, os.WUNTRACED)
+    for process in old:
+        site.kill(process["name"])
     for process in rolled_back:
         shutil.copytree(process["data_dir"], site.dir / "snapshot" / process["name"])
     for process in rolled_back:
         site.running[process["name"]].send_signal(signal.SIGCONT)
-    for gone, added in zip(old, new):
-        site.kill(gone["name"])
-        site.start(added)
-    wait_until(lambda: _is_written(site), "a write")
+    for process in new:
+        site.start(process)
+    answer_to(site, "SET", "key", "value")
 
     for name in list(site.running):
         site.kill(name)
