@@ -449,6 +449,7 @@ std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
     if (!held.context->problem.empty()) status.problem = held.context->problem;
     status.awaited = held.context->awaited;
     status.has_lost = held.context->has_lost;
+    status.remedy = held.context->remedy;
     logs.push_back(std::move(status));
   }
   return logs;

@@ -37,9 +37,10 @@ struct LogStatus {
   bool has_lost = false;        // It waits for committed data that no node has.
   WallMs last_steady_ms = 0;    // The same moment as `last_time_ms`, in its writer's steady time.
   bool unreadable = false;      // It is open, but its state is not.
+  AcceptedLoss remedy{};        // If it has lost data, the least that lets it go on.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable);
+                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy);
 };
 
 struct NodeStatus {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "log/owner/rewind_check.h"
 #include "mirror/following.h"
 
 namespace harbor {
@@ -79,6 +80,11 @@ Task<AwaitState::Reply> ProblemOfState(OpenLog& open_log) {
   co_return problem;
 }
 
+Task<Empty> Rehearse(OpenLog& open_log, Position last) {
+  co_await CheckRewind(open_log, last);
+  co_return {};
+}
+
 }  // namespace
 
 void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
@@ -91,6 +97,10 @@ void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) 
   });
   server.Handle<HasLivePrimary>([&cluster, &host](HasLivePrimary request) {
     return AskSources(cluster, host, request.log, {});
+  });
+  server.Handle<RehearseRewind>([&host](RehearseRewind request) {
+    OpenLog& open_log = host.Get(request.log).open_log;
+    return Start(open_log.scope, Rehearse(open_log, request.last)).Get();
   });
   server.Handle<AwaitState>([&host](AwaitState request) {
     OpenLog& open_log = host.Get(request.log).open_log;

@@ -25,6 +25,16 @@ struct AwaitState {
   HARBOR_FIELDS(log);
 };
 
+// Changes nothing. Throws kRefused if going back to `last` would leave the log unreadable.
+struct RehearseRewind {
+  static constexpr std::string_view kMethod = "log.rehearse_rewind";
+  using Reply = Empty;
+
+  LogId log{};
+  Position last = 0;
+  HARBOR_FIELDS(log, last);
+};
+
 void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host);
 
 }  // namespace harbor

@@ -19,6 +19,7 @@ constexpr Duration kPrimaryWait = 1500ms;
 constexpr Duration kAskAgain = 100ms;
 // A primary that was silent this long ago may be back.
 constexpr Duration kSilenceLasts = 10s;
+constexpr Duration kLongestReplay = 1h;
 
 struct Logs {
   std::vector<LogId> ids;  // Of `open`.
@@ -211,6 +212,19 @@ Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs
   co_return plan;
 }
 
+Task<> RehearseCut(Site& site, const Promotion& plan) {
+  auto rehearsed = co_await Try(site.ForEachLog<Empty>([&](LogId log) {
+    return site.CallOwner(RehearseRewind{log, plan.logs[Raw(log)].kept},
+                          {.timeout = kLongestReplay});
+  }));
+  if (rehearsed.Is(Fault::kRefused)) {
+    Fail(Fault::kRefused,
+         "{}. Start every node that still has its disk, or promote without --consistent",
+         rehearsed.error().what());
+  }
+  *rehearsed;
+}
+
 // Keeps a promotion from deposing a healthy primary, however long it takes.
 class PrimaryGuard {
  public:
@@ -301,6 +315,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await CheckLogs(change, logs);
   if (was_cut && !consistent) RequireCutGivenUp(change, options.force);
   Promotion plan = co_await Plan(change, logs.open, consistent);
+  if (consistent && !change.unfinished().going_back) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
   if (options.dry_run) {
     plan.live_primary = co_await guard.Look(logs);

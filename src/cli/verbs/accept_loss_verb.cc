@@ -11,7 +11,8 @@ class AcceptLossVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("--log", log_, "Only this log");
-    app.add_flag("--empty", empty_, "Give up the whole log, and not only what is lost");
+    app.add_flag("--empty", empty_,
+                 "Give up the whole of each log that needs it, or of the one that --log names");
     app.add_flag("--yes", yes_, "Confirm: acknowledged writes are given up for good");
   }
 
@@ -26,16 +27,18 @@ class AcceptLossVerb : public Verb {
       return kExitSuccess;
     }
     for (const LogStatus& log : logs) {
-      fmt::print("Log {}: {}\n", Raw(log.id), log.problem);
+      const bool is_needless = LossOf(log) > std::max(log.remedy, AcceptedLoss::kTail);
+      fmt::print(
+          "Log {}: {}\n", Raw(log.id),
+          is_needless ? "it loses every key with --empty, which it does not need" : log.problem);
     }
     if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
 
     for (const LogStatus& log : logs) {
       admin.Run(NoteGivenUp(admin.site(), log.id));
     }
-    const AcceptedLoss loss = empty_ ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
     const auto accept = [&](size_t i) {
-      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, loss});
+      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, LossOf(logs[i])});
     };
     auto outcomes = admin.Run(Admin::ForEach<Position>("accept-loss", logs.size(), accept));
     int code = kExitSuccess;
@@ -51,6 +54,12 @@ class AcceptLossVerb : public Verb {
   }
 
  private:
+  // One log's advice to use --empty must not cost another its keys.
+  AcceptedLoss LossOf(const LogStatus& log) const {
+    const bool empties = empty_ && (log_ || log.remedy == AcceptedLoss::kWholeLog);
+    return empties ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
+  }
+
   std::string path_;
   std::optional<uint32_t> log_;
   bool empty_ = false;

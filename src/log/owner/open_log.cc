@@ -214,6 +214,12 @@ Task<> OpenLog::BindSettings() {
   }
 }
 
+void OpenLog::RequireCheckpointAt(Position last) const {
+  if (!whole() || last < state().checkpoints.front().high.position) {
+    Fail(Fault::kRefused, "log {} has no checkpoint as old as position {}", Raw(id()), last);
+  }
+}
+
 Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
   const auto in_turn = co_await turn.Lock();
   // The version keeps a delayed request from dropping entries that came later.
@@ -225,9 +231,7 @@ Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
     co_return;
   }
   const auto no_trimming = co_await trimmer.turn().Lock();
-  if (last > 0 && (!whole() || last < state().checkpoints.front().high.position)) {
-    Fail(Fault::kRefused, "log {} has no checkpoint as old as position {}", Raw(id()), last);
-  }
+  if (last > 0) RequireCheckpointAt(last);
   executor.Stop();
   co_await directory->Commit({.rewind_to = last}).Get();
   context.Close(Error(Fault::kNotOwner, fmt::format("going back to position {}", last)));

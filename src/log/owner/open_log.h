@@ -38,6 +38,8 @@ class OpenLog : public LogStore {
   // Drops the entries after `last` and closes; the next takeover finishes the work. Position 0
   // empties the log. Only a deposed cluster may do this. Throws kRefused.
   Task<> Rewind(Position last, uint64_t settings_version);
+  // Throws kRefused if the log cannot go back so far.
+  void RequireCheckpointAt(Position last) const;
   // Finishes the commit in flight and starts no other.
   Task<> Quiesce();
 

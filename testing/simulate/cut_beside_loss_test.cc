@@ -1,0 +1,55 @@
+// A consistent promotion builds each state again from a checkpoint, which may have been lost
+// unseen.
+
+#include <gtest/gtest.h>
+
+#include "testing/simulate/lost_extents.h"
+#include "testing/simulate/operator.h"
+
+namespace harbor::simulate {
+namespace {
+
+TEST(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
+  Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.logs = 2;
+  plan.options.open_log.extent_bytes = kKiB;
+  plan.options.open_log.retention = 24h;
+  plan.options.open_log.heartbeat_interval = 24h;
+  plan.engine.buffer_bytes = 4 * kKiB;
+  Scenario scenario(plan);
+  Site& dr = scenario.dr();
+  Operator user(scenario);
+  const auto write = [&](size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      scenario.AwaitWatermark(scenario.Write());
+    }
+    return scenario.Status(dr).last;
+  };
+  const Position cut = write(100);
+  // The other log then stays quiet, so the cut falls here.
+  AwaitAnswer(scenario, scenario.primary(), LogId{1}, Clients::Request::kBlindWrite);
+  scenario.RunFor(1s);
+  const Position last = write(100);
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(3s);
+
+  const DirectoryState state = StateOf(scenario, dr);
+  DirectoryState rewound = state;
+  rewound.RestoreCheckpoint(cut);
+  const auto replayed = std::ranges::find_if(state.segments, [&](const Segment& segment) {
+    return segment.first > rewound.checkpoints.back().low;
+  });
+  ASSERT_TRUE(replayed != state.segments.end() && replayed->last < cut);
+  Lose(dr, replayed->extent);
+  ASSERT_GE(scenario.ReadAll(dr), last);
+
+  const Result<> refused = scenario.Attempt(user.Promote(dr, true));
+  ASSERT_TRUE(refused.Is(Fault::kRefused));
+  EXPECT_NE(std::string(refused.error().what()).find("without --consistent"), std::string::npos);
+  EXPECT_EQ(dr.view().settings.role, Role::kStandby);
+  EXPECT_TRUE(scenario.Attempt(user.Promote(dr, false)).ok());
+  EXPECT_GE(scenario.ReadAll(dr), last);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
