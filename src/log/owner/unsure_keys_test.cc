@@ -1,6 +1,7 @@
 #include "log/owner/unsure_keys.h"
 
 #include "testing/fakes/test_errors.h"
+#include "testing/sim/world.h"
 
 namespace harbor {
 namespace {
@@ -21,6 +22,8 @@ bool Withholds(const UnsureKeys& keys) {
 }
 
 TEST(UnsureKeys, AreShownOnceEachLanderThatNamedThemIsSure) {
+  sim::World world;
+  const auto entered = world.tester().Enter();
   UnsureKeys keys;
   keys.NoteAnswer(kFirst, Epoch{5}, Change(7));
   keys.NoteAnswer(kSecond, Epoch{2}, Change(8));
@@ -34,6 +37,8 @@ TEST(UnsureKeys, AreShownOnceEachLanderThatNamedThemIsSure) {
 }
 
 TEST(UnsureKeys, IgnoreAnswersThatComeLate) {
+  sim::World world;
+  const auto entered = world.tester().Enter();
   UnsureKeys keys;
   keys.NoteAnswer(kFirst, Epoch{5}, Change(7));
   keys.NoteAnswer(kFirst, Epoch{4}, std::nullopt);
@@ -44,6 +49,8 @@ TEST(UnsureKeys, IgnoreAnswersThatComeLate) {
 }
 
 TEST(UnsureKeys, OfTheLogsOwnStripeWaitUntilItIsStored) {
+  sim::World world;
+  const auto entered = world.tester().Enter();
   UnsureKeys keys;
   keys.Add(*RunOf(Change(7)[0]));
   keys.NoteAnswer(kFirst, Epoch{5}, Change(8));
