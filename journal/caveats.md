@@ -12,7 +12,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | A filtered peer covers only its keys | **Inherent:** it is sent no others. `status` [now says so](bugs/status-says-a-filtered-copy-would-lose-nothing.md). |
 | Two standbys of one name are not told apart | **[Fixed](bugs/twin-standby-takes-confirmed-writes.md).** A copy of a standby's disks and etcd is **inherent**: it holds all that the original could show. |
 | `promote --consistent` and `rejoin` drop entries | **Inherent:** one moment, or one history, means dropping what lies beyond it. Both export it. |
-| An entry read below full width may vanish with etcd | **[Fixed](bugs/entry-shown-below-full-width-vanishes.md)** on a standby. **Open** on a `3x` primary, with a test that is expected to fail. |
+| An entry read below full width may vanish with etcd | **Fixed** on [a standby](bugs/entry-shown-below-full-width-vanishes.md) and on [a primary](bugs/3x-primary-shows-a-write-on-too-few-disks.md). |
 | Positions agree only with no fork; a seed serves no reads | **Inherent:** two primaries out of touch number their own entries, and half a seed cannot tell a missing key from one to come. |
 | A resent command may count twice; overload gives unknown outcomes | **Inherent:** the protocol gives a command no id. The [overload](results-0.2.0.md) is **open** until its run is repeated with the fix. |
 | A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer, and [new keys are in doubt](bugs/new-keys-are-in-doubt-after-a-boot.md) too. |

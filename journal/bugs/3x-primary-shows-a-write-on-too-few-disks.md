@@ -1,15 +1,15 @@
-# Below full width, a 3x primary shows a write that is on too few disks (open)
+# Below full width, a 3x primary showed a write that was on too few disks
 
 **Found by** a model fixing [the same bug on a standby](entry-shown-below-full-width-vanishes.md).
 
 **Showed** A value that was read, but never acknowledged, was gone after the loss of its disks and etcd.
 
-**Cause** A `3x` primary that cannot store its last write again still shows it.
+**Cause** A primary that could not store its last stripe again still showed it, so that clients could read what they had just written. An heir cannot tell such a write from one that was acknowledged.
 
-**Fix** None yet.
+**Fix** A primary withholds that stripe's keys, as a standby does, unless a mark covers it or k+m of its blocks are in sight. The log is taken over again whenever a node starts, and a stripe that etcd keeps is then judged by its blocks too.
 
-**Test** `test_what_a_primary_shows_below_full_width_outlasts_two_disks_and_etcd`, which is expected to fail.
+**Test** `test_a_primary_shows_no_write_that_two_disks_and_etcd_could_take_along` and `Takeover.TornStripeIsWithheldBelowFullWidthAndSurvivesItsOnlyHolder`; both failed before.
 
-**Wrong guesses** None.
+**Wrong guesses** That withholding was enough. `StuckLog.IsOpenedForReadsWhileOneDiskTakesNoWrites` then failed: all three disks had the stripe, but one node had started after the takeover, and nobody asked it.
 
-**Cost** A read can be undone by a further loss.
+**Cost** With fewer than three nodes, if the owner died within a mark's interval of its last write, that commit's keys get an error even if it was acknowledged. So do scans that meet them, and waits. It ends when a third node starts.

@@ -12,4 +12,4 @@
 
 **Wrong guesses** A test with one log passes without the fix: it takes another log's end to wake the stop early.
 
-**Cost** None beyond the 2 s that a stop may already take. A log whose directory is between two extents at the stop still records no ends.
+**Cost** None beyond the 2 s that a stop may already take.

@@ -12,4 +12,4 @@
 
 **Wrong guesses** Hiding the stripe would show old values of keys that a watermark covers.
 
-**Cost** Those reads fail until k+m nodes are up. A torn landing stripe on `rs(10,4)` [is now completed](power-cut-leaves-confirmed-keys-unreadable.md). A primary still shows such a stripe: otherwise, with one node of three down, clients could not read what they had just written.
+**Cost** Those reads fail until k+m nodes are up. A torn landing stripe on `rs(10,4)` [is now completed](power-cut-leaves-confirmed-keys-unreadable.md). A primary [now does the same](3x-primary-shows-a-write-on-too-few-disks.md).

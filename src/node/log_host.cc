@@ -199,8 +199,11 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;
   PassOnConsent(context);
-  co_await FirstOf(Serve(held), UntilClosed(context), HandOver(held), UntilStopped(held),
-                   VoidGrantsWhileLost(context));
+  Result<> served = co_await Try(FirstOf(Serve(held), UntilClosed(context), HandOver(held),
+                                         UntilStopped(held), VoidGrantsWhileLost(context)));
+  // The nodes that it lacks may be those of a site that is stopping.
+  if (served.Is(Fault::kUnavailable) && context.establishing) co_await RecordEnds(held);
+  *served;
   if (context.repair != nullptr) context.repair->DeleteReleased();
   // The heir may be about to stop too.
   if (stopped_ || view().Find(self())->stopping) co_await RecordEnds(held);
@@ -307,8 +310,12 @@ Task<> LogHost::Quiesce(Held& held) {
 }
 
 Task<> LogHost::UntilStopped(Held& held) {
-  while (!stopped_ || !(held.open || held.lander)) {
+  while (!stopped_) {
     co_await changed_.Wait();
+  }
+  while (!held.open && !held.lander) {
+    const bool is_held_up = !co_await changed_.WaitFor(kLastCommitWait);
+    if (is_held_up && EndsOfUnfinishedTakeover(*held.context)) co_return;
   }
   if (held.open) co_await FirstOf(Quiesce(held), Pause(kLastCommitWait));
 }
@@ -316,10 +323,10 @@ Task<> LogHost::UntilStopped(Held& held) {
 Task<> LogHost::RecordEnds(Held& held) {
   LogStore* store = held.lander.get();
   if (held.open) store = &held.open->open_log;
-  if (store == nullptr) co_return;
-  const std::optional<Pointer> pointer = store->Freeze();
+  const std::optional<Pointer> pointer =
+      store != nullptr ? store->Freeze() : EndsOfUnfinishedTakeover(*held.context);
   // A standby stores landed entries without the turn.
-  if (!held.quiet || store->state().settings.role != Role::kPrimary) held.Close();
+  if (!held.quiet || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   if (!pointer) co_return;
   held.recording_ends = true;
   co_await FirstOf(held.context->claim.MovePointer(PackMeta(*pointer)), Pause(kLongestStop));

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "log/owner/formats.h"
+#include "node/log_host.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -66,6 +67,82 @@ TEST(CleanStop, ALogThatLacksNodesRecordsItsEndsToo) {
   bool left = false;
   owner.machine.Spawn(LeaveAndExpectEnds(site, owner, logs, left));
   scenario.Await("a stop", [&] { return left; });
+}
+
+// A site that stops while one node writes a new directory, of which only some messages arrive.
+class StopInADirectory {
+ public:
+  explicit StopInADirectory(size_t messages) : messages_(messages) {
+    scenario.RunFor(10s);
+    last_ = scenario.Write(3);
+    const Bytes pointer = site.etcd().Get(PointerKey(Scenario::kLog)).value;
+    const CopyId old = UnpackMeta<Pointer>(pointer).directory.id;
+    scenario.intercept = [this, old](const Scenario::Message& message) {
+      if (message.method != AppendBlocks::kMethod) return Scenario::Fate{};
+      const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
+      if (copy.kind != StreamKind::kDirectory) return Scenario::Fate{};
+      return Scenario::Fate{.lost = copy == old ? old_is_dead : ++seen_ > messages_};
+    };
+  }
+
+  static LogHost& HostOf(Node& node) { return dynamic_cast<LogHost&>(node.core->logs()); }
+
+  // Yields false if the directory needed no more messages than those.
+  bool StopAndStartWithANodeMissing() {
+    if (!scenario.RunUntil([this] { return seen_ > messages_; }, 10s)) return false;
+    Node& owner = site.node(site.view().OwnerOf(Scenario::kLog).node);
+    *scenario.Attempt(owner.machine.Call(HostOf(owner).Stop()));
+    for (Node& node : site.nodes()) {
+      node.machine.LosePower();
+    }
+    scenario.intercept = nullptr;
+    for (size_t i = 0; i < site.nodes().size(); ++i) {
+      if (i != messages_ % 4) site.Boot(site.nodes()[i]);
+    }
+    EXPECT_GE(scenario.ReadAll(site), last_);
+    scenario.Finish();
+    return true;
+  }
+
+  Scenario scenario{QuietSite({1, 2}, 4)};
+  Site& site = scenario.primary();
+  bool old_is_dead = false;
+
+ private:
+  const size_t messages_;
+  size_t seen_ = 0;
+  Position last_ = 0;
+};
+
+// A snapshot and two records, to and from three holders or more.
+constexpr size_t kMessagesOfADirectory = 18;
+
+TEST(CleanStop, ALogWhoseDirectoryIsMovingOpensWithANodeMissing) {
+  for (size_t messages = 0;; ++messages) {
+    SCOPED_TRACE(messages);
+    StopInADirectory stop(messages);
+    // The move carries the edit that seals the open extent.
+    stop.old_is_dead = true;
+    LogHost& host = StopInADirectory::HostOf(stop.scenario.Owner(stop.site));
+    LogWriter& writer = *host.Get(Scenario::kLog).open_log.writer;
+    writer.Abandon(writer.open()->id);
+    if (stop.StopAndStartWithANodeMissing()) continue;
+    EXPECT_GE(messages, kMessagesOfADirectory);
+    break;
+  }
+}
+
+TEST(CleanStop, AnHeirThatCannotFinishItsTakeoverRecordsTheEnds) {
+  for (size_t messages = 0;; ++messages) {
+    SCOPED_TRACE(messages);
+    StopInADirectory stop(messages);
+    size_t left = 0;
+    Node& owner = stop.scenario.Owner(stop.site);
+    owner.machine.Spawn(LeaveAfter(0s, owner, left));
+    if (stop.StopAndStartWithANodeMissing()) continue;
+    EXPECT_GE(messages, kMessagesOfADirectory);
+    break;
+  }
 }
 
 }  // namespace

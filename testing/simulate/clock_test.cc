@@ -352,6 +352,8 @@ TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {
     Site& site = clocks.primary();
     clocks.SetFor(site, "token", 4s);
     clocks.SetFor(site, "lease", 1h);
+    clocks.RunFor(
+        1s);  // For its mark, without which an heir shows neither the key nor its absence.
     Node& owner = clocks.Owner(site);
     if (owner_dies) owner.machine.Crash();
     int others = owner_dies ? 1 : 2;

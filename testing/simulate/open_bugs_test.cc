@@ -25,37 +25,6 @@ void FillDisks(Scenario& scenario, Site& site) {
   });
 }
 
-// Whether DR gets its role while log 1, which has entries, cannot be taken over.
-bool PromotesBesideAClosedLog(Position mark) {
-  constexpr LogId kClosed{1};
-  Plan plan = MakePlan();
-  plan.logs = 2;
-  Scenario scenario(plan);
-  Operator user(scenario);
-  Site& dr = scenario.dr();
-  AwaitMirrored(scenario, scenario.primary());
-  scenario.world().fabric().Cut("primary", "dr");
-  scenario.RunFor(10s);
-  scenario.intercept = [=](const Message& message) {
-    return Fate{.lost = message.method == FenceLog::kMethod && !message.reply &&
-                        Unpack<FenceLog>(message.request).copy.log == kClosed};
-  };
-  dr.Owner(kClosed)->machine.Crash();
-  // A mark trails its log by seconds, so a young log's may be 0.
-  auto pointer = UnpackMeta<Pointer>(dr.etcd().Get(PointerKey(kClosed)).value);
-  pointer.committed = mark;
-  dr.etcd().Apply({.put = {{PointerKey(kClosed), PackMeta(pointer)}}});
-  dr.BootStopped();
-  std::ignore = scenario.Attempt(user.Promote(dr, false));
-  return dr.view().settings.role == Role::kPrimary;
-}
-
-TEST(OpenBug, AClosedLogWithNoMarkBlocksThePromotionOfAll) {
-  EXPECT_TRUE(PromotesBesideAClosedLog(1));
-  const bool promoted = PromotesBesideAClosedLog(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted), "promoted");
-}
-
 // The role of an unrelated primary, once it has asked DR, which "primary" is still shipping to.
 Role RoleOfAStrangerNamed(const std::string& name) {
   Plan plan = MakePlan(Topology::kChain);

@@ -229,7 +229,7 @@ TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
   EXPECT_GE(scenario.ReadAll(site), last);
 }
 
-TEST(Takeover, TornStripeShownBelowFullWidthSurvivesItsOnlyHolder) {
+TEST(Takeover, TornStripeIsWithheldBelowFullWidthAndSurvivesItsOnlyHolder) {
   Scenario scenario(QuietSite({1, 2}, 3));
   Site& site = scenario.primary();
   const Position before = scenario.Write(3);
@@ -241,9 +241,16 @@ TEST(Takeover, TornStripeShownBelowFullWidthSurvivesItsOnlyHolder) {
     return Fate{.delay = message.from.name == holders[1]->name() ? 100ms : 0ms};
   };
   site.Boot(*holders[0]);
-  EXPECT_EQ(scenario.ReadAll(site), before + 1);
+  EXPECT_EQ(scenario.Status(site).last, before + 1);
+  scenario.RunFor(10s);
+  for (const auto request : {kReadAll, kConfirmLast, kReadLog}) {
+    EXPECT_TRUE(scenario.TryOnce(site, request).Is(Fault::kUnavailable));
+  }
   holders[0]->machine.LosePower();
   holders[0]->machine.drive().Wipe();
+  site.BootStopped();
+  EXPECT_GT(scenario.ReadAll(site), before);
+  EXPECT_EQ(site.ledger(kLog).Writes(), 4);
   scenario.Finish();
 }
 

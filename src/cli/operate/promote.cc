@@ -1,12 +1,12 @@
 #include "cli/operate/promote.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cli/operate/given_up.h"
 #include "cli/operate/one_moment.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
-#include "log/owner/formats.h"
 #include "mirror/admission.h"
 #include "node/promotion_requests.h"
 
@@ -70,16 +70,9 @@ Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
   co_return ships;
 }
 
-// A log that waits for disks must not keep the others from being promoted, as long as it will give
-// errors and never false nils once it opens. It has a mark in etcd only once it is whole.
-Task<bool> MayBeLeftForLater(Site& site, LogId log) {
-  if (site.settings().followed.empty()) co_return false;
-  const auto read = co_await site.meta().Commit({.get = {PointerKey(log)}});
-  co_return read.got[0].revision != 0 && UnpackMeta<Pointer>(read.got[0].value).committed > 0;
-}
-
 // Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
-// names them all, unless they may be left for later.
+// names them all, unless they may be left for later. One that turns out never to have been filled
+// then gives errors, and no false nils: see Settings::unseen.
 Task<> Describe(Site& site, Logs& logs, bool needs_all) {
   const std::vector<LogId> asked = std::exchange(logs.ids, {});
   const auto describe = [&, version = site.settings().version](size_t i) {
@@ -95,7 +88,7 @@ Task<> Describe(Site& site, Logs& logs, bool needs_all) {
       continue;
     }
     logs.waiting[asked[i]] = answers[i].error().what();
-    if (needs_all || !co_await MayBeLeftForLater(site, asked[i])) blocked = true;
+    if (needs_all || site.settings().followed.empty()) blocked = true;
   }
   if (!blocked && !logs.open.empty()) co_return;
   std::vector<std::string> problems;
@@ -342,6 +335,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await guard.RefuseBesidePrimary(logs);
   co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
     BeginReign(settings, plan.reign);
+    std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);
   });
   plan.reign = change.settings().followed;

@@ -47,6 +47,7 @@ void BeginReign(Settings& settings, Reign reign) {
   settings.role = Role::kPrimary;
   settings.era = reign.era;
   settings.followed = reign;
+  settings.unseen.clear();
 }
 
 }  // namespace harbor

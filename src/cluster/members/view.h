@@ -63,12 +63,14 @@ struct Settings {
   std::vector<std::string> primaries;  // The other clusters that are known to have led its history.
   // The keys that its logs are known to be meant to hold. One that is emptied takes no fewer.
   std::optional<Filter> kept;
+  // The logs that did not answer its last promotion, which so cannot tell whether they are filled.
+  std::vector<LogId> unseen;
 
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
   HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
-                followed, clock_steps_ms, primaries, kept);
+                followed, clock_steps_ms, primaries, kept, unseen);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

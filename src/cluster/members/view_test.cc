@@ -23,11 +23,13 @@ TEST(EtcdRecords, GoldenBytes) {
   const Settings settings{3, ClusterId{4},          "p", {10, 4}, 400,
                           5, Role::kPrimary,        6,   {peer},  8,
                           9, {ClusterId{10}, 6, 11}};
-  EXPECT_EQ(Hex(PackMeta(settings)),
-            "019f0304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c0");
-  // As earlier releases wrote it, without the peer's id and the last two fields.
+  EXPECT_EQ(
+      Hex(PackMeta(settings)),
+      "01dc00100304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c090");
+  // As earlier releases wrote it, without the peer's id and the last three fields.
   Bytes without = PackMeta(settings);
-  without.resize(without.size() - 2);
+  without.resize(without.size() - 3);
+  without.erase(1, 2);
   without.erase(31, 1);
   without[1] = '\x9d';
   without[16] = '\x95';

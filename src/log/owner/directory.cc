@@ -29,9 +29,15 @@ Directory::Directory(LogContext& context, DirectoryState state, std::optional<Ex
 }
 
 Task<> Directory::Establish() {
+  context_.establishing = {.open_length = state().open->length};
   co_await MoveToNewExtent(NoEdits());
+  context_.establishing.reset();
   scope_.Spawn(CommitEdits());
   scope_.Spawn(WatchHolders());
+}
+
+void Directory::NoteEstablishing() {
+  if (context_.establishing) context_.establishing->directory_length = writer_->extent().length;
 }
 
 Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
@@ -52,12 +58,17 @@ Task<> Directory::RecordMark() {
 std::optional<uint64_t> Directory::Freeze() {
   frozen_ = true;
   scope_.Cancel();
-  if (!writer_ || !former_.empty()) return std::nullopt;
-  return writer_->extent().length;
+  if (!writer_) return std::nullopt;
+  // Until a move has ended, both that extent and the new one hold the state, and no later edit.
+  const CopyId named = UnpackMeta<Pointer>(context_.claim.pointer()).directory.id;
+  const std::vector<Extent> all = extents();
+  const auto extent = std::ranges::find(all, named, &Extent::id);
+  HARBOR_CHECK(extent != all.end());
+  return extent->length;
 }
 
 Task<> Directory::MovePointer() {
-  // `promote` takes a mark to show that a log which it cannot ask is whole.
+  // Half a seed is not worth waiting for.
   const Position mark = IsWhole(state(), context_.committed) ? context_.committed : 0;
   const Pointer pointer{.directory = writer_->extent(), .committed = mark};
   co_await context_.claim.MovePointer(PackMeta(pointer));
@@ -139,8 +150,12 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
       const auto turn = co_await moving_pointer_.Lock();
       co_await MovePointer();
     }
+    NoteEstablishing();
+    if (!co_await AppendRecord(NoEdits())) continue;
+    NoteEstablishing();
     // The third record shows the second committed, to one who finds only some of the copies.
-    if (co_await AppendRecord(edits) && co_await AppendRecord(NoEdits())) break;
+    // The edits come last, so that Freeze never finds them committed but not yet applied.
+    if (co_await AppendRecord(edits)) break;
   }
   abandoned_ = move_now_ = false;
   for (Extent& extent : std::exchange(former_, {})) {

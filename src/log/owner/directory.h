@@ -32,7 +32,8 @@ class Directory {
   // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
   Task<> RecordMark();
 
-  // Commits and marks nothing from now on. Yields where it ends, unless it is between two extents.
+  // Commits and marks nothing from now on. Yields where the extent that the pointer names ends, or
+  // nothing below full width.
   std::optional<uint64_t> Freeze();
 
   // Its extents that may still be needed; the last is the one in use.
@@ -57,6 +58,7 @@ class Directory {
   // Yields false if some stripe did not commit.
   Task<bool> AppendRecord(BytesView record);
   Task<> MovePointer();
+  void NoteEstablishing();
   size_t StripeBytes() const;
 
   LogContext& context_;

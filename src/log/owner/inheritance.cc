@@ -96,7 +96,7 @@ class Search {
     context_.awaited.clear();
     if (last_in_etcd && !stripes.empty() && stripes.back().next_offset == recorded->last_offset) {
       stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
-      if (!stripes.back().IsTrailer()) last = LastStripe::kUnsure;
+      if (stripes.back().IsTrailer()) last = LastStripe::kSafe;
     }
     if (reads_only && last == LastStripe::kUnused) stripes.pop_back();
     co_return Recovered{std::move(stripes), reads_only && last == LastStripe::kUnsure};

@@ -64,6 +64,12 @@ struct LogContext {
   AcceptedLoss accepted_loss = AcceptedLoss::kNone;
   std::vector<CopyId> given_up;  // The lost extents that the takeover is to do without.
   Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
+  // While a takeover establishes its directory: what is committed where the pointer leads.
+  struct Establishing {
+    uint64_t directory_length = 0;
+    uint64_t open_length = 0;
+  };
+  std::optional<Establishing> establishing;
   UnsureKeys unsure;
   std::optional<Instant> opening_failed_at;  // Of an extent, unless one has opened since.
   LogRepair* repair = nullptr;               // Set while the log is open.

@@ -3,6 +3,11 @@
 #include "log/owner/witnesses.h"
 
 namespace harbor {
+namespace {
+
+constexpr Duration kNewNodeInterval = 500ms;
+
+}  // namespace
 
 LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer,
                    std::function<Position()> last_change)
@@ -19,6 +24,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
   context.Release(std::exchange(context.released_early, {}));
   upkeep_.Spawn(VetNewcomers(context, state()));
   upkeep_.Spawn(context.writable ? KeepMark(std::move(last_change)) : CloseOnceWritable());
+  if (!taken.asked.empty()) upkeep_.Spawn(CloseOnceANodeStarts(std::move(taken.asked)));
 }
 
 LogStore::~LogStore() { context.repair = nullptr; }
@@ -28,7 +34,6 @@ std::optional<Pointer> LogStore::Freeze() {
   const std::optional<uint64_t> length = directory->Freeze();
   if (!length) return std::nullopt;
   auto pointer = UnpackMeta<Pointer>(context.claim.pointer());
-  HARBOR_CHECK(pointer.directory.id == directory->extents().back().id);
   pointer.ends = {.directory = {*length}, .open = {writer->LengthOf(*state().open)}};
   if (state().spare) pointer.ends->spare = {writer->LengthOf(*state().spare)};
   return pointer;
@@ -44,6 +49,14 @@ Task<> LogStore::KeepMark(std::function<Position()> last_change) {
 Task<> LogStore::CloseOnceWritable() {
   co_await context.AwaitNodes();
   Fail(Fault::kNotOwner, "enough nodes are back to write again");
+}
+
+// Its disk may have the last stripe, even if it takes no writes.
+Task<> LogStore::CloseOnceANodeStarts(std::set<Incarnation> asked) {
+  do {
+    co_await Sleep(kNewNodeInterval);
+  } while (std::ranges::includes(asked, LiveProcesses(context.cluster.view())));
+  Fail(Fault::kNotOwner, "a node has started that may have the last stripe");
 }
 
 }  // namespace harbor

@@ -34,6 +34,7 @@ class LogStore {
  private:
   Task<> KeepMark(std::function<Position()> last_change);
   Task<> CloseOnceWritable();
+  Task<> CloseOnceANodeStarts(std::set<Incarnation> asked);
 
   Scope upkeep_;
 };

@@ -204,6 +204,9 @@ Task<> OpenLog::BindSettings() {
     }
     const auto in_turn = co_await turn.Lock();
     co_await landed.Revoke();
+    if (IsPromotedUnfilled(context, state(), entries.last())) {
+      Fail(Fault::kNotOwner, "it was promoted before it was seeded");
+    }
     Edit edit{.settings = context.cluster.settings()};
     const Settings& bound = state().settings;
     const bool promoted = bound.role != Role::kPrimary || bound.era != edit.settings->era;

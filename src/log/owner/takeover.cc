@@ -12,6 +12,7 @@ using Stripes = std::vector<Stripe>;
 
 // etcd takes requests of 1.5 MiB. This has room for a landing stream's record.
 constexpr size_t kMaxPointerBytes = 1400 * kKiB;
+constexpr Duration kConsentInterval = 200ms;
 
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
@@ -126,8 +127,6 @@ Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
   std::vector<Chunk> tail;
   if (!found.last_stripes.empty()) tail = CutTail(state, found.last_stripes, last);
   const Segment end = SegmentAfter({}, state.SealedEnd());
-  // A primary's clients must read what they have written, with one node of three down too.
-  const bool withholds = found.last_is_unsure && state.settings.role != Role::kPrimary;
 
   taken.directory =
       std::make_unique<Directory>(context, std::move(state), found.pointer->directory);
@@ -139,9 +138,25 @@ Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
   std::ranges::move(found.landed, std::back_inserter(tail));
   taken.landed = co_await UnpackLanded(std::move(tail));
   for (const Unpacked& entries : taken.landed) {
-    if (withholds && entries.run->last <= last) context.unsure.Add(*entries.run);
+    if (found.last_is_unsure && entries.run->last <= last) context.unsure.Add(*entries.run);
   }
   co_return taken;
+}
+
+// Waits for the operator's consent to empty such a log, or for another role.
+Task<> AwaitConsentIfUnfilled(LogContext& context, DirectoryState& state) {
+  const auto is_unfilled = [&] {
+    return IsPromotedUnfilled(context, state, state.SealedEnd().position);
+  };
+  if (!is_unfilled()) co_return;
+  while (is_unfilled() && context.accepted_loss != AcceptedLoss::kWholeLog) {
+    NoteLoss(context, "it had not been seeded when this cluster was promoted",
+             AcceptedLoss::kWholeLog);
+    co_await Sleep(kConsentInterval);
+  }
+  if (is_unfilled()) state.rewind_to = 0;
+  context.has_lost = false;
+  context.problem.clear();
 }
 
 // Null if too few nodes take one.
@@ -157,6 +172,31 @@ Task<Writer> FirstExtent(LogContext& context, Gather<Writer>& opening) {
 }
 
 }  // namespace
+
+std::optional<Pointer> EndsOfUnfinishedTakeover(const LogContext& context) {
+  if (!context.establishing || context.claim.pointer().empty()) return std::nullopt;
+  auto pointer = UnpackMeta<Pointer>(context.claim.pointer());
+  if (pointer.directory.id.epoch != context.claim.epoch()) return std::nullopt;
+  pointer.ends = {.directory = {context.establishing->directory_length},
+                  .open = {context.establishing->open_length}};
+  return pointer;
+}
+
+bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {
+  const Settings& latest = context.cluster.settings();
+  const bool is_bound = state.settings.role == Role::kPrimary && state.settings.era >= latest.era;
+  return latest.role == Role::kPrimary && !is_bound &&
+         std::ranges::count(latest.unseen, context.claim.log()) > 0 &&
+         (last == 0 || !IsWhole(state, last));
+}
+
+std::set<Incarnation> LiveProcesses(const View& view) {
+  std::set<Incarnation> live;
+  for (const auto& [id, member] : view.members) {
+    if (member.Alive()) live.insert(member.incarnation);
+  }
+  return live;
+}
 
 Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term* before = history.At(last);
@@ -177,13 +217,18 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   if (context.claim.is_seized()) opening.Add(0, OpenEmpty(context));
   const auto inherit = [&] { return InheritUnlessInDoubt(context, ask_peers); };
   context.writable = context.FullWidth();
+  std::set<Incarnation> asked = LiveProcesses(context.cluster.view());
   Inheritance found = co_await inherit();
+  co_await AwaitConsentIfUnfilled(context, found.state);
   Writer early = co_await FirstExtent(context, opening);
   const bool meant_to_write = std::exchange(context.writable, early != nullptr);
   if (!early) {
     // Only a search for reads looks closely at the last stripe.
     if (meant_to_write) found = co_await inherit();
-    co_return co_await ServeReadsOnly(context, std::move(found));
+    const bool withholds = found.last_is_unsure && !IsLandingStream(context.claim.log());
+    TakenOver taken = co_await ServeReadsOnly(context, std::move(found));
+    if (withholds) taken.asked = std::move(asked);
+    co_return taken;
   }
 
   DirectoryState& state = found.state;
@@ -210,8 +255,10 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   if (context.accepted_loss != AcceptedLoss::kNone) state.accepted_end = segment.last;
   state.DropTermsAfter(segment.last);
   const Settings& latest = context.cluster.settings();
+  const bool may_bind = context.accepted_loss == AcceptedLoss::kWholeLog ||
+                        !IsPromotedUnfilled(context, state, segment.last);
   // With a grant, the open log binds them, after revoking it.
-  if (latest.version > state.settings.version && !state.grant) state.settings = latest;
+  if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
   if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
     state.AddTerm(NewTerm(state.settings, state.history, segment.last));
   }

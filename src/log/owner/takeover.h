@@ -11,6 +11,8 @@ struct TakenOver {
   std::unique_ptr<LogWriter> writer;
   std::vector<Unpacked> landed;   // Entries after the writer's, from landing streams.
   std::vector<Holder> inherited;  // Copies of which the new directory names few or none.
+  // If a log withholds its last stripe: the processes that were asked. Another may have it too.
+  std::set<Incarnation> asked;
   // Below full width, a landing stream's last records, which the writer does not cover. A log has
   // its last entries in `landed`.
   std::vector<Chunk> last_records;
@@ -24,6 +26,13 @@ struct TakenOver {
 // is known to be committed. Throws kFenced, and kUnavailable if nodes go away meanwhile.
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers = {});
 
+// Of a takeover that has moved the pointer, but has committed nothing yet: the pointer with the
+// ends of its extents, for when it goes no further. Otherwise empty.
+std::optional<Pointer> EndsOfUnfinishedTakeover(const LogContext& context);
+
+// Those of the nodes that are up.
+std::set<Incarnation> LiveProcesses(const View& view);
+
 // The term that a primary starts after `last`.
 Term NewTerm(const Settings& settings, const History& history, Position last);
 
@@ -31,5 +40,9 @@ Term NewTerm(const Settings& settings, const History& history, Position last);
 inline bool IsWhole(const DirectoryState& state, Position last) {
   return !state.seed.copying && last >= state.seed.ready_at;
 }
+
+// Whether the cluster's settings would make a primary of a log that was never filled, and that the
+// promotion could not check. It would answer nil for all of its keys, so it must not bind them.
+bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last);
 
 }  // namespace harbor

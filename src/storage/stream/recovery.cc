@@ -166,13 +166,19 @@ class Judge {
     return blocks;
   }
 
+  bool BearsMLosses(uint64_t offset) const {
+    return BlocksAt(offset).size() >= extent_.code.k + cluster_.settings().code.m;
+  }
+
   LastStripe JudgeLast() const {
+    if (end_.recorded && offset_ < *end_.recorded) {
+      return BearsMLosses(offset_) ? LastStripe::kSafe : LastStripe::kUnsure;
+    }
     if (kept_.size() <= 1 || kept_.back().IsTrailer() || offset_ <= extent_.length ||
         !BlocksAt(offset_).empty()) {
       return LastStripe::kSafe;
     }
-    const size_t bears_m_losses = extent_.code.k + cluster_.settings().code.m;
-    if (BlocksAt(kept_.back().offset).size() >= bears_m_losses) return LastStripe::kSafe;
+    if (BearsMLosses(kept_.back().offset)) return LastStripe::kSafe;
     const bool lacks_trailer = extent_.trailers && (IsAbsent() || TooManyLack(1));
     return lacks_trailer ? LastStripe::kUnused : LastStripe::kUnsure;
   }

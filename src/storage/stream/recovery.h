@@ -21,7 +21,8 @@ struct ExtentEnd {
   bool hear_all = false;  // Ask every holder that is up, to learn all there is of the last stripe.
 };
 
-// What is known of the last stripe that decodes.
+// What is known of the last stripe that decodes, or that lies between the length and a recorded
+// end.
 enum class LastStripe : uint8_t {
   kSafe,    // It is committed, or has blocks enough to bear m more losses.
   kUnsure,  // It may be on only k holders, and may have been acknowledged.
