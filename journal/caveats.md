@@ -24,13 +24,13 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | A disaster loses what is above the watermark; nothing ships during an upgrade; a promoted site is alone | **Inherent** while writes do not wait on DR, and with one site left. **Open:** shipping between two releases. |
 | Order holds only within a log | **Inherent** in logs that ship independently. `promote --consistent` is **[fixed](bugs/consistent-promotion-mixes-two-sites-clocks.md)** across boots and reigns. **Open:** a full standby [trims](bugs/full-standby-cannot-free-itself.md) what it needs. |
 | Promotion needs an operator, 14 nodes, etcd, a whole seed, the files and enough cores | **Inherent:** DR cannot tell a dead primary from a cut link, and a stripe needs k+m nodes. The rest is what any site needs to run. |
-| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **Open** for `3x`: [a fix exists](torn-stripes.md#can-3x-be-helped) on five nodes or more. A standby that [refused some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md) is **fixed**. |
+| After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **[Fixed](bugs/3x-log-waits-after-a-power-cut.md)** for `3x` on six nodes or more, and **open** on fewer. A standby that [refused some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md) is **fixed**. |
 | Only strings and hashes; a fixed number of logs | **Open,** as features. Neither loses data or answers wrongly. |
 | No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. That a full standby [cannot free itself](bugs/full-standby-cannot-free-itself.md) is **open**. |
 | Repair keeps a floor whatever the lag; long rebuilds are unmeasured | The floor is a [choice](repair-pace.md): without it a lagging site never repairs. The measurements are **open**. |
 | A down node waits `repair.delay`; an unfinished table stays degraded; damage is forgotten with its owner | The delay is **inherent** in not knowing whether a node returns, and is a setting. The other two are **open**, though the scrub [now finds](bugs/scrub-misses-its-round.md) damage again within a period. |
 | No change of owner while etcd is down; a silent machine costs a second | **Inherent** while etcd decides owners, and since silence takes time to tell from delay. |
-| A torn last stripe stalls its log, or `recover` | **[Fixed](bugs/promoted-site-waits-after-a-power-cut.md)** on `rs(10,4)` with up to m away. **Open** on `3x`, as above. |
+| A torn last stripe stalls its log, or `recover` | **[Fixed](bugs/promoted-site-waits-after-a-power-cut.md)** on `rs(10,4)` with up to m away. For `3x`, see above. |
 | Only tables have fixed-length stripes at 1.4x | **Open,** by choice: a small commit cannot fill a stripe, and the [shorter code](torn-stripes.md) keeps a takeover prompt. All but the cache bear m losses. |
 | 1,000 nodes, and terabytes in a log, are not shown | **Open:** [only 0.1.0](results-0.2.0.md#600-and-1000-nodes) has run on 1,000. |
 

@@ -59,7 +59,7 @@ Only n-o answer. So a takeover is safe and prompt exactly if c > f+o. With c = 3
 
 | Option | Verdict |
 | --- | --- |
-| **Commit the open extent on five holders,** and keep three once it is sealed | Works. Any one block decodes, and three that lack it may drop it, with two off. It is the shorter code's idea, and takes one round. It needs five nodes up, and two thirds more bytes for each commit. Not built. |
+| **Commit the open extent on five holders,** and keep three once it is sealed | Works. Any one block decodes, and three that lack it may drop it, with two off. It is the shorter code's idea, and takes one round. It needs five nodes up, and two thirds more bytes for each commit. [Built](bugs/3x-log-waits-after-a-power-cut.md), with a sixth that may be late. |
 | Commit on three, and then a trailer on five | Works by the same count, with small blocks on the other two, at a second round. Not built. |
 | Commit on all four of today's holders | Bears one that is off, by the same count. No late holder could then be passed over. Not built. |
 | A mark in etcd before each reply | The only way on three nodes, where it would gain only reads. Writes would stop whenever etcd does. Not built. |
@@ -68,4 +68,4 @@ Only n-o answer. So a takeover is safe and prompt exactly if c > f+o. With c = 3
 `takeover.pml` with `K=3 M=2 SHORT_CODE RECOVERERS=1` is the first option: five holders, a commit on all, and one block to decode. No property fails in 1,189,948 states,
 and it must finish with two silent and none evicted. In a copy that asks the same of three and of four holders, `not_stuck` fails. The other options were only reasoned about.
 
-So the wait is inherent on three nodes that commit without etcd. On five or more it is an open bug with a known fix. It costs time, and no data unless the operator evicts a disk that had the stripe.
+So the wait is inherent on three nodes that commit without etcd. Elsewhere it remains only where the writer lacks the nodes for such a commit. It costs time, and no data unless the operator evicts a disk that had the stripe.

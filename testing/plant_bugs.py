@@ -24,7 +24,11 @@ class Edit(NamedTuple):
 
 BUGS: dict[str, list[Edit]] = {
     "commit-early": [
-        Edit("storage/stream/holder_feeds.cc", "width()) break;", "width() - 1) break;"),
+        Edit("storage/stream/holder_feeds.cc", "needed_) break;", "needed_ - 1) break;"),
+    ],
+    "quorum-is-k-plus-m": [
+        Edit("storage/stream/holder_feeds.cc", "end_ == 0 ? code_", "true ? code_"),
+        Edit("storage/stream/extent_writer.cc", "Whole().count() >= needed", "needed > 0"),
     ],
     "late-block-counts": [
         Edit("storage/stream/holder_feeds.cc",
@@ -39,7 +43,7 @@ BUGS: dict[str, list[Edit]] = {
              "intact[check->tag] = true;"),
     ],
     "one-absent-is-enough": [
-        Edit("storage/stream/recovery.cc", "absent > extent_.extras()", "absent > 0"),
+        Edit("storage/stream/recovery.cc", "absent > extent_.slack()", "absent > 0"),
     ],
     "extra-block-is-rebuilt-as-another": [
         Edit("storage/repair/worker.cc", "extent.BlockAt(request", "(request"),

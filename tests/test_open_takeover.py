@@ -9,7 +9,7 @@ from harness import wait_until
 
 # Lenient, since a log that opened before all nodes had joined may have no holder among those two.
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="after a power cut, a 3x log waits for any holder that stays off")
+                   reason="after a power cut, a 3x log on five nodes does without only one")
 def test_a_3x_primary_opens_after_a_power_cut_with_two_nodes_off(start_pair):
     pair = start_pair(primary=5, logs=1)
     pair.kill(*pair.names("dr"))

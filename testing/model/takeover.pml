@@ -1,9 +1,9 @@
 /* Where a log ends after its writer dies: the rule of src/storage/stream/recovery.cc, with the commit and
  * read rules of src/storage/stream/extent_writer.cc. docs/testing.md says how to run it.
  *
- * An extent has K+M holders and S extra ones. A stripe commits on any K+M, and the others catch up in
- * order, or never. A takeover seals the extent with all of them, and repair lets the extra ones go once
- * it has seen K+M intact copies (src/storage/repair/narrower.cc).
+ * An extent has K+M+W+S holders. A stripe commits on any K+M+W, and the others catch up in order, or
+ * never. A takeover seals the extent with all of them, and repair keeps only K+M once it has seen
+ * so many intact copies (src/storage/repair/narrower.cc).
  *
  * The writer has one stripe uncommitted, and may stop anywhere or go on as a zombie. With SPARE it may
  * also leave its extent at any time for a spare one on other nodes, whose first stripe names the
@@ -13,7 +13,7 @@
  *
  * With TRAILERS a stripe is acknowledged only once the next one has committed, and the recoverer counts the
  * holders that lack that next one. If K > M, it must then finish though M holders hang and none is evicted.
- * So must it with SHORT_CODE, where any K-M blocks decode.
+ * So must it with SHORT_CODE, where any K-M blocks decode. With K = 1 it must finish though W hang.
  *
  * Each of these weakenings must fail:
  *   QUORUM_COMMIT      commit with one block missing
@@ -33,6 +33,9 @@
  *   FEW_LACKING        with S: m+1 that lack a stripe drop it
  *   ONE_WITNESS        with S, WIPES_ONLY and LOSSES above m: one that knows the extent is enough
  *   SEAL_BY_GUESS      with S: let holders go without checking the others
+ *   NARROW_COMMIT      with W: commit on K+M
+ *   NARROW_READ        with W: prove ownership with K+M
+ *   ONE_MORE_OFF       with W: demand a finish though W+1 hang, which shows that no more can be borne
  *   ACK_EARLY          with TRAILERS: acknowledge a stripe before its trailer
  *   TRAILER_UNUSED     with TRAILERS: count the holders that lack the stripe itself
  *
@@ -52,6 +55,9 @@
 #ifndef S
 #define S 0
 #endif
+#ifndef W
+#define W 0
+#endif
 #ifndef APPENDS
 #define APPENDS 2
 #endif
@@ -66,21 +72,25 @@
 #ifndef RECOVERERS
 #define RECOVERERS 2
 #endif
-#define N (K + M + S)
+#define N (K + M + W + S)
 #if APPENDS > 3
 #error "a holder has room for three stripes"
 #endif
 
-#ifdef QUORUM_COMMIT
+#if defined(QUORUM_COMMIT)
 #define ACKS_NEEDED (K + M - 1)
-#else
+#elif defined(NARROW_COMMIT)
 #define ACKS_NEEDED (K + M)
+#else
+#define ACKS_NEEDED (K + M + W)
 #endif
 
-#ifdef QUORUM_READ
+#if defined(QUORUM_READ)
 #define VOUCHERS_NEEDED (K + M - 1)
-#else
+#elif defined(NARROW_READ)
 #define VOUCHERS_NEEDED (K + M)
+#else
+#define VOUCHERS_NEEDED (K + M + W)
 #endif
 
 #ifdef ONE_ABSENT
@@ -124,10 +134,13 @@
 #define BLOCKS_NEEDED K
 #endif
 
+/* How many holders may hang without being evicted, and still not stop a takeover. */
 #if (defined(TRAILERS) || defined(SHORT_CODE)) && K > M
-#define GivenUp(h) Is(h, HUNG)
+#define MAY_BE_OFF M
+#elif defined(ONE_MORE_OFF)
+#define MAY_BE_OFF (W + 1)
 #else
-#define GivenUp(h) (Is(h, HUNG) && Is(h, EVICTED))
+#define MAY_BE_OFF W
 #endif
 
 #ifdef IGNORE_SPARE
@@ -225,9 +238,13 @@ inline CheckExtent() {
 
   /* A recoverer that has heard all that it ever will can finish. */
   count = 0;
-  for (i : HoldersOf(e)) { count = count + (Is(i, HEARD) || GivenUp(i)) }
+  j = 0;
+  for (i : HoldersOf(e)) {
+    count = count + (Is(i, HEARD) || Is(i, HUNG));
+    j = j + !(Is(i, HEARD) || Is(i, EVICTED))
+  }
   if
-  :: count == N -> Judge(); not_stuck = may_end; assert(not_stuck)
+  :: count == N && j <= MAY_BE_OFF -> Judge(); not_stuck = may_end; assert(not_stuck)
   :: else
   fi;
 #endif
@@ -398,7 +415,7 @@ inline Rewrite() {
 
 /* Each extent is sealed before the stripe that was written again, and its other copies are deleted. */
 inline Seal() {
-#if S > 0 && LOSSES <= M
+#if W + S > 0 && LOSSES <= M
   for (e : 0 .. EXTENTS - 1) {
     j = kept[e] - (copied[e] > 0);
     count = 0;

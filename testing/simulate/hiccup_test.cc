@@ -54,7 +54,7 @@ class Hiccup : public testing::TestWithParam<Code> {
   std::span<Node* const> Some() { return std::span(holders_).subspan(1, extras_); }
 
   const Code code_ = GetParam();
-  const size_t extras_ = MostExtras(code_);
+  const size_t extras_ = MostLate(code_);
   Scenario scenario_{PatientSite(code_, code_.width() + extras_)};
   Site& site_ = scenario_.primary();
   std::vector<Node*> holders_;

@@ -12,6 +12,8 @@ namespace {
 
 class Impostor : public testing::Test {
  protected:
+  explicit Impostor(size_t nodes = 6) : scenario_(QuietSite({1, 2}, nodes)) {}
+
   bool IsUp(const Node& node) { return site_.view().Find(node.id())->up; }
 
   void BootOn(Node& node, const sim::Drive::Image& image) {
@@ -36,14 +38,20 @@ class Impostor : public testing::Test {
     scenario_.Finish();
   }
 
-  Scenario scenario_{QuietSite({1, 2}, 6)};
+  Scenario scenario_;
   Site& site_ = scenario_.primary();
   const Position last_ = scenario_.Write(5);
   const std::vector<Node*> holders_ = scenario_.Holders(site_);
   Node& holder_ = *holders_[0];
 };
 
-TEST_F(Impostor, AtADeadNodesAddressDoesNotAnswerForIt) {
+// Two of its nodes hold none of the open extent.
+class ImpostorAmongEight : public Impostor {
+ protected:
+  ImpostorAmongEight() : Impostor(8) {}
+};
+
+TEST_F(ImpostorAmongEight, AtADeadNodesAddressDoesNotAnswerForIt) {
   std::vector<Node*> early;
   for (Node& node : site_.nodes()) {
     if (!std::ranges::count(holders_, &node)) early.push_back(&node);

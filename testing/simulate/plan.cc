@@ -100,6 +100,10 @@ Plan DrawPlan(sim::Rng& rng) {
   if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);
   if (plan.options.open_log.slow_holder == 50ms) plan.options.open_log.hand_over_after = 0s;
+  // Enough nodes for whole copies to commit on five.
+  for (SitePlan& site : plan.sites) {
+    if (site.code.k == 1 && plan.options.mirror.batch_interval == 5ms) site.nodes += 3;
+  }
   plan.options.open_log.landing = rng.Chance(0.85);
   plan.options.open_log.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
   if (rng.Chance(0.02)) {

@@ -23,7 +23,11 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
     rest.remove_prefix(block->stored.size());
     auto& blocks = partial_[{id.extent, id.offset}];
     blocks[node] = block->stored;
-    if (blocks.size() < code.width()) continue;
+    // Every holder has taken stripe 0 before another is sent.
+    const size_t holders = std::distance(lengths_.lower_bound({id.extent, NodeId{}}),
+                                         lengths_.upper_bound({id.extent, NodeId{UINT32_MAX}}));
+    const size_t lacking = id.offset > 0 ? holders - blocks.size() : 0;
+    if (blocks.size() < code.width() || lacking > MostLate(of_site)) continue;
     std::vector<BytesView> copies;
     for (const auto& [holder, bytes] : blocks) {
       copies.push_back(bytes);

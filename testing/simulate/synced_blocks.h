@@ -10,7 +10,8 @@ namespace harbor::simulate {
 // What the holders of one log's stripes have confirmed.
 class SyncedBlocks {
  public:
-  // Yields the stripes that this append brings to k+m distinct blocks on as many nodes, in order.
+  // Yields the stripes that this append brings to a quorum of nodes, with k+m distinct blocks, in
+  // order.
   std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
   // Whether k+m of its holders have confirmed all of it, or are rebuilt ones.
   // `on_disk` gives the synced length of a copy, since a power cut may have swallowed the answer.

@@ -297,12 +297,15 @@ TEST(Takeover, WokenOwnerAnswersNothing) {
 
 enum class Damage : uint8_t { kWiped, kRolledBack, kRotten };
 
-class DamagedHolders : public testing::TestWithParam<Damage> {};
+class DamagedHolders : public testing::TestWithParam<std::tuple<Damage, size_t>> {};
 INSTANTIATE_TEST_SUITE_P(Kinds, DamagedHolders,
-                         testing::Values(Damage::kWiped, Damage::kRolledBack, Damage::kRotten));
+                         testing::Combine(testing::Values(Damage::kWiped, Damage::kRolledBack,
+                                                          Damage::kRotten),
+                                          testing::Values(4, 6)));
 
 TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
-  Scenario scenario(QuietSite({1, 2}, 6));
+  const auto [damage, nodes] = GetParam();
+  Scenario scenario(QuietSite({1, 2}, nodes));
   Site& site = scenario.primary();
   scenario.Write(3);
   const std::vector<Node*> holders = scenario.Holders(site);
@@ -310,7 +313,7 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
                              holders[2]->machine.drive().SyncedImage()};
   const Position last = scenario.WriteWithoutExtras(3).second;
   holders[0]->machine.LosePower();
-  if (GetParam() == Damage::kRotten) {
+  if (damage == Damage::kRotten) {
     // The last stripe cannot rot before it is in the files, and no heir may read it before that.
     site.etcd().down = true;
     scenario.RunFor(1100ms);
@@ -318,14 +321,14 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
   }
   for (const size_t i : {1, 2}) {
     sim::Drive& drive = holders[i]->machine.drive();
-    if (GetParam() == Damage::kRotten) {
+    if (damage == Damage::kRotten) {
       for (const auto& [path, size] : drive.Files()) {
         if (path.ends_with(".log")) drive.FlipBit(path, size - 1);
       }
       continue;
     }
     holders[i]->machine.LosePower();
-    drive.Restore(GetParam() == Damage::kWiped ? sim::Drive::Image{} : images[i - 1]);
+    drive.Restore(damage == Damage::kWiped ? sim::Drive::Image{} : images[i - 1]);
     site.Boot(*holders[i]);
   }
   scenario.RunFor(20s);

@@ -73,8 +73,10 @@ size_t BlockSize(Code code, size_t payload_size) {
   return kBlockHeaderBytes + (payload_size + code.k - 1) / code.k;
 }
 
+size_t MostLate(Code code) { return std::min<size_t>((code.m + 1) / 2, kMaxWidth - code.width()); }
+
 size_t MostExtras(Code code) {
-  return std::min<size_t>((code.m + 1) / 2, kMaxWidth - code.width());
+  return std::min<size_t>(MostLate(code) + (code.k == 1 ? code.m : 0), kMaxWidth - code.width());
 }
 
 std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload,

@@ -45,7 +45,9 @@ constexpr size_t kBlockHeaderBytes = 16;
 // The stored size of each block of a stripe with this much payload.
 size_t BlockSize(Code code, size_t payload_size);
 
-// How many further parity blocks a stripe may have: 1 for three copies, and 2 for RS(10,4).
+// How many holders a commit may do without: 1 for three copies, and 2 for RS(10,4).
+size_t MostLate(Code code);
+// How many further parity blocks a stripe may have: those, and with whole copies m more.
 size_t MostExtras(Code code);
 
 // The k+m blocks of a stripe and `extras` more, ready to store. Any k of them decode.

@@ -17,7 +17,7 @@ Task<> OwnershipProof::ProveOnce() {
 }
 
 Task<> OwnershipProof::Round() {
-  // Before a successor serves, it leaves fewer than k+m holders of the open extent unfenced.
+  // Before a successor serves, it leaves less than a quorum of the open extent unfenced.
   const Extent* open = writer_.open();
   if (open != nullptr &&
       co_await HoldersVouch(context_.cluster, *open, context_.options.slow_holder)) {

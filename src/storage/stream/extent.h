@@ -15,8 +15,8 @@ struct Holder {
 };
 
 // A run of stripes on one set of nodes. One writer, append-only, sealed once. An open log or
-// directory extent may have extra holders, of which any k+m commit a stripe. A sealed one keeps
-// them until k+m copies are known to be intact.
+// directory extent may have extra holders, and any quorum of all commits a stripe. A sealed one
+// keeps them until k+m copies are known to be intact.
 struct Extent {
   CopyId id;
   Code code;
@@ -32,6 +32,10 @@ struct Extent {
   bool trailers = false;
 
   size_t extras() const { return holders.size() - code.width(); }
+  // Of an open extent: how many holders may lack a committed stripe, and how many must have it.
+  // Each one in the quorum beyond k+m lets a takeover after a power cut do without a holder.
+  size_t slack() const { return std::min(extras(), MostLate(code)); }
+  size_t quorum() const { return holders.size() - slack(); }
   // The index of the block that `holders[place]` stores.
   size_t BlockAt(size_t place) const;
   // Keeps the holders at these places, which must be k+m or more, and yields the others.

@@ -16,8 +16,8 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
 }
 
 // After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
-// holders that stay off could tell. A cluster must do without m of them, in one of two ways. See
-// journal/torn-stripes.md.
+// holders that stay off could tell. A cluster must do without m of them, in one of two ways, or
+// with whole copies by a larger quorum. See journal/torn-stripes.md.
 
 // A stripe that does not decode from k-m blocks is lacked by enough holders to be dropped. That
 // costs bytes but no time, so it suits landing streams, which keep their bytes for seconds.
@@ -117,10 +117,11 @@ Task<bool> ExtentWriter::Append(Bytes payload) {
     spdlog::info("log {} leaves an extent: {}", Raw(extent.id.log), error.what());
     co_return false;
   }
+  const size_t needed = extent.length == 0 ? extent.code.width() : extent.quorum();
   extent.length = end;
   extent.payload_bytes += payload_bytes;
   extent.stripes += trailer ? 2 : 1;
-  HARBOR_CHECK(Whole().count() >= extent.code.width());
+  HARBOR_CHECK(Whole().count() >= needed);
   co_return true;
 }
 
@@ -168,10 +169,10 @@ bool ExtentWriter::CouldHaveMoreHolders() {
 }
 
 Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout) {
+  size_t needed = extent.quorum();
   std::erase_if(extent.holders, [&](const Holder& holder) {
     return !cluster.StillRuns(holder.node, holder.incarnation);
   });
-  size_t needed = extent.code.width();
   if (extent.holders.size() < needed) co_return false;
   Gather<Empty> vouchers;
   for (const Holder& holder : extent.holders) {

@@ -20,7 +20,7 @@ bool NeedsTrailers(const Settings& settings, const Extent& extent);
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
                        std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
 
-// Writes a log or directory extent. A stripe is committed once any k+m holders have synced it, and
+// Writes a log or directory extent. A stripe is committed once a quorum has synced it, and
 // only then is the next one sent. So any block of a stripe proves that the one before is committed.
 class ExtentWriter {
  public:
@@ -70,7 +70,7 @@ class ExtentWriter {
   Instant look_for_more_at_;
 };
 
-// Whether k+m holders say that the extent's epoch is still unfenced. Throws kFenced.
+// Whether a quorum of holders says that the extent's epoch is still unfenced. Throws kFenced.
 Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout);
 
 }  // namespace harbor

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kSlowHolder = 300ms;
 constexpr Duration kQuick = 30ms;
 
-// An open extent with as many extra holders as its code allows.
+// An open extent with as many extra holders as may be late.
 class ExtraHolders : public testing::TestWithParam<std::tuple<Code, Duration>> {
  protected:
   ExtraHolders() { EXPECT_TRUE(rig_.world.Run(writer_.Open(payloads_[0])).empty()); }
@@ -34,7 +34,7 @@ class ExtraHolders : public testing::TestWithParam<std::tuple<Code, Duration>> {
   bool Vouch() { return rig_.world.Run(HoldersVouch(rig_.cluster, writer_.extent(), kSlowHolder)); }
 
   const Code code_ = std::get<0>(GetParam());
-  const size_t extras_ = MostExtras(code_);
+  const size_t extras_ = MostLate(code_);
   StoreRig rig_{code_, code_.width() + extras_};
   ExtentWriter writer_ = NewWriter();
   std::vector<Bytes> payloads_ = {"first"};
@@ -123,6 +123,22 @@ TEST_P(ExtraHolders, AnyKPlusMVouchForTheOwnerAndNoFewer) {
   EXPECT_LT(Now() - start, kQuick);
   MachineAt(extras_).Pause();
   EXPECT_FALSE(Vouch());
+}
+
+TEST(WholeCopies, CommitAndVouchWithAllHoldersButOneAndAreSealedWithThree) {
+  for (const size_t count : {5, 6}) {
+    StoreRig rig({1, 2}, count);
+    const auto nodes = AddExtras(rig.cluster, PlaceInGroup(rig.cluster, 1), count - 3);
+    ExtentWriter writer(rig.cluster, NewExtent(rig.cluster, rig.ids, StreamKind::kLog, nodes),
+                        {Priority::kCommit, kSlowHolder, 3ms});
+    ASSERT_TRUE(rig.world.Run(writer.Open("first")).empty());
+    for (const size_t place : {0, 1}) {
+      rig.HolderOf(writer.extent(), place).machine.Pause();
+      EXPECT_EQ(rig.world.Run(HoldersVouch(rig.cluster, writer.extent(), kSlowHolder)), place == 0);
+      EXPECT_EQ(rig.world.Run(writer.Append("entries")), place == 0);
+    }
+    EXPECT_EQ(writer.Sealed().holders.size(), 3U);
+  }
 }
 
 // Whether an append commits although one holder stalls for three times the allowance.

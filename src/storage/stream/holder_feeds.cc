@@ -38,7 +38,11 @@ bool HasBetterNodes(const Cluster& cluster, std::span<const NodeId> stragglers) 
 }  // namespace
 
 HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions options)
-    : cluster_(cluster), code_(extent.code), options_(options), end_(extent.length) {
+    : cluster_(cluster),
+      code_(extent.code),
+      quorum_(extent.quorum()),
+      options_(options),
+      end_(extent.length) {
   for (const Holder& holder : extent.holders) {
     feeds_.push_back({.holder = holder, .synced = extent.length});
   }
@@ -46,6 +50,8 @@ HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions opt
 
 Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
+  // Stripe 0 counts only once all have it, and those beyond k+m get little time for that.
+  needed_ = end_ == 0 ? code_.width() : quorum_;
   end_ += blocks[0].size();
   caught_up_ = 0;
   started_ = Now();
@@ -62,8 +68,8 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   }
   while (true) {
     if (fenced_) throw Error(*fenced_);
-    if (caught_up_ >= code_.width()) break;
-    if (feeds_.size() - dropped_.count() < code_.width()) Fail(Fault::kUnavailable, "{}", problem_);
+    if (caught_up_ >= needed_) break;
+    if (feeds_.size() - dropped_.count() < needed_) Fail(Fault::kUnavailable, "{}", problem_);
     if (hand_over != kNever && (Now() >= hand_over || dropped_.any())) {
       hand_over = kNever;
       SendToAll();
@@ -71,7 +77,7 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     }
     const Instant look = Now() + std::min(kViewCheckInterval, ShortPatience());
     const bool notified = co_await settled_.Wait(std::min(hand_over, look));
-    if (!notified && caught_up_ < code_.width()) DropUnhelpful();
+    if (!notified && caught_up_ < needed_) DropUnhelpful();
   }
   last_times_ = {last_times_[1], Now() - started_};
 }
@@ -106,7 +112,7 @@ void HolderFeeds::SendToQuickest() {
   size_t chosen = 0;
   for (size_t place = 0; place < feeds_.size(); ++place) {
     const Feed& feed = feeds_[place];
-    const bool quick = chosen < code_.width() && !feed.sending && feed.queue.size() == 1;
+    const bool quick = chosen < needed_ && !feed.sending && feed.queue.size() == 1;
     chosen += quick ? 1 : 0;
     if (quick || feed.queued_bytes * code_.k > kMostHeldBackBytes) Send(place);
   }
@@ -167,8 +173,8 @@ Bytes HolderFeeds::TakePiece(Feed& feed) {
 void HolderFeeds::NoteCaughtUp() {
   ++caught_up_;
   // Slowness is judged against the other holders, so that an overload of all is no failure.
-  if (caught_up_ == code_.width() / 2 + 1) trailing_from_ = TrailingTime();
-  if (caught_up_ >= code_.width()) settled_.Notify();
+  if (caught_up_ == needed_ / 2 + 1) trailing_from_ = TrailingTime();
+  if (caught_up_ >= needed_) settled_.Notify();
 }
 
 void HolderFeeds::Drop(size_t place, std::string_view why) {

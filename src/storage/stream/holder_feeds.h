@@ -29,7 +29,7 @@ class HolderFeeds {
   // The copies must have `extent.length` bytes.
   HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions options);
 
-  // Queues `blocks[i]` for holder i, and returns once k+m holders have synced all that they were
+  // Queues `blocks[i]` for holder i, and returns once a quorum has synced all that it was
   // given. Throws kFenced, or else kUnavailable if too many fail or are slow, which ends the
   // extent.
   Task<> Append(std::vector<Bytes> blocks);
@@ -68,6 +68,7 @@ class HolderFeeds {
 
   Cluster& cluster_;
   const Code code_;
+  const size_t quorum_;
   const FeedOptions options_;
   std::vector<Feed> feeds_;
   BlockSet dropped_;
@@ -78,6 +79,7 @@ class HolderFeeds {
 
   // Of the latest append.
   uint64_t end_ = 0;
+  size_t needed_ = 0;
   size_t caught_up_ = 0;
   Instant started_;
   std::optional<Instant> trailing_from_;  // Set once most have it.

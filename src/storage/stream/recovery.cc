@@ -93,7 +93,7 @@ class Judge {
     answers_[index] = std::move(answer);
   }
 
-  // A committed stripe may never have reached s holders, where s is the number of extra ones.
+  // A committed stripe may never have reached s holders, where s is the extent's slack.
   //
   //  The next stripe is below the recorded length, or a block follows it     committed: wait
   //  s+1 holders that have not restarted never took it                       drop
@@ -208,7 +208,7 @@ class Judge {
         std::ranges::count_if(answers_, [this](const std::optional<Answer>& answer) {
           return answer && answer->length && !answer->restarted && *answer->length <= Cut();
         });
-    return absent > extent_.extras();
+    return absent > extent_.slack();
   }
 
   bool TriedAllThatAreUp() const {
@@ -230,7 +230,7 @@ class Judge {
     }
     // So many disks may have forgotten it, though a landing stream's own code would bear more.
     const size_t m = cluster_.settings().code.m;
-    return lacking > m + extent_.extras() && witnesses > extent_.extras();
+    return lacking > m + extent_.slack() && witnesses > extent_.slack();
   }
 
   const Cluster& cluster_;
