@@ -13,7 +13,7 @@ And a wait got `MOVED` behind a `CLUSTERDOWN`, so that a library would send it o
 **Cause** A connection kept one entry for each fingerprint, timed from when the log refused it, and any success erased it. Redirections were kept apart, and only for `WAIT`.
 
 **Fix** It counts refusals, of every kind in one place. A write stands for a retry only if it follows a moment when the client had all of its replies and had begun no request.
-The second runs from when the refusal leaves to when the wait's bytes came.
+The second runs from when the refusal leaves, [while the node awaits input](wait-in-the-socket-forgets-a-refusal.md).
 
 One case cannot be told from a retry: a client that sends the like write after that moment, in a packet of its own, without having looked at the refusal.
 

@@ -30,9 +30,15 @@ uint16_t Client::UseKeys(const Command& command, Args args) {
   command.ForEachKey(args, [&](BytesView key) {
     used_keys.Add(key, settings.peers);
     // What a transaction queues may never run.
-    if (!multi) node.recent_keys.Note(settings, id, RecentKeys::Hash(key));
+    if (!multi) node.recent_keys.Note(settings, KeyUser(), RecentKeys::Hash(key));
   });
   return slot ? *slot : NearestSlot();
+}
+
+uint64_t Client::KeyUser() const {
+  size_t name = id;
+  boost::hash_combine(name, pipeline.errors());
+  return name;
 }
 
 uint16_t Client::NearestSlot() const {

@@ -49,5 +49,34 @@ TEST_P(DroppedWrites, AConnectionToAStandbyOutlastsItsPromotion) {
   EXPECT_EQ(Wait(caller), ":1");
 }
 
+using MissingKey = SessionTest;
+
+TEST_F(MissingKey, IsNotConfirmedByAWaitThatWasHeldAcrossAPromotion) {
+  router.settings().role = Role::kStandby;
+  router.Close(0);
+  Caller& caller = Connect();
+  caller.Send("HARBOR.WAIT b 50");
+  router.settings().role = Role::kPrimary;
+  router.settings().era = 2;
+  router.Open(0);
+  router.log(0).SetWatermark("dr", router.log(0).last());
+  EXPECT_THAT(caller.Replies(), StartsWith("-ERR the key does not exist"));
+}
+
+TEST_F(MissingKey, HasNotBeenReadByACommandThatFailed) {
+  const auto in_doubt = testing::HasSubstr(" -ERR the key does not exist");
+  router.settings().era = 2;
+  router.log(0).SetWatermark("dr", 100);
+  EXPECT_THAT(Connect().Ask("INCRBY b x;HARBOR.WAIT b 50"), in_doubt);
+
+  Caller& caller = Connect();
+  router.log(0).manual = true;
+  caller.Send("GET b;HARBOR.WAIT b 50");
+  router.log(0).manual = false;
+  router.log(0).FailNext(Fault::kUnavailable);
+  EXPECT_THAT(caller.Replies(), in_doubt);
+  EXPECT_EQ(caller.Ask("GET b;HARBOR.WAIT b 50"), "$-1 :1");
+}
+
 }  // namespace
 }  // namespace harbor::resp

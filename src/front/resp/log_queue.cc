@@ -152,6 +152,7 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
 void LogQueue::Keep(Answers answers) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
+  errors_ += answers.errors;
   answered_ += answers.ends.size();
   answers_.push_back(std::move(answers));
   answered_more_.Notify();

@@ -19,13 +19,14 @@ class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
   LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
-           const Redirector& redirect, RefusedWrites& refused_writes)
+           const Redirector& redirect, RefusedWrites& refused_writes, uint64_t& errors)
       : node_(node),
         log_(log),
         account_(account),
         wake_(wake),
         redirect_(redirect),
-        refused_writes_(refused_writes) {}
+        refused_writes_(refused_writes),
+        errors_(errors) {}
 
   // The list to which the next request must be added.
   RequestList& OpenList();
@@ -97,6 +98,7 @@ class LogQueue {
   const std::function<void()>& wake_;
   const Redirector& redirect_;
   RefusedWrites& refused_writes_;
+  uint64_t& errors_;
 
   std::deque<Work> waiting_;
   std::deque<Flight> flying_;

@@ -135,7 +135,8 @@ void NoteKeys(Client& client, const RequestList& commands) {
   for (const RequestList::Request& request : commands.requests()) {
     if (request.command == nullptr) continue;
     request.command->ForEachKey(commands.ArgsOf(request, scratch), [&](BytesView key) {
-      client.node.recent_keys.Note(client.node.view().settings, client.id, RecentKeys::Hash(key));
+      client.node.recent_keys.Note(client.node.view().settings, client.KeyUser(),
+                                   RecentKeys::Hash(key));
     });
   }
 }

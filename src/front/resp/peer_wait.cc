@@ -45,10 +45,11 @@ class PeerCount {
         earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
-    const Instant arrived = client_.last_input;
+    const RefusedWrites& refused = client_.pipeline.refused_writes();
+    const Duration arrived = refused.listened();
     co_await client_.pipeline.AwaitEarlier();
     CheckRole();
-    if (client_.pipeline.refused_writes().WorstBefore(arrived) != Fate::kRan) RejectBehindRefusal();
+    if (refused.Before(arrived).worst != Fate::kRan) RejectBehindRefusal();
     goal_ = client_.pipeline.Seen();
     // Any key may be meant then.
     if (client_.pipeline.UsedUndeclaredKeys()) keys_ = {};
@@ -197,21 +198,27 @@ struct KeyWait {
   BytesView key;
   std::optional<std::string> name;
   Instant deadline;
-  bool may_be_dropped;  // If the key does not exist.
   Future<> earlier_wait;
+  // The reign in which the key was known not to be a dropped write, should it not exist.
+  std::optional<Reign> known_in;
   bool behind_refusal = false;
   bool held = false;
 };
 
 Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wait) {
-  const auto& [key, name, deadline, may_be_dropped, earlier_wait, behind_refusal, _] = wait;
+  const auto& [key, name, deadline, earlier_wait, known_in, behind_refusal, _] = wait;
+  const Settings& settings = client.node.view().settings;
+  const bool may_be_dropped =
+      (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
+      (!known_in || known_in->EndedBy(settings));
   const auto lookup = std::make_shared<KeyExists>(key);
-  const bool looks = may_be_dropped && log->settings().role == Role::kPrimary;
+  const bool was_primary = log->settings().role == Role::kPrimary;
+  const bool looks = may_be_dropped && was_primary;
   if (looks) co_await log->Read(lookup).Get();
   const Position last = co_await log->ConfirmLast();
   if (IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
   // Such a log may have gone back to before the write that the caller means.
-  if (log->settings().role != Role::kPrimary) {
+  if (!was_primary || log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
   }
   if (behind_refusal) RejectBehindRefusal();
@@ -232,6 +239,18 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   });
 }
 
+// Returns only if the wait will get another error, which says more, or may be redirected.
+Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earlier) {
+  if (IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
+  const Route route = client.node.RouteOf(log);
+  if (route.here && route.here->settings().role != Role::kPrimary) co_return;
+  // A library may send the write and the wait again in either order.
+  if (route.elsewhere == nullptr || earlier.worst != Fate::kRedirected) RejectBehindRefusal();
+  // This client has had the write's MOVED, and may never renew its map of slots if it gets no
+  // other.
+  co_await Sleep(earlier.remembered_for);
+}
+
 }  // namespace
 
 Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
@@ -244,21 +263,21 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const uint16_t slot = SlotOf(key);
   const Settings& settings = client.node.view().settings;
   const RecentKeys& recent = client.node.recent_keys;
-  const bool may_be_dropped = RecentKeys::AreNeeded(settings) &&
-                              !recent.Has(settings, RecentKeys::kWriter, key) &&
-                              !recent.Has(settings, client.id, key);
-  KeyWait wait{key, std::move(name), deadline, may_be_dropped, client.earlier_wait};
+  const RefusedWrites& refused = client.pipeline.refused_writes();
+  // As of now, since later commands run meanwhile.
+  const Reign reign(settings);
+  const uint64_t user = client.KeyUser();
+  const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
+  const bool read = recent.Has(settings, user, key);
+  const Duration arrived = refused.listened();
+  KeyWait wait{key, std::move(name), deadline, client.earlier_wait};
+
   const LogId id = client.node.LogOf(slot);
-  const Instant arrived = client.last_input;
   co_await client.pipeline.AwaitEarlier(id);
-  const Fate fate = client.pipeline.refused_writes().WorstBefore(arrived, id);
-  wait.behind_refusal = fate != Fate::kRan;
-  // Other errors say more, and after MOVED the wait follows the write.
-  const std::shared_ptr<ServedLog> here = client.node.RouteOf(id).here;
-  const bool fails_anyway =
-      (client.node.RouteOf(id).elsewhere != nullptr && fate == Fate::kRedirected) ||
-      (here && here->settings().role != Role::kPrimary);
-  if (wait.behind_refusal && !fails_anyway) RejectBehindRefusal();
+  if (changed || (read && client.KeyUser() == user)) wait.known_in = reign;
+  const RefusedWrites::Earlier earlier = refused.Before(arrived, id);
+  wait.behind_refusal = earlier.worst != Fate::kRan;
+  if (wait.behind_refusal) co_await FailOrFollowWrite(client, id, earlier);
   try {
     co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   } catch (const Rejection& rejection) {

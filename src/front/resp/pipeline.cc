@@ -11,7 +11,9 @@ RequestList& Pipeline::Extend(uint16_t slot) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found = queues_.try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_).first;
+    found =
+        queues_.try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_, errors_)
+            .first;
   }
   Expect(&found->second, 1);
   return found->second.OpenList();

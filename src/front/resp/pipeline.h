@@ -24,6 +24,9 @@ class Pipeline {
   Task<> AwaitEarlier(LogId log);
   Task<> AwaitEarlier();
   RefusedWrites& refused_writes() { return refused_writes_; }
+  // Grows when a request fails: in a log, or as the caller notes.
+  uint64_t errors() const { return errors_; }
+  void NoteError() { ++errors_; }
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
@@ -72,6 +75,7 @@ class Pipeline {
   const std::function<void()> wake_;
   const Redirector redirect_;
   RefusedWrites refused_writes_;
+  uint64_t errors_ = 0;
   std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;
   Bytes ready_;

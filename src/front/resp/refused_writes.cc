@@ -70,27 +70,40 @@ void RefusedWrites::NoteReplies(uint64_t expected, uint64_t sent) {
   for (auto& [key, alike] : writes_) {
     if (alike.sent_at) continue;
     if (!alike.reply_end) alike.reply_end = expected;
-    if (sent >= *alike.reply_end) alike.sent_at = Now();
+    if (sent >= *alike.reply_end) alike.sent_at = listened();
     all_sent_ &= alike.sent_at.has_value();
   }
 }
 
 void RefusedWrites::NotePause() {
-  std::erase_if(writes_, [](const auto& one) { return one.second.ForgottenBy(Now()); });
+  std::erase_if(writes_, [this](const auto& one) { return one.second.ForgottenBy(listened()); });
   for (auto& [key, alike] : writes_) {
     alike.before_pause = alike.count;
   }
 }
 
-RefusedWrites::Fate RefusedWrites::WorstBefore(Instant wait_arrived,
-                                               std::optional<LogId> log) const {
-  Fate worst = Fate::kRan;
+void RefusedWrites::SetListening(bool listening) {
+  if (listening == listening_since_.has_value()) return;
+  listened_ = listened();
+  listening_since_ = listening ? std::optional(Now()) : std::nullopt;
+}
+
+Duration RefusedWrites::listened() const {
+  return listening_since_ ? listened_ + (Now() - *listening_since_) : listened_;
+}
+
+RefusedWrites::Earlier RefusedWrites::Before(Duration wait_arrived,
+                                             std::optional<LogId> log) const {
+  Earlier earlier;
   for (const auto& [key, alike] : writes_) {
-    if (key.first == log.value_or(key.first) && !alike.ForgottenBy(wait_arrived)) {
-      worst = std::max(worst, alike.worst);
-    }
+    if (key.first != log.value_or(key.first) || alike.ForgottenBy(wait_arrived)) continue;
+    const bool had_left = alike.sent_at && *alike.sent_at < wait_arrived;
+    earlier.worst = std::max(earlier.worst, had_left ? alike.worst : Fate::kRefused);
+    if (!had_left) continue;
+    earlier.remembered_for =
+        std::max(earlier.remembered_for, *alike.sent_at + kMemory - wait_arrived);
   }
-  return worst;
+  return earlier;
 }
 
 }  // namespace harbor::resp

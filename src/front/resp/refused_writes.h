@@ -31,9 +31,18 @@ class RefusedWrites {
   // can be a retry: a like write that came sooner is another write.
   void NotePause();
 
-  // The worst among those that may have been sent with a wait that arrived then: of one log, or
-  // all.
-  Fate WorstBefore(Instant wait_arrived, std::optional<LogId> log = {}) const;
+  // Time here is only that in which the node awaits a new request. While it is behind with the
+  // client's input, what it reads next may have been sent at any time.
+  void SetListening(bool listening);
+  Duration listened() const;
+
+  // Of those that may have been sent with a wait that arrived then: in one log, or all.
+  struct Earlier {
+    // kRedirected only if each one's MOVED had left by then.
+    Fate worst = Fate::kRan;
+    Duration remembered_for{};  // Of those whose refusal has left.
+  };
+  Earlier Before(Duration wait_arrived, std::optional<LogId> log = {}) const;
 
  private:
   // Refusals of writes that are alike.
@@ -43,13 +52,15 @@ class RefusedWrites {
     Fate worst = Fate::kRan;
     // Of the last.
     std::optional<uint64_t> reply_end;
-    std::optional<Instant> sent_at;
+    std::optional<Duration> sent_at;
 
-    bool ForgottenBy(Instant time) const { return sent_at && *sent_at + kMemory <= time; }
+    bool ForgottenBy(Duration time) const { return sent_at && *sent_at + kMemory <= time; }
   };
 
   std::map<std::pair<LogId, size_t>, Alike> writes_;  // By log and hash.
   bool all_sent_ = true;
+  Duration listened_{};
+  std::optional<Instant> listening_since_;
 };
 
 }  // namespace harbor::resp

@@ -133,15 +133,50 @@ TEST_P(RefusedWrite, IsNotOvertakenByARedirectedWait) {
   EXPECT_THAT(caller.Ask(GetParam()), kFails);
 }
 
+TEST_P(RefusedWrite, FailsAWaitThatStaysInTheSocketForSeconds) {
+  router.log(1).manual = true;
+  SendRefused("INCR b");
+  const Bytes bulk = Encode({"SET", "a", Bytes(9000, 'v')});
+  for (int i = 0; i < 1500; ++i) {
+    caller.SendBytes(bulk);
+    if (caller.unsent_bytes() > 256 * kKiB) break;
+  }
+  caller.Send(GetParam());
+  world.RunFor(3s);
+  ASSERT_GT(caller.unsent_bytes(), 0);
+  router.log(1).manual = false;
+  while (!router.log(1).pending.empty()) {
+    router.log(1).RunNext();
+  }
+  world.RunFor(10ms);
+  EXPECT_THAT(Confirmed(), kFails);
+}
+
+// A library may send the two again in either order.
+TEST_P(RefusedWrite, IsNotOvertakenByAWaitThatIsRedirectedWithIt) {
+  for (const std::string write : {"INCR b;", "MULTI;INCR b;EXEC;"}) {
+    Caller& used = Connect();
+    used.Ask("GET b");
+    MoveAway();
+    EXPECT_THAT(used.Ask(write + GetParam()), kFails) << write;
+    EXPECT_THAT(Connect().Ask(write + GetParam()), kFails) << write;
+    MoveBack();
+  }
+}
+
 using RedirectedWrite = SessionTest;
 
-TEST_F(RedirectedWrite, IsFollowedByItsWait) {
+// A client that has had the write's reply may have a map of slots that is still old.
+TEST_F(RedirectedWrite, IsFollowedASecondLaterByAWaitThatCameAfterItsReply) {
   Caller& caller = Connect();
-  router.log(0).refusal = Fault::kUnavailable;
-  caller.Ask("INCR b");
   router.Close(0);
   router.SetOwner(0, "there");
-  EXPECT_THAT(caller.Ask("INCR b;HARBOR.WAIT b 50"), testing::MatchesRegex("-MOVED.* -MOVED.*"));
+  EXPECT_THAT(caller.Ask("INCR b"), HasSubstr("-MOVED"));
+  caller.Send("HARBOR.WAIT b 50");
+  world.RunFor(900ms);
+  EXPECT_EQ(caller.Replies(), "");
+  world.RunFor(100ms);
+  EXPECT_THAT(caller.Replies(), HasSubstr("-MOVED"));
 }
 
 }  // namespace

@@ -66,6 +66,7 @@ void Session::Feed(BytesView bytes) {
   if (!parser_.within_request() && !lone_ && pipeline_.empty() && output_.empty()) {
     pipeline_.refused_writes().NotePause();
   }
+  pipeline_.refused_writes().SetListening(false);
   parser_.Feed(bytes);
   client_.last_input = Now();
   out_of_input_ = false;
@@ -84,6 +85,7 @@ void Session::Step() {
     Advance();
   }
   if (lone_ && !lone_->started && pipeline_.queues_idle()) StartLone();
+  pipeline_.refused_writes().SetListening(!parser_.within_request());
 }
 
 void Session::Advance() {
@@ -131,7 +133,10 @@ bool Session::WantsInput() {
   // finish one at a time. Its header alone claims nothing.
   const bool large = parser_.awaited_bytes() > Budget::Account::kAllowanceBytes &&
                      parser_.buffered_bytes() >= kReadAheadBytes;
-  if (!account_.MayReceive(large ? parser_.awaited_bytes() : 0)) return false;
+  if (!account_.MayReceive(large ? parser_.awaited_bytes() : 0)) {
+    pipeline_.refused_writes().SetListening(false);
+    return false;
+  }
   if (large) {
     parser_.MakeRoom();
     UpdateAccount();
@@ -204,6 +209,7 @@ void Session::Dispatch(Args args, Reply& reply) {
     }
   } catch (const Rejection& rejection) {
     if (on_keys != nullptr) NoteRejected(client_, *on_keys, args, rejection);
+    pipeline_.NoteError();
     Refuse(rejection.what(), reply);
   }
 }

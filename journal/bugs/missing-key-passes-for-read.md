@@ -1,0 +1,15 @@
+# A wait took a missing key for one that was known to be missing
+
+**Found by** a model reading the fix for [waits on a dropped write](wait-confirms-a-dropped-write.md). Tests of sessions over fake logs then showed it.
+
+**Showed** After a promotion, `HARBOR.WAIT` answered 1 for a missing key if it had been held since before the promotion, or if a command on that key had just failed.
+
+**Cause** Whether the key could be a dropped write was decided when the wait arrived. And a key counted as read once its command was parsed.
+
+**Fix** It is decided once the log is in hand. Any error on a connection voids what it had read.
+
+**Test** `MissingKey.*`.
+
+**Wrong guesses** None.
+
+**Cost** After an error of another command, a connection must read a missing key again before it waits for it.
