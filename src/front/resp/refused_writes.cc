@@ -31,8 +31,7 @@ size_t Fingerprint(const Command& command, Args all) {
 RefusedWrites::Fate RefusedWrites::FateOf(std::string_view error) {
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "MOVED") return Fate::kRedirected;
-  const bool passes =
-      code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM" || code == "NOSCRIPT";
+  const bool passes = code == "CLUSTERDOWN" || code == "READONLY" || code == "NOSCRIPT";
   return passes ? Fate::kRefused : Fate::kRan;
 }
 

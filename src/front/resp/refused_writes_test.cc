@@ -57,6 +57,11 @@ TEST_P(RefusedWrite, ItsRetryMakesUpForItAtOnce) {
   }
 }
 
+TEST_P(RefusedWrite, DoesNotCountIfNoLibraryWouldRetryIt) {
+  SendRefused("SET b 1", Fault::kNoSpace);
+  EXPECT_THAT(AskAndWait("SET b 2;"), testing::MatchesRegex("-OOM .*OK :1"));
+}
+
 TEST_P(RefusedWrite, EachOfTwoAlikeNeedsItsOwnRetry) {
   SendRefused("INCR b;INCR b");
   EXPECT_THAT(AskAndWait("INCR b;"), kFails);

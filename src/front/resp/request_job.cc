@@ -58,7 +58,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   try {
     if (writes && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
-      answers_.refused.push_back(answers_.ends.size());
+      NoteError(plan_.refusal);
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
