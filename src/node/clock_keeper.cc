@@ -19,6 +19,9 @@ constexpr Duration kRetry = 50ms;
 constexpr Duration kAnswerLimit = 800ms;
 constexpr size_t kVotes = 5;
 constexpr size_t kAskedAtStart = 8;
+// In a larger cluster they stand for all, since ids are checksums.
+constexpr size_t kAskedAtBoot = 32;
+constexpr Duration kBootRetry = 200ms;
 // How long a step must last: if another site has that date already, and otherwise.
 constexpr Duration kWitnessedStepWait = 2s;
 constexpr Duration kStepWait = 30s;
@@ -57,6 +60,22 @@ std::vector<int64_t> MachineVotes(const std::vector<ClockReading>& poll) {
   return votes;
 }
 
+bool HasOnlyMachines(const std::vector<ClockReading>& poll) {
+  return std::ranges::all_of(poll, [](auto& reading) { return reading.basis == Basis::kMachine; });
+}
+
+// Most members have booted, and written by their new time, while a few were out of reach and kept
+// the old one. Logs can bear that step only in this direction, as the boot that it was.
+void DropSuperseded(std::vector<ClockReading>& poll) {
+  const auto found = std::ranges::find_if(poll, &ClockReading::on_trial);
+  if (found == poll.end()) return;
+  std::erase_if(poll, [booted = *found](const ClockReading& other) {
+    return other.basis == Basis::kAgreement && !other.on_trial &&
+           !ClocksAgree(other.steady_ms, booted.steady_ms) &&
+           std::abs(other.booted_ms - booted.booted_ms) > kClockTrial / 1ms;
+  });
+}
+
 }  // namespace
 
 ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk,
@@ -75,11 +94,7 @@ Task<> ClockKeeper::Run(RpcServer& server) {
   // Without the file, the node merely knows less.
   std::ignore = co_await Try(Recall());
   server.Handle<ReadClock>([this](ReadClock) { return Answer(); });
-  while (true) {
-    Adopt(co_await AskOthers(kAskedAtStart));
-    if (clock_.agreed()) break;
-    co_await Sleep(kRetry);
-  }
+  co_await Agree();
   while (true) {
     // A restart must not end the trial.
     if (!clock_.OnTrial()) scope_.Spawn(Remember());
@@ -87,6 +102,36 @@ Task<> ClockKeeper::Run(RpcServer& server) {
     Slew(co_await AskOthers(kVotes - 1));
     std::ignore = co_await Try(ConsiderStep());
   }
+}
+
+Task<> ClockKeeper::Agree() {
+  while (true) {
+    Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
+    // A cluster that is being founded has no past to misjudge.
+    const bool seems_booted = has_past_ && IsEnough(poll) && HasOnlyMachines(poll);
+    if (seems_booted && poll.size() < Voters()) poll = co_await AskOthers(kAskedAtBoot);
+    const bool may_boot = !has_past_ || (seems_booted && IsMajority(poll));
+    Adopt(std::move(poll), may_boot);
+    if (clock_.agreed()) co_return;
+    co_await Sleep(seems_booted ? kBootRetry : kRetry);
+  }
+}
+
+size_t ClockKeeper::Voters() const {
+  return std::ranges::count_if(cluster_.view().members, [](const auto& member) {
+    return member.second.duty != Duty::kEvicted;
+  });
+}
+
+// Fewer nodes than a stripe's width cannot write, so waiting for so many delays nothing.
+bool ClockKeeper::IsEnough(const Poll& poll) const {
+  return poll.size() >= std::min<size_t>(cluster_.settings().code.width(), kVotes);
+}
+
+bool ClockKeeper::IsMajority(const Poll& poll) const {
+  const size_t alive = std::ranges::count_if(
+      cluster_.view().members, [](const auto& member) { return member.second.Alive(); });
+  return 2 * poll.size() > std::min(Voters(), kAskedAtBoot + 1) && 2 * alive > Voters();
 }
 
 Task<> ClockKeeper::Recall() {
@@ -118,7 +163,7 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{basis_, clock_.Steady(), WallNow(), clock_.booted_ms()};
+  co_return ClockReading{basis_, clock_.Steady(), WallNow(), clock_.booted_ms(), clock_.OnTrial()};
 }
 
 // The other node read its clocks at some moment of the call. If that allows them to be the same as
@@ -133,11 +178,11 @@ Task<ClockReading> ClockKeeper::Ask(NodeId node) {
     return std::clamp(own, other - std::max(now, sent), other - sent);
   };
   co_return ClockReading{read.basis, nearest(0, read.steady_ms),
-                         nearest(WallNow() - now, read.machine_ms), read.booted_ms};
+                         nearest(WallNow() - now, read.machine_ms), read.booted_ms, read.on_trial};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
-Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count) {
+Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
   Gather<ClockReading> asking;
   const auto& members = cluster_.view().members;
   auto next = members.upper_bound(cluster_.self());
@@ -151,15 +196,15 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count) {
     if (!answer->result.ok()) continue;
     poll.push_back(*answer->result);
     // A silent node must not hold up one that is starting.
-    if (!clock_.agreed() && poll.size() == 2) deadline = Now() + kRetry;
+    if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back({basis_, 0, WallNow() - clock_.Steady()});
+  poll.push_back({basis_, 0, WallNow() - clock_.Steady(), clock_.booted_ms(), clock_.OnTrial()});
   co_return poll;
 }
 
-void ClockKeeper::Adopt(const Poll& poll) {
-  // Fewer nodes than a stripe's width cannot write, so waiting for so many delays nothing.
-  const bool enough = poll.size() >= std::min<size_t>(cluster_.settings().code.width(), kVotes);
+void ClockKeeper::Adopt(Poll poll, bool may_boot) {
+  const bool enough = IsEnough(poll);
+  DropSuperseded(poll);
   if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
     Move(Median(running, 0), Basis::kAgreement);
     clock_.SetBooted(std::ranges::max(poll, {}, &ClockReading::booted_ms).booted_ms);
@@ -169,15 +214,15 @@ void ClockKeeper::Adopt(const Poll& poll) {
     // In a tie, the earlier: a time that is too late would expire keys.
     const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());
     Move(machines - cluster_.settings().clock_steps_ms,
-         enough ? Basis::kAgreement : Basis::kMachine);
-    // A cluster that is being founded has no past to misjudge.
-    if (enough && has_past_) clock_.SetBooted(clock_.Steady());
+         enough && may_boot ? Basis::kAgreement : Basis::kMachine);
+    if (clock_.agreed() && has_past_) clock_.SetBooted(clock_.Steady());
   }
 }
 
-void ClockKeeper::Slew(const Poll& poll) {
+void ClockKeeper::Slew(Poll poll) {
   const int64_t steps = cluster_.settings().clock_steps_ms;
   const int64_t machines = Median(MachineVotes(poll), steps);
+  DropSuperseded(poll);
   const int64_t others = Median(SteadyVotes(poll, Basis::kAgreement), 0);
   int64_t move = std::clamp(ClocksAgree(machines, steps) ? machines - steps : others,
                             -kSlewPerRoundMs, kSlewPerRoundMs);
@@ -185,6 +230,11 @@ void ClockKeeper::Slew(const Poll& poll) {
     // As after the machine was suspended.
     spdlog::warn("this node's time is {} ms from the cluster's, and jumps to it", others);
     move = others;
+    // Nothing has confirmed that time yet, so this node's logs must doubt the gap too.
+    const auto is_unconfirmed = [others](const ClockReading& reading) {
+      return reading.on_trial && ClocksAgree(reading.steady_ms, others);
+    };
+    if (std::ranges::any_of(poll, is_unconfirmed)) clock_.SetBooted(clock_.Steady() + move);
   }
   if (move != 0) Move(move, Basis::kAgreement);
   clock_.SetMachinesAhead(machines - move);
@@ -201,10 +251,8 @@ Task<> ClockKeeper::ConsiderStep() {
   }
   const std::vector<int64_t> votes = MachineVotes(co_await AskOthers(view.members.size()));
   const int64_t steps = Median(votes, view.settings.clock_steps_ms);
-  const auto in_favour = std::ranges::count_if(votes, std::bind_front(ClocksAgree, steps));
-  const auto voters = std::ranges::count_if(
-      view.members, [](const auto& member) { return member.second.duty != Duty::kEvicted; });
-  if (2 * in_favour <= voters || ClocksAgree(steps, view.settings.clock_steps_ms)) co_return;
+  const size_t in_favour = std::ranges::count_if(votes, std::bind_front(ClocksAgree, steps));
+  if (2 * in_favour <= Voters() || ClocksAgree(steps, view.settings.clock_steps_ms)) co_return;
 
   const bool goes_on = last_seen && ClocksAgree(last_seen->first, steps);
   step_ = {steps, goes_on ? last_seen->second : Now()};

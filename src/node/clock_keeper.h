@@ -14,7 +14,8 @@ struct ClockReading {
   WallMs steady_ms = 0;
   WallMs machine_ms = 0;
   WallMs booted_ms = 0;  // As ClusterClock's. It is never made relative.
-  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms);
+  bool on_trial = false;
+  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms, on_trial);
 };
 
 struct ReadClock {
@@ -25,7 +26,9 @@ struct ReadClock {
 
 // Keeps the cluster's clock. A node that starts takes the time from those that run; if none does,
 // from its last run since the machine booted; and only failing that from most machines' clocks.
-// From then on it slews. A step of most machines' clocks changes the date, and never steady time.
+// That makes the site one that has booted, so most members must take part: silent ones may be
+// running. From then on it slews. A step of most machines' clocks changes the date, and never
+// steady time.
 class ClockKeeper {
  public:
   // `boot` names this run of the machine's monotonic clock.
@@ -40,9 +43,14 @@ class ClockKeeper {
   Task<> Remember();
   Task<ClockReading> Answer() const;
   Task<ClockReading> Ask(NodeId node);
-  Task<Poll> AskOthers(size_t count);
-  void Adopt(const Poll& poll);
-  void Slew(const Poll& poll);
+  // With `hurry`, two answers are enough.
+  Task<Poll> AskOthers(size_t count, bool hurry = false);
+  Task<> Agree();
+  size_t Voters() const;
+  bool IsEnough(const Poll& poll) const;
+  bool IsMajority(const Poll& poll) const;
+  void Adopt(Poll poll, bool may_boot);
+  void Slew(Poll poll);
   Task<> ConsiderStep();
   void Move(int64_t ms, ClockReading::Basis basis);
 

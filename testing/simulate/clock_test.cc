@@ -33,7 +33,7 @@ Plan TwoLogs(Topology topology = Topology::kPair) {
 
 class Clocks : public Scenario {
  public:
-  explicit Clocks(Plan plan = TwoLogs()) : Scenario(std::move(plan)) {
+  explicit Clocks(Plan plan = TwoLogs(), uint64_t seed = 1) : Scenario(std::move(plan), seed) {
     Write();
     RunFor(3s);
   }
@@ -92,13 +92,16 @@ class Clocks : public Scenario {
   }
 
   // After a new boot, the nodes have only their machines' clocks to go by.
+  static void Stop(Node& node, bool new_boot) {
+    if (new_boot) {
+      const auto entered = node.machine.Enter();
+      node.machine.disk()->Remove("clock");
+    }
+    node.machine.Crash();
+  }
   static void Stop(Site& site, bool new_boot) {
     for (Node& node : site.nodes()) {
-      if (new_boot) {
-        const auto entered = node.machine.Enter();
-        node.machine.disk()->Remove("clock");
-      }
-      node.machine.Crash();
+      Stop(node, new_boot);
     }
   }
 
@@ -330,6 +333,43 @@ TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));
   EXPECT_NEAR(clocks.Status(clocks.primary()).last_time_ms, WallNow(), 2000);
+}
+
+// Some neighbours boot with wrong clocks, while all the other nodes are paused.
+void ExpectNoHarmFromBooting(size_t count, Duration skew, uint64_t seed) {
+  SCOPED_TRACE(fmt::format("{} nodes, {} h, seed {}", count, skew / 1h, seed));
+  Plan plan = TwoLogs();
+  plan.sites[0].nodes = 9;
+  Clocks clocks(plan, seed);
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 1h);
+  std::vector<Node*> booted;
+  std::vector<Node*> paused;
+  for (const auto& [id, member] : site.view().members) {
+    (booted.size() < count ? booted : paused).push_back(&site.node(id));
+  }
+  for (Node* node : booted) {
+    Clocks::Stop(*node, /*new_boot=*/true);
+    node->machine.SetWallSkew(skew);
+  }
+  clocks.RunFor(3s);
+  std::ranges::for_each(paused, [](Node* node) { node->machine.Pause(); });
+  site.BootStopped();
+  clocks.RunFor(1s + 700ms * seed);
+  std::ranges::for_each(paused, [](Node* node) { node->machine.Resume(); });
+  clocks.RunFor(20s);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  clocks.RunFor(kLongestClockTrial);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+TEST_P(Jump, UnderWhichSomeNodesBootBesidePausedOnesExpiresNoKey) {
+  for (const size_t count : {3, 5}) {
+    for (uint64_t seed = 1; seed <= 2; ++seed) {
+      ExpectNoHarmFromBooting(count, GetParam(), seed);
+    }
+  }
 }
 
 TEST(Clock, FollowsASmallStepBySlewing) {
