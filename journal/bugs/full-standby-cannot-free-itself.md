@@ -1,15 +1,21 @@
-# A full standby takes no deletes, and trims what a consistent promotion needs (open)
+# A full standby took no deletes, and trims what a consistent promotion needs (partly open)
 
 **Found by** a model reading the limits that the journal listed.
 
 **Showed** In simulations, a standby with only its reserve left took no entry for a minute, not even heartbeats, which stood for deletes. With one log 10 s behind, it trimmed the other, and `promote --consistent` then refused.
 
-**Cause** A full standby refuses every batch, whatever it holds. It trims past the time when all logs were complete, since it could otherwise [never take the entries that move it](../going-back.md#a-checkpoint-on-a-standby).
+**Cause** A full standby refused every batch, whatever it held. It trimmed past the time when all logs were complete, since it could otherwise [never take the entries that move it](../going-back.md#a-checkpoint-on-a-standby), and did so even with its source gone.
 
-**Fix** Not tried. Entries come in order, so the deletes are behind the very values that do not fit. Adding space ends the stall, and a plain `promote` needs no old entries.
+**Fix** It now takes what a full primary takes, from the same part of the reserve: each batch up to its first entry that stores a value. It trims past
+that time only if the time has stood still for 15 s while a source offers entries.
 
-**Test** The two `OpenBug.AFullStandby*`, expected to fail.
+Two limits are left. Deletes behind a value that does not fit must wait, since readers see a prefix. And where the old entries take up the room that a
+live source needs, one of the two must give way. Keeping them would stop shipping until the primary's disks filled too, to serve a promotion that is
+optional, so they go. `promote --consistent` then refuses until the other logs have caught up.
 
-**Wrong guesses** None.
+**Test** `FullStandby.*` and `tests/test_full_standby.py`. `OpenBug.AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits` is expected to fail.
 
-**Cost** None.
+**Wrong guesses** Letting the logs that are behind catch up in the reserve was considered, and not built. After a cut they may be hours apart, and a
+spent reserve stops the compactions that free space.
+
+**Cost** A full standby that can only go on by giving up that time resumes 15 s later than before.

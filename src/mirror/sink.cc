@@ -16,7 +16,20 @@ constexpr Duration kSlowestPace = 40ms;
 // Less than a source waits for the answer.
 constexpr Duration kLongestProbeWait = 1s;
 
+// How many of the first entries a full primary would have taken too.
+size_t CountStoringNoValue(BytesView entries) {
+  size_t count = 0;
+  for (; auto entry = TakeEntry(entries); ++count) {
+    while (const auto effect = TakeEffect(entry->effects)) {
+      if (HasValue(effect->kind) && !IsBookkeeping(effect->kind)) return count;
+    }
+  }
+  return count;
+}
+
 }  // namespace
+
+Error Sink::DisksAreFull() { return {Fault::kNoSpace, "the peer's disks are full"}; }
 
 Sink::Sink(OpenLog& open_log)
     : open_log_(open_log),
@@ -106,6 +119,7 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }
   NoteLag(batch.lag_ms);
+  open_log_.trimmer.NoteBatch();
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
   waiting_.push_back({++taken_, std::move(batch), {}, Now(), std::move(place)});
@@ -119,7 +133,7 @@ void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   if (context.closed) Fail(Fault::kNotOwner, "the log is moving");
   CheckSource(open_log_.state(), end, source);
   if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
-  if (!HasRoom(context.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  if (!HasRoomForDeletes(context.cluster)) throw DisksAreFull();
   if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
     throw DamageAtPeer(damage);
   }
@@ -144,7 +158,8 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
   return origin;
 }
 
-// Yields no run for a repeat. Landed entries may be absorbed at any moment, even in the log's turn.
+// Yields no run for a repeat, and only the first entries if the rest do not fit.
+// Landed entries may be absorbed at any moment, even in the log's turn.
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   CheckTakesEntries(batch.reign, committer_.end().position);
   // Even for a repeat, since its receipt lets that source land entries without this sink.
@@ -178,8 +193,13 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     run = co_await Blocking([lent] { return CheckedRunOf(*lent); });
     batch.chunk = std::move(*lent);
   }
-  if (run->first <= end) {
-    run = Slice(run, end + 1, run->last);
+  if (run->first <= end) run = Slice(run, end + 1, run->last);
+  if (!HasRoom(open_log_.context.cluster)) {
+    const size_t harmless = CountStoringNoValue(run->entries);
+    if (harmless == 0) throw DisksAreFull();
+    run = Slice(run, run->first, end + harmless);
+  }
+  if (run->first != batch.chunk.first || run->last != batch.chunk.last) {
     batch.chunk = CompressedChunk(*run);
   }
   if (run->first_time_ms < end_time_ms) Fail(Fault::kInvalid, "entry times go back");
@@ -233,9 +253,11 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
                              Waiting waiting) {
   LogEntries& log = open_log_.entries;
   if (part.run) {
+    const bool is_whole = part.run->last == last;
     const Future<> committed = committer_.Add(place, std::move(part));
     const Result<> outcome = co_await committed.Outcome();
     if (!outcome.ok()) co_return Reply(waiting, outcome.error());
+    if (!is_whole) co_return Reply(waiting, DisksAreFull());
   }
   // What it repeats may still be on its way, or may only have landed.
   while (log.last() < last) {

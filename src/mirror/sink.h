@@ -46,6 +46,7 @@ class Sink {
     size_t unflushed_bytes = 0;
   };
 
+  static Error DisksAreFull();
   Task<SinkState> Describe(Probe probe);
   Task<> SettleEnd();
   void NoteSource(ClusterId id, Origin source);

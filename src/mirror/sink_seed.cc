@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/placement.h"
 #include "log/state/rows.h"
 #include "mirror/admission.h"
 #include "mirror/sink.h"
@@ -106,6 +107,7 @@ Task<Empty> Sink::Load(SeedRows piece) {
   }
   const auto turn = co_await open_log_.turn.Lock();
   CheckTakesEntries(piece.reign, open_log_.entries.last());
+  if (!HasRoom(open_log_.context.cluster)) throw DisksAreFull();
   if (open_log_.entries.last() == 0) co_await BeginSeed(piece);
   const Seed before = open_log_.state().seed;
   // Any source that has the entry which the rows so far reach can go on. 0.1.0 did not name it.

@@ -14,6 +14,10 @@ constexpr Duration kTidyInterval = 1s;
 constexpr Duration kPeerWait = 3s;
 // Between tries to free space in a log that has only had heartbeats since the last.
 constexpr Duration kLongestRest = 10min;
+// The time through which all logs are complete is published at least every 10 s.
+constexpr Duration kStuckCut = 15s;
+// A live source sends a heartbeat, or tries again, well within this.
+constexpr Duration kSilentSource = 5s;
 
 }  // namespace
 
@@ -54,10 +58,19 @@ Duration Trimmer::AgeOf(const Checkpoint& checkpoint) const {
   return AgeOfStamp(checkpoint.taken_ms, context_.cluster.clock().Steady(), started_at_);
 }
 
+// A full standby gives up its way back to one moment only to let a waiting source go on, since
+// otherwise it could never take the entries that move that moment.
+Trimmer::Keep Trimmer::WhatToKeep() {
+  const WallMs complete_ms = context_.cluster.view().complete_ms;
+  if (std::exchange(complete_ms_, complete_ms) != complete_ms) cut_moved_at_ = Now();
+  if (HasRoom(context_.cluster)) return Keep::kForRetention;
+  const bool holds_up_source =
+      Now() >= cut_moved_at_ + kStuckCut && Now() < batch_offered_at_ + kSilentSource;
+  return holds_up_source ? Keep::kForPeers : Keep::kForPromotion;
+}
+
 Task<> Trimmer::Tidy() {
-  // When disks are full, only what a peer needs is worth keeping.
-  const bool room = HasRoom(context_.cluster);
-  co_await Trim(room ? Keep::kForRetention : Keep::kForPeers);
+  co_await Trim(WhatToKeep());
   const auto& checkpoints = directory_.state().checkpoints;
   const Duration age = AgeOf(checkpoints.back());
   const bool due =

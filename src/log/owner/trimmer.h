@@ -26,6 +26,8 @@ class Trimmer {
   Task<> CheckpointNow();
   // While it is held, the checkpoints stay as they are.
   Mutex& turn() { return turn_; }
+  // A source has offered entries, whether or not they fit.
+  void NoteBatch() { batch_offered_at_ = Now(); }
 
  private:
   // What a trim leaves. Each keeps all that the one before it does.
@@ -33,6 +35,7 @@ class Trimmer {
 
   Task<> Run();
   Task<> Tidy();
+  Keep WhatToKeep();
   Duration AgeOf(const Checkpoint& checkpoint) const;
   Task<> FlushNowAndThen();
   Task<> FreeSpaceWhileFull();
@@ -54,6 +57,9 @@ class Trimmer {
   const Watermarks& watermarks_;
   Mutex turn_;
   const Instant started_at_ = Now();
+  Instant batch_offered_at_ = Instant::min();
+  WallMs complete_ms_ = 0;  // As last seen in the view.
+  Instant cut_moved_at_ = Now();
   Scope scope_;
 };
 

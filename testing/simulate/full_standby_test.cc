@@ -1,0 +1,90 @@
+// A standby whose disks have only their reserve left.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "testing/simulate/operator.h"
+#include "testing/simulate/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+// Leaves each disk a little less than its reserve.
+void FillDisks(Scenario& scenario, Site& site) {
+  for (Node& node : site.nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    drive.capacity = drive.UsedBytes() + scenario.plan().options.blocks.disk_reserve * 3 / 4;
+  }
+  scenario.Await("full disks", [&] {
+    const View view = site.view();
+    return std::ranges::all_of(view.members, [](const auto& node) { return node.second.Full(); });
+  });
+}
+
+void AddSpace(Site& site) {
+  for (Node& node : site.nodes()) {
+    node.machine.drive().capacity = sim::Drive::kCapacity;
+  }
+}
+
+// Heartbeats stand for deletes, which the ledgers' clients do not send alone.
+TEST(FullStandby, TakesEntriesThatStoreNoValueUpToTheFirstThatDoes) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, scenario.dr());
+  scenario.RunFor(5s);
+  scenario.AwaitWatermark(scenario.Status(scenario.primary()).last);
+
+  // These all come in one batch.
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(5s);
+  const Position value = scenario.Write();
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.Watermark(), value - 1);
+  EXPECT_EQ(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
+  AddSpace(scenario.dr());
+  scenario.Finish();
+}
+
+// Log 1 is stuck ten seconds behind log 0 when the disks fill.
+Result<> PromoteConsistentlyAfterFullDisks(bool source_waits) {
+  Plan plan = MakePlan();
+  plan.logs = 2;
+  plan.sites[1].ships_to.clear();
+  plan.options.open_log.landing = false;
+  plan.options.open_log.retention = 24h;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& dr = scenario.dr();
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == Batch::kMethod && !message.reply &&
+                                  Unpack<Batch>(message.request).route.log == LogId{1}};
+  };
+  scenario.RunFor(10s);
+  const Position last = scenario.Write(50);
+  scenario.AwaitWatermark(last);
+  if (!source_waits) scenario.world().fabric().Cut("primary", "dr");
+  FillDisks(scenario, dr);
+  scenario.Write();
+  scenario.RunFor(90s);
+  EXPECT_EQ(scenario.Status(dr).first > last, source_waits);
+  scenario.world().fabric().Cut("primary", "dr");
+  AddSpace(dr);
+  scenario.RunFor(10s);
+  return scenario.Attempt(user.Promote(dr, true));
+}
+
+TEST(FullStandby, KeepsWhatAConsistentPromotionNeedsWhileNoSourceWaits) {
+  const Result<> promoted = PromoteConsistentlyAfterFullDisks(/*source_waits=*/false);
+  EXPECT_TRUE(promoted.ok()) << promoted.error().what();
+}
+
+TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits) {
+  const Result<> promoted = PromoteConsistentlyAfterFullDisks(/*source_waits=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted.ok()) << promoted.error().what(), "trimmed past");
+}
+
+}  // namespace
+}  // namespace harbor::simulate
