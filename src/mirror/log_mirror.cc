@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mirror/own_settings.h"
+#include "mirror/peer_addresses.h"
 #include "mirror/recollection.h"
 
 namespace harbor {
@@ -11,6 +12,7 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
+  if (open_log.id() == LogId{}) scope_.Spawn(KeepTellingWhereabouts(open_log));
   scope_.Spawn(HeedLateWitnesses(open_log, [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) {
       return one.second->status().obstacle == Obstacle::kFork;

@@ -50,6 +50,15 @@ struct ReignNews {
   HARBOR_FIELDS(latest, primaries);
 };
 
+// Tells a cluster that may ship to the sender where that is now. Any node answers.
+struct Whereabouts {
+  static constexpr std::string_view kMethod = "mirror.whereabouts";
+  using Reply = Empty;
+
+  Origin sender;
+  HARBOR_FIELDS(sender);
+};
+
 // Where a seed goes on, beside the row that is wanted.
 struct SeedProgress {
   RowTally taken;      // The next piece's tally counts on from this.

@@ -128,6 +128,7 @@ TEST(GoldenMessages, SeedingAndRecalling) {
   ExpectPinned("mirror.recall",
                Recall{.route = kRoute, .name = "dr", .last = 50, .term = TermId{51}},
                R"([[1,2,3,true], "dr", 50, 51])");
+  ExpectPinned("mirror.whereabouts", Whereabouts{{"dr", {"a"}}}, R"([["dr", ["a"], [[]]]])");
   ExpectPinned("mirror.predecessor", Predecessor{.holder = "dr", .name = "p", .reign = kReign},
                R"(["dr", "p", [4,5,6]])");
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "log/owner/open_log.h"
 #include "mirror/peer_link.h"
 
 namespace harbor {
@@ -42,9 +43,14 @@ Task<std::vector<Address>> FindLive(Cluster& cluster, Peer peer) {
   co_return live;
 }
 
-Task<> Refresh(Cluster& cluster, Peer peer) {
+Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) {
   const ClusterId own = cluster.settings().id;
-  const std::vector<Address> live = co_await FindLive(cluster, peer);
+  std::vector<Address> live = co_await FindLive(cluster, peer);
+  if (live.empty()) {
+    Peer moved = peer;
+    moved.addresses = std::move(rumoured);
+    live = co_await FindLive(cluster, std::move(moved));
+  }
   const std::vector<Address> fresh = RefreshedAddresses(peer.addresses, live);
   if (fresh == peer.addresses) co_return;
   co_await UpdateSettings(cluster.meta(), [own, peer, fresh](Settings& settings) {
@@ -70,6 +76,35 @@ std::vector<Address> RefreshedAddresses(const std::vector<Address>& known,
     }
   }
   return fresh;
+}
+
+Task<> KeepTellingWhereabouts(OpenLog& open_log) {
+  Cluster& cluster = open_log.context.cluster;
+  for (size_t round = 0;; ++round) {
+    co_await Sleep(kCheckInterval);
+    Gather<Empty> calls;
+    const auto tell_one_of = [&](const std::vector<Address>& addresses) {
+      if (addresses.empty()) return;
+      calls.Add(0, cluster.network().Call(addresses[round % addresses.size()],
+                                          Whereabouts{OriginFrom(cluster)}, kAskOptions));
+    };
+    if (cluster.settings().role == Role::kStandby) tell_one_of(open_log.state().origin.addresses);
+    for (const Peer& peer : cluster.settings().peers) {
+      tell_one_of(peer.addresses);
+    }
+    while (co_await calls.Next()) {
+    }
+  }
+}
+
+Task<Empty> HearWhereabouts(Cluster& cluster, Whereabouts news) {
+  const Peer* peer = cluster.settings().FindPeer(news.sender.name);
+  // Only its id tells a peer from another cluster of that name.
+  if (peer == nullptr || peer->id == ClusterId{}) co_return {};
+  std::vector<Address>& addresses = news.sender.addresses;
+  addresses.resize(std::min(addresses.size(), kMostAddresses));
+  co_await Refresh(cluster, *peer, std::move(addresses));
+  co_return {};
 }
 
 Task<> KeepPeerAddresses(Cluster& cluster) {

@@ -5,6 +5,7 @@
 #include "cluster/members/placement.h"
 #include "log/owner/heir_warming.h"
 #include "mirror/admission.h"
+#include "mirror/peer_addresses.h"
 #include "mirror/recollection.h"
 #include "node/peer_reach.h"
 #include "node/promotion_requests.h"
@@ -270,6 +271,8 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  server.Handle<Whereabouts>(
+      [&cluster](Whereabouts news) { return HearWhereabouts(cluster, std::move(news)); });
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
     return OnWarmTables(cluster, host.engines(), std::move(request));
   });
