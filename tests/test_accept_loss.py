@@ -47,3 +47,11 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
     assert "loses every key" in preview("--empty", "--log", 1)[0]
     pair.run("primary", "accept-loss", "--empty", "--yes")
     pair.assert_holds("primary", values)
+
+
+def test_no_all_clear_is_given_while_no_node_answers(init_site):
+    site = init_site("site", "--role", "primary", "--code", "3x", "--nodes", 3).start_all()
+    assert "No log is waiting" in site.run("accept-loss").stdout
+    for node in site.processes("node"):
+        site.kill(node["name"])
+    assert "no node" in site.run("accept-loss", expect=1).stderr

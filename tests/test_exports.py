@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import wait_until
+from harness import ReplyError, wait_until
 
 
 def lines_of(export):
@@ -121,10 +121,21 @@ def test_an_unreadable_value_keeps_no_other_amended_value_from_the_export(start_
                 copy.seek(table.stat().st_size // 3)
                 copy.write(bytes(200_000))
     pair.run("dr", "promote", "--yes")
-    pair.link("--heal")
     pair.start(*nodes)
+    old = pair.client("primary")
+
+    def reads(key):
+        try:
+            return old.call("GET", key)
+        except ReplyError:
+            return None
+
+    wait_until(lambda: reads(keys[-1]))
+    readable = set(filter(reads, keys))
+    pair.link("--heal")
     export = pair.dir / "lost.jsonl"
     done = pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
     assert "may lack values" in done.stderr
     rows = {line["effects"][0]["key"] for line in lines_of(export) if line.get("row")}
     assert keys[-1] in rows and len(keys) // 2 < len(rows) < len(keys)
+    assert readable - rows == set()

@@ -151,7 +151,12 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
   if (request.last <= last && (is_forgotten || state.history.Has(request.last, request.term))) {
     const auto trimmed = state.trimmed_for.find(request.route.from);
     if (trimmed != state.trimmed_for.end()) answer.trimmed = trimmed->second;
-    answer.confirmed = std::max(answer.trimmed, open_log.LastConfirmedBy(request.name));
+    // Another cluster may have been given the asker's name since.
+    const Peer* peer = state.settings.FindPeer(request.name);
+    const bool is_other =
+        peer != nullptr && peer->id != ClusterId{} && peer->id != request.route.from;
+    answer.confirmed =
+        std::max(answer.trimmed, is_other ? 0 : open_log.LastConfirmedBy(request.name));
   }
   co_return answer;
 }

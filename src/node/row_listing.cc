@@ -15,7 +15,7 @@ RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
   size_t scanned = 0;
   const bool lists = request.detail != ListRows::Detail::kNone;
   const bool values = request.detail == ListRows::Detail::kValues;
-  snapshot.Scan(request.from, request.to, [&](BytesView key, BytesView value) {
+  const auto visit = [&](BytesView key, BytesView value) {
     if (scanned >= (lists ? kPageBytes : kUnlistedPageBytes)) {
       page.next = key;
       return false;
@@ -28,7 +28,13 @@ RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
         crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(value.data()), value.size());
     page.rows.push_back({Bytes(key), hash, values ? Bytes(value) : Bytes()});
     return true;
-  });
+  };
+  // A scan of one row goes on to the next, which may be damaged.
+  if (request.to != request.from + '\0') {
+    snapshot.Scan(request.from, request.to, visit);
+  } else if (const std::optional<Bytes> value = snapshot.Get(request.from)) {
+    visit(request.from, *value);
+  }
   return page;
 }
 

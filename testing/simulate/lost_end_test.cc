@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "mirror/recollection.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -97,6 +98,21 @@ TEST(LostEnd, StopsAStandbyWhenSuchASourceComesIntoReach) {
   scenario.Owner(scenario.dr());
   scenario.world().fabric().Heal();
   ExpectStopped(scenario, scenario.dr(), "cluster primary knows");
+}
+
+TEST(LostEnd, IsNotHeldAgainstAnotherClusterOfThePeersName) {
+  Scenario scenario(Quiet());
+  Site& primary = scenario.primary();
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  const auto confirmed_by = [&](ClusterId asker) {
+    const Recall recall{{Scenario::kLog, asker, primary.view().settings.id}, "dr"};
+    const Callee owner = AnyoneAt(primary.view().Find(scenario.Owner(primary).id())->link_address);
+    return scenario.Attempt(scenario.dr().admin().network().Call(owner, recall))->confirmed;
+  };
+  const ClusterId dr = scenario.dr().view().settings.id;
+  EXPECT_EQ(confirmed_by(dr), last);
+  EXPECT_EQ(confirmed_by(ClusterId{Raw(dr) + 1}), 0);
 }
 
 TEST(LostEnd, IsNotHeldAgainstAPeerThatWasRemovedMeanwhile) {

@@ -92,6 +92,32 @@ TEST(RejoinWithUnreadableRows, ExportsTheEntriesBeforeItFails) {
   EXPECT_EQ(user.exported_writes(), 10);
 }
 
+// With no peer, the log expects to trim such entries. But a deposed log trims nothing.
+TEST(RejoinWithNoPeer, ALostExtentThatTheTablesHoldCanBeGivenUp) {
+  Plan plan = ShortExtentsAndNoTables();
+  plan.sites = MakePlan(Topology::kFanOut, {1, 2}).sites;
+  plan.sites[2].ships_to.clear();
+  plan.engine.buffer_bytes = 16 * kKiB;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& far = scenario.site("far");
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.world().fabric().Cut("primary", "dr");
+  for (size_t i = 0; i < kWrites; ++i) {
+    scenario.AwaitWatermark(scenario.Write(), "far");
+  }
+  scenario.world().fabric().Cut("primary", "far");
+  user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
+  const DirectoryState state = StateOf(scenario, far);
+  ASSERT_LE(state.segments.at(2).last, state.checkpoints.back().low);
+  Lose(far, state.segments.at(2).extent);
+  scenario.RunFor(10s);
+  const auto rejoin = [&] { return scenario.Attempt(user.Rejoin(far, scenario.dr(), true)); };
+  ASSERT_FALSE(rejoin().ok());
+  ASSERT_TRUE(Accept(scenario, far, kLog, AcceptedLoss::kTail).ok());
+  EXPECT_TRUE(rejoin().ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutReseed, RejoinBesideALoss, testing::Bool());
 
 }  // namespace

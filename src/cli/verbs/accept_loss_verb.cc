@@ -19,6 +19,7 @@ class AcceptLossVerb : public Verb {
   int Run() override {
     Admin admin(path_);
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
+    if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
     std::erase_if(logs, [this](const LogStatus& log) {
       return !log.has_lost || (log_ && *log_ != Raw(log.id));
     });
