@@ -12,6 +12,6 @@ deposed log never trims.
 
 **Test** `RejoinWithNoPeer.ALostExtentThatTheTablesHoldCanBeGivenUp`.
 
-**Wrong guesses** The first test used a former primary whose peer was removed, and passed without the fix.
+**Wrong guesses** The first tests passed without the fix. Just after a start nothing is fading yet, so the loss was declared for a moment, or trimmed.
 
 **Cost** A deposed site rebuilds a few minutes more of log after a disk's loss.

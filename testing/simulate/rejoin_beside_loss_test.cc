@@ -95,26 +95,25 @@ TEST(RejoinWithUnreadableRows, ExportsTheEntriesBeforeItFails) {
 // With no peer, the log expects to trim such entries. But a deposed log trims nothing.
 TEST(RejoinWithNoPeer, ALostExtentThatTheTablesHoldCanBeGivenUp) {
   Plan plan = ShortExtentsAndNoTables();
-  plan.sites = MakePlan(Topology::kFanOut, {1, 2}).sites;
-  plan.sites[2].ships_to.clear();
-  plan.engine.buffer_bytes = 16 * kKiB;
+  plan.engine.buffer_bytes = 4 * kKiB;
   Scenario scenario(plan);
   Operator user(scenario);
-  Site& far = scenario.site("far");
+  Site& old = scenario.primary();
   scenario.AwaitWatermark(scenario.Write());
   scenario.world().fabric().Cut("primary", "dr");
-  for (size_t i = 0; i < kWrites; ++i) {
-    scenario.AwaitWatermark(scenario.Write(), "far");
-  }
-  scenario.world().fabric().Cut("primary", "far");
+  user.Complete("peer remove", [&] { return user.RemovePeer(old, "dr"); });
+  scenario.Write(kWrites);
   user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
-  const DirectoryState state = StateOf(scenario, far);
+  scenario.world().fabric().Heal();
+  scenario.Await("its deposal", [&] { return scenario.Status(old).role == Role::kDeposed; });
+  const DirectoryState state = StateOf(scenario, old);
   ASSERT_LE(state.segments.at(2).last, state.checkpoints.back().low);
-  Lose(far, state.segments.at(2).extent);
-  scenario.RunFor(10s);
-  const auto rejoin = [&] { return scenario.Attempt(user.Rejoin(far, scenario.dr(), true)); };
+  Lose(old, state.segments.at(2).extent);
+  // By now it has looked at what it could trim.
+  scenario.RunFor(30s);
+  const auto rejoin = [&] { return scenario.Attempt(user.Rejoin(old, scenario.dr(), true)); };
   ASSERT_FALSE(rejoin().ok());
-  ASSERT_TRUE(Accept(scenario, far, kLog, AcceptedLoss::kTail).ok());
+  ASSERT_TRUE(Accept(scenario, old, kLog, AcceptedLoss::kTail).ok());
   EXPECT_TRUE(rejoin().ok());
 }
 
