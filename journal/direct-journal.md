@@ -19,7 +19,7 @@ a profile of all cores showed none of them above 0.2 µs a write.
 | A killed process's write is still in flight when its successor reuses the journal. | That write keeps its file open, and so a lock on it, which the successor waits for. |
 | An acknowledged tail cannot be written. | It stays readable, the copy takes no more, and the journal's side is not reused. A disk near its reserve has no tails. |
 | The file was cut from outside. | The tail is dropped, since a hole would make the copy look whole. |
-| The file system waits for a stalled disk while the loop submits. | After a submit of 50 ms, threads write for a minute. The first such stall does hold up the loop. |
+| The file system waits for a stalled disk while the loop submits. | The kernel's workers [begin each write](bugs/stalled-disk-holds-up-the-loop.md). At first the loop did, and turned to threads only after a stall. |
 
 **The price.** A node that is killed *and* loses its journal lacks its last second of appends, as it always did after a power cut.
 A node that is killed on a disk that something else has just filled takes no part in takeovers until there is room.

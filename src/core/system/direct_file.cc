@@ -12,12 +12,6 @@
 namespace harbor {
 namespace {
 
-// A file system may wait for a stalled disk just to note the time of a write, and so hold up the
-// loop. Threads then do the writing for a while.
-constexpr Duration kLongestSubmit = 50ms;
-constexpr Duration kThreadsAfterStall = 1min;
-thread_local Instant threads_until;
-
 struct alignas(SyncedFile::kPageBytes) Page {
   std::array<char, SyncedFile::kPageBytes> bytes;
 };
@@ -45,7 +39,7 @@ class DirectFile final : public SyncedFile, public std::enable_shared_from_this<
   Task<Done> Write(uint64_t offset, BytesView bytes) override {
     HARBOR_CHECK(!in_flight_ && offset % kPageBytes == 0);
     auto* loop = dynamic_cast<AsioLoop*>(Loop::current);
-    if (!usable_ || loop == nullptr || Now() < threads_until || !Submit(offset, bytes)) {
+    if (!usable_ || loop == nullptr || !Submit(offset, bytes)) {
       return fallback_->Write(offset, bytes);
     }
     if (!watch_) watch_.emplace(loop->context(), ring_.ring_fd);
@@ -61,10 +55,11 @@ class DirectFile final : public SyncedFile, public std::enable_shared_from_this<
     const size_t size = Padded(bytes.size());
     if (pages_.size() * kPageBytes < size) pages_ = std::vector<Page>(size / kPageBytes);
     std::memset(data() + bytes.copy(data(), bytes.size()), 0, size - bytes.size());
-    io_uring_prep_write(io_uring_get_sqe(&ring_), descriptor_, data(), size, offset);
-    const Instant start = Now();
+    io_uring_sqe* const write = io_uring_get_sqe(&ring_);
+    io_uring_prep_write(write, descriptor_, data(), size, offset);
+    // Otherwise this thread begins it, and ext4 may wait for a stalled disk just to note the time.
+    io_uring_sqe_set_flags(write, IOSQE_ASYNC);
     usable_ = in_flight_ = io_uring_submit(&ring_) == 1;
-    if (Now() - start > kLongestSubmit) threads_until = Now() + kThreadsAfterStall;
     return in_flight_;
   }
 

@@ -4,6 +4,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include "core/system/asio_loop.h"
@@ -61,6 +62,28 @@ TEST(DirectFile, EachWriteThatPassesTheCacheIsAlsoSynced) {
     EXPECT_EQ(flags & O_DSYNC, O_DSYNC);
   }
   if (direct == 0) GTEST_SKIP() << "this file system has no direct writes";
+}
+
+// The system counts a block for the thread that took it through the file system, which may wait for
+// a stalled disk on the way.
+TEST(DirectFile, TheLoopsThreadDoesNoPartOfAWrite) {
+  const auto blocks_written = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_oublock;
+  };
+  const ScratchFolder scratch;
+  AsioLoop loop;
+  PosixDisk disk(scratch / "data");
+  const auto plain = disk.Open("file", true);
+  plain->Write(0, Bytes(kPage, '-'));
+  plain->Sync();
+  const auto file = disk.OpenSynced("file");
+  const auto before = blocks_written();
+  for (int i = 0; i < 20; ++i) {
+    loop.Run(file->Write(0, "x"));
+  }
+  EXPECT_EQ(blocks_written(), before);
 }
 
 TEST(DirectFile, WorksWhereIoUringIsForbidden) {
