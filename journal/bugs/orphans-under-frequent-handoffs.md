@@ -1,15 +1,17 @@
-# Orphaned copies were thought to outlast frequent handoffs (they do not)
+# Orphaned copies outlasted many sweeps under frequent handoffs
 
-**Found by** a model reading the limits that the journal listed.
+**Found by** a model running the simulator: seeds 105981 and 119374, on ad6a3b2.
 
-**Showed** Nothing. With an orphan on each of 30 nodes and a new owner every 10 s, all were gone after 16 owners.
+**Showed** An orphaned copy of a landing stream, or of a table, was still there two minutes after all was healed. Both seeds have about 30 nodes, and so low a threshold for slow disks that logs move every 10 to 40 s.
 
-**Cause** Each owner's sweep begins at a random node, so none is passed over for good. An owner that lasts under 2 s looks only at the log's holders.
+**Cause** The sweep lists one node every 2 s, and each owner began at a random one. So short-lived owners drew nodes by chance, and the last orphan had no bound on its life. It only wasted space.
 
-**Fix** None was needed.
+**Fix** A new owner begins at the node whose turn it is by the cluster's steady time, and makes up the three turns before. Owners that follow each other within a few seconds then make one round.
 
-**Test** `Orphans.AreSweptThoughNoOwnerLastsForAWholeSweep`, which passed at once.
+**Test** `Orphans.AreSweptThoughNoOwnerLastsForAWholeSweep`: 30 nodes, with a new owner every 10 s, must be clean after 7 owners. It took 25 before. The two seeds pass with the fix on ad6a3b2, but that proves little, since they then take another course.
 
-**Wrong guesses** The first test made its orphans by losing deletions. Two owners swept those, so it showed little of the slow sweep.
+**Wrong guesses** That there was no bug: the test first allowed 100 owners, and passed.
 
-**Cost** None.
+Three tests had passed by the luck of the sweep's start. Two needed it to miss a certain node. The third showed that the balancer took its sample only from the disks that it knew of, and so moved copies needlessly in 3 of 30 seeds; it now samples all nodes.
+
+**Cost** Three more listings at each takeover. An owner that lasts under 2 s still looks only at the log's holders.

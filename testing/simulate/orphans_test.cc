@@ -15,7 +15,8 @@ auto Ask(Scenario& scenario, Node& node, Request request) {
   return scenario.Attempt(scenario.primary().admin().network().Call(callee, request));
 }
 
-// Most of the nodes hold nothing else of the log, so only the slow sweep looks at them.
+// Most of the nodes hold nothing else of the log, so only the slow sweep looks at them. It takes a
+// minute for 30 nodes, however many owners share that.
 TEST(Orphans, AreSweptThoughNoOwnerLastsForAWholeSweep) {
   Scenario scenario(QuietSite({1, 2}, 30));
   Site& site = scenario.primary();
@@ -44,6 +45,7 @@ TEST(Orphans, AreSweptThoughNoOwnerLastsForAWholeSweep) {
     std::erase_if(holders, is_swept);
   }
   EXPECT_GT(owners, 1);
+  EXPECT_LE(owners, 7);
   EXPECT_EQ(holders.size(), 0);
 }
 

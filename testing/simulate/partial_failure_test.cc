@@ -29,7 +29,11 @@ TEST(PartialFailure, AnOldAppendThatReachesAnUnfencedHolderIsNeverAcknowledged) 
                       message.method == AppendBlocks::kMethod && message.reply->ok();
         return Fate{};
       }
-      if (message.from.name == old.name()) return Fate{.delay = AppendsEntries(message) ? 4s : 0s};
+      if (message.from.name == old.name()) {
+        // Its sweep could tell it of the heir before the append arrives.
+        return Fate{.lost = message.method == ListCopies::kMethod,
+                    .delay = AppendsEntries(message) ? 4s : 0s};
+      }
       // The heir's deletion of the copy would stop the append too.
       const bool stops =
           message.method == FenceLog::kMethod || message.method == DeleteCopies::kMethod;

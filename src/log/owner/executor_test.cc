@@ -134,6 +134,10 @@ TEST_F(Pipelining, AnUnforeseenReadLeavesTheLoop) {
 
 TEST_F(Pipelining, TheNextBatchRunsWhileTheLastCommits) {
   Open();
+  // Otherwise a commit may be over by chance before another thread has run the next batch.
+  for (auto& [id, node] : rig_.nodes) {
+    node.machine.drive().sync_time = 20ms;
+  }
   const Position before = log_->entries.last();
   const auto first = Send(0, "warm", kMiB);
   const auto second = Send(0, "warm", kMiB);

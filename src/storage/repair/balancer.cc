@@ -139,13 +139,15 @@ Task<Balancer::ByNode> Balancer::FindEmptyDisks(const Shares& shares) {
   const ByNode doubted = FarBelow(Mean(disks), disks, kMargin, noise);
   if (doubted.empty()) co_return doubted;
 
-  ByNode sample = Sample(disks);
+  // A new owner knows only a few disks, which may happen to be the fuller ones.
+  ByNode sample = Sample(shares.bytes());
   std::set<NodeId> asked;
-  for (const auto& [node, bytes] : disks) {
+  for (const auto& [node, bytes] : shares.bytes()) {
     if (doubted.contains(node) || sample.contains(node)) asked.insert(node);
   }
   co_await surveyor_.Survey({asked.begin(), asked.end()});
   disks = KnownDisks(shares);
+  std::erase_if(sample, [&disks](const auto& disk) { return !disks.contains(disk.first); });
   for (auto& [node, bytes] : sample) {
     bytes = disks.at(node);
   }

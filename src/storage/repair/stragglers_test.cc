@@ -69,9 +69,15 @@ TEST(Stragglers, AHelperThatDiesAtAnyReplyLeavesTheWritersBytes) {
       return Fate{.lost = true};
     };
     rig.Evict(rig.HolderOf(log, 0));
-    ASSERT_TRUE(rig.Heals(2min)) << fatal;
+    // Nothing marks the helper down here, so no survey can succeed until it is back.
+    const auto rebuilt = [&] {
+      return !rig.catalog.replaced.empty() && rig.Degraded() == 0 &&
+             rig.repair->health().bytes_to_rebuild == 0;
+    };
+    ASSERT_TRUE(rig.world.RunUntil(rebuilt, 2min)) << fatal;
     if (died != nullptr) rig.Start(*died);
     ASSERT_TRUE(rig.Whole()) << fatal;
+    ASSERT_TRUE(rig.Heals()) << fatal;
     if (died != nullptr) continue;
     EXPECT_GT(fatal, 6);
     break;

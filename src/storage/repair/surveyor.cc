@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/checksum.h"
+
 namespace harbor {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr Duration kRetryPause = 250ms;
 constexpr Duration kSweepPause = 2s;
 constexpr Duration kPausePerExtent = 100us;
 constexpr int kSweepSlowdown = 10;
+// Of the sweep, which may have passed between the last owner's last step and this one's first.
+constexpr size_t kStepsOfATakeover = 4;
 
 }  // namespace
 
@@ -34,20 +38,33 @@ Task<> Surveyor::SurveyNewcomers() {
   }
 }
 
+// The node before those whose turn it is by the cluster's time. So a new owner goes on about where
+// the last one stopped, and short-lived owners still get round all nodes.
+NodeId Surveyor::SweptBeforeTakeover() const {
+  const std::map<NodeId, Member>& members = cluster_.view().members;
+  if (members.empty()) return {};
+  const uint64_t steps = cluster_.clock().Steady() / (kSweepPause / 1ms) - kStepsOfATakeover;
+  const uint64_t place = (steps + (Mix(Raw(catalog_.ids().log())) >> 32)) % members.size();
+  return std::next(members.begin(), static_cast<ptrdiff_t>(place))->first;
+}
+
 // One node at a time at a fixed pace, so a larger cluster takes longer but works no harder.
 // Draining nodes are in every round, since an operator is waiting for them to be empty.
 Task<> Surveyor::Sweep() {
-  auto last = static_cast<NodeId>(Random());
   co_await Sleep(kSweepPause);
-  while (true) {
+  NodeId last = SweptBeforeTakeover();
+  for (size_t steps = kStepsOfATakeover;; steps = 1) {
     const std::map<NodeId, Member>& members = cluster_.view().members;
-    const auto next = members.upper_bound(last);
-    if (!members.empty()) last = (next == members.end() ? members.begin() : next)->first;
+    for (; steps > 0 && !members.empty(); --steps) {
+      const auto next = members.upper_bound(last);
+      last = (next == members.end() ? members.begin() : next)->first;
+      Doubt(last);
+    }
     std::vector<NodeId> nodes;
     for (const auto& [id, member] : members) {
       const bool doubted = doubted_.erase(id) > 0 || !cluster_.Healthy(id) || ledger_.DiskFails(id);
       if (!member.Alive()) continue;
-      if (id == last || doubted || member.duty == Duty::kDraining) nodes.push_back(id);
+      if (doubted || member.duty == Duty::kDraining) nodes.push_back(id);
     }
     co_await Survey(std::move(nodes));
     co_await Sleep(kSweepSlowdown * Pause(kSweepPause / kSweepSlowdown));

@@ -27,6 +27,7 @@ class Surveyor {
   };
 
   Task<> SurveyNewcomers();
+  NodeId SweptBeforeTakeover() const;
   Task<> Sweep();
   Task<> SurveyBatch(std::span<const NodeId> nodes);
   void Compare(NodeId node, std::span<const Expected> expected, const CopyList& list);
