@@ -15,5 +15,4 @@ makes up the turns since. Unchecked copies are asked for again.
 **Wrong guesses** A place in the directory would change a stored format. Going back a fixed time at each takeover repeats work, and misses longer
 gaps.
 
-**Cost** A new message, `repair.place`. If those three nodes and the owner all restart together, the turns that fell in the outage wait for the next
-period.
+**Cost** A new message, `repair.place`. It missed the turns of a whole site's outage, and [has given way](scrub-forgets-an-outage.md) to a place in the directory.

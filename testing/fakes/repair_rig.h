@@ -41,6 +41,12 @@ class MemoryCatalog final : public Catalog {
     }
   }
 
+  WallMs scrubbed_through() const override { return scrubbed_through_ms_; }
+  Task<> RecordScrub(WallMs through_ms) override {
+    co_await Sleep(commit_time);
+    scrubbed_through_ms_ = through_ms;
+  }
+
   ExtentTable extents;
   std::vector<Extent> open_extents;
   std::set<CopyId> fading;
@@ -53,6 +59,7 @@ class MemoryCatalog final : public Catalog {
 
  private:
   CopyIds& ids_;
+  WallMs scrubbed_through_ms_ = WallNow();
 };
 
 class RepairRig : public StoreRig {

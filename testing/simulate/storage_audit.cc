@@ -11,7 +11,7 @@ std::string NameOf(const CopyId& id) {
   return fmt::format("{}/{}-{}.{}", Raw(id.log), Raw(id.epoch), id.serial, Raw(id.kind));
 }
 
-Task<std::vector<Bytes>> ReadCopies(Site& site, const Extent& extent) {
+Task<std::vector<Bytes>> ReadCopies(Site& site, const Extent& extent, uint64_t size) {
   std::vector<Bytes> copies;
   std::set<NodeId> nodes;
   for (const Holder& holder : extent.holders) {
@@ -21,14 +21,14 @@ Task<std::vector<Bytes>> ReadCopies(Site& site, const Extent& extent) {
       Fail(Fault::kUnavailable, "{} should not hold {}", node.name(), NameOf(holder.copy));
     }
     copies.push_back(co_await site.admin().network().Call(AnyoneAt(node.machine.address()),
-                                                          ReadBlocks{holder.copy, 0, kWholeCopy}));
+                                                          ReadBlocks{holder.copy, 0, size}));
   }
   co_return copies;
 }
 
 Task<> CheckTable(Site& site, const Extent& extent) {
   const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
-  const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
+  const std::vector<Bytes> copies = co_await ReadCopies(site, extent, kWholeCopy);
   for (size_t i = 0; i < copies.size(); ++i) {
     if (copies[i].size() != extent.length || !layout.FormatOf(i).Intact(0, copies[i]) ||
         layout.CopyChecksum(copies[i]) != extent.checksums.at(i)) {
@@ -38,8 +38,9 @@ Task<> CheckTable(Site& site, const Extent& extent) {
 }
 
 // The stripes that k+m holders have, which must reach the extent's recorded length.
-Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent) {
-  const std::vector<Bytes> copies = co_await ReadCopies(site, extent);
+Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent,
+                                        uint64_t size = kWholeCopy) {
+  const std::vector<Bytes> copies = co_await ReadCopies(site, extent, size);
   for (size_t i = 0; i < copies.size(); ++i) {
     if (!ParseBlock(copies[i], {extent.id, 0}, extent.BlockAt(i))) {
       Fail(Fault::kCorrupt, "copy {} of {} does not start with its block", i, NameOf(extent.id));
@@ -63,9 +64,10 @@ Task<std::vector<Stripe>> ReadFullWidth(Site& site, const Extent& extent) {
   co_return stripes;
 }
 
-Task<> CheckExtent(Site& site, const Extent& extent) {
+// What a copy has past the end of a sealed extent is of no use to anyone.
+Task<> CheckExtent(Site& site, const Extent& extent, bool sealed) {
   if (extent.id.kind == StreamKind::kTable) co_return co_await CheckTable(site, extent);
-  co_await ReadFullWidth(site, extent);
+  co_await ReadFullWidth(site, extent, sealed ? extent.length : kWholeCopy);
 }
 
 using Copies = std::set<std::pair<NodeId, CopyId>>;
@@ -114,7 +116,7 @@ Task<> AuditStorage(Site& site, LogId log) {
   }
   Gather<> checks;
   for (const Extent& extent : extents) {
-    checks.Add(0, CheckExtent(site, extent));
+    checks.Add(0, CheckExtent(site, extent, state.extents.Find(extent.id).has_value()));
   }
   while (auto check = co_await checks.Next()) {
     *check->result;

@@ -30,6 +30,8 @@ Directory::Directory(LogContext& context, DirectoryState state, std::optional<Ex
 
 Task<> Directory::Establish() {
   context_.establishing = {.open_length = state().open->length};
+  if (state_->scrubbed_through_ms == 0)
+    state_->scrubbed_through_ms = context_.cluster.clock().Steady();
   co_await MoveToNewExtent(NoEdits());
   context_.establishing.reset();
   scope_.Spawn(CommitEdits());

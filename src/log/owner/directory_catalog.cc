@@ -33,6 +33,12 @@ Task<> DirectoryCatalog::Narrow(CopyId extent, BlockSet kept) {
   co_await directory_.Commit({.narrow = Edit::Narrow{extent, kept.to_ullong()}}).Get();
 }
 
+Task<> DirectoryCatalog::RecordScrub(WallMs through_ms) {
+  // It would leave a torn stripe at the directory's end, for no urgent reason.
+  if (!writable() || context_.LacksNodes()) co_return;
+  co_await directory_.Commit({.scrubbed_through_ms = through_ms}).Get();
+}
+
 Task<bool> DirectoryCatalog::Vet(NodeId node, const CopyList& list) {
   return VetCopies(context_, directory_.state(), node, list);
 }

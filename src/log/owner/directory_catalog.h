@@ -21,6 +21,8 @@ class DirectoryCatalog final : public Catalog {
   bool Fading(const CopyId& extent) const override;
   Task<> Replace(CopyId extent, size_t index, Holder holder, Draft draft) override;
   Task<> Narrow(CopyId extent, BlockSet kept) override;
+  WallMs scrubbed_through() const override { return directory_.state().scrubbed_through_ms; }
+  Task<> RecordScrub(WallMs through_ms) override;
   bool writable() const override { return context_.writable && !context_.closed; }
   Task<bool> Vet(NodeId node, const CopyList& list) override;
 

@@ -142,9 +142,10 @@ struct Edit {
   std::optional<History> history;
   std::optional<Widening> widening;
   std::optional<ClusterId> sole_source;
+  std::optional<WallMs> scrubbed_through_ms;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
-                sole_source);
+                sole_source, scrubbed_through_ms);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -170,6 +171,7 @@ struct DirectoryState {
   std::map<ClusterId, Position> trimmed_for;  // How far it was trimmed on each peer's word.
   std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
   ClusterId sole_source{};  // The cluster that shipped all of the last term, or 0 if unknown.
+  WallMs scrubbed_through_ms = 0;  // See Catalog.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -194,7 +196,7 @@ struct DirectoryState {
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
-                sole_source);
+                sole_source, scrubbed_through_ms);
 };
 
 }  // namespace harbor

@@ -29,6 +29,11 @@ class Catalog {
   // Commits that an extent with extra holders keeps only the k+m at these places.
   virtual Task<> Narrow(CopyId extent, BlockSet kept) = 0;
 
+  // The steady time through which the background scrub has taken every turn, or 0 if unknown.
+  virtual WallMs scrubbed_through() const = 0;
+  // Commits that, unless too few nodes are up.
+  virtual Task<> RecordScrub(WallMs through_ms) = 0;
+
   // Whether this owner may delete copies now. Drafts and the copies listed above are never garbage.
   virtual bool writable() const = 0;
   // Whether a node's other copies are. They may show instead that the log has missed writes.

@@ -57,15 +57,4 @@ struct CheckCopy {
   HARBOR_FIELDS(extent, index);
 };
 
-// Has a node remember how far a log's background scrub has come, for the log's next owner. Yields
-// the furthest that it has been told since it started, or 0.
-struct KeepScrubPlace {
-  static constexpr std::string_view kMethod = "repair.place";
-  using Reply = WallMs;
-
-  LogId log{};
-  WallMs through_ms = 0;  // In the cluster's steady time.
-  HARBOR_FIELDS(log, through_ms);
-};
-
 }  // namespace harbor

@@ -4,9 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "cluster/members/placement.h"
 #include "core/base/checksum.h"
-#include "storage/repair/messages.h"
 
 namespace harbor {
 namespace {
@@ -14,8 +12,6 @@ namespace {
 constexpr Duration kLongestTick = 10s;
 // Finding whose turn comes next walks the whole catalog.
 constexpr int64_t kWalksPerPeriod = 256;
-constexpr size_t kKeepers = 3;
-constexpr CallOptions kKeeperOptions{Priority::kFlush, 2s};
 
 // From 0 to 1. Steps of the golden ratio spread any run of serials evenly.
 double PhaseOf(const CopyId& id) {
@@ -42,8 +38,7 @@ Task<> ScrubRound::Run() {
   while (!clock.agreed()) {
     co_await Sleep(tick_);
   }
-  through_ms_ = co_await RecallPlace();
-  SharePlace();
+  through_ms_ = catalog_.scrubbed_through() != 0 ? catalog_.scrubbed_through() : clock.Steady();
   while (true) {
     const WallMs now_ms = clock.Steady();
     through_ms_ = std::clamp(through_ms_, now_ms - period_ms_, now_ms);
@@ -77,13 +72,15 @@ Task<> ScrubRound::TakeTurn(CopyId id, WallMs turn_ms) {
     }
   }
   through_ms_ = turn_ms;
-  SharePlace();
+  has_moved_on_ = true;
+  co_await RecordPlace();
 }
 
 Task<> ScrubRound::WaitUntil(WallMs steady_ms) {
   while (cluster_.clock().Steady() < steady_ms) {
     co_await Sleep(tick_);
     co_await CheckAgain();
+    co_await RecordPlace();
   }
 }
 
@@ -98,7 +95,7 @@ Task<> ScrubRound::CheckAgain() {
   const auto finished = [this](const auto& entry) {
     return entry.second.unchecked.empty() && !scrubber_.AwaitsRepair(entry.first);
   };
-  if (std::erase_if(unfinished_, finished) > 0) SharePlace();
+  if (std::erase_if(unfinished_, finished) > 0) has_moved_on_ = true;
 }
 
 // Yields the holders left unchecked. One that hangs must not hold up the round for each of its
@@ -118,40 +115,17 @@ Task<std::vector<Holder>> ScrubRound::CheckThoseFit(Extent extent, std::vector<H
   co_return unchecked;
 }
 
-std::vector<NodeId> ScrubRound::Keepers() const {
-  std::vector<NodeId> nodes;
-  for (const auto& [id, member] : cluster_.view().members) {
-    if (member.Alive()) nodes.push_back(id);
-  }
-  const uint64_t shuffle = Raw(catalog_.ids().log());
-  std::ranges::sort(nodes, {}, [shuffle](NodeId id) { return RingPlace(id, shuffle); });
-  nodes.resize(std::min(nodes.size(), kKeepers));
-  return nodes;
-}
-
-// If all have restarted, the round goes on from now.
-Task<WallMs> ScrubRound::RecallPlace() {
-  const WallMs now_ms = cluster_.clock().Steady();
-  Gather<WallMs> places;
-  for (const NodeId node : Keepers()) {
-    places.Add(0, cluster_.Call(node, KeepScrubPlace{catalog_.ids().log()}, kKeeperOptions));
-  }
-  WallMs furthest_ms = 0;
-  while (auto place = co_await places.Next()) {
-    if (place->result.ok()) furthest_ms = std::max(furthest_ms, *place->result);
-  }
-  co_return furthest_ms == 0 ? now_ms : std::min(furthest_ms, now_ms);
-}
-
 // What is unfinished goes with this owner, so the next must take those turns again.
-void ScrubRound::SharePlace() {
+Task<> ScrubRound::RecordPlace() {
+  if (Now() < next_record_at_ || !std::exchange(has_moved_on_, false)) co_return;
   WallMs through_ms = through_ms_;
   for (const auto& [id, left] : unfinished_) {
     through_ms = std::min(through_ms, left.turn_ms - 1);
   }
-  for (const NodeId node : Keepers()) {
-    (void)cluster_.Call(node, KeepScrubPlace{catalog_.ids().log(), through_ms}, kKeeperOptions);
-  }
+  if (through_ms == catalog_.scrubbed_through()) co_return;
+  next_record_at_ = Now() + tick_;
+  // If it fails, the log is closing.
+  std::ignore = co_await Try(catalog_.RecordScrub(through_ms));
 }
 
 }  // namespace harbor

@@ -5,7 +5,7 @@
 namespace harbor {
 
 // Checks every copy of a log once in a period. Each extent has a fixed turn in the period, by the
-// cluster's steady time, so neither new extents nor new owners put it off. A few nodes remember
+// cluster's steady time, so neither new extents nor new owners put it off. The catalog records
 // how far the round has come, and a new owner makes up the turns since.
 class ScrubRound {
  public:
@@ -25,9 +25,7 @@ class ScrubRound {
   Task<> WaitUntil(WallMs steady_ms);
   Task<> CheckAgain();
   Task<std::vector<Holder>> CheckThoseFit(Extent extent, std::vector<Holder> holders);
-  std::vector<NodeId> Keepers() const;
-  Task<WallMs> RecallPlace();
-  void SharePlace();
+  Task<> RecordPlace();
 
   Cluster& cluster_;
   Catalog& catalog_;
@@ -35,7 +33,9 @@ class ScrubRound {
   Scrubber& scrubber_;
   const int64_t period_ms_;
   const Duration tick_;
-  WallMs through_ms_ = 0;  // Every turn until then has been taken.
+  WallMs through_ms_ = 0;      // Every turn until then has been taken.
+  bool has_moved_on_ = false;  // Since the place was recorded.
+  Instant next_record_at_{};
   std::map<CopyId, Unfinished> unfinished_;
   Scope scope_;
 };

@@ -49,7 +49,6 @@ RepairWorker::RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& stor
       outflow_([&gauge] { return gauge.busy(); }) {
   server.Handle<RebuildCopies>([this](auto request) { return Rebuild(std::move(request)); });
   server.Handle<CheckCopy>([this](auto request) { return Check(std::move(request)); });
-  server.Handle<KeepScrubPlace>([this](auto request) { return KeepPlace(request); });
 }
 
 Task<RebuildReply> RepairWorker::Rebuild(RebuildCopies request) {
@@ -140,12 +139,6 @@ Task<> RepairWorker::Store(Holder holder, uint64_t offset, Bytes bytes) {
       co_await cluster_.Call(holder.node, append, kStoreOptions);
     }
   } while (at < size);
-}
-
-Task<WallMs> RepairWorker::KeepPlace(KeepScrubPlace request) {
-  WallMs& place = scrub_places_[request.log];
-  place = std::max(place, request.through_ms);
-  co_return place;
 }
 
 Task<bool> RepairWorker::Check(CheckCopy request) {

@@ -24,7 +24,6 @@ class RepairWorker {
   Task<> StoreAll(const RebuildCopies& request, uint64_t offset, std::vector<Bytes> pieces);
   Task<> Store(Holder holder, uint64_t offset, Bytes bytes);
 
-  Task<WallMs> KeepPlace(KeepScrubPlace request);
   Task<bool> Check(CheckCopy request);
   Task<> CheckTable(const Extent& extent, size_t index);
   Task<> CheckBlocks(const Extent& extent, size_t index);
@@ -36,7 +35,6 @@ class RepairWorker {
   Intake intake_;
   ByteWindow outflow_;
   uint64_t bytes_rebuilt_ = 0;
-  std::map<LogId, WallMs> scrub_places_;
   Credit accepted_{64};  // Rebuilds that wait or run.
   Credit running_{0};
 };
