@@ -1,5 +1,6 @@
 """A log that the operator has given up does not keep the others from being promoted."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -37,3 +38,35 @@ def test_a_standby_is_promoted_after_one_of_its_logs_was_given_up(start_pair, mo
     new = pair.client("dr")
     assert new.call("GET", keys[1]) == b"paid"
     assert [new.call("SET", key, "again") for key in keys.values()] == ["OK", "OK"]
+
+
+def test_a_log_that_is_half_seeded_can_be_given_up_and_blocks_no_promotion(start_pair, init_site):
+    pair = start_pair(primary=3, dr=14, logs=2, link_rtt_ms=2, settings={"log.retention": "0"})
+    third = init_site("third", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 2)
+    third.start_all()
+    old = pair.client("primary")
+    keys = {old.call("HARBOR.POSITION", key)[0]: key for key in map(str, range(20))}
+    old.call("SET", keys[1], "paid")
+    old.pipeline([("SET", f"{{{keys[0]}}}{i}", os.urandom(10_000)) for i in range(2000)])
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+    pair.run("primary", "peer", "add", "third", "--peer-config", third.config,
+             "--rate", "50KiB/s", "--no-wait")
+
+    def only_log_0_is_seeding():
+        logs = third.status()["logs"]
+        return [log["seeding"] for log in logs] == [True, False] and logs[1]["last"]
+
+    wait_until(only_log_0_is_seeding)
+    pair.kill(*pair.names("primary"))
+    give_up = ("accept-loss", "--empty", "--log", 0, "--yes")
+    assert "accept-loss --empty --log 0" in third.run("promote", "--yes", expect=1).stderr
+    third.run(*give_up)
+    assert "log 0: " in third.run("promote", "--yes", expect=1).stderr
+    new = third.client()
+    assert new.call("GET", keys[1]) == b"paid" and new.call("SET", keys[1], "again") == "OK"
+
+    wait_until(lambda: third.status()["logs"][0]["has_lost"])
+    third.run(*give_up)
+    assert new.call("SET", keys[0], "again") == "OK"
+    assert new.call("GET", f"{{{keys[0]}}}0") is None

@@ -2,8 +2,10 @@
 
 #include "cluster/members/landing_streams.h"
 #include "log/owner/collection.h"
+#include "log/owner/formats.h"
 #include "mirror/messages.h"
 #include "storage/blocks/messages.h"
+#include "testing/simulate/lost_extents.h"
 #include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
 
@@ -124,6 +126,22 @@ TEST(Landing, WhatLandedOutlivesBothOwnersAndThePrimary) {
   Operator user(scenario);
   user.Complete("promote", [&] { return user.Promote(scenario.dr(), false); });
   EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
+}
+
+TEST(Landing, WhatLandedIsKeptWhenALossAfterItIsAccepted) {
+  Scenario scenario(QuietPair());
+  Site& dr = scenario.dr();
+  AwaitLanding(scenario);
+  const Position last = LandUncollected(scenario);
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.Owner(dr).machine.Crash();
+  // As if later entries had been lost with another stream.
+  auto pointer = UnpackMeta<Pointer>(dr.etcd().Get(PointerKey(kLog)).value);
+  pointer.committed = last + 10;
+  dr.etcd().Apply({.put = {{PointerKey(kLog), PackMeta(pointer)}}});
+  EXPECT_EQ(*Accept(scenario, dr, kLog, AcceptedLoss::kTail), last);
+  scenario.Owner(dr).machine.LosePower();
+  EXPECT_EQ(scenario.ReadAll(dr), last);
 }
 
 TEST(Landing, WhatLandedIsReadBelowFullWidth) {

@@ -134,9 +134,13 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool ma
          "etcd, and let one primary seed it",
          id);
   }
-  if (!log.whole) Fail(Fault::kRefused, "log {} is still being seeded", id);
-  if (log.end.position == 0 && !may_be_empty) {
-    Fail(Fault::kRefused, "log {} has received nothing yet: it is still to be seeded", id);
+  if (!log.whole || (log.end.position == 0 && !may_be_empty)) {
+    Fail(
+        Fault::kRefused,
+        "log {0} {1}. If its source is gone for good, `harbor accept-loss --empty --log {0}` gives "
+        "it up",
+        id,
+        log.whole ? "has received nothing yet: it is still to be seeded" : "is still being seeded");
   }
   if (!log.writable) {
     Fail(Fault::kRefused, "too few nodes are up for log {} to write a stripe; add nodes", id);
@@ -159,7 +163,22 @@ void RequireCutGivenUp(const RoleChange& change, bool force) {
        is_intact ? ". To keep every entry instead, discard its export and add --force" : "");
 }
 
-Task<> CheckLogs(RoleChange& change, const Logs& logs) {
+// Half of a seed must never be served. Such a log closes itself, as any that was not seen does.
+Task<> LeaveOutGivenUpSeeds(Site& site, Logs& logs) {
+  for (size_t i = logs.ids.size(); i-- > 0 && logs.ids.size() > 1;) {
+    const LogId log = logs.ids[i];
+    if (logs.open[i].whole || !co_await WasGivenUp(site, log)) continue;
+    logs.waiting[log] = fmt::format(
+        "log {0}: its seed was never finished; empty it with `harbor accept-loss --empty --log "
+        "{0}`",
+        Raw(log));
+    logs.ids.erase(logs.ids.begin() + i);
+    logs.open.erase(logs.open.begin() + i);
+  }
+}
+
+Task<> CheckLogs(RoleChange& change, Logs& logs, bool needs_all) {
+  if (!needs_all) co_await LeaveOutGivenUpSeeds(change.site(), logs);
   const Reign latest = LatestReign(logs.open);
   for (size_t i = 0; i < logs.ids.size(); ++i) {
     // A log may have had no entry before the cut.
@@ -305,7 +324,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     done.reign = LatestReign(logs.open);
     co_return co_await Report(site, std::move(done), logs.ids, logs);
   }
-  co_await CheckLogs(change, logs);
+  co_await CheckLogs(change, logs, needs_all);
   if (was_cut && !consistent) RequireCutGivenUp(change, options.force);
   Promotion plan = co_await Plan(change, logs.open, consistent);
   if (consistent && !change.unfinished().going_back) co_await RehearseCut(site, plan);
@@ -322,7 +341,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     if (!consistent) settings.cut_ms = 0;
   });
   co_await Describe(site, logs, needs_all);
-  co_await CheckLogs(change, logs);
+  co_await CheckLogs(change, logs, needs_all);
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs.open, consistent);
   if (consistent) {

@@ -1,6 +1,7 @@
 #include "cli/operate/given_up.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
+#include "cluster/members/landing_streams.h"
 #include "node/messages.h"
 
 namespace harbor {
@@ -21,19 +22,20 @@ class AcceptLossVerb : public Verb {
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
     std::erase_if(logs, [this](const LogStatus& log) {
-      return !log.has_lost || (log_ && *log_ != Raw(log.id));
+      return !(log.has_lost || IsUnfilled(log)) || (log_ && *log_ != Raw(log.id));
     });
     if (logs.empty()) {
       fmt::print("No log is waiting for lost data.\n");
       return kExitSuccess;
     }
+    if (IsUnfilled(logs.front())) return GiveUpSeed(admin, logs.front().id);
     for (const LogStatus& log : logs) {
       const bool is_needless = LossOf(log) > std::max(log.remedy, AcceptedLoss::kTail);
       fmt::print(
           "Log {}: {}\n", Raw(log.id),
           is_needless ? "it loses every key with --empty, which it does not need" : log.problem);
     }
-    if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
+    RequireYes();
 
     for (const LogStatus& log : logs) {
       admin.Run(NoteGivenUp(admin.site(), log.id));
@@ -55,6 +57,25 @@ class AcceptLossVerb : public Verb {
   }
 
  private:
+  void RequireYes() const {
+    if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
+  }
+
+  // Any standby's logs begin so, and only the operator knows that no source will come.
+  bool IsUnfilled(const LogStatus& log) const {
+    return empty_ && log_ && log.open && !log.has_lost && !IsLandingStream(log.id) &&
+           log.role != Role::kPrimary && (log.seeding || log.last == 0);
+  }
+
+  int GiveUpSeed(Admin& admin, LogId log) const {
+    fmt::print("Log {}: it has not been seeded, so a promotion would lose all its keys\n",
+               Raw(log));
+    RequireYes();
+    admin.Run(NoteGivenUp(admin.site(), log));
+    fmt::print("Log {} no longer holds up a promotion.\n", Raw(log));
+    return kExitSuccess;
+  }
+
   // One log's advice to use --empty must not cost another its keys.
   AcceptedLoss LossOf(const LogStatus& log) const {
     const bool empties = empty_ && (log_ || log.remedy == AcceptedLoss::kWholeLog);

@@ -234,9 +234,10 @@ Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeer
   } else if (!is_enough || !GoBackToEnd(search.found.state)) {
     NoteLoss(context, "too little of it is left to go on from", AcceptedLoss::kWholeLog);
   } else {
+    const Position kept = *search.found.state.rewind_to;
+    if (kept == 0 || kept < search.found.state.SealedEnd().position) landed.clear();
     spdlog::warn("log {} ends at {}, as an operator agreed", Raw(context.claim.log()),
-                 *search.found.state.rewind_to);
-    landed.clear();
+                 landed.empty() ? kept : last);
     co_return std::move(search.found);
   }
   co_return std::nullopt;

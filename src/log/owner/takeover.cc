@@ -73,14 +73,15 @@ Task<Writer> OpenEmpty(LogContext& context) {
 }
 
 // `open` is an empty extent that may be stale.
-Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<Chunk> tail) {
-  LogStripe stripe{.chunks = std::move(tail)};
+Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<LogStripe> tail) {
   if (!open->Sound()) open = co_await OpenEmpty(context);
-  while (true) {
-    stripe.whole = open->Whole().to_ullong();
-    if (stripe.chunks.empty() || co_await open->Append(PackStripe(stripe))) co_return open;
+  for (size_t stored = 0; stored < tail.size();) {
+    tail[stored].whole = open->Whole().to_ullong();
+    if (co_await open->Append(PackStripe(tail[stored++]))) continue;
     open = co_await OpenEmpty(context);
+    stored = 0;
   }
+  co_return open;
 }
 
 Task<std::vector<Unpacked>> UnpackLanded(std::vector<Chunk> landed) {
@@ -246,7 +247,19 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   }
   // Only going back may drop what was found.
   HARBOR_CHECK(segment.last == last || goes_back);
-  auto open = co_await OpenWithTail(context, std::move(early), std::move(tail));
+  std::vector<LogStripe> stripes;
+  if (!tail.empty()) stripes.push_back({.chunks = std::move(tail)});
+  // Going back ends the grant, and the landers then let go of these.
+  if (goes_back) {
+    for (Chunk& chunk : std::exchange(found.landed, {})) {
+      if (chunk.first <= segment.last) {
+        chunk = PlainChunk(*Slice(RunOf(chunk), segment.last + 1, chunk.last));
+      }
+      Extend(segment, chunk);
+      stripes.push_back({.chunks = {std::move(chunk)}});
+    }
+  }
+  auto open = co_await OpenWithTail(context, std::move(early), std::move(stripes));
   segment.extent = open->extent().id;
   state.open = open->extent();
   context.committed = state.committed =
