@@ -15,9 +15,14 @@ void TellHeirs(Cluster& cluster, NodeId dead, const MetaStore::Record& record) {
     }
   }
   for (const NodeId heir : heirs) {
-    // A call is sent at once. If it is lost, the relay follows.
-    std::ignore = cluster.Call(heir, News{view.settings.generation, record}, {Priority::kCommit});
+    Tell(cluster, heir, record);
   }
+}
+
+void Tell(Cluster& cluster, NodeId node, const MetaStore::Record& record) {
+  // A call is sent at once.
+  std::ignore =
+      cluster.Call(node, News{cluster.settings().generation, record}, {Priority::kCommit});
 }
 
 Task<Empty> HearNews(Cluster& cluster, News news) {

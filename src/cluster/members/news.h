@@ -16,6 +16,8 @@ struct News {
 
 // Sends the record that marks `dead` down to those who inherit from it.
 void TellHeirs(Cluster& cluster, NodeId dead, const MetaStore::Record& record);
+// Sends a record to one node, without waiting. If it is lost, the relay follows.
+void Tell(Cluster& cluster, NodeId node, const MetaStore::Record& record);
 Task<Empty> HearNews(Cluster& cluster, News news);
 
 }  // namespace harbor

@@ -5,10 +5,23 @@
 #include <set>
 
 #include "cluster/members/health.h"
+#include "cluster/members/news.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/record_check.h"
+#include "core/runtime/future.h"
 
 namespace harbor {
+namespace {
+
+// Until the heir knows too, each of the two sends clients to the other.
+Task<> TellHeirOnceSeen(Cluster& cluster, LogId log, Owner next) {
+  while (cluster.view().OwnerOf(log).epoch < next.epoch) {
+    co_await cluster.changed().Wait();
+  }
+  Tell(cluster, next.node, cluster.view().records().at(OwnerKey(log)));
+}
+
+}  // namespace
 
 Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
   const View& view = cluster.view();
@@ -80,9 +93,13 @@ Task<> Claim::Confirm() {
 
 Task<> Claim::HandTo(NodeId node) {
   const Owner next{node, Epoch{Raw(epoch_) + 1}};
+  // The watch may bring the new record before the commit returns.
+  Gather<void> told;
+  told.Add(0, TellHeirOnceSeen(*cluster_, log_, next));
   co_await cluster_->Commit({.expect = {{OwnerKey(log_), owner_revision_}},
                              .put = {{OwnerKey(log_), PackMeta(next)}},
                              .get = {OwnerKey(log_)}});
+  if (cluster_->view().OwnerOf(log_).epoch >= next.epoch) co_await told.Next();
 }
 
 std::vector<Move> PlanMoves(const View& view, bool balance) {
