@@ -314,6 +314,22 @@ TEST(Verify, NamesTheKeyThatDiffersInOneByte) {
   }
 }
 
+Result<> VerifyStandbysThatKeep(Filter ours, Filter theirs) {
+  Plan plan = MakePlan(Topology::kFanOut);
+  plan.sites[1].filter = std::move(ours);
+  plan.sites[2].filter = std::move(theirs);
+  Scenario scenario(plan);
+  Operator user(scenario);
+  scenario.Write(100);
+  AwaitMirrored(scenario, scenario.primary());
+  return scenario.Attempt(user.Verify(scenario.dr(), scenario.site("far")));
+}
+
+TEST(Verify, ComparesOnlyTheKeysThatBothFiltersKeep) {
+  EXPECT_TRUE(VerifyStandbysThatKeep({{"a", "b"}}, {{"a", "unused"}}).ok());
+  EXPECT_TRUE(IsRefused(VerifyStandbysThatKeep({{"a"}}, {{"b"}}), "no keys in common"));
+}
+
 TEST(Commands, ALongJobOutlastsTwoOwners) {
   Scenario scenario(QuietSite({1, 2}, 6));
   Site& site = scenario.primary();
