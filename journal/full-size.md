@@ -13,7 +13,7 @@ to time out before a new one was made.
 | Before | 3.6 | 3.8 | 4.2 |
 | With `TCP_USER_TIMEOUT` of 3 s | 0.7 | 0.5 | 0.9 |
 
-The other option was to ping every busy connection that falls silent. It needs code and a timer, and was not built.
+The other option was to ping every busy connection that falls silent. It needs code and a timer, and was not built. The socket option [later gave way](bugs/thin-link-never-catches-up.md) to a watch of our own.
 
 ## A silent DR machine cost 3.2 to 3.5 s
 

@@ -9,6 +9,8 @@ namespace {
 
 // How long a connection may stay silent after a call has timed out and a ping has been sent.
 constexpr Duration kPingLimit = 1s;
+// It passes in steps, so that a pause of this process uses up only one.
+constexpr int kPingSteps = 4;
 constexpr Duration kBulkIdleLimit = 15s;
 constexpr Duration kUrgentIdleLimit = 2min;
 
@@ -105,9 +107,13 @@ class RpcCaller::Connection final : public RpcConnection {
   void Ping() {
     if (ping_timer_) return;
     SendSignal(FrameKind::kPing);
-    const Instant sent = loop_.Now();
-    ping_timer_ = loop_.At(sent + kPingLimit, [this, sent] {
+    AwaitPong(loop_.Now(), kPingSteps);
+  }
+
+  void AwaitPong(Instant sent, int steps) {
+    ping_timer_ = loop_.At(loop_.Now() + kPingLimit / kPingSteps, [this, sent, steps] {
       ping_timer_.reset();
+      if (steps > 1) return AwaitPong(sent, steps - 1);
       if (channel_->last_heard() < sent) Drop(Error(Fault::kTimeout, "the connection fell silent"));
     });
   }

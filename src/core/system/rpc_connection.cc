@@ -38,13 +38,17 @@ void RpcConnection::OnSecured() {
   OnTrusted();
 }
 
+void RpcConnection::ShowProgress() {
+  if (channel_->last_heard() - last_progress_shown_ < kShowProgressEvery) return;
+  last_progress_shown_ = channel_->last_heard();
+  SendSignal(FrameKind::kPong);
+}
+
 void RpcConnection::OnBytes(BytesView bytes) {
   while (!bytes.empty()) {
     std::optional<WireMessage> message = reader_.Next(bytes);
     if (!message) {
-      if (channel_->last_heard() - last_progress_shown_ < kShowProgressEvery) return;
-      last_progress_shown_ = channel_->last_heard();
-      SendSignal(FrameKind::kPong);
+      ShowProgress();
     } else if (message->kind == FrameKind::kPing) {
       SendSignal(FrameKind::kPong);
     } else if (message->kind != FrameKind::kPong) {

@@ -43,6 +43,8 @@ class RpcConnection : private TlsChannel::User {
  private:
   void OnSecured() override;
   void OnBytes(BytesView bytes) override;
+  void OnPartOfRecord() override { ShowProgress(); }
+  void ShowProgress();
   bool Fill(Bytes& out, size_t limit) override { return writer_.Fill(out, limit); }
 
   FrameReader reader_;

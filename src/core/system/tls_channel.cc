@@ -1,8 +1,10 @@
 #include "core/system/tls_channel.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
@@ -23,6 +25,7 @@ constexpr size_t kPlainBytesPerWrite = kBurstBytes - kKiB;
 // TCP's own retries back off, and would notice a healed network late.
 constexpr Duration kRedialAfter = 1s;
 constexpr Duration kUnacknowledgedLimit = 3s;
+constexpr int kLooksPerLimit = 12;
 // One AES-GCM key is good for some 2^24 records (RFC 8446, 5.5), and OpenSSL does not count them.
 constexpr size_t kWritesPerKey = 4096;
 
@@ -42,12 +45,11 @@ void SetOptions(int socket) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   // Leaves the backlog with the user, who can still reorder it.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * kBurstBytes);
-  // Drops a connection that a partition has stalled, since its own retries would resume late.
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimit / 1ms);
   // Frees the connections of machines that have vanished.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set(IPPROTO_TCP, TCP_KEEPCNT, 2);
 }
 
 }  // namespace
@@ -186,6 +188,8 @@ void TlsChannel::Decrypt() {
       user_->OnBytes(BytesView(scratch.record.get(), count));
     } else if (SSL_get_error(ssl_.get(), count) != SSL_ERROR_WANT_READ) {
       FailTls();
+    } else {
+      user_->OnPartOfRecord();
     }
   }
 }
@@ -227,6 +231,10 @@ void TlsChannel::SendCiphertext() {
   if (unsent_.empty() || socket_full_) return;
   const ssize_t count =
       send(socket_.native_handle(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count > 0) {
+    bytes_sent_ += count;
+    WatchForStall();
+  }
   // Reading reports a broken connection, and first finds the alert that says why it broke.
   const bool broken = count < 0 && errno != EAGAIN && errno != EINTR;
   if (broken) shutdown(socket_.native_handle(), SHUT_RDWR);
@@ -242,6 +250,31 @@ void TlsChannel::SendCiphertext() {
     socket_full_ = false;
     Guarded(&TlsChannel::Write);
   });
+}
+
+void TlsChannel::WatchForStall() {
+  if (stall_watch_) return;
+  stall_watch_ = loop_.At(loop_.Now() + kUnacknowledgedLimit / kLooksPerLimit, [this] {
+    const auto self = shared_from_this();
+    stall_watch_.reset();
+    Guarded(&TlsChannel::LookForStall);
+  });
+}
+
+// Drops a connection that a partition has stalled, since TCP's own retries would resume late.
+// TCP_USER_TIMEOUT would also drop one whose window a slow proxy keeps closed, though the other end
+// says that bytes arrive.
+void TlsChannel::LookForStall() {
+  int unacknowledged = 0;
+  ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged);
+  const std::pair progress(bytes_sent_ - unacknowledged, last_heard_);
+  const bool moved = std::exchange(progress_, progress) != progress;
+  looks_without_progress_ = moved ? 0 : looks_without_progress_ + 1;
+  if (unacknowledged == 0) return;
+  // The stall began before the last look that saw progress.
+  if (looks_without_progress_ + 1 >= kLooksPerLimit)
+    Fail(Fault::kUnreachable, "Connection timed out");
+  WatchForStall();
 }
 
 void TlsChannel::FailTls() {
@@ -276,6 +309,12 @@ void TlsChannel::Break(const Error& why) {
 void TlsChannel::Close() {
   user_ = nullptr;
   loop_.Cancel(redial_);
+  if (stall_watch_) loop_.Cancel(*std::exchange(stall_watch_, std::nullopt));
+  if (socket_.is_open()) {
+    // Otherwise the kernel would go on trying to deliver the rest for minutes.
+    const int limit_ms = kUnacknowledgedLimit / 1ms;
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, sizeof limit_ms);
+  }
   error_code ignored;
   std::ignore = socket_.close(ignored);
 }

@@ -23,6 +23,8 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
    public:
     virtual void OnSecured() = 0;
     virtual void OnBytes(BytesView bytes) = 0;
+    // Part of a record has come. On a slow link the rest may take seconds.
+    virtual void OnPartOfRecord() {}
     // Appends what is to be sent, stopping at about `limit` bytes. Returns whether there is more.
     virtual bool Fill(Bytes& out, size_t limit) = 0;
     // The last call.
@@ -64,6 +66,8 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   void Write();
   void Encrypt(BytesView plain);
   void SendCiphertext();
+  void WatchForStall();
+  void LookForStall();
   // Runs a step, and turns its Error into OnClosed.
   void Guarded(void (TlsChannel::*step)());
   void Break(const Error& why);
@@ -78,6 +82,11 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   std::string expected_host_;
   Loop::TimerId redial_{};
   Instant last_heard_;
+  std::optional<Loop::TimerId> stall_watch_;  // While the socket may have bytes in flight.
+  uint64_t bytes_sent_ = 0;
+  // At the last look: the bytes that had been acknowledged, and `last_heard_`.
+  std::pair<uint64_t, Instant> progress_;
+  int looks_without_progress_ = 0;
   BytesView received_;  // Ciphertext that OpenSSL has yet to take.
   Bytes unsent_;        // Ciphertext that the socket has yet to take.
   bool secured_ = false;

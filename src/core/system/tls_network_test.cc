@@ -25,12 +25,15 @@ class Relay {
   void LoseConnections() { lost_ = pairs_.size(); }
   size_t accepted() const { return pairs_.size(); }
 
+  // Of each connection and direction, every 2 ms. At first that is about 1 MB a second.
+  size_t step_bytes = 2048;
+
  private:
-  // Moves about 1 MB a second.
-  static void Forward(tcp::socket& from, tcp::socket& to) {
-    std::array<char, 2048> buffer;
-    if (from.available() > 0) {
-      to.send(boost::asio::buffer(buffer, from.receive(boost::asio::buffer(buffer))));
+  void Forward(tcp::socket& from, tcp::socket& to) const {
+    std::vector<char> buffer(step_bytes);
+    boost::system::error_code closed;
+    if (from.available(closed) > 0) {
+      to.send(boost::asio::buffer(buffer, from.receive(boost::asio::buffer(buffer))), 0, closed);
     }
   }
 
@@ -247,6 +250,36 @@ TEST_F(TlsNetworkTest, ASlowLinkDoesNotCostTheConnection) {
   EXPECT_TRUE(FailedWith(Call(relay.address(), Echo{}, {.timeout = 1ms}), Fault::kTimeout));
   EXPECT_TRUE(FailedWith(loop_.Run(large.Outcome()), Fault::kUnavailable, "does not serve"));
   EXPECT_EQ(relay.accepted(), 1);
+}
+
+// The relay takes seconds over one record of TLS, and its window stays closed for longer still.
+class AVerySlowLink : public TlsNetworkTest {
+ protected:
+  AVerySlowLink() {
+    EXPECT_EQ(*Call(relay_.address(), Echo{"before"}), "before");
+    relay_.step_bytes = 16;
+    large_ = client_.Send(AnyoneAt(relay_.address()), "none", Bytes(kMiB, 'x'), kPatient);
+  }
+
+  void ExpectItArrivesAfter(Duration slow_time) {
+    loop_.At(Now() + slow_time, [this] { relay_.step_bytes = 2048; });
+    EXPECT_TRUE(FailedWith(loop_.Run(large_.Outcome()), Fault::kUnavailable, "does not serve"));
+  }
+
+  Relay relay_{loop_, node_->port};
+  Future<Bytes> large_;
+};
+
+TEST_F(AVerySlowLink, OutlastsAClosedWindow) { ExpectItArrivesAfter(5s); }
+
+TEST_F(AVerySlowLink, OutlastsAPing) {
+  EXPECT_TRUE(FailedWith(Call(relay_.address(), Echo{}, {.timeout = 1ms}), Fault::kTimeout));
+  ExpectItArrivesAfter(1500ms);
+}
+
+TEST_F(AVerySlowLink, IsGivenUpOnceItStops) {
+  loop_.At(Now() + 1s, [this] { relay_.LoseConnections(); });
+  EXPECT_TRUE(FailedWith(loop_.Run(large_.Outcome()), Fault::kUnreachable, "timed out"));
 }
 
 TEST_F(TlsNetworkTest, IdleBulkConnectionsClose) {
