@@ -7,16 +7,6 @@
 #include "testing/simulate/settle.h"
 
 namespace harbor::simulate {
-namespace {
-
-bool HasRecordedEnds(Site& site) {
-  return std::ranges::any_of(LogsAndStreams(site.view()), [&](LogId log) {
-    const Bytes pointer = site.etcd().Get(PointerKey(log)).value;
-    return !pointer.empty() && UnpackMeta<Pointer>(pointer).ends.has_value();
-  });
-}
-
-}  // namespace
 
 Story::Story(Deployment& deployment)
     : deployment_(deployment),
@@ -245,12 +235,9 @@ void Story::LoseEtcd(Site& site) {
   Faults faults(deployment_, Faults::Limits::kLostEtcd);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 3s));
-  // An entry that was never committed may be shown below full width, and only etcd remembers that.
-  if (!HasRecordedEnds(site)) {
-    faults.WipeEtcd(site);
-    if (rng_.Chance(0.5)) faults.Disaster(site, site.nodes().front());
-    Struggle("recover", recover);
-  }
+  faults.WipeEtcd(site);
+  if (rng_.Chance(0.5)) faults.Disaster(site, site.nodes().front());
+  Struggle("recover", recover);
   faults.Heal();
   CompleteRecovery(site, recover);
 }
@@ -263,7 +250,7 @@ void Story::LoseEtcdAfterUnseenLosses(Site& site) {
   Faults faults(deployment_, Faults::Limits::kNoNewMachines);
   StartLoadAndFaults(faults);
   deployment_.RunFor(rng_.Between(0s, 3s));
-  if (!HasRecordedEnds(site)) faults.WipeEtcd(site);
+  faults.WipeEtcd(site);
   deployment_.RunFor(rng_.Between(0s, 3s));
   faults.Heal();
   deployment_.RunFor(5s);
