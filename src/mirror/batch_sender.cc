@@ -113,18 +113,19 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
 Task<> BatchSender::Send() {
   LogEntries& log = open_log_.entries;
   const History& history = open_log_.state().history;
+  const auto last = [&] { return open_log_.context.unsure.SureThrough(log.last()); };
   Instant last_sent{};
   while (true) {
     while (WindowIsFull()) {
       co_await window_changed_.Wait();
     }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
-    if (terms_->next > log.last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
+    if (terms_->next > last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
       co_return;
     co_await GatherBatch(last_sent);
     Credit::Loan large_turn;
     if (log.SeemsLargeAt(terms_->next)) large_turn = co_await link_.AwaitLargeTurn();
-    if (terms_->next > log.last()) continue;
+    if (terms_->next > last()) continue;
 
     Batch batch{terms_->route, history.IdAt(terms_->next - 1), *history.At(terms_->next),
                 terms_->filter};
@@ -137,7 +138,7 @@ Task<> BatchSender::Send() {
     }
     size_t raw_bytes = 0;
     last_sent = Now();
-    batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, log.last()), raw_bytes);
+    batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, last()), raw_bytes);
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.reign = ReignOf(open_log_);

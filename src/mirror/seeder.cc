@@ -39,6 +39,7 @@ Filled Fill(SeedRows piece, BytesView from, const Snapshot& snapshot, size_t byt
 Task<std::shared_ptr<const Snapshot>> WholeSnapshot(OpenLog& open_log) {
   auto snapshot = co_await open_log.applier.SnapshotFrom(open_log.entries.last());
   CheckWhole(open_log, snapshot->applied().position);
+  open_log.context.unsure.RequireNone();
   co_return snapshot;
 }
 

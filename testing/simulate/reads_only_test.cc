@@ -117,6 +117,24 @@ TEST(ReadsOnly, ALargeTornStripeThatIsShownIsKeptInEtcd) {
   scenario.Finish();
 }
 
+TEST(ReadsOnly, APrimaryShipsAllButTheStripeThatItWithholds) {
+  Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
+  plan.sites[0].nodes = 3;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.world().fabric().Cut("primary", "dr");
+  const Position last = scenario.Write(3);
+  TearAndRestart(scenario, site, 1);
+  scenario.world().fabric().Heal();
+  scenario.dr().BootStopped();
+  scenario.AwaitWatermark(last);
+  scenario.RunFor(20s);
+  ASSERT_GT(scenario.Status(site).last, last);
+  EXPECT_EQ(scenario.ReadAll(scenario.dr()), last);
+  scenario.Finish();
+}
+
 class UnsureKeysOfAStandby : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Landing, UnsureKeysOfAStandby, testing::Bool());
 

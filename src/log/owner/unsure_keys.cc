@@ -77,6 +77,7 @@ void UnsureKeys::Note(const Run& run, RowKeys& rows) {
     if (IsBookkeeping(effect.kind)) return;
     rows.insert(RowKey(RowKind::kString, effect.key));
     rows.insert(RowKey(RowKind::kHash, effect.key));
+    first_ = std::min(first_, run.first);
     last_ = std::max(last_, run.last);
   });
 }
@@ -87,6 +88,7 @@ void UnsureKeys::Publish() {
     all.insert(stream.rows.begin(), stream.rows.end());
   }
   if (!rows_) since_ = Now();
+  if (all.empty()) first_ = UINT64_MAX;
   rows_ = all.empty() ? nullptr : std::make_shared<const RowKeys>(std::move(all));
 }
 

@@ -21,6 +21,8 @@ class UnsureKeys {
 
   // Since when there have been any.
   std::optional<Instant> since() const { return rows_ ? std::optional(since_) : std::nullopt; }
+  // How far a log that ends at `last` may be shipped, since a peer would show them.
+  Position SureThrough(Position last) const { return rows_ ? std::min(last, first_ - 1) : last; }
   // Throws kUnavailable if there are any.
   void RequireNone() const;
   // Makes the reads that could meet one of them throw kUnavailable.
@@ -42,6 +44,7 @@ class UnsureKeys {
   RowKeys own_rows_;
   std::map<LogId, OfStream> streams_;
   std::shared_ptr<const RowKeys> rows_;  // All of them. Null if none. Other threads read it.
+  Position first_ = UINT64_MAX;
   Position last_ = 0;
   Instant since_;
 };

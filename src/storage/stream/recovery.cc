@@ -298,6 +298,8 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       ask(answer->tag, ok ? kAskAgainInterval : kRetryInterval);
       if (Now() < report_at) continue;
     }
+    // That answer, or an eviction, may have been the last that it needed.
+    if (judge.Decided()) break;
     const RecoveryWait wait = judge.Wait();
     if (waiting(wait) && wait.hopeless) co_return judge.TakeKept(/*gave_up=*/true);
     report_at = Now() + kReportInterval;
