@@ -286,7 +286,15 @@ void Crowd::Finish() {
   }
   verdict.ThrowIfBroken();
   for (Site& site : deployment_.sites()) {
-    deployment_.Await(site.name() + "'s catching up", [&] { return KeysOf(site) == keys; });
+    deployment_.Await(site.name() + "'s catching up", [&] {
+      // An expired hash may be swept meanwhile. None of the keys checked above expires.
+      const std::set<Bytes> now = KeysOf(leader);
+      const auto is_kept = [&](const Bytes& key) {
+        return now.contains(key) || !(first_.contains(key) || acknowledged_.contains(key));
+      };
+      return std::ranges::includes(keys, now) && std::ranges::all_of(keys, is_kept) &&
+             KeysOf(site) == now;
+    });
   }
 }
 
