@@ -179,6 +179,32 @@ TEST_P(Jump, UnderWhichTheStandbyBootedSpoilsNeitherLagNorAPromotion) {
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
 }
 
+TEST_P(Jump, OfTheStandbyExpiresNoKeyAtAPromotionThoughItsOwnerHasChanged) {
+  for (const bool before_the_disaster : {false, true}) {
+    Clocks clocks;
+    Site& dr = clocks.dr();
+    if (before_the_disaster) {
+      clocks.Skew(dr, GetParam());
+      clocks.Restart(dr, /*new_boot=*/true);
+      clocks.RunFor(kLongestClockTrial);
+    }
+    clocks.SetFor(clocks.primary(), "token", 30s);
+    clocks.SetFor(clocks.primary(), "lease", 1h);
+    clocks.RunFor(3s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    clocks.Skew(dr, GetParam());
+    clocks.Restart(dr, /*new_boot=*/false);
+    clocks.RunFor(57s);
+    EXPECT_NEAR(clocks.Status(dr).staleness_ms.value_or(0), 60'000, 2000);
+    ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
+    EXPECT_FALSE(clocks.Has(dr, "token"));
+    clocks.Restart(dr, /*new_boot=*/false);
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
+    clocks.ExpectKeysExpireOnTime(dr, GetParam());
+  }
+}
+
 // The last boot finds the logs' times a day from the clocks, with no record of why.
 TEST_P(Jump, UnderWhichThePrimaryBootedLeavesItsLogsWorking) {
   for (const bool boots_again : {false, true}) {

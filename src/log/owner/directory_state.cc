@@ -167,6 +167,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.narrow) ApplyNarrow(*this, *edit.narrow, loose);
   if (edit.origin) origin = *edit.origin;
   if (edit.sole_source) sole_source = *edit.sole_source;
+  if (edit.lead_ms) lead_ms = edit.lead_ms;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

@@ -9,6 +9,7 @@ namespace {
 
 // Heartbeats and a handoff leave smaller gaps than this.
 constexpr int64_t kLeastDoubtedMs = 5000;
+constexpr int64_t kStoredLeadSlackMs = kClockToleranceMs / 2;
 
 }  // namespace
 
@@ -19,13 +20,30 @@ LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entrie
       opened_at_(harbor::Now()),
       end_when_opened_ms_(entries.end().time_ms) {}
 
-int64_t LogClock::TermLead() const {
+bool LogClock::IsOwn(const Term& term) const {
   const Settings& bound = directory_.state().settings;
+  return bound.role == Role::kPrimary && term.era == bound.era;
+}
+
+void LogClock::HearLead(int64_t lead_ms) {
+  heard_lead_ms_ = lead_ms;
+  const DirectoryState& state = directory_.state();
+  const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs;
+  if (!is_news || state.settings.role != Role::kStandby) return;
+  if (!storing_lead_ || storing_lead_->ready())
+    storing_lead_ = directory_.Commit({.lead_ms = lead_ms});
+}
+
+int64_t LogClock::TermLead() const {
   const Term& term = NextTerm();
-  const bool own = bound.role == Role::kPrimary && term.era == bound.era;
+  const bool own = IsOwn(term);
   const int64_t lead = own ? term.lead_ms : term.LeadIn(context_.cluster.settings().clock_steps_ms);
+  std::optional<int64_t> measured = heard_lead_ms_;
+  if (const auto stored = directory_.state().lead_ms; stored && !measured && !IsOwn(LastTerm())) {
+    measured = *stored - (own ? term.doubted_ms : 0);
+  }
   // Two sites' dates say how their times compare, unless a measurement shows one to be wrong.
-  return heard_lead_ms_ && !ClocksAgree(*heard_lead_ms_, lead) ? *heard_lead_ms_ : lead;
+  return measured && !ClocksAgree(*measured, lead) ? *measured : lead;
 }
 
 LogClock::Times LogClock::Wanted() const {
@@ -48,13 +66,15 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
   const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
-  const bool own = last.era == directory_.state().settings.era;
+  const int64_t by_steady =
+      IsOwn(last) ? last.lead_ms + last.doubted_ms : directory_.state().lead_ms.value_or(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
-  const int64_t claimed = own ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
+  const int64_t claimed = std::min(by_date, by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (const std::optional<SiteTime> peer = clock.Peer()) {
     const int64_t ahead = clock.Civil() - peer->civil_ms;
-    return {std::max(least, ahead > kClockToleranceMs ? claimed - ahead : claimed)};
+    const int64_t by_peer = (IsOwn(last) ? claimed : by_date) - ahead;
+    return {std::max(least, ahead > kClockToleranceMs ? std::min(claimed, by_peer) : claimed)};
   }
   if (!clock.OnTrial()) return {std::max(least, claimed)};
   // A pause since the boot is beyond doubt.
@@ -103,7 +123,8 @@ Task<> LogClock::Align(WallMs reached_ms) {
   term.clock_steps_ms = context_.cluster.settings().clock_steps_ms;
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());
-  co_await directory_.Commit({.term = std::move(term)}).Get();
+  const int64_t lead_ms = term.lead_ms + term.doubted_ms;
+  co_await directory_.Commit({.term = std::move(term), .lead_ms = lead_ms}).Get();
   heard_lead_ms_.reset();
 }
 

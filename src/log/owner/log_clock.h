@@ -27,8 +27,9 @@ class LogClock {
   // The age of the last entry, unless nothing tells it.
   std::optional<int64_t> StalenessMs() const;
 
-  // The lead over this cluster's steady time, as a source has measured it.
-  void HearLead(int64_t lead_ms) { heard_lead_ms_ = lead_ms; }
+  // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
+  // heir may be promoted without hearing from any.
+  void HearLead(int64_t lead_ms);
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
   // before `reached_ms`, it must first call Align, in the log's turn, which starts another.
   bool Aligned(WallMs reached_ms) const;
@@ -40,6 +41,7 @@ class LogClock {
     int64_t doubted_ms = 0;
   };
 
+  bool IsOwn(const Term& term) const;
   int64_t TermLead() const;
   Times Wanted() const;
   Times AfterBoot(bool idle_since_boot) const;
@@ -53,6 +55,7 @@ class LogClock {
   const Instant opened_at_;
   const WallMs end_when_opened_ms_;
   std::optional<int64_t> heard_lead_ms_;
+  std::optional<Future<>> storing_lead_;
 };
 
 }  // namespace harbor
