@@ -149,11 +149,15 @@ void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& lo
   }
 }
 
+// Bytes are charged only at their turn, so a conversation that ends meanwhile leaves no debt.
 Task<> PeerLink::Spend(uint64_t bytes_per_second, size_t bytes) {
   if (std::exchange(bytes_per_second_, bytes_per_second) != bytes_per_second) budget_ = {};
-  const Instant turn = budget_.next();
-  budget_.Charge(Now(), bytes, bytes_per_second);
+  if (bytes_per_second == 0) co_return;
+  const Instant asked = Now();
+  const Mutex::Guard first_in_line = co_await spending_.Lock();
+  const Instant turn = std::max(asked, budget_.next());
   if (turn > Now()) co_await SleepUntil(turn);
+  budget_.Charge(turn, bytes, bytes_per_second);
 }
 
 }  // namespace harbor

@@ -80,6 +80,7 @@ class PeerLink {
   std::optional<Location> door_;
   uint64_t bytes_per_second_ = 0;
   Pace budget_;
+  Mutex spending_;
   Credit large_batches_{3, 6};
   std::map<LogId, EarlyProbe> early_probes_;
   Scope scope_;
