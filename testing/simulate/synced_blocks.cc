@@ -38,12 +38,13 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
 }
 
 bool SyncedBlocks::IsRightlySealed(const Extent& extent,
-                                   const std::function<uint64_t(const Holder&)>& on_disk) const {
+                                   const std::function<uint64_t(const Holder&)>& on_disk) {
   const size_t whole = std::ranges::count_if(extent.holders, [&](const Holder& holder) {
-    const auto found = lengths_.find({holder.copy, holder.node});
     if (holder.copy != extent.id) return true;
-    return (found != lengths_.end() && found->second >= extent.length) ||
-           on_disk(holder) >= extent.length;
+    uint64_t& length = lengths_[{holder.copy, holder.node}];
+    // It is remembered, since a later directory may name the extent after that disk was wiped.
+    if (length < extent.length) length = std::max(length, on_disk(holder));
+    return length >= extent.length;
   });
   return whole >= extent.code.width();
 }

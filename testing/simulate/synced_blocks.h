@@ -15,8 +15,7 @@ class SyncedBlocks {
   std::vector<Stripe> Add(Code of_site, NodeId node, const AppendBlocks& append);
   // Whether k+m of its holders have confirmed all of it, or are rebuilt ones.
   // `on_disk` gives the synced length of a copy, since a power cut may have swallowed the answer.
-  bool IsRightlySealed(const Extent& extent,
-                       const std::function<uint64_t(const Holder&)>& on_disk) const;
+  bool IsRightlySealed(const Extent& extent, const std::function<uint64_t(const Holder&)>& on_disk);
 
  private:
   // The blocks of stripes that too few holders have confirmed, by extent and offset.
