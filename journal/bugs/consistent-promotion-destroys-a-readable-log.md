@@ -14,6 +14,7 @@ every entry that it keeps, and a refusal would leave it no way on but a reseed.
 
 **Test** `ConsistentPromotion.IsRefusedIfALogCouldNotBeBuiltAgain`.
 
-**Wrong guesses** Asking each holder to check its copy would have been less code, but refuses an extent whose scattered damage still decodes.
+**Wrong guesses** The first fix read the entries as a shipper does. A second tester showed that they then came from memory, while a peer was behind.
+Asking each holder to check its copy would have been less code, but refuses an extent whose scattered damage still decodes.
 
 **Cost** A consistent promotion reads what it replays twice. One new message. Damage in the seconds between the check and the replay is not caught.

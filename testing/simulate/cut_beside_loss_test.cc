@@ -3,14 +3,19 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/blocks/messages.h"
 #include "testing/simulate/lost_extents.h"
 #include "testing/simulate/operator.h"
 
 namespace harbor::simulate {
 namespace {
 
-TEST(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
-  Plan plan = MakePlan(Topology::kPair, {1, 2});
+// The parameter says whether the log still has those entries in memory, for a peer that is behind.
+class ConsistentPromotion : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(InMemory, ConsistentPromotion, testing::Bool());
+
+TEST_P(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
+  Plan plan = MakePlan(Topology::kChain, {1, 2});
   plan.logs = 2;
   plan.options.open_log.extent_bytes = kKiB;
   plan.options.open_log.retention = 24h;
@@ -19,6 +24,7 @@ TEST(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
   Scenario scenario(plan);
   Site& dr = scenario.dr();
   Operator user(scenario);
+  scenario.world().fabric().Cut("dr", "far");
   const auto write = [&](size_t count) {
     for (size_t i = 0; i < count; ++i) {
       scenario.AwaitWatermark(scenario.Write());
@@ -40,7 +46,15 @@ TEST(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
     return segment.first > rewound.checkpoints.back().low;
   });
   ASSERT_TRUE(replayed != state.segments.end() && replayed->last < cut);
-  Lose(dr, replayed->extent);
+  if (GetParam()) {
+    scenario.intercept = [&](const Scenario::Message& message) {
+      const bool reads = message.method == ReadRanges::kMethod && !message.reply;
+      return Scenario::Fate{.lost = reads &&
+                                    Unpack<ReadRanges>(message.request).copy == replayed->extent};
+    };
+  } else {
+    Lose(dr, replayed->extent);
+  }
   ASSERT_GE(scenario.ReadAll(dr), last);
 
   const Result<> refused = scenario.Attempt(user.Promote(dr, true));

@@ -169,6 +169,19 @@ WallMs LogEntries::TimeOf(Position position) const {
                                 : Locate(position).segment.first_time_ms;
 }
 
+Task<> LogEntries::CheckStored(Position from, Position through) {
+  for (from = std::max(from, first()); from <= std::min(through, stored());) {
+    const LogExtent holding = Locate(from);
+    for (uint64_t offset = 0; offset < holding.extent.length;) {
+      const auto stripes =
+          co_await ReadStripes(context_.cluster, holding.extent, offset, kFullCommitBytes,
+                               Priority::kRead, context_.ReportDamage());
+      offset = stripes.back().next_offset;
+    }
+    from = holding.segment.last + 1;
+  }
+}
+
 Task<std::vector<RunPtr>> LogEntries::Read(Position from, size_t byte_limit, Priority priority) {
   if (from < first()) {
     Fail(Fault::kNotFound, "position {} is trimmed; log {} starts at {}", from,

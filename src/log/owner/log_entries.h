@@ -28,6 +28,8 @@ class LogEntries {
   // Returns once all that the log has now is in its own extents.
   Task<> Store();
 
+  // Reads the whole of each extent that has any of these entries, whatever is in memory.
+  Task<> CheckStored(Position from, Position through);
   // As ServedLog::ReadLog.
   Task<std::vector<RunPtr>> Read(Position from, size_t byte_limit, Priority priority);
 

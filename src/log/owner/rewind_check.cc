@@ -32,9 +32,8 @@ Task<> ReadWhatRewindNeeds(OpenLog& open_log, Position last) {
   for (const CopyId& id : ExtentsOf(rewound.files)) {
     if (!kept.contains(id)) co_await ReadWholeTable(open_log.context, rewound.extents.at(id));
   }
-  for (Position read = rewound.checkpoints.back().low; read < last;) {
-    read = (co_await open_log.entries.Read(read + 1, kPieceBytes, Priority::kRead)).back()->last;
-  }
+  // The extent that has `last` is cut there, even if nothing is replayed.
+  co_await open_log.entries.CheckStored(std::min(rewound.checkpoints.back().low + 1, last), last);
 }
 
 }  // namespace
