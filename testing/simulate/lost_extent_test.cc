@@ -57,6 +57,7 @@ TEST(LostExtent, ALogGoesBackToBeforeEntriesThatNoTableHolds) {
   site.ledger(kLog).Fork(Epoch{Raw(FindLost(site, kLog)->epoch) + 1}, lost.first - 1);
   // The new owner's first heartbeat may follow.
   EXPECT_LE(*Accept(scenario, site, kLog, AcceptedLoss::kTail) - (lost.first - 1), 1);
+  EXPECT_GT(site.view().settings.losses, 0) << "so that clients' waits end";
   scenario.Finish();
 }
 

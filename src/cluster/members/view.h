@@ -65,12 +65,13 @@ struct Settings {
   std::optional<Filter> kept;
   // The logs that did not answer its last promotion, which so cannot tell whether they are filled.
   std::vector<LogId> unseen;
+  uint64_t losses = 0;  // Grows before a log goes on without data that clients may have written.
 
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
   HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
-                followed, clock_steps_ms, primaries, kept, unseen);
+                followed, clock_steps_ms, primaries, kept, unseen, losses);
 };
 
 enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };

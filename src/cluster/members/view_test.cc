@@ -25,10 +25,10 @@ TEST(EtcdRecords, GoldenBytes) {
                           9, {ClusterId{10}, 6, 11}};
   EXPECT_EQ(
       Hex(PackMeta(settings)),
-      "01dc00100304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c090");
-  // As earlier releases wrote it, without the peer's id and the last three fields.
+      "01dc00110304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c09000");
+  // As earlier releases wrote it, without the peer's id and the last four fields.
   Bytes without = PackMeta(settings);
-  without.resize(without.size() - 3);
+  without.resize(without.size() - 4);
   without.erase(1, 2);
   without.erase(31, 1);
   without[1] = '\x9d';

@@ -31,6 +31,19 @@ TEST_P(DroppedWrites, ARejoinEndsTheWaitsOfAConnectionThatUsedNoKey) {
   EXPECT_EQ(Wait(Connect()), ":1");
 }
 
+TEST_P(DroppedWrites, AnAcceptedLossEndsTheWaitsOfOlderConnections) {
+  Caller& idle = Connect();
+  Caller& writer = Connect();
+  writer.Ask("SET b 1;" + GetParam());
+  ++router.settings().losses;
+  router.Close(0);
+  router.Open(0);
+  router.log(0).SetWatermark("dr", 100);
+  EXPECT_THAT(writer.Replies(), StartsWith("-UNBLOCKED"));
+  EXPECT_THAT(Wait(idle), StartsWith("-UNBLOCKED"));
+  EXPECT_THAT(Connect().Ask("HARBOR.WAIT {b}x 50"), StartsWith("-ERR the key does not exist"));
+}
+
 TEST_P(DroppedWrites, AWaitIsNotSentOnToANodeThatKnowsNothingOfThem) {
   Caller& older = Connect();
   older.Ask("SET b 1");

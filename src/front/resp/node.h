@@ -19,20 +19,20 @@ struct Route {
 };
 
 // Grows whenever the cluster may have dropped writes that it had acknowledged.
-inline uint64_t DropsOf(const Settings& settings) { return settings.demotions; }
+inline uint64_t DropsOf(const Settings& settings) { return settings.demotions + settings.losses; }
 
 // While it lasts, no position of a log is used for a second entry.
 class Reign {
  public:
-  explicit Reign(const Settings& settings) : era_(settings.era), demotions_(settings.demotions) {}
+  explicit Reign(const Settings& settings) : era_(settings.era), drops_(DropsOf(settings)) {}
 
   bool EndedBy(const Settings& now) const {
-    return now.role == Role::kStandby || now.era != era_ || now.demotions != demotions_;
+    return now.role == Role::kStandby || now.era != era_ || DropsOf(now) != drops_;
   }
 
  private:
   uint64_t era_;
-  uint64_t demotions_;
+  uint64_t drops_;
 };
 
 // What a node's connections share.

@@ -15,9 +15,11 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
 }
 
 // Going back drops writes and uses their positions again. As in Redis, the connection ends.
-[[noreturn]] void RejectAfterRoleChange(Client& client) {
+[[noreturn]] void RejectAfterDrop(Client& client) {
   client.quitting = true;
-  Reject("UNBLOCKED the cluster's role has changed, and writes from before may have been dropped");
+  Reject(
+      "UNBLOCKED the cluster's role has changed, or it has lost data, so writes from before may "
+      "have been dropped");
 }
 
 // It may have made its write on another connection, so this one need not have used any key.
@@ -158,7 +160,7 @@ class PeerCount {
 
   void CheckRole() const {
     if (IsFromBeforeADrop(client_) || reign_.EndedBy(node_.view().settings)) {
-      RejectAfterRoleChange(client_);
+      RejectAfterDrop(client_);
     }
   }
 
@@ -216,7 +218,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   const bool looks = may_be_dropped && was_primary;
   if (looks) co_await log->Read(lookup).Get();
   const Position last = co_await log->ConfirmLast();
-  if (IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
+  if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   // Such a log may have gone back to before the write that the caller means.
   if (!was_primary || log->settings().role != Role::kPrimary) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
@@ -224,7 +226,8 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   if (behind_refusal) RejectBehindRefusal();
   if (may_be_dropped && !lookup->exists) {
     Reject(
-        "ERR the key does not exist, and a promotion may have dropped its write; read it on this "
+        "ERR the key does not exist, and a promotion or a loss may have dropped its write; read it "
+        "on this "
         "connection, and wait again");
   }
   co_await earlier_wait.Get();
@@ -241,7 +244,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
 
 // Returns only if the wait will get another error, which says more, or may be redirected.
 Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earlier) {
-  if (IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
+  if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   const Route route = client.node.RouteOf(log);
   if (route.here && route.here->settings().role != Role::kPrimary) co_return;
   // A library may send the write and the wait again in either order.
@@ -282,7 +285,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
     co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   } catch (const Rejection& rejection) {
     // The next node may know nothing of this connection.
-    if (rejection.redirects() && IsFromBeforeADrop(client)) RejectAfterRoleChange(client);
+    if (rejection.redirects() && IsFromBeforeADrop(client)) RejectAfterDrop(client);
     throw;
   }
   co_return wait.held;

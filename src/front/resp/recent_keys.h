@@ -7,15 +7,18 @@
 
 namespace harbor::resp {
 
-// The keys that were last used on a node, in the present reign. A promotion drops writes, so after
-// one a missing key may be the very write that a wait asks about. These keys are known not to be.
+// The keys that were last used on a node, in the present reign. A promotion or an accepted loss
+// drops writes, so after one a missing key may be the very write that a wait asks about. These keys
+// are known not to be.
 class RecentKeys {
  public:
   // In place of a connection's id: a change speaks for all connections, and any other use for its
   // own.
   static constexpr uint64_t kWriter = 0;
 
-  static bool AreNeeded(const Settings& settings) { return settings.era > 1; }
+  static bool AreNeeded(const Settings& settings) {
+    return settings.era > 1 || settings.losses > 0;
+  }
 
   static size_t Hash(BytesView key) { return std::hash<BytesView>()(key); }
 
@@ -34,7 +37,7 @@ class RecentKeys {
   static constexpr size_t kLeastKept = 32768;
 
   static size_t Fingerprint(const Settings& settings, uint64_t user, size_t hash) {
-    for (const uint64_t part : {settings.era, settings.demotions, user}) {
+    for (const uint64_t part : {settings.era, settings.demotions, settings.losses, user}) {
       boost::hash_combine(hash, part);
     }
     return hash;

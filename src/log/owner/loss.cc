@@ -41,6 +41,16 @@ void NoteLostExtents(LogContext& context, const DirectoryState& state, std::vect
   }
 }
 
+Task<> AnnounceAcceptedLoss(LogContext& context) {
+  if (context.accepted_loss == AcceptedLoss::kNone || IsLandingStream(context.claim.log()))
+    co_return;
+  co_await UpdateSettings(context.cluster.meta(), [](Settings& settings) {
+    // A standby's clients have written nothing since it became one.
+    if (settings.role != Role::kStandby) ++settings.losses;
+  });
+  co_await context.cluster.Commit({.get = {SettingsKey()}});
+}
+
 Task<bool> IsLostForGood(Cluster& cluster, Extent extent) {
   Gather<bool> checks;
   for (uint32_t place = 0; place < extent.holders.size(); ++place) {

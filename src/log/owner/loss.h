@@ -15,6 +15,10 @@ void NoteLoss(LogContext& context, std::string_view what,
 // takes back the last such note.
 void NoteLostExtents(LogContext& context, const DirectoryState& state, std::vector<CopyId> lost);
 
+// Tells all nodes, if this owner has leave to go on without something, so that no client takes a
+// later entry's receipt for that of a dropped one. Call it before the log is served or rewritten.
+Task<> AnnounceAcceptedLoss(LogContext& context);
+
 // Of an extent that could not be read: whether no node that is merely down could help.
 Task<bool> IsLostForGood(Cluster& cluster, Extent extent);
 
