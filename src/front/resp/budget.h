@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <list>
@@ -49,6 +50,13 @@ class Budget::Account {
   Account(Budget& budget, std::function<void()> wake) : budget_(budget), wake_(std::move(wake)) {}
   Account(const Account&) = delete;
   ~Account();
+
+  // What to hold for a request. The largest count double, since every later stage of the node
+  // keeps several copies of a few of them, and must find room beside those that wait.
+  static size_t ChargeFor(size_t request_bytes) {
+    constexpr size_t kHalf = kMaxValueBytes / 2;
+    return request_bytes + 2 * (std::clamp(request_bytes, kHalf, kMaxValueBytes) - kHalf);
+  }
 
   // States all that the connection holds now.
   void Hold(size_t bytes);

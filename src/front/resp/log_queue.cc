@@ -259,10 +259,10 @@ bool LogQueue::UsedInFormerRole() const {
 size_t LogQueue::request_bytes() const {
   size_t bytes = 0;
   for (const Work& work : waiting_) {
-    bytes += work.list->bytes();
+    bytes += Budget::Account::ChargeFor(work.list->bytes());
   }
   for (const Flight& flight : flying_) {
-    bytes += flight.work.list->bytes() + flight.work.prepaid_bytes;
+    bytes += Budget::Account::ChargeFor(flight.work.list->bytes()) + flight.work.prepaid_bytes;
   }
   return bytes;
 }

@@ -98,7 +98,8 @@ void Session::Advance() {
 
 void Session::UpdateAccount() {
   const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
-  const size_t input_bytes = client_.quitting ? 0 : parser_.held_bytes();
+  const size_t input_bytes =
+      client_.quitting ? 0 : Budget::Account::ChargeFor(parser_.held_bytes());
   const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
   account_.Hold(input_bytes + multi_bytes + client_.watching.held_bytes() + lone_bytes +
                 pipeline_bytes_ + output_.size() + sending_bytes_);
@@ -133,7 +134,7 @@ bool Session::WantsInput() {
   // finish one at a time. Its header alone claims nothing.
   const bool large = parser_.awaited_bytes() > Budget::Account::kAllowanceBytes &&
                      parser_.buffered_bytes() >= kReadAheadBytes;
-  if (!account_.MayReceive(large ? parser_.awaited_bytes() : 0)) {
+  if (!account_.MayReceive(large ? Budget::Account::ChargeFor(parser_.awaited_bytes()) : 0)) {
     pipeline_.refused_writes().SetListening(false);
     return false;
   }

@@ -184,6 +184,22 @@ TEST_F(SessionTest, LargeRequestsTakeTurnsRatherThanDeadlock) {
   }
 }
 
+TEST_F(SessionTest, TheLargestValuesTakeHalfOfTheClientsMemoryAtMost) {
+  options.node_buffer_bytes = 130 * kMiB;
+  const Bytes request = Encode({"SET", "b", Bytes(kMaxValueBytes, 'v')});
+  FakeLog& log = router.log(0);
+  log.manual = true;
+  for (int i = 0; i < 8; ++i) {
+    Connect().SendBytes(request);
+  }
+  EXPECT_LE(log.pending.size(), 4 + 1) << "one may overdraw";
+  while (!log.pending.empty()) {
+    log.RunNext();
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(log.last(), 8);
+}
+
 TEST_F(SessionTest, LargeValuesWaitWhileTheNodeIsShortOfMemoryButOthersDoNot) {
   Caller& large = Connect();
   Caller& small = Connect();

@@ -43,11 +43,13 @@ struct Job {
 
 }  // namespace
 
-Compactor::Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, TreeShape shape,
-                     std::function<WallMs()> horizon, TreeListener on_tree, Gauges& gauges)
+Compactor::Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts,
+                     ThreadCredit& large_merges, TreeShape shape, std::function<WallMs()> horizon,
+                     TreeListener on_tree, Gauges& gauges)
     : db_(db),
       bridge_(bridge),
       cuts_(cuts),
+      large_merges_(large_merges),
       shape_(shape),
       horizon_(std::move(horizon)),
       on_tree_(std::move(on_tree)),
@@ -195,11 +197,14 @@ void Compactor::StartMerge(const Merge& merge) {
                         MostMergeThreads(db_.GetOptions(), recent_row_bytes_));
   }
   ++merges_;
+  const size_t row_bytes = recent_row_bytes_;
   // Level 0 has threads of its own, so that it never waits for a long slice. It needs level 1.
   StartJob(merge.from_level <= 1 ? rocksdb::Env::HIGH : rocksdb::Env::LOW, [=, this] {
     std::vector<std::string> paths;
     std::ranges::transform(merge.tables, std::back_inserter(paths), TablePath);
+    ThreadCredit::Loan turn = large_merges_.Take(row_bytes);
     const rocksdb::Status status = db_.CompactFiles(options, paths, merge.to_level);
+    turn.reset();
     if (!status.ok()) Fail(Fault::kUnavailable, "a compaction failed: {}", status.ToString());
     const std::lock_guard lock(mutex_);
     --merges_;

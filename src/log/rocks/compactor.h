@@ -35,9 +35,10 @@ class Compactor {
   using TreeListener = std::function<void(const rocksdb::ColumnFamilyMetaData&)>;
 
   // All references outlive it. `horizon` gives the time by which compactions drop expired rows.
-  // `on_tree` is shown the tables after each flush and merge, in order.
-  Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, TreeShape shape,
-            std::function<WallMs()> horizon, TreeListener on_tree, Gauges& gauges);
+  // `on_tree` is shown the tables after each flush and merge, in order. A merge borrows the size of
+  // its rows from `large_merges`.
+  Compactor(rocksdb::DB& db, FileBridge& bridge, TableCuts& cuts, ThreadCredit& large_merges,
+            TreeShape shape, std::function<WallMs()> horizon, TreeListener on_tree, Gauges& gauges);
   // Call it after closing the bridge, which ends the work that it waits for.
   ~Compactor();
 
@@ -70,6 +71,7 @@ class Compactor {
   rocksdb::DB& db_;
   FileBridge& bridge_;
   TableCuts& cuts_;
+  ThreadCredit& large_merges_;
   const TreeShape shape_;
   const std::function<WallMs()> horizon_;
   const TreeListener on_tree_;

@@ -206,7 +206,7 @@ Applied Database::Open(StoredFiles stored) {
   const Applied applied = ReadApplied();
   if (writable) {
     compactor_.emplace(
-        *db_, *bridge_, *cuts_, shape_, [this] { return ExpiryHorizon(); },
+        *db_, *bridge_, *cuts_, *large_merges_, shape_, [this] { return ExpiryHorizon(); },
         std::bind_front(&Database::NoteTree, this), gauges_);
   } else {
     rocksdb::ColumnFamilyMetaData tree;

@@ -18,11 +18,12 @@ namespace harbor {
 class Database : public std::enable_shared_from_this<Database> {
  public:
   Database(rocksdb::Options options, TreeShape shape, std::shared_ptr<ReadHelpers> helpers,
-           std::shared_ptr<FileBridge> bridge)
+           std::shared_ptr<FileBridge> bridge, std::shared_ptr<ThreadCredit> large_merges)
       : options_(std::move(options)),
         shape_(shape),
         helpers_(std::move(helpers)),
-        bridge_(std::move(bridge)) {}
+        bridge_(std::move(bridge)),
+        large_merges_(std::move(large_merges)) {}
 
   // Yields how far the files reach.
   Applied Open(StoredFiles stored);
@@ -67,6 +68,7 @@ class Database : public std::enable_shared_from_this<Database> {
   const TreeShape shape_;
   const std::shared_ptr<ReadHelpers> helpers_;
   const std::shared_ptr<FileBridge> bridge_;
+  const std::shared_ptr<ThreadCredit> large_merges_;
   const std::shared_ptr<TableCuts> cuts_ = std::make_shared<TableCuts>();
 
   std::shared_mutex open_mutex_;

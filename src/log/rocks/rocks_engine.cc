@@ -24,6 +24,8 @@ struct RocksNode {
   // Well below what a holder queues for one connection.
   std::shared_ptr<ThreadCredit> large_reads = std::make_shared<ThreadCredit>(32 * kMiB);
   std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
+  // A merge of the largest rows holds about ten of them.
+  std::shared_ptr<ThreadCredit> large_merges = std::make_shared<ThreadCredit>(kMaxValueBytes / 2);
   size_t engines = 0;
   size_t frozen_bytes = 0;  // Of all engines.
   Signal thawed;
@@ -52,7 +54,7 @@ class RocksEngine final : public Engine {
         bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
         database_(std::make_shared<Database>(
             node_->database_options, ShapeOf(files.log(), node_->buffer_bytes, node_->merge_ratio),
-            node_->read_helpers, bridge_)) {
+            node_->read_helpers, bridge_, node_->large_merges)) {
     ++node_->engines;
   }
 
