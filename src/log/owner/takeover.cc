@@ -227,13 +227,13 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   if (!early) {
     // Only a search for reads looks closely at the last stripe.
     if (meant_to_write) found = co_await inherit();
-    co_await AnnounceAcceptedLoss(context);
     const bool withholds = found.last_is_unsure && !IsLandingStream(context.claim.log());
     TakenOver taken = co_await ServeReadsOnly(context, std::move(found));
     if (withholds) taken.asked = std::move(asked);
     co_return taken;
   }
 
+  co_await AnnounceAcceptedLoss(context);
   DirectoryState& state = found.state;
   const Position last = state.SealedEnd().position;
   const bool goes_back = state.rewind_to.has_value();
