@@ -11,6 +11,6 @@ That leaves a library that sends the two in separate packets, unawaited, and nee
 
 **Test** `RefusedWrite.IsNotOvertakenByAWaitThatIsRedirectedWithIt`, and `RedirectedWrite.*`.
 
-**Wrong guesses** Two earlier fixes kept the redirection.
+**Wrong guesses** Two earlier fixes kept the redirection. The first hold made other callers of a shared connection time out, so a further request now ends it with the error.
 
-**Cost** A wait that is pipelined with a write fails once when the log has moved, as `WAIT` did. With a map that stays old, each wait takes a second longer.
+**Cost** A wait that is pipelined with a write fails once when the log has moved, as `WAIT` did. With a map that stays old, each wait takes a second longer, or on a busy connection fails, until the client renews it.

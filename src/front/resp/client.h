@@ -59,6 +59,8 @@ struct Client {
   Instant knows_moves_at = connected;
   // Take no more requests, and close after the replies so far.
   bool quitting = false;
+  // A wait has found that writes from before may be dropped, so it is to quit soon.
+  bool outdated = false;
 
   // Returns it to the state of a new connection.
   void Reset();

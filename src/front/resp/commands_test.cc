@@ -136,6 +136,7 @@ TEST_F(CommandsTest, NoWaitConfirmsAWriteThatARejoinDropped) {
   router.settings().role = Role::kStandby;
   log().SetWatermark("dr", 3);
   EXPECT_THAT(waiting.Replies(), StartsWith("-UNBLOCKED the cluster's role has changed"));
+  world.RunFor(1100ms);
   EXPECT_TRUE(waiting.session().finished());
 
   router.settings().role = Role::kPrimary;

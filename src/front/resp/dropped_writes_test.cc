@@ -27,6 +27,10 @@ TEST_P(DroppedWrites, ARejoinEndsTheWaitsOfAConnectionThatUsedNoKey) {
   Connect().Ask("SET b 1");
   ++router.settings().demotions;
   EXPECT_THAT(Wait(older), StartsWith("-UNBLOCKED"));
+  // A library would send one that got no answer again, on a new connection.
+  world.RunFor(500ms);
+  EXPECT_THAT(Wait(older), StartsWith("-UNBLOCKED"));
+  world.RunFor(600ms);
   EXPECT_TRUE(older.session().finished());
   EXPECT_EQ(Wait(Connect()), ":1");
 }

@@ -9,6 +9,8 @@ namespace {
 
 using Fate = RefusedWrites::Fate;
 
+constexpr Duration kHoldCheckInterval = 5ms;
+
 bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   const std::optional<Position> watermark = log.Watermark(peer.name);
   return watermark && *watermark >= position;
@@ -16,7 +18,7 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
 
 // Going back drops writes and uses their positions again. As in Redis, the connection ends.
 [[noreturn]] void RejectAfterDrop(Client& client) {
-  client.quitting = true;
+  client.outdated = true;
   Reject(
       "UNBLOCKED the cluster's role has changed, or it has lost data, so writes from before may "
       "have been dropped");
@@ -243,7 +245,8 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
 }
 
 // Returns only if the wait will get another error, which says more, or may be redirected.
-Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earlier) {
+Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earlier,
+                         uint64_t expected) {
   if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   const Route route = client.node.RouteOf(log);
   if (route.here && route.here->settings().role != Role::kPrimary) co_return;
@@ -251,7 +254,11 @@ Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earli
   if (route.elsewhere == nullptr || earlier.worst != Fate::kRedirected) RejectBehindRefusal();
   // This client has had the write's MOVED, and may never renew its map of slots if it gets no
   // other.
-  co_await Sleep(earlier.remembered_for);
+  // But no other caller's reply may be held up for that.
+  for (const Instant until = Now() + earlier.remembered_for; Now() < until;) {
+    if (client.pipeline.expected() != expected) RejectBehindRefusal();
+    co_await SleepUntil(std::min(until, Now() + kHoldCheckInterval));
+  }
 }
 
 }  // namespace
@@ -273,6 +280,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
   const bool read = recent.Has(settings, user, key);
   const Duration arrived = refused.listened();
+  const uint64_t expected = client.pipeline.expected();
   KeyWait wait{key, std::move(name), deadline, client.earlier_wait};
 
   const LogId id = client.node.LogOf(slot);
@@ -280,7 +288,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   if (changed || (read && client.KeyUser() == user)) wait.known_in = reign;
   const RefusedWrites::Earlier earlier = refused.Before(arrived, id);
   wait.behind_refusal = earlier.worst != Fate::kRan;
-  if (wait.behind_refusal) co_await FailOrFollowWrite(client, id, earlier);
+  if (wait.behind_refusal) co_await FailOrFollowWrite(client, id, earlier, expected);
   try {
     co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   } catch (const Rejection& rejection) {

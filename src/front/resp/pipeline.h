@@ -24,6 +24,8 @@ class Pipeline {
   Task<> AwaitEarlier(LogId log);
   Task<> AwaitEarlier();
   RefusedWrites& refused_writes() { return refused_writes_; }
+  // Grows with each request.
+  uint64_t expected() const { return expected_; }
   // Grows when a request fails: in a log, or as the caller notes.
   uint64_t errors() const { return errors_; }
   void NoteError() { ++errors_; }

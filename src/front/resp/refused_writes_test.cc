@@ -184,5 +184,16 @@ TEST_F(RedirectedWrite, IsFollowedASecondLaterByAWaitThatCameAfterItsReply) {
   EXPECT_THAT(caller.Replies(), HasSubstr("-MOVED"));
 }
 
+TEST_F(RedirectedWrite, HasAWaitThatHoldsUpNoOtherCaller) {
+  Caller& shared = Connect();
+  router.Close(0);
+  router.SetOwner(0, "there");
+  shared.Ask("INCR b");
+  shared.Send("HARBOR.WAIT b 50");
+  shared.Send("GET a");
+  world.RunFor(10ms);
+  EXPECT_THAT(shared.Replies(), testing::MatchesRegex("-ERR an earlier write.* \\$-1"));
+}
+
 }  // namespace
 }  // namespace harbor::resp

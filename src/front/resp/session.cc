@@ -251,7 +251,20 @@ Task<> Session::RunWait(const Command& command, std::vector<Bytes> args,
                         std::optional<Bytes>& late_reply) {
   const Future<> ended = last_wait_;
   late_reply = co_await Answer(command, args);
+  if (client_.outdated && !std::exchange(quits_soon_, true)) scope_.Spawn(QuitSoon());
   ended.Set(Done{});
+  wake_();
+}
+
+// Not at once, or a library would send the waits that are still on their way again, on a new
+// connection that knows nothing of the drop.
+Task<> Session::QuitSoon() {
+  const RefusedWrites& refused = pipeline_.refused_writes();
+  const Duration until = refused.listened() + RefusedWrites::kMemory;
+  while (refused.listened() < until || parser_.within_request()) {
+    co_await Sleep(Node::kRetryPause);
+  }
+  client_.quitting = true;
   wake_();
 }
 

@@ -61,6 +61,7 @@ class Session {
   size_t PrepaidBytes() const;
   void StartLone();
   Task<> RunLone();
+  Task<> QuitSoon();
   void StartWait(const Command& command, Args args);
   Task<> RunWait(const Command& command, std::vector<Bytes> args, std::optional<Bytes>& late_reply);
   Task<Bytes> Answer(const Command& command, const std::vector<Bytes>& words);
@@ -82,6 +83,7 @@ class Session {
   bool out_of_input_ = true;
   bool input_ended_ = false;
   bool killed_ = false;
+  bool quits_soon_ = false;
   Future<> last_wait_;
   Scope scope_;
 };
