@@ -103,6 +103,10 @@ void Compactor::AfterFlush(Flushed flushed) {
 
 void Compactor::Settle() {
   std::unique_lock lock(mutex_);
+  // A merge under way keeps rows for snapshots that have ended since, and would be cleaned too
+  // late.
+  const uint64_t flushes = flushes_;
+  WaitWhile(lock, [&] { return jobs_ > 0 && flushes_ == flushes; });
   // Level 0 holds most overwrites and deletes, and merging it costs the same at any data size.
   plan_.DrainLevel0();
   ++flushes_;  // So that no table counts as new.
