@@ -24,6 +24,7 @@ void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
   // Each round trip bounds the difference, so a slow one leaves a good estimate as it is.
   ahead_ms_ = std::clamp(ahead_ms_.value_or(if_dates_agree), most - round_trip / 1ms, most);
   clock.HearPeer(sink.Plus(most - *ahead_ms_));
+  open_log_.executor.clock().NotePeersDate();
 }
 
 std::optional<SourceTime> ClockComparison::ForSink() const {

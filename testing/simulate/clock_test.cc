@@ -355,6 +355,29 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyThatWasSetAfterAnEarlierBoot) {
   EXPECT_FALSE(clocks.Has(site, "short"));
 }
 
+// After an outage that is longer than the error, only the peer's date shows that there is one.
+TEST(BootWithClocksBehind, ExpiresNothingEarlyAtTheNextBootWithRightOnes) {
+  for (const auto& [topology, outage] : {std::pair<Topology, Duration>{Topology::kPair, 0s},
+                                         {Topology::kAlone, 0s},
+                                         {Topology::kPair, 110s}}) {
+    Clocks clocks(TwoLogs(topology));
+    Site& site = clocks.primary();
+    clocks.Stop(site, /*new_boot=*/true);
+    clocks.RunFor(outage);
+    clocks.Skew(site, -100s);
+    site.BootStopped();
+    clocks.RunFor(5s);
+    clocks.SetFor(site, "lease", 60s);
+    clocks.Skew(site, {});
+    clocks.Restart(site, /*new_boot=*/true);
+    ASSERT_TRUE(clocks.Try(site, false, [](Transaction& data) { data.Get("lease"); }).ok());
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+    clocks.ExpectKeysExpireOnTime(site);
+    clocks.RunFor(60s);
+    EXPECT_FALSE(clocks.Has(site, "lease"));
+  }
+}
+
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));

@@ -168,6 +168,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.origin) origin = *edit.origin;
   if (edit.sole_source) sole_source = *edit.sole_source;
   if (edit.lead_ms) lead_ms = edit.lead_ms;
+  if (edit.behind_peer_ms) behind_peer_ms = *edit.behind_peer_ms;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

@@ -144,9 +144,10 @@ struct Edit {
   std::optional<ClusterId> sole_source;
   std::optional<WallMs> scrubbed_through_ms;
   std::optional<int64_t> lead_ms;
+  std::optional<int64_t> behind_peer_ms;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
-                sole_source, scrubbed_through_ms, lead_ms);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -176,6 +177,7 @@ struct DirectoryState {
   // The log's time, with what is doubted, less this cluster's steady time, as last measured against
   // a source or written here. Another cluster's term tells that only if the two dates agree.
   std::optional<int64_t> lead_ms;
+  int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -200,7 +202,7 @@ struct DirectoryState {
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
-                sole_source, scrubbed_through_ms, lead_ms);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms);
 };
 
 }  // namespace harbor

@@ -30,8 +30,35 @@ void LogClock::HearLead(int64_t lead_ms) {
   const DirectoryState& state = directory_.state();
   const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs;
   if (!is_news || state.settings.role != Role::kStandby) return;
-  if (!storing_lead_ || storing_lead_->ready())
-    storing_lead_ = directory_.Commit({.lead_ms = lead_ms});
+  Store({.lead_ms = lead_ms});
+}
+
+void LogClock::NotePeersDate() {
+  const DirectoryState& state = directory_.state();
+  // Until an entry has followed a boot, the old figure is still needed.
+  if (!IsOwn(LastTerm()) || entries_.end().time_ms <= end_when_opened_ms_) return;
+  const int64_t behind_ms = BehindPeerMs();
+  if (!ClocksAgree(behind_ms, state.behind_peer_ms)) Store({.behind_peer_ms = behind_ms});
+}
+
+// What is left out now is offered again with the next measurement.
+void LogClock::Store(Edit edit) {
+  if (!storing_ || storing_->ready()) storing_ = directory_.Commit(std::move(edit));
+}
+
+int64_t LogClock::BehindPeerMs() const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const std::optional<SiteTime> peer = clock.Peer();
+  return peer ? std::max<int64_t>(peer->civil_ms - clock.Civil(), 0) : 0;
+}
+
+// If the date was behind a peer's or the log's own, the boot may have put it right. That much of
+// the gap is no outage, unless a peer shows that the date is still behind.
+int64_t LogClock::CorrectionAtBootMs() const {
+  const DirectoryState& state = directory_.state();
+  const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
+  const int64_t correction_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate()) - BehindPeerMs();
+  return correction_ms > kClockToleranceMs ? correction_ms : 0;
 }
 
 int64_t LogClock::TermLead() const {
@@ -61,19 +88,20 @@ LogClock::Times LogClock::Wanted() const {
   return same ? of_term : after;
 }
 
-// It rests on the last entry's term, so later terms with no entry change nothing.
+// It rests on the last entry's term, so it gives the same again after a later one with no entry.
 LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
   const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
-  const int64_t by_steady =
-      IsOwn(last) ? last.lead_ms + last.doubted_ms : directory_.state().lead_ms.value_or(by_date);
+  const int64_t by_steady = directory_.state().lead_ms.value_or(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
-  const int64_t claimed = std::min(by_date, by_steady);
+  const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
+  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs() : 0;
+  const int64_t claimed = std::min(by_term - correction_ms, by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (const std::optional<SiteTime> peer = clock.Peer()) {
     const int64_t ahead = clock.Civil() - peer->civil_ms;
-    const int64_t by_peer = (IsOwn(last) ? claimed : by_date) - ahead;
+    const int64_t by_peer = by_term - correction_ms - ahead;
     return {std::max(least, ahead > kClockToleranceMs ? std::min(claimed, by_peer) : claimed)};
   }
   if (!clock.OnTrial()) return {std::max(least, claimed)};

@@ -30,6 +30,8 @@ class LogClock {
   // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
   // heir may be promoted without hearing from any.
   void HearLead(int64_t lead_ms);
+  // Call it when a peer has told its date.
+  void NotePeersDate();
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
   // before `reached_ms`, it must first call Align, in the log's turn, which starts another.
   bool Aligned(WallMs reached_ms) const;
@@ -42,6 +44,9 @@ class LogClock {
   };
 
   bool IsOwn(const Term& term) const;
+  void Store(Edit edit);
+  int64_t BehindPeerMs() const;
+  int64_t CorrectionAtBootMs() const;
   int64_t TermLead() const;
   Times Wanted() const;
   Times AfterBoot(bool idle_since_boot) const;
@@ -55,7 +60,7 @@ class LogClock {
   const Instant opened_at_;
   const WallMs end_when_opened_ms_;
   std::optional<int64_t> heard_lead_ms_;
-  std::optional<Future<>> storing_lead_;
+  std::optional<Future<>> storing_;
 };
 
 }  // namespace harbor
