@@ -71,6 +71,8 @@ class RunningCore final : public Core {
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
+    server_.Handle<IsAheadOfEtcd>(
+        [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     ServeLogRequests(server_, cluster_, *host_);
     scope_.Spawn(RunUntilDismissed());
@@ -96,6 +98,14 @@ class RunningCore final : public Core {
   Task<> UntilDismissed() override { co_await dismissed_.Get(); }
 
  private:
+  uint64_t LatestBoundVersion() {
+    uint64_t version = 0;
+    for (const LogStatus& log : host_->Status()) {
+      version = std::max(version, log.settings_version);
+    }
+    return version;
+  }
+
   Task<> RunUntilDismissed() {
     Result<> ended =
         co_await Try(FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(),

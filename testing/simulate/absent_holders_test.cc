@@ -175,5 +175,19 @@ TEST_F(AbsentHolders, HoldUpNoRecoverIfTheOthersKeptRunning) {
   EXPECT_GE(scenario_->ReadAll(*site_), last);
 }
 
+TEST_F(AbsentHolders, AreGivenUpAfterARecoverWithAnEmptiedHolder) {
+  Start(QuietSite({1, 2}, 5));
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(2s);
+  const Nodes lost = LeaveTwoBehind();
+  site_->etcd().Wipe();
+  lost[0]->machine.drive().Wipe();
+  site_->Boot(*lost[0]);
+  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->RunFor(5s);
+  site_->SetDuty(*lost[1], Duty::kEvicted);
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
 }  // namespace
 }  // namespace harbor::simulate

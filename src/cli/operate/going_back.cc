@@ -114,7 +114,7 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
 
 // The version keeps a request that is delayed from reaching the log under a later command.
 Task<> Rewind(Site& site, RewindLog request) {
-  co_await site.CallOwner(DescribeLog{request.log, request.settings_version});
+  co_await site.Describe(request.log, request.settings_version);
   co_await site.CallOwner(request);
 }
 

@@ -76,7 +76,7 @@ Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
 Task<> Describe(Site& site, Logs& logs, bool needs_all) {
   const std::vector<LogId> asked = std::exchange(logs.ids, {});
   const auto describe = [&, version = site.settings().version](size_t i) {
-    return site.CallOwner(DescribeLog{asked[i], version});
+    return site.Describe(asked[i], version);
   };
   auto answers = co_await ForEach<LogDescription>(asked.size(), asked.size(), describe);
   logs.open.clear();
@@ -307,7 +307,7 @@ void CheckPromotable(std::span<const LogDescription> logs) {
 }
 
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
-  co_await site.Refresh();
+  co_await site.RefreshToChange();
   RoleChange change(site);
   const bool consistent = options.consistent != nullptr;
   const bool was_cut = ChosenCut(change.settings()) != 0;

@@ -5,6 +5,7 @@
 #include "cli/operate/find_directory.h"
 #include "cluster/members/domains.h"
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/old_etcd.h"
 #include "cluster/members/record_upkeep.h"
 #include "node/roster.h"
 
@@ -92,10 +93,11 @@ Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
   co_return UnpackMeta<Pointer>(record.value);
 }
 
-// Whether a takeover has found that etcd was restored from a backup.
-Task<bool> IsKnownToBeOld(MetaStore& meta, const View& view) {
+// Whether a running node or a takeover has found that etcd was restored from a backup.
+Task<bool> IsKnownToBeOld(Site& site, const View& view) {
+  if (co_await AnyNodeIsAheadOfEtcd(site.network(), view)) co_return true;
   const std::vector<LogId> logs = LogsAndStreams(view);
-  const auto read = [&](size_t i) { return ReadPointer(meta, logs[i]); };
+  const auto read = [&](size_t i) { return ReadPointer(site.meta(), logs[i]); };
   for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {
     const std::optional<Pointer>& pointer = *read_one;
     if (pointer && pointer->doubt && pointer->doubt->etcd_is_old) co_return true;
@@ -216,7 +218,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     if (identity->cluster != cluster || identity->blank) emptied.push_back(identity->member);
   }
   if (!force && !damaged && before.settings.id == cluster &&
-      before.settings.generation >= generation && !co_await IsKnownToBeOld(site.meta(), before)) {
+      before.settings.generation >= generation && !co_await IsKnownToBeOld(site, before)) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
   RestoreDuties(nodes, roster, emptied, live, before);

@@ -138,8 +138,8 @@ Task<> CheckStillLeads(Site& primary, const Settings& leader,
 }  // namespace
 
 Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
-  co_await site.Refresh();
-  co_await primary.Refresh();
+  co_await site.RefreshToChange();
+  co_await primary.RefreshToChange();
   RoleChange change(site);
   const Settings leader = primary.settings();
   CheckPair(site, primary);

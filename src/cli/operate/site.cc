@@ -1,5 +1,6 @@
 #include "cli/operate/site.h"
 
+#include "cluster/members/old_etcd.h"
 #include "cluster/members/record_check.h"
 #include "cluster/members/record_upkeep.h"
 #include "core/runtime/promise.h"
@@ -17,6 +18,17 @@ bool MayPassWithAHandoff(Fault fault) {
 
 Task<> Receive(Future<Bytes> call, Result<Bytes>& reply) { reply = co_await call.Outcome(); }
 
+// Whether etcd must have gone back, if it once had `seen` and now has `stored`.
+bool IsAheadOf(const Settings& seen, const Settings& stored) {
+  return seen.version >= stored.version && Pack(seen) != Pack(stored);
+}
+
+[[noreturn]] void FailAsOld(const std::string& name) {
+  Fail(Fault::kRefused,
+       "etcd is older than the nodes of {}, as after a restore; run `harbor recover --force` there",
+       name);
+}
+
 }  // namespace
 
 Task<> Site::Refresh() {
@@ -32,8 +44,13 @@ Task<> Site::Refresh() {
   view_read_at_ = began;
 }
 
-Task<Settings> Site::Update(std::function<void(Settings&)> change) {
+Task<> Site::RefreshToChange() {
   co_await Refresh();
+  if (co_await AnyNodeIsAheadOfEtcd(network_, view_)) FailAsOld(name_);
+}
+
+Task<Settings> Site::Update(std::function<void(Settings&)> change) {
+  co_await RefreshToChange();
   RequireUpgraded(view());
   Settings settings = co_await UpdateSettings(meta_, std::move(change));
   co_await Refresh();
@@ -41,10 +58,16 @@ Task<Settings> Site::Update(std::function<void(Settings&)> change) {
 }
 
 Task<MetaStore::Outcome> Site::Commit(MetaStore::Transaction transaction) {
+  const Settings before = settings();
   MetaStore::Outcome outcome = co_await meta_.Commit(std::move(transaction));
   for (const MetaStore::Record& record : outcome.got) {
     if (record.check == MetaStore::Check::kFailed) {
       throw Error(Fault::kCorrupt, DescribeDamage(record.key));
+    }
+    if (record.key == SettingsKey() && !record.value.empty()) {
+      // The view would pass over older settings, and over every change made to them.
+      const auto stored = UnpackMeta<Settings>(record.value);
+      if (LineageKey(stored) == LineageKey(before) && IsAheadOf(before, stored)) FailAsOld(name_);
     }
     view_.Merge(record);
   }
@@ -114,9 +137,16 @@ Task<std::vector<LogStatus>> Site::HeldLogs() {
   co_return logs;
 }
 
+Task<LogDescription> Site::Describe(LogId log, uint64_t version, Duration patience) {
+  LogDescription description = co_await CallOwner(DescribeLog{log, version}, {}, patience);
+  if (IsAheadOf(description.settings, settings())) co_await RefreshUnlessReadSince(Now());
+  if (IsAheadOf(description.settings, settings())) FailAsOld(name_);
+  co_return description;
+}
+
 Task<std::vector<LogDescription>> Site::DescribeLogs(Duration patience) {
   return ForEachLog<LogDescription>([this, patience, version = settings().version](LogId log) {
-    return CallOwner(DescribeLog{log, version}, {}, patience);
+    return Describe(log, version, patience);
   });
 }
 

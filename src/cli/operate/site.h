@@ -24,9 +24,12 @@ class Site {
 
   // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet.
   Task<> Refresh();
+  // Refresh, for a command that will change something. Throws kRefused if etcd is from a backup.
+  Task<> RefreshToChange();
   // UpdateSettings, and then Refresh. A role is changed through RoleChange instead.
   Task<Settings> Update(std::function<void(Settings&)> change);
-  // The view takes in the records that the transaction gets. Throws kCorrupt for a damaged one.
+  // The view takes in the records that the transaction gets. Throws kCorrupt for a damaged one,
+  // and kRefused for settings that have gone back.
   Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
 
   // Calls the owner of `request.log`. While the log has no owner that answers, tries again for
@@ -66,6 +69,9 @@ class Site {
     co_return values;
   }
 
+  // The log, once it has bound this version of the settings or a later one. Throws kRefused if it
+  // has settings that etcd lacks.
+  Task<LogDescription> Describe(LogId log, uint64_t version, Duration patience = kPatience);
   // Every log, once it has bound the settings in the view.
   Task<std::vector<LogDescription>> DescribeLogs(Duration patience = kPatience);
 

@@ -199,8 +199,8 @@ Task<> Follow(RoleChange& from, Site& to) {
 }  // namespace
 
 Task<Duration> Switchover(Site& from, Site& to) {
-  co_await from.Refresh();
-  co_await to.Refresh();
+  co_await from.RefreshToChange();
+  co_await to.RefreshToChange();
   if (from.settings().id == to.settings().id) Fail(Fault::kRefused, "these are the same cluster");
   if (from.settings().logs != to.settings().logs) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");

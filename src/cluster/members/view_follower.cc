@@ -34,6 +34,7 @@ Task<> ViewFollower::Run() { return FirstOf(Follow(), KeepRecordsWhole(cluster_)
 Task<> ViewFollower::Follow() {
   // The view was read whole, so it has everything up to its newest record.
   through_ = 0;
+  etcd_lacks_view_ = false;
   watching_etcd_ = false;
   for (const auto& [key, record] : cluster_.view().records()) {
     through_ = std::max(through_, record.revision);
@@ -59,6 +60,7 @@ Task<> ViewFollower::Follow() {
     }
     if (!relay && changes->through < through_) {
       if (co_await AwaitRebuildOrReturn()) co_return;
+      etcd_lacks_view_ = false;
       continue;
     }
     if (!relay) failures = 0;
@@ -73,7 +75,6 @@ Task<> ViewFollower::Follow() {
 
 Task<bool> ViewFollower::AwaitRebuildOrReturn() {
   watching_etcd_ = false;
-  bool reported = false;
   while (true) {
     cluster_.meta().SwitchMember();
     co_await Sleep(1s);
@@ -84,9 +85,10 @@ Task<bool> ViewFollower::AwaitRebuildOrReturn() {
     if (found.settings.generation > cluster_.settings().generation) co_return true;
     if (read->revision >= through_ && found.settings.id == cluster_.settings().id) {
       auto all = co_await Try(cluster_.meta().Watch(std::string(kViewPrefix), 0));
-      if (all.ok() && IsContinuedBy(*all)) co_return false;
+      if (!all.ok()) continue;
+      if (IsContinuedBy(*all)) co_return false;
     }
-    if (std::exchange(reported, true)) continue;
+    if (std::exchange(etcd_lacks_view_, true)) continue;
     spdlog::error(
         "etcd has lost its contents; logs run on, but cannot move until `harbor recover`");
   }
@@ -101,6 +103,18 @@ bool ViewFollower::IsContinuedBy(const MetaStore::Changes& all) const {
            (now.revision == was->second.revision && now.value == was->second.value);
   });
   return all.through >= through_ && continued == known.size();
+}
+
+Task<bool> ViewFollower::Answer(IsAheadOfEtcd request, uint64_t bound_version) {
+  const Settings& own = cluster_.settings();
+  if (etcd_lacks_view_ && own.generation == request.generation) co_return true;
+  // The watch shows nothing if etcd's revision has caught up, or has yet to reconnect.
+  const std::pair known(own.generation, std::max(own.version, bound_version));
+  if (known <= std::pair(request.generation, request.version)) co_return false;
+  // They may have changed since the caller read them.
+  View stored;
+  stored.Merge((co_await cluster_.meta().Commit({.get = {SettingsKey()}})).got.at(0));
+  co_return known > std::pair(stored.settings.generation, stored.settings.version);
 }
 
 Task<MetaStore::Changes> ViewFollower::Relay(GetViewChanges request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/cluster.h"
+#include "cluster/members/old_etcd.h"
 
 namespace harbor {
 
@@ -24,6 +25,8 @@ class ViewFollower {
   // Ends when etcd's contents have been rebuilt, which makes the view meaningless.
   Task<> Run();
   Task<MetaStore::Changes> Relay(GetViewChanges request);
+  // `bound_version` is that of the latest settings that this node's logs have bound.
+  Task<bool> Answer(IsAheadOfEtcd request, uint64_t bound_version);
 
  private:
   std::optional<NodeId> PickRelay(size_t failures) const;
@@ -35,6 +38,7 @@ class ViewFollower {
   Cluster& cluster_;
   MetaStore::Revision through_ = 0;
   bool watching_etcd_ = false;
+  bool etcd_lacks_view_ = false;
   Signal advanced_;
 };
 

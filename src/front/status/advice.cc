@@ -247,6 +247,12 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
                       "etcd does not answer. Running logs go on, but none can change its owner.",
                       "Start etcd. If its data is lost, run `harbor recover`."});
   }
+  if (report.etcd_is_old) {
+    advice.push_back({Severity::kCritical, "etcd-old",
+                      "etcd is older than the nodes, as after a restore. Running logs go on, but "
+                      "this cluster cannot change its role or its peers.",
+                      "Run `harbor recover --force`."});
+  }
   const auto up = NodesWhere(report, [](auto& node) { return node.state == NodeState::kUp; });
   const auto away = NodesWhere(report, [](auto& node) { return node.state != NodeState::kUp; });
   if (up.size() < report.code.width()) {

@@ -352,6 +352,7 @@ Report BuildReport(const Survey& survey) {
                 .code = settings.code,
                 .time_ms = survey.time_ms,
                 .etcd_answers = survey.etcd_answers,
+                .etcd_is_old = survey.etcd_is_old,
                 .etcd = survey.etcd};
 
   for (const auto& [id, member] : survey.view.members) {
@@ -373,7 +374,7 @@ Report BuildReport(const Survey& survey) {
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.stripes = ReportStripes(survey, claims);
-  report.current = IsCurrent(report);
+  report.current = IsCurrent(report) && !report.etcd_is_old;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   report.storage = ReportStorage(report.nodes, claims);
   report.advice = Advise(report);

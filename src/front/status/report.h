@@ -143,6 +143,7 @@ struct Report {
   Code code;
   WallMs time_ms = 0;
   bool etcd_answers = false;
+  bool etcd_is_old = false;  // It lacks what running nodes have seen in it.
   StoreHealth etcd;
   // A primary's peers, of which it has some, are all current; or a standby is.
   bool current = false;

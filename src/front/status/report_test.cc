@@ -143,6 +143,13 @@ TEST_F(ReportTest, CrippledStandbyIsToldNeitherToPromoteNorToEvict) {
   EXPECT_HAS(AdviceOn("too-few-nodes"), "takes 14 nodes, and 13 are up");
 }
 
+TEST_F(ReportTest, NoClusterIsCurrentOnAnOldEtcd) {
+  ASSERT_TRUE(BuildReport(survey_).current);
+  survey_.etcd_is_old = true;
+  EXPECT_FALSE(BuildReport(survey_).current);
+  EXPECT_HAS(AdviceOn("etcd-old"), "harbor recover --force");
+}
+
 TEST_F(ReportTest, NoStripeIsWholeWhileADeadNodeCannotBeMarkedDown) {
   survey_.etcd_answers = false;
   Put(survey_.view, OwnerKey(LogId{3}), Owner{Node(4), Epoch{5}});

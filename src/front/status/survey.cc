@@ -1,6 +1,7 @@
 #include "front/status/survey.h"
 
 #include "cluster/members/callee.h"
+#include "cluster/members/old_etcd.h"
 
 namespace harbor {
 namespace {
@@ -93,8 +94,13 @@ Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
 
 Task<> AskAll(Network& network, MetaStore& meta, Survey& survey) {
   Gather<StoreHealth> etcd;
-  if (survey.etcd_answers) etcd.Add(0, AskEtcdMembers(meta));
+  Gather<bool> is_old;
+  if (survey.etcd_answers) {
+    etcd.Add(0, AskEtcdMembers(meta));
+    is_old.Add(0, AnyNodeIsAheadOfEtcd(network, survey.view));
+  }
   co_await AskMembers(network, survey);
+  if (auto answer = co_await is_old.Next()) survey.etcd_is_old = *answer->result;
   if (auto health = co_await etcd.Next(); health && health->result.ok()) {
     survey.etcd = std::move(*health->result);
   }

@@ -10,6 +10,7 @@ struct Survey {
   WallMs time_ms = 0;
   View view;
   bool etcd_answers = false;
+  bool etcd_is_old = false;
   StoreHealth etcd;  // Means nothing unless it answers.
   // For each member that is not evicted.
   std::map<NodeId, NodeReading> readings;

@@ -1,0 +1,24 @@
+#pragma once
+
+// Nodes that run on while etcd is restored from a backup know more than it does, and heed none of
+// its changes. Commands find that out by asking them.
+
+#include "cluster/members/callee.h"
+
+namespace harbor {
+
+// Whether the node knows of something that etcd once held and now lacks.
+struct IsAheadOfEtcd {
+  static constexpr std::string_view kMethod = "cluster.ahead_of_etcd";
+  using Reply = bool;
+
+  // Of the settings that the caller read.
+  uint32_t generation = 0;
+  uint64_t version = 0;
+  HARBOR_FIELDS(generation, version);
+};
+
+// Whether any member that is marked up says so within a second.
+Task<bool> AnyNodeIsAheadOfEtcd(Network& network, const View& view);
+
+}  // namespace harbor

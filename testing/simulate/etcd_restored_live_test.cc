@@ -1,0 +1,100 @@
+// etcd is restored from a backup while the nodes run on, so no takeover is there to notice.
+
+#include "cluster/members/old_etcd.h"
+#include "testing/simulate/lost_etcd_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+class EtcdRestoredLive : public LostEtcdTest {
+ protected:
+  // Yields what restores a backup from before a switchover and back.
+  std::function<void()> BackUpAndDrill(const std::string& name) {
+    Start(MakePlan(), name);
+    scenario_->AwaitWatermark(scenario_->Write(3));
+    auto restore = site_->etcd().Backup();
+    EXPECT_TRUE(scenario_->Attempt(user_->Switchover(primary(), dr())).ok());
+    EXPECT_TRUE(scenario_->Attempt(user_->Switchover(dr(), primary())).ok());
+    return restore;
+  }
+
+  // Changes the primary's settings after a backup, and restores that at the first such message.
+  void RestoreAtFirst(std::string_view method, bool reply) {
+    Start(MakePlan());
+    scenario_->AwaitWatermark(scenario_->Write(3));
+    auto restore = site_->etcd().Backup();
+    for (int i = 0; i < 8; ++i) {
+      site_->PausePeers(i % 2 == 0);
+    }
+    scenario_->RunFor(2s);
+    scenario_->intercept = [=](const Scenario::Message& message) mutable {
+      const bool is_it = message.method == method && (message.reply != nullptr) == reply;
+      if (is_it && restore) std::exchange(restore, nullptr)();
+      return Scenario::Fate{};
+    };
+  }
+
+  void ExpectRefused(Task<> verb) {
+    const Result<> done = scenario_->Attempt(std::move(verb));
+    ASSERT_FALSE(done.ok());
+    EXPECT_NE(std::string_view(done.error().what()).find("older than"), std::string_view::npos)
+        << done.error().what();
+  }
+
+  void ExpectRecoverToRebuild() {
+    ASSERT_TRUE(TryToRecover().ok());
+    EXPECT_EQ(site_->view().settings.generation, 1);
+    scenario_->RunFor(5s);
+  }
+
+  Site& primary() { return scenario_->site("primary"); }
+  Site& dr() { return scenario_->site("dr"); }
+};
+
+TEST_F(EtcdRestoredLive, RefusesASwitchoverUntilRecover) {
+  BackUpAndDrill("primary")();
+  const uint64_t version = site_->view().settings.version;
+  ExpectRefused(user_->Switchover(primary(), dr()));
+  // Or enough tries would make the old settings the latest.
+  EXPECT_EQ(site_->view().settings.version, version);
+  ExpectRecoverToRebuild();
+  const Position last = scenario_->Write(3);
+  ASSERT_TRUE(scenario_->Attempt(user_->Switchover(primary(), dr())).ok());
+  EXPECT_GE(scenario_->ReadAll(dr()), last);
+}
+
+TEST_F(EtcdRestoredLive, RefusesAPromotionUntilRecover) {
+  BackUpAndDrill("dr")();
+  CutPower(AllOf(primary()));
+  ExpectRefused(user_->Promote(dr(), /*consistent=*/false));
+  ExpectRecoverToRebuild();
+  ASSERT_TRUE(scenario_->Attempt(user_->Promote(dr(), /*consistent=*/false)).ok());
+  EXPECT_EQ(dr().Owner(kLog)->Find(kLog)->settings().role, Role::kPrimary);
+}
+
+TEST_F(EtcdRestoredLive, StopsASwitchoverThatHasBegun) {
+  RestoreAtFirst(DescribeLog::kMethod, /*reply=*/false);
+  ExpectRefused(user_->Switchover(primary(), dr()));
+  EXPECT_EQ(dr().view().settings.role, Role::kStandby);
+}
+
+TEST_F(EtcdRestoredLive, ShowsInALogsSettingsIfNoNodeHasToldOfIt) {
+  RestoreAtFirst(IsAheadOfEtcd::kMethod, /*reply=*/true);
+  ExpectRefused(user_->RemovePeer(primary(), "dr"));
+}
+
+TEST_F(EtcdRestoredLive, IsRebuiltThoughItsSettingsAreTheLatest) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  const auto restore = site_->etcd().Backup();
+  site_->Boot(scenario_->Owner(*site_));
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(10s);
+  restore();
+  scenario_->RunFor(10s);
+  ExpectRecoverToRebuild();
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
