@@ -35,17 +35,20 @@ def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
     client.call("PEXPIRE", "{a}hash", 1)
     client.call("EVAL", "redis.call('SET', KEYS[1], 1, 'PX', 1) redis.call('INCR', KEYS[1]) "
                 "redis.call('RENAME', KEYS[1], KEYS[2])", 2, "{a}counter", "{a}renamed", key="{a}")
-    # By clocks that are wrong, this date would be five minutes away.
+    # By clocks that are wrong, this date would be still to come.
     client.call("SET", "{a}dated", "v")
-    client.call("EXPIREAT", "{a}dated", int(time.time()) + 300)
+    for command in (("EXPIREAT", "{a}dated"), ("SET", "{a}dated", "new", "EXAT")):
+        with pytest.raises(ReplyError, match="may not have passed"):
+            client.call(*command, int(time.time()) + 400)
+    assert client.call("GET", "{a}dated") == b"v"
+    assert client.call("EXPIREAT", "{a}dated", 1) == 1
     time.sleep(0.01)
     assert client.call("SET", "{a}lock", "second", "NX") == "OK"
     assert client.call("HSET", "{a}token", "field", "v") == 1
-    assert client.call("EXISTS", "{a}read", "{a}hash", "{a}renamed") == 0
+    assert client.call("EXISTS", "{a}read", "{a}hash", "{a}renamed", "{a}dated") == 0
     assert client.call("MGET", "{a}lock", "{a}token") == [b"second", None]
     assert abs(site.status()["logs"][0]["last_time_ms"] - OUTAGE_MS - 1000 * time.time()) < 60_000
 
     # This also shows that the answers above did not wait for the doubt to end.
-    for key in ("{a}old", "{a}dated"):
-        with pytest.raises(ReplyError, match="just booted"):
-            client.call("GET", key)
+    with pytest.raises(ReplyError, match="just booted"):
+        client.call("GET", "{a}old")

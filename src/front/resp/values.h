@@ -49,9 +49,14 @@ struct Expiry {
   WallMs at_ms = 0;  // 0 is never.
   bool from_now = false;
 
-  // A date has not surely passed on the word of clocks that are in doubt.
+  // Throws kUnavailable if only clocks that are in doubt say so. Deleting the key could lose it,
+  // and storing the date would leave it unreadable.
   bool HasPassed(const Call& call) const {
-    return at_ms != 0 && at_ms <= call.data.now_ms() - (from_now ? 0 : call.data.doubted_ms);
+    if (at_ms == 0 || at_ms > call.data.now_ms()) return false;
+    if (from_now || at_ms <= call.data.now_ms() - call.data.doubted_ms) return true;
+    Fail(Fault::kUnavailable,
+         "that date may not have passed: the site has just booted and no peer has confirmed its "
+         "clocks; use DEL, or try again in two minutes");
   }
   // Call it once the key has this deadline.
   void NoteLife(const Call& call, BytesView key) const {
