@@ -8,6 +8,8 @@ import pytest
 from harness import Connection
 
 READERS = 200
+# A quarter of the readers then need many seconds, however fast the machine.
+READS_EACH = 60
 
 
 @pytest.mark.parametrize("flushed", [False, True], ids=["buffered", "in-tables"])
@@ -23,16 +25,13 @@ def test_large_reads_hold_up_no_small_one(init_site, flushed):
     with ExitStack() as stack:
         small, *readers = (stack.enter_context(Connection(address, timeout=120))
                            for _ in range(1 + READERS))
-
-        def answered_before_a_small_read():
-            answered = select.poll()
-            for reader in readers:
-                reader.send(("GETRANGE", "{k}large", 0, 999))
-                answered.register(reader.socket, select.POLLIN)
-            assert small.call("GET", "{k}small") == b"1"
-            count = len(answered.poll(0))
-            assert {reader.read() for reader in readers} == {bytes(1000)}
-            return count
-
-        # A busy machine may keep this process from looking in time, so one fair round is enough.
-        assert any(answered_before_a_small_read() < READERS // 2 for _ in range(10))
+        answered = select.poll()
+        for reader in readers:
+            reader.send(*[("GETRANGE", "{k}large", 0, 99)] * READS_EACH)
+            answered.register(reader.socket, select.POLLIN)
+        assert small.call("PING") == "PONG"
+        assert small.call("GET", "{k}small") == b"1"
+        # In one line, all but the 64 that run at once would come first.
+        assert len(answered.poll(0)) < READERS // 4
+        ready = dict(answered.poll(120_000))
+        assert {one.read() for one in readers if one.socket.fileno() in ready} == {bytes(100)}

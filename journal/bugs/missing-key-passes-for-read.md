@@ -6,10 +6,10 @@
 
 **Cause** Whether the key could be a dropped write was decided when the wait arrived. And a key counted as read once its command was parsed.
 
-**Fix** It is decided once the log is in hand. Any error on a connection voids what it had read.
+**Fix** It is decided once the log is in hand. A command that fails takes back the note of its keys.
 
 **Test** `MissingKey.*`.
 
-**Wrong guesses** None.
+**Wrong guesses** At first any error voided all that the connection had read, so another key's error failed a wait.
 
-**Cost** After an error of another command, a connection must read a missing key again before it waits for it.
+**Cost** After a command on it has failed, a connection must read a missing key again before it waits.

@@ -11,7 +11,10 @@
 A node whose waits reach 2 ms says that it is saturated, and gets the whole silence limit.
 
 **Test** `Health.ALateNodeIsNotShunnedWhileItsFellowsWaitForCoresToo`, `Health.ANodeThatWaitsForCoresMayBeSilentForTheWholeLimit` and
-`Symptoms.WaitingForCoresStandsOutOnlyIfFellowsHaveSomeToSpare`. The test above then passed 3 times in 3 on the same cores. The run at twice the peak was not repeated.
+`Symptoms.WaitingForCoresStandsOutOnlyIfFellowsHaveSomeToSpare`. The test above then passed 3 times in 3 on the same cores.
+
+`bench/targets.py overload --scale 0.3 --seconds 15` was later run twice on each build, on 6 cores of a busy machine. 0.2.0 had 2 false deaths and a shunning in one run, and none in the other.
+cf64b7e had none in either. No run had an unknown outcome, so this size shows only part of the fault. The full size was not repeated.
 
 **Wrong guesses** Time queued against time run was too alike under light load and overload. The 32 waits alone were not enough once other programs took most of the cores.
 

@@ -9,7 +9,10 @@ until it ended, and flushes waited.
 
 **Fix** Level 0 takes the run of level 1 along instead of waiting for it, and threads go to the smallest sweep first. A small run that no flush
 overlaps gets a sweep of its own. This is the first part of a fix from [the work that did not land](../experiments/README.md), where it cut the
-longest write of the starved fill to 1.8 and 6.6 s. That fill was not run again on this code.
+longest write of the starved fill to 1.8 and 6.6 s.
+
+A smaller fill was run later: one log with `storage.flush_size=1MiB`, unpaced new keys for 150 s, and both sites on 3 cores of a busy machine. The slowest of 4.9 million writes took 0.27 s,
+with no move and no unknown outcome. But so did the slowest of 0.2.0's 7.0 million, so that size does not show the fault, and only the unit test shows the fix.
 
 **Test** `CrowdedTree.*`.
 

@@ -30,15 +30,26 @@ uint16_t Client::UseKeys(const Command& command, Args args) {
   command.ForEachKey(args, [&](BytesView key) {
     used_keys.Add(key, settings.peers);
     // What a transaction queues may never run.
-    if (!multi) node.recent_keys.Note(settings, KeyUser(), RecentKeys::Hash(key));
+    if (!multi) node.recent_keys.Note(settings, id, RecentKeys::Hash(key));
   });
   return slot ? *slot : NearestSlot();
 }
 
-uint64_t Client::KeyUser() const {
-  size_t name = id;
-  boost::hash_combine(name, pipeline.errors());
-  return name;
+void Client::ForgetKeys(const Command& command, Args args) const {
+  const Settings& settings = node.view().settings;
+  if (!RecentKeys::AreNeeded(settings)) return;
+  command.ForEachKey(args, [&](BytesView key) { node.recent_keys.Forget(settings, id, key); });
+}
+
+void Client::ForgetKeys(const RequestList& list, const RequestList::Request& request) const {
+  if (request.multi) {
+    for (const RequestList::Request& part : request.multi->commands.requests()) {
+      ForgetKeys(request.multi->commands, part);
+    }
+  } else if (request.command != nullptr) {
+    std::vector<BytesView> scratch;
+    ForgetKeys(*request.command, list.ArgsOf(request, scratch));
+  }
 }
 
 uint16_t Client::NearestSlot() const {

@@ -66,8 +66,9 @@ struct Client {
   void Reset();
   // The slot in which a request runs. Notes its keys as used, and throws as SlotOfKeys does.
   uint16_t UseKeys(const Command& command, Args args);
-  // Its name in RecentKeys. Keys are noted before their commands run, so any error changes it.
-  uint64_t KeyUser() const;
+  // For a request that failed, and so told it nothing of its keys.
+  void ForgetKeys(const Command& command, Args args) const;
+  void ForgetKeys(const RequestList& list, const RequestList::Request& request) const;
   // Where a script without keys runs: in a log of this node, if it has one.
   uint16_t NearestSlot() const;
   bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }

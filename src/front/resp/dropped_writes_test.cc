@@ -93,6 +93,8 @@ TEST_F(MissingKey, HasNotBeenReadByACommandThatFailed) {
   router.log(0).FailNext(Fault::kUnavailable);
   EXPECT_THAT(caller.Replies(), in_doubt);
   EXPECT_EQ(caller.Ask("GET b;HARBOR.WAIT b 50"), "$-1 :1");
+  EXPECT_THAT(Connect().Ask("MULTI;INCRBY b x;EXEC;HARBOR.WAIT b 50"), in_doubt);
+  EXPECT_THAT(Connect().Ask("INCRBY {b}x x;GET b;HARBOR.WAIT b 50"), testing::EndsWith(" $-1 :1"));
 }
 
 }  // namespace

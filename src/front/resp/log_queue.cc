@@ -106,6 +106,9 @@ void LogQueue::Accept(Flight& flight) {
           std::ranges::binary_search(answers.refused, i) ? Fate::kRefused : Fate::kRan);
     }
   }
+  for (const size_t i : answers.failed) {
+    on_failure_(*flight.work.list, flight.work.list->requests()[flight.work.first + i]);
+  }
   flight.work.first += answers.ends.size();
   flight.work.prepaid_bytes = flight.job->room_wanted();
   if (flight.job->complete()) {
@@ -144,6 +147,7 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
     request.Refuse(text, reply);
     answers.errors += reply.errors();
     refused_writes_.Note(log_, *work.list, request, RefusedWrites::FateOf(text));
+    on_failure_(*work.list, request);
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));
@@ -152,7 +156,6 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
 void LogQueue::Keep(Answers answers) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
-  errors_ += answers.errors;
   answered_ += answers.ends.size();
   answers_.push_back(std::move(answers));
   answered_more_.Notify();

@@ -9,6 +9,8 @@ namespace harbor::resp {
 
 // Gives the error for a request whose log is elsewhere.
 using Redirector = std::function<std::string(uint16_t slot, const Member& owner)>;
+// Is told of each request whose reply has an error.
+using FailureListener = std::function<void(const RequestList&, const RequestList::Request&)>;
 
 // One connection's requests for one log. They take effect, and are answered, in the order added.
 //
@@ -19,14 +21,15 @@ class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
   LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
-           const Redirector& redirect, RefusedWrites& refused_writes, uint64_t& errors)
+           const Redirector& redirect, RefusedWrites& refused_writes,
+           const FailureListener& on_failure)
       : node_(node),
         log_(log),
         account_(account),
         wake_(wake),
         redirect_(redirect),
         refused_writes_(refused_writes),
-        errors_(errors) {}
+        on_failure_(on_failure) {}
 
   // The list to which the next request must be added.
   RequestList& OpenList();
@@ -98,7 +101,7 @@ class LogQueue {
   const std::function<void()>& wake_;
   const Redirector& redirect_;
   RefusedWrites& refused_writes_;
-  uint64_t& errors_;
+  const FailureListener& on_failure_;
 
   std::deque<Work> waiting_;
   std::deque<Flight> flying_;

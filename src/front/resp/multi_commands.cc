@@ -135,8 +135,7 @@ void NoteKeys(Client& client, const RequestList& commands) {
   for (const RequestList::Request& request : commands.requests()) {
     if (request.command == nullptr) continue;
     request.command->ForEachKey(commands.ArgsOf(request, scratch), [&](BytesView key) {
-      client.node.recent_keys.Note(client.node.view().settings, client.KeyUser(),
-                                   RecentKeys::Hash(key));
+      client.node.recent_keys.Note(client.node.view().settings, client.id, RecentKeys::Hash(key));
     });
   }
 }
@@ -179,6 +178,7 @@ void Exec(Client& client, Args args, Reply& reply) {
   } catch (const Rejection& rejection) {
     client.pipeline.refused_writes().Note(client.node.LogOf(*slot), multi->commands,
                                           RefusedWrites::FateOf(rejection.what()));
+    client.ForgetKeys({}, {.multi = multi});
     throw;
   }
 }

@@ -276,16 +276,16 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const RefusedWrites& refused = client.pipeline.refused_writes();
   // As of now, since later commands run meanwhile.
   const Reign reign(settings);
-  const uint64_t user = client.KeyUser();
   const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
-  const bool read = recent.Has(settings, user, key);
+  const bool read = recent.Has(settings, client.id, key);
   const Duration arrived = refused.listened();
   const uint64_t expected = client.pipeline.expected();
   KeyWait wait{key, std::move(name), deadline, client.earlier_wait};
 
   const LogId id = client.node.LogOf(slot);
   co_await client.pipeline.AwaitEarlier(id);
-  if (changed || (read && client.KeyUser() == user)) wait.known_in = reign;
+  if (changed || (read && recent.Has(client.node.view().settings, client.id, key)))
+    wait.known_in = reign;
   const RefusedWrites::Earlier earlier = refused.Before(arrived, id);
   wait.behind_refusal = earlier.worst != Fate::kRan;
   if (wait.behind_refusal) co_await FailOrFollowWrite(client, id, earlier, expected);

@@ -12,7 +12,8 @@ RequestList& Pipeline::Extend(uint16_t slot) {
       throw Rejection(redirect_(slot, *owner));
     }
     found =
-        queues_.try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_, errors_)
+        queues_
+            .try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_, on_failure_)
             .first;
   }
   Expect(&found->second, 1);

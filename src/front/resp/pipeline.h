@@ -8,8 +8,13 @@ namespace harbor::resp {
 class Pipeline {
  public:
   // `wake` asks for Advance to be called soon.
-  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect)
-      : node_(node), account_(account), wake_(std::move(wake)), redirect_(std::move(redirect)) {}
+  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect,
+           FailureListener on_failure)
+      : node_(node),
+        account_(account),
+        wake_(std::move(wake)),
+        redirect_(std::move(redirect)),
+        on_failure_(std::move(on_failure)) {}
 
   // The list to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
@@ -26,9 +31,6 @@ class Pipeline {
   RefusedWrites& refused_writes() { return refused_writes_; }
   // Grows with each request.
   uint64_t expected() const { return expected_; }
-  // Grows when a request fails: in a log, or as the caller notes.
-  uint64_t errors() const { return errors_; }
-  void NoteError() { ++errors_; }
 
   // Appends the replies that are due to `out`, and sends jobs unless `out` has reached `out_limit`.
   void Advance(Bytes& out, size_t out_limit);
@@ -76,8 +78,8 @@ class Pipeline {
   Budget::Account& account_;
   const std::function<void()> wake_;
   const Redirector redirect_;
+  const FailureListener on_failure_;
   RefusedWrites refused_writes_;
-  uint64_t errors_ = 0;
   std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;
   Bytes ready_;

@@ -28,6 +28,12 @@ class RecentKeys {
     newer_.insert(Fingerprint(settings, user, key_hash));
   }
 
+  void Forget(const Settings& settings, uint64_t user, BytesView key) {
+    const size_t fingerprint = Fingerprint(settings, user, Hash(key));
+    newer_.erase(fingerprint);
+    older_.erase(fingerprint);
+  }
+
   bool Has(const Settings& settings, uint64_t user, BytesView key) const {
     const size_t fingerprint = Fingerprint(settings, user, Hash(key));
     return newer_.contains(fingerprint) || older_.contains(fingerprint);

@@ -79,6 +79,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     return;
   }
   answers_.errors += reply.errors();
+  if (reply.errors() > 0) answers_.failed.push_back(answers_.ends.size());
   answers_.ends.push_back(answers_.text.size());
 }
 

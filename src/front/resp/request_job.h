@@ -22,6 +22,7 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
+  std::vector<size_t> failed;        // Which of them have an error.
   std::vector<size_t> refused;       // Which of them a library may send again, in order.
   std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
   bool undeclared_keys = false;

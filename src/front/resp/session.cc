@@ -33,6 +33,7 @@ void NoteRejected(Client& client, const Command& command, Args args, const Rejec
   if (fate == RefusedWrites::Fate::kRan) return;
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
   if (!slot) return;
+  client.ForgetKeys(command, args);
   RefusedWrites& refused = client.pipeline.refused_writes();
   const LogId log = client.node.LogOf(*slot);
   if (client.multi) refused.Note(log, client.multi->commands, fate);
@@ -47,7 +48,10 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
       account_(node.jobs->budget, wake_),
       pipeline_(
           node, account_, wake_,
-          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); }),
+          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); },
+          [this](const RequestList& list, const RequestList::Request& request) {
+            client_.ForgetKeys(list, request);
+          }),
       client_{node, pipeline_, ++node.last_client_id, std::move(address), [this] {
                 killed_ = true;
                 wake_();
@@ -210,7 +214,6 @@ void Session::Dispatch(Args args, Reply& reply) {
     }
   } catch (const Rejection& rejection) {
     if (on_keys != nullptr) NoteRejected(client_, *on_keys, args, rejection);
-    pipeline_.NoteError();
     Refuse(rejection.what(), reply);
   }
 }
