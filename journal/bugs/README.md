@@ -4,19 +4,12 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Open
 
-- [After a power cut, a 3x log waits for holders that stay off (open)](3x-log-waits-after-a-power-cut.md)
-- [Below full width, a 3x primary shows a write that is on too few disks (open)](3x-primary-shows-a-write-on-too-few-disks.md)
-- [A full standby takes no deletes, and trims what a consistent promotion needs (open)](full-standby-cannot-free-itself.md)
-- [A member killed just as it starts etcd stalls a founding (open)](kill-before-etcds-first-save-stalls-a-founding.md)
-- [Large reads hold up small ones (open)](large-reads-hold-up-small-ones.md)
+- [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
+- [A past that nothing running can tell from the present is served (open)](a-past-with-no-trace-in-reach-is-served.md)
+- [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
-- [One entry of HARBOR.LOG passes the limit on replies (open)](log-page-passes-the-reply-limit.md)
-- [After a boot with no peer, keys that expire are refused for two minutes (open)](new-keys-are-in-doubt-after-a-boot.md)
-- [A log serves its old state while its true holders are off (open)](old-state-is-served-while-its-holders-are-off.md)
-- [A peer whose nodes were all replaced during a cut is not found again (open)](peer-replaced-during-a-cut-is-not-found.md)
-- [After a power cut with four nodes off, an rs(10,4) standby cannot read some confirmed keys (open)](power-cut-leaves-confirmed-keys-unreadable.md)
-- [One closed log with no mark blocks the promotion of all (open)](unmarked-closed-log-blocks-promotion.md)
-- [An unrelated primary with the same name and peer stops (open)](unrelated-primary-of-one-name-stops.md)
+- [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
+- [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -152,6 +145,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [Emptied nodes founded a cluster beside the data](empty-nodes-found-a-cluster-beside-the-data.md)
 - [A forced `recover` forgot a loss that was known](forced-recover-forgets-a-known-loss.md)
+- [A log served its old state while its true holders were off](old-state-is-served-while-its-holders-are-off.md)
 - [Peers that answered missed a lost end](peers-that-answer-miss-a-lost-end.md)
 - [`recover` fell back to an old directory](recover-falls-back-to-an-old-directory.md)
 - [`recover` started a wiped log or landing stream empty](recover-starts-a-wiped-log-empty.md)
@@ -160,61 +154,111 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [Below full width, a 3x primary showed a write that was on too few disks](3x-primary-shows-a-write-on-too-few-disks.md)
+- [One damaged revision split etcd's members](a-damaged-revision-splits-etcd.md)
+- [A handoff bounced clients between two nodes](a-handoff-bounces-clients-between-two-nodes.md)
+- [A lull among noisy disks shunned a sound one](a-lull-among-noisy-disks-shuns-a-sound-one.md)
 - [An aborted transaction kept the effects of commands without keys](aborted-transaction-keeps-keyless-effects.md)
+- [`accept-loss` drops entries that are intact in a landing stream](accept-loss-drops-intact-landed-entries.md)
+- [`accept-loss --empty` erases a log after saying that it keeps every key](accept-loss-empties-a-log-that-could-be-kept.md)
+- [`accept-loss` gives an all-clear when no node answers](accept-loss-gives-an-all-clear-with-no-answers.md)
 - [A loss that the primary accepted stopped its intact standby](accepted-loss-stops-the-intact-standby.md)
+- [A boot with right clocks expired keys, after one with clocks behind](boot-behind-then-right-expires-keys.md)
 - [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
 - [A brief lack of room tore the export](brief-lack-of-room-tears-the-export.md)
+- [A clean stop recorded no ends while a directory was being written](clean-stop-misses-a-moving-directory.md)
 - [After a clean stop, logs waited for one node that stayed off](clean-stop-needs-every-node.md)
 - [After a clean stop under load, logs still waited for a node that stayed off](clean-stop-under-load-leaves-a-log-waiting.md)
 - [redis-py could not read CLIENT INFO](client-info-lacks-fields.md)
+- [Of several waits on an older connection, only the first was refused](closing-wait-lets-the-next-be-resent.md)
+- [A consistent promotion destroys a log that could be read](consistent-promotion-destroys-a-readable-log.md)
 - [A consistent promotion that could not export left DR unpromotable](consistent-promotion-is-stuck-on-a-lost-extent.md)
 - [`promote --consistent` compared times of different clocks](consistent-promotion-mixes-two-sites-clocks.md)
 - [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
+- [`rejoin` is stuck on a lost extent that is never declared lost](deposed-log-hides-a-lost-extent.md)
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
 - [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
 - [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
+- [Each change stored the whole list of tables](each-change-stores-the-list-of-tables.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
+- [etcd restored under running nodes went unnoticed](etcd-restored-under-running-nodes-goes-unnoticed.md)
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
+- [A few nodes that booted with wrong clocks moved the whole site's time](few-booted-nodes-drag-the-time.md)
 - [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
+- [A flood of the largest values took a node past its memory](flood-passes-the-memory.md)
 - [One failed read of a patched string reopened a log's state](flush-gives-up-on-a-patched-row.md)
 - [A write error that Linux forgot lost appends silently](forgotten-write-error.md)
 - [A full read of the view was thought to be stale at times (it is not)](full-read-of-the-view-may-be-stale.md)
+- [A log that was given up can still block the promotion of all](half-seeded-log-blocks-promotion-for-good.md)
 - [A half-sent request behind a wait never timed out](half-sent-request-behind-a-wait.md)
 - [One page of HSCAN walked any number of deleted fields](hscan-walks-deleted-fields.md)
 - [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
+- [A member killed just as it started etcd stalled a founding](kill-before-etcds-first-save-stalls-a-founding.md)
+- [Large reads held up small ones](large-reads-hold-up-small-ones.md)
+- [A like write cleared another's refusal](like-write-clears-a-refusal.md)
+- [One entry of HARBOR.LOG passed the limit on replies](log-page-passes-the-reply-limit.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
+- [A wait took a missing key for one that was known to be missing](missing-key-passes-for-read.md)
+- [After a boot with no peer, new locks were refused for two minutes](new-keys-are-in-doubt-after-a-boot.md)
 - [One machine with its old disk stopped a rebuilt standby](old-machine-stops-a-rebuilt-site.md)
+- [A wait on a connection from before a rejoin confirmed a dropped write](older-connection-confirms-a-dropped-write.md)
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
-- [Orphaned copies were thought to outlast frequent handoffs (they do not)](orphans-under-frequent-handoffs.md)
+- [Orphaned copies outlasted many sweeps under frequent handoffs](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
+- [A peer whose nodes were all replaced during a cut was not found again](peer-replaced-during-a-cut-is-not-found.md)
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
+- [After a power cut with four nodes off, an rs(10,4) standby could not read some confirmed keys](power-cut-leaves-confirmed-keys-unreadable.md)
 - [After a power cut, a promoted `rs(10,4)` site could wait for nodes that stayed off](promoted-site-waits-after-a-power-cut.md)
+- [A rate limit charged for batches that were never sent](rate-limit-charges-unsent-batches.md)
 - [After a promotion, a read inside MULTI did not allow a wait for a missing key](read-in-a-transaction-allows-no-wait.md)
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
+- [A redirected wait overtook its write](redirected-wait-overtakes-its-write.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
+- [Beside a lost extent, readable writes could not be exported](rejoin-beside-a-lost-extent-exports-nothing.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
+- [Repeated batches burst past a peer's rate limit](repeated-batches-burst-past-the-rate-limit.md)
+- [Requests fail just before a site's last node starts](requests-fail-just-before-the-last-node-starts.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
 - [A member restarted during a founding left etcd without a quorum](restart-during-founding-wedges-etcd.md)
+- [A restored etcd turned replaced nodes away, and told the operator to empty them](restored-etcd-turns-replaced-nodes-away.md)
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
+- [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
+- [Blocks whose scrub fell due while a whole site was off waited for the next period](scrub-forgets-an-outage.md)
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
+- [A checkpoint can leave dead rows that an ended snapshot kept](settling-leaves-what-an-ended-snapshot-kept.md)
+- [After `recover`, a standby dropped a landing stripe that it had shown](shown-landing-stripe-is-dropped-by-recover.md)
+- [The simulator called a bad sector in unused bytes damage](simulator-calls-unused-bytes-damage.md)
+- [The simulator forgot a whole copy that it had seen on a disk](simulator-forgot-a-copy-that-it-had-seen.md)
+- [The simulator called a reseed's answer stale](simulator-forgot-a-rejoins-consent.md)
 - [The simulator took a lost answer for a lost copy](simulator-took-a-lost-answer-for-a-lost-copy.md)
 - [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
 - [With a small reserve, the space of deleted keys never returned](small-reserve-never-frees-space.md)
+- [A stalled disk could hold up its node's loop](stalled-disk-holds-up-the-loop.md)
 - [A standby aborts when a revocation is fenced](standby-aborts-when-revocation-is-fenced.md)
+- [An intact standby is told that it has lost its replacement's entries](standby-is-credited-with-its-replacements-watermark.md)
+- [A wrong date on DR expired keys at a promotion](standbys-date-expires-keys-at-a-promotion.md)
 - [A filtered copy was said to lose nothing](status-says-a-filtered-copy-would-lose-nothing.md)
 - [A log that could not commit was handed to a node whose disk took no writes](stuck-log-is-handed-over.md)
 - [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
+- [A takeover reported a loss when it had all that it needed](takeover-reports-a-loss-it-could-rule-out.md)
+- [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
+- [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
+- [One unreadable row kept readable values out of the export](unreadable-row-ends-the-export.md)
+- [An unrelated primary with the same name and peer stops](unrelated-primary-of-one-name-stops.md)
 - [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)
+- [`verify` names keys that only one of two filters keeps](verify-names-keys-that-one-filter-drops.md)
 - [HARBOR.WAIT confirmed a payment that rejoin had dropped](wait-confirms-a-dropped-write.md)
 - [A wait confirmed a write that a library then sent again](wait-confirms-behind-a-refused-write.md)
+- [A wait confirmed a payment that accept-loss had dropped](wait-confirms-what-accept-loss-dropped.md)
+- [A wait at the end of a long batch forgot a refusal](wait-in-the-socket-forgets-a-refusal.md)
 - [WAIT confirmed a write that another node had taken](wait-misses-other-nodes-logs.md)
 - [An extent that kept its extra holders was not always mended](wide-extent-is-never-mended.md)
 - [A write waited for DR behind a large reply](write-waits-behind-a-large-reply.md)
