@@ -7,7 +7,7 @@ and on DR `promote` exited 0 while every write got `READONLY`.
 
 **Cause** Only a takeover compared settings. Running nodes saw that etcd had gone back, but said so only in their logs. A command took a log's later version of the settings as proof that it had bound the command's change.
 
-**Fix** `status`, `recover` and every change of role or peers ask the nodes whether they know more than etcd. A change is refused before it writes, or enough tries would make the old settings the latest.
+**Fix** `status`, `recover`, a drain, an eviction without `--accept-loss` and every change of role or peers ask the nodes whether they know more than etcd. A change is refused before it writes, or enough tries would make the old settings the latest.
 A command also stops if a log, or its own earlier reading, has settings that etcd lacks. That covers a restore while it runs, and nodes that answer late.
 
 **Test** `EtcdRestoredLive.*`, which failed before, and `ReportTest.NoClusterIsCurrentOnAnOldEtcd`.

@@ -1,5 +1,6 @@
 // etcd is restored from a backup while the nodes run on, so no takeover is there to notice.
 
+#include "cli/operate/duties.h"
 #include "cluster/members/old_etcd.h"
 #include "testing/simulate/lost_etcd_fixture.h"
 
@@ -70,6 +71,14 @@ TEST_F(EtcdRestoredLive, RefusesAPromotionUntilRecover) {
   ExpectRecoverToRebuild();
   ASSERT_TRUE(scenario_->Attempt(user_->Promote(dr(), /*consistent=*/false)).ok());
   EXPECT_EQ(dr().Owner(kLog)->Find(kLog)->settings().role, Role::kPrimary);
+}
+
+TEST_F(EtcdRestoredLive, RefusesADrainOrAnEviction) {
+  BackUpAndDrill("dr")();
+  harbor::Site console(dr().name(), dr().admin().network(), dr().admin().meta());
+  const std::string node = dr().nodes().front().name();
+  ExpectRefused(BeginDrain(console, node));
+  ExpectRefused(RequireDispensable(console, {node}));
 }
 
 TEST_F(EtcdRestoredLive, StopsASwitchoverThatHasBegun) {

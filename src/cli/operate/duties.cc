@@ -56,7 +56,7 @@ Task<std::string> FindNeed(Site& site, const std::vector<std::string>& names) {
 
 Task<> BeginDrain(Site& site, std::string name) {
   while (true) {
-    co_await site.Refresh();
+    co_await site.RefreshToChange();
     const View& view = site.view();
     const Member* found = view.Find(NodeIdOf(name));
     if (found == nullptr) Fail(Fault::kNotFound, "there is no node named {}", name);
@@ -78,6 +78,7 @@ Task<> BeginDrain(Site& site, std::string name) {
 }
 
 Task<> RequireDispensable(Site& site, std::vector<std::string> names) {
+  co_await site.RefreshToChange();
   const Instant give_up = Now() + kLogPatience;
   while (true) {
     co_await Sleep(kLookInterval);
