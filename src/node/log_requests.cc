@@ -199,7 +199,12 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
       reply.first = *last + 1;
       continue;
     }
+    const UnsureKeys& unsure = open_log.context.unsure;
     for (const RunPtr& run : *runs) {
+      if (request.sure_only && unsure.SureThrough(run->last) < run->last) {
+        if (reply.entries.empty()) unsure.RequireNone();
+        break;
+      }
       reply.entries += run->entries;
     }
     co_return reply;

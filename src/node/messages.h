@@ -108,7 +108,10 @@ struct ReadLogEntries {
   LogId log{};
   Position from = 0;
   bool skips_lost = false;  // If `from` is lost for good, the page starts after the loss.
-  HARBOR_FIELDS(log, from, skips_lost);
+  // Stops before entries that are on too few disks, and is kUnavailable at them. An export must
+  // have those too, since they may have been acknowledged and are about to be dropped.
+  bool sure_only = false;
+  HARBOR_FIELDS(log, from, skips_lost, sure_only);
 };
 
 struct LogDescription {

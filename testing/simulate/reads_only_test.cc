@@ -4,6 +4,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "mirror/messages.h"
+#include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -133,6 +134,51 @@ TEST(ReadsOnly, APrimaryShipsAllButTheStripeThatItWithholds) {
   ASSERT_GT(scenario.Status(site).last, last);
   EXPECT_EQ(scenario.ReadAll(scenario.dr()), last);
   scenario.Finish();
+}
+
+TEST(ReadsOnly, AWithheldStripeIsNeitherSeededNorVerified) {
+  Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
+  plan.sites[0].nodes = 3;
+  plan.sites[0].ships_to.clear();
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  Site& dr = scenario.dr();
+  Operator user(scenario);
+  scenario.Write(20);
+  AwaitTrimmed(scenario, site);
+  scenario.world().fabric().Cut("primary", "dr");
+  site.ChangeSettings([&](Settings& settings) { settings.peers.push_back(site.PeerFor("dr")); });
+  scenario.RunFor(2s);
+  const Position last = scenario.Write();
+  TearAndRestart(scenario, site, 1);
+  scenario.world().fabric().Heal();
+  dr.BootStopped();
+  scenario.RunFor(30s);
+  ASSERT_GT(scenario.Status(site).last, last);
+  EXPECT_EQ(scenario.Status(dr).last, 0U);
+  EXPECT_FALSE(scenario.Attempt(user.Verify(site, dr)).ok());
+  scenario.Finish();
+}
+
+TEST(ReadsOnly, AWithheldStripeIsNotListedButCanBeExported) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  TearAndRestart(scenario, site, 1);
+  ASSERT_GT(scenario.Status(site).last, last);
+  const auto read = [&](Position from, bool sure_only) {
+    const ReadLogEntries request{.log = kLog, .from = from, .sure_only = sure_only};
+    return scenario.Attempt(site.CallOwner(kLog, request));
+  };
+  const Bytes withheld = read(last + 1, false)->entries;
+  EXPECT_FALSE(withheld.empty());
+  EXPECT_TRUE(read(last + 1, true).Is(Fault::kUnavailable));
+  const Bytes listed = read(last, true)->entries;
+  BytesView rest = listed;
+  EXPECT_TRUE(TakeEntry(rest));
+  EXPECT_TRUE(rest.empty());
+  scenario.Finish();
+  EXPECT_TRUE(read(last + 1, true)->entries.starts_with(withheld));
 }
 
 class UnsureKeysOfAStandby : public testing::TestWithParam<bool> {};

@@ -30,7 +30,7 @@ class LogRead : public Verb {
   Task<> Print(Admin& admin) const {
     // Without --follow, a log that grows as fast as it is read must still come to an end.
     const Position end = follow_ ? UINT64_MAX : co_await LastPosition(admin);
-    ReadLogEntries request{.log = LogId{log_}, .from = from_};
+    ReadLogEntries request{.log = LogId{log_}, .from = from_, .sure_only = true};
     do {
       const EntryPage reply = co_await admin.CallOwner(request, kReadCall);
       if (reply.entries.empty()) {
