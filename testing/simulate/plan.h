@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "node/core_options.h"
 #include "testing/fakes/memory_engine.h"
 #include "testing/sim/rng.h"
@@ -12,6 +14,8 @@ struct SitePlan {
   size_t nodes = 0;
   std::vector<std::string> ships_to;
   Filter filter;  // What the site keeps.
+  // The failure domains of some nodes, by name. Any other is a domain of its own.
+  std::map<std::string, std::string> domains;
 };
 
 // The clusters of one run. The first site is the primary.

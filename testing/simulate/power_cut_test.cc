@@ -1,5 +1,6 @@
 // A `3x` site loses power, and some of its nodes stay off.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testing/simulate/scenario.h"
@@ -102,6 +103,55 @@ TEST_P(PowerCutOfCopies, CostsNoWriteAWaitForADeadHolderOrForEtcd) {
   }
   site.etcd().down = false;
   scenario.Finish();
+}
+
+// Six nodes lose power `gap` apart, and the last two stay off. `domains` has a letter for each.
+// Yields the log's problem, which is empty if it takes writes.
+std::string ProblemAfterAPowerCut(std::string_view domains, Duration gap) {
+  Plan plan = QuietSite(kCopies, domains.size());
+  for (size_t i = 0; i < domains.size(); ++i) {
+    plan.sites[0].domains[fmt::format("primary-{}", i)] = domains[i];
+  }
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.RunFor(kWidening);
+  // The owner, which is the first holder, goes last.
+  std::vector<Node*> order = scenario.Holders(site);
+  for (Node& node : site.nodes()) {
+    if (std::ranges::count(order, &node) == 0) order.push_back(&node);
+  }
+  std::ranges::reverse(order);
+  scenario.clients().Start(1ms);
+  scenario.RunFor(100ms);
+  for (Node* node : order) {
+    node->machine.Crash();
+    if (gap > 0s) scenario.RunFor(gap);
+  }
+  CutPower(site);
+  scenario.clients().Stop();
+  BootAllBut(site, std::span(order).last(2));
+  scenario.RunFor(30s);
+  const bool writes = scenario.TryOnce(site, Clients::Request::kReadThenWrite).ok();
+  const std::string problem = writes ? "" : scenario.Describe();
+  scenario.Finish();
+  return problem;
+}
+
+TEST(PowerCutOfSix, AtOnceInEvenDomainsLeavesTheLogWritable) {
+  EXPECT_EQ(ProblemAfterAPowerCut("abcdef", 0s), "");
+  EXPECT_EQ(ProblemAfterAPowerCut("aabbcc", 0s), "");
+}
+
+TEST(OpenBug, ALogWaitsAfterAPowerCutThatTakesNodesOneByOne) {
+  const std::string problem = ProblemAfterAPowerCut("abcdef", 30ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "waiting for");
+}
+
+TEST(OpenBug, ALogWaitsAfterAPowerCutOfUnevenDomains) {
+  for (const std::string_view domains : {"aaabbc", "aaaabc"}) {
+    const std::string problem = ProblemAfterAPowerCut(domains, 0s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "waiting for");
+  }
 }
 
 }  // namespace

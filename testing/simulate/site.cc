@@ -157,8 +157,9 @@ Peer Site::PeerFor(const std::string& site) const {
 CoreOptions Site::OptionsFor(const Node& node) const {
   const Plan& plan = deployment_.plan();
   CoreOptions options = plan.options;
+  const auto domain = plan_.domains.find(node.name());
   options.self = {.name = node.name(),
-                  .domain = node.name(),
+                  .domain = domain == plan_.domains.end() ? node.name() : domain->second,
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
   options.self.release = kRelease;

@@ -297,6 +297,39 @@ TEST(Takeover, WokenOwnerAnswersNothing) {
 
 enum class Damage : uint8_t { kWiped, kRolledBack, kRotten };
 
+using Images = std::vector<std::pair<Node*, sim::Drive::Image>>;
+
+Images ImagesOf(const std::vector<Node*>& nodes) {
+  Images images;
+  for (Node* node : nodes) {
+    images.emplace_back(node, node->machine.drive().SyncedImage());
+  }
+  return images;
+}
+
+// Costs these nodes of the primary their last stripe, or all that came after their images.
+void Inflict(Scenario& scenario, Damage damage, const Images& images) {
+  Site& site = scenario.primary();
+  if (damage == Damage::kRotten) {
+    // The last stripe cannot rot before it is in the files, and no heir may read it before that.
+    site.etcd().down = true;
+    scenario.RunFor(1100ms);
+    site.etcd().down = false;
+  }
+  for (const auto& [node, image] : images) {
+    sim::Drive& drive = node->machine.drive();
+    if (damage == Damage::kRotten) {
+      for (const auto& [path, size] : drive.Files()) {
+        if (path.ends_with(".log")) drive.FlipBit(path, size - 1);
+      }
+      continue;
+    }
+    node->machine.LosePower();
+    drive.Restore(damage == Damage::kWiped ? sim::Drive::Image{} : image);
+    site.Boot(*node);
+  }
+}
+
 class DamagedHolders : public testing::TestWithParam<std::tuple<Damage, size_t>> {};
 INSTANTIATE_TEST_SUITE_P(Kinds, DamagedHolders,
                          testing::Combine(testing::Values(Damage::kWiped, Damage::kRolledBack,
@@ -309,31 +342,47 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
   Site& site = scenario.primary();
   scenario.Write(3);
   const std::vector<Node*> holders = scenario.Holders(site);
-  const std::array images = {holders[1]->machine.drive().SyncedImage(),
-                             holders[2]->machine.drive().SyncedImage()};
+  const Images images = ImagesOf({holders[1], holders[2]});
   const Position last = scenario.WriteWithoutExtras(3).second;
   holders[0]->machine.LosePower();
-  if (damage == Damage::kRotten) {
-    // The last stripe cannot rot before it is in the files, and no heir may read it before that.
-    site.etcd().down = true;
-    scenario.RunFor(1100ms);
-    site.etcd().down = false;
-  }
-  for (const size_t i : {1, 2}) {
-    sim::Drive& drive = holders[i]->machine.drive();
-    if (damage == Damage::kRotten) {
-      for (const auto& [path, size] : drive.Files()) {
-        if (path.ends_with(".log")) drive.FlipBit(path, size - 1);
-      }
-      continue;
-    }
-    holders[i]->machine.LosePower();
-    drive.Restore(damage == Damage::kWiped ? sim::Drive::Image{} : images[i - 1]);
-    site.Boot(*holders[i]);
-  }
+  Inflict(scenario, damage, images);
   scenario.RunFor(20s);
   EXPECT_EQ(site.Owner(kLog), nullptr);
   site.BootStopped();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
+class DamagedHoldersOfSix : public testing::TestWithParam<Damage> {};
+INSTANTIATE_TEST_SUITE_P(Kinds, DamagedHoldersOfSix,
+                         testing::Values(Damage::kWiped, Damage::kRolledBack, Damage::kRotten));
+
+// The three that answer all lack the stripe, which is one too few to drop it.
+TEST_P(DamagedHoldersOfSix, NeverDropAWriteThatFiveCommitted) {
+  Scenario scenario(QuietSite({1, 2}, 6));
+  Site& site = scenario.primary();
+  scenario.RunFor(15s);  // For the extents to take on all nodes.
+  scenario.Write(3);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  ASSERT_EQ(holders.size(), 6U);
+  ASSERT_EQ(holders[0], &scenario.Owner(site));
+  const Images images = ImagesOf({holders[1], holders[2]});
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = AppendsEntries(message) && message.to.name == holders[5]->name()};
+  };
+  site.etcd().down = true;  // So that there is no mark.
+  const Instant start = Now();
+  const Position last = scenario.Write();
+  ASSERT_LT(Now() - start, 25ms) << "it may have moved to another extent";
+  for (const size_t i : {0, 3, 4}) {
+    holders[i]->machine.LosePower();
+  }
+  site.etcd().down = false;
+  Inflict(scenario, GetParam(), images);
+  scenario.RunFor(20s);
+  scenario.intercept = nullptr;
+  EXPECT_EQ(site.Owner(kLog), nullptr);
+  site.Boot(*holders[3]);
   EXPECT_GE(scenario.ReadAll(site), last);
   scenario.Finish();
 }
