@@ -465,3 +465,41 @@ Another model, which wrote neither, read these diffs from 5df8414 to cf64b7e bes
 | --- | --- |
 | `GoldenBytes.DirectoryEdits`, `DirectorySnapshot` | As strict. Both still pin every byte. The old bytes are kept unchanged, and must now decode to the same records, which was not checked before. But the samples leave the new fields empty, so two of those could change places unseen. The pointer's old bytes had been dropped, and are now checked too. |
 | `sink_fuzz.cc` | As strict. A seed's term became a history of that one term, drawn from the same input, and no check changed. `CheckStart` refuses a single term just where the old check did. Only damage to the message gives it several terms. |
+
+## A model's review of the changes from cf64b7e
+
+It wrote none of them, and read every diff of an existing test, rig, simulator check and model. No person has reviewed this, and nobody has reviewed what it restored.
+
+| Was weaker | Was the old one wrong? | Now |
+| --- | --- | --- |
+| `Crowd::Finish` let the leader lose a listed write that was never acknowledged | Yes: it forbade the sweep of an expired key. | **Restored:** only a key that can expire may go. |
+| `Clock.APrimaryBelowFullWidthShowsNoExpiredKey` waited 1 s before the crash | Only if the owner dies: an heir now withholds a last write that has no mark. That is a loss of availability, which the wait hid. | **Restored:** both old timings run too. The heir must refuse that key, and show it once the nodes return. |
+| `test_a_released_builds_data_opens_whole` waited for all nodes before it read | Yes: a read may be [refused until then](bugs/requests-fail-just-before-the-last-node-starts.md). But a wrong answer there would go unseen. | **Restored:** it also reads at once, and only `CLUSTERDOWN` is excused. |
+
+| Weaker, and it stands | Why |
+| --- | --- |
+| The storage audit stops at a sealed extent's length | [Nothing reads the rest](bugs/simulator-calls-unused-bytes-damage.md). Each block before it is still checked. |
+| The check of seals remembers a copy that it saw on a disk | It always remembered a holder's answer, and a wipe is no fault of the seal. A copy that was never whole still does not count. |
+| `Namesake.*` asserts the stop that an expected failure called a bug | The behaviour is the same. The rebuilt primary, which must stop, sends the same messages. The refusal by `peer add` is a new check. |
+| `NoWaitConfirmsAWriteThatARejoinDropped` awaits the close for 1.1 s | The connection now stays for a second on purpose. `DroppedWrites.*` checks that it confirms nothing meanwhile. |
+
+| As strict, or stricter | Why |
+| --- | --- |
+| `Witnesses.ThatRecoverMissedStopTheLogWhenTheyReturn` | The same assertions, with a file that lacks the added nodes. With the old file the log must now stay closed, which `AbsentHolders.*` checks. |
+| `Stragglers.AHelperThatDies...` | The same 2 minutes for the rebuild with the helper dead, and the same check of the bytes. Only the survey, which needs that helper, comes later. |
+| `PartialFailure.AnOldAppend...` | One more lost message keeps the old owner ignorant. The late append must still be taken, and never acknowledged. |
+| `Pipelining.TheNextBatch...` | It checks an order, which a slower sync cannot give to an executor that waits for commits. |
+| The operator's allowance for going back | It is given only while a `rejoin` of that cluster runs, and ends as before. |
+| `LogPageTest.*`, for the real-process test of `HARBOR.LOG` | That was an expected failure, and estimated a size. These count every reply's bytes, and demand each effect once. No real process runs that case now. |
+| `Takeover.TornStripeIsWithheld...`, `test_a_primary_shows_no_write...` | They forbid showing the stripe, and the first still demands that it survives. |
+| `takeover.pml`, the monitor's quorum | With no wider quorum they check what they did. Three new weakenings must fail. |
+| `Orphans.*`, `DamagedHolders.*`, the stories that lose etcd, the former expected failures | Stricter: a tighter bound, more cases, or a check that must now pass. |
+| `ImpostorAmongEight`, larger `3x` sites, golden bytes, `Entry`, the simulator's reads, renamed helpers | They follow the code. No assertion is lost, and the old bytes must still decode. |
+
+It also mended races in three new tests of real processes:
+
+| Test | Race |
+| --- | --- |
+| `test_empty_spares_a_log_that_can_be_built_again` | It failed once in two runs: `accept-loss` lists logs by owner, and the test expected them by number. It now sorts them, asks again while a log changes hands, and also checks that the other log is empty. |
+| `test_a_damaged_revision_on_one_member_undoes_no_eviction` | It could kill the fourth node before that had joined. Found by reading. |
+| `test_a_primary_shows_no_write...` | A thread of the paused node could still store the write. Found by reading. |

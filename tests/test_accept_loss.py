@@ -2,9 +2,10 @@
 
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
-from harness import slot_of, wait_until
+from harness import ReplyError, slot_of, wait_until
 
 
 def test_empty_spares_a_log_that_can_be_built_again(start_pair):
@@ -23,7 +24,7 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
     def tables(log):
         return {file for folder in folders for file in folder.glob(f"blocks/{log}/tables/*.table")}
 
-    fill(0, 50)
+    lost = fill(0, 50)
     pair.run("primary", "checkpoint")
     old = tables(1)
     values = fill(1, 300)
@@ -35,18 +36,27 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
         shutil.rmtree(folder / "cache", ignore_errors=True)
     pair.start(*nodes)
 
-    def preview(*options):
-        return pair.run("primary", "accept-loss", *options, expect=None).stdout.splitlines()
+    # The lines come in the order of the logs' owners, and a log has none while it changes hands.
+    def preview(logs, *options):
+        def listed():
+            pair.run("primary", "scrub", expect=None)
+            done = pair.run("primary", "accept-loss", *options, expect=None)
+            lines = sorted(done.stdout.splitlines())
+            return [line[:5] for line in lines] == [f"Log {log}" for log in logs] and lines
 
-    def both_are_lost():
-        pair.run("primary", "scrub", expect=None)
-        return [line[:5] for line in preview()] == ["Log 0", "Log 1"]
+        return wait_until(listed, "the losses to be listed", interval=1)
 
-    wait_until(both_are_lost, interval=1)
-    assert "every key can be built again" in preview("--empty")[1]
-    assert "loses every key" in preview("--empty", "--log", 1)[0]
-    pair.run("primary", "accept-loss", "--empty", "--yes")
-    pair.assert_holds("primary", values)
+    def accepted():
+        pair.run("primary", "accept-loss", "--empty", "--yes", expect=None)
+        with suppress(ReplyError):
+            return pair.client("primary").pipeline([("GET", min(keys)) for keys in (lost, values)])
+        return None
+
+    assert "every key can be built again" in preview([0, 1], "--empty")[1]
+    assert "loses every key" in preview([1], "--empty", "--log", 1)[0]
+    preview([0, 1])
+    wait_until(accepted, "both logs to be read")
+    pair.assert_holds("primary", values | dict.fromkeys(lost))
 
 
 def test_no_all_clear_is_given_while_no_node_answers(init_site):

@@ -7,6 +7,7 @@ from harness.etcd import Etcd
 def test_a_damaged_revision_on_one_member_undoes_no_eviction(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 4, "--logs", 1,
                      "--etcd-hosts", "127.0.0.1,127.0.0.1,127.0.0.1").start_all()
+    site.wait_all_up()
 
     def node():
         nodes = wait_until(lambda: site.status().get("nodes"), "a status")

@@ -30,8 +30,7 @@ def test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_o
                    reason="the dead node may have the last copy of a later directory")
 def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1).start_all()
-    wait_until(lambda: [node["state"] for node in site.status().get("nodes", [])] == ["up"] * 5,
-               "five members")
+    site.wait_all_up()
     answer_to(site, "SET", "key", "value")
     owner = wait_until(lambda: site.status().get("logs", [{}])[0].get("owner"), "an owner")
     (etcd,) = site.processes("etcd")

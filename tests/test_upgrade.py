@@ -5,7 +5,7 @@ import tarfile
 
 import pytest
 
-from harness import ROOT, wait_until
+from harness import ROOT, ReplyError, wait_until
 from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes
 
 ARCHIVES = sorted((ROOT / "tests" / "releases").glob("*.tar.xz"))
@@ -21,12 +21,16 @@ def start_etcd_with(site, records):
         etcd.put(key, bytes.fromhex(value))
 
 
-def start_nodes(site):
+def start_nodes(site, held):
     for node in site.processes("node"):
         site.start(node)
     site.wait_serving()
-    # A log is served as soon as it can be read, which a busy machine's last node may follow late.
-    wait_until(lambda: all(node["state"] == "up" for node in site.status()["nodes"]), "all nodes")
+    # A busy machine's last node may start late. Until then a read may be refused, but not wrong.
+    try:
+        assert_holds(site, held)
+    except ReplyError as error:
+        assert str(error).startswith("CLUSTERDOWN")
+    site.wait_all_up()
 
 
 def assert_holds(site, held):
@@ -55,7 +59,7 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
     assert held["dr"]["strings"] != held["primary"]["strings"], "there is a backlog"
     for name, site in sites.items():
         start_etcd_with(site, held[name]["etcd"])
-        start_nodes(site)
+        start_nodes(site, held[name])
         assert_holds(site, held[name])
 
     # The standbys have other ports now, which has kept the backlog waiting.

@@ -434,15 +434,14 @@ TEST(Clock, FollowsASmallStepBySlewing) {
 }
 
 TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {
-  for (const bool owner_dies : {false, true}) {
+  for (const auto& [owner_dies, marked] : {std::pair{false, false}, {true, false}, {true, true}}) {
     Plan plan = MakePlan(Topology::kAlone);
     plan.sites[0].nodes = 4;
     Clocks clocks(plan);
     Site& site = clocks.primary();
     clocks.SetFor(site, "token", 4s);
     clocks.SetFor(site, "lease", 1h);
-    clocks.RunFor(
-        1s);  // For its mark, without which an heir shows neither the key nor its absence.
+    if (marked) clocks.RunFor(1s);
     Node& owner = clocks.Owner(site);
     if (owner_dies) owner.machine.Crash();
     int others = owner_dies ? 1 : 2;
@@ -450,11 +449,16 @@ TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {
       if (&node != &owner && others-- > 0) node.machine.Crash();
     }
     clocks.RunFor(20s);
-    EXPECT_TRUE(clocks.Has(site, "lease"));
-    const auto read = clocks.Try(site, false, [](Transaction& data) { data.Get("token"); });
-    EXPECT_TRUE(read.Is(Fault::kUnavailable));
+    const auto is_withheld = [&](const Bytes& key) {
+      return clocks.Try(site, false, [key](Transaction& data) { data.Get(key); })
+          .Is(Fault::kUnavailable);
+    };
+    // Without a mark, an heir cannot tell that the last write was committed.
+    EXPECT_TRUE(owner_dies && !marked ? is_withheld("lease") : clocks.Has(site, "lease"));
+    EXPECT_TRUE(is_withheld("token"));
     site.BootStopped();
     EXPECT_FALSE(clocks.Has(site, "token"));
+    EXPECT_TRUE(clocks.Has(site, "lease"));
   }
 }
 

@@ -285,12 +285,17 @@ void Crowd::Finish() {
                     exported_.contains(key) ? "had no cause to be" : "was not");
   }
   verdict.ThrowIfBroken();
+  const auto never_expires = [&](const Bytes& key) {
+    return IsReceipt(key) || std::ranges::any_of(deployment_.sites(), [&](const Site& site) {
+             return key.starts_with(site.name() + "-");
+           });
+  };
   for (Site& site : deployment_.sites()) {
     deployment_.Await(site.name() + "'s catching up", [&] {
-      // An expired hash may be swept meanwhile. None of the keys checked above expires.
+      // An expired key may be swept meanwhile.
       const std::set<Bytes> now = KeysOf(leader);
       const auto is_kept = [&](const Bytes& key) {
-        return now.contains(key) || !(first_.contains(key) || acknowledged_.contains(key));
+        return now.contains(key) || !never_expires(key);
       };
       return std::ranges::includes(keys, now) && std::ranges::all_of(keys, is_kept) &&
              KeysOf(site) == now;

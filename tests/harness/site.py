@@ -47,6 +47,12 @@ class Site:
 
         wait_until(serving, f"{self.config} to serve")
 
+    def wait_all_up(self):
+        """A site serves before its last nodes have joined."""
+        all_up = ["up"] * len(self.processes("node"))
+        wait_until(lambda: [node["state"] for node in self.status().get("nodes", [])] == all_up,
+                   f"all nodes of {self.name}")
+
     def kill(self, name):
         child = self.running.pop(name)
         child.kill()
