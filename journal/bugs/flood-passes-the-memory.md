@@ -11,6 +11,8 @@ Without that, peaks were still 1,068 and 1,096 MiB: 300 in waiting requests, or 
 and a node runs one merge of rows above 8 MiB at a time. The same flood then peaked at 972 MiB, in one run. The stages' worst cases still add up to more than 1 GiB.
 
 Its slowest write was 36 to 45 s throughout, at a median of 16 to 22: 64 connections share three values a second on busy cores. Every write was acknowledged and read back.
+That is slow, and no fault: one round of 64 takes 21 s at that rate, and the slowest write took about two. Connections that wait for the buffer are woken in the order that they came,
+one of them may always overdraw it, and the later stages lend their credit in order. A newcomer can take room just before those that were woken, so the bound is measured, not proved.
 
 **Test** `RocksTest.LookingForDeadlinesReadsNoLargeRow`, `SessionTest.TheLargestValuesTakeHalfOfTheClientsMemoryAtMost`. The turn for merges has only that run.
 

@@ -1,5 +1,7 @@
 // A library may send a refused write again unseen, so no wait that was sent with it may confirm.
 
+#include <gtest/gtest-spi.h>
+
 #include "testing/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -193,6 +195,40 @@ TEST_F(RedirectedWrite, HasAWaitThatHoldsUpNoOtherCaller) {
   shared.Send("GET a");
   world.RunFor(10ms);
   EXPECT_THAT(shared.Replies(), testing::MatchesRegex("-ERR an earlier write.* \\$-1"));
+}
+
+// In both, the caller has not awaited its write, and the library has yet to send it again.
+using OpenBug = SessionTest;
+
+TEST_F(OpenBug, AnotherCallersLikeWritePassesForTheRetryOfARefusedOne) {
+  Caller& shared = Connect();
+  router.log(0).refusal = Fault::kUnavailable;
+  ASSERT_THAT(shared.Ask("INCR b"), HasSubstr("-CLUSTERDOWN"));
+  router.log(0).refusal.reset();
+  ASSERT_EQ(shared.Ask("INCR b"), ":1");
+  shared.Send("HARBOR.WAIT b 50");
+  router.log(0).SetWatermark("dr", router.log(0).last());
+  const std::string reply = shared.Replies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, kFails), "\":1\"");
+}
+
+TEST_F(OpenBug, AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond) {
+  Caller& caller = Connect();
+  router.Close(0);
+  router.SetOwner(0, "there");
+  ASSERT_THAT(caller.Ask("INCR b"), HasSubstr("-MOVED"));
+  caller.Send("HARBOR.WAIT b 50");
+  world.RunFor(1100ms);
+  ASSERT_THAT(caller.Replies(), HasSubstr("-MOVED"));
+
+  // A new connection stands for the one to the new owner.
+  router.SetOwner(0, "here");
+  router.Open(0);
+  Caller& redirected = Connect();
+  redirected.Send("HARBOR.WAIT b 50");
+  router.log(0).SetWatermark("dr", router.log(0).last());
+  const std::string reply = redirected.Replies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, kFails), "\":1\"");
 }
 
 }  // namespace
