@@ -17,5 +17,4 @@ booted, its time is the only one: the others follow it, never the reverse, and t
 when the newer one was behind, since logs may have been written by it.
 
 **Cost** After a whole site has booted, its primary serves only once more than half of its members are up; nodes that will not return must be evicted
-for that. Silent nodes delay such a start by 0.8 s. One window is left, which no run has hit: a majority boots with clocks behind, and a node that was
-paused meanwhile takes over one of their logs before it has heard their time.
+for that. Silent nodes delay such a start by 0.8 s. Paused nodes could still [bring back the old time](paused-nodes-bring-back-the-old-time.md).

@@ -421,6 +421,89 @@ TEST_P(Jump, UnderWhichSomeNodesBootBesidePausedOnesExpiresNoKey) {
   }
 }
 
+// Five nodes of a site's nine boot a day behind, and serve its logs. The other four, who are
+// neighbours, are paused meanwhile and keep the old time.
+class TwoTimes : public Clocks {
+ public:
+  TwoTimes(Topology topology, const std::string& name)
+      : Clocks(NineNodes(topology, name)), site_(site(name)) {
+    SetFor(primary(), "lease", 1h);
+    for (const auto& [id, member] : site_.view().members) {
+      (booted_.size() < 5 ? booted_ : paused_).push_back(&site_.node(id));
+    }
+    std::ranges::for_each(paused_, [](Node* node) { node->machine.Pause(); });
+    RunFor(20s);
+    for (Node* node : booted_) {
+      Stop(*node, /*new_boot=*/true);
+      node->machine.SetWallSkew(-24h);
+    }
+    site_.BootStopped();
+    RunFor(15s);
+  }
+
+  void SetShortKeys() {
+    SetFor(primary(), "meanwhile", 60s);
+    SetFor(primary(), "token", 20s);
+    RunFor(1s);
+  }
+
+  // If the five die, the logs' heirs never hear their time.
+  void Resume(bool booted_die) {
+    if (booted_die) std::ranges::for_each(booted_, [](Node* node) { node->machine.Crash(); });
+    std::ranges::for_each(paused_, [](Node* node) { node->machine.Resume(); });
+    RunFor(3s);
+    site_.BootStopped();
+    RunFor(30s);
+  }
+
+  void ExpectOnlyTheTokenToExpire() {
+    EXPECT_TRUE(Has(site_, "lease"));
+    EXPECT_TRUE(Has(site_, "meanwhile"));
+    RunFor(15s);
+    EXPECT_FALSE(Has(site_, "token"));
+  }
+
+ private:
+  static Plan NineNodes(Topology topology, const std::string& name) {
+    Plan plan = TwoLogs(topology);
+    SitePlan& wide = *std::ranges::find(plan.sites, name, &SitePlan::name);
+    wide.nodes = 9;
+    wide.code = {1, 4};
+    return plan;
+  }
+
+  Site& site_;
+  std::vector<Node*> booted_;
+  std::vector<Node*> paused_;
+};
+
+TEST(BootWithClocksBehind, ExpiresNothingEarlyWhenPausedNodesBringBackTheOldTime) {
+  for (const Topology topology : {Topology::kAlone, Topology::kPair}) {
+    for (const bool corrected : {false, true}) {
+      for (const bool booted_die : {false, true}) {
+        SCOPED_TRACE(fmt::format("topology {}, corrected {}, booted die {}",
+                                 static_cast<int>(topology), corrected, booted_die));
+        TwoTimes clocks(topology, "primary");
+        if (corrected) Clocks::Skew(clocks.primary(), {});
+        // After the trial, the old time can outvote the new.
+        clocks.RunFor(booted_die ? 40s : kClockTrial);
+        clocks.SetShortKeys();
+        clocks.Resume(booted_die);
+        clocks.ExpectOnlyTheTokenToExpire();
+      }
+    }
+  }
+}
+
+TEST(BootWithClocksBehind, ExpiresNothingEarlyAtAPromotionUnderTheOldTime) {
+  TwoTimes clocks(Topology::kPair, "dr");
+  clocks.SetShortKeys();
+  Clocks::Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Resume(/*booted_die=*/true);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  clocks.ExpectOnlyTheTokenToExpire();
+}
+
 TEST(Clock, FollowsASmallStepBySlewing) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   clocks.Skew(clocks.primary(), 800ms);

@@ -81,11 +81,29 @@ LogClock::Times LogClock::Wanted() const {
   const WallMs booted_ms = context_.cluster.clock().booted_ms();
   const bool idle_since_boot =
       entries_.last() > 0 && entries_.end().time_ms - of_term.lead_ms < booted_ms;
-  if (!doubted && !idle_since_boot) return of_term;
+  if (!doubted && !idle_since_boot) return {WithoutSpentLead(of_term.lead_ms)};
   const Times after = AfterBoot(idle_since_boot);
   const bool same = ClocksAgree(after.lead_ms, of_term.lead_ms) &&
                     ClocksAgree(after.doubted_ms, of_term.doubted_ms);
   return same ? of_term : after;
+}
+
+// A lead makes up for a boot with clocks behind. But nodes that were out of reach then may bring
+// back the steady time from before, and the lead would count twice. That shows as a gap as long as
+// the lead, which neither the machines' clocks nor a peer's date bear out.
+int64_t LogClock::WithoutSpentLead(int64_t lead_ms) const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const int64_t least = entries_.end().time_ms - clock.Steady();
+  if (lead_ms <= least + kLeastDoubtedMs) return lead_ms;
+  const SiteTime own = clock.Read();
+  const WallMs date_ms = std::max(own.machines_ms, clock.Peer().value_or(SiteTime{}).civil_ms);
+  int64_t borne_out = std::max<int64_t>(date_ms - own.steady_ms, 0);
+  if (const int64_t correction_ms = CorrectionAtBootMs(); correction_ms > 0 && IsOwn(LastTerm())) {
+    borne_out = std::min(borne_out, LastTerm().lead_ms - correction_ms);
+  }
+  const bool spent =
+      borne_out + kClockToleranceMs < lead_ms && borne_out + kClockToleranceMs >= least;
+  return spent ? borne_out : lead_ms;
 }
 
 // It rests on the last entry's term, so it gives the same again after a later one with no entry.

@@ -49,6 +49,7 @@ class LogClock {
   int64_t CorrectionAtBootMs() const;
   int64_t TermLead() const;
   Times Wanted() const;
+  int64_t WithoutSpentLead(int64_t lead_ms) const;
   Times AfterBoot(bool idle_since_boot) const;
   int64_t LeadToReach(WallMs reached_ms) const;
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
