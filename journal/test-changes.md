@@ -494,6 +494,7 @@ It wrote none of them, and read every diff of an existing test, rig, simulator c
 | `Takeover.TornStripeIsWithheld...`, `test_a_primary_shows_no_write...` | They forbid showing the stripe, and the first still demands that it survives. |
 | `takeover.pml`, the monitor's quorum | With no wider quorum they check what they did. Three new weakenings must fail. |
 | `Orphans.*`, `DamagedHolders.*`, the stories that lose etcd, the former expected failures | Stricter: a tighter bound, more cases, or a check that must now pass. |
+| `test_large_reads_hold_up_no_small_one` | It was a lenient expected failure that timed a read. It now counts the readers answered first, and allows under 100 of 200, where a single line would give 136. |
 | `ImpostorAmongEight`, larger `3x` sites, golden bytes, `Entry`, the simulator's reads, renamed helpers | They follow the code. No assertion is lost, and the old bytes must still decode. |
 
 It also mended races in three new tests of real processes:
