@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/members/old_etcd.h"
 #include "testing/fakes/fake_readings.h"
 #include "testing/sim/world.h"
 
@@ -10,18 +11,22 @@ namespace {
 
 TEST(SharedReportTest, NodesAreAskedOnlyForViewersAndOnceForAllOfThem) {
   sim::World world;
-  size_t questions = 0;
+  using Counts = std::map<std::string, size_t>;
+  Counts questions;
+  const auto each = [](size_t count) {
+    return Counts{{"status.reading", count}, {std::string(IsAheadOfEtcd::kMethod), count}};
+  };
   for (size_t i = 0; i < 3; ++i) {
     world.AddMachine(fakes::NodeName(i));
   }
   world.fabric().intercept = [&](const sim::Fabric::Message& message) {
-    questions += message.reply == nullptr;
+    if (message.reply == nullptr) ++questions[std::string(message.method)];
     return sim::Fabric::Fate{};
   };
   Cluster cluster(world.network(), world.meta(), {}, fakes::HealthySurvey(Role::kPrimary, 3).view);
   SharedReport report(cluster);
   world.RunFor(1min);
-  EXPECT_EQ(questions, 0u);
+  EXPECT_TRUE(questions.empty());
 
   Gather<SharedReport::Json> viewers;
   for (size_t i = 0; i < 50; ++i) {
@@ -30,10 +35,10 @@ TEST(SharedReportTest, NodesAreAskedOnlyForViewersAndOnceForAllOfThem) {
   const SharedReport::Json first = *world.Run(viewers.Next())->result;
   EXPECT_EQ(world.Run(report.Get()), first);
   world.RunFor(1min);
-  EXPECT_EQ(questions, 3u);
+  EXPECT_EQ(questions, each(3));
 
   EXPECT_NE(world.Run(report.Get()), first);
-  EXPECT_EQ(questions, 6u);
+  EXPECT_EQ(questions, each(6));
 }
 
 }  // namespace
