@@ -14,4 +14,4 @@ A command also stops if a log, or its own earlier reading, has settings that etc
 
 **Wrong guesses** Comparing each log with the command's view was not enough. After a restore in mid-command that view kept the later settings too, and the switchover went through.
 
-**Cost** One new call to each node that is up, for each report and at the start of each change. One that is silent but not yet marked down delays the change by a second each time, outside a switchover's pause.
+**Cost** One new call to each node, for each report and at the start of each change. One that is silent but not yet marked down delays the change by a second each time, outside a switchover's pause.

@@ -19,6 +19,39 @@ class EtcdRestoredLive : public LostEtcdTest {
     return restore;
   }
 
+  // Every node is booted after a backup, which may have them all marked down.
+  void RestoreFromBeforeARestart(bool marked_down) {
+    Start(MakePlan());
+    scenario_->AwaitWatermark(scenario_->Write(3));
+    CutPower(AllOf(*site_));
+    for (Node& node : site_->nodes()) {
+      const auto mark = [=](Member& member) { member.up = !marked_down; };
+      ASSERT_TRUE(scenario_->Attempt(UpdateMember(site_->admin().meta(), node.name(), mark)).ok());
+    }
+    const auto restore = site_->etcd().Backup();
+    site_->BootStopped();
+    scenario_->Write(3);
+    site_->PausePeers(true);
+    site_->PausePeers(false);
+    scenario_->RunFor(5s);
+    restore();
+  }
+
+  void ExpectNoChangeOfPeersUntilRecover() {
+    const uint64_t version = site_->view().settings.version;
+    ExpectRefused(user_->RemovePeer(primary(), "dr"));
+    EXPECT_EQ(site_->view().settings.version, version);
+    ExpectRecoverToRebuild();
+    scenario_->AwaitWatermark(scenario_->Write(3));
+  }
+
+  void DelayAnswersFor(Duration period) {
+    scenario_->intercept = [until = Now() + period](const Scenario::Message& message) {
+      const bool is_late = message.method == IsAheadOfEtcd::kMethod && Now() < until;
+      return Scenario::Fate{.delay = is_late ? 2s : 0s};
+    };
+  }
+
   // Changes the primary's settings after a backup, and restores that at the first such message.
   void RestoreAtFirst(std::string_view method, bool reply) {
     Start(MakePlan());
@@ -79,6 +112,45 @@ TEST_F(EtcdRestoredLive, RefusesADrainOrAnEviction) {
   const std::string node = dr().nodes().front().name();
   ExpectRefused(BeginDrain(console, node));
   ExpectRefused(RequireDispensable(console, {node}));
+}
+
+TEST_F(EtcdRestoredLive, RefusesADrainThoughTheNodesAnswerLate) {
+  BackUpAndDrill("dr")();
+  harbor::Site console(dr().name(), dr().admin().network(), dr().admin().meta());
+  DelayAnswersFor(2s);
+  ExpectRefused(BeginDrain(console, dr().nodes().front().name()));
+}
+
+TEST_F(EtcdRestoredLive, RefusesAnEvictionThoughTheNodesAnswerLate) {
+  BackUpAndDrill("dr")();
+  harbor::Site console(dr().name(), dr().admin().network(), dr().admin().meta());
+  DelayAnswersFor(2s);
+  ExpectRefused(RequireDispensable(console, {dr().nodes().front().name()}));
+}
+
+TEST_F(EtcdRestoredLive, IsToldOfByNodesThatRestartedSinceTheBackup) {
+  RestoreFromBeforeARestart(/*marked_down=*/false);
+  ExpectNoChangeOfPeersUntilRecover();
+}
+
+TEST_F(EtcdRestoredLive, IsToldOfByNodesThatTheBackupHasDown) {
+  RestoreFromBeforeARestart(/*marked_down=*/true);
+  ExpectNoChangeOfPeersUntilRecover();
+}
+
+TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  Node& dead = site_->nodes().front();
+  dead.machine.LosePower();
+  scenario_->Await("its mark", [&] { return !site_->view().Find(dead.id())->up; });
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.to.name == dead.name()};
+  };
+  harbor::Site console(site_->name(), site_->admin().network(), site_->admin().meta());
+  const Instant began = Now();
+  ASSERT_TRUE(scenario_->Attempt(console.RefreshToChange()).ok());
+  EXPECT_LT(Now() - began, 500ms);
 }
 
 TEST_F(EtcdRestoredLive, StopsASwitchoverThatHasBegun) {

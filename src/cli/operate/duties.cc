@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/old_etcd.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/record_upkeep.h"
 
@@ -13,6 +14,15 @@ namespace {
 // Long enough for an owner to hear that a node is down.
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kLogPatience = 20s;
+
+// Refreshes the view, and yields whether any node answered that etcd is not old. No log checks a
+// change of duty afterwards, so silence will not do.
+Task<bool> RefreshAndConfirm(Site& site) {
+  co_await site.Refresh();
+  const std::optional<bool> is_old = co_await AskWhetherAheadOfEtcd(site.network(), site.view());
+  if (is_old.value_or(false)) FailAsOld(site.name());
+  co_return is_old.has_value();
+}
 
 void CheckOthersSuffice(Site& site, const Member& member) {
   View without = site.view();
@@ -55,8 +65,9 @@ Task<std::string> FindNeed(Site& site, const std::vector<std::string>& names) {
 }  // namespace
 
 Task<> BeginDrain(Site& site, std::string name) {
+  const Instant give_up = Now() + kLogPatience;
   while (true) {
-    co_await site.RefreshToChange();
+    const bool confirmed = co_await RefreshAndConfirm(site);
     const View& view = site.view();
     const Member* found = view.Find(NodeIdOf(name));
     if (found == nullptr) Fail(Fault::kNotFound, "there is no node named {}", name);
@@ -65,6 +76,11 @@ Task<> BeginDrain(Site& site, std::string name) {
     if (member.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name);
     if (!member.up) {
       Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", name);
+    }
+    if (!confirmed) {
+      if (Now() >= give_up) Fail(Fault::kUnavailable, "no node of {} answers", site.name());
+      co_await Sleep(kLookInterval);
+      continue;
     }
     if (member.duty == Duty::kDraining) co_return;
     member.SetDuty(Duty::kDraining);
@@ -78,11 +94,13 @@ Task<> BeginDrain(Site& site, std::string name) {
 }
 
 Task<> RequireDispensable(Site& site, std::vector<std::string> names) {
-  co_await site.RefreshToChange();
+  bool confirmed = co_await RefreshAndConfirm(site);
   const Instant give_up = Now() + kLogPatience;
   while (true) {
     co_await Sleep(kLookInterval);
-    const std::string need = co_await FindNeed(site, names);
+    if (!confirmed) confirmed = co_await RefreshAndConfirm(site);
+    std::string need = co_await FindNeed(site, names);
+    if (need.empty() && !confirmed) need = "no node answers in time";
     if (need.empty()) co_return;
     if (Now() < give_up) continue;
     Fail(Fault::kRefused,

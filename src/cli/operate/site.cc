@@ -23,12 +23,6 @@ bool IsAheadOf(const Settings& seen, const Settings& stored) {
   return seen.version >= stored.version && Pack(seen) != Pack(stored);
 }
 
-[[noreturn]] void FailAsOld(const std::string& name) {
-  Fail(Fault::kRefused,
-       "etcd is older than the nodes of {}, as after a restore; run `harbor recover --force` there",
-       name);
-}
-
 }  // namespace
 
 Task<> Site::Refresh() {

@@ -18,7 +18,12 @@ struct IsAheadOfEtcd {
   HARBOR_FIELDS(generation, version);
 };
 
-// Whether any member that is marked up says so within a second.
+// Whether any member says so, or nothing if none answers within a second. Those that are marked
+// down count only if no other answers.
+Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& view);
+// The same, where silence means no.
 Task<bool> AnyNodeIsAheadOfEtcd(Network& network, const View& view);
+
+[[noreturn]] void FailAsOld(const std::string& cluster);
 
 }  // namespace harbor
