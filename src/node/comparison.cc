@@ -128,6 +128,8 @@ Task<PinnedState> Comparisons::Answer(PinState request) {
   const Position position = snapshot->applied().position;
   // An empty log is whole, and a seed may have begun during the waits.
   check_whole(position);
+  // Reads are not shown such entries, which may yet be lost.
+  open_log_.context.unsure.RequireNone();
   const bool first = pins_.empty();
   pins_[pin] = {std::move(snapshot), Now()};
   if (pins_.size() > kMaxPins) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
+#include "node/comparison.h"
 #include "storage/blocks/complete_copy.h"
 #include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
@@ -109,6 +110,23 @@ TEST_F(TornLanding, IsWithheldOnlyUntilTheTenthHolderHasItsBlock) {
   scenario_.intercept = nullptr;
   scenario_.RunFor(10s);
   EXPECT_TRUE(scenario_.TryOnce(dr_, kReadAll).ok());
+  scenario_.Finish();
+}
+
+TEST_F(TornLanding, IsNotVerifiedWhileItIsWithheld) {
+  Tear(7);
+  CutPowerAndBoot(kWide.k);
+  scenario_.intercept = [this](const Message& message) {
+    return Fate{.lost = message.method == CompleteCopy::kMethod &&
+                        message.to.name == nodes_[9]->name()};
+  };
+  scenario_.RunFor(40s);
+  harbor::Site console(dr_.name(), dr_.admin().network(), dr_.admin().meta());
+  const auto pin = [&] { return scenario_.Attempt(console.CallOwner(PinState{Scenario::kLog})); };
+  EXPECT_TRUE(pin().Is(Fault::kUnavailable));
+  scenario_.intercept = nullptr;
+  scenario_.RunFor(10s);
+  EXPECT_TRUE(pin().ok());
   scenario_.Finish();
 }
 
