@@ -86,5 +86,39 @@ TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted.ok()) << promoted.error().what(), "trimmed past");
 }
 
+// Whether a reseed copies the live rows. If not, it replays the log, with every deleted value.
+bool ReseedCopiesRows(bool trim_first) {
+  Plan plan = MakePlan();
+  plan.options.open_log.retention = 24h;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  scenario.AwaitWatermark(scenario.Write(20));
+  FillDisks(scenario, scenario.dr());
+  const Position last = scenario.Write(20);
+  if (trim_first) {
+    user.Complete("peer remove", [&] { return user.RemovePeer(scenario.primary(), "dr"); });
+    scenario.Checkpoint(scenario.primary());
+  }
+  bool copied = false;
+  scenario.intercept = [&copied](const Scenario::Message& message) {
+    copied |= message.method == SeedRows::kMethod;
+    return Scenario::Fate{};
+  };
+  user.Complete("rejoin", [&] { return user.Rejoin(scenario.dr(), scenario.primary(), true); });
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
+  scenario.Finish();
+  return copied;
+}
+
+TEST(FullStandby, IsReseededFromRowsAfterARemovalAndACheckpoint) {
+  EXPECT_TRUE(ReseedCopiesRows(/*trim_first=*/true));
+}
+
+TEST(OpenBug, AReseedReplaysALogThatThePrimaryHasWhole) {
+  const bool copied = ReseedCopiesRows(/*trim_first=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copied), "copied");
+}
+
 }  // namespace
 }  // namespace harbor::simulate
