@@ -35,9 +35,14 @@ struct Anchor {
   ClusterId cluster{};
   int64_t over_monotonic_ms = 0;
   uint32_t checksum = 0;
+  WallMs booted_ms = 0;
 
-  uint32_t Checksum() const { return Crc32c(Pack(Anchor{boot, cluster, over_monotonic_ms})); }
-  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum);
+  // A file that ends before `booted_ms` has the same sum as one with 0 there.
+  uint32_t Checksum() const {
+    const uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
+    return booted_ms == 0 ? sum : sum ^ Crc32c(Pack(booted_ms));
+  }
+  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms);
 };
 
 // Of two in the middle, the nearer to `present`: half of the votes move nothing.
@@ -52,6 +57,14 @@ std::vector<int64_t> SteadyVotes(const std::vector<ClockReading>& poll, Basis ba
     if (reading.basis == basis) votes.push_back(reading.steady_ms);
   }
   return votes;
+}
+
+WallMs LatestBoot(const std::vector<ClockReading>& poll, Basis basis) {
+  WallMs booted_ms = 0;
+  for (const ClockReading& reading : poll) {
+    if (reading.basis == basis) booted_ms = std::max(booted_ms, reading.booted_ms);
+  }
+  return booted_ms;
 }
 
 std::vector<int64_t> MachineVotes(const std::vector<ClockReading>& poll) {
@@ -143,6 +156,7 @@ Task<> ClockKeeper::Recall() {
     co_return;
   }
   remembered_ms_ = anchor.over_monotonic_ms;
+  clock_.SetBooted(anchor.booted_ms);
   Move(MonotonicMs() + anchor.over_monotonic_ms - clock_.Steady(), Basis::kEarlierRun);
 }
 
@@ -153,6 +167,7 @@ Task<> ClockKeeper::Remember() {
     co_return;
   }
   remembered_ms_ = anchor.over_monotonic_ms;
+  anchor.booted_ms = clock_.booted_ms();
   anchor.checksum = anchor.Checksum();
   const auto written =
       co_await Try(Blocking([disk = disk_, bytes = PackVersioned(kAnchorVersion, anchor)] {
@@ -207,9 +222,10 @@ void ClockKeeper::Adopt(Poll poll, bool may_boot) {
   DropSuperseded(poll);
   if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
     Move(Median(running, 0), Basis::kAgreement);
-    clock_.SetBooted(std::ranges::max(poll, {}, &ClockReading::booted_ms).booted_ms);
+    clock_.SetBooted(LatestBoot(poll, Basis::kAgreement));
   } else if (const auto earlier = SteadyVotes(poll, Basis::kEarlierRun); !earlier.empty()) {
     Move(Median(earlier, 0), enough ? Basis::kAgreement : Basis::kEarlierRun);
+    clock_.SetBooted(LatestBoot(poll, Basis::kEarlierRun));
   } else {
     // In a tie, the earlier: a time that is too late would expire keys.
     const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());

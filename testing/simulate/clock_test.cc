@@ -378,6 +378,107 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtTheNextBootWithRightOnes) {
   }
 }
 
+TEST(BootWithClocksBehind, ExpiresNothingEarlyAtARightBootThoughThePeerHasGoneAhead) {
+  AfterAnOutage clocks(Topology::kPair, "primary", -2h);
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "meanwhile", 1h);
+  clocks.RunFor(5s);
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.Skew(clocks.dr(), 2h);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.Skew(site, {});
+  site.BootStopped();
+  clocks.RunFor(kLongestClockTrial);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+}
+
+TEST(BootWithRightClocks, CountsTheOutageThoughThePeerIsAlwaysAhead) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Skew(clocks.dr(), 2h);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.SetFor(site, "token", 30s);
+  clocks.RunFor(5s);
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(60s);
+  site.BootStopped();
+  clocks.RunFor(3s);
+  EXPECT_FALSE(clocks.Has(site, "token"));
+}
+
+// DR has stored its lead under wrong clocks. The primary is lost, and DR boots with right ones.
+class CorrectedStandby : public Clocks {
+ public:
+  explicit CorrectedStandby(Duration skew) {
+    Skew(dr(), skew);
+    Restart(dr(), /*new_boot=*/true);
+    SetFor(primary(), "token", 30s);
+    SetFor(primary(), "lease", 1h);
+    RunFor(5s);
+    Stop(primary(), /*new_boot=*/false);
+    Stop(dr(), /*new_boot=*/true);
+    RunFor(57s);
+    Skew(dr(), {});
+    dr().BootStopped();
+    RunFor(3s);
+  }
+};
+
+TEST_P(Jump, OfTheStandbyThatABootCorrectsLeavesItsStalenessRight) {
+  CorrectedStandby clocks(GetParam());
+  clocks.RunFor(10s);
+  EXPECT_NEAR(clocks.Status(clocks.dr()).staleness_ms.value_or(0), 70'000, 2000);
+}
+
+TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    CorrectedStandby clocks(GetParam());
+    Site& dr = clocks.dr();
+    if (restarts) {
+      clocks.RunFor(kLongestClockTrial);
+      clocks.Restart(dr, /*new_boot=*/false);
+    }
+    ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+    const auto read = [](Transaction& data) {
+      EXPECT_EQ(data.Get("token").type, Transaction::Type::kNone);
+    };
+    EXPECT_EQ(clocks.Try(dr, false, read).ok(), restarts);
+    clocks.RunFor(kClockTrial);
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
+    EXPECT_FALSE(clocks.Has(dr, "token"));
+  }
+}
+
+// The primary is lost and its relay boots. The far site, whose clocks are always right, then
+// catches up from the relay and is promoted.
+TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) {
+  Clocks clocks(TwoLogs(Topology::kChain));
+  Site& relay = clocks.dr();
+  Site& far = clocks.site("far");
+  clocks.Skew(relay, GetParam());
+  clocks.Restart(relay, /*new_boot=*/true);
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.RunFor(5s);
+  clocks.Stop(far, /*new_boot=*/false);
+  // The first batches carry no time, so there must be many.
+  for (int i = 0; i < 200; ++i) {
+    clocks.Do(clocks.primary(), true,
+              [](Transaction& data) { data.SetString("filler", Bytes(50 * kKiB, 'x'), 0); });
+  }
+  clocks.RunFor(20s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Skew(relay, {});
+  clocks.Restart(relay, /*new_boot=*/true);
+  far.BootStopped();
+  clocks.RunFor(12s);
+  EXPECT_NEAR(clocks.Status(far).staleness_ms.value_or(0), 15'000, 2000);
+  clocks.Stop(relay, /*new_boot=*/false);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(far, false)).ok());
+  EXPECT_TRUE(clocks.Has(far, "lease"));
+}
+
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));

@@ -53,12 +53,28 @@ int64_t LogClock::BehindPeerMs() const {
 }
 
 // If the date was behind a peer's or the log's own, the boot may have put it right. That much of
-// the gap is no outage, unless a peer shows that the date is still behind.
-int64_t LogClock::CorrectionAtBootMs() const {
+// the gap is no outage, unless a peer shows that the date is still behind. But the peer may have
+// gone ahead, so it is not believed if the boot's gap has room for the whole error.
+int64_t LogClock::CorrectionAtBootMs(int64_t gap_ms) const {
   const DirectoryState& state = directory_.state();
   const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
-  const int64_t correction_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate()) - BehindPeerMs();
+  const int64_t error_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate());
+  const bool has_room = gap_ms + kClockToleranceMs >= error_ms;
+  const int64_t correction_ms = has_room ? error_ms : error_ms - BehindPeerMs();
   return correction_ms > kClockToleranceMs ? correction_ms : 0;
+}
+
+// A boot founds steady time anew, so a lead that a standby stored before holds only if the clocks
+// are as wrong as they were. It is void if it puts the last entry in the future. Otherwise nothing
+// tells whether it or the date is right, and the earlier loses no key.
+std::optional<int64_t> LogClock::StoredLead() const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const std::optional<int64_t> stored = directory_.state().lead_ms;
+  if (!stored || IsOwn(LastTerm()) || clock.booted_ms() == 0) return stored;
+  const WallMs opened_ms = clock.Steady() - (harbor::Now() - opened_at_) / 1ms;
+  if (end_when_opened_ms_ - *stored > opened_ms + kLeastDoubtedMs) return std::nullopt;
+  if (entries_.end().time_ms - *stored >= clock.booted_ms()) return stored;
+  return std::min(*stored, LastTerm().LeadIn(context_.cluster.settings().clock_steps_ms));
 }
 
 int64_t LogClock::TermLead() const {
@@ -66,7 +82,7 @@ int64_t LogClock::TermLead() const {
   const bool own = IsOwn(term);
   const int64_t lead = own ? term.lead_ms : term.LeadIn(context_.cluster.settings().clock_steps_ms);
   std::optional<int64_t> measured = heard_lead_ms_;
-  if (const auto stored = directory_.state().lead_ms; stored && !measured && !IsOwn(LastTerm())) {
+  if (const auto stored = StoredLead(); stored && !measured && !IsOwn(LastTerm())) {
     measured = *stored - (own ? term.doubted_ms : 0);
   }
   // Two sites' dates say how their times compare, unless a measurement shows one to be wrong.
@@ -98,7 +114,8 @@ int64_t LogClock::WithoutSpentLead(int64_t lead_ms) const {
   const SiteTime own = clock.Read();
   const WallMs date_ms = std::max(own.machines_ms, clock.Peer().value_or(SiteTime{}).civil_ms);
   int64_t borne_out = std::max<int64_t>(date_ms - own.steady_ms, 0);
-  if (const int64_t correction_ms = CorrectionAtBootMs(); correction_ms > 0 && IsOwn(LastTerm())) {
+  if (const int64_t correction_ms = CorrectionAtBootMs(/*gap_ms=*/0);
+      correction_ms > 0 && IsOwn(LastTerm())) {
     borne_out = std::min(borne_out, LastTerm().lead_ms - correction_ms);
   }
   const bool spent =
@@ -111,10 +128,11 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
   const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
-  const int64_t by_steady = directory_.state().lead_ms.value_or(by_date);
+  const int64_t by_steady = StoredLead().value_or(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
-  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs() : 0;
+  const int64_t gap_ms = clock.booted_ms() + by_term - entries_.end().time_ms;
+  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs(gap_ms) : 0;
   const int64_t claimed = std::min(by_term - correction_ms, by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (const std::optional<SiteTime> peer = clock.Peer()) {

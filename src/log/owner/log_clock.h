@@ -46,7 +46,8 @@ class LogClock {
   bool IsOwn(const Term& term) const;
   void Store(Edit edit);
   int64_t BehindPeerMs() const;
-  int64_t CorrectionAtBootMs() const;
+  int64_t CorrectionAtBootMs(int64_t gap_ms) const;
+  std::optional<int64_t> StoredLead() const;
   int64_t TermLead() const;
   Times Wanted() const;
   int64_t WithoutSpentLead(int64_t lead_ms) const;
