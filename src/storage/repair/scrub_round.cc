@@ -10,6 +10,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kLongestTick = 10s;
+constexpr Duration kSurveyPoll = 20ms;
 // Finding whose turn comes next walks the whole catalog.
 constexpr int64_t kWalksPerPeriod = 256;
 
@@ -37,6 +38,10 @@ Task<> ScrubRound::Run() {
   ClusterClock& clock = cluster_.clock();
   while (!clock.agreed()) {
     co_await Sleep(tick_);
+  }
+  // Until then the first turn would be left unfinished, and be the next owner's first again.
+  for (const Instant give_up = Now() + tick_; !ledger_.unsurveyed().empty() && Now() < give_up;) {
+    co_await Sleep(kSurveyPoll);
   }
   through_ms_ = catalog_.scrubbed_through() != 0 ? catalog_.scrubbed_through() : clock.Steady();
   while (true) {

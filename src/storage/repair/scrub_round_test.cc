@@ -60,6 +60,22 @@ TEST(ScrubRound, EachOwnerGoesOnWhereTheLastStoppedHoweverLongAgo) {
   EXPECT_LT(checks, 3 * 50);
 }
 
+TEST(ScrubRound, AnOwnerThatSoonLeavesFinishesItsFirstTurn) {
+  RepairRig rig(kCopies, 3, {.scrub_period = kPeriod});
+  rig.Fill(10, 1000, 0);
+  rig.world.RunFor(2min);
+  rig.repair.reset();
+  rig.world.RunFor(kPeriod);
+  size_t checks = 0;
+  rig.world.fabric().intercept = [&](const sim::Fabric::Message& message) {
+    checks += message.method == "repair.check" && message.reply == nullptr ? 1 : 0;
+    return sim::Fabric::Fate{};
+  };
+  rig.TakeOver();
+  rig.world.RunFor(5s);
+  EXPECT_GE(checks, 3 * 10);
+}
+
 TEST(ScrubRound, ACopyThatWasAwayForItsTurnIsCheckedOnItsReturn) {
   RepairRig rig(kCopies, 3, {.delay = 1h, .scrub_period = kPeriod});
   rig.Fill(10, 1000, 0);
