@@ -10,4 +10,6 @@
 
 **Test** `EtcdRestoredLive.IsToldOfBy*`, which failed before, and `EtcdRestoredLive.IsRuledOutWithoutWaitingForANodeThatIsDown`.
 
-**Cost** One call to each node that is marked down. Where no node that is marked up answers, a silent one of those costs up to a second.
+**Wrong guesses** Waiting the whole second for nodes marked down, once the others had failed, held up a report. `SurveyTest.NodeKnownToBeDownIsNotWaitedFor` caught that.
+
+**Cost** One call to each node that is marked down. If no other node answers, a silent one costs 100 ms, or a second if none is marked up.

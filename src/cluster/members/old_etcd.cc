@@ -3,6 +3,12 @@
 #include "core/runtime/promise.h"
 
 namespace harbor {
+namespace {
+
+// How much longer than the others a node that is marked down is waited for, if they all failed.
+constexpr Duration kDownNodeGrace = 100ms;
+
+}  // namespace
 
 Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& view) {
   const IsAheadOfEtcd request{view.settings.generation, view.settings.version};
@@ -18,9 +24,10 @@ Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& vi
   }
   bool heard_one_up = false;
   std::optional<bool> word_of_down;
-  while (auto answer = co_await answers.Next()) {
+  Instant deadline = kNever;
+  while (auto answer = co_await answers.Next(deadline)) {
     const bool is_up = answer->tag != 0;
-    if (is_up) --awaited;
+    if (is_up && --awaited == 0) deadline = Now() + kDownNodeGrace;
     if (answer->result.ok()) {
       if (is_up && *answer->result) co_return true;
       if (is_up) heard_one_up = true;
