@@ -30,8 +30,8 @@ void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
 std::optional<SourceTime> ClockComparison::ForSink() const {
   if (!ahead_ms_) return std::nullopt;
   const SiteTime own = open_log_.context.cluster.clock().Read();
-  return SourceTime{open_log_.executor.clock().Lead() + *ahead_ms_,
-                    own.Plus(*ahead_ms_ - own.steady_ms)};
+  const LogClock& log = open_log_.executor.clock();
+  return SourceTime{log.Lead() + *ahead_ms_, own.Plus(*ahead_ms_ - own.steady_ms), log.IsGuess()};
 }
 
 std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
@@ -52,7 +52,9 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   ClusterClock& clock = open_log.context.cluster.clock();
   const SiteTime& site = source.site;
   if (!Plausible({source.log_ms, site.steady_ms, site.civil_ms, site.machines_ms})) return;
-  open_log.executor.clock().HearLead(source.log_ms);
+  LogClock& log = open_log.executor.clock();
+  // A time that is too late would expire keys at a promotion.
+  if (!source.is_guess || source.log_ms < log.Lead()) log.HearLead(source.log_ms);
   clock.HearPeer(site.Plus(clock.Steady()));
 }
 

@@ -13,7 +13,8 @@ class OpenLog;
 struct SourceTime {
   int64_t log_ms = 0;
   SiteTime site;
-  HARBOR_FIELDS(log_ms, site);
+  bool is_guess = false;  // Of `log_ms`; see LogClock::IsGuess.
+  HARBOR_FIELDS(log_ms, site, is_guess);
 };
 
 // The source's half.

@@ -26,7 +26,7 @@ const Chunk kChunk{.first = 20,
                    .compressed = true,
                    .bytes = "z"};
 const SiteTime kSiteTime{.steady_ms = 30, .civil_ms = 31, .machines_ms = 32};
-const SourceTime kSourceTime{.log_ms = 33, .site = kSiteTime};
+const SourceTime kSourceTime{.log_ms = 33, .site = kSiteTime, .is_guess = true};
 const GrantId kGrant{.epoch = Epoch{40}, .serial = 41};
 
 TEST(GoldenMessages, FindingTheSink) {
@@ -76,7 +76,7 @@ TEST(GoldenMessages, Shipping) {
                      .reign = kReign,
                      .time = kSourceTime},
                R"([[1,2,3,true], 50, [10,11,12,13,[14],15,16,-17], [["k"]], 51,
-                   [20,21,22,23,true,"z"], [4,5,6], [33,[30,31,32]]])");
+                   [20,21,22,23,true,"z"], [4,5,6], [33,[30,31,32],true]])");
   ExpectPinned(BatchReceipt{.last = 50,
                             .last_term = TermId{51},
                             .pace_us = 52,
@@ -102,7 +102,7 @@ TEST(GoldenMessages, Landing) {
                        .lag_ms = 50,
                        .time = kSourceTime,
                        .confirmed = 51},
-               R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [33,[30,31,32]], 51])");
+               R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [33,[30,31,32],true], 51])");
 }
 
 TEST(GoldenMessages, SeedingAndRecalling) {

@@ -453,11 +453,11 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
 
 // The primary is lost and its relay boots. The far site, whose clocks are always right, then
 // catches up from the relay and is promoted.
-TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) {
+void ExpectNoHarmBeyondARelay(Duration skew_before, Duration skew_after) {
   Clocks clocks(TwoLogs(Topology::kChain));
   Site& relay = clocks.dr();
   Site& far = clocks.site("far");
-  clocks.Skew(relay, GetParam());
+  clocks.Skew(relay, skew_before);
   clocks.Restart(relay, /*new_boot=*/true);
   clocks.SetFor(clocks.primary(), "lease", 1h);
   clocks.RunFor(5s);
@@ -469,7 +469,7 @@ TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) {
   }
   clocks.RunFor(20s);
   clocks.Stop(clocks.primary(), /*new_boot=*/false);
-  clocks.Skew(relay, {});
+  clocks.Skew(relay, skew_after);
   clocks.Restart(relay, /*new_boot=*/true);
   far.BootStopped();
   clocks.RunFor(12s);
@@ -478,6 +478,10 @@ TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) {
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(far, false)).ok());
   EXPECT_TRUE(clocks.Has(far, "lease"));
 }
+
+TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) { ExpectNoHarmBeyondARelay(GetParam(), {}); }
+
+TEST(BootWithClocksAhead, OfARelayIsNotPassedOn) { ExpectNoHarmBeyondARelay({}, 24h); }
 
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});

@@ -147,6 +147,11 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   return {lead, claimed > lead + kClockToleranceMs ? claimed - lead : 0};
 }
 
+bool LogClock::IsGuess() const {
+  return directory_.state().settings.role != Role::kPrimary && !heard_lead_ms_ &&
+         entries_.end().time_ms - Lead() < context_.cluster.clock().booted_ms();
+}
+
 WallMs LogClock::BootedMs() const {
   const Times times = Wanted();
   return context_.cluster.clock().booted_ms() + times.lead_ms + times.doubted_ms;

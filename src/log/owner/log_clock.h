@@ -27,6 +27,10 @@ class LogClock {
   // The age of the last entry, unless nothing tells it.
   std::optional<int64_t> StalenessMs() const;
 
+  // Whether this is a standby that has booted and heard no source since, so that only its machines'
+  // clocks speak for the time.
+  bool IsGuess() const;
+
   // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
   // heir may be promoted without hearing from any.
   void HearLead(int64_t lead_ms);
