@@ -504,3 +504,6 @@ It also mended races in three new tests of real processes:
 | `test_empty_spares_a_log_that_can_be_built_again` | It failed once in two runs: `accept-loss` lists logs by owner, and the test expected them by number. It now sorts them, asks again while a log changes hands, and also checks that the other log is empty. |
 | `test_a_damaged_revision_on_one_member_undoes_no_eviction` | It could kill the fourth node before that had joined. Found by reading. |
 | `test_a_primary_shows_no_write...` | A thread of the paused node could still store the write. Found by reading. |
+
+No other model has checked these, which came last: the restorations above; `SharedReportTest.NodesAreAskedOnlyForViewersAndOnceForAllOfThem`, which now counts each of a report's two questions;
+and `GoldenMessages.Shipping` and `Landing`, which pin one more field.

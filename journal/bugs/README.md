@@ -5,11 +5,17 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## Open
 
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
+- [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
+- [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (open)](a-past-with-no-trace-in-reach-is-served.md)
+- [A reseed replays a log that the primary has whole (open)](a-reseed-replays-a-log-that-the-primary-has-whole.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
+- [Scans of large hash fields in tables can hold up small reads (open)](scans-of-large-fields-hold-up-small-reads.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
+- [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
+- [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -164,6 +170,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`accept-loss` gives an all-clear when no node answers](accept-loss-gives-an-all-clear-with-no-answers.md)
 - [A loss that the primary accepted stopped its intact standby](accepted-loss-stops-the-intact-standby.md)
 - [A boot with right clocks expired keys, after one with clocks behind](boot-behind-then-right-expires-keys.md)
+- [A standby kept its stored lead through a boot that corrected its clocks](boot-makes-a-stored-lead-stale.md)
 - [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
 - [A brief lack of room tore the export](brief-lack-of-room-tears-the-export.md)
 - [A clean stop recorded no ends while a directory was being written](clean-stop-misses-a-moving-directory.md)
@@ -182,6 +189,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Each change stored the whole list of tables](each-change-stores-the-list-of-tables.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
+- [etcd restored from before the nodes restarted went unnoticed](etcd-restored-from-before-a-restart-goes-unnoticed.md)
 - [etcd restored under running nodes went unnoticed](etcd-restored-under-running-nodes-goes-unnoticed.md)
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
 - [A few nodes that booted with wrong clocks moved the whole site's time](few-booted-nodes-drag-the-time.md)
@@ -197,6 +205,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
 - [A member killed just as it started etcd stalled a founding](kill-before-etcds-first-save-stalls-a-founding.md)
 - [Large reads held up small ones](large-reads-hold-up-small-ones.md)
+- [Late nodes let a drain pass on a restored etcd](late-nodes-let-a-drain-pass-on-a-restored-etcd.md)
 - [A like write cleared another's refusal](like-write-clears-a-refusal.md)
 - [One entry of HARBOR.LOG passed the limit on replies](log-page-passes-the-reply-limit.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
@@ -207,7 +216,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
 - [Orphaned copies outlasted many sweeps under frequent handoffs](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
+- [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
+- [A peer that had gone ahead hid a boot's correction, and keys expired](peer-ahead-hides-a-boots-correction.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
 - [A peer whose nodes were all replaced during a cut was not found again](peer-replaced-during-a-cut-is-not-found.md)
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
@@ -219,6 +230,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A redirected wait overtook its write](redirected-wait-overtakes-its-write.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [Beside a lost extent, readable writes could not be exported](rejoin-beside-a-lost-extent-exports-nothing.md)
+- [A relay that booted with clocks ahead expired keys on the site beyond it](relay-passes-on-its-boots-wrong-time.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
 - [Repeated batches burst past a peer's rate limit](repeated-batches-burst-past-the-rate-limit.md)
 - [Requests fail just before a site's last node starts](requests-fail-just-before-the-last-node-starts.md)
@@ -232,6 +244,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
 - [A checkpoint can leave dead rows that an ended snapshot kept](settling-leaves-what-an-ended-snapshot-kept.md)
+- [Short-lived owners leave one turn of the scrub unfinished](short-lived-owners-leave-one-turn-of-the-scrub.md)
 - [After `recover`, a standby dropped a landing stripe that it had shown](shown-landing-stripe-is-dropped-by-recover.md)
 - [The simulator called a bad sector in unused bytes damage](simulator-calls-unused-bytes-damage.md)
 - [The simulator forgot a whole copy that it had seen on a disk](simulator-forgot-a-copy-that-it-had-seen.md)
@@ -253,6 +266,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
 - [One unreadable row kept readable values out of the export](unreadable-row-ends-the-export.md)
 - [An unrelated primary with the same name and peer stops](unrelated-primary-of-one-name-stops.md)
+- [`verify` counted entries that a standby withholds](verify-counts-entries-that-a-standby-withholds.md)
 - [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)
 - [`verify` names keys that only one of two filters keeps](verify-names-keys-that-one-filter-drops.md)
 - [HARBOR.WAIT confirmed a payment that rejoin had dropped](wait-confirms-a-dropped-write.md)
