@@ -71,6 +71,8 @@ void CheckFollows(const DirectoryState& state, Position end, const Batch& batch)
   }
 }
 
+Error DisksAreFull() { return {Fault::kNoSpace, "the peer's disks are full"}; }
+
 Error DamageAtPeer(std::string_view why) {
   return {Fault::kCorrupt, fmt::format("the peer's copy cannot be relied on: {}", why)};
 }

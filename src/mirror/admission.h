@@ -34,6 +34,7 @@ void CheckFollows(const DirectoryState& state, Position end, const Batch& batch)
 
 // By its fault, kCorrupt, a source knows that the peer's watermark no longer holds.
 Error DamageAtPeer(std::string_view why);
+Error DisksAreFull();
 
 // Whether this cluster was set up anew, on empty disks, in the place of that one.
 bool Replaces(const Settings& own, const Predecessor& predecessor);

@@ -3,6 +3,7 @@
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
 #include "log/owner/loss.h"
+#include "mirror/admission.h"
 #include "mirror/voiding.h"
 
 namespace harbor {
@@ -124,7 +125,7 @@ Task<> Lander::WaitWhileLost() {
 void Lander::CheckTakes(const Land& batch) {
   if (context.closed) Fail(Fault::kNotOwner, "the landing stream is moving");
   if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
-  if (!HasRoom(context.cluster)) Fail(Fault::kNoSpace, "the peer's disks are full");
+  if (!HasRoom(context.cluster)) throw DisksAreFull();
   const LogId log = batch.route.log;
   if (Raw(log) >= state().settings.logs || batch.chunk.bytes.size() > kMaxLandingBytes ||
       IsLarge(batch.chunk)) {

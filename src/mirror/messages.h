@@ -82,8 +82,10 @@ struct SinkState {
   std::vector<std::string> primaries;
   // Why the copy cannot be relied on, or empty. If set, the position means nothing.
   std::string damage;
+  bool wants_rows = false;  // It has been emptied, perhaps because the whole log does not fit.
+  bool lacks_room = false;  // It would refuse again what the source is waiting to send.
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
-                filter, seed, may_go_back, progress, primaries, damage);
+                filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.
@@ -98,7 +100,8 @@ struct Probe {
   std::vector<Address> source_addresses;  // The sender's comes first.
   Reign to_join;  // Set by a source that is about to ship, for the sink's cluster to follow.
   ReignNews news;
-  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news);
+  bool awaits_room = false;  // What the source last sent was refused with kNoSpace.
+  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier

@@ -45,8 +45,9 @@ TEST(GoldenMessages, FindingTheSink) {
                      .source_name = "p",
                      .source_addresses = {"a:1"},
                      .to_join = kReign,
-                     .news = {kReign, {"q"}}},
-               R"([[1,2,3,true], 50, 51, "p", ["a:1"], [4,5,6], [[4,5,6], ["q"]]])");
+                     .news = {kReign, {"q"}},
+                     .awaits_room = true},
+               R"([[1,2,3,true], 50, 51, "p", ["a:1"], [4,5,6], [[4,5,6], ["q"]], true])");
   ExpectPinned("mirror.news", ReignNews{kReign, {"q"}}, R"([[4,5,6], ["q"]])");
   ExpectPinned(SinkState{.takes_entries = true,
                          .last = 50,
@@ -60,9 +61,11 @@ TEST(GoldenMessages, FindingTheSink) {
                          .may_go_back = true,
                          .progress = {{70, 71}, 72, true},
                          .primaries = {"q"},
-                         .damage = "d"},
+                         .damage = "d",
+                         .wants_rows = true,
+                         .lacks_room = false},
                R"([true, 50, [10,11,12,13,[14],15,16,-17], false, [4,5,6], [7,8,9], "p", [["k"]],
-                   [true,60,61,"r",62,63], true, [[70,71],72,true], ["q"], "d"])");
+                   [true,60,61,"r",62,63], true, [[70,71],72,true], ["q"], "d", true, false])");
 }
 
 TEST(GoldenMessages, Shipping) {

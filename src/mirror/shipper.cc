@@ -42,6 +42,7 @@ Task<> Shipper::Run() {
     const Instant began = Now();
     ended_by_ = Obstacle::kOther;
     const Result<> ended = co_await Try(Converse(locate));
+    awaits_room_ = ended.Is(Fault::kNoSpace);
     // What answers has lost data, or is not what gave the watermark.
     if (ended.Is(Fault::kCorrupt) || ended_by_ == Obstacle::kFork ||
         ended_by_ == Obstacle::kStranger) {
@@ -95,7 +96,7 @@ Task<> Shipper::Converse(Locate locate) {
 
   const Position shared = SharedPosition(sink, held);
   if (!IsKnownPeer()) co_return co_await RecordPeer();
-  const bool needs_seed = shared + 1 < FirstShippable(sink);
+  const bool needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0);
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
@@ -116,6 +117,7 @@ Task<> Shipper::Converse(Locate locate) {
   }
   open_log_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
   if (!co_await GetFollowed(sink)) co_return;
+  if (sink.lacks_room) throw DisksAreFull();
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   co_await sender_.Run({*sink_, route_, filter_, shared + 1, held});
@@ -141,6 +143,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   probe.last = last;
   probe.last_term = open_log_.state().history.IdAt(last);
   probe.to_join = to_join;
+  probe.awaits_room = awaits_room_;
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
   call.Add(0,

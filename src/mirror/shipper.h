@@ -14,8 +14,11 @@ class Shipper {
 
   const Peer& peer() const { return peer_; }
   PeerStatus status() const;
-  // Whether the sink takes this log's entries, as far as is known.
-  bool shipping() const { return streaming() || (problem_.text.empty() && status().watermark); }
+  // Whether the sink takes this log's entries, or will once it has room, as far as is known.
+  bool shipping() const {
+    return streaming() || awaits_room_ ||
+           (problem_.text.empty() && (seeding_ || status().watermark));
+  }
   bool streaming() const { return sender_.running(); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
@@ -64,6 +67,7 @@ class Shipper {
   Obstacle ended_by_ = Obstacle::kOther;
 
   bool seeding_ = false;
+  bool awaits_room_ = false;  // The last conversation ended because the peer is full.
   Problem problem_;
   Instant logged_at_ = Instant::min();
   Obstacle logged_obstacle_ = Obstacle::kOther;

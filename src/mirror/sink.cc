@@ -29,8 +29,6 @@ size_t CountStoringNoValue(BytesView entries) {
 
 }  // namespace
 
-Error Sink::DisksAreFull() { return {Fault::kNoSpace, "the peer's disks are full"}; }
-
 Sink::Sink(OpenLog& open_log)
     : open_log_(open_log),
       committer_(open_log.context, open_log.entries, open_log.proof, open_log.turn),
@@ -60,6 +58,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
   const Term* term = state.history.At(last);
   Seed seed = state.seed;
   seed.next_row = LoadedNow().next_row;
+  const bool lacks_room = probe.awaits_room && LacksRoomAfter(last);
+  if (lacks_room) open_log_.trimmer.NoteBatch();
   co_return SinkState{
       .takes_entries = state.settings.role == Role::kStandby,
       .last = last,
@@ -73,7 +73,15 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .may_go_back = state.settings.role == Role::kDeposed,
       .progress = ProgressOfSeed(),
       .primaries = state.settings.primaries,
-      .damage = std::move(damage)};
+      .damage = std::move(damage),
+      // Each `rejoin` counts as a demotion.
+      .wants_rows = last == 0 && state.settings.demotions > 0,
+      .lacks_room = lacks_room};
+}
+
+bool Sink::LacksRoomAfter(Position last) const {
+  const Cluster& cluster = open_log_.context.cluster;
+  return unfit_after_ == last ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
 
 // Returns once all that has arrived or landed is stored.
@@ -196,6 +204,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   if (run->first <= end) run = Slice(run, end + 1, run->last);
   if (!HasRoom(open_log_.context.cluster)) {
     const size_t harmless = CountStoringNoValue(run->entries);
+    if (end + harmless < run->last) unfit_after_ = end + harmless;
     if (harmless == 0) throw DisksAreFull();
     run = Slice(run, run->first, end + harmless);
   }

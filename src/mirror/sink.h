@@ -46,9 +46,9 @@ class Sink {
     size_t unflushed_bytes = 0;
   };
 
-  static Error DisksAreFull();
   Task<SinkState> Describe(Probe probe);
   Task<> SettleEnd();
+  bool LacksRoomAfter(Position last) const;
   void NoteSource(ClusterId id, Origin source);
   void NoteLag(int64_t lag_ms);
   Task<> Run();
@@ -74,6 +74,7 @@ class Sink {
   Duration source_lag_{};
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;
+  std::optional<Position> unfit_after_;  // Rows, or an entry with a value, were refused there.
   Loaded loaded_;
   Instant piece_at_ = Now();
   uint64_t taken_ = 0;  // Batches.

@@ -107,7 +107,10 @@ Task<Empty> Sink::Load(SeedRows piece) {
   }
   const auto turn = co_await open_log_.turn.Lock();
   CheckTakesEntries(piece.reign, open_log_.entries.last());
-  if (!HasRoom(open_log_.context.cluster)) throw DisksAreFull();
+  if (!HasRoom(open_log_.context.cluster)) {
+    unfit_after_ = open_log_.entries.last();
+    throw DisksAreFull();
+  }
   if (open_log_.entries.last() == 0) co_await BeginSeed(piece);
   const Seed before = open_log_.state().seed;
   // Any source that has the entry which the rows so far reach can go on. 0.1.0 did not name it.

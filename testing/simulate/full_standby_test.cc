@@ -86,7 +86,7 @@ TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted.ok()) << promoted.error().what(), "trimmed past");
 }
 
-// Whether a reseed copies the live rows. If not, it replays the log, with every deleted value.
+// A replay of the log would bring every deleted value too, and fill the disks again.
 bool ReseedCopiesRows(bool trim_first) {
   Plan plan = MakePlan();
   plan.options.open_log.retention = 24h;
@@ -115,9 +115,61 @@ TEST(FullStandby, IsReseededFromRowsAfterARemovalAndACheckpoint) {
   EXPECT_TRUE(ReseedCopiesRows(/*trim_first=*/true));
 }
 
-TEST(OpenBug, AReseedReplaysALogThatThePrimaryHasWhole) {
-  const bool copied = ReseedCopiesRows(/*trim_first=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copied), "copied");
+TEST(FullStandby, IsReseededFromRowsThoughThePrimaryHasTheWholeLog) {
+  EXPECT_TRUE(ReseedCopiesRows(/*trim_first=*/false));
+}
+
+void ExpectNoDataUntilThereIsRoom(Scenario& scenario) {
+  const Position last = scenario.Write(20);
+  scenario.RunFor(5s);
+  size_t sent = 0;
+  scenario.intercept = [&sent](const Scenario::Message& message) {
+    sent += CrossesLink(message) && (IsOfBatch(message) || message.method == SeedRows::kMethod);
+    return Scenario::Fate{};
+  };
+  scenario.RunFor(30s);
+  EXPECT_EQ(sent, 0);
+  EXPECT_EQ(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
+  scenario.Finish();
+}
+
+TEST(FullStandby, IsNotSentTheEntriesThatItRefusedAgain) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, scenario.dr());
+  ExpectNoDataUntilThereIsRoom(scenario);
+}
+
+TEST(FullStandby, IsNotSentTheRowsThatItRefusedAgain) {
+  Plan plan = MakePlan();
+  plan.sites[0].ships_to.clear();
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& primary = scenario.primary();
+  scenario.Write(20);
+  AwaitTrimmed(scenario, primary);
+  FillDisks(scenario, scenario.dr());
+  user.Complete("peer add", [&] { return user.AddPeer(primary, primary.PeerFor("dr")); });
+  ExpectNoDataUntilThereIsRoom(scenario);
+}
+
+TEST(FullStandby, IsNotPromotedBesideAHealthyPrimary) {
+  Scenario scenario;
+  Site& dr = scenario.dr();
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, dr);
+  scenario.Write();
+  scenario.RunFor(5s);
+  harbor::Site console(dr.name(), dr.admin().network(), dr.admin().meta());
+  for (int run = 0; run < 10; ++run) {
+    EXPECT_EQ(scenario.Attempt(Promote(console, {.dry_run = true}))->live_primary, "primary");
+    scenario.RunFor(70ms);
+  }
+  ASSERT_TRUE(scenario.Attempt(Promote(console, {})).Is(Fault::kRefused));
+  scenario.world().fabric().Cut("primary", "dr");
+  EXPECT_EQ(scenario.Attempt(Promote(console, {.dry_run = true}))->live_primary, "");
 }
 
 }  // namespace
