@@ -20,15 +20,14 @@ Task<> StallWatch::Run() {
   while (true) {
     co_await SleepUntil(NextTick(kCheckInterval));
     const bool grew = std::exchange(last, open_log_.entries.last()) != open_log_.entries.last();
+    const Instant heartbeat_by = Now() + open_log_.context.options.heartbeat_interval;
+    heartbeat_due = grew ? heartbeat_by : std::min(heartbeat_due, heartbeat_by);
     // A standby owes a commit only when it has a batch, and a seed commits no entries.
-    if (grew || open_log_.state().settings.role != Role::kPrimary) {
-      heartbeat_due = kNever;
-    } else {
-      heartbeat_due = std::min(heartbeat_due, Now() + open_log_.context.options.heartbeat_interval);
-    }
+    if (open_log_.state().settings.role != Role::kPrimary) heartbeat_due = kNever;
     const bool due = Now() >= heartbeat_due || !open_log_.context.writable ||
                      (open_log_.turn.locked() && open_log_.whole());
-    due_since_ = due && !grew ? std::min(due_since_, Now()) : kNever;
+    if (grew || !due) due_since_ = kNever;
+    if (due) due_since_ = std::min(due_since_, Now());
   }
 }
 

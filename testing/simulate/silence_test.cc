@@ -85,6 +85,20 @@ TEST(StalledLog, IsReportedOnEitherSiteUntilItCommits) {
   }
 }
 
+TEST(StalledLog, IsReportedWithinASecondOfItsTenth) {
+  Scenario scenario;
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = AppendsEntries(message)};
+  };
+  scenario.Begin(site, scenario.Owner(site), Clients::Request::kBlindWrite);
+  scenario.RunFor(9900ms);
+  EXPECT_EQ(scenario.Status(site).stalled_ms, 0);
+  scenario.RunFor(1200ms);
+  EXPECT_GE(scenario.Status(site).stalled_ms, 10'000);
+}
+
 TEST(StalledLog, IsNotOneWithNothingToCommit) {
   Scenario cut_off;
   cut_off.AwaitWatermark(cut_off.Write());
