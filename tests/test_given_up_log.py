@@ -70,3 +70,30 @@ def test_a_log_that_is_half_seeded_can_be_given_up_and_blocks_no_promotion(start
     third.run(*give_up)
     assert new.call("SET", keys[0], "again") == "OK"
     assert new.call("GET", f"{{{keys[0]}}}0") is None
+
+
+@pytest.mark.parametrize("logs", [1, 2])
+def test_a_standby_is_promoted_though_every_log_is_half_seeded(start_pair, init_site, logs):
+    pair = start_pair(primary=3, dr=14, logs=logs, link_rtt_ms=2, settings={"log.retention": "0"})
+    third = init_site("third", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", logs)
+    third.start_all()
+    keys = [f"pay:{i}" for i in range(2000 * logs)]
+    pair.client("primary").pipeline([("SET", key, os.urandom(10_000)) for key in keys])
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+    pair.run("primary", "peer", "add", "third", "--peer-config", third.config,
+             "--rate", "50KiB/s", "--no-wait")
+    wait_until(lambda: all(log["seeding"] for log in third.status()["logs"]))
+    for log in range(logs):
+        third.run("accept-loss", "--empty", "--log", log, "--yes")
+    wait_until(lambda: "healthy primary" in third.run("promote", "--dry-run", expect=1).stdout)
+    pair.kill(*pair.names("primary"))
+    assert "without --consistent" in third.run("promote", "--yes", "--consistent", expect=1).stderr
+    done = third.run("promote", "--yes", expect=1)
+    assert "third is now the primary" in done.stdout and "complete through" not in done.stdout
+
+    wait_until(lambda: all(log["has_lost"] for log in third.status()["logs"]))
+    third.run("accept-loss", "--empty", "--yes")
+    new = third.client()
+    assert new.call("SET", "again", "paid") == "OK"
+    assert new.call("GET", keys[0]) is None

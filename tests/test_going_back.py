@@ -1,8 +1,11 @@
-"""Going back on real processes, where logs have been trimmed."""
+"""Going back on real processes."""
 
 import json
+import os
+import subprocess
+from pathlib import Path
 
-from harness import wait_until
+from harness import HARBOR, wait_until
 
 
 def test_a_reseed_exports_the_rows_that_a_trimmed_log_no_longer_tells(start_pair):
@@ -69,3 +72,62 @@ def test_a_checkpoint_frees_a_standby_unless_a_consistent_promotion_needs_the_lo
     pair.run("dr", "checkpoint")
     pair.run("dr", "promote", "--consistent", "--yes")
     pair.assert_holds("dr", values)
+
+
+def test_a_follower_of_a_log_that_goes_back_fails_rather_than_skip(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    pair.link("--cut")
+    printed = pair.dir / "followed.jsonl"
+    command = [HARBOR, "log", "read", "-c", pair.config("primary"), "--log=0", "--follow"]
+    with printed.open("w") as out, subprocess.Popen(
+            command, stdout=out, stderr=subprocess.PIPE, text=True) as follower:
+        try:
+            pair.client("primary").call("SET", "pay", "dropped")
+            wait_until(lambda: "dropped" in printed.read_text())
+            pair.run("dr", "promote", "--yes")
+            pair.client("dr").pipeline([("SET", "pay", f"kept {i}") for i in range(1000)])
+            pair.link("--heal")
+            pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
+            wait_until(lambda: follower.poll() is not None or "kept 999" in printed.read_text())
+        finally:
+            follower.kill()
+        assert "kept" not in printed.read_text()
+        assert "has gone back" in follower.stderr.read()
+
+
+def rot(pair, cluster, pattern):
+    """Spoils the middle of each node's largest such copy, and the journals that could mend it."""
+    names = pair.names(cluster)
+    pair.stop(*names)
+    for name in names:
+        blocks = Path(pair.process(name)["data_dir"], "blocks")
+        for journal in blocks.glob("journal*"):
+            journal.unlink()
+        copy = max(blocks.glob(pattern), key=lambda path: path.stat().st_size)
+        with copy.open("r+b") as file:
+            file.seek(copy.stat().st_size // 2)
+            file.write(bytes(20_000))
+    pair.start(*names)
+
+
+def test_rejoin_keeps_tables_that_neither_its_log_nor_the_primary_can_replace(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2, settings={"log.retention": "1h"})
+    values = {f"pay:{i}": os.urandom(3000) for i in range(1000)}
+    pair.client("primary").pipeline([("SET", *item) for item in values.items()])
+    # A takeover starts an extent with the last write, so the fork is not in the one that rots.
+    pair.client("primary").call("SET", "small", "paid")
+    pair.kill(*pair.names("primary"))
+    pair.start(*pair.names("primary"))
+    pair.wait_mirrored()
+    pair.run("dr", "checkpoint")
+    pair.link("--cut")
+    pair.client("primary").call("SET", "late", "paid")
+    pair.run("primary", "checkpoint")
+    rot(pair, "primary", "0/*.log")
+    rot(pair, "dr", "0/tables/*")
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    rejoin = ("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
+    assert "may hold the only copy" in pair.run(*rejoin, expect=1, timeout=300).stderr
+    pair.run("primary", "promote", "--yes", "--force")
+    pair.assert_holds("primary", values)

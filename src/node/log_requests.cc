@@ -191,6 +191,13 @@ std::optional<Position> EndOfLoss(const OpenLog& open_log, Position position) {
 
 Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
   co_await open_log.ConfirmLast();
+  const History& history = open_log.state().history;
+  if (const Position read = request.from - 1;
+      request.follows != TermId{} &&
+      (read > open_log.entries.last() || !history.Has(read, request.follows))) {
+    Fail(Fault::kRefused, "it has gone back, and no longer has the entry that was read at {}",
+         read);
+  }
   EntryPage reply{.first = request.from == 0 ? open_log.entries.first() : request.from};
   while (true) {
     auto runs = co_await Try(open_log.entries.Read(reply.first, kMiB, Priority::kRead));
@@ -206,6 +213,7 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
         break;
       }
       reply.entries += run->entries;
+      reply.last_term = history.IdAt(run->last);
     }
     co_return reply;
   }

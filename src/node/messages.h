@@ -97,7 +97,8 @@ struct ScrubLog {
 struct EntryPage {
   Position first = 0;
   Bytes entries;  // Empty at the end of the log.
-  HARBOR_FIELDS(first, entries);
+  TermId last_term{};
+  HARBOR_FIELDS(first, entries, last_term);
 };
 
 // From 0 means from the first retained entry. kNotFound below that.
@@ -111,7 +112,9 @@ struct ReadLogEntries {
   // Stops before entries that are on too few disks, and is kUnavailable at them. An export must
   // have those too, since they may have been acknowledged and are about to be dropped.
   bool sure_only = false;
-  HARBOR_FIELDS(log, from, skips_lost, sure_only);
+  // The `last_term` of the page before, if any. kRefused if the log has since dropped that entry.
+  TermId follows{};
+  HARBOR_FIELDS(log, from, skips_lost, sure_only, follows);
 };
 
 struct LogDescription {

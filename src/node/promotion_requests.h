@@ -28,6 +28,7 @@ struct AwaitState {
 // Changes nothing. Throws kRefused if going back to `last` would leave the log unreadable.
 struct RehearseRewind {
   static constexpr std::string_view kMethod = "log.rehearse_rewind";
+  static constexpr CallOptions kCall = {.timeout = 1h};
   using Reply = Empty;
 
   LogId log{};

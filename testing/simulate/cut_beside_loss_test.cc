@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/runtime/promise.h"
 #include "storage/blocks/messages.h"
 #include "testing/simulate/lost_extents.h"
 #include "testing/simulate/operator.h"
@@ -63,6 +64,64 @@ TEST_P(ConsistentPromotion, IsRefusedIfALogCouldNotBeBuiltAgain) {
   EXPECT_EQ(dr.view().settings.role, Role::kStandby);
   EXPECT_TRUE(scenario.Attempt(user.Promote(dr, false)).ok());
   EXPECT_GE(scenario.ReadAll(dr), last);
+}
+
+Plan QuietLogsWithShortExtents() {
+  Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.logs = 2;
+  plan.options.open_log.extent_bytes = kKiB;
+  plan.options.open_log.retention = 24h;
+  plan.options.open_log.heartbeat_interval = 24h;
+  plan.engine.buffer_bytes = 4 * kKiB;
+  return plan;
+}
+
+// The command is killed as it orders log 0 back. The parameter says whether that order arrived.
+class InterruptedCut : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Ordered, InterruptedCut, testing::Bool());
+
+TEST_P(InterruptedCut, CanBeGivenUpOnceALossHasPutItOutOfReach) {
+  Scenario scenario(QuietLogsWithShortExtents());
+  Site& dr = scenario.dr();
+  Operator user(scenario);
+  const auto write = [&](size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      scenario.AwaitWatermark(scenario.Write());
+    }
+    return scenario.Status(dr).last;
+  };
+  const Position cut = write(40);
+  AwaitAnswer(scenario, scenario.primary(), LogId{1}, Clients::Request::kBlindWrite);
+  scenario.RunFor(1s);
+  write(60);
+  scenario.world().fabric().Cut("primary", "dr");
+  const auto segments = StateOf(scenario, dr).segments;
+  const Segment lost = *std::ranges::lower_bound(segments, cut, {}, &Segment::last);
+  {
+    bool ordered = false;
+    scenario.intercept = [&](const Scenario::Message& message) {
+      const bool orders = message.method == RewindLog::kMethod &&
+                          Unpack<RewindLog>(message.request).log == Scenario::kLog;
+      ordered |= orders && (message.reply || !GetParam());
+      return Scenario::Fate{.lost = orders && !GetParam()};
+    };
+    Scope command;
+    Start(command, user.Promote(dr, true));
+    ASSERT_TRUE(scenario.RunUntil([&] { return ordered; }, 60s));
+    scenario.intercept = nullptr;
+  }
+  Lose(dr, lost.extent);
+  ASSERT_TRUE(Accept(scenario, dr, Scenario::kLog, AcceptedLoss::kTail).ok());
+  // Either the tables from after the cut are left, or the entries before the loss.
+  const Position last = scenario.Status(dr).last;
+  ASSERT_EQ(last < cut, GetParam());
+
+  const Result<> refused = scenario.Attempt(user.Promote(dr, true));
+  ASSERT_TRUE(refused.Is(Fault::kRefused));
+  EXPECT_NE(std::string(refused.error().what()).find("--force"), std::string::npos);
+  ASSERT_TRUE(scenario.Attempt(user.Promote(dr, false)).ok());
+  EXPECT_EQ(scenario.Status(dr).role, Role::kPrimary);
+  EXPECT_GE(scenario.Status(dr).applied, last);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "cli/operate/given_up.h"
+#include "core/runtime/promise.h"
 #include "mirror/messages.h"
 #include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
@@ -122,6 +124,33 @@ TEST(Promote, ConsistentOneWorksAfterCheckpointsWithTheSourceGone) {
     }
   }
   EXPECT_TRUE(scenario.Attempt(user.Promote(scenario.dr(), true)).ok());
+}
+
+TEST(Promote, PassesALogThatAKilledReseedEmptiedOnlyOnceThatIsGivenUp) {
+  Scenario scenario;
+  Operator user(scenario);
+  Site& dr = scenario.dr();
+  harbor::Site console(dr.name(), dr.admin().network(), dr.admin().meta());
+  const auto give_up = [&](AcceptedLoss loss) {
+    *scenario.Attempt(console.Refresh());
+    *scenario.Attempt(NoteGivenUp(console, Scenario::kLog, loss));
+  };
+  const auto promote = [&] { return scenario.Attempt(Promote(console, {.dry_run = true})); };
+  scenario.AwaitWatermark(scenario.Write(10));
+  give_up(AcceptedLoss::kWholeLog);
+  {
+    scenario.intercept = [](const Message& message) {
+      return Fate{.lost = message.method == RewindLog::kMethod && message.reply};
+    };
+    Scope command;
+    Start(command, user.Rejoin(dr, scenario.primary(), true));
+    scenario.Await("an empty log", [&] { return scenario.Status(dr).last == 0; });
+  }
+  EXPECT_TRUE(promote().Is(Fault::kRefused));
+  give_up(AcceptedLoss::kTail);
+  EXPECT_TRUE(promote().Is(Fault::kRefused));
+  give_up(AcceptedLoss::kWholeLog);
+  EXPECT_TRUE(promote().ok());
 }
 
 }  // namespace

@@ -5,15 +5,25 @@ namespace {
 
 std::string GivenUpKey(LogId log) { return fmt::format("harbor/given_up/{}", Raw(log)); }
 
-}  // namespace
-
-Task<> NoteGivenUp(Site& site, LogId log) {
-  co_await site.meta().Commit({.put = {{GivenUpKey(log), PackMeta(site.settings().demotions)}}});
+Bytes NoteOf(const Settings& settings, bool whole_while_deposed) {
+  return whole_while_deposed ? PackMeta(std::vector{settings.demotions, settings.era})
+                             : PackMeta(settings.demotions);
 }
 
-Task<bool> WasGivenUp(Site& site, LogId log) {
+}  // namespace
+
+Task<> NoteGivenUp(Site& site, LogId log, AcceptedLoss loss) {
+  const Settings& settings = site.settings();
+  const Bytes note =
+      NoteOf(settings, loss == AcceptedLoss::kWholeLog && settings.role == Role::kDeposed);
+  co_await site.meta().Commit({.put = {{GivenUpKey(log), note}}});
+}
+
+Task<bool> WasGivenUp(Site& site, LogId log, bool going_back) {
   const auto read = co_await site.meta().Commit({.get = {GivenUpKey(log)}});
-  co_return read.got[0].value == PackMeta(site.settings().demotions);
+  const Bytes& note = read.got[0].value;
+  co_return note == NoteOf(site.settings(), true) ||
+      (!going_back && note == NoteOf(site.settings(), false));
 }
 
 }  // namespace harbor

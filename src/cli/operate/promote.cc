@@ -19,16 +19,23 @@ constexpr Duration kPrimaryWait = 1500ms;
 constexpr Duration kAskAgain = 100ms;
 // A primary that was silent this long ago may be back.
 constexpr Duration kSilenceLasts = 10s;
-constexpr Duration kLongestReplay = 1h;
 
 struct Logs {
   std::vector<LogId> ids;  // Of `open`.
   std::vector<LogDescription> open;
-  std::map<LogId, std::string> waiting;  // Those that no node has taken over, and why.
+  std::map<LogId, std::string> waiting;         // Those that no node has taken over, and why.
+  std::map<LogId, LogDescription> half_seeded;  // Of those, the ones that were left out for that.
+
+  // All that tell of the cluster's source and reign.
+  std::vector<LogDescription> Described() const {
+    std::vector<LogDescription> all = open;
+    std::ranges::copy(std::views::values(half_seeded), std::back_inserter(all));
+    return all;
+  }
 };
 
 // A log that was given up has forgotten where it came from.
-const Origin& OriginOf(std::span<const LogDescription> logs) {
+Origin OriginOf(std::span<const LogDescription> logs) {
   const auto known = [](const LogDescription& log) { return !log.origin.name.empty(); };
   const auto found = std::ranges::find_if(logs, known);
   return (found == logs.end() ? logs.front() : *found).origin;
@@ -90,7 +97,7 @@ Task<> Describe(Site& site, Logs& logs, bool needs_all) {
     logs.waiting[asked[i]] = answers[i].error().what();
     if (needs_all || site.settings().followed.empty()) blocked = true;
   }
-  if (!blocked && !logs.open.empty()) co_return;
+  if (!blocked && !(logs.open.empty() && logs.half_seeded.empty())) co_return;
   std::vector<std::string> problems;
   for (const auto& [log, problem] : logs.waiting) {
     problems.push_back(problem);
@@ -152,22 +159,40 @@ WallMs ChosenCut(const Settings& settings) {
   return settings.role == Role::kDeposed ? settings.cut_ms : 0;
 }
 
-// Its export may be impossible, so it can be given up until it drops entries. Earlier releases
-// noted neither their moment nor that they had begun to.
-void RequireCutGivenUp(const RoleChange& change, bool force) {
+// Why a log cannot end exactly at `kept`, or nothing. One that is empty has no part in the moment.
+std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
+  const Position last = log.end.position;
+  if (last > 0 && last < kept) {
+    return fmt::format("log {} has lost entries from before the time when all were complete", id);
+  }
+  if (kept >= last || kept >= log.earliest_rewind) return "";
+  return fmt::format("log {} has no checkpoint from before the time when all were complete", id);
+}
+
+// Its export may be impossible, so it can be given up until it drops entries, and again if a loss
+// leaves no way to finish it. Earlier releases noted neither their moment nor that they had begun.
+void RequireCutGivenUp(const RoleChange& change, std::span<const LogDescription> logs, bool force) {
   const Unfinished& unfinished = change.unfinished();
-  const bool is_intact =
-      !unfinished.going_back && unfinished.moment.steady_ms == ChosenCut(change.settings());
+  const bool is_noted = unfinished.moment.steady_ms == ChosenCut(change.settings());
+  for (size_t log = 0; is_noted && log < logs.size(); ++log) {
+    if (force && !WhyOutOfReach(logs[log], log, unfinished.moment.kept.at(log)).empty()) return;
+  }
+  const bool is_intact = is_noted && !unfinished.going_back;
   if (is_intact && force) return;
   Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent{}",
        is_intact ? ". To keep every entry instead, discard its export and add --force" : "");
 }
 
 // Half of a seed must never be served. Such a log closes itself, as any that was not seen does.
-Task<> LeaveOutGivenUpSeeds(Site& site, Logs& logs) {
-  for (size_t i = logs.ids.size(); i-- > 0 && logs.ids.size() > 1;) {
+Task<> LeaveOutGivenUpSeeds(RoleChange& change, Logs& logs, bool consistent) {
+  const bool going_back = change.unfinished().going_back;
+  for (size_t i = logs.ids.size(); i-- > 0;) {
     const LogId log = logs.ids[i];
-    if (logs.open[i].whole || !co_await WasGivenUp(site, log)) continue;
+    if (logs.open[i].whole || !co_await WasGivenUp(change.site(), log, going_back)) continue;
+    if (consistent) {
+      Fail(Fault::kRefused, "log {} is half seeded; promote without --consistent", Raw(log));
+    }
+    logs.half_seeded[log] = std::move(logs.open[i]);
     logs.waiting[log] = fmt::format(
         "log {0}: its seed was never finished; empty it with `harbor accept-loss --empty --log "
         "{0}`",
@@ -177,14 +202,15 @@ Task<> LeaveOutGivenUpSeeds(Site& site, Logs& logs) {
   }
 }
 
-Task<> CheckLogs(RoleChange& change, Logs& logs, bool needs_all) {
-  if (!needs_all) co_await LeaveOutGivenUpSeeds(change.site(), logs);
+Task<> CheckLogs(RoleChange& change, Logs& logs, bool consistent) {
+  co_await LeaveOutGivenUpSeeds(change, logs, consistent);
   const Reign latest = LatestReign(logs.open);
   for (size_t i = 0; i < logs.ids.size(); ++i) {
     // A log may have had no entry before the cut.
     bool may_be_empty = ChosenCut(change.settings()) != 0;
-    if (!may_be_empty && logs.open[i].end.position == 0 && !change.unfinished().going_back) {
-      may_be_empty = co_await WasGivenUp(change.site(), logs.ids[i]);
+    if (!may_be_empty && logs.open[i].end.position == 0) {
+      may_be_empty =
+          co_await WasGivenUp(change.site(), logs.ids[i], change.unfinished().going_back);
     }
     CheckLog(logs.open[i], Raw(logs.ids[i]), latest, may_be_empty);
   }
@@ -198,8 +224,9 @@ Task<Moment> ChooseMoment(RoleChange& change, const std::vector<LogDescription>&
   co_return co_await FindOneMoment(change.site(), logs, chosen_ms);
 }
 
-Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs, bool consistent) {
-  Promotion plan{.reign = NextReign(logs)};
+Task<Promotion> Plan(RoleChange& change, const Logs& all, bool consistent) {
+  const std::vector<LogDescription>& logs = all.open;
+  Promotion plan{.reign = NextReign(all.Described())};
   // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
   plan.reign = Outranking(change.unfinished().heirs_reign, plan.reign);
   for (const LogDescription& log : logs) {
@@ -214,20 +241,21 @@ Task<Promotion> Plan(RoleChange& change, const std::vector<LogDescription>& logs
   plan.cut_ms = moment.steady_ms;
   plan.complete_ms = moment.date_ms;
   for (size_t log = 0; log < logs.size(); ++log) {
-    const Position kept = std::min(moment.kept.at(log), logs[log].end.position);
-    if (kept < logs[log].earliest_rewind && kept < logs[log].end.position) {
-      Fail(Fault::kRefused, "log {} has no checkpoint from before the time when all were complete",
-           log);
+    const std::string obstacle = WhyOutOfReach(logs[log], log, moment.kept.at(log));
+    if (!obstacle.empty()) {
+      Fail(Fault::kRefused, "{}; promote without --consistent{}", obstacle,
+           ChosenCut(change.settings()) != 0
+               ? " and with --force. Keep the export: the logs may lack any write in it"
+               : "");
     }
-    plan.logs[log].kept = kept;
+    plan.logs[log].kept = std::min(moment.kept[log], logs[log].end.position);
   }
   co_return plan;
 }
 
 Task<> RehearseCut(Site& site, const Promotion& plan) {
   auto rehearsed = co_await Try(site.ForEachLog<Empty>([&](LogId log) {
-    return site.CallOwner(RehearseRewind{log, plan.logs[Raw(log)].kept},
-                          {.timeout = kLongestReplay});
+    return site.CallOwner(RehearseRewind{log, plan.logs[Raw(log)].kept}, RehearseRewind::kCall);
   }));
   if (rehearsed.Is(Fault::kRefused)) {
     Fail(Fault::kRefused,
@@ -247,8 +275,11 @@ class PrimaryGuard {
   Task<std::string> Look(const Logs& logs) {
     if (force_ || Now() < silent_until_) co_return "";
     silent_until_ = Now() + kSilenceLasts;
-    if (!co_await PrimaryShipsEveryLog(change_.site(), logs.ids)) co_return "";
-    const std::string& source = OriginOf(logs.open).name;
+    std::vector<LogId> asked = logs.ids;
+    if (asked.empty())
+      std::ranges::copy(std::views::keys(logs.half_seeded), std::back_inserter(asked));
+    if (!co_await PrimaryShipsEveryLog(change_.site(), std::move(asked))) co_return "";
+    const std::string source = OriginOf(logs.Described()).name;
     co_return was_standby_ && !source.empty() ? source : "another cluster";
   }
 
@@ -319,14 +350,14 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   }
   co_await Describe(site, logs, needs_all);
   if (change.settings().role == Role::kPrimary) {
-    Promotion done = co_await Plan(change, logs.open, false);
+    Promotion done = co_await Plan(change, logs, false);
     done.was_primary = true;
     done.reign = LatestReign(logs.open);
     co_return co_await Report(site, std::move(done), logs.ids, logs);
   }
-  co_await CheckLogs(change, logs, needs_all);
-  if (was_cut && !consistent) RequireCutGivenUp(change, options.force);
-  Promotion plan = co_await Plan(change, logs.open, consistent);
+  if (was_cut && !consistent) RequireCutGivenUp(change, logs.open, options.force);
+  co_await CheckLogs(change, logs, consistent);
+  Promotion plan = co_await Plan(change, logs, consistent);
   if (consistent && !change.unfinished().going_back) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
   if (options.dry_run) {
@@ -341,15 +372,15 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     if (!consistent) settings.cut_ms = 0;
   });
   co_await Describe(site, logs, needs_all);
-  co_await CheckLogs(change, logs, needs_all);
+  co_await CheckLogs(change, logs, consistent);
   const std::vector<LogId> planned = logs.ids;
-  plan = co_await Plan(change, logs.open, consistent);
+  plan = co_await Plan(change, logs, consistent);
   if (consistent) {
     co_await guard.RefuseBesidePrimary(logs);
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);
   }
 
-  const std::optional<Peer> source = FormerSource(logs.open);
+  const std::optional<Peer> source = FormerSource(logs.Described());
   if (source) plan.former_source = source->name;
   co_await guard.RefuseBesidePrimary(logs);
   co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {

@@ -6,6 +6,7 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
+#include "node/promotion_requests.h"
 
 namespace harbor {
 namespace {
@@ -118,6 +119,15 @@ void CheckCanGoBack(const ForkedLog& forked) {
   CheckKeepsEntriesAfter(theirs, id, fork);
 }
 
+// Going back drops the present tables. If the log cannot build them again, that is as much as a
+// reseed drops.
+Task<> CheckCanRebuild(Site& site, Site& primary, const ForkedLog& log) {
+  if (log.fork >= log.ours.end.position) co_return;
+  const auto rehearsed =
+      co_await Try(site.CallOwner(RehearseRewind{log.id, log.fork}, RehearseRewind::kCall));
+  if (!rehearsed.ok()) co_await CheckReadsEveryRow(primary, log.id);
+}
+
 // The export may have taken long, or this command may have been suspended.
 Task<> CheckStillLeads(Site& primary, const Settings& leader,
                        const std::vector<ForkedLog>& forked) {
@@ -181,6 +191,9 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
     const std::string name = site.settings().name;
     co_await primary.ForEachLog<Empty>(
         [&](LogId log) { return primary.CallOwner(ForgetWatermark{log, name}); });
+  } else {
+    co_await site.ForEachLog<void>(
+        [&](LogId log) { return CheckCanRebuild(site, primary, forked[Raw(log)]); });
   }
   co_await CheckStillLeads(primary, leader, forked);
   co_await DropEntriesAfter(change, std::move(kept));

@@ -38,7 +38,7 @@ class AcceptLossVerb : public Verb {
     RequireYes();
 
     for (const LogStatus& log : logs) {
-      admin.Run(NoteGivenUp(admin.site(), log.id));
+      admin.Run(NoteGivenUp(admin.site(), log.id, LossOf(log)));
     }
     const auto accept = [&](size_t i) {
       return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, LossOf(logs[i])});
@@ -71,7 +71,7 @@ class AcceptLossVerb : public Verb {
     fmt::print("Log {}: it has not been seeded, so a promotion would lose all its keys\n",
                Raw(log));
     RequireYes();
-    admin.Run(NoteGivenUp(admin.site(), log));
+    admin.Run(NoteGivenUp(admin.site(), log, AcceptedLoss::kWholeLog));
     fmt::print("Log {} no longer holds up a promotion.\n", Raw(log));
     return kExitSuccess;
   }

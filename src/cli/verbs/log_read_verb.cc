@@ -39,6 +39,7 @@ class LogRead : public Verb {
         continue;
       }
       request.from = reply.first;
+      request.follows = reply.last_term;
       BytesView entries = reply.entries;
       while (const std::optional<Entry> entry = TakeEntry(entries)) {
         fmt::print("{}\n", EntryToJson(request.from++, *entry).dump());

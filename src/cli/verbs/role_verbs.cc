@@ -130,9 +130,11 @@ class PromoteVerb : public Verb {
     const auto is_empty = [](const Promotion::Log& log) {
       return log.known && log.end.position == 0;
     };
-    fmt::print("Every {}{}log is complete through {}.\n",
-               std::ranges::any_of(promotion.logs, is_empty) ? "other " : "",
-               all_known ? "" : "known ", TimeText(promotion.complete_ms));
+    if (promotion.complete_ms != 0) {
+      fmt::print("Every {}{}log is complete through {}.\n",
+                 std::ranges::any_of(promotion.logs, is_empty) ? "other " : "",
+                 all_known ? "" : "known ", TimeText(promotion.complete_ms));
+    }
     if (!promotion.filter.prefixes.empty()) {
       fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
                  fmt::join(promotion.filter.prefixes, " or "));
