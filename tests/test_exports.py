@@ -45,6 +45,25 @@ def test_an_export_has_amended_values_whole_and_no_expiry(start_pair):
         ("set", "long", "v" * 300), ("set_field", "held", "amount", "100"), ("set_hash", "held", 1)]
 
 
+def test_an_amended_value_is_not_certain_once_the_primary_has_written_its_key(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old, new = pair.client("primary"), pair.client("dr")
+    old.pipeline([("SET", "left", "v" * 300), ("SET", "replaced", "v" * 300),
+                  ("HSET", "account", "balance", 100), ("EXPIRE", "account", 3600)])
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("APPEND", "left", "late"), ("APPEND", "replaced", "late"),
+                  ("EXPIRE", "account", 7200)])
+    pair.run("dr", "promote", "--yes")
+    new.pipeline([("SET", "replaced", "newer"), ("HINCRBY", "account", "balance", -70)])
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export)
+    rows = {(line["effects"][0]["key"], line["certain"])
+            for line in lines_of(export) if line.get("row")}
+    assert rows == {("left", True), ("replaced", False), ("account", False)}
+
+
 def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
     pair = start_pair(dr=14, logs=2, link_rtt_ms=2)
     pair.wait_mirrored()

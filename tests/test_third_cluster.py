@@ -1,6 +1,7 @@
 """A third cluster keeps its filter through every verb, and none claims to feed it in vain."""
 
 import json
+import os
 
 import pytest
 
@@ -81,3 +82,17 @@ def test_a_refused_namesake_leaves_the_real_peer_trusted(sites, tmp_path):
     assert not (namesake.tls_dir / "peers" / "east.crt").exists()
     east.client().call("SET", "pay:2", "20")
     east.wait_mirrored("west")
+
+
+def small_site(init_site, name, role="standby"):
+    return init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
+
+
+def test_verify_takes_a_prefix_that_is_not_text(init_site):
+    east, audit = small_site(init_site, "east", "primary"), small_site(init_site, "audit")
+    east.run("peer", "add", "audit", "--prefix", os.fsdecode(b"\xc1pay:"))
+    east.client().call("SET", b"\xc1pay:1", "10")
+    east.wait_mirrored("audit")
+    assert audit.client().call("GET", b"\xc1pay:1") == b"10"
+    assert "1 of 1 logs are the same" in east.run("verify", "--peer", "audit").stdout
+    assert json.loads(east.run("verify", "--peer", "audit", "--json").stdout)["rows"] == 1

@@ -43,12 +43,14 @@ void NoteAmendedRows(const Entry& entry, std::set<Bytes>& row_keys) {
 
 // Tries each once, and leaves those that could not be read. Yields the last reason.
 Task<std::string> TryExportingRows(Site& site, LogId log, Applied end, std::vector<Bytes>& row_keys,
-                                   Export& out) {
+                                   const std::set<Bytes>& certain, Export& out) {
   if (auto problem = co_await site.CallOwner(AwaitState{log}, {.timeout = Site::kPatience})) {
     co_return *problem;
   }
   const std::vector<Bytes> tried = std::exchange(row_keys, {});
-  const auto export_rows = [&](size_t i) { return ExportRowsOfKey(site, log, end, tried[i], out); };
+  const auto export_rows = [&](size_t i) {
+    return ExportRowsOfKey(site, log, end, tried[i], certain.contains(tried[i]), out);
+  };
   auto outcomes = co_await ForEach<void>(tried.size(), kKeysExportedAtOnce, export_rows);
   std::string problem;
   for (size_t i = 0; i < tried.size(); ++i) {
@@ -64,12 +66,12 @@ Task<std::string> TryExportingRows(Site& site, LogId log, Applied end, std::vect
 
 // The writes themselves are exported by now, so a state that is damaged must not stop the command.
 Task<> ExportAmendedRows(Site& site, LogId log, Applied end, std::vector<Bytes> row_keys,
-                         Export& out) {
+                         std::set<Bytes> certain, Export& out) {
   // An unfinished seed's rows are of no one position.
   if (!(co_await site.CallOwner(DescribeLog{log})).whole) co_return;
   for (Instant give_up = Now() + Site::kPatience;; co_await Sleep(kRetryPause)) {
     const size_t before = row_keys.size();
-    const std::string problem = co_await TryExportingRows(site, log, end, row_keys, out);
+    const std::string problem = co_await TryExportingRows(site, log, end, row_keys, certain, out);
     if (row_keys.empty()) co_return;
     if (row_keys.size() < before) give_up = Now() + Site::kPatience;
     if (Now() < give_up) continue;
@@ -77,7 +79,8 @@ Task<> ExportAmendedRows(Site& site, LogId log, Applied end, std::vector<Bytes> 
   }
 }
 
-Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export& out) {
+Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export& out,
+                           const PickCertain& pick_certain) {
   Site& site = change.site();
   uint64_t writes = 0;
   std::set<Bytes> amended;
@@ -101,7 +104,10 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
   }
   if (!amended.empty()) {
     if (lost > 0) end = (co_await site.CallOwner(DescribeLog{log})).end;
-    co_await ExportAmendedRows(site, log, end, {amended.begin(), amended.end()}, out);
+    std::vector<Bytes> row_keys(amended.begin(), amended.end());
+    std::set<Bytes> certain = std::move(amended);
+    if (pick_certain) certain = co_await pick_certain(log, std::move(certain));
+    co_await ExportAmendedRows(site, log, end, std::move(row_keys), std::move(certain), out);
   }
   if (lost == 0) co_return writes;
   // Accepting the loss may drop the entries after it too.
@@ -120,9 +126,10 @@ Task<> Rewind(Site& site, RewindLog request) {
 
 }  // namespace
 
-Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> positions, Export& out) {
+Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> positions, Export& out,
+                                 PickCertain pick_certain) {
   const auto export_log = [&](LogId log) {
-    return ExportAfter(change, log, positions[Raw(log)], out);
+    return ExportAfter(change, log, positions[Raw(log)], out, pick_certain);
   };
   uint64_t writes = 0;
   for (const uint64_t count :

@@ -180,7 +180,11 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   auto rows = co_await Try(site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce));
   // If the rows cannot be read, the way on is `accept-loss`, which may drop these entries.
   if (rows.ok() || rows.Is(Fault::kUnavailable)) {
-    rejoined.exported = co_await ExportWritesAfter(change, std::move(exported_after), out);
+    const auto pick_certain = [&](LogId log, std::set<Bytes> row_keys) {
+      return UnwrittenSinceFork(primary, forked[Raw(log)], std::move(row_keys));
+    };
+    rejoined.exported =
+        co_await ExportWritesAfter(change, std::move(exported_after), out, pick_certain);
   }
   for (const uint64_t count : *rows) {
     rejoined.rows += count;

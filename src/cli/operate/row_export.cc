@@ -113,7 +113,7 @@ Effect EffectThatDeletes(BytesView row_key) {
 }
 
 // Yields whether there were any.
-Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, Export& out) {
+Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, bool certain, Export& out) {
   bool any = false;
   do {
     RowPage page = co_await site.CallOwner(request, kPageCall, /*patience=*/{});
@@ -121,7 +121,7 @@ Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, Export& out) 
       Fail(Fault::kRefused, "log {} has changed meanwhile", Raw(request.log));
     }
     for (const ListedRow& row : page.rows) {
-      out.AddRow(request.log, end, EffectThatPuts(row), /*certain=*/true);
+      out.AddRow(request.log, end, EffectThatPuts(row), certain);
       any = true;
     }
     request.from = std::move(page.next);
@@ -135,13 +135,14 @@ bool WasSent(const LogDescription& copy, BytesView key) {
 
 }  // namespace
 
-Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, Export& out) {
+Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool certain,
+                       Export& out) {
   ListRows request{log, {}, ListRows::Detail::kValues, row_key, row_key + '\0'};
-  const bool exists = co_await ExportRowsOf(site, request, end, out);
+  const bool exists = co_await ExportRowsOf(site, request, end, certain, out);
   if (!exists || !row_key.starts_with(Raw(RowKind::kHash))) co_return;
   request.from = RowKey(RowKind::kField, BytesView(row_key).substr(1));
   request.to = PrefixEnd(request.from);
-  co_await ExportRowsOf(site, request, end, out);
+  co_await ExportRowsOf(site, request, end, certain, out);
 }
 
 bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) {
@@ -153,6 +154,23 @@ bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) 
 
 bool ForkedLog::EntriesTellAll() const {
   return fork_is_known && fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
+}
+
+Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, ForkedLog log, std::set<Bytes> row_keys) {
+  if (!log.fork_is_known) co_return {};
+  auto now = co_await Try(primary.CallOwner(DescribeLog{log.id}));
+  if (!now.ok()) co_return {};
+  for (Position next = log.fork + 1; next <= now->end.position && !row_keys.empty();) {
+    auto read = co_await Try(primary.CallOwner(ReadLogEntries{log.id, next}, kPageCall));
+    if (!read.ok() || read->entries.empty()) co_return {};
+    for (BytesView rest = read->entries; const auto entry = TakeEntry(rest); ++next) {
+      ForEachEffect(entry->encoded, [&row_keys](const Effect& effect) {
+        row_keys.erase(RowKey(RowKind::kString, effect.key));
+        row_keys.erase(RowKey(RowKind::kHash, effect.key));
+      });
+    }
+  }
+  co_return row_keys;
 }
 
 Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/operate/export.h"
 #include "cli/operate/role_change.h"
 #include "log/state/rows.h"
@@ -8,7 +10,8 @@ namespace harbor {
 
 // Exports a string's row, or a hash's with its fields, if it exists in a log that stays at `end`.
 // It tries only once.
-Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, Export& out);
+Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool certain,
+                       Export& out);
 
 // Whether `theirs` has every entry that the rows of our unfinished seed came from, if there is one.
 bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours);
@@ -26,6 +29,10 @@ struct ForkedLog {
   // trimmed, the fork is unknown, or an unfinished seed has rows from past the log's end.
   bool EntriesTellAll() const;
 };
+
+// Those of these strings' and hashes' rows whose keys `primary` has surely not written since the
+// fork.
+Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, ForkedLog log, std::set<Bytes> row_keys);
 
 // Unless the entries tell all, exports the rows in which the deposed cluster differs from
 // `primary`, and yields how many. It leaves out those that our entries after the fork tell, and

@@ -9,6 +9,11 @@ namespace {
 // Each comparison reads all of a log's tables on both sites.
 constexpr size_t kLogsAtOnce = 32;
 
+// A prefix may be any bytes.
+std::string TextOf(const nlohmann::ordered_json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 class VerifyVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -41,7 +46,7 @@ class VerifyVerb : public Verb {
     report["same"] = same == logs.size();
     report["rows"] = rows;
     report["prefixes"] = prefixes;
-    json_ ? fmt::print("{}\n", report.dump()) : Print(report, same);
+    json_ ? fmt::print("{}\n", TextOf(report)) : Print(report, same);
     return same == logs.size() ? kExitSuccess : kExitFailure;
   }
 
@@ -71,7 +76,7 @@ class VerifyVerb : public Verb {
     fmt::print("{} of {} logs are the same in {} ({} compared).\n", same, report["logs"].size(),
                peer_.name(), CountText(report["rows"].get<uint64_t>(), "row", "rows"));
     if (report["prefixes"].empty()) return;
-    fmt::print("Only keys that start with one of {} were compared.\n", report["prefixes"].dump());
+    fmt::print("Only keys that start with one of {} were compared.\n", TextOf(report["prefixes"]));
   }
 
   std::string path_;
