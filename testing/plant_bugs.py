@@ -115,6 +115,13 @@ BUGS: dict[str, list[Edit]] = {
     "drafts-are-garbage": [
         Edit("storage/repair/collector.cc", " || ids.IsDraft(copy)", ""),
     ],
+    "extras-crowd-a-domain": [
+        Edit("cluster/members/placement.cc", "add(fitness, per_domain);",
+             "add(fitness, optional ? count : per_domain);"),
+    ],
+    "crowded-domain-is-left": [
+        Edit("storage/repair/ledger.cc", "beside >= most;", "beside > most;"),
+    ],
 }
 
 

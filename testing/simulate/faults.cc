@@ -56,6 +56,15 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"paused peer", &Faults::PausePeer}};
   rng_.Shuffle(kinds_);
   kinds_.resize(rng_.OneOf<size_t>({3, 6, 12, kinds_.size()}));
+  if (std::ranges::any_of(deployment.sites(), &Site::SharesDomains)) {
+    const decltype(kinds_) of_domains = {{"domain blackout", &Faults::BlackOutDomain},
+                                         {"cut-off domain", &Faults::CutOffDomain},
+                                         {"lost domain", &Faults::LoseDomain},
+                                         {"changed domain", &Faults::ChangeDomain}};
+    for (size_t more = kinds_.size() / 3 + 1; more > 0; --more) {
+      kinds_.push_back(rng_.Pick(of_domains));
+    }
+  }
   if (limits == Limits::kAnyNumberOfWipes || limits == Limits::kLostEtcd) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {
@@ -102,13 +111,22 @@ void Faults::Heal() {
   }
 }
 
+bool Faults::BearsLosses(Site& site, const Node* one_more) const {
+  const auto is_lossy = [&](const Node& node) {
+    return &node == one_more || lossy_.contains(node.name());
+  };
+  // One that has moved may have brought a block more than its domain should hold.
+  const size_t brought = std::ranges::count_if(
+      site.nodes(), [&](const Node& node) { return is_lossy(node) && node.moved; });
+  const size_t placed =
+      site.RoomOn([&](const Node& node) { return is_lossy(node) && !node.moved; });
+  return brought + placed <= site.plan().code.m;
+}
+
 bool Faults::MayLoseData(Site& site, const Node& node) {
   if (foreign_.contains(node.name())) return false;
   if (limits_ == Limits::kLostEtcd && !etcd_lost_) return false;
-  const auto is_lossy = [this](const Node& other) { return lossy_.contains(other.name()); };
-  const auto losses = std::ranges::count_if(site.nodes(), is_lossy);
-  if (limits_ != Limits::kAnyNumberOfWipes && !is_lossy(node) && losses >= site.plan().code.m)
-    return false;
+  if (limits_ != Limits::kAnyNumberOfWipes && !BearsLosses(site, &node)) return false;
   spdlog::info("{} loses data", node.name());
   lossy_.insert(node.name());
   return true;

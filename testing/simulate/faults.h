@@ -5,7 +5,7 @@
 namespace harbor::simulate {
 
 // Strikes at random. Any number of nodes may crash, hang, lose power or be cut off, but between one
-// full repair and the next only m disks of a site lose synced data.
+// full repair and the next only m disks of a site lose synced data, or else one failure domain.
 class Faults {
  public:
   enum class Limits : uint8_t {
@@ -47,11 +47,17 @@ class Faults {
   Task<> Run();
   sim::Fabric::Fate Intercept(const sim::Fabric::Message& message);
   void Spring(const sim::Host& host, sim::Fabric::Fate& fate);
+  // Whether no stripe can have more than m blocks on the nodes that have lost data.
+  bool BearsLosses(Site& site, const Node* one_more = nullptr) const;
   // Whether the node may lose synced data now. If so, it counts as having done that.
   bool MayLoseData(Site& site, const Node& node);
   bool MayAddMachines() const {
     return limits_ != Limits::kNoNewMachines && limits_ != Limits::kLostEtcd;
   }
+  // Adds a node that makes up for this one: in its failure domain, or in a new one.
+  void AddStandIn(Site& site, const Node& node);
+  // Cuts these nodes off from the rest of their site, for one outage.
+  void Split(Site& site, const std::set<std::string>& side, bool outward, bool inward);
   Duration DrawOutage();
   void UndoLater(std::function<void()> undo);
   void BootLater(Site& site, Node& node);
@@ -91,6 +97,11 @@ class Faults {
   void Wipe(Site& site, Node& node);
   void RollBack(Site& site, Node& node);
   void ReplaceMachine(Site& site, Node& node);
+
+  void BlackOutDomain(Site& site, Node& node);
+  void CutOffDomain(Site& site, Node& node);
+  void LoseDomain(Site& site, Node& node);
+  void ChangeDomain(Site& site, Node& node);
 
   void SwapAddresses(Site& site, Node& node);
   void InsertForeignDisk(Site& site, Node& node);

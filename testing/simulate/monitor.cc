@@ -69,6 +69,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
   CheckLastSeals(site, log, state);
+  if (site.SharesDomains()) CheckDomains(site, log, state);
   if (replay.records() > 0 && state.settings.role != Role::kDeposed) {
     Stored(site, log).history = state.history;
   }
@@ -108,6 +109,25 @@ void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state)
         "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
         Raw(log), segment.last);
   }
+}
+
+// Not even between two steps of a repair may the loss of one domain take more than m blocks.
+void Monitor::CheckDomains(Site& site, LogId log, const DirectoryState& state) {
+  const auto check = [&](const Extent& extent) {
+    std::multiset<std::string> domains;
+    for (const Holder& holder : extent.holders) {
+      const Node& node = site.node(holder.node);
+      if (!node.moved) domains.insert(site.DomainOf(node));
+    }
+    deployment_.verdict().Require(RoomIn(domains, site.plan().code) == domains.size(),
+                                  "{} log {}: an extent has its copies in {}", site.name(),
+                                  Raw(log), fmt::join(domains, " "));
+  };
+  for (const Extent& extent : state.extents) {
+    check(extent);
+  }
+  if (state.open) check(*state.open);
+  if (state.spare) check(*state.spare);
 }
 
 // A copy that began from a seed has the entries before it in tables.

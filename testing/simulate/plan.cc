@@ -114,4 +114,27 @@ Plan DrawPlan(sim::Rng& rng) {
   return plan;
 }
 
+void DrawDomains(sim::Rng& rng, SitePlan& site) {
+  site.nodes += rng.Between(0, 3);
+  std::multiset<std::string> drawn;
+  while (RoomIn(drawn, site.code) < site.code.width()) {
+    drawn.clear();
+    const size_t domains = rng.Between(2, site.nodes);
+    const bool even = rng.Chance(0.3);
+    for (size_t number = 0; number < site.nodes; ++number) {
+      const size_t rack = even ? number % domains : rng.Below(domains);
+      site.domains[site.NodeName(number)] = *drawn.insert(fmt::format("rack-{}", rack));
+    }
+  }
+}
+
+size_t RoomIn(const std::multiset<std::string>& domains, Code code) {
+  size_t blocks = 0;
+  for (auto domain = domains.begin(); domain != domains.end();
+       domain = domains.upper_bound(*domain)) {
+    blocks += std::min<size_t>(domains.count(*domain), code.m);
+  }
+  return blocks;
+}
+
 }  // namespace harbor::simulate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/core_options.h"
 #include "testing/fakes/memory_engine.h"
@@ -16,6 +17,8 @@ struct SitePlan {
   Filter filter;  // What the site keeps.
   // The failure domains of some nodes, by name. Any other is a domain of its own.
   std::map<std::string, std::string> domains;
+
+  std::string NodeName(size_t number) const { return fmt::format("{}-{}", name, number); }
 };
 
 // The clusters of one run. The first site is the primary.
@@ -43,5 +46,11 @@ Plan MakePlan(Topology topology = Topology::kPair, Code code = {2, 2});
 // A random topology and codes, with limits shrunk at random so that rare paths run often. In
 // some pairs nothing ships yet, so that the standby can be seeded.
 Plan DrawPlan(sim::Rng& rng);
+
+// Gives the site a few more nodes, and puts all in random failure domains that can hold a stripe.
+void DrawDomains(sim::Rng& rng, SitePlan& site);
+
+// How many blocks of a stripe some nodes may hold, given the domain of each.
+size_t RoomIn(const std::multiset<std::string>& domains, Code code);
 
 }  // namespace harbor::simulate

@@ -28,6 +28,9 @@ void LogPlan(const Plan& plan) {
     spdlog::info("{}: {} nodes, rs({},{}), {} logs, ships to [{}], keeps [{}]", site.name,
                  site.nodes, site.code.k, site.code.m, plan.logs, fmt::join(site.ships_to, " "),
                  fmt::join(site.filter.prefixes, " "));
+    for (const auto& [node, domain] : site.domains) {
+      spdlog::info("{} is in {}", node, domain);
+    }
   }
 }
 
@@ -43,6 +46,11 @@ RunSummary RunSeed(uint64_t seed) {
     using enum Rivalry::Kind;
     rivalry = rng.OneOf({kSecondPrimary, kPromotedBack, kTwoPromoted, kDeposedOneShips});
     plan = Rivalry::PlanFor(*rivalry, std::move(plan));
+  }
+  if (rng.Chance(0.3)) {
+    for (SitePlan& site : plan.sites) {
+      DrawDomains(rng, site);
+    }
   }
   Deployment deployment(seed, std::move(plan));
   LogPlan(deployment.plan());

@@ -10,10 +10,6 @@
 namespace harbor::simulate {
 namespace {
 
-std::string NodeName(const std::string& site, size_t number) {
-  return fmt::format("{}-{}", site, number);
-}
-
 template <class T>
 void ChangeRecord(sim::Etcd& etcd, const std::string& key, const std::function<void(T&)>& change) {
   const MetaStore::Record record = etcd.Get(key);
@@ -21,6 +17,11 @@ void ChangeRecord(sim::Etcd& etcd, const std::string& key, const std::function<v
   auto value = UnpackMeta<T>(record.value);
   change(value);
   etcd.Apply({.put = {{key, PackMeta(value)}}});
+}
+
+bool Serves(const View& view, const Node& node) {
+  const Member* member = view.Find(node.id());
+  return !node.gone && (member == nullptr || member->duty == Duty::kServing);
 }
 
 }  // namespace
@@ -78,8 +79,38 @@ std::optional<LogStatus> Site::Status(LogId log) {
   return std::nullopt;
 }
 
-Node& Site::AddNode() {
-  sim::Machine& machine = deployment_.world().AddMachine(NodeName(name(), nodes_.size()), name());
+const std::string& Site::DomainOf(const Node& node) const {
+  const auto domain = plan_.domains.find(node.name());
+  return domain == plan_.domains.end() ? node.name() : domain->second;
+}
+
+std::vector<Node*> Site::NodesIn(const std::string& domain) {
+  std::vector<Node*> inside;
+  for (Node& node : nodes_) {
+    if (!node.gone && DomainOf(node) == domain) inside.push_back(&node);
+  }
+  return inside;
+}
+
+size_t Site::RoomOn(const std::function<bool(const Node&)>& counts) const {
+  std::multiset<std::string> domains;
+  for (const Node& node : nodes_) {
+    if (counts(node)) domains.insert(DomainOf(node));
+  }
+  return RoomIn(domains, plan_.code);
+}
+
+bool Site::HoldsAStripe(std::string_view without_domain) {
+  const View known = view();
+  const auto counts = [&](const Node& node) {
+    return Serves(known, node) && DomainOf(node) != without_domain;
+  };
+  return RoomOn(counts) >= plan_.code.width();
+}
+
+Node& Site::AddNode(const std::string& domain) {
+  sim::Machine& machine = deployment_.world().AddMachine(plan_.NodeName(nodes_.size()), name());
+  if (!domain.empty()) plan_.domains[machine.name()] = domain;
   Boot(nodes_.emplace_back(machine));
   return nodes_.back();
 }
@@ -115,10 +146,9 @@ void Site::ReplaceGoneNodes() {
   size_t serving = 0;
   for (const Node& node : nodes_) {
     if (node.gone) SetDuty(node, Duty::kEvicted);
-    const Member* member = known.Find(node.id());
-    if (!node.gone && (member == nullptr || member->duty == Duty::kServing)) ++serving;
+    if (Serves(known, node)) ++serving;
   }
-  for (; serving < plan_.nodes; ++serving) {
+  for (; serving < plan_.nodes || !HoldsAStripe(); ++serving) {
     AddNode();
   }
 }
@@ -149,7 +179,7 @@ Peer Site::PeerFor(const std::string& site) const {
             .filter = plan.filter,
             .bytes_per_second = deployment_.plan().ship_bytes_per_second};
   for (size_t number = 0; number < plan.nodes; ++number) {
-    peer.addresses.push_back(NodeName(site, number) + ":2");
+    peer.addresses.push_back(plan.NodeName(number) + ":2");
   }
   return peer;
 }
@@ -157,14 +187,13 @@ Peer Site::PeerFor(const std::string& site) const {
 CoreOptions Site::OptionsFor(const Node& node) const {
   const Plan& plan = deployment_.plan();
   CoreOptions options = plan.options;
-  const auto domain = plan_.domains.find(node.name());
   options.self = {.name = node.name(),
-                  .domain = domain == plan_.domains.end() ? node.name() : domain->second,
+                  .domain = DomainOf(node),
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
   options.self.release = kRelease;
   for (size_t number = 0; number < plan_.nodes; ++number) {
-    const std::string listed = NodeName(name(), number);
+    const std::string listed = plan_.NodeName(number);
     options.listed_nodes.push_back({listed + ":1", {.node = NodeIdOf(listed)}});
   }
   options.initial = {.name = name(), .code = plan_.code, .logs = plan.logs};

@@ -15,6 +15,7 @@ struct Node {
   Core* core = nullptr;            // Null until it has started, and once its process has ended.
   bool gone = false;               // For good.
   const Node* original = nullptr;  // Of a twin.
+  bool moved = false;              // To another failure domain, since the last full repair.
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }
@@ -52,7 +53,21 @@ class Site {
   Node* Owner(LogId log);
   std::optional<LogStatus> Status(LogId log);
 
-  Node& AddNode();
+  bool SharesDomains() const { return !plan_.domains.empty(); }
+  const std::string& DomainOf(const Node& node) const;
+  // The node says so when it next starts.
+  void SetDomain(const Node& node, const std::string& domain) {
+    plan_.domains[node.name()] = domain;
+  }
+  // Those that are not gone.
+  std::vector<Node*> NodesIn(const std::string& domain);
+  // How many blocks of a stripe the nodes that count may hold.
+  size_t RoomOn(const std::function<bool(const Node&)>& counts) const;
+  // Whether the serving nodes have room for one, once they run.
+  bool HoldsAStripe(std::string_view without_domain = "");
+
+  // By default it is a failure domain of its own.
+  Node& AddNode(const std::string& domain = "");
   // Starts the node's process afresh.
   void Boot(Node& node);
   // Starts a copy of the node's disk under the same name, on another machine.

@@ -106,6 +106,12 @@ Task<> AuditStorage(Site& site, LogId log) {
     extents.push_back(extent);
   }
   for (const Extent& extent : extents) {
+    const auto holds = [&](const Node& node) {
+      return std::ranges::count(extent.holders, node.id(), &Holder::node) > 0;
+    };
+    if (site.RoomOn(holds) < extent.holders.size()) {
+      Fail(Fault::kRefused, "{} has over m copies in one failure domain", NameOf(extent.id));
+    }
     for (const Holder& holder : extent.holders) {
       orphans.erase({holder.node, holder.copy});
     }

@@ -40,6 +40,7 @@ void Story::Tell() {
       RideOutFaults();
     }
   } while (rng_.Chance(0.2));
+  if (primary_->SharesDomains() && rng_.Chance(0.3)) DoWithoutDomain(rng_.Pick(sites));
   if (!rng_.Chance(0.3)) return;
   for (Site& site : deployment_.sites()) {
     AwaitTrimmed(deployment_, site);
@@ -66,6 +67,8 @@ void Story::LoseTooManyDisks() {
 
 void Story::RestoreBackup(Site& site) {
   spdlog::info("EPISODE: most disks of {} go back to a backup", site.name());
+  // A directory that goes back gives the loss away, so only a recent backup tries the log's marks.
+  if (rng_.Chance(0.7)) Settle(deployment_, *primary_);
   std::map<Node*, sim::Drive::Image> backup;
   for (Node& node : site.nodes()) {
     if (rng_.Chance(0.9)) backup[&node] = node.machine.drive().SyncedImage();
@@ -142,6 +145,23 @@ void Story::RideOutFaults() {
     LetPeersCatchUp();
     operator_.Complete("verify", verify);
   }
+  Settle(deployment_, *primary_);
+}
+
+// If the other domains can hold a stripe, everything must go on, with no eviction.
+void Story::DoWithoutDomain(Site& site) {
+  const std::string domain = site.DomainOf(rng_.Pick(site.nodes()));
+  if (!site.HoldsAStripe(domain)) return;
+  spdlog::info("EPISODE: {} does without {}", site.name(), domain);
+  deployment_.clients().Start(60ms);
+  deployment_.RunFor(rng_.Between(0s, 1s));
+  for (Node* node : site.NodesIn(domain)) {
+    node->machine.LosePower();
+  }
+  deployment_.RunFor(rng_.Between(0s, 2s));
+  deployment_.clients().Stop();
+  AwaitMirrored(deployment_, *primary_);
+  site.BootStopped();
   Settle(deployment_, *primary_);
 }
 

@@ -26,6 +26,7 @@ class Story {
 
   void RestoreBackup(Site& site);
   void RideOutFaults();
+  void DoWithoutDomain(Site& site);
   void SwitchOver(Site& to);
   void PromoteAndRejoin(Site& standby);
   void Promote(Site& standby, Faults& faults, bool consistent);

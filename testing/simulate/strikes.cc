@@ -83,13 +83,17 @@ void Faults::Isolate(Site& /*site*/, Node& node) {
 }
 
 void Faults::SplitSite(Site& site, Node& node) {
-  sim::Fabric& fabric = deployment_.world().fabric();
   const bool outward = rng_.Chance(0.7);
   const bool inward = !outward || rng_.Chance(0.6);
   std::set<std::string> side = {node.name()};
   for (size_t more = rng_.Below(site.nodes().size()); more > 0; --more) {
     side.insert(rng_.Pick(site.nodes()).name());
   }
+  Split(site, side, outward, inward);
+}
+
+void Faults::Split(Site& site, const std::set<std::string>& side, bool outward, bool inward) {
+  sim::Fabric& fabric = deployment_.world().fabric();
   for (const std::string& inside : side) {
     for (const Node& other : site.nodes()) {
       if (side.contains(other.name())) continue;
@@ -248,13 +252,13 @@ void Faults::ReplaceMachine(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   site.Destroy(node);
   UndoLater([&site, &node] { site.SetDuty(node, Duty::kEvicted); });
-  if (MayAddMachines()) UndoLater([&site] { site.AddNode(); });
+  if (MayAddMachines()) UndoLater([this, &site, &node] { AddStandIn(site, node); });
 }
 
 void Faults::Drain(Site& site, Node& node) {
   if (!MayAddMachines()) return;
   if (site.nodes().size() >= site.plan().nodes + kMostExtraNodes) return;
-  site.AddNode();
+  AddStandIn(site, node);
   if (rng_.Chance(0.7)) site.SetDuty(node, Duty::kDraining);
 }
 
