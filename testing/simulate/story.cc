@@ -109,8 +109,8 @@ void Story::LetPeersCatchUp() {
   const Plan& plan = deployment_.plan();
   const bool limited =
       plan.ship_bytes_per_second != 0 && plan.large_value_bytes > plan.ship_bytes_per_second;
-  const bool narrow = plan.options.mirror.window_bytes < 4 * kKiB &&
-                      deployment_.world().fabric().between_sites.latency > 100ms;
+  const Duration round_trip = 2 * deployment_.world().fabric().between_sites.latency;
+  const bool narrow = plan.options.mirror.window_bytes * 1s / round_trip < 8 * kKiB;
   if (limited || narrow) deployment_.clients().Stop();
 }
 
