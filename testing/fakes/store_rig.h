@@ -111,9 +111,9 @@ class StoreRig {
             {payload}};
   }
 
-  Written WriteLog(const std::vector<size_t>& sizes) {
-    const DraftExtent fresh =
-        NewExtent(cluster, ids, StreamKind::kLog, PlaceInGroup(cluster, Random()));
+  Written WriteLog(const std::vector<size_t>& sizes, std::vector<NodeId> holders = {}) {
+    if (holders.empty()) holders = PlaceInGroup(cluster, Random());
+    const DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kLog, holders);
     ExtentWriter writer(cluster, fresh, {.slow_holder = 1s});
     std::vector<Bytes> payloads;
     for (const size_t size : sizes) {

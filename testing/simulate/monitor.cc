@@ -111,23 +111,23 @@ void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state)
   }
 }
 
-// Not even between two steps of a repair may the loss of one domain take more than m blocks.
+// Not even between two steps of a repair may the loss of one domain leave fewer than k blocks.
 void Monitor::CheckDomains(Site& site, LogId log, const DirectoryState& state) {
-  const auto check = [&](const Extent& extent) {
+  const auto check = [&](const Extent& extent, size_t unneeded) {
     std::multiset<std::string> domains;
     for (const Holder& holder : extent.holders) {
       const Node& node = site.node(holder.node);
       if (!node.moved) domains.insert(site.DomainOf(node));
     }
-    deployment_.verdict().Require(RoomIn(domains, site.plan().code) == domains.size(),
+    deployment_.verdict().Require(RoomIn(domains, site.plan().code) + unneeded >= domains.size(),
                                   "{} log {}: an extent has its copies in {}", site.name(),
                                   Raw(log), fmt::join(domains, " "));
   };
   for (const Extent& extent : state.extents) {
-    check(extent);
+    check(extent, extent.extras());
   }
-  if (state.open) check(*state.open);
-  if (state.spare) check(*state.spare);
+  if (state.open) check(*state.open, 0);
+  if (state.spare) check(*state.spare, 0);
 }
 
 // A copy that began from a seed has the entries before it in tables.

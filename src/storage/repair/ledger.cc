@@ -231,7 +231,9 @@ void Ledger::SpareExtras(const Extent& extent, BlockSet away, Wound& wound) cons
       if (!first[i] || !wound.lost[i]) continue;
       --extras;
       wound.lost.reset(i);
-      if (sealed) wound.due.reset(i);
+      if (!sealed) continue;
+      wound.given_up[i] = wound.due[i];
+      wound.due.reset(i);
     }
   }
 }
@@ -405,7 +407,7 @@ std::optional<Ledger::Job> Ledger::StartJob() {
   Wound& wound = wounds_.at(id);
   // Two rebuilds of one extent could put two of its blocks on one node.
   HARBOR_CHECK(!wound.running && wound.due.any());
-  Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.failures > 0};
+  Job job{catalog_.sealed().at(id), wound.lost, wound.due, wound.given_up, wound.failures > 0};
   if (auto move = moves_.extract(id)) job.move_to = move.mapped().second;
   wound.running = true;
   Reassess(id);

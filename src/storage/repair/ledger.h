@@ -16,7 +16,8 @@ class Ledger {
   struct Job {
     Extent extent;
     BlockSet lost;
-    BlockSet due;  // To be rebuilt or moved.
+    BlockSet due;       // To be rebuilt or moved.
+    BlockSet given_up;  // Would be due, but the extent has as many extra holders.
     bool retry = false;
     std::optional<NodeId> move_to;  // Set if the one due block is only being moved there.
   };
@@ -93,6 +94,7 @@ class Ledger {
   struct Wound {
     BlockSet lost;
     BlockSet due;
+    BlockSet given_up;
     uint64_t stripes = 0;
     uint64_t length = 0;
     std::optional<Instant> due_since;

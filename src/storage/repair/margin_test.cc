@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "testing/fakes/repair_rig.h"
 
 namespace harbor {
@@ -98,6 +100,52 @@ TEST(Margin, BlocksLeaveADomainThatHasComeToHoldMoreThanM) {
     EXPECT_TRUE(rig.Heals() && rig.Whole());
     EXPECT_EQ(MostInOneDomain(rig), 4);
   }
+}
+
+// `domains` has a letter for each node.
+std::vector<StoreRig::Node*> PutInDomains(RepairRig& rig, std::string_view domains) {
+  std::vector<StoreRig::Node*> nodes;
+  for (auto& [id, node] : rig.nodes) {
+    node.member.domain = domains.at(nodes.size());
+    rig.Mark(node, true);
+    nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+StoreRig::Written WriteOnFirstFour(RepairRig& rig) {
+  const auto ids = std::views::keys(rig.nodes);
+  return rig.WriteLog({17, 5000}, {ids.begin(), std::next(ids.begin(), 4)});
+}
+
+TEST(Margin, AnExtraHolderThatIsGoneTakesNoRoomInItsDomain) {
+  RepairRig rig({1, 2}, 5);
+  const auto nodes = PutInDomains(rig, "aabba");
+  rig.Seal(WriteOnFirstFour(rig));
+  rig.Evict(*nodes[0]);
+  rig.Evict(*nodes[2]);
+  EXPECT_TRUE(rig.Heals());
+  rig.world.RunFor(1min);
+  for (const size_t left : {1, 3, 4}) {
+    EXPECT_EQ(rig.CopiesOn(*nodes[left]), 1);
+  }
+  EXPECT_EQ(MostInOneDomain(rig), 2);
+}
+
+TEST(Margin, AnExtraHolderIsRefilledIfOnlyItsDomainHasRoom) {
+  RepairRig rig({1, 2}, 4);
+  const StoreRig::Written written = WriteOnFirstFour(rig);
+  const auto nodes = PutInDomains(rig, "baaa");
+  rig.Wipe(*nodes[0]);
+  rig.Wipe(*nodes[1]);
+  const CopyId id = rig.Seal(written).id;
+  EXPECT_TRUE(rig.Heals());
+  rig.world.RunFor(1min);
+  EXPECT_EQ(MostInOneDomain(rig), 2);
+  for (StoreRig::Node* node : std::span(nodes).last(3)) {
+    rig.Kill(*node);
+  }
+  EXPECT_EQ(rig.world.Run(rig.ReadAll(rig.catalog.extents.at(id))), written.payloads);
 }
 
 }  // namespace

@@ -107,8 +107,9 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
   Plan plan{{std::move(job.extent), job.lost.to_ullong()}};
   const Extent& extent = plan.request.extent;
   std::set<NodeId> taken;
-  for (const Holder& holder : extent.holders) {
-    taken.insert(holder.node);
+  for (size_t index = 0; index < extent.holders.size(); ++index) {
+    // The failure domains may have room for only k+m.
+    if (!job.given_up[index]) taken.insert(extent.holders[index].node);
   }
   for (uint32_t index = 0; index < extent.holders.size(); ++index) {
     if (!job.due[index]) continue;
@@ -122,9 +123,12 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
       const Member& target = *cluster_.view().Find(chosen);
       if (!target.TakesWork() || ledger_.DiskFails(chosen)) continue;
       if (target.Full()) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
+      // A node whose copy was given up gets that one back, and this one is given up instead.
+      const auto own = std::ranges::find(extent.holders, chosen, &Holder::node);
+      const uint32_t place = own == extent.holders.end() ? index : own - extent.holders.begin();
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(
-          {index, {target.id(), *plan.drafts.back(), target.incarnation}});
+          {place, {target.id(), *plan.drafts.back(), target.incarnation}});
       plan.refills = plan.refills || (refill && !job.move_to);
       taken.insert(target.id());
     } catch (const Error& error) {
