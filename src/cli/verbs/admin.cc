@@ -6,10 +6,18 @@
 #include "front/config/tls_folder.h"
 
 namespace harbor {
+namespace {
+
+std::unique_ptr<AsioLoop> main_loop;
+
+}  // namespace
+
 AsioLoop& MainLoop() {
-  static AsioLoop loop;
-  return loop;
+  if (!main_loop) main_loop = std::make_unique<AsioLoop>();
+  return *main_loop;
 }
+
+void EndMainLoop() { main_loop.reset(); }
 
 Admin::Admin(const std::string& config_path)
     : config_(LoadConfig(config_path)),

@@ -12,6 +12,8 @@ namespace harbor {
 
 // The loop of the harbor command, which all Admins share.
 AsioLoop& MainLoop();
+// Finishes its work, which needs static and thread-local data that the exit would destroy first.
+void EndMainLoop();
 
 // An operator's connection to one cluster. A verb's work is a coroutine, given to Run.
 class Admin {

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "cli/verbs/verb.h"
-#include "core/base/error.h"
 #include "front/server/listeners.h"
 
 namespace harbor {
@@ -41,18 +40,6 @@ CLI::App& AddCommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
     group->description(group->get_description() + " | " + word);
   }
   return *group->add_subcommand(word, help.summary);
-}
-
-int RunVerb(const KnownVerb& known) {
-  try {
-    return known.verb->Run();
-  } catch (const Error& error) {
-    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
-    return error.fault() == Fault::kInvalid ? kExitUsage : kExitFailure;
-  } catch (const std::system_error& error) {
-    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
-    return kExitFailure;
-  }
 }
 
 int Main(int argc, char** argv) {

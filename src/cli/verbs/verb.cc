@@ -4,6 +4,8 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "cli/verbs/admin.h"
+
 namespace harbor {
 namespace {
 
@@ -19,11 +21,29 @@ std::string CheckUnsigned(const std::string& text) {
              : text + " is negative or too large";
 }
 
+int RunOrPrintError(const KnownVerb& known) {
+  try {
+    return known.verb->Run();
+  } catch (const Error& error) {
+    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
+    return error.fault() == Fault::kInvalid ? kExitUsage : kExitFailure;
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
+    return kExitFailure;
+  }
+}
+
 }  // namespace
 
 std::vector<KnownVerb>& KnownVerbs() {
   static std::vector<KnownVerb> verbs;
   return verbs;
+}
+
+int RunVerb(const KnownVerb& known) {
+  const int exit_code = RunOrPrintError(known);
+  EndMainLoop();
+  return exit_code;
 }
 
 void AddConfigOption(CLI::App& app, std::string& path) {

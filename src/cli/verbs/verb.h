@@ -40,6 +40,8 @@ struct KnownVerb {
 };
 
 std::vector<KnownVerb>& KnownVerbs();
+// Returns the exit code, once the work that the verb left to the loop's threads has ended.
+int RunVerb(const KnownVerb& known);
 
 template <class T>
 struct RegisterVerb {

@@ -136,6 +136,32 @@ TEST(ThreadPool, IdleThreadsExit) {
   loop.Run(Until([&] { return pool.threads() == 0; }));
 }
 
+// OpenSSL keeps such data, and must not free it while the process exits.
+TEST(ThreadPool, OutlivesItsThreadsLocalData) {
+  struct SlowToFree {
+    ~SlowToFree() {
+      std::this_thread::sleep_for(50ms);
+      ++*freed;
+    }
+    std::shared_ptr<std::atomic<int>> freed;
+  };
+  for (const Duration idle_limit : {0s, 10s}) {
+    const auto freed = std::make_shared<std::atomic<int>>(0);
+    std::latch all_run(4);
+    const auto work = [&] {
+      thread_local const SlowToFree data{freed};
+      all_run.arrive_and_wait();
+    };
+    {
+      ThreadPool pool(4, idle_limit);
+      for (int job = 0; job < 4; ++job) {
+        pool.Run(work, [] {});
+      }
+    }
+    EXPECT_EQ(*freed, 4);
+  }
+}
+
 TEST(ThreadPool, JobsBeyondItsThreadsWaitInOrder) {
   std::latch release(1);
   std::vector<int> order;

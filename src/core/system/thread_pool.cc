@@ -11,6 +11,7 @@ ThreadPool::~ThreadPool() {
     worker->wake.notify_one();
   }
   thread_ended_.wait(lock, [this] { return threads_ == 0; });
+  if (last_ended_.joinable()) last_ended_.join();
 }
 
 void ThreadPool::Run(std::function<void()> work, std::function<void()> report) {
@@ -18,7 +19,8 @@ void ThreadPool::Run(std::function<void()> work, std::function<void()> report) {
   std::unique_lock lock(mutex_);
   if (idle_.empty()) {
     if (threads_ == most_threads_) return waiting_.push_back(std::move(job));
-    std::thread(&ThreadPool::Work, this, std::move(job)).detach();
+    const auto fresh = std::make_shared<Worker>();
+    fresh->thread = std::thread(&ThreadPool::Work, this, fresh, std::move(job));
     ++threads_;
     return;
   }
@@ -34,8 +36,7 @@ size_t ThreadPool::threads() {
   return threads_;
 }
 
-void ThreadPool::Work(Job job) {
-  const auto self = std::make_shared<Worker>();
+void ThreadPool::Work(const std::shared_ptr<Worker>& self, Job job) {
   while (true) {
     job.work();
     {
@@ -55,7 +56,10 @@ void ThreadPool::Work(Job job) {
     if (!self->next.work) {
       std::erase(idle_, self);
       --threads_;
+      std::thread earlier = std::exchange(last_ended_, std::move(self->thread));
       thread_ended_.notify_all();
+      lock.unlock();
+      if (earlier.joinable()) earlier.join();
       return;
     }
     job = std::exchange(self->next, {});

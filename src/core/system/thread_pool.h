@@ -17,7 +17,7 @@ class ThreadPool {
  public:
   explicit ThreadPool(size_t most_threads = 256, Duration idle_limit = 10s)
       : most_threads_(most_threads), idle_limit_(idle_limit) {}
-  // Waits for the jobs that it has been given.
+  // Waits for the jobs that it has been given, and until all its threads have exited.
   ~ThreadPool();
 
   // The thread runs `work`, offers itself for the next job, and then runs `report`, which must not
@@ -33,9 +33,10 @@ class ThreadPool {
   struct Worker {
     Job next;
     std::condition_variable wake;
+    std::thread thread;
   };
 
-  void Work(Job job);
+  void Work(const std::shared_ptr<Worker>& self, Job job);
 
   const size_t most_threads_;
   const Duration idle_limit_;
@@ -44,6 +45,7 @@ class ThreadPool {
   std::vector<std::shared_ptr<Worker>> idle_;
   std::deque<Job> waiting_;  // Empty while any thread is idle.
   size_t threads_ = 0;
+  std::thread last_ended_;  // Each thread that ends joins the one before.
   bool stopping_ = false;
 };
 
