@@ -507,3 +507,13 @@ It also mended races in three new tests of real processes:
 
 No other model has checked these, which came last: the restorations above; `SharedReportTest.NodesAreAskedOnlyForViewersAndOnceForAllOfThem`, which now counts each of a report's two questions;
 and `GoldenMessages.Shipping` and `Landing`, which pin one more field.
+
+## Shared failure domains in the random simulator
+
+No other model has checked these.
+
+| Change | Why |
+| --- | --- |
+| Three seeds in ten draw shared domains, and strike whole ones | They are drawn last, so the other seeds keep their plans. |
+| Most restored backups are recent | An old one also takes the directory back, which stops the log before its marks are looked at. |
+| `switchover` and `verify` stop the load on one more link: a window of 800 bytes with a round trip of 190 ms | Weaker for that link. It carries about 4 kB/s. In seed 2136 it shipped 4,197 entries while clients wrote 5,348, so `switchover` rightly refused. |

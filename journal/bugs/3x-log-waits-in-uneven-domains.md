@@ -10,6 +10,6 @@
 
 **Test** `OpenBug.ALogWaitsAfterAPowerCutOfUnevenDomains` is expected to fail. `PowerCutOfSix.AtOnceInEvenDomainsLeavesTheLogWritable` is its control.
 
-**Wrong guesses** That one line would do. Letting extra holders exceed the limit made the test's logs open, but was taken back for what the code shows. `ExtentWriter::Sealed` keeps the first three fit holders whatever their domains, and four of five holders could commit within one domain. Losing that domain would then lose acknowledged writes, which is worse than a wait. A fix needs commits, seals and takeovers that count domains, and random simulations with shared domains, of which there are none yet.
+**Wrong guesses** That one line would do. Letting extra holders exceed the limit made the test's logs open, but was taken back for what the code shows. `ExtentWriter::Sealed` keeps the first three fit holders whatever their domains, and four of five holders could commit within one domain. Losing that domain would then lose acknowledged writes, which is worse than a wait. A fix needs commits, seals and takeovers that count domains.
 
 **Cost** None.
