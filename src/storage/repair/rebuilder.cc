@@ -126,6 +126,8 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
       // A node whose copy was given up gets that one back, and this one is given up instead.
       const auto own = std::ranges::find(extent.holders, chosen, &Holder::node);
       const uint32_t place = own == extent.holders.end() ? index : own - extent.holders.begin();
+      // A request names its copies in order, so this one waits for the next.
+      if (!plan.request.copies.empty() && place < plan.request.copies.back().index) continue;
       plan.drafts.push_back(catalog_.ids().Next(extent.id.kind));
       plan.request.copies.push_back(
           {place, {target.id(), *plan.drafts.back(), target.incarnation}});
