@@ -44,6 +44,7 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"I/O errors", &Faults::FailDisk},
             {"unwritable disk", &Faults::FreezeDisk},
             {"bit rot", &Faults::Rot},
+            {"bit rot beside a loss", &Faults::RotBesideLoss},
             {"wipe", &Faults::Wipe},
             {"disaster", &Faults::Disaster},
             {"rollback", &Faults::RollBack},
@@ -68,7 +69,8 @@ Faults::Faults(Deployment& deployment, Limits limits)
   if (limits == Limits::kAnyNumberOfWipes || limits == Limits::kLostEtcd) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {
-      return kind.second == &Faults::Rot || kind.second == &Faults::RollBack;
+      return kind.second == &Faults::Rot || kind.second == &Faults::RotBesideLoss ||
+             kind.second == &Faults::RollBack;
     });
   }
   if (limits == Limits::kAnyNumberOfWipes) {

@@ -94,6 +94,7 @@ class Faults {
   void FailDisk(Site& site, Node& node);
   void FreezeDisk(Site& site, Node& node);
   void Rot(Site& site, Node& node);
+  void RotBesideLoss(Site& site, Node& node);
   void Wipe(Site& site, Node& node);
   void RollBack(Site& site, Node& node);
   void ReplaceMachine(Site& site, Node& node);

@@ -69,6 +69,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
   CheckLastSeals(site, log, state);
+  CheckRebuiltTables(site, log, state);
   if (site.SharesDomains()) CheckDomains(site, log, state);
   if (replay.records() > 0 && state.settings.role != Role::kDeposed) {
     Stored(site, log).history = state.history;
@@ -108,6 +109,26 @@ void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state)
         Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent), on_disk),
         "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
         Raw(log), segment.last);
+  }
+}
+
+// A scrub would mend a wrong copy before the audit at the end could see it.
+void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& state) {
+  for (const Extent& extent : state.extents) {
+    if (extent.id.kind != StreamKind::kTable) continue;
+    for (size_t i = 0; i < extent.holders.size(); ++i) {
+      const Holder& holder = extent.holders[i];
+      if (holder.copy == extent.id || !Stored(site, log).rebuilt.insert(holder.copy).second)
+        continue;
+      const sim::Drive& drive = site.node(holder.node).machine.drive();
+      const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
+      if (drive.rotted() || copy.size() != extent.length) continue;
+      const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
+      deployment_.verdict().Require(
+          layout.FormatOf(i).Intact(0, copy) && layout.CopyChecksum(copy) == extent.checksums.at(i),
+          "{} log {}: a rebuilt copy of a table is not what its writer stored", site.name(),
+          Raw(log));
+    }
   }
 }
 

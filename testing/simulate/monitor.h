@@ -39,12 +39,14 @@ class Monitor {
     std::vector<Peer> peers;  // That bound it when `first` was noted.
     SyncedBlocks synced;
     std::map<CopyId, DirectoryReplay> directories;
+    std::set<CopyId> rebuilt;  // The copies of tables that have been checked.
   };
 
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
   void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
   void SawEntries(Site& site, LogId log, const Chunk& chunk);
   void CheckDomains(Site& site, LogId log, const DirectoryState& state);
+  void CheckRebuiltTables(Site& site, LogId log, const DirectoryState& state);
   void CheckLastSeals(Site& site, LogId log, const DirectoryState& state);
   void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, Epoch epoch, std::shared_ptr<ServedLog> served);

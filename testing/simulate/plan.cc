@@ -132,7 +132,7 @@ size_t RoomIn(const std::multiset<std::string>& domains, Code code) {
   size_t blocks = 0;
   for (auto domain = domains.begin(); domain != domains.end();
        domain = domains.upper_bound(*domain)) {
-    blocks += std::min<size_t>(domains.count(*domain), code.m);
+    blocks += std::min(domains.count(*domain), std::max<size_t>(code.m, 1));
   }
   return blocks;
 }

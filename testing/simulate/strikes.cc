@@ -224,6 +224,12 @@ void Faults::Rot(Site& site, Node& node) {
   if (in_journal && rng_.Chance(0.5)) UndoLater([this, &site, &node] { LosePower(site, node); });
 }
 
+// So that a rebuild meets damage that nobody knows of.
+void Faults::RotBesideLoss(Site& site, Node& node) {
+  Rot(site, node);
+  Wipe(site, rng_.Pick(site.nodes()));
+}
+
 void Faults::Wipe(Site& site, Node& node) {
   if (!MayLoseData(site, node)) return;
   LosePower(site, node);
