@@ -11,6 +11,7 @@ using Changes = MetaStore::Changes;
 using Record = MetaStore::Record;
 
 constexpr Duration kAskAnotherAfter = 200ms;
+// For a third member, once the second has contradicted the first.
 constexpr Duration kPatience = 1s;
 
 bool FailsItsSeal(const Record& stored) {
@@ -72,19 +73,28 @@ Task<bool> EtcdCrossCheck::Refutes(size_t member, const Changes& answer, Read re
   }
   Gather<bool> opinions;
   bool is_contradicted = false;
-  const Instant give_up = Now() + kPatience;
+  std::optional<Error> silence;
+  Instant give_up = kNever;
   while (Now() < give_up && (!unasked.empty() || opinions.pending() > 0)) {
     if (!unasked.empty()) {
       opinions.Add(unasked.front(), BearsOut(unasked.front(), member, answer, read));
       unasked.pop_front();
     }
     auto opinion = co_await opinions.Next(unasked.empty() ? give_up : Now() + kAskAnotherAfter);
-    if (!opinion || !opinion->result.ok()) continue;
+    if (!opinion) continue;
+    if (!opinion->result.ok()) {
+      silence = opinion->result.error();
+      continue;
+    }
     if (*opinion->result) {
       preferred_ = opinion->tag;
       co_return false;
     }
     is_contradicted = true;
+    give_up = std::min(give_up, Now() + kPatience);
+  }
+  if (silence && !is_contradicted) {
+    Fail(Fault::kUnreachable, "no second member of etcd bears the first out: {}", silence->what());
   }
   co_return is_contradicted;
 }

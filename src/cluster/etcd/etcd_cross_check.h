@@ -2,7 +2,7 @@
 
 // No checksum covers a record's revision. A member on which one is damaged decides a conditional
 // write otherwise than the rest, and then differs from them for good, in records that all pass
-// their check. So an answer counts only if another member does not contradict it.
+// their check. So an answer counts only if another member bears it out.
 
 #include "cluster/etcd/etcd_gateway.h"
 #include "cluster/members/meta_store.h"
@@ -18,8 +18,8 @@ class EtcdCrossCheck {
   // Each of `members` talks to one member only.
   explicit EtcdCrossCheck(const Members& members) : members_(members) {}
 
-  // Whether some other member contradicts what `member` answered, and none bears it out. Others
-  // that stay silent for a second do neither.
+  // Whether some other member contradicts what `member` answered, and none bears it out. Throws
+  // kUnreachable if there are others, and none answers.
   Task<bool> Refutes(size_t member, const MetaStore::Changes& answer, Read read);
 
  private:

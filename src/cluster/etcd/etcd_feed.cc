@@ -49,7 +49,7 @@ bool EtcdFeed::Abandoned() const { return Now() - last_asked_ > 2 * kWaitLimit; 
 
 Task<> EtcdFeed::Follow() {
   for (size_t failures = 1; !Abandoned(); ++failures) {
-    const size_t member = gateway_.member();
+    const size_t member = member_ = gateway_.member();
     const Result<> result = co_await Try(FirstOf(Stream(member), FailIfLeftBehind()));
     if (result.ok()) break;
     problem_ = gateway_.GiveUpOn(member, result.error());

@@ -23,6 +23,8 @@ class EtcdFeed {
   Task<std::optional<MetaStore::Changes>> ChangesAfter(Revision since);
   // Makes ChangesAfter yield nothing from now on.
   void End();
+  // The one that it last listened to.
+  size_t member() const { return member_; }
 
  private:
   // Whether nobody has asked for long. The feed then ends, to spare etcd.
@@ -39,6 +41,7 @@ class EtcdFeed {
   const Revision start_;
   Revision through_;
   Revision last_change_ = 0;
+  size_t member_ = 0;
   std::map<std::string, MetaStore::Record> records_;
   Instant last_heard_ = Now();
   Instant last_asked_ = Now();

@@ -112,6 +112,12 @@ std::string PastRangeRequest(const std::string& key, MetaStore::Revision at) {
   return range.dump();
 }
 
+std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since) {
+  json range = KeysUnder(prefix);
+  range["min_mod_revision"] = std::to_string(since + 1);
+  return range.dump();
+}
+
 MetaStore::Changes ParseRange(BytesView response) {
   return Parse(response, [](const json& parsed) {
     MetaStore::Changes changes{RevisionOf(parsed)};

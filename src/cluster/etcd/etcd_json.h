@@ -14,6 +14,8 @@ MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, Bytes
 std::string RangeRequest(const std::string& prefix);
 // For one key, or for all under it if it ends in a slash.
 std::string PastRangeRequest(const std::string& key, MetaStore::Revision at);
+// For the keys under `prefix` that have changed after `since`.
+std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since);
 MetaStore::Changes ParseRange(BytesView response);
 
 struct WatchMessage {

@@ -26,10 +26,16 @@ Task<MetaStore::Changes> ReadKeys(EtcdGateway& etcd, std::vector<std::string> ke
   co_return MetaStore::Changes{outcome.revision, std::move(outcome.got)};
 }
 
-Task<MetaStore::Changes> ReadRange(EtcdGateway& etcd, std::string prefix, Kind kind,
+Task<MetaStore::Changes> ReadRange(EtcdGateway& etcd, std::string prefix,
                                    size_t* answered_by = nullptr) {
+  co_return etcd_json::ParseRange(co_await etcd.Post(Kind::kLargeRead, "/v3/kv/range",
+                                                     etcd_json::RangeRequest(prefix), answered_by));
+}
+
+Task<MetaStore::Changes> ReadChanges(EtcdGateway& etcd, std::string prefix,
+                                     MetaStore::Revision since) {
   co_return etcd_json::ParseRange(
-      co_await etcd.Post(kind, "/v3/kv/range", etcd_json::RangeRequest(prefix), answered_by));
+      co_await etcd.Post(Kind::kRead, "/v3/kv/range", etcd_json::ChangesRequest(prefix, since)));
 }
 
 // One of the records that it puts shows whether another member has decided alike.
@@ -91,7 +97,12 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
     }
     const std::shared_ptr<EtcdFeed> feed = current;
     std::optional<Changes> changes = co_await feed->ChangesAfter(since);
-    if (changes) co_return std::move(*changes);
+    if (changes) {
+      const size_t member = feed->member();
+      const auto read = [&](EtcdGateway& other) { return ReadChanges(other, prefix, since); };
+      if (!co_await cross_check_->Refutes(member, *changes, read)) co_return std::move(*changes);
+      Distrust(member);
+    }
     // The ended feed stays until the read succeeds, so that a failed read is tried again.
     Changes all = co_await ReadAll(prefix);
     if (current == feed) current.reset();
@@ -129,10 +140,10 @@ Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::s
 }
 
 Task<MetaStore::Changes> EtcdStore::ReadAll(std::string prefix) {
-  const auto read = [&](EtcdGateway& other) { return ReadRange(other, prefix, Kind::kRead); };
+  const auto read = [&](EtcdGateway& other) { return ReadRange(other, prefix); };
   for (size_t tries = 1;; ++tries) {
     size_t member = 0;
-    Changes all = co_await ReadRange(*gateway_, prefix, Kind::kLargeRead, &member);
+    Changes all = co_await ReadRange(*gateway_, prefix, &member);
     if (!co_await cross_check_->Refutes(member, all, read)) co_return all;
     const Error error = Distrust(member);
     if (tries == members_.size()) throw error;
