@@ -8,16 +8,21 @@ namespace harbor {
 namespace {
 
 // Sums of such times cannot overflow.
-bool Plausible(std::initializer_list<int64_t> times_ms) {
+bool Plausible(int64_t ms) {
   constexpr int64_t kLimit = int64_t{1} << 50;
-  return std::ranges::all_of(times_ms, [](int64_t ms) { return ms > -kLimit && ms < kLimit; });
+  return ms > -kLimit && ms < kLimit;
+}
+
+bool Plausible(const SiteTime& time) {
+  return Plausible(time.steady_ms) && Plausible(time.civil_ms) && Plausible(time.machines_ms) &&
+         Plausible(time.base.taken_ms);
 }
 
 }  // namespace
 
 void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
   ClusterClock& clock = open_log_.context.cluster.clock();
-  if (!clock.agreed() || !Plausible({sink.steady_ms, sink.civil_ms, sink.machines_ms})) return;
+  if (!clock.agreed() || !Plausible(sink)) return;
   const SiteTime own = clock.Read();
   const int64_t most = own.steady_ms - sink.steady_ms;
   const int64_t if_dates_agree = most - (own.civil_ms - sink.civil_ms);
@@ -40,7 +45,7 @@ std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
 
 void HearFirstAnswer(ClusterClock& clock, const std::optional<SiteTime>& time,
                      Duration round_trip) {
-  if (!time || !Plausible({time->steady_ms, time->civil_ms, time->machines_ms})) return;
+  if (!time || !Plausible(*time)) return;
   if (!clock.Peer() && round_trip < 1ms * kClockToleranceMs) clock.HearPeer(*time);
 }
 
@@ -51,7 +56,7 @@ std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
 void HearSource(OpenLog& open_log, const SourceTime& source) {
   ClusterClock& clock = open_log.context.cluster.clock();
   const SiteTime& site = source.site;
-  if (!Plausible({source.log_ms, site.steady_ms, site.civil_ms, site.machines_ms})) return;
+  if (!Plausible(source.log_ms) || !Plausible(site)) return;
   LogClock& log = open_log.executor.clock();
   // A time that is too late would expire keys at a promotion.
   if (!source.is_guess || source.log_ms < log.Lead()) log.HearLead(source.log_ms);

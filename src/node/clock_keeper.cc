@@ -36,13 +36,16 @@ struct Anchor {
   int64_t over_monotonic_ms = 0;
   uint32_t checksum = 0;
   WallMs booted_ms = 0;
+  TimeBase base;
 
-  // A file that ends before `booted_ms` has the same sum as one with 0 there.
+  // A file that ends before `booted_ms` or `base` has the same sum as one with 0 there.
   uint32_t Checksum() const {
-    const uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
-    return booted_ms == 0 ? sum : sum ^ Crc32c(Pack(booted_ms));
+    uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
+    if (booted_ms != 0) sum ^= Crc32c(Pack(booted_ms));
+    if (base.taken_ms != 0) sum ^= Crc32c(Pack(base));
+    return sum;
   }
-  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms);
+  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base);
 };
 
 // Of two in the middle, the nearer to `present`: half of the votes move nothing.
@@ -67,6 +70,15 @@ WallMs LatestBoot(const std::vector<ClockReading>& poll, Basis basis) {
   return booted_ms;
 }
 
+// Of the nodes that have this time, one with the latest base.
+const ClockReading& LatestAt(const std::vector<ClockReading>& poll, int64_t steady_ms) {
+  const auto rank = [steady_ms](const ClockReading& reading) {
+    return std::tuple(ClocksAgree(reading.steady_ms, steady_ms), reading.base.generation,
+                      reading.base.revision);
+  };
+  return *std::ranges::max_element(poll, {}, rank);
+}
+
 std::vector<int64_t> MachineVotes(const std::vector<ClockReading>& poll) {
   std::vector<int64_t> votes;
   std::ranges::transform(poll, std::back_inserter(votes), &ClockReading::machine_ms);
@@ -80,12 +92,12 @@ bool HasOnlyMachines(const std::vector<ClockReading>& poll) {
 // Most members have booted, and written by their new time, while a few were out of reach and kept
 // the old one. Logs can bear that step only in this direction, as the boot that it was.
 void DropSuperseded(std::vector<ClockReading>& poll) {
-  const auto found = std::ranges::find_if(poll, &ClockReading::on_trial);
-  if (found == poll.end()) return;
-  std::erase_if(poll, [booted = *found](const ClockReading& other) {
-    return other.basis == Basis::kAgreement && !other.on_trial &&
-           !ClocksAgree(other.steady_ms, booted.steady_ms) &&
-           std::abs(other.booted_ms - booted.booted_ms) > kClockTrial / 1ms;
+  const auto rank = [](const ClockReading& reading) {
+    return std::tuple(reading.basis, reading.base.generation, reading.base.revision);
+  };
+  std::erase_if(poll, [latest = std::ranges::max(poll, {}, rank)](const ClockReading& other) {
+    return other.basis == latest.basis && other.base.IsBefore(latest.base) &&
+           !other.base.IsSameAs(latest.base);
   });
 }
 
@@ -157,6 +169,7 @@ Task<> ClockKeeper::Recall() {
   }
   remembered_ms_ = anchor.over_monotonic_ms;
   clock_.SetBooted(anchor.booted_ms);
+  clock_.SetBase(anchor.base);
   Move(MonotonicMs() + anchor.over_monotonic_ms - clock_.Steady(), Basis::kEarlierRun);
 }
 
@@ -168,6 +181,7 @@ Task<> ClockKeeper::Remember() {
   }
   remembered_ms_ = anchor.over_monotonic_ms;
   anchor.booted_ms = clock_.booted_ms();
+  anchor.base = clock_.base();
   anchor.checksum = anchor.Checksum();
   const auto written =
       co_await Try(Blocking([disk = disk_, bytes = PackVersioned(kAnchorVersion, anchor)] {
@@ -178,7 +192,8 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{basis_, clock_.Steady(), WallNow(), clock_.booted_ms(), clock_.OnTrial()};
+  co_return ClockReading{basis_,           clock_.Steady(), WallNow(), clock_.booted_ms(),
+                         clock_.OnTrial(), clock_.base()};
 }
 
 // The other node read its clocks at some moment of the call. If that allows them to be the same as
@@ -192,8 +207,12 @@ Task<ClockReading> ClockKeeper::Ask(NodeId node) {
   const auto nearest = [&](int64_t own, WallMs other) {
     return std::clamp(own, other - std::max(now, sent), other - sent);
   };
-  co_return ClockReading{read.basis, nearest(0, read.steady_ms),
-                         nearest(WallNow() - now, read.machine_ms), read.booted_ms, read.on_trial};
+  co_return ClockReading{read.basis,
+                         nearest(0, read.steady_ms),
+                         nearest(WallNow() - now, read.machine_ms),
+                         read.booted_ms,
+                         read.on_trial,
+                         read.base};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -213,7 +232,8 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back({basis_, 0, WallNow() - clock_.Steady(), clock_.booted_ms(), clock_.OnTrial()});
+  poll.push_back({basis_, 0, WallNow() - clock_.Steady(), clock_.booted_ms(), clock_.OnTrial(),
+                  clock_.base()});
   co_return poll;
 }
 
@@ -223,16 +243,26 @@ void ClockKeeper::Adopt(Poll poll, bool may_boot) {
   if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
     Move(Median(running, 0), Basis::kAgreement);
     clock_.SetBooted(LatestBoot(poll, Basis::kAgreement));
+    TakeBase(LatestAt(poll, Median(running, 0)).base);
   } else if (const auto earlier = SteadyVotes(poll, Basis::kEarlierRun); !earlier.empty()) {
     Move(Median(earlier, 0), enough ? Basis::kAgreement : Basis::kEarlierRun);
     clock_.SetBooted(LatestBoot(poll, Basis::kEarlierRun));
+    TakeBase(LatestAt(poll, Median(earlier, 0)).base);
   } else {
     // In a tie, the earlier: a time that is too late would expire keys.
     const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());
     Move(machines - cluster_.settings().clock_steps_ms,
          enough && may_boot ? Basis::kAgreement : Basis::kMachine);
-    if (clock_.agreed() && has_past_) clock_.SetBooted(clock_.Steady());
+    if (!clock_.agreed() || !has_past_) return;
+    const View& view = cluster_.view();
+    clock_.SetBooted(clock_.Steady());
+    TakeBase({clock_.Steady(), view.settings.generation, view.LastRevision()});
   }
+}
+
+void ClockKeeper::TakeBase(TimeBase base) {
+  if (!clock_.base().IsSameAs(base)) remembered_ms_.reset();
+  clock_.SetBase(base);
 }
 
 void ClockKeeper::Slew(Poll poll) {
@@ -250,8 +280,10 @@ void ClockKeeper::Slew(Poll poll) {
     const auto is_unconfirmed = [others](const ClockReading& reading) {
       return reading.on_trial && ClocksAgree(reading.steady_ms, others);
     };
-    if (std::ranges::any_of(poll, is_unconfirmed)) clock_.SetBooted(clock_.Steady() + move);
+    clock_.SetBooted(std::ranges::any_of(poll, is_unconfirmed) ? clock_.Steady() + move
+                                                               : LatestAt(poll, others).booted_ms);
   }
+  TakeBase(LatestAt(poll, others).base);
   if (move != 0) Move(move, Basis::kAgreement);
   clock_.SetMachinesAhead(machines - move);
 }

@@ -15,7 +15,8 @@ struct ClockReading {
   WallMs machine_ms = 0;
   WallMs booted_ms = 0;  // As ClusterClock's. It is never made relative.
   bool on_trial = false;
-  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms, on_trial);
+  TimeBase base;
+  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms, on_trial, base);
 };
 
 struct ReadClock {
@@ -50,6 +51,7 @@ class ClockKeeper {
   bool IsEnough(const Poll& poll) const;
   bool IsMajority(const Poll& poll) const;
   void Adopt(Poll poll, bool may_boot);
+  void TakeBase(TimeBase base);
   void Slew(Poll poll);
   Task<> ConsiderStep();
   void Move(int64_t ms, ClockReading::Basis basis);

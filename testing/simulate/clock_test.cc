@@ -393,6 +393,39 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtARightBootThoughThePeerHasGoneAh
   EXPECT_TRUE(clocks.Has(site, "meanwhile"));
 }
 
+// The two dates are as far apart after the boot as before it.
+TEST(BootWithClocksBehind, ExpiresNothingEarlyIfTheNextCorrectsAPartWhileThePeerGoesAhead) {
+  for (const bool peer_boots : {false, true}) {
+    SCOPED_TRACE(peer_boots);
+    AfterAnOutage clocks(Topology::kPair, "primary", -5h);
+    Site& site = clocks.primary();
+    clocks.SetFor(site, "meanwhile", 1h);
+    clocks.RunFor(5s);
+    clocks.Stop(site, /*new_boot=*/true);
+    clocks.Skew(clocks.dr(), 2h);
+    if (peer_boots) clocks.Restart(clocks.dr(), /*new_boot=*/true);
+    clocks.RunFor(40s);
+    clocks.Skew(site, -3h);
+    site.BootStopped();
+    clocks.RunFor(kLongestClockTrial);
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+  }
+}
+
+TEST(BootWithClocksAhead, ByAFewSecondsExpiresNothingOnTheirWord) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "token", 20s);
+  const Instant deadline = Now() + 20s;
+  clocks.Skew(site, 3s);
+  clocks.Restart(site, /*new_boot=*/true);
+  clocks.RunFor(deadline - 2s - Now());
+  std::ignore = clocks.Try(site, false, [](Transaction& data) {
+    EXPECT_NE(data.Get("token").type, Transaction::Type::kNone);
+  });
+}
+
 TEST(BootWithRightClocks, CountsTheOutageThoughThePeerIsAlwaysAhead) {
   Clocks clocks;
   Site& site = clocks.primary();
@@ -526,12 +559,23 @@ TEST_P(Jump, UnderWhichSomeNodesBootBesidePausedOnesExpiresNoKey) {
   }
 }
 
-// Five nodes of a site's nine boot a day behind, and serve its logs. The other four, who are
-// neighbours, are paused meanwhile and keep the old time.
+// Five nodes of a site's nine boot with their clocks at `skew`, and serve its logs. The other four,
+// who are neighbours, are paused meanwhile and keep the old time.
 class TwoTimes : public Clocks {
  public:
-  TwoTimes(Topology topology, const std::string& name)
+  struct Boot {
+    Duration skew_before{};
+    Duration outage{};
+    Duration skew{};
+  };
+
+  TwoTimes(Topology topology, const std::string& name, Boot boot = {0s, 0s, -24h})
       : Clocks(NineNodes(topology, name)), site_(site(name)) {
+    if (boot.skew_before != 0s) {
+      Skew(site_, boot.skew_before);
+      Restart(site_, /*new_boot=*/true);
+      RunFor(kLongestClockTrial);
+    }
     SetFor(primary(), "lease", 1h);
     for (const auto& [id, member] : site_.view().members) {
       (booted_.size() < 5 ? booted_ : paused_).push_back(&site_.node(id));
@@ -540,8 +584,9 @@ class TwoTimes : public Clocks {
     RunFor(20s);
     for (Node* node : booted_) {
       Stop(*node, /*new_boot=*/true);
-      node->machine.SetWallSkew(-24h);
+      node->machine.SetWallSkew(boot.skew);
     }
+    if (boot.outage != 0s) RunFor(boot.outage);
     site_.BootStopped();
     RunFor(15s);
   }
@@ -607,6 +652,47 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtAPromotionUnderTheOldTime) {
   clocks.Resume(/*booted_die=*/true);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   clocks.ExpectOnlyTheTokenToExpire();
+}
+
+void ExpectNoHarmFromTheOldTime(Topology topology, const std::string& name, TwoTimes::Boot boot) {
+  for (const bool booted_die : {false, true}) {
+    SCOPED_TRACE(fmt::format("{}, booted die {}", name, booted_die));
+    TwoTimes clocks(topology, name, boot);
+    clocks.RunFor(kLongestClockTrial);
+    clocks.SetShortKeys();
+    if (topology == Topology::kPair) clocks.world().fabric().Cut("primary", "dr");
+    clocks.Resume(booted_die);
+    if (name == "dr")
+      ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+    clocks.ExpectOnlyTheTokenToExpire();
+  }
+}
+
+TEST(TheOldTime, ExpiresNothingEarlyThoughTheOutageHidTheBootsError) {
+  ExpectNoHarmFromTheOldTime(Topology::kAlone, "primary", {.outage = 110s, .skew = -100s});
+}
+
+TEST(TheOldTime, ExpiresNothingEarlyThoughItIsAheadAndTheBootWasRight) {
+  for (const char* name : {"primary", "dr"}) {
+    ExpectNoHarmFromTheOldTime(Topology::kPair, name, {.skew_before = 100s});
+  }
+}
+
+// The paused nodes have forgotten the peer's date, and their own boot seems to follow the last
+// entry.
+TEST(TheOldTime, DoesNotPassForALaterBoot) {
+  ExpectNoHarmFromTheOldTime(Topology::kPair, "primary", {.skew_before = 2h, .outage = 7min});
+}
+
+TEST(TheOldTime, GivesWayOnEveryNodeEvenAfterTheTrial) {
+  TwoTimes clocks(Topology::kAlone, "primary");
+  clocks.RunFor(kLongestClockTrial);
+  clocks.Resume(/*booted_die=*/false);
+  const WallMs booted_time_ms = WallNow() - 24h / 1ms;
+  for (Node& node : clocks.primary().nodes()) {
+    const auto entered = node.machine.Enter();
+    EXPECT_NEAR(node.core->cluster().clock().Steady(), booted_time_ms, kClockToleranceMs);
+  }
 }
 
 TEST(Clock, FollowsASmallStepBySlewing) {

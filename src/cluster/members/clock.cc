@@ -27,7 +27,7 @@ WallMs ClusterClock::Steady() const {
 SiteTime ClusterClock::Read() const {
   const WallMs steady = Steady();
   const int64_t steps = settings_.clock_steps_ms;
-  return {steady, steady + steps, steady + machines_ahead_ms_.value_or(steps)};
+  return {steady, steady + steps, steady + machines_ahead_ms_.value_or(steps), settings_.id, base_};
 }
 
 Task<> ClusterClock::AwaitAgreed() {

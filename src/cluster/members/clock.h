@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/members/time_base.h"
 #include "cluster/members/view.h"
 #include "core/runtime/signal.h"
 
@@ -22,9 +23,13 @@ struct SiteTime {
   WallMs steady_ms = 0;
   WallMs civil_ms = 0;
   WallMs machines_ms = 0;  // By most of its machines' own clocks.
+  ClusterId cluster{};
+  TimeBase base;
 
-  SiteTime Plus(int64_t ms) const { return {steady_ms + ms, civil_ms + ms, machines_ms + ms}; }
-  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms);
+  SiteTime Plus(int64_t ms) const {
+    return {steady_ms + ms, civil_ms + ms, machines_ms + ms, cluster, base};
+  }
+  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms, cluster, base);
 };
 
 // The time that a cluster's nodes agree on. No one machine's clock moves it; ClockKeeper does.
@@ -37,6 +42,7 @@ class ClusterClock {
   // The date: steady time, plus the steps that the cluster has come to believe.
   WallMs Civil() const { return Steady() + settings_.clock_steps_ms; }
   SiteTime Read() const;
+  const TimeBase& base() const { return base_; }
 
   // Until it is, the time is only this node's guess, and nothing may be written by it.
   bool agreed() const { return agreed_; }
@@ -57,6 +63,7 @@ class ClusterClock {
   // These are the keeper's.
   void Set(WallMs steady_ms, bool agreed);
   void SetBooted(WallMs steady_ms) { booted_ms_ = steady_ms; }
+  void SetBase(TimeBase base) { base_ = base; }
   void SetMachinesAhead(int64_t of_steady_ms) { machines_ahead_ms_ = of_steady_ms; }
 
  private:
@@ -65,6 +72,7 @@ class ClusterClock {
   std::optional<int64_t> machines_ahead_ms_;
   bool agreed_ = true;
   WallMs booted_ms_ = 0;
+  TimeBase base_;
   Signal set_;
   std::optional<SiteTime> peer_;
   Instant peer_heard_at_{};

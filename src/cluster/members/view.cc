@@ -100,6 +100,14 @@ MetaStore::Revision View::RevisionOf(const std::string& key) const {
   return found == records_.end() ? 0 : found->second.revision;
 }
 
+MetaStore::Revision View::LastRevision() const {
+  MetaStore::Revision last = 0;
+  for (const auto& [key, record] : records_) {
+    last = std::max(last, record.revision);
+  }
+  return last;
+}
+
 Task<View> ReadView(MetaStore& meta) {
   const MetaStore::Changes all = co_await meta.Watch(std::string(kViewPrefix), 0);
   View view;

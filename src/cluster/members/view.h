@@ -158,6 +158,7 @@ class View {
   const Member* Find(NodeId node) const;
   Owner OwnerOf(LogId log) const;
   MetaStore::Revision RevisionOf(const std::string& key) const;
+  MetaStore::Revision LastRevision() const;
   const std::map<std::string, MetaStore::Record>& records() const { return records_; }
 
  private:

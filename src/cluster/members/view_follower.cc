@@ -33,12 +33,9 @@ Task<> ViewFollower::Run() { return FirstOf(Follow(), KeepRecordsWhole(cluster_)
 
 Task<> ViewFollower::Follow() {
   // The view was read whole, so it has everything up to its newest record.
-  through_ = 0;
+  through_ = cluster_.view().LastRevision();
   etcd_lacks_view_ = false;
   watching_etcd_ = false;
-  for (const auto& [key, record] : cluster_.view().records()) {
-    through_ = std::max(through_, record.revision);
-  }
   const uint32_t generation = cluster_.settings().generation;
   size_t failures = 0;
   // Grows while relays time out, since all may be overloaded.

@@ -169,6 +169,8 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.sole_source) sole_source = *edit.sole_source;
   if (edit.lead_ms) lead_ms = edit.lead_ms;
   if (edit.behind_peer_ms) behind_peer_ms = *edit.behind_peer_ms;
+  if (edit.lead_base) lead_base = *edit.lead_base;
+  if (edit.compared) compared = *edit.compared;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

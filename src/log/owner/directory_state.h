@@ -80,6 +80,15 @@ struct Widening {
   HARBOR_FIELDS(before, at);
 };
 
+// What this cluster's date and a peer's rested on when they were compared.
+struct ComparedDates {
+  TimeBase own_base;
+  ClusterId peer{};
+  TimeBase peer_base;
+  int64_t peer_steps_ms = 0;
+  HARBOR_FIELDS(own_base, peer, peer_base, peer_steps_ms);
+};
+
 // Any of its parts may be set. They apply together.
 struct Edit {
   // Seals the open extent, if `sealed` is set, and names the log's open and spare extents.
@@ -145,9 +154,11 @@ struct Edit {
   std::optional<WallMs> scrubbed_through_ms;
   std::optional<int64_t> lead_ms;
   std::optional<int64_t> behind_peer_ms;
+  std::optional<TimeBase> lead_base;
+  std::optional<ComparedDates> compared;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -178,6 +189,8 @@ struct DirectoryState {
   // a source or written here. Another cluster's term tells that only if the two dates agree.
   std::optional<int64_t> lead_ms;
   int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
+  TimeBase lead_base;          // Of the steady time in `lead_ms`.
+  ComparedDates compared;      // For `behind_peer_ms`.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -202,7 +215,7 @@ struct DirectoryState {
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared);
 };
 
 }  // namespace harbor

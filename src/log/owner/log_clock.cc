@@ -8,7 +8,7 @@ namespace harbor {
 namespace {
 
 // Heartbeats and a handoff leave smaller gaps than this.
-constexpr int64_t kLeastDoubtedMs = 5000;
+constexpr int64_t kLongestHandoffMs = 5000;
 constexpr int64_t kStoredLeadSlackMs = kClockToleranceMs / 2;
 
 }  // namespace
@@ -25,20 +25,42 @@ bool LogClock::IsOwn(const Term& term) const {
   return bound.role == Role::kPrimary && term.era == bound.era;
 }
 
+TimeBase LogClock::BaseAsOfNow() const {
+  const View& view = context_.cluster.view();
+  return {context_.cluster.clock().base().taken_ms, view.settings.generation, view.LastRevision()};
+}
+
 void LogClock::HearLead(int64_t lead_ms) {
   heard_lead_ms_ = lead_ms;
+  heard_base_ = context_.cluster.clock().base();
   const DirectoryState& state = directory_.state();
-  const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs;
+  const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs ||
+                       !heard_base_.IsSameAs(state.lead_base);
   if (!is_news || state.settings.role != Role::kStandby) return;
-  Store({.lead_ms = lead_ms});
+  Store({.lead_ms = lead_ms, .lead_base = BaseAsOfNow()});
+}
+
+std::optional<int64_t> LogClock::HeardLead() const {
+  return context_.cluster.clock().base().IsSameAs(heard_base_) ? heard_lead_ms_ : std::nullopt;
 }
 
 void LogClock::NotePeersDate() {
   const DirectoryState& state = directory_.state();
   // Until an entry has followed a boot, the old figure is still needed.
   if (!IsOwn(LastTerm()) || entries_.end().time_ms <= end_when_opened_ms_) return;
+  const ClusterClock& clock = context_.cluster.clock();
+  if (!clock.base().IsSameAs(LastTerm().base)) return;
   const int64_t behind_ms = BehindPeerMs();
-  if (!ClocksAgree(behind_ms, state.behind_peer_ms)) Store({.behind_peer_ms = behind_ms});
+  const SiteTime peer = clock.Peer().value_or(SiteTime{});
+  // Two peers with one date must not replace each other with every answer.
+  const bool another_will_do = state.compared.peer != ClusterId{} &&
+                               state.compared.peer != peer.cluster &&
+                               clock.base().IsSameAs(state.compared.own_base);
+  const bool is_stale = behind_ms > kClockToleranceMs && !PeerIsAsCompared() && !another_will_do;
+  if (ClocksAgree(behind_ms, state.behind_peer_ms) && !is_stale) return;
+  Store({.behind_peer_ms = behind_ms,
+         .compared =
+             ComparedDates{clock.base(), peer.cluster, peer.base, peer.civil_ms - peer.steady_ms}});
 }
 
 // What is left out now is offered again with the next measurement.
@@ -52,15 +74,23 @@ int64_t LogClock::BehindPeerMs() const {
   return peer ? std::max<int64_t>(peer->civil_ms - clock.Civil(), 0) : 0;
 }
 
+// Whether the peer's date has only run on since the last entry's date was compared with it.
+bool LogClock::PeerIsAsCompared() const {
+  const ComparedDates& then = directory_.state().compared;
+  const std::optional<SiteTime> peer = context_.cluster.clock().Peer();
+  return peer && then.own_base.IsSameAs(LastTerm().base) && then.peer == peer->cluster &&
+         then.peer_base.IsSameAs(peer->base) &&
+         then.peer_steps_ms == peer->civil_ms - peer->steady_ms;
+}
+
 // If the date was behind a peer's or the log's own, the boot may have put it right. That much of
-// the gap is no outage, unless a peer shows that the date is still behind. But the peer may have
-// gone ahead, so it is not believed if the boot's gap has room for the whole error.
-int64_t LogClock::CorrectionAtBootMs(int64_t gap_ms) const {
+// the gap is no outage, unless a peer shows that the date is still behind. One that has booted or
+// stepped shows nothing, since it may have gone ahead.
+int64_t LogClock::CorrectionAtBootMs() const {
   const DirectoryState& state = directory_.state();
   const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
   const int64_t error_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate());
-  const bool has_room = gap_ms + kClockToleranceMs >= error_ms;
-  const int64_t correction_ms = has_room ? error_ms : error_ms - BehindPeerMs();
+  const int64_t correction_ms = error_ms - (PeerIsAsCompared() ? BehindPeerMs() : 0);
   return correction_ms > kClockToleranceMs ? correction_ms : 0;
 }
 
@@ -72,7 +102,7 @@ std::optional<int64_t> LogClock::StoredLead() const {
   const std::optional<int64_t> stored = directory_.state().lead_ms;
   if (!stored || IsOwn(LastTerm()) || clock.booted_ms() == 0) return stored;
   const WallMs opened_ms = clock.Steady() - (harbor::Now() - opened_at_) / 1ms;
-  if (end_when_opened_ms_ - *stored > opened_ms + kLeastDoubtedMs) return std::nullopt;
+  if (end_when_opened_ms_ - *stored > opened_ms + kLongestHandoffMs) return std::nullopt;
   if (entries_.end().time_ms - *stored >= clock.booted_ms()) return stored;
   return std::min(*stored, LastTerm().LeadIn(context_.cluster.settings().clock_steps_ms));
 }
@@ -81,7 +111,7 @@ int64_t LogClock::TermLead() const {
   const Term& term = NextTerm();
   const bool own = IsOwn(term);
   const int64_t lead = own ? term.lead_ms : term.LeadIn(context_.cluster.settings().clock_steps_ms);
-  std::optional<int64_t> measured = heard_lead_ms_;
+  std::optional<int64_t> measured = HeardLead();
   if (const auto stored = StoredLead(); stored && !measured && !IsOwn(LastTerm())) {
     measured = *stored - (own ? term.doubted_ms : 0);
   }
@@ -91,36 +121,34 @@ int64_t LogClock::TermLead() const {
 
 LogClock::Times LogClock::Wanted() const {
   const Times of_term{TermLead(), NextTerm().doubted_ms};
-  if (directory_.state().settings.role != Role::kPrimary || heard_lead_ms_)
-    return {of_term.lead_ms};
+  if (directory_.state().settings.role != Role::kPrimary || HeardLead()) return {of_term.lead_ms};
   const bool doubted = of_term.doubted_ms > 0 || LastTerm().doubted_ms > 0;
   const WallMs booted_ms = context_.cluster.clock().booted_ms();
   const bool idle_since_boot =
       entries_.last() > 0 && entries_.end().time_ms - of_term.lead_ms < booted_ms;
-  if (!doubted && !idle_since_boot) return {WithoutSpentLead(of_term.lead_ms)};
+  const TimeBase& base = context_.cluster.clock().base();
+  const bool is_boot = BaseOfLead().IsBefore(base) && (idle_since_boot || !IsOwn(LastTerm()));
+  if (!base.IsSameAs(BaseOfLead()) && !is_boot) return {WithoutGap(of_term.lead_ms)};
+  if (!doubted && !idle_since_boot) return {of_term.lead_ms};
   const Times after = AfterBoot(idle_since_boot);
   const bool same = ClocksAgree(after.lead_ms, of_term.lead_ms) &&
                     ClocksAgree(after.doubted_ms, of_term.doubted_ms);
   return same ? of_term : after;
 }
 
-// A lead makes up for a boot with clocks behind. But nodes that were out of reach then may bring
-// back the steady time from before, and the lead would count twice. That shows as a gap as long as
-// the lead, which neither the machines' clocks nor a peer's date bear out.
-int64_t LogClock::WithoutSpentLead(int64_t lead_ms) const {
-  const ClusterClock& clock = context_.cluster.clock();
-  const int64_t least = entries_.end().time_ms - clock.Steady();
-  if (lead_ms <= least + kLeastDoubtedMs) return lead_ms;
-  const SiteTime own = clock.Read();
-  const WallMs date_ms = std::max(own.machines_ms, clock.Peer().value_or(SiteTime{}).civil_ms);
-  int64_t borne_out = std::max<int64_t>(date_ms - own.steady_ms, 0);
-  if (const int64_t correction_ms = CorrectionAtBootMs(/*gap_ms=*/0);
-      correction_ms > 0 && IsOwn(LastTerm())) {
-    borne_out = std::min(borne_out, LastTerm().lead_ms - correction_ms);
-  }
-  const bool spent =
-      borne_out + kClockToleranceMs < lead_ms && borne_out + kClockToleranceMs >= least;
-  return spent ? borne_out : lead_ms;
+const TimeBase& LogClock::BaseOfLead() const {
+  const DirectoryState& state = directory_.state();
+  if (entries_.last() > 0 && IsOwn(LastTerm())) return LastTerm().base;
+  return entries_.last() > 0 && state.lead_ms ? state.lead_base : context_.cluster.clock().base();
+}
+
+// Nodes that were out of reach at a boot may bring back the steady time from before. Nothing tells
+// how far that is from the time of the last entry, so only what this owner has seen pass counts.
+int64_t LogClock::WithoutGap(int64_t lead_ms) const {
+  const WallMs end_ms = entries_.end().time_ms;
+  const int64_t idle_ms = end_ms == end_when_opened_ms_ ? (harbor::Now() - opened_at_) / 1ms : 0;
+  const int64_t sure_ms = end_ms + idle_ms - context_.cluster.clock().Steady();
+  return lead_ms > sure_ms + kClockToleranceMs ? sure_ms : lead_ms;
 }
 
 // It rests on the last entry's term, so it gives the same again after a later one with no entry.
@@ -131,8 +159,7 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const int64_t by_steady = StoredLead().value_or(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
-  const int64_t gap_ms = clock.booted_ms() + by_term - entries_.end().time_ms;
-  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs(gap_ms) : 0;
+  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs() : 0;
   const int64_t claimed = std::min(by_term - correction_ms, by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (const std::optional<SiteTime> peer = clock.Peer()) {
@@ -142,14 +169,17 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   }
   if (!clock.OnTrial()) return {std::max(least, claimed)};
   // A pause since the boot is beyond doubt.
-  const bool jumps = idle_since_boot && TermLead() > least + kLeastDoubtedMs;
+  const bool jumps = idle_since_boot &&
+                     clock.booted_ms() + TermLead() > entries_.end().time_ms + kClockToleranceMs;
   const int64_t lead = jumps ? least : std::max(least, TermLead());
   return {lead, claimed > lead + kClockToleranceMs ? claimed - lead : 0};
 }
 
 bool LogClock::IsGuess() const {
-  return directory_.state().settings.role != Role::kPrimary && !heard_lead_ms_ &&
-         entries_.end().time_ms - Lead() < context_.cluster.clock().booted_ms();
+  if (directory_.state().settings.role == Role::kPrimary || HeardLead()) return false;
+  const ClusterClock& clock = context_.cluster.clock();
+  return entries_.end().time_ms - Lead() < clock.booted_ms() ||
+         !clock.base().IsSameAs(BaseOfLead());
 }
 
 WallMs LogClock::BootedMs() const {
@@ -181,7 +211,8 @@ int64_t LogClock::LeadToReach(WallMs reached_ms) const {
 
 bool LogClock::Aligned(WallMs reached_ms) const {
   return LeadToReach(reached_ms) == NextTerm().lead_ms && DoubtedMs() == NextTerm().doubted_ms &&
-         context_.cluster.settings().clock_steps_ms == NextTerm().clock_steps_ms;
+         context_.cluster.settings().clock_steps_ms == NextTerm().clock_steps_ms &&
+         context_.cluster.clock().base().IsSameAs(NextTerm().base);
 }
 
 Task<> LogClock::Align(WallMs reached_ms) {
@@ -190,10 +221,12 @@ Task<> LogClock::Align(WallMs reached_ms) {
   term.lead_ms = LeadToReach(reached_ms);
   term.doubted_ms = DoubtedMs();
   term.clock_steps_ms = context_.cluster.settings().clock_steps_ms;
+  const TimeBase base = term.base = BaseAsOfNow();
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());
   const int64_t lead_ms = term.lead_ms + term.doubted_ms;
-  co_await directory_.Commit({.term = std::move(term), .lead_ms = lead_ms}).Get();
+  co_await directory_.Commit({.term = std::move(term), .lead_ms = lead_ms, .lead_base = base})
+      .Get();
   heard_lead_ms_.reset();
 }
 

@@ -50,11 +50,15 @@ class LogClock {
   bool IsOwn(const Term& term) const;
   void Store(Edit edit);
   int64_t BehindPeerMs() const;
-  int64_t CorrectionAtBootMs(int64_t gap_ms) const;
+  bool PeerIsAsCompared() const;
+  int64_t CorrectionAtBootMs() const;
+  std::optional<int64_t> HeardLead() const;
   std::optional<int64_t> StoredLead() const;
   int64_t TermLead() const;
   Times Wanted() const;
-  int64_t WithoutSpentLead(int64_t lead_ms) const;
+  TimeBase BaseAsOfNow() const;
+  const TimeBase& BaseOfLead() const;
+  int64_t WithoutGap(int64_t lead_ms) const;
   Times AfterBoot(bool idle_since_boot) const;
   int64_t LeadToReach(WallMs reached_ms) const;
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
@@ -66,6 +70,7 @@ class LogClock {
   const Instant opened_at_;
   const WallMs end_when_opened_ms_;
   std::optional<int64_t> heard_lead_ms_;
+  TimeBase heard_base_;
   std::optional<Future<>> storing_;
 };
 

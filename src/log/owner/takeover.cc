@@ -210,7 +210,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
       .era = settings.era,
       .stamp = settings.followed.stamp,
       .lead_ms = times.era == settings.era ? times.lead_ms : times.LeadIn(settings.clock_steps_ms),
-      .clock_steps_ms = settings.clock_steps_ms};
+      .clock_steps_ms = settings.clock_steps_ms,
+      .base = times.base};
 }
 
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
