@@ -10,6 +10,7 @@
 #include "cluster/members/view_follower.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
+#include "node/etcd_witness.h"
 #include "node/health_watch.h"
 #include "node/log_requests.h"
 #include "node/membership.h"
@@ -35,6 +36,7 @@ class RunningCore final : public Core {
         cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
         follower_(cluster_),
         roster_(cluster_, surroundings_.disk),
+        witness_(cluster_, follower_, roster_, surroundings_.disk),
         pulse_(surroundings_.cpu_time),
         detector_(cluster_, pulse_, options_.detector) {
     options_.self.incarnation = Incarnation{Random() | 1};
@@ -48,9 +50,12 @@ class RunningCore final : public Core {
   Task<> Open() {
     store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
                                        options_.blocks);
-    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, roster_, options_);
+    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, roster_, witness_,
+                        options_);
     co_await membership_->Load();
     co_await roster_.Load();
+    co_await witness_.Load();
+    server_.Handle<GetEtcdMemory>([this](GetEtcdMemory) { return Ready(witness_.Recall()); });
     server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
@@ -120,7 +125,7 @@ class RunningCore final : public Core {
     while (true) {
       const auto ended = co_await Try(
           FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(), health_->Run(),
-                  host_->Run(), PublishCompleteness(cluster_, interval)));
+                  host_->Run(), witness_.Run(), PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();
@@ -147,6 +152,7 @@ class RunningCore final : public Core {
   Cluster cluster_;
   ViewFollower follower_;
   RosterKeeper roster_;
+  EtcdWitness witness_;
   Pulse pulse_;
   Detector detector_;
   std::unique_ptr<BlockStore> store_;

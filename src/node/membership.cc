@@ -90,6 +90,7 @@ Task<> Membership::TryToJoin() {
     const auto turn = co_await saving_.Lock();
     co_await AnswerFor(view.settings.id);
   }
+  co_await witness_.CheckBeforeJoining(view);
   co_await Register(view, disk_is_new);
   co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false);
   const std::string lineage = LineageKey(view.settings);

@@ -2,6 +2,7 @@
 
 #include "cluster/members/cluster.h"
 #include "node/core_options.h"
+#include "node/etcd_witness.h"
 #include "node/identity.h"
 #include "node/messages.h"
 #include "node/roster.h"
@@ -12,12 +13,13 @@ namespace harbor {
 class Membership {
  public:
   Membership(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, BlockStore& store,
-             const RosterKeeper& roster, const CoreOptions& options)
+             const RosterKeeper& roster, EtcdWitness& witness, const CoreOptions& options)
       : cluster_(cluster),
         server_(server),
         disk_(std::move(disk)),
         store_(store),
         roster_(roster),
+        witness_(witness),
         self_(options.self),
         initial_(options.initial),
         listed_(options.listed_nodes) {}
@@ -59,6 +61,7 @@ class Membership {
   std::shared_ptr<Disk> disk_;
   BlockStore& store_;
   const RosterKeeper& roster_;
+  EtcdWitness& witness_;
   Member self_;
   Settings initial_;
   std::vector<Callee> listed_;

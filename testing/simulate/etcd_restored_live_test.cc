@@ -68,8 +68,34 @@ class EtcdRestoredLive : public LostEtcdTest {
     };
   }
 
-  void ExpectRefused(Task<> verb) {
-    const Result<> done = scenario_->Attempt(std::move(verb));
+  // Only one node hears of a change that a restore then undoes, and the backup has it marked down.
+  void RestoreWhatOnlyADownNodeKnows(bool reaches_etcd) {
+    Start(QuietSite({1, 2}, 5));
+    scenario_->Write(3);
+    Node& witness = site_->nodes().back();
+    witness.machine.LosePower();
+    scenario_->RunFor(10s);
+    const auto restore = site_->etcd().Backup();
+    for (const Node& node : site_->nodes()) {
+      if (&node != &witness) site_->etcd().cut_off.insert(node.name());
+    }
+    site_->Boot(witness);
+    scenario_->RunFor(5s);
+    site_->etcd().cut_off.insert(witness.name());
+    restore();
+    site_->etcd().cut_off = {witness.name()};
+    // Its revisions pass those that the node remembers.
+    for (int i = 0; i < 1000; ++i) {
+      site_->etcd().Apply({.put = {{"other", ""}}});
+    }
+    if (reaches_etcd) site_->etcd().cut_off.clear();
+    scenario_->RunFor(10s);
+    ASSERT_FALSE(site_->view().Find(witness.id())->up);
+  }
+
+  template <class T>
+  void ExpectRefused(Task<T> verb) {
+    const auto done = scenario_->Attempt(std::move(verb));
     ASSERT_FALSE(done.ok());
     EXPECT_NE(std::string_view(done.error().what()).find("older than"), std::string_view::npos)
         << done.error().what();
@@ -137,6 +163,41 @@ TEST_F(EtcdRestoredLive, IsToldOfByNodesThatTheBackupHasDown) {
   RestoreFromBeforeARestart(/*marked_down=*/true);
   ExpectNoChangeOfPeersUntilRecover();
 }
+
+TEST_F(EtcdRestoredLive, IsToldOfByADownNodeThoughTheOthersKnowNothing) {
+  RestoreWhatOnlyADownNodeKnows(/*reaches_etcd=*/true);
+  harbor::Site console(site_->name(), site_->admin().network(), site_->admin().meta());
+  ExpectRefused(console.RefreshToChange());
+  ExpectRecoverToRebuild();
+}
+
+TEST_F(EtcdRestoredLive, IsToldOfByADownNodeThatCannotReachIt) {
+  RestoreWhatOnlyADownNodeKnows(/*reaches_etcd=*/false);
+  harbor::Site console(site_->name(), site_->admin().network(), site_->admin().meta());
+  ExpectRefused(console.RefreshToChange());
+}
+
+class EtcdRestoredInADrain : public EtcdRestoredLive, public testing::WithParamInterface<bool> {};
+
+TEST_P(EtcdRestoredInADrain, EndsItAndRefusesToCancelIt) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  harbor::Site console(site_->name(), site_->admin().network(), site_->admin().meta());
+  const std::string name = scenario_->Owner(*site_).name();
+  auto restore = site_->etcd().Backup();
+  ASSERT_TRUE(scenario_->Attempt(BeginDrain(console, name)).ok());
+  if (GetParam()) restore = site_->etcd().Backup();
+  const auto restore_once_moved = [&](const std::string& /*left*/) {
+    if (restore && site_->view().OwnerOf(kLog).node != NodeIdOf(name)) {
+      std::exchange(restore, nullptr)();
+    }
+  };
+  ExpectRefused(AwaitDrained(console, name, restore_once_moved));
+  ASSERT_FALSE(restore);
+  ExpectRefused(CancelDrain(console, name));
+}
+
+INSTANTIATE_TEST_SUITE_P(BackupHasTheDrain, EtcdRestoredInADrain, testing::Bool());
 
 TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
   Start(QuietSite({1, 2}, 5));

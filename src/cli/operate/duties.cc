@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/members/etcd_memory.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/record_upkeep.h"
+#include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
@@ -14,12 +16,15 @@ namespace {
 // Long enough for an owner to hear that a node is down.
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kLogPatience = 20s;
+constexpr Duration kDrainPollInterval = 500ms;
+constexpr size_t kListsAtOnce = 8;
 
 // Refreshes the view, and yields whether any node answered that etcd is not old. No log checks a
 // change of duty afterwards, so silence will not do.
 Task<bool> RefreshAndConfirm(Site& site) {
   co_await site.Refresh();
-  const std::optional<bool> is_old = co_await AskWhetherAheadOfEtcd(site.network(), site.view());
+  const std::optional<bool> is_old =
+      co_await FindWhetherEtcdIsOld(site.network(), site.meta(), site.view());
   if (is_old.value_or(false)) FailAsOld(site.name());
   co_return is_old.has_value();
 }
@@ -62,6 +67,65 @@ Task<std::string> FindNeed(Site& site, const std::vector<std::string>& names) {
   co_return "";
 }
 
+void RequireUp(const Member& member) {
+  if (member.up) return;
+  Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", member.name);
+}
+
+const Member& MemberNamed(const View& view, const std::string& name) {
+  const Member* found = view.Find(NodeIdOf(name));
+  if (found == nullptr) Fail(Fault::kNotFound, "there is no node named {}", name);
+  return *found;
+}
+
+// By their owners' word. One that is not open may need it.
+Task<size_t> CountLogsThatNeed(Site& site, NodeId node) {
+  const std::vector<LogStatus> held = co_await site.HeldLogs();
+  std::vector<LogId> needing = LogsAndStreams(site.view());
+  for (const LogStatus& log : held) {
+    const Owner owner = site.view().OwnerOf(log.id);
+    if (!log.open || !log.writable || log.epoch < owner.epoch || owner.node == node) continue;
+    if (std::ranges::count(log.health.drained, node) > 0) std::erase(needing, log.id);
+  }
+  co_return needing.size();
+}
+
+Task<bool> AwaitEmpty(Site& site, std::string name, std::function<void(std::string)> show) {
+  while (true) {
+    co_await site.Refresh();
+    if (IsMarkedAsRestored(site.view())) FailAsOld(site.name());
+    const Member member = MemberNamed(site.view(), name);
+    if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
+    RequireUp(member);
+    const Callee callee = CalleeFor(site.view(), member);
+    auto status = co_await Try(site.network().Call(callee, GetNodeStatus{}));
+    if (status.ok() && !status->disk_problem.empty()) {
+      const size_t logs = co_await CountLogsThatNeed(site, member.id());
+      if (logs == 0) co_return false;
+      show(fmt::format("{} logs still need its disk", logs));
+      co_await Sleep(kLookInterval);
+      continue;
+    }
+    const std::vector<LogId> all = LogsAndStreams(site.view());
+    const auto list = [&](size_t i) {
+      return site.network().Call(callee, ListCopies{all[i]}, {.timeout = 30s});
+    };
+    auto lists = co_await ForEach<CopyList>(all.size(), kListsAtOnce, list);
+    size_t logs = 0;
+    size_t copies = 0;
+    bool answered = true;
+    for (uint32_t log = 0; log < lists.size(); ++log) {
+      if (site.view().OwnerOf(all[log]).node == member.id()) ++logs;
+      if (lists[log].ok()) copies += lists[log]->copies.size();
+      answered &= lists[log].ok();
+    }
+    if (answered && logs == 0 && copies == 0) co_return true;
+    show(fmt::format("{} logs and {} copies left", logs, copies));
+    // Listing costs the node a look at each file.
+    co_await Sleep(kDrainPollInterval + static_cast<int64_t>(copies) * 100us);
+  }
+}
+
 }  // namespace
 
 Task<> BeginDrain(Site& site, std::string name) {
@@ -69,14 +133,10 @@ Task<> BeginDrain(Site& site, std::string name) {
   while (true) {
     const bool confirmed = co_await RefreshAndConfirm(site);
     const View& view = site.view();
-    const Member* found = view.Find(NodeIdOf(name));
-    if (found == nullptr) Fail(Fault::kNotFound, "there is no node named {}", name);
-    Member member = *found;
+    Member member = MemberNamed(view, name);
     CheckOthersSuffice(site, member);
     if (member.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name);
-    if (!member.up) {
-      Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", name);
-    }
+    RequireUp(member);
     if (!confirmed) {
       if (Now() >= give_up) Fail(Fault::kUnavailable, "no node of {} answers", site.name());
       co_await Sleep(kLookInterval);
@@ -93,13 +153,27 @@ Task<> BeginDrain(Site& site, std::string name) {
   }
 }
 
+Task<> CancelDrain(Site& site, std::string name) {
+  co_await site.RefreshToChange();
+  co_await UpdateMember(site.meta(), name, [&name](Member& member) {
+    if (member.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name);
+    member.SetDuty(Duty::kServing);
+  });
+}
+
+Task<bool> AwaitDrained(Site& site, std::string name, std::function<void(std::string)> show) {
+  auto emptied = co_await Try(AwaitEmpty(site, std::move(name), std::move(show)));
+  // Either outcome may rest on an etcd that has only just been restored.
+  co_await site.RefreshToChange();
+  co_return *emptied;
+}
+
 Task<> RequireDispensable(Site& site, std::vector<std::string> names) {
-  bool confirmed = co_await RefreshAndConfirm(site);
   const Instant give_up = Now() + kLogPatience;
   while (true) {
     co_await Sleep(kLookInterval);
-    if (!confirmed) confirmed = co_await RefreshAndConfirm(site);
     std::string need = co_await FindNeed(site, names);
+    const bool confirmed = co_await RefreshAndConfirm(site);
     if (need.empty() && !confirmed) need = "no node answers in time";
     if (need.empty()) co_return;
     if (Now() < give_up) continue;

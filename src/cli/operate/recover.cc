@@ -95,7 +95,8 @@ Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
 
 // Whether a running node or a takeover has found that etcd was restored from a backup.
 Task<bool> IsKnownToBeOld(Site& site, const View& view) {
-  if (co_await AnyNodeIsAheadOfEtcd(site.network(), view)) co_return true;
+  if ((co_await FindWhetherEtcdIsOld(site.network(), site.meta(), view)).value_or(false))
+    co_return true;
   const std::vector<LogId> logs = LogsAndStreams(view);
   const auto read = [&](size_t i) { return ReadPointer(site.meta(), logs[i]); };
   for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {

@@ -40,7 +40,7 @@ Task<> Site::Refresh() {
 
 Task<> Site::RefreshToChange() {
   co_await Refresh();
-  if (co_await AnyNodeIsAheadOfEtcd(network_, view_)) FailAsOld(name_);
+  if ((co_await FindWhetherEtcdIsOld(network_, meta_, view_)).value_or(false)) FailAsOld(name_);
 }
 
 Task<Settings> Site::Update(std::function<void(Settings&)> change) {

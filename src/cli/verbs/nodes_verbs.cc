@@ -4,10 +4,8 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/eviction.h"
-#include "cluster/members/landing_streams.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
-#include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
@@ -54,72 +52,18 @@ class Drain : public NodeVerb {
     if (!cancel_) {
       co_await BeginDrain(admin.site(), name_);
     } else {
-      co_await UpdateMember(admin.meta(), name_, [this](Member& current) {
-        if (current.duty == Duty::kEvicted) Fail(Fault::kRefused, "{} is evicted", name_);
-        current.SetDuty(Duty::kServing);
-      });
+      co_await CancelDrain(admin.site(), name_);
       fmt::print("{} takes logs and blocks again.\n", name_);
       co_return;
     }
-    if (co_await AwaitEmpty(admin)) {
+    Progress progress("drain");
+    const auto show = [&progress](const std::string& left) { progress.Show(left); };
+    if (co_await AwaitDrained(admin.site(), name_, show)) {
       fmt::print("{} is empty. ", name_);
     } else {
       fmt::print("{} cannot delete its files, but the cluster needs nothing on it. ", name_);
     }
     fmt::print("Stop it, and evict it if it is not coming back.\n");
-  }
-
-  static void CheckUp(const Member& member) {
-    if (member.up) return;
-    Fail(Fault::kRefused, "{} is down; start it, or evict it if its disk is gone", member.name);
-  }
-
-  // Yields false if files are left that its disk cannot delete.
-  Task<bool> AwaitEmpty(Admin& admin) {
-    Progress progress("drain");
-    while (true) {
-      const Member member = co_await FindMember(admin, name_);
-      if (member.duty != Duty::kDraining) Fail(Fault::kRefused, "the drain was cancelled");
-      CheckUp(member);
-      const Callee callee = CalleeFor(admin.view(), member);
-      auto status = co_await Try(admin.network().Call(callee, GetNodeStatus{}));
-      if (status.ok() && !status->disk_problem.empty()) {
-        const size_t logs = co_await CountLogsThatNeed(admin, member.id());
-        if (logs == 0) co_return false;
-        progress.Show(fmt::format("{} logs still need its disk", logs));
-        co_await Sleep(1s);
-        continue;
-      }
-      const std::vector<LogId> all = LogsAndStreams(admin.view());
-      const auto list = [&](size_t i) {
-        return admin.network().Call(callee, ListCopies{all[i]}, {.timeout = 30s});
-      };
-      auto lists = co_await Admin::ForEach<CopyList>("", all.size(), list, 8);
-      size_t logs = 0;
-      size_t copies = 0;
-      bool answered = true;
-      for (uint32_t log = 0; log < lists.size(); ++log) {
-        if (admin.view().OwnerOf(all[log]).node == member.id()) ++logs;
-        if (lists[log].ok()) copies += lists[log]->copies.size();
-        answered &= lists[log].ok();
-      }
-      if (answered && logs == 0 && copies == 0) co_return true;
-      progress.Show(fmt::format("{} logs and {} copies left", logs, copies));
-      // Listing costs the node a look at each file.
-      co_await Sleep(kPollInterval + static_cast<int64_t>(copies) * 100us);
-    }
-  }
-
-  // By their owners' word. One that is not open may need it.
-  static Task<size_t> CountLogsThatNeed(Admin& admin, NodeId node) {
-    const std::vector<LogStatus> held = co_await admin.site().HeldLogs();
-    std::vector<LogId> needing = LogsAndStreams(admin.view());
-    for (const LogStatus& log : held) {
-      const Owner owner = admin.view().OwnerOf(log.id);
-      if (!log.open || !log.writable || log.epoch < owner.epoch || owner.node == node) continue;
-      if (std::ranges::count(log.health.drained, node) > 0) std::erase(needing, log.id);
-    }
-    co_return needing.size();
   }
 
   std::string name_;

@@ -81,6 +81,27 @@ Task<std::vector<MetaStore::Changes>> CheckedStore::ReadEachMember(std::string p
   co_return co_await ReadEachMemberAt(prefix, (co_await CommitStored({})).revision);
 }
 
+Task<bool> CheckedStore::DeniesHavingHeld(Record record) {
+  const size_t members = MemberNames().size();
+  Gather<std::vector<Record>> reads;
+  for (size_t member = 0; member < members; ++member) {
+    reads.Add(member, ReadMember(member, record.key, record.revision));
+  }
+  const auto may_be_it = [&record](const Record& stored) {
+    const Record held = OpenRecord(stored, record.revision);
+    return held.check == Check::kFailed ||
+           (held.revision == record.revision && held.value == record.value);
+  };
+  size_t denials = 0;
+  while (auto read = co_await reads.Next()) {
+    if (read->result.Is(Fault::kInvalid)) co_return false;
+    if (!read->result.ok()) continue;
+    if (std::ranges::any_of(*read->result, may_be_it)) co_return false;
+    if (2 * ++denials > members) co_return true;
+  }
+  Fail(Fault::kUnreachable, "too few members of etcd tell of its past");
+}
+
 Task<MetaStore::Changes> CheckedStore::ReadPresent(std::string prefix) {
   // A transaction goes through etcd's log, so its revision is never of the past.
   const Revision present = (co_await CommitStored({})).revision;

@@ -13,13 +13,15 @@ class CheckedStore : public MetaStore {
   Task<Changes> Watch(std::string prefix, Revision since) final;
   // Unless `prefix` ends in a slash, it stands for one key.
   Task<std::vector<Changes>> ReadEachMember(std::string prefix) final;
+  // It takes most members to deny it.
+  Task<bool> DeniesHavingHeld(Record record) final;
 
  protected:
   // These take and yield values as they are stored.
   virtual Task<Outcome> CommitStored(Transaction transaction) = 0;
   // The answer may be from the past.
   virtual Task<Changes> WatchStored(std::string prefix, Revision since) = 0;
-  // What one member says was under `prefix` at revision `at`.
+  // What one member says was under `prefix` at revision `at`. kInvalid if it does not keep that.
   virtual Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) = 0;
   virtual std::vector<std::string> MemberNames() const = 0;
 

@@ -61,6 +61,9 @@ class MetaStore {
   // Turns to another of etcd's members, since this one's answer made no sense.
   virtual void SwitchMember() {}
 
+  // Whether its past lacks this record. False once it no longer keeps that revision.
+  virtual Task<bool> DeniesHavingHeld(Record /*record*/) { co_return false; }
+
   // What each member that answers has under `prefix`, damaged or not.
   virtual Task<std::vector<Changes>> ReadEachMember(std::string prefix) {
     co_return std::vector{co_await Watch(std::move(prefix), 0)};

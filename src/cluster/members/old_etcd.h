@@ -18,11 +18,13 @@ struct IsAheadOfEtcd {
   HARBOR_FIELDS(generation, version);
 };
 
-// Whether any member says so, or nothing if none answers within a second. Those that are marked
-// down count only if no other answers.
+// Whether etcd is marked or any member says so, or nothing if none answers within a second. Those
+// that are marked down count only if no other answers.
 Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& view);
 // The same, where silence means no.
 Task<bool> AnyNodeIsAheadOfEtcd(Network& network, const View& view);
+// As AskWhetherAheadOfEtcd, but also looks up what the nodes remember, for those that cannot.
+Task<std::optional<bool>> FindWhetherEtcdIsOld(Network& network, MetaStore& meta, const View& view);
 
 [[noreturn]] void FailAsOld(const std::string& cluster);
 

@@ -82,6 +82,7 @@ bool View::Merge(const MetaStore::Record& record) {
     owners_[log] = UnpackMeta<Owner>(record.value);
   }
   records_[record.key] = record;
+  if (record.revision > newest_.revision && record.key != CompleteKey()) newest_ = record;
   return true;
 }
 

@@ -159,11 +159,14 @@ class View {
   Owner OwnerOf(LogId log) const;
   MetaStore::Revision RevisionOf(const std::string& key) const;
   MetaStore::Revision LastRevision() const;
+  // The record that changed last, but for `complete_ms`, which always does.
+  const MetaStore::Record& newest() const { return newest_; }
   const std::map<std::string, MetaStore::Record>& records() const { return records_; }
 
  private:
   std::map<LogId, Owner> owners_;
   std::map<std::string, MetaStore::Record> records_;
+  MetaStore::Record newest_;
 };
 
 // Reads the whole view, linearizably.

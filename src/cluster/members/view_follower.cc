@@ -31,7 +31,13 @@ std::optional<NodeId> ViewFollower::PickRelay(size_t failures) const {
 
 Task<> ViewFollower::Run() { return FirstOf(Follow(), KeepRecordsWhole(cluster_)); }
 
+std::optional<MetaStore::Revision> ViewFollower::through() const {
+  if (lineage_ != LineageKey(cluster_.settings())) return std::nullopt;
+  return through_;
+}
+
 Task<> ViewFollower::Follow() {
+  lineage_ = LineageKey(cluster_.settings());
   // The view was read whole, so it has everything up to its newest record.
   through_ = cluster_.view().LastRevision();
   etcd_lacks_view_ = false;
@@ -86,6 +92,7 @@ Task<bool> ViewFollower::AwaitRebuildOrReturn() {
       if (IsContinuedBy(*all)) co_return false;
     }
     if (std::exchange(etcd_lacks_view_, true)) continue;
+    cluster_.changed().Notify();
     spdlog::error(
         "etcd has lost its contents; logs run on, but cannot move until `harbor recover`");
   }

@@ -27,6 +27,9 @@ class ViewFollower {
   Task<MetaStore::Changes> Relay(GetViewChanges request);
   // `bound_version` is that of the latest settings that this node's logs have bound.
   Task<bool> Answer(IsAheadOfEtcd request, uint64_t bound_version);
+  // How far it has followed etcd, unless that was in another generation than the view's.
+  std::optional<MetaStore::Revision> through() const;
+  bool etcd_lacks_view() const { return etcd_lacks_view_; }
 
  private:
   std::optional<NodeId> PickRelay(size_t failures) const;
@@ -36,6 +39,7 @@ class ViewFollower {
   bool IsContinuedBy(const MetaStore::Changes& all) const;
 
   Cluster& cluster_;
+  std::string lineage_;
   MetaStore::Revision through_ = 0;
   bool watching_etcd_ = false;
   bool etcd_lacks_view_ = false;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
+#include "cluster/members/etcd_memory.h"
 #include "cluster/members/record_check.h"
 #include "core/runtime/promise.h"
 #include "log/owner/census.h"
@@ -17,6 +20,9 @@ constexpr Duration kNodePatience = 2s;
 constexpr Duration kLookAgainInterval = 2s;
 constexpr Duration kNewcomerInterval = 200ms;
 constexpr Duration kConsentInterval = 200ms;
+constexpr Duration kEtcdRetryPause = 100ms;
+constexpr std::string_view kRemedy =
+    "start every node that still has its disk and run `harbor recover --force`";
 
 Ancestor OwnDirectories(const CopyIds& ids) {
   return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
@@ -109,11 +115,35 @@ Task<> RequireSettingsAsLate(LogContext& context, uint64_t version) {
                                  /*etcd_is_old=*/true});
 }
 
+// Hears the nodes that answered the census. The rest have had as long.
+Task<> HearMemories(LogContext& context, const Census& census, Gather<EtcdMemory>& asked) {
+  std::set<NodeId> awaited;
+  std::ranges::copy(std::views::keys(census.lists), std::inserter(awaited, awaited.end()));
+  std::map<NodeId, EtcdMemory> memories;
+  while (!awaited.empty() && asked.pending() > 0) {
+    auto answer = co_await asked.Next();
+    const auto node = static_cast<NodeId>(answer->tag);
+    awaited.erase(node);
+    if (answer->result.ok()) memories[node] = std::move(*answer->result);
+  }
+  Cluster& cluster = context.cluster;
+  while (true) {
+    auto mark =
+        co_await Try(MarkIfForgotten(cluster.meta(), cluster.view(), memories, cluster.self()));
+    if (mark.ok() && *mark) cluster.Learn(**mark);
+    if (mark.ok()) co_return;
+    co_await Sleep(kEtcdRetryPause);
+  }
+}
+
 Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
+  Gather<EtcdMemory> memories;
+  AskForMemories(context.cluster.network(), context.cluster.view(), kNodePatience, memories);
   Census census = co_await TakeCensus(context, ancestors, patient);
   if (auto doubt = co_await FindWitness(context, census.strangers)) {
     co_await StopOpening(context, std::move(*doubt));
   }
+  co_await HearMemories(context, census, memories);
   co_return census;
 }
 
@@ -124,6 +154,18 @@ Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const E
     if (co_await AwaitSilentNodes(context, census, directory)) continue;
     context.awaited.clear();
     co_return waited;
+  }
+}
+
+// It goes on looking for a witness, by which `recover` tells two histories apart.
+Task<> StayClosedIfMarked(LogContext& context, const Lineage& ancestors) {
+  if (!IsMarkedAsRestored(context.cluster.view())) co_return;
+  context.problem =
+      fmt::format("etcd is older than the disks: a node remembers more of it; {}", kRemedy);
+  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  while (true) {
+    co_await Sleep(kLookAgainInterval);
+    co_await RequireNoWitness(context, ancestors);
   }
 }
 
@@ -145,9 +187,7 @@ Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
   const AcceptedLoss needed = has_directory ? AcceptedLoss::kTail : AcceptedLoss::kWholeLog;
   const Pointer::Doubt& doubt = *pointer.doubt;
   const std::string accept = fmt::format("`harbor accept-loss{}`", has_directory ? "" : " --empty");
-  context.problem =
-      fmt::format("{}; start every node that still has its disk and run `harbor recover --force`",
-                  doubt.reason);
+  context.problem = fmt::format("{}; {}", doubt.reason, kRemedy);
   if (!doubt.etcd_is_old) {
     context.problem += doubt.witness ? " to turn to that history, or give it up with " + accept
                                      : ", or give up what is lost with " + accept;
@@ -189,6 +229,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
     found = co_await Inherit(context, std::move(ask_peers));
   }
   co_await RequireSettingsAsLate(context, found.state.settings.version);
+  co_await StayClosedIfMarked(context, ancestors);
   ancestors.push_back(OwnDirectories(context.ids));
   // A log that an operator has emptied has given up all earlier directories.
   if (found.pointer || pointer.directory.holders.empty())
@@ -198,6 +239,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
 
 Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
                      const CopyList& list) {
+  if (IsMarkedAsRestored(context.cluster.view())) co_return false;
   Lineage ancestors = state.ancestors;
   ancestors.push_back(OwnDirectories(context.ids));
   std::vector<CopyId> strangers;

@@ -1,0 +1,48 @@
+#pragma once
+
+// A node that saw etcd hold something that it has forgotten is a witness to a restore, whether or
+// not it has any blocks. Whoever finds that out marks etcd, for all to see until `recover`.
+
+#include "cluster/members/callee.h"
+#include "core/runtime/future.h"
+
+namespace harbor {
+
+struct EtcdMemory {
+  ClusterId cluster{};
+  uint32_t generation = 0;
+  MetaStore::Revision through = 0;
+  // The newest that it saw. Revisions catch up after a restore, but etcd's past lacks these.
+  std::vector<MetaStore::Record> records;
+
+  bool IsOf(const Settings& settings) const {
+    return cluster == settings.id && generation == settings.generation;
+  }
+  HARBOR_FIELDS(cluster, generation, through, records);
+};
+
+// Answered even by a node that cannot join.
+struct GetEtcdMemory {
+  static constexpr std::string_view kMethod = "cluster.etcd_memory";
+  using Reply = EtcdMemory;
+  HARBOR_FIELDS();
+};
+
+// Asks any process of each member. The answers are tagged with the nodes' ids.
+void AskForMemories(Network& network, const View& view, Duration timeout,
+                    Gather<EtcdMemory>& answers);
+
+// False if etcd holds another cluster or generation.
+Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory);
+
+bool IsMarkedAsRestored(const View& view);
+// Yields the mark.
+Task<MetaStore::Record> MarkAsRestored(MetaStore& meta, Settings settings);
+
+// Marks an etcd that has forgotten any of these, and yields any mark. What `view` bears out is
+// not looked up, unless it is the memory of `viewer`, whose view that is.
+Task<std::optional<MetaStore::Record>> MarkIfForgotten(MetaStore& meta, const View& view,
+                                                       const std::map<NodeId, EtcdMemory>& memories,
+                                                       NodeId viewer = {});
+
+}  // namespace harbor

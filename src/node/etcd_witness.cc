@@ -1,0 +1,148 @@
+#include "node/etcd_witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/members/landing_streams.h"
+#include "core/runtime/promise.h"
+#include "node/checked_file.h"
+
+namespace harbor {
+namespace {
+
+using Record = MetaStore::Record;
+
+constexpr uint8_t kFileVersion = 1;
+constexpr const char* kFile = "seen";
+constexpr size_t kMostRecords = 8;
+// Checks keep out of a takeover's way, and a large cluster's are spread out.
+constexpr Duration kLeastDelay = 500ms;
+constexpr Duration kSpreadPerNode = 20ms;
+
+}  // namespace
+
+Task<> EtcdWitness::Load() {
+  const auto read = [](std::shared_ptr<Disk> disk) -> Task<Known> {
+    const Bytes record = co_await ReadCheckedFile(std::move(disk), kFile);
+    co_return UnpackVersioned<Known>(kFileVersion, "the memory of etcd", record);
+  };
+  if (auto known = co_await Try(read(disk_)); known.ok()) known_ = std::move(*known);
+}
+
+EtcdWitness::Known EtcdWitness::KnownFrom(const View& view) {
+  const Record& newest = view.newest();
+  Known known{{view.settings.id, view.settings.generation, newest.revision, {newest}},
+              {.changes = view.settings.version}};
+  for (const auto& [id, member] : view.members) {
+    known.counts.changes += 1 + member.duty_changes;
+  }
+  for (const LogId log : LogsAndPossibleStreams(view.settings.logs)) {
+    known.counts.epochs += Raw(view.OwnerOf(log).epoch);
+  }
+  return known;
+}
+
+// While etcd is being rebuilt, the view may have records of both generations.
+bool EtcdWitness::IsFollowing() const {
+  return known_.memory.IsOf(cluster_.settings()) && follower_.through().has_value();
+}
+
+EtcdMemory EtcdWitness::Recall() const {
+  EtcdMemory memory = known_.memory;
+  if (!IsFollowing() || knows_more_) return memory;
+  memory.through = std::max(memory.through, *follower_.through());
+  const Record& newest = cluster_.view().newest();
+  if (std::ranges::count(memory.records, newest.revision, &Record::revision) > 0) return memory;
+  if (memory.records.size() >= kMostRecords) memory.records.pop_back();
+  memory.records.push_back(newest);
+  return memory;
+}
+
+bool EtcdWitness::Exceeds(const Known& known, const Roster& roster, const View& view, NodeId self) {
+  // Even across a `recover`, which may have heard no node that knew of them.
+  const auto is_missed = [&](const Member& member) {
+    return member.duty != Duty::kEvicted && member.id() != self &&
+           view.Find(member.id()) == nullptr;
+  };
+  if (roster.cluster == view.settings.id && std::ranges::any_of(roster.members, is_missed)) {
+    return true;
+  }
+  if (view.settings.version == 0 || !known.memory.IsOf(view.settings)) return false;
+  const Counts now = KnownFrom(view).counts;
+  return known.counts.changes > now.changes || known.counts.epochs > now.epochs;
+}
+
+Task<> EtcdWitness::Check(const View& view, bool whole) {
+  MetaStore& meta = cluster_.meta();
+  const Settings settings = view.settings;
+  Known next = KnownFrom(view);
+  known_.memory = Recall();
+  bool knows_more = false;
+  if (known_.memory.IsOf(settings)) {
+    next.memory.through = std::max(next.memory.through, known_.memory.through);
+    knows_more = co_await HasForgotten(meta, known_.memory);
+  }
+  const Roster roster = roster_.Latest();
+  if (!knows_more && (whole || Exceeds(known_, roster, view, cluster_.self()))) {
+    const View present = co_await ReadView(meta);
+    knows_more =
+        next.memory.IsOf(present.settings) && Exceeds(known_, roster, present, cluster_.self());
+  }
+  if (knows_more) {
+    const Record mark = co_await MarkAsRestored(meta, settings);
+    if (IsFollowing()) cluster_.Learn(mark);
+    if (!knows_more_) {
+      spdlog::error("etcd is older than what this node has seen; run `harbor recover --force`");
+    }
+  } else {
+    known_ = std::move(next);
+  }
+  knows_more_ = knows_more;
+}
+
+Task<> EtcdWitness::CheckBeforeJoining(const View& view) { return Check(view, /*whole=*/false); }
+
+Task<> EtcdWitness::Run() { return FirstOf(KeepChecking(), KeepSaving()); }
+
+Task<> EtcdWitness::KeepChecking() {
+  const View& view = cluster_.view();
+  const bool was_marked = IsMarkedAsRestored(view);
+  const auto is_overruled = [&] { return !was_marked && !knows_more_ && IsMarkedAsRestored(view); };
+  const std::string own_key = MemberKey(cluster_.NameOf(cluster_.self()));
+  MetaStore::Revision own_revision = view.RevisionOf(own_key);
+  const auto has_news = [&] {
+    return Recall().records.size() > 1 || follower_.etcd_lacks_view() || is_overruled();
+  };
+  for (Result<> checked = Done{};;) {
+    while (checked.ok() && !has_news()) {
+      co_await cluster_.changed().Wait();
+    }
+    known_.memory = Recall();
+    const auto place = static_cast<int64_t>(Raw(cluster_.self()) % view.members.size());
+    const Instant at = Now() + kLeastDelay + place * kSpreadPerNode;
+    while (!is_overruled() && co_await cluster_.changed().Wait(at)) {
+    }
+    if (!IsFollowing()) continue;
+    // A node that was marked down may have been away for longer than etcd keeps its past.
+    const MetaStore::Revision revision = view.RevisionOf(own_key);
+    const bool saw_mark = is_overruled();
+    checked = co_await Try(Check(view, /*whole=*/revision != own_revision));
+    if (saw_mark && !knows_more_)
+      Fail(Fault::kUnavailable, "etcd is older than what another node has seen");
+    if (checked.ok()) own_revision = revision;
+    noted_.Notify();
+  }
+}
+
+Task<> EtcdWitness::KeepSaving() {
+  for (Bytes saved;;) {
+    while (PackVersioned(kFileVersion, known_) == saved) {
+      co_await noted_.Wait();
+    }
+    saved = PackVersioned(kFileVersion, known_);
+    std::ignore = co_await Try(WriteCheckedFile(disk_, kFile, saved));
+  }
+}
+
+}  // namespace harbor
