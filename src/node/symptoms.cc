@@ -30,6 +30,12 @@ constexpr Rule kFarSlower{8, 4, 2, 5};
 constexpr Rule kFitfullySlower{kSamples, 10, 5, 3};
 constexpr Rule kStillSlower{20, 3, 3, 2};
 
+// Whether a disk has been this late for the first time in the latest periods.
+bool HasTurnedNoisy(const Delays& delays, Duration late, size_t latest) {
+  return delays.Reached(Symptom::kDisk, 1, latest) >= late &&
+         delays.Reached(Symptom::kDisk, 2, kSamples) < late;
+}
+
 bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
            std::span<const FellowDelays> fellows) {
   const Duration delay = own.Reached(symptom, rule.own_count, rule.latest);
@@ -37,6 +43,10 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
     if (!fellow) return false;
     const bool saturated = fellow->Saturated(rule.fellow_count, rule.latest);
     if (saturated && delay / rule.factor <= kBacklogDelay) return false;
+    // When noise sets in on all disks, their quiet past says nothing.
+    if (symptom == Symptom::kDisk &&
+        HasTurnedNoisy(*fellow, delay / rule.factor, kFarSlower.latest))
+      return false;
     Duration core_wait = fellow->core_waits.Reached(rule.fellow_count, rule.latest);
     if (core_wait >= kNoSpareCore) {
       core_wait = std::max(core_wait, own.core_waits.Reached(rule.own_count, rule.latest));

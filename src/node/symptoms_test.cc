@@ -35,5 +35,19 @@ TEST(Symptoms, ALullAmongNoisyFellowsMakesNoNodeStandOut) {
   EXPECT_FALSE(stands_out(64ms));
 }
 
+TEST(Symptoms, NoiseThatHasJustBegunOnFellowsTooMakesNoDiskStandOut) {
+  const auto stands_out = [](int periods_between_spikes) {
+    Delays own;
+    Delays fellow;
+    for (int ago = 39; ago >= 0; --ago) {
+      own.Add(Symptom::kDisk, ago < 4 ? 110ms : 1ms);
+      fellow.Add(Symptom::kDisk, ago % periods_between_spikes == 0 ? 32ms : 1ms);
+    }
+    return StandsOut(Symptom::kDisk, 40ms, own, std::vector<FellowDelays>(7, fellow));
+  };
+  EXPECT_TRUE(stands_out(20));
+  EXPECT_FALSE(stands_out(100));
+}
+
 }  // namespace
 }  // namespace harbor
