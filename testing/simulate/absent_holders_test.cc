@@ -175,6 +175,23 @@ TEST_F(AbsentHolders, HoldUpNoRecoverIfTheOthersKeptRunning) {
   EXPECT_GE(scenario_->ReadAll(*site_), last);
 }
 
+TEST_F(AbsentHolders, AreNamedAtOnceIfRecoverIsLeftBelowFullWidth) {
+  Start(QuietSite({1, 2}, 3));
+  scenario_->Write(3);
+  Node& off = site_->nodes().back();
+  CutPower({&off});
+  site_->etcd().Wipe();
+  ASSERT_TRUE(TryToRecover().ok());
+  const Instant began = Now();
+  Result<Stall> stall = scenario_->Attempt(Operator::AwaitLogs(*site_));
+  ASSERT_TRUE(stall.ok()) << stall.error().what();
+  EXPECT_LT(Now() - began, 20s);  // Two calls to the silent node time out.
+  EXPECT_NE(stall->shortage.find("needs 3 live nodes"), std::string::npos) << stall->shortage;
+  EXPECT_NE(stall->shortage.find(off.name()), std::string::npos) << stall->shortage;
+  site_->BootStopped();
+  EXPECT_EQ(scenario_->Attempt(Operator::AwaitLogs(*site_))->shortage, "");
+}
+
 TEST_F(AbsentHolders, AreGivenUpAfterARecoverWithAnEmptiedHolder) {
   Start(QuietSite({1, 2}, 5));
   const Position last = scenario_->Write(3);

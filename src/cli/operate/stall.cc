@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/placement.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
@@ -28,10 +29,26 @@ Task<std::set<NodeId>> RunningNodes(Site& site) {
   co_return running;
 }
 
+std::string DescribeShortage(Site& site, const std::set<NodeId>& running) {
+  View joined = site.view();
+  std::set<std::string> off;
+  for (auto& [id, member] : joined.members) {
+    member.up = running.contains(id);
+    if (!member.up && member.duty == Duty::kServing) off.insert(member.name);
+  }
+  try {
+    PlaceInGroup(Cluster(site.network(), site.meta(), {}, std::move(joined)), 0);
+    return "";
+  } catch (const Error& error) {
+    if (off.empty()) return fmt::format("{}; add nodes", error.what());
+    return fmt::format("{}; start {}, or add nodes", error.what(), fmt::join(off, " "));
+  }
+}
+
 Task<Stall> FindStall(Site& site) {
   const std::set<NodeId> running = co_await RunningNodes(site);
   const auto runs = [&running](NodeId node) { return running.contains(node); };
-  Stall stall;
+  Stall stall{.shortage = DescribeShortage(site, running)};
   for (const LogStatus& log : co_await site.HeldLogs()) {
     if (std::ranges::any_of(log.awaited, runs)) continue;
     if (log.has_lost) stall.lost[log.id] = log.problem;
@@ -46,7 +63,7 @@ Task<Stall> FindStall(Site& site) {
 }
 
 Task<> UntilStalled(Site& site, Stall& stall) {
-  while (stall.logs.empty() && stall.lost.empty()) {
+  while (stall.logs.empty() && stall.lost.empty() && stall.shortage.empty()) {
     co_await Sleep(kLookInterval);
     if (auto found = co_await Try(FindStall(site)); found.ok()) stall = std::move(*found);
   }

@@ -12,6 +12,7 @@ struct Stall {
   std::set<LogId> logs;
   std::set<std::string> nodes;
   std::map<LogId, std::string> lost;  // The problems of the logs that have lost committed data.
+  std::string shortage;  // If too few nodes run to write a stripe: how many, and what to do.
 };
 
 // Waits until every log is served, and yields an empty Stall, or until some need the operator.

@@ -50,6 +50,8 @@ class RecoverVerb : public Verb {
     if (!stall.lost.empty()) {
       Fail(Fault::kUnavailable, "{} of the logs stay closed for lost data", stall.lost.size());
     }
+    if (!stall.shortage.empty())
+      Fail(Fault::kUnavailable, "the logs cannot write: {}", stall.shortage);
     if (!json_) fmt::print("All logs are served.\n");
     if (!json_ && !recovery.nodes_missing.empty()) {
       fmt::print("Start or evict the missing nodes: {}\n", fmt::join(recovery.nodes_missing, " "));
