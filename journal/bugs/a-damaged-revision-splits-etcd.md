@@ -15,5 +15,4 @@ A read is then repeated, and a write has an unknown outcome. A record that has c
 **Wrong guesses** Reading the second member at the first one's revision passes a member that has missed the last write, since it counts one behind.
 
 **Cost** Each transaction takes a second pass through etcd's log, and the view is read twice at a start. A member that hangs costs a process 200 ms once.
-If no other member answers for a second, the answer is believed, as that of a lone member always is. Watches are not checked, so a node that follows the damaged member may miss a change
-until one of its own transactions is contradicted. The member is not mended: it has to be emptied.
+Silent members and watches [were left open](unchecked-etcd-member-gives-an-epoch-twice.md). The member is not mended: it has to be emptied.

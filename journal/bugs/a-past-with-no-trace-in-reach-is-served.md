@@ -4,7 +4,7 @@
 
 **Showed** etcd and one node were put back from the same moment, and the two nodes that had joined since stayed off. A confirmed key read as nil.
 
-**Cause** Every copy of the later directory is off or rolled back, and what is running looks just as it would after a fault that Harbor must ride out:
+**Cause** Every copy of the later directory is off or rolled back. So is [every node that saw more of etcd](bystander-of-a-restore-is-not-heard.md). What is running looks just as it would after a fault that Harbor must ride out:
 
 | What happened | What it looks like |
 | --- | --- |
@@ -15,8 +15,9 @@
 
 **Fix** None. In the first row etcd, the disks and the answers can be byte for byte those of the harmless case, so a rule that refuses one refuses every start of every site.
 The same holds for the others, where the price is the promise to go on without m nodes, or every takeover beside three dead ones.
-A bystander that ran during the lost time may remember a later revision of etcd. That is not used: revisions catch up, and there may be no bystander.
-A peer that remembers more does stop the log. So does the first node that returns with the true directory, but repair may by then have deleted other copies of that history.
+A node that loses power may not have saved its last second of etcd's changes, or 20 s in a cluster of 1,000.
+A peer that remembers more does stop the log. So does the first node that returns with the true directory, or with more of a restored etcd, before repair deletes anything there.
+In the last row, repair may delete newer copies on a node that returns without a directory.
 
 **Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off`, which is expected to fail.
 

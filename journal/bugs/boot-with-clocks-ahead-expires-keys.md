@@ -10,7 +10,7 @@ good.
 **Fix** A log's time does not jump on the word of a site that has just booted. Its term records the gap as doubted. Entries keep the earlier time, so
 nothing is dropped; new deadlines count from the later one, so they stay right if it is confirmed; and a key that expires in between gives an error. A
 peer's date settles it, or else the site's own after two minutes. A promoted standby does the same. What is left has no cure: with no peer in reach
-and clocks that stay wrong, nothing tells the error from a long outage. Gaps of up to 5 s are believed.
+and clocks that stay wrong, nothing tells the error from a long outage. Gaps of up to 5 s [were believed](short-gap-at-a-boot-is-believed.md).
 
 **Test** `BootWithClocksAhead.*` and `BootWithRightClocks.*`.
 

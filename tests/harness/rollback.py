@@ -18,6 +18,19 @@ def answer_to(site, *command):
     return wait_until(answer, f"an answer to {command[0]}")[0]
 
 
+def take_snapshot(site, processes, killing):
+    """Copies their folders to `snapshot`, as of the moment at which the others die."""
+    for process in processes:
+        site.running[process["name"]].send_signal(signal.SIGSTOP)
+        os.waitpid(site.running[process["name"]].pid, os.WUNTRACED)
+    for process in killing:
+        site.kill(process["name"])
+    for process in processes:
+        shutil.copytree(process["data_dir"], site.dir / "snapshot" / process["name"])
+    for process in processes:
+        site.running[process["name"]].send_signal(signal.SIGCONT)
+
+
 def write_and_roll_back(site, keep_etcd):
     """Of five nodes, the last two replace the second and third, and confirm `key` with the first.
 
@@ -29,15 +42,7 @@ def write_and_roll_back(site, keep_etcd):
         site.start(process)
     site.wait_serving()
     rolled_back = [etcd, first] if keep_etcd else [first]
-    for process in rolled_back:
-        site.running[process["name"]].send_signal(signal.SIGSTOP)
-        os.waitpid(site.running[process["name"]].pid, os.WUNTRACED)
-    for process in old:
-        site.kill(process["name"])
-    for process in rolled_back:
-        shutil.copytree(process["data_dir"], site.dir / "snapshot" / process["name"])
-    for process in rolled_back:
-        site.running[process["name"]].send_signal(signal.SIGCONT)
+    take_snapshot(site, rolled_back, killing=old)
     for process in new:
         site.start(process)
     answer_to(site, "SET", "key", "value")
