@@ -96,3 +96,26 @@ def test_verify_takes_a_prefix_that_is_not_text(init_site):
     assert audit.client().call("GET", b"\xc1pay:1") == b"10"
     assert "1 of 1 logs are the same" in east.run("verify", "--peer", "audit").stdout
     assert json.loads(east.run("verify", "--peer", "audit", "--json").stdout)["rows"] == 1
+
+
+def test_a_second_promotion_of_a_filtered_copy_remembers_what_the_first_lacked(init_site):
+    east = small_site(init_site, "east", "primary")
+    pays, cards, both = (small_site(init_site, name) for name in ("pays", "cards", "both"))
+    east.run("peer", "add", "pays", "--prefix", "pay:")
+    east.run("peer", "add", "cards", "--prefix", "card:")
+    east.client().pipeline([("SET", "pay:1", "10"), ("SET", "card:1", "4111")])
+    east.wait_mirrored("pays")
+    east.wait_mirrored("cards")
+
+    def replace(lost, heir):
+        for name in list(lost.running):
+            lost.kill(name)
+        heir.run("promote", "--yes")
+
+    replace(east, pays)
+    pays.run("peer", "add", "both", "--prefix", "pay:", "--prefix", "card:")
+    replace(pays, both)
+    both.run("peer", "add", "cards", "--prefix", "card:", "--no-wait", expect=None)
+    rejoin = ("rejoin", "--from", "both", "--export", cards.dir / "lost.jsonl", "--reseed")
+    assert "may hold the only copy" in cards.run(*rejoin, expect=1).stderr
+    assert cards.client().call("GET", "card:1") == b"4111"

@@ -124,10 +124,10 @@ TEST(GoldenMessages, SeedingAndRecalling) {
                         .follows = 57,
                         .follows_term = TermId{58},
                         .reign = kReign,
-                        .widening = Widening{kFilter, 59},
+                        .widening = Widening{kFilter, 59, {{kFilter, 49}}},
                         .tally = {60, 61}},
                R"([[1,2,3,true], 50, [51,52], [[[10,11,12,13,[14],15,16,-17]]], [["k"]], 53,
-                   "a", "b", "c", [54,55], 56, 57, 58, [4,5,6], [[["k"]],59], [60,61]])");
+                   "a", "b", "c", [54,55], 56, 57, 58, [4,5,6], [[["k"]],59,[[[["k"]],49,[]]]], [60,61]])");
   ExpectPinned("mirror.recall",
                Recall{.route = kRoute, .name = "dr", .last = 50, .term = TermId{51}},
                R"([[1,2,3,true], "dr", 50, 51])");

@@ -50,9 +50,9 @@ void AddPast(SeedRows& first, const DirectoryState& state) {
   for (Term& term : first.history.terms) {
     if (std::ranges::count(term.tags, first.route.from) == 0) term.tags.push_back(first.route.from);
   }
-  if (state.widening && !state.widening->before.Covers(first.filter)) {
-    first.widening = state.widening;
-  }
+  if (!state.widening) return;
+  if (const Widening* lacking = state.widening->LatestToLack(first.filter))
+    first.widening = *lacking;
 }
 
 }  // namespace

@@ -217,9 +217,10 @@ Position Shipper::SharedPosition(const SinkState& sink, Position asked_last) {
 
 // Entries from before a widening would leave a more complete copy different from this one.
 Position Shipper::FirstShippable(const SinkState& sink) const {
-  const std::optional<Widening>& widening = open_log_.state().widening;
+  const std::optional<Widening>& latest = open_log_.state().widening;
   const Filter& wanted = sink.last == 0 ? peer_.filter : sink.filter;
-  if (!widening || widening->before.Covers(wanted)) return open_log_.entries.first();
+  const Widening* widening = latest ? latest->LatestToLack(wanted) : nullptr;
+  if (widening == nullptr) return open_log_.entries.first();
   if (open_log_.entries.last() < widening->at)
     Fail(Fault::kUnavailable, "the log is being promoted");
   return std::max(open_log_.entries.first(), widening->at + 1);

@@ -44,9 +44,9 @@ Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, c
     }
   }
   for (size_t log = 0; log < ours.size(); ++log) {
-    const std::optional<Widening>& widening = theirs[log].widening;
-    if (HoldsNothing(ours[log]) || !widening || widening->before.Covers(ours[log].origin.filter))
-      continue;
+    const std::optional<Widening>& latest = theirs[log].widening;
+    const Widening* widening = latest ? latest->LatestToLack(ours[log].origin.filter) : nullptr;
+    if (HoldsNothing(ours[log]) || widening == nullptr) continue;
     const Position shared = CommonPrefix(ours[log].history, ours[log].end.position,
                                          theirs[log].history, theirs[log].end.position);
     if (shared >= widening->at) continue;

@@ -130,7 +130,8 @@ Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, bool certain,
 }
 
 bool WasSent(const LogDescription& copy, BytesView key) {
-  return !copy.seed.copying && (!copy.widening || copy.widening->before.Keeps(key));
+  return !copy.seed.copying &&
+         (!copy.widening || copy.widening->LatestToLack({{Bytes(key)}}) == nullptr);
 }
 
 }  // namespace

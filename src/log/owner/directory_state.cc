@@ -150,6 +150,14 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
 
 }  // namespace
 
+const Widening* Widening::LatestToLack(const Filter& wanted) const {
+  const Widening* one = this;
+  while (one != nullptr && one->before.Covers(wanted)) {
+    one = one->earlier.empty() ? nullptr : &one->earlier.front();
+  }
+  return one;
+}
+
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   // Each of these may make the sink refuse what a lander would confirm.
   HARBOR_CHECK(!grant ||
@@ -235,13 +243,18 @@ void DirectoryState::AddTerm(const Term& term) {
   history.Add(term);
   const bool written_here = term.tags.empty();
   if (written_here && !origin.filter.prefixes.empty()) {
-    widening = {std::exchange(origin.filter, {}), term.first};
+    Widening own{std::exchange(origin.filter, {}), term.first};
+    if (widening) own.earlier.push_back(*widening);
+    widening = std::move(own);
   }
 }
 
 void DirectoryState::DropTermsAfter(Position last) {
   history.DropAfter(last);
-  if (widening && widening->at > last) origin.filter = std::exchange(widening, {})->before;
+  if (!widening || widening->at <= last) return;
+  const Widening undone = *std::exchange(widening, {});
+  origin.filter = undone.before;
+  if (!undone.earlier.empty()) widening = undone.earlier.front();
 }
 
 Applied DirectoryState::SealedEnd() const {

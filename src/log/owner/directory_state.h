@@ -76,8 +76,12 @@ struct Origin {
 // copies that it seeds.
 struct Widening {
   Filter before;
-  Position at = 0;  // The first entry that is not filtered.
-  HARBOR_FIELDS(before, at);
+  Position at = 0;                // The first entry that is not filtered.
+  std::vector<Widening> earlier;  // At most one: that which the copy had from its seed.
+
+  // The latest of these before which some keys of `wanted` were left out, or null.
+  const Widening* LatestToLack(const Filter& wanted) const;
+  HARBOR_FIELDS(before, at, earlier);
 };
 
 // What this cluster's date and a peer's rested on when they were compared.
