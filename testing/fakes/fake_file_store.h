@@ -21,6 +21,7 @@ class FakeFileStore final : public FileStore {
   bool is_writable = true;
   bool reads_fail = false;
   bool compactions_wait = false;
+  uint64_t compactions_fit_below = UINT64_MAX;  // Of the files, with the table being written.
   size_t lost_range_bytes = 0;              // If set, every table is lost, in ranges of this size.
   uint64_t failing_read = 0;                // A read's number, counted from 1.
   std::optional<uint64_t> reads_wait_from;  // A read's number, counted from 1.
@@ -31,6 +32,7 @@ class FakeFileStore final : public FileStore {
   std::function<void()> after_change = [] {};
 
   uint64_t changes = 0;
+  uint64_t refusals = 0;
   uint64_t reads = 0;
   uint64_t client_reads = 0;
   size_t waiting = 0;
@@ -117,6 +119,12 @@ class FakeFileStore final : public FileStore {
       HARBOR_CHECK(!part.empty() && part.size() <= kMaxTableExtentBytes);
       if (priority == Priority::kCompaction) {
         co_await store_.WaitWhile([&] { return store_.compactions_wait; });
+        bytes_ += part.size();
+        if (store_.compactions_fit_below != UINT64_MAX &&
+            store_.StoredBytes() + bytes_ > store_.compactions_fit_below) {
+          ++store_.refusals;
+          Fail(Fault::kNoSpace, "full");
+        }
       }
       store_.bytes_written[priority] += part.size();
       co_await store_.Change([&] { parts_.push_back(std::make_shared<Bytes>(part)); });
@@ -128,6 +136,7 @@ class FakeFileStore final : public FileStore {
    private:
     FakeFileStore& store_;
     Parts parts_;
+    uint64_t bytes_ = 0;
   };
 
   Task<> WaitWhile(std::function<bool()> held) {

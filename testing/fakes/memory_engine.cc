@@ -176,22 +176,28 @@ class MemoryEngine final : public Engine {
     const uint64_t writes = writes_;
     Manifest next = manifest_;
     next.applied = applied();
-    RowMap table = std::exchange(unflushed_, {});
+    const RowMap table = std::exchange(unflushed_, {});
     unflushed_bytes_ = 0;
-    const bool merging = next.tables.size() >= options_.max_tables;
-    if (merging) {
-      table = LiveRows();
+    const std::string name = fmt::format("{:06}.table", ++next.tables_made);
+    if (next.tables.size() >= options_.max_tables && co_await MergeIfItFits(name)) {
       next.tables.clear();
+    } else {
+      co_await WriteTable(name, table.Encode(), Priority::kFlush);
     }
-    next.tables.push_back(fmt::format("{:06}.table", ++next.tables_made));
-    co_await WriteTable(next.tables.back(), table.Encode(),
-                        merging ? Priority::kCompaction : Priority::kFlush);
+    next.tables.push_back(name);
     co_await files_.WriteSmall(kNextManifest, PackVersioned(kRowFormatVersion, next), false);
     co_await files_.Rename(kNextManifest, kManifest);
     manifest_ = std::move(next);
     co_await RemoveUnlisted();
     flushed_writes_ = writes;
     changed_.Notify();
+  }
+
+  Task<bool> MergeIfItFits(std::string name) {
+    const Result<> written =
+        co_await Try(WriteTable(std::move(name), LiveRows().Encode(), Priority::kCompaction));
+    if (!written.ok() && !written.Is(Fault::kNoSpace)) throw Error(written.error());
+    co_return written.ok();
   }
 
   RowMap LiveRows() const {

@@ -229,8 +229,6 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
 
-bool HasReserve(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kSpent); }
-
 bool HasRoomForDeletes(const Cluster& cluster) {
   return CanPlaceBelow(cluster, Fullness::kExhausted);
 }

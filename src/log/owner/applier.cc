@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/placement.h"
-
 namespace harbor {
 namespace {
 
@@ -24,17 +22,6 @@ constexpr uint64_t kCompactionHalvings = 2;
 constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
 
 Task<> Await(Future<> future) { co_await future.Get(); }
-
-// Half-done compactions can each wait for the space that the others hold. The times differ, so that
-// one gives way first.
-Task<> FailOnceStarved(const Cluster& cluster) {
-  const Duration patience = 10s + 1s * static_cast<int>(Random() % 30);
-  for (Instant fed = Now(); Now() - fed < patience;) {
-    co_await Sleep(1s);
-    if (HasReserve(cluster)) fed = Now();
-  }
-  Fail(Fault::kNoSpace, "a compaction does not fit in the disks' reserve");
-}
 
 }  // namespace
 
@@ -211,7 +198,7 @@ Task<> Applier::Settle() {
 
 Task<> Applier::Reclaim() {
   co_await SnapshotFrom(0);
-  co_await InEngine(FirstOf(engine_->Reclaim(), FailOnceStarved(context_.cluster)));
+  co_await InEngine(engine_->Reclaim());
 }
 
 Task<> Applier::Load(Rows rows) {

@@ -41,7 +41,7 @@ class Applier {
   Task<> Load(Rows rows);
   // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
   Task<> Settle();
-  // As Engine::Reclaim. If the disks' reserve stays spent, it closes the engine to undo its work.
+  // As Engine::Reclaim.
   Task<> Reclaim();
 
  private:

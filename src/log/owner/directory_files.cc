@@ -15,8 +15,14 @@ class Table final : public FileStore::TableWriter {
 
   Task<> Add(Bytes part, Priority priority) override {
     priority_ = priority;
-    parts_.push_back(co_await Store(std::move(part), 1));
-    co_await Mend();
+    const Result<> added = co_await Try(StoreAndMend(std::move(part)));
+    if (added.Is(Fault::kNoSpace)) {
+      // Others wait for this space, and the sweep may take minutes.
+      for (const Held& held : std::exchange(parts_, {})) {
+        context_.Release(held->stored.extent.holders);
+      }
+    }
+    if (!added.ok()) throw Error(added.error());
   }
 
   Task<> Finish(std::string name) override {
@@ -39,6 +45,11 @@ class Table final : public FileStore::TableWriter {
 
  private:
   using Held = std::shared_ptr<UnfinishedExtents::Entry>;
+
+  Task<> StoreAndMend(Bytes part) {
+    parts_.push_back(co_await Store(std::move(part), 1));
+    co_await Mend();
+  }
 
   Task<Held> Store(Bytes payload, uint64_t speedup) {
     const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };

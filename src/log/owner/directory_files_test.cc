@@ -163,5 +163,24 @@ TEST_F(SlowTable, IsWrittenOnceIfNoHolderLeaves) {
   }
 }
 
+// Each refused try is deleted, so the reserve need never count as spent.
+TEST_F(SlowTable, GivesItsSpaceBackIfFullDisksRefuseTheRest) {
+  for (auto& [id, node] : rig.nodes) {
+    node.machine.drive().capacity = node.machine.drive().UsedBytes() + 300 * kKiB;
+    node.member.fullness = Fullness::kFull;
+    rig.Mark(node, /*up=*/true);
+  }
+  rig.world.RunFor(2s);
+  const Bytes rest(kMiB, 'r');
+  const auto flushed = files.NewTable();
+  const Future<> flush = Start(scope, flushed->Add(rest, Priority::kFlush));
+  const Future<> merge = Start(scope, table->Add(rest, Priority::kCompaction));
+  rig.world.RunFor(20s);
+  EXPECT_TRUE(merge.ready() && rig.world.Run(Try(merge.Get())).Is(Fault::kNoSpace));
+  EXPECT_TRUE(HoldersOfTables().empty());
+  EXPECT_FALSE(flush.ready());
+  scope.Cancel();
+}
+
 }  // namespace
 }  // namespace harbor

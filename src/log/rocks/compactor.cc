@@ -1,7 +1,10 @@
 #include "log/rocks/compactor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "log/rocks/table_files.h"
 #include "log/rocks/thread_role.h"
 #include "log/rocks/tuning.h"
 
@@ -11,6 +14,7 @@ namespace {
 using Cleaning = MergePlan::Cleaning;
 
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kLongestRest = 10s;
 
 // Compaction is late from the first of each pair, and as late as can be at the second.
 constexpr std::pair<double, double> kLateLevel0Tables = {20, 56};
@@ -90,6 +94,7 @@ void Compactor::AfterFlush(Flushed flushed) {
   const std::lock_guard lock(mutex_);
   ++flushes_;
   flushed_since_cleaning_ += flushed.table_bytes;
+  plan_.NoteFlush(flushed.table_bytes);
   if (flushed.has_rows) last_flush_with_rows_ = flushes_;
   typical_row_bytes_ = flushed.typical_row_bytes;
   recent_row_bytes_ = std::max(typical_row_bytes_, recent_row_bytes_ - recent_row_bytes_ / 64);
@@ -207,15 +212,29 @@ void Compactor::StartMerge(const Merge& merge) {
     std::vector<std::string> paths;
     std::ranges::transform(merge.tables, std::back_inserter(paths), TablePath);
     ThreadCredit::Loan turn = large_merges_.Take(row_bytes);
+    const auto began = std::chrono::steady_clock::now();
     const rocksdb::Status status = db_.CompactFiles(options, paths, merge.to_level);
     turn.reset();
-    if (!status.ok()) Fail(Fault::kUnavailable, "a compaction failed: {}", status.ToString());
+    if (!status.ok()) GiveWay(status, began);
     const std::lock_guard lock(mutex_);
     --merges_;
     if (of_level0) level0_tables_merging_ = 0;
-    plan_.Finished(merge);
+    status.ok() ? plan_.Finished(merge) : plan_.FoundNoRoom(merge);
     StartWork();
   });
+}
+
+// Throws unless the merge only lacked room. It then rests, so that other logs can use the space
+// that it gave back.
+void Compactor::GiveWay(const rocksdb::Status& failure,
+                        std::chrono::steady_clock::time_point began) {
+  if (!IsLackOfRoom(failure)) {
+    Fail(Fault::kUnavailable, "a compaction failed: {}", failure.ToString());
+  }
+  spdlog::info("a compaction does not fit on the disks, and will go on in smaller steps");
+  const auto tried_for =
+      std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
+  bridge_.Pause(std::min(tried_for / 2, kLongestRest));
 }
 
 // Takes the table that was looked at longest ago, unless it is new or nothing was written since.

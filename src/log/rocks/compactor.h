@@ -14,8 +14,9 @@
 namespace harbor {
 
 // Runs one log's compactions, as its MergePlan chooses them, on threads that the node's logs share.
-// It also looks up tables' samples, to learn how much is dead. A failure breaks the bridge.
-// Thread-safe. All calls may block, and throw once the bridge is broken.
+// It also looks up tables' samples, to learn how much is dead. A failure breaks the bridge,
+// unless it is a lack of room. Thread-safe. All calls may block, and throw once the bridge is
+// broken.
 class Compactor {
  public:
   // The loop may read these.
@@ -66,6 +67,7 @@ class Compactor {
   bool MustFlushWait() const;
   void WaitWhile(std::unique_lock<std::mutex>& lock, const std::function<bool()>& condition);
 
+  void GiveWay(const rocksdb::Status& failure, std::chrono::steady_clock::time_point began);
   void EndJob();
 
   rocksdb::DB& db_;

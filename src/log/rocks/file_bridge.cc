@@ -84,7 +84,9 @@ Task<> FileBridge::Perform(std::shared_ptr<Call> call) {
     co_await call->start(*call);
     Finish(*call, Done{});
   } catch (const Error& error) {
-    if (call->kind != Kind::kRead) Break(error);
+    const bool changed_nothing = call->kind == Kind::kRead ||
+                                 (call->kind == Kind::kAddPart && error.fault() == Fault::kNoSpace);
+    if (!changed_nothing) Break(error);
     Finish(*call, Unshared(error));
   }
 }

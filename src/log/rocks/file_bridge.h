@@ -45,6 +45,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   // Tables are stored in parts of this size.
   size_t part_bytes() const { return part_bytes_; }
   TableId NewTable();
+  // After kNoSpace the table must be dropped, and other calls go on.
   void AddToTable(TableId table, Bytes part, Priority priority);
   void FinishTable(TableId table, const std::string& name);
   void AwaitRemovals();

@@ -108,7 +108,9 @@ std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,
     for (size_t i = 0; i < group.size(); ++i) {
       if (!TakeRoom(listings[i], room)) listings[i].reset();
       if (!listings[i]) unlisted.push_back(group[i]);
-      for (const Bytes& key : std::move(listings[i]).value_or(std::vector<Bytes>())) {
+      // RocksDB cuts tables only between rows, so a range delete gets one at its start. Otherwise
+      // a table of them could only be merged whole, with all that it spans.
+      for (const Bytes& key : std::move(listings[i]).value_or(std::vector{group[i]})) {
         if (!own.VisitBelow(key)) visit(key, std::nullopt, false);
       }
     }

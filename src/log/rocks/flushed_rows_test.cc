@@ -119,7 +119,9 @@ TEST_F(FlushedRowsTest, OnlyALargeHashTakesARangeDelete) {
   };
   EXPECT_EQ(VisitFlushedRows(*buffer->TakeView(), engine_->TakeSnapshot(), note),
             std::vector<Bytes>{"f\5large"});
-  EXPECT_EQ(rows, (decltype(rows){{"f\5smalla", std::nullopt}, {"f\5smallb", "new"}}));
+  EXPECT_EQ(rows,
+            (decltype(rows){
+                {"f\5large", std::nullopt}, {"f\5smalla", std::nullopt}, {"f\5smallb", "new"}}));
 }
 
 TEST_F(FlushedRowsTest, DeletedHashesBecomeFewMoreBytesThanTheBufferCountedForThem) {

@@ -1,6 +1,7 @@
 #include "log/rocks/merge_plan.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -25,14 +26,18 @@ constexpr int kLeastMoveDown = 4;
 // Tables grow with their run, up to a point, to keep the manifest short at terabytes.
 constexpr uint64_t kTablesInLargeRun = 1024;
 constexpr uint64_t kMostTableGrowth = 8;
+// Half of the least reserve that a disk keeps.
+constexpr uint64_t kTablesOnFullDisks = 4;
 
 struct Sizes {
   uint64_t bytes = 0;
   uint64_t dead_bytes = 0;
   size_t runs = 0;
+  size_t count = 0;
 
   void Add(std::span<const TreeTable> tables) {
     runs += !tables.empty();
+    count += tables.size();
     for (const TreeTable& table : tables) {
       bytes += table.bytes;
       dead_bytes += table.dead_bytes;
@@ -121,7 +126,7 @@ MergePlan::Cleaning MergePlan::cleaning() const {
 
 std::optional<Merge> MergePlan::Next(const Tree& tree) {
   HARBOR_CHECK(tree.size() == kLevels);
-  if (tree[0].empty()) drain_level0_ = false;
+  if (tree[0].empty() || IsLevel1InTheWay(tree)) drain_level0_ = false;
   if (wanted_ != Cleaning::kNone) StartCleaning(tree);
   if (wanted_ == Cleaning::kNone) {
     // Sweeps come first, or a busy level 0 could keep the runs that they need.
@@ -131,14 +136,34 @@ std::optional<Merge> MergePlan::Next(const Tree& tree) {
 }
 
 void MergePlan::Finished(const Merge& merge) {
+  if (Sweep* sweep = End(merge)) {
+    (merge.splits ? sweep->split_through : sweep->done_through) = sweep->slice_end;
+  }
+}
+
+void MergePlan::FoundNoRoom(const Merge& merge) {
+  const uint64_t half = std::min(room_, merge.input_bytes) / 2;
+  const bool tries_again = room_ >= 2 * shape_.table_bytes;
+  room_ = std::clamp(half, shape_.table_bytes, kTablesOnFullDisks * merge.table_bytes);
+  if (merge.from_level == 0) drain_level0_ = tries_again && (drain_level0_ || draining_level0_);
+  Sweep* sweep = End(merge);
+  if (sweep != nullptr && !tries_again) sweep->done_through = sweep->slice_end;
+}
+
+MergePlan::Sweep* MergePlan::End(const Merge& merge) {
   if (merge.from_level == 0) {
     level0_merges_to_.reset();
     draining_level0_ = false;
-    return;
+    return nullptr;
   }
   const auto sweep = std::ranges::find(sweeps_, merge.from_level, &Sweep::level);
   HARBOR_CHECK(sweep != sweeps_.end() && sweep->merging);
   sweep->merging = false;
+  return &*sweep;
+}
+
+void MergePlan::NoteFlush(uint64_t table_bytes) {
+  room_ += std::min(table_bytes / 4, UINT64_MAX - room_);
 }
 
 bool MergePlan::IsTaken(int level) const {
@@ -218,22 +243,36 @@ int MergePlan::OldestDue(const Tree& tree, int top, uint64_t most_bytes,
   return oldest;
 }
 
+bool MergePlan::IsLevel1InTheWay(const Tree& tree) const { return BytesOf(tree, 1) > room_; }
+
 bool MergePlan::IsLevel0Due(const Tree& tree) const {
+  if (IsLevel1InTheWay(tree)) return false;
   return tree[0].size() >= shape_.level0_tables || BytesOf(tree, 0) >= shape_.level0_bytes;
 }
 
 std::optional<Merge> MergePlan::NextOfLevel0(const Tree& tree) {
   if (level0_merges_to_ || IsTaken(1) || !(IsLevel0Due(tree) || drain_level0_)) return std::nullopt;
 
+  // The oldest come last.
+  size_t count = 0;
+  uint64_t bytes = 0;
+  for (const TreeTable& table : std::views::reverse(tree[0])) {
+    if (count > 0 && bytes + table.bytes > room_) break;
+    ++count;
+    bytes += table.bytes;
+  }
   // Runs that are small, or that would be due next, are taken along.
   const uint64_t small_bytes =
       wanted_ != Cleaning::kNone ? shape_.level0_bytes : shape_.table_bytes / 8;
-  const uint64_t most_bytes = kTablesTakenWithLevel0 * shape_.table_bytes;
+  const uint64_t most_bytes =
+      std::min(kTablesTakenWithLevel0 * shape_.table_bytes, room_ - std::min(room_, bytes));
   // A run in level 1 is rewritten in any case.
   const int oldest = std::max(OldestDue(tree, 0, most_bytes, small_bytes), tree[1].empty() ? 0 : 1);
   level0_merges_to_ = std::max(LastEmptyBelow(tree, oldest), 1);
-  draining_level0_ = std::exchange(drain_level0_, false);
-  return Merge{NumbersOf(tree[0]), 0, *level0_merges_to_, shape_.table_bytes};
+  draining_level0_ = drain_level0_;
+  if (count == tree[0].size()) drain_level0_ = false;
+  return Merge{NumbersOf(std::span(tree[0]).last(count)), 0, *level0_merges_to_, shape_.table_bytes,
+               bytes + SizesOf(tree, 1, *level0_merges_to_).bytes};
 }
 
 // The smallest goes first. New runs pile up above a sweep, so one that queued behind the long
@@ -242,6 +281,9 @@ std::optional<Merge> MergePlan::NextOfAnySweep(const Tree& tree) {
   sweeps_.remove_if([&](Sweep& sweep) { return !sweep.merging && !Advance(tree, sweep); });
   if (std::cmp_greater_equal(std::ranges::count(sweeps_, true, &Sweep::merging), threads_)) {
     return std::nullopt;
+  }
+  if (sweeps_.empty() && !IsTaken(1) && IsLevel1InTheWay(tree)) {
+    StartSweep(tree, 1, LastEmptyBelow(tree, 2), Cleaning::kNone);
   }
   Sweep* next = nullptr;
   uint64_t least_bytes = UINT64_MAX;
@@ -270,10 +312,11 @@ std::optional<Level::const_iterator> MergePlan::Advance(const Tree& tree, Sweep&
            SliceSizes(tree, {&table, 1}, sweep.level, sweep.bottom).dead_share() >=
                (in_place ? kWastefulShare : kWastefulShare / 2);
   };
-  for (; sweep.level <= sweep.bottom; ++sweep.level, sweep.done_through.reset()) {
+  for (; sweep.level <= sweep.bottom; ++sweep.level) {
     const Level& run = tree[sweep.level];
     const auto first = std::ranges::find_if(run, is_wanted);
     if (first != run.end()) return first;
+    sweep.done_through = sweep.split_through = std::nullopt;
   }
   return std::nullopt;
 }
@@ -283,10 +326,10 @@ Merge MergePlan::SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator
   auto end = first + 1;
   while (end != tree[sweep.level].end() &&
          SliceSizes(tree, {first, end + 1}, sweep.level, sweep.bottom).bytes <=
-             2 * sweep.table_bytes) {
+             std::min(2 * sweep.table_bytes, room_)) {
     ++end;
   }
-  sweep.done_through = (end - 1)->last_key;
+  sweep.slice_end = (end - 1)->last_key;
 
   // A small run's table spans too much of a large run. It stops on the way, as narrower tables.
   uint64_t most_bytes = kTablesInLargeSlice * sweep.table_bytes;
@@ -294,6 +337,7 @@ Merge MergePlan::SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator
     most_bytes = std::clamp(SizesOf(tree, 1, kLastLevel).bytes / 12,
                             kTablesInSmallSlice * sweep.table_bytes, most_bytes);
   }
+  most_bytes = std::min(most_bytes, room_);
   Slice slice({first, end});
   int to_level = sweep.level;
   for (bool has_met_run = false; to_level < sweep.bottom; ++to_level) {
@@ -307,7 +351,13 @@ Merge MergePlan::SliceFrom(const Tree& tree, Sweep& sweep, Level::const_iterator
   while (to_level < sweep.bottom && tree[to_level].empty()) {
     --to_level;
   }
-  return {NumbersOf({first, end}), sweep.level, to_level, sweep.table_bytes};
+  const Sizes sizes = SliceSizes(tree, {first, end}, sweep.level, to_level);
+  // Range deletes can keep a piece wide, so none is split again.
+  const bool is_piece = sweep.split_through && first->first_key <= *sweep.split_through;
+  if (sizes.bytes > room_ && sizes.count > 2 && !is_piece) {
+    return {{first->number}, sweep.level, sweep.level, sweep.table_bytes, first->bytes, true};
+  }
+  return {NumbersOf({first, end}), sweep.level, to_level, sweep.table_bytes, sizes.bytes};
 }
 
 }  // namespace harbor

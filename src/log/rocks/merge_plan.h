@@ -13,6 +13,9 @@ struct Merge {
   int from_level = 0;
   int to_level = 0;
   uint64_t table_bytes = 0;
+  uint64_t input_bytes = 0;
+  // It only cuts its table into pieces, each of which overlaps one table of the next run.
+  bool splits = false;
 };
 
 // Chooses a log's compactions. Runs of like size are merged, so a row is rewritten about once each
@@ -29,6 +32,11 @@ class MergePlan {
   // A merge that can start beside those not yet finished. `tree` must show all that have finished.
   std::optional<Merge> Next(const Tree& tree);
   void Finished(const Merge& merge);
+  // Instead of Finished, for one that changed nothing since the disks are full. Merges are smaller
+  // from now on. If they cannot be, the plan goes on without this one.
+  void FoundNoRoom(const Merge& merge);
+  // New tables show that there is room again, so merges grow with them.
+  void NoteFlush(uint64_t table_bytes);
 
   // Asks for a sweep of level 0 and all runs, which replaces the other sweeps.
   void Clean(Cleaning cleaning);
@@ -50,10 +58,15 @@ class MergePlan {
     uint64_t table_bytes = 0;
     Cleaning cleaning = Cleaning::kNone;
     uint64_t last_old_table = 0;
-    std::optional<Bytes> done_through;  // In `level`.
+    // These three are keys in `level`.
+    std::optional<Bytes> done_through;
+    std::optional<Bytes> split_through;
+    Bytes slice_end;
     bool merging = false;
   };
 
+  // Yields its sweep, if it has one.
+  Sweep* End(const Merge& merge);
   bool IsTaken(int level) const;
   int LastEmptyBelow(const Tree& tree, int level) const;
   bool ShouldMoveDown(const Tree& tree, int level) const;
@@ -63,6 +76,8 @@ class MergePlan {
   // The deepest level to merge with `top`, or else `top`. The runs beneath it total at most
   // `most_bytes`, and are all due while they total at most `small_bytes`.
   int OldestDue(const Tree& tree, int top, uint64_t most_bytes, uint64_t small_bytes) const;
+  // Whether level 0 would have to take along a run for which there is no room.
+  bool IsLevel1InTheWay(const Tree& tree) const;
   bool IsLevel0Due(const Tree& tree) const;
   std::optional<Merge> NextOfLevel0(const Tree& tree);
   std::optional<Merge> NextOfAnySweep(const Tree& tree);
@@ -79,6 +94,7 @@ class MergePlan {
   bool drain_level0_ = false;
   bool draining_level0_ = false;
   size_t most_runs_ = kLevels;
+  uint64_t room_ = UINT64_MAX;  // The input that a merge should keep to.
 };
 
 }  // namespace harbor

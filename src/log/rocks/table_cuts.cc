@@ -52,8 +52,9 @@ class TableCuts::Partitioner final : public rocksdb::SstPartitioner {
       ++next_;
     }
     const uint64_t bytes = request.current_output_file_size;
-    const bool at_start = next_ != passed && (bytes >= guide_->table_bytes / 2 ||
-                                              next_ - *table_start_ >= kMostTablesBeneath);
+    const bool at_start =
+        next_ != passed && (guide_->at_every_start || bytes >= guide_->table_bytes / 2 ||
+                            next_ - *table_start_ >= kMostTablesBeneath);
     if (before.size() > kLongKeyBytes) long_key_bytes_ += before.size();
     const bool full = bytes >= guide_->table_bytes * (starts.empty() ? 1 : 2) ||
                       long_key_bytes_ >= kMostLongKeyBytes;
@@ -93,7 +94,7 @@ bool TableCuts::FitsAlone(rocksdb::DB& db, BytesView key, size_t value_bytes) co
 }
 
 void TableCuts::Prepare(const Tree& tree, const Merge& merge) {
-  Guide guide{.table_bytes = merge.table_bytes};
+  Guide guide{.table_bytes = merge.table_bytes, .at_every_start = merge.splits};
   // A run that is half merged leaves some keys to the next.
   std::optional<std::pair<BytesView, BytesView>> covered;
   for (int level = merge.to_level + 1; level < kLevels; ++level) {

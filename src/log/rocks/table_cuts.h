@@ -45,6 +45,7 @@ class TableCuts final : public rocksdb::SstPartitionerFactory {
   struct Guide {
     std::vector<Bytes> starts_beneath;  // In order.
     uint64_t table_bytes = 0;
+    bool at_every_start = false;
   };
 
   std::atomic<bool> has_room_ = false;

@@ -96,6 +96,7 @@ class TableWriter final : public rocksdb::FSWritableFile {
   IOStatus Sync(const IOOptions&, IODebugContext*) override {
     if (stored_) return IOStatus::OK();
     return StatusOf([&] {
+      RequireAllParts();
       if (!part_.empty()) SendPart();
       bridge_->FinishTable(id_, name_);
       stored_ = true;
@@ -108,8 +109,16 @@ class TableWriter final : public rocksdb::FSWritableFile {
   uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_; }
 
  private:
+  // In case RocksDB overlooks an error.
+  void RequireAllParts() const {
+    if (lacks_part_) Fail(Fault::kUnavailable, "a part of {} was not stored", name_);
+  }
+
   void SendPart() {
+    RequireAllParts();
+    lacks_part_ = true;
     bridge_->AddToTable(id_, std::exchange(part_, {}), PriorityOfThread(*bridge_));
+    lacks_part_ = false;
   }
 
   const std::shared_ptr<FileBridge> bridge_;
@@ -118,6 +127,7 @@ class TableWriter final : public rocksdb::FSWritableFile {
   const FileBridge::TableId id_;
   Bytes part_;
   uint64_t size_ = 0;
+  bool lacks_part_ = false;
   bool stored_ = false;
 };
 

@@ -14,8 +14,15 @@ rocksdb::IOStatus StatusOf(Work work) {
     work();
     return rocksdb::IOStatus::OK();
   } catch (const Error& error) {
-    return rocksdb::IOStatus::IOError(error.what());
+    rocksdb::IOStatus status = rocksdb::IOStatus::IOError(error.what());
+    // RocksDB then only ends the compaction, and deletes what it wrote.
+    status.SetRetryable(error.fault() == Fault::kNoSpace);
+    return status;
   }
+}
+
+inline bool IsLackOfRoom(rocksdb::Status status) {
+  return rocksdb::status_to_io_status(std::move(status)).GetRetryable();
 }
 
 // The priority of this thread's reads and writes.

@@ -70,7 +70,8 @@ class FileStore {
   class TableWriter {
    public:
     virtual ~TableWriter() = default;
-    // Stores one extent: at most kMaxTableExtentBytes.
+    // Stores one extent: at most kMaxTableExtentBytes. A compaction's throws kNoSpace if it does
+    // not fit. The writer must then be dropped, and no file has changed.
     virtual Task<> Add(Bytes part, Priority priority) = 0;
     virtual Task<> Finish(std::string name) = 0;
   };
@@ -130,7 +131,8 @@ class Engine {
   // Under heavy writes that may take long. May be cancelled, and may run beside the other calls.
   virtual Task<> Settle() { co_return; }
 
-  // Rewrites every table, to free the space of deleted and expired rows. Otherwise as Settle.
+  // Rewrites every table, to free the space of deleted and expired rows. It leaves out those for
+  // which the disks have no room even one at a time. Otherwise as Settle.
   virtual Task<> Reclaim() { co_return; }
   // Never blocks. At least at applied().
   virtual std::shared_ptr<const Snapshot> TakeSnapshot() = 0;

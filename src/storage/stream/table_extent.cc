@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kSlowHolder = 2s;
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;
+// Replaced tables take about three seconds to leave a full disk.
+constexpr Duration kLeastWaitForRoom = 4s;
 
 // Appends one string to each holder's copy.
 Task<> AppendPaced(Cluster& cluster, Extent& extent, std::vector<Bytes> cells, Priority priority,
@@ -102,12 +104,20 @@ Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload
                                    Layout layout, WritePace pace) {
   HARBOR_CHECK(payload.size() <= kMaxTableExtentBytes);
   const auto shared = std::make_shared<const Bytes>(std::move(payload));
+  // Half-done compactions can each wait for the space that the others hold. The times differ, so
+  // that one gives way first.
+  Instant give_way = kNever;
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
     auto written = co_await Try(WriteOnce(cluster, ids, shared, priority, layout, pace));
     if (written.ok() || written.Is(Fault::kFenced)) co_return std::move(*written);
     if (pause == kFirstPause) {
       spdlog::info("log {} writes a table extent again: {}", Raw(ids.log()),
                    written.error().what());
+    }
+    if (priority == Priority::kCompaction && !HasRoom(cluster)) {
+      if (give_way == kNever)
+        give_way = Now() + kLeastWaitForRoom + 1ms * static_cast<int>(Random() % 5000);
+      if (Now() >= give_way) Fail(Fault::kNoSpace, "a compaction does not fit on the disks");
     }
     co_await Sleep(pause);
   }

@@ -13,8 +13,8 @@ constexpr size_t kMaxTableExtentBytes = 20 * kMiB;
 using WritePace = std::function<uint64_t()>;
 
 // Stores `payload` at full width, starting again on other nodes when a holder fails or is slow, and
-// waiting while there are too few. Throws only kFenced. A code that cannot have `layout` gets its
-// best.
+// waiting while there are too few. Throws only kFenced, or kNoSpace once a compaction has found the
+// disks full for some seconds. A code that cannot have `layout` gets its best.
 Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
                                    Layout layout = Layout::kLayeredCells, WritePace pace = {});
 

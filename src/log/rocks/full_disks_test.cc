@@ -1,0 +1,117 @@
+// Compaction frees the space of deleted rows, though the disks have little room for its own tables.
+
+#include "testing/fakes/rocks_fixture.h"
+
+namespace harbor {
+namespace {
+
+class FullDisks : public RocksTest {
+ protected:
+  static constexpr size_t kFlushBytes = 64 * kKiB;
+  static constexpr size_t kValueBytes = 500;
+
+  void Write(int flushes) {
+    for (; flushes > 0; --flushes) {
+      for (int row = 0; row < 64; ++row) {
+        loop_.Run(
+            engine_->Apply({Set(keys_.emplace_back(std::to_string(random_())), kValueBytes)}));
+      }
+      loop_.Run(engine_->Flush());
+    }
+  }
+
+  // Three keys in four.
+  void Delete(EffectKind kind) {
+    std::vector<Effect> deletes;
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      if (i % 4 != 0) deletes.push_back({kind, keys_[i]});
+    }
+    loop_.Run(engine_->Apply({Append(deletes)}));
+    loop_.Run(engine_->Flush());
+  }
+
+  // A compaction may use six flushes' worth of the least reserve.
+  void ExpectHalfFreed() {
+    const uint64_t full = store_.StoredBytes();
+    store_.compactions_fit_below = full + 5 * kFlushBytes;
+    store_.compactions_wait = false;
+    store_.released.Notify();
+    loop_.Run(engine_->Reclaim());
+    EXPECT_LT(store_.StoredBytes(), full / 2);
+    ExpectExactNowAndWhenReopened();
+  }
+
+  void ExpectExactNowAndWhenReopened() {
+    ExpectExact(engine_->TakeSnapshot());
+    engine_.reset();
+    ExpectExact(Open()->TakeSnapshot());
+  }
+
+  std::vector<Bytes> keys_;
+  RocksEngineFactory small_{{.buffer_bytes = kFlushBytes}};
+  std::unique_ptr<Engine> engine_ = loop_.Run(small_.Open(store_));
+};
+
+TEST_F(FullDisks, AreFreedThoughOneTableOfDeletesSpansARun) {
+  store_.compactions_wait = true;
+  Write(50);
+  store_.compactions_wait = false;
+  store_.released.Notify();
+  Write(150);
+  loop_.Run(engine_->Reclaim());
+  keys_.resize(keys_.size() * 3 / 4);
+  Delete(EffectKind::kDeleteString);
+  ExpectHalfFreed();
+}
+
+TEST_F(FullDisks, AreFreedThoughCompactionIsFarBehind) {
+  store_.compactions_wait = true;
+  Write(50);
+  Delete(EffectKind::kDeleteString);
+  ExpectHalfFreed();
+}
+
+// They have too many fields for a flush to list, and so leave range deletes.
+TEST_F(FullDisks, AreFreedOfLargeHashes) {
+  while (keys_.size() < 320) {
+    std::deque<Bytes> strings;
+    std::vector<Effect> fields(
+        300, {EffectKind::kPutField, keys_.emplace_back(std::to_string(random_()))});
+    for (Effect& field : fields) {
+      field.field = strings.emplace_back(std::to_string(random_()));
+      field.value = strings.emplace_back(RandomBytes(40));
+    }
+    loop_.Run(engine_->Apply({Append(fields)}));
+  }
+  loop_.Run(engine_->Flush());
+  loop_.Run(engine_->Reclaim());
+  keys_.resize(keys_.size() * 3 / 4);
+  Delete(EffectKind::kDeleteFields);
+  ExpectHalfFreed();
+}
+
+// These tables have several parts, so the refusal comes in the middle of one.
+TEST_F(FullDisks, KeepServingIfNoMergeFits) {
+  for (const BytesView key : {"a", "b", "c", "a", "b", "c"}) {
+    loop_.Run(engine_->Apply({Set(key, 5 * kMiB)}));
+    loop_.Run(engine_->Flush());
+  }
+  loop_.Run(engine_->Reclaim());
+  engine_.reset();
+  const uint64_t full = store_.StoredBytes();
+  store_.compactions_fit_below = full + 3 * kMiB;
+  engine_ = Open();
+  loop_.Run(engine_->Reclaim());
+  EXPECT_GT(store_.refusals, 0);
+  ExpectExact(engine_->TakeSnapshot());
+
+  // This merge writes nothing, and comes after those that do not fit.
+  loop_.Run(engine_->Apply({Append({{EffectKind::kDeleteString, "c"}})}));
+  loop_.Run(engine_->Flush());
+  loop_.Run(engine_->Reclaim());
+  EXPECT_LT(store_.StoredBytes(), full - 4 * kMiB);
+  ExpectExactNowAndWhenReopened();
+}
+
+}  // namespace
+}  // namespace harbor
