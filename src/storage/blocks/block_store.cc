@@ -68,6 +68,7 @@ Task<> Store::Load() {
   const auto logs = co_await Blocking([files = files_] { return files->ListLogs(); });
   for (const LogId log : logs) {
     resting_.Expect(log);
+    const Mutex::Guard no_removals = co_await logs_[log].removing.Lock();
     Adopt(logs_[log], co_await Blocking([files = files_, log] { return files->List({log}); }));
   }
   if (!recovered.ok()) throw Error(recovered.error());

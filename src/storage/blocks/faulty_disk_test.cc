@@ -132,5 +132,38 @@ TEST(FaultyDisk, AReadOnlyDiskServesWhatItHas) {
   EXPECT_EQ(rig.List().size(), 1);
 }
 
+void ExpectSwept(Rig& rig) {
+  for (const StoredCopy& copy : rig.List()) {
+    *rig.Ask(DeleteCopies{kEpoch, {copy.id}});
+  }
+  for (const auto& [path, file] : rig.node.drive().Files()) {
+    EXPECT_FALSE(path.ends_with(".log")) << path;
+  }
+}
+
+TEST(FaultyDisk, ADeletedCopyThatALateReplayBringsBackCanBeSwept) {
+  Rig rig;
+  CutPowerWithAppendsInTheJournal(rig);
+  sim::Drive& drive = rig.node.drive();
+  drive.capacity = drive.UsedBytes();
+  rig.Start();
+  *rig.Ask(DeleteCopies{kEpoch, {Id(2)}});
+  drive.capacity = sim::Drive::kCapacity;
+  rig.world.RunFor(2s);
+  ExpectSwept(rig);
+}
+
+TEST(FaultyDisk, ACopyThatWasToGoBeforeTheDiskCouldBeListedCanBeSwept) {
+  Rig rig;
+  *rig.Append(Id(1), 0, "abc");
+  rig.Start();
+  rig.node.drive().error_chance = 1;
+  rig.Start();
+  *rig.Ask(DeleteCopies{kEpoch, {Id(1)}});
+  rig.node.drive().error_chance = 0;
+  rig.world.RunFor(30s);
+  ExpectSwept(rig);
+}
+
 }  // namespace
 }  // namespace harbor::one_store

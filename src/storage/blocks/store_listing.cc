@@ -124,10 +124,11 @@ Task<CopyList> Store::Directories(LogId log) {
   co_return list;
 }
 
-// Takes in log and directory files that this incarnation did not write.
+// Takes in log and directory files that this incarnation did not write. Even a deleted one may
+// be there: a late replay can bring it back, and one that was not yet known is not removed.
 void Store::Adopt(KnownLog& log, const CopyFiles::Lengths& found) {
   for (const auto& [id, length] : found) {
-    if (IsTable(id) || deleted_.contains(id)) continue;
+    if (IsTable(id)) continue;
     KnownCopy& copy = log.copies[id];
     if (copy.turns > 0 || (copy.exists && length <= copy.stored)) continue;
     space_.Take(length - copy.stored);
