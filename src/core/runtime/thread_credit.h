@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 
 #include "core/runtime/balance.h"
@@ -26,17 +27,22 @@ class ThreadCredit {
   // See Balance.
   explicit ThreadCredit(size_t limit, size_t most = 0) : balance_(limit, most) {}
 
-  Loan Take(size_t bytes) {
+  // While it waits it keeps calling `check`, which may throw.
+  Loan Take(size_t bytes, const std::function<void()>& check = nullptr) {
     if (bytes < kFreeBytes) return nullptr;
     std::unique_lock lock(mutex_);
     while (RealNow() < balance_.NextLoanAt()) {
-      repaid_.wait_for(lock, std::min<Duration>(balance_.NextLoanAt() - RealNow(), 1h));
+      if (check) check();
+      const Duration most = check ? kCheckInterval : 1h;
+      repaid_.wait_for(lock, std::min<Duration>(balance_.NextLoanAt() - RealNow(), most));
     }
     balance_.Lend(bytes, RealNow());
     return Loan(this, {bytes});
   }
 
  private:
+  static constexpr Duration kCheckInterval = 20ms;
+
   static Instant RealNow() {
     const auto time = std::chrono::steady_clock::now().time_since_epoch();
     return Instant(std::chrono::duration_cast<Duration>(time));

@@ -211,7 +211,7 @@ void Compactor::StartMerge(const Merge& merge) {
   StartJob(merge.from_level <= 1 ? rocksdb::Env::HIGH : rocksdb::Env::LOW, [=, this] {
     std::vector<std::string> paths;
     std::ranges::transform(merge.tables, std::back_inserter(paths), TablePath);
-    ThreadCredit::Loan turn = large_merges_.Take(row_bytes);
+    ThreadCredit::Loan turn = bridge_.Borrow(large_merges_, row_bytes);
     const auto began = std::chrono::steady_clock::now();
     const rocksdb::Status status = db_.CompactFiles(options, paths, merge.to_level);
     turn.reset();

@@ -134,7 +134,7 @@ TEST_F(CompactorTest, MovesDownATreeThatHasSevenLevels) {
       // Each table overlaps the last, and so lands one level higher.
       for (int table = 0; table < 9; ++table) {
         const Position position = Set(std::to_string(table % 5), 1000)->last;
-        FlushWriter writer(options, gate);
+        FlushWriter writer(options, *bridge, gate);
         const Applied applied{position, static_cast<WallMs>(position)};
         ASSERT_TRUE(writer.Add(kAppliedKey, PackVersioned(kRowFormatVersion, applied)).ok());
         const Bytes key = RowKey(RowKind::kString, std::to_string(table % 5));

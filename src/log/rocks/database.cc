@@ -176,6 +176,7 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
   }
 
   static void CheckRead(const rocksdb::Status& status) {
+    LargeRowTurn::Foresee(0);
     if (!status.ok()) Fail(Fault::kUnavailable, "cannot read a table: {}", status.ToString());
   }
 
@@ -232,8 +233,8 @@ void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Sna
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
   compactor_->BeforeFlush();
-  const auto loan = gates.large_flushes.Take(largest_value);
-  FlushWriter writer(options_, gates.lone_tables);
+  const auto loan = bridge_->Borrow(gates.large_flushes, largest_value);
+  FlushWriter writer(options_, *bridge_, gates.lone_tables);
   const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
   ++stores_;
   PinOvertakenReaders();

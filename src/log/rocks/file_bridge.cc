@@ -103,7 +103,7 @@ void FileBridge::Finish(Call& call, Result<> result) {
 
 Bytes FileBridge::Read(const FileRange& range, Priority priority) {
   const bool for_client = priority == Priority::kRead;
-  const auto loan = large_reads_->Take(for_client ? range.size : 0);
+  const auto loan = Borrow(*large_reads_, for_client ? range.size : 0);
   const auto call = Begin(Kind::kRead, [=, this](Call& self) {
     if (for_client && on_client_read) on_client_read(range);
     return ReadInto(self.bytes_read, files_.Read(range.name, range.offset, range.size, priority));

@@ -64,6 +64,10 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   void Check() const;
   // Waits this long, and then checks; a failure ends the wait.
   void Pause(Duration time);
+  // Likewise, since other logs may keep the credit for long after this one has closed.
+  ThreadCredit::Loan Borrow(ThreadCredit& credit, size_t bytes) const {
+    return credit.Take(bytes, [this] { Check(); });
+  }
 
  private:
   enum class Kind { kRead, kAddPart, kChange };

@@ -16,8 +16,9 @@ std::unique_ptr<rocksdb::SstFileWriter> NewTable(const rocksdb::Options& options
 
 }  // namespace
 
-FlushWriter::FlushWriter(rocksdb::Options options, ThreadCredit& lone_tables)
-    : options_(std::move(options)), lone_tables_(lone_tables) {}
+FlushWriter::FlushWriter(rocksdb::Options options, const FileBridge& bridge,
+                         ThreadCredit& lone_tables)
+    : options_(std::move(options)), bridge_(bridge), lone_tables_(lone_tables) {}
 
 std::string FlushWriter::NextPath() { return paths_.emplace_back(IncomingTable(paths_.size())); }
 
@@ -38,7 +39,7 @@ Status FlushWriter::AddAlone(BytesView key, BytesView value) {
 
 Status FlushWriter::WriteAlone(const std::string& path, BytesView key, BytesView value) const {
   const ScopedRole role(ThreadRole::kFlusher);
-  const auto loan = lone_tables_.Take(value.size());
+  const auto loan = bridge_.Borrow(lone_tables_, value.size());
   const auto table = NewTable(options_);
   Status status = table->Open(path);
   if (status.ok()) status = table->Put(key, value);

@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "core/runtime/thread_credit.h"
+#include "log/rocks/file_bridge.h"
 #include "log/state/row_layer.h"
 
 namespace harbor {
@@ -18,7 +18,7 @@ struct FlushGates {
 // Writes the rows of one flush, in order, to one incoming table or to several that do not overlap.
 class FlushWriter {
  public:
-  FlushWriter(rocksdb::Options options, ThreadCredit& lone_tables);
+  FlushWriter(rocksdb::Options options, const FileBridge& bridge, ThreadCredit& lone_tables);
 
   // A row with no value is a delete.
   rocksdb::Status Add(BytesView key, RowLayer::Value value);
@@ -38,6 +38,7 @@ class FlushWriter {
   rocksdb::Status WriteAlone(const std::string& path, BytesView key, BytesView value) const;
 
   const rocksdb::Options options_;
+  const FileBridge& bridge_;
   ThreadCredit& lone_tables_;
   std::vector<std::string> paths_;
   uint64_t bytes_ = 0;

@@ -42,6 +42,7 @@ class RowFetcher::Fetch {
     // Here no helper is at work, and RocksDB, which cannot throw, has not been asked.
     if (met_large_row_) LargeRowTurn::Foresee(kMaxValueBytes);
     if (effort_ == Effort::kAllRows) Share(hard_, kMinHardReadsPerThread, &Fetch::ReadInTurn);
+    LargeRowTurn::Foresee(0);
     return std::move(fetched_);
   }
 

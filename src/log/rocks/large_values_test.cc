@@ -151,6 +151,39 @@ TEST_F(RocksTest, AFewFlushesOfLargeRowsGoOnBesideACompaction) {
   ExpectExact(engine->TakeSnapshot());
 }
 
+TEST_F(RocksTest, ALogClosesThoughItsMergeWaitsForAnotherLogsLargeRows) {
+  RocksEngineFactory factory({.buffer_bytes = kMaxValueBytes});
+  const std::vector runs = {Set("z", 1), Set("a", kMaxValueBytes), Set("a", kMaxValueBytes)};
+  Scope settling([](const Error&) {});
+  const auto start_merging = [&](FakeFileStore& store) {
+    auto engine = loop_.Run(factory.Open(store));
+    store.compactions_wait = true;
+    for (const auto& run : runs) {
+      loop_.Run(engine->Apply({run}));
+      loop_.Run(engine->Flush());
+    }
+    settling.Spawn(engine->Settle());
+    return engine;
+  };
+  FakeFileStore stalled_store;
+  const auto stalled = start_merging(stalled_store);
+  RunUntil([&] { return stalled_store.open_writers == 1; });
+  auto closing = start_merging(store_);
+  const auto snapshot = closing->TakeSnapshot();
+  // A slow machine may close it before its merge begins, and then only checks less.
+  loop_.Run(Pause(300ms));
+  settling.Cancel();
+  closing.reset();
+  loop_.Run(Pause(300ms));
+
+  // Reads wait for a close that is under way.
+  Scope scope;
+  const auto read = Start(
+      scope, Blocking([snapshot] { snapshot->Scan("", "", [](auto, auto) { return true; }); }));
+  RunUntil([&] { return read.ready(); });
+  EXPECT_EQ(stalled_store.open_writers, 1);
+}
+
 // The parameter says whether small rows on both sides keep the key from a table of its own.
 class OverwrittenLargeKey : public RocksTest, public testing::WithParamInterface<bool> {
  protected:

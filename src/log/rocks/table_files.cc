@@ -1,6 +1,7 @@
 #include "log/rocks/table_files.h"
 
 #include "log/rocks/thread_role.h"
+#include "log/state/large_rows.h"
 
 namespace harbor {
 namespace {
@@ -26,7 +27,7 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
     *result = Slice(scratch, 0);
     if (offset >= table_->size() || size == 0) return IOStatus::OK();
     size = std::min(size, table_->size() - offset);
-    IOStatus status = ReadInto(scratch, offset, size);
+    IOStatus status = ReadUnlessGivenUp(scratch, offset, size);
     if (status.ok()) *result = Slice(scratch, size);
     if (!status.ok()) ++failed_table_reads;
     return status;
@@ -39,6 +40,15 @@ class TableReader final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  // RocksDB's allocator cannot refuse a large block, but a read can. Half of it may be read-ahead.
+  IOStatus ReadUnlessGivenUp(char* out, uint64_t offset, size_t size) const {
+    if (!LargeRowTurn::GivesUpAt(size / 2)) {
+      IOStatus status = ReadInto(out, offset, size);
+      if (!status.ok() || !LargeRowTurn::GivesUpAt(GuessUnpackedBytes({out, size}))) return status;
+    }
+    return IOStatus::IOError("too large for a small read");
+  }
+
   IOStatus ReadInto(char* out, uint64_t offset, size_t size) const {
     if (table_->Read(offset, {out, size}, /*may_wait=*/true)) return IOStatus::OK();
     if (thread_role == ThreadRole::kPrefetcher && size > kMaxPrefetchBytes) {

@@ -207,6 +207,11 @@ std::optional<Bytes> UnpackBlock(const TableEnd& end, BytesView stored, size_t m
   return block;
 }
 
+uint64_t GuessUnpackedBytes(BytesView stored) {
+  const std::optional<uint64_t> size = TryTakeVarint(stored);
+  return size && *size == ZSTD_getFrameContentSize(stored.data(), stored.size()) ? *size : 0;
+}
+
 std::optional<BlockPlace> SeekInIndex(BytesView index, IndexFormat format, BytesView row_key) {
   const Block block(index);
   const size_t found =

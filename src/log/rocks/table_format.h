@@ -48,6 +48,8 @@ TableEnd ParseTableEnd(BytesView end, uint64_t table_size);
 
 // Checks a block by its trailer, and unpacks it. Nothing if that would take over `most_bytes`.
 std::optional<Bytes> UnpackBlock(const TableEnd& end, BytesView stored, size_t most_bytes);
+// Of the compressed block with which these bytes seem to begin, or 0. It checks nothing.
+uint64_t GuessUnpackedBytes(BytesView stored);
 
 // The only block that may have the newest version of a row, by an index.
 std::optional<BlockPlace> SeekInIndex(BytesView index, IndexFormat format, BytesView row_key);

@@ -130,6 +130,7 @@ std::optional<Bytes> RowLayer::GetOver(const Snapshot& base, BytesView row_key) 
 void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, const RowVisitor& visit,
                         const GapVisitor& gap) const {
   const RowVisitor visit_patched = [&](BytesView key, BytesView value) {
+    LargeRowTurn::Foresee(value.size());
     const Bytes patch = PatchOf(key);
     if (patch.empty()) return visit(key, value);
     Bytes patched(value);
