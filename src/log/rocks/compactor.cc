@@ -81,6 +81,9 @@ void Compactor::BeforeFlush() {
 
 bool Compactor::MustFlushWait() const {
   if (tree_[0].size() >= kMaxLevel0Tables) return true;
+  // A probe keeps the tables that it began with, and flushes of large rows soon replace them all.
+  const uint64_t beside_probe = flushes_ - probe_began_at_.value_or(flushes_);
+  if (beside_probe * typical_row_bytes_ >= kMaxRowBytesInAMerge / 4) return true;
   if (merges_ == 0 || tree_[0].size() * typical_row_bytes_ < kMaxRowBytesInAMerge) return false;
   // Flushes of large rows go on beside a merge, until the next one has its share of them.
   const auto waiting = std::ranges::count_if(
@@ -132,6 +135,8 @@ void Compactor::Reclaim() {
 // If a lookup or an ingestion is the last to let go of a table, RocksDB keeps the file until the
 // next compaction. Enabling deletions makes it look now.
 void Compactor::RemoveObsoleteTables() {
+  // While a thread is between the two calls no table goes, so flushes must not pass it.
+  const std::lock_guard lock(removing_mutex_);
   HARBOR_CHECK(db_.DisableFileDeletions().ok() && db_.EnableFileDeletions(/*force=*/false).ok());
 }
 
@@ -255,10 +260,14 @@ void Compactor::StartProbe() {
   probing_ = true;
   --probes_allowed_;
   StartJob(rocksdb::Env::HIGH, [this, table = *stalest, its_level, flush = flushes_] {
+    std::unique_lock lock(mutex_);
+    probe_began_at_ = flushes_;
+    lock.unlock();
     SampleFates fates = LookUpSamples(db_, table, its_level);
     RemoveObsoleteTables();
-    const std::lock_guard lock(mutex_);
+    lock.lock();
     probing_ = false;
+    probe_began_at_.reset();
     probes_[table.number] = {flush, std::move(fates)};
     StartWork();
   });

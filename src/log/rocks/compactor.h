@@ -79,6 +79,8 @@ class Compactor {
   const TreeListener on_tree_;
   Gauges& gauges_;
 
+  std::mutex removing_mutex_;
+
   std::mutex mutex_;
   std::condition_variable job_ended_;
   MergePlan plan_;
@@ -97,6 +99,7 @@ class Compactor {
   std::map<uint64_t, Probe> probes_;  // By table.
   uint64_t probes_allowed_ = 0;
   bool probing_ = false;
+  std::optional<uint64_t> probe_began_at_;  // In flushes, once it has a thread.
   bool may_clean_ = false;
   uint64_t snapshot_at_last_cleaning_ = 0;
   uint64_t flushed_since_cleaning_ = 0;

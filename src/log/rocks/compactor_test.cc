@@ -1,5 +1,9 @@
 #include "log/rocks/compactor.h"
 
+#include <rocksdb/utilities/stackable_db.h>
+
+#include <latch>
+
 #include "log/rocks/flush_writer.h"
 #include "log/rocks/store_file_system.h"
 #include "log/rocks/thread_role.h"
@@ -194,6 +198,79 @@ TEST_F(CompactorTest, LimitsIntakeAsMemoryFillsBehindAFlush) {
   store_.released.Notify();
   loop_.Run(engine->Flush());
   EXPECT_EQ(engine->intake_limit(), 0);
+}
+
+// The first thread to come to the chosen call loses its core there.
+struct StallingDb final : rocksdb::StackableDB {
+  using StackableDB::StackableDB;
+
+  rocksdb::Status EnableFileDeletions(bool force) override {
+    if (!stalls_samples) Stall();
+    return StackableDB::EnableFileDeletions(force);
+  }
+
+  rocksdb::Status GetPropertiesOfTablesInRange(rocksdb::ColumnFamilyHandle* family,
+                                               const rocksdb::Range* ranges, size_t count,
+                                               rocksdb::TablePropertiesCollection* found) override {
+    if (stalls_samples) Stall();
+    return StackableDB::GetPropertiesOfTablesInRange(family, ranges, count, found);
+  }
+
+  void Stall() {
+    if (!stalled.exchange(true)) released.wait();
+  }
+
+  bool stalls_samples = false;
+  std::atomic<bool> stalled = false;
+  std::latch released{1};
+};
+
+// Such a thread keeps replaced tables on the disks, so flushes must not go on piling them up.
+class StalledProbe : public RocksTest {
+ protected:
+  rocksdb::DB* OpenWithOneTable() {
+    rocksdb::Options options = TunedOptions(kMiB, 64 * kKiB, 1);
+    options.env = env_.get();
+    options.create_if_missing = true;
+    rocksdb::DB* db = nullptr;
+    HARBOR_CHECK(rocksdb::DB::Open(options, kRocksFolder, &db).ok());
+    HARBOR_CHECK(db->Put({}, kAppliedKey, "").ok() && db->CompactRange({}, nullptr, nullptr).ok());
+    return db;
+  }
+
+  void ExpectHeldUp(const std::function<void()>& call) {
+    const auto returned = std::async(std::launch::async, call);
+    EXPECT_EQ(returned.wait_for(300ms), std::future_status::timeout);
+    db_.released.count_down();
+  }
+
+  const std::unique_ptr<rocksdb::Env> env_{rocksdb::NewMemEnv(rocksdb::Env::Default())};
+  StallingDb db_{OpenWithOneTable()};
+  const std::shared_ptr<ThreadCredit> credit_ = std::make_shared<ThreadCredit>(kMiB);
+  FileBridge bridge_{store_, credit_, kMiB};
+  TableCuts cuts_;
+  Compactor::Gauges gauges_;
+  Compactor compactor_ = Compactor(
+      db_, bridge_, cuts_, *credit_, ShapeOf({}, 64 * kKiB, 1), [] { return 0; },
+      [](const auto&) {}, gauges_);
+};
+
+TEST_F(StalledProbe, HoldsUpFlushesWhileDeletionsAreOff) {
+  const auto probe = std::async(std::launch::async, [&] { compactor_.RemoveObsoleteTables(); });
+  RunUntil([&] { return db_.stalled.load(); });
+  ExpectHeldUp([&] { compactor_.AfterFlush({}); });
+}
+
+TEST_F(StalledProbe, HoldsUpOnlyFlushesOfLargeRowsWhileItReads) {
+  db_.stalls_samples = true;
+  compactor_.AfterFlush({.has_rows = true});
+  RunUntil([&] { return db_.stalled.load(); });
+  for (int flush = 0; flush < 100; ++flush) {
+    compactor_.BeforeFlush();
+    compactor_.AfterFlush({.has_rows = true, .typical_row_bytes = 64 * kKiB});
+  }
+  compactor_.AfterFlush({.has_rows = true, .typical_row_bytes = TableCuts::kLargeRowBytes});
+  ExpectHeldUp([&] { compactor_.BeforeFlush(); });
 }
 
 }  // namespace
