@@ -9,7 +9,7 @@
 **Fix** A log has two lines of reads. One that meets a large row in the first stops, and goes on from that command in the second. A table's index shows such a row before RocksDB,
 whose allocator cannot throw, is asked. Scripts cannot be stopped, so they start in the second line.
 
-A scan of a hash whose large fields are in tables [still waits](scans-of-large-fields-hold-up-small-reads.md) in the first line, since only RocksDB sees those rows.
+A scan of a hash whose large fields are in tables needed [a fix of its own](scans-of-large-fields-hold-up-small-reads.md), since only RocksDB sees those rows.
 
 **Test** `test_large_reads_hold_up_no_small_one`, with the value in the write buffer and in tables. It counts the large reads that are answered first, where the old one timed the small read.
 

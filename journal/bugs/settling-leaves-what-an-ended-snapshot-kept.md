@@ -11,7 +11,6 @@ snapshot, and kept a dead row for it.
 
 **Test** That test, which only races. It passed 300 runs of 300 with the fix.
 
-**Wrong guesses** The same test once passed its limit on the peak, 21 rows against 20, at a load of about 200 on 32 cores. That has another cause, and
-is not changed: tables that were merged away stay while a thread that has lost its core still reads them. The peak was 11 to 18 in 100 other runs.
+**Wrong guesses** The same test once passed its limit on the peak, 21 rows against 20, at a load of about 200 on 32 cores. That had [another cause](replaced-tables-pile-up-behind-a-probe.md).
 
 **Cost** A checkpoint may wait for one more merge.

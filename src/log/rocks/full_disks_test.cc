@@ -113,5 +113,22 @@ TEST_F(FullDisks, KeepServingIfNoMergeFits) {
   ExpectExactNowAndWhenReopened();
 }
 
+TEST_F(FullDisks, LeaveEverySnapshotExactWhicheverMergesAreRefused) {
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  for (int step = 0; step < 120; ++step) {
+    store_.compactions_fit_below = store_.StoredBytes() + random_() % (4 * kFlushBytes);
+    loop_.Run(engine_->Apply({ChangeHashes(8)}));
+    Write(1);
+    if (step % 30 == 10) Delete(EffectKind::kDeleteString);
+    if (step % 30 == 20) snapshots.push_back(engine_->TakeSnapshot());
+    if (step % 20 == 19) loop_.Run(engine_->Reclaim());
+  }
+  EXPECT_GT(store_.refusals, 0);
+  for (const auto& snapshot : snapshots) {
+    ExpectExact(snapshot);
+  }
+  ExpectExactNowAndWhenReopened();
+}
+
 }  // namespace
 }  // namespace harbor

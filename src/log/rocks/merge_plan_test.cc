@@ -197,5 +197,32 @@ TEST_F(CrowdedTree, ASmallRunThatNoFlushOverlapsIsMovedDownToo) {
   EXPECT_EQ(plan.Next(tree_).value().to_level, kLastLevel - 1);
 }
 
+TEST_F(CrowdedTree, OnFullDisksASweepTakesALargeRunOutOfLevel0sWay) {
+  MergePlan plan(shape_, 2);
+  AddRuns(1, 1, 20);
+  AddRuns(kLastLevel, kLastLevel, 200);
+  FillLevel0();
+  const Merge whole = plan.Next(tree_).value();
+  ASSERT_EQ(whole.from_level, 0);
+  plan.FoundNoRoom(whole);
+  const Merge slice = plan.Next(tree_).value();
+  EXPECT_EQ(slice.from_level, 1);
+  EXPECT_LE(slice.input_bytes, 4 * shape_.table_bytes);
+  EXPECT_FALSE(plan.Next(tree_));
+}
+
+TEST_F(CrowdedTree, MergesGrowAgainOnceFlushesGoOn) {
+  MergePlan plan(shape_, 2);
+  while (tree_[0].size() < 20) {
+    tree_[0].push_back({100 - tree_[0].size(), "0", "9", shape_.table_bytes});
+  }
+  plan.FoundNoRoom(plan.Next(tree_).value());
+  const Merge oldest = plan.Next(tree_).value();
+  EXPECT_EQ(oldest.tables, (std::vector<uint64_t>{84, 83, 82, 81}));
+  plan.Finished(oldest);
+  plan.NoteFlush(64 * shape_.table_bytes);
+  EXPECT_EQ(plan.Next(tree_).value().tables.size(), 20);
+}
+
 }  // namespace
 }  // namespace harbor
