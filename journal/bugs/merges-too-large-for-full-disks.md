@@ -20,5 +20,6 @@ Nine runs on real processes, with one to eight logs, then had room again after 7
 **Test** `FullDisks.*`, `SlowTable.GivesItsSpaceBackIfFullDisksRefuseTheRest`, and two of `CrowdedTree.*`.
 
 **Wrong guesses** The turn for merges of large rows, and the wait before settling. The rows had 20 kB, and nothing settled.
+The first fix let small sweeps that never fit go before the cleaning for ever; a test that refuses merges at random found that.
 
 **Cost** Small merges rewrite rows more often, for some dozens of flushes after the disks were full. A new owner learns the limit afresh. Range deletes that earlier releases flushed cannot be cut apart.

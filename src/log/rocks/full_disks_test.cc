@@ -121,6 +121,8 @@ TEST_F(FullDisks, LeaveEverySnapshotExactWhicheverMergesAreRefused) {
     Write(1);
     if (step % 30 == 10) Delete(EffectKind::kDeleteString);
     if (step % 30 == 20) snapshots.push_back(engine_->TakeSnapshot());
+    // Or level 0 might fill, and a flush wait for room that never comes.
+    if (step % 60 == 59) store_.compactions_fit_below = UINT64_MAX;
     if (step % 20 == 19) loop_.Run(engine_->Reclaim());
   }
   EXPECT_GT(store_.refusals, 0);

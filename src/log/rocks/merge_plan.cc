@@ -143,7 +143,7 @@ void MergePlan::Finished(const Merge& merge) {
 
 void MergePlan::FoundNoRoom(const Merge& merge) {
   const uint64_t half = std::min(room_, merge.input_bytes) / 2;
-  const bool tries_again = room_ >= 2 * shape_.table_bytes;
+  const bool tries_again = !IsCramped();
   room_ = std::clamp(half, shape_.table_bytes, kTablesOnFullDisks * merge.table_bytes);
   if (merge.from_level == 0) drain_level0_ = tries_again && (drain_level0_ || draining_level0_);
   Sweep* sweep = End(merge);
@@ -293,8 +293,10 @@ std::optional<Merge> MergePlan::NextOfAnySweep(const Tree& tree) {
     next = &sweep;
     least_bytes = bytes;
   }
-  // One of like size waits for those begun, and then finds their levels free.
-  if (StartSweepOfLikeRuns(tree, least_bytes / 2)) next = &sweeps_.back();
+  // One of like size waits for those begun, and then finds their levels free. So does one that
+  // may never fit, since it would go first again and again.
+  const bool may_start = sweeps_.empty() || !IsCramped();
+  if (may_start && StartSweepOfLikeRuns(tree, least_bytes / 2)) next = &sweeps_.back();
   if (next == nullptr) return std::nullopt;
   next->merging = true;
   return SliceFrom(tree, *next, Advance(tree, *next).value());

@@ -67,6 +67,8 @@ class MergePlan {
 
   // Yields its sweep, if it has one.
   Sweep* End(const Merge& merge);
+  // Whether merges are as small as they can be.
+  bool IsCramped() const { return room_ < 2 * shape_.table_bytes; }
   bool IsTaken(int level) const;
   int LastEmptyBelow(const Tree& tree, int level) const;
   bool ShouldMoveDown(const Tree& tree, int level) const;

@@ -224,5 +224,17 @@ TEST_F(CrowdedTree, MergesGrowAgainOnceFlushesGoOn) {
   EXPECT_EQ(plan.Next(tree_).value().tables.size(), 20);
 }
 
+// The runs that it passes over are due for sweeps of their own, which are smaller.
+TEST_F(CrowdedTree, CleaningGetsThroughEveryRunThoughNoMergeFits) {
+  MergePlan plan(shape_, 1);
+  AddRuns(kLastLevel - 12, kLastLevel - 1, 1);
+  AddRuns(kLastLevel, kLastLevel, 200);
+  plan.Clean(MergePlan::Cleaning::kEverySlice);
+  for (int merges = 0; plan.cleaning() != MergePlan::Cleaning::kNone; ++merges) {
+    ASSERT_LT(merges, 300);
+    plan.FoundNoRoom(plan.Next(tree_).value());
+  }
+}
+
 }  // namespace
 }  // namespace harbor
