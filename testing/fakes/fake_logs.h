@@ -106,6 +106,7 @@ class FakeLog final : public ServedLog {
     moved_.Notify();
   }
 
+  void SetDisksFull(bool full) { workspace_->SetDisksFull(full); }
   Position last() const { return store_.rows->applied().position; }
 
   Future<Position> Submit(std::shared_ptr<Job> job) override { return Add(std::move(job), false); }

@@ -90,6 +90,7 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   });
   command->on_keys(
       {call.data, args, reply, call.cursors, call.scripts, call.script_time, call.undeclared_keys});
+  call.data.CheckEntry();
 }
 
 // Pushes the reply, and returns whether it is an error.
@@ -103,7 +104,8 @@ bool CallCommand(lua_State* lua) {
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
   } catch (const Error&) {
-    // A key that cannot be read must not look like one that is missing, whatever the script does.
+    // Whatever the script does, it must not take an unreadable key for a missing one, or a refused
+    // write for one that was made.
     Meter::Of(lua).Stop(std::current_exception());
   }
   BytesView rest = text;

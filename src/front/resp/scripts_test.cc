@@ -70,6 +70,20 @@ TEST_F(ScriptsTest, AKeyThatCannotBeReadEndsItWhateverItCatches) {
   EXPECT_EQ(router.log(1).last(), 0);
 }
 
+TEST_F(ScriptsTest, AWriteToFullDisksEndsItAndItsTransaction) {
+  Ask("MSET a 0 {a}deposit 100");
+  router.log(1).SetDisksFull(true);
+  const Bytes settle =
+      "redis.pcall('INCRBY', 'a', 100) "
+      "if redis.call('GET', 'a') == '0' then return redis.error_reply('DECLINED no funds') end";
+  EXPECT_THAT(Eval(settle), StartsWith("-OOM"));
+  EXPECT_THAT(Eval("repeat redis.pcall('HSET', '{a}h', 1, 1) until redis.call('HGET', '{a}h', 1)"),
+              StartsWith("-OOM"));
+  Ask("MULTI;EVAL \"" + settle + "\" 1 a;DEL {a}deposit");
+  EXPECT_THAT(Ask("EXEC"), StartsWith("-OOM"));
+  EXPECT_EQ(Eval("return redis.call('DEL', '{a}deposit')"), ":1");
+}
+
 TEST_F(ScriptsTest, AReaderRunsThoseThatOnlyRead) {
   options.users = {{"default", HashPassword("secret"), Access::kReadOnly}};
   EXPECT_THAT(Eval("return 1"), StartsWith("-NOAUTH"));

@@ -77,14 +77,13 @@ void PendingLog::RetractHeader(BytesView key) {
 PendingLog::Mark PendingLog::SetMark() {
   // Nothing before the mark may be retracted.
   last_effect_offset_ = effects_.size();
-  return {effects_.size(), spoiled_.has_value()};
+  return {effects_.size()};
 }
 
 void PendingLog::ReturnTo(Mark mark) {
   if (effects_.size() != mark.effects_bytes || index_.has_retracted) index_ = {};
   effects_.resize(mark.effects_bytes);
   last_effect_offset_ = effects_.size();
-  if (!mark.spoiled) spoiled_.reset();
 }
 
 void PendingLog::EndEntry(WallMs time_ms) {

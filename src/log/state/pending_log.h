@@ -16,7 +16,6 @@ class PendingLog final : public Snapshot {
   // A point in the open entry.
   struct Mark {
     size_t effects_bytes;
-    bool spoiled;
   };
 
   explicit PendingLog(Applied end) : end_(end), forgotten_(end.position) {}
@@ -37,7 +36,7 @@ class PendingLog final : public Snapshot {
   void Spoil(const Error& why) { spoiled_ = spoiled_.value_or(why); }
   const std::optional<Error>& spoiled() const { return spoiled_; }
   Mark SetMark();
-  // Drops what was added since.
+  // Drops what was added since. A spoiled entry stays so.
   void ReturnTo(Mark mark);
   void EndEntry(WallMs time_ms);
   void AbandonEntry();

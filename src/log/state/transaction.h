@@ -93,6 +93,8 @@ class Transaction {
   // them and throws kInvalid. While disks are full, it drops them and throws kNoSpace if they set a
   // string or a field.
   virtual void EndEntry() = 0;
+  // Throws if EndEntry would. Reads may miss the changes of such an entry.
+  virtual void CheckEntry() const {}
   // Drops the changes since the last EndEntry.
   virtual void AbandonEntry() = 0;
   // If so, the job must start no other entry. A small command can make a large one.

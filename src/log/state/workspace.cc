@@ -220,6 +220,10 @@ class LogWorkspace final : public Workspace, private KeyReader {
     log_.EndEntry(now_ms_);
   }
 
+  void CheckEntry() const override {
+    if (const std::optional<Error>& why = log_.spoiled()) throw Error(*why);
+  }
+
   void AbandonEntry() override {
     ForgetLastHash();
     log_.AbandonEntry();
