@@ -85,7 +85,8 @@ def test_no_wait_confirms_a_key_that_the_peers_copy_lacks(init_site):
             client.call("HARBOR.WAIT", "other", "part", 0)
 
     wait_until(lambda: client.call("HARBOR.WAIT", "pay:1", 1000), "the peer")
-    assert client.pipeline([("SET", "pay:1", 1), ("WAIT", 1, 0)], key="pay:1") == ["OK", 1]
+    assert client.pipeline([("SET", "pay:1", 1), ("HARBOR.WAIT", "pay:1", 0),
+                            ("WAIT", 1, 300)], key="pay:1") == ["OK", 1, 0]
     assert_unconfirmed()
     # The copy keeps its filter until it is seeded again.
     primary.run("peer", "set", "part", "--all-keys")

@@ -28,7 +28,6 @@ uint16_t Client::UseKeys(const Command& command, Args args) {
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
   const Settings& settings = node.view().settings;
   command.ForEachKey(args, [&](BytesView key) {
-    used_keys.Add(key, settings.peers);
     // What a transaction queues may never run.
     if (!multi) node.recent_keys.Note(settings, id, RecentKeys::Hash(key));
   });

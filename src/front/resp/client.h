@@ -1,7 +1,6 @@
 #pragma once
 
 #include "front/resp/pipeline.h"
-#include "front/resp/used_keys.h"
 
 namespace harbor::resp {
 
@@ -52,7 +51,6 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
-  UsedKeys used_keys;
   // Set once the wait before the one that is starting has ended.
   Future<> earlier_wait;
   // Since when SCAN has told it of every log that left this node.

@@ -23,8 +23,6 @@ struct Call {
   Scripts& scripts;
   // What the request's scripts have taken so far. Those of a transaction share one limit.
   Duration& script_time;
-  // Set by a script that names a key which it did not declare.
-  bool& undeclared_keys;
 
   // Throws a Rejection if the key exists with another type.
   Transaction::Key Get(BytesView key, Transaction::Type type) const;

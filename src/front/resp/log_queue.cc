@@ -114,7 +114,6 @@ void LogQueue::Accept(Flight& flight) {
   if (flight.job->complete()) {
     account_.NoteAnswered(flight.work.list->bytes(), Now() - flight.work.received);
   }
-  used_undeclared_keys_ |= answers.undeclared_keys;
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
   const Settings& settings = served_->settings();
   if (answers.writes > 0 || settings.role != Role::kStandby) {

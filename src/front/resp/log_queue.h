@@ -54,7 +54,6 @@ class LogQueue {
   Position seen() const { return seen_; }
   // Whether the cluster has been a standby, or been promoted, since the first such command.
   bool UsedInFormerRole() const;
-  bool used_undeclared_keys() const { return used_undeclared_keys_; }
   size_t request_bytes() const;
   size_t reply_bytes() const;
 
@@ -114,7 +113,6 @@ class LogQueue {
   Signal answered_more_;
   Position seen_ = 0;
   std::optional<Reign> first_reign_;
-  bool used_undeclared_keys_ = false;
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

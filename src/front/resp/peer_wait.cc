@@ -16,6 +16,8 @@ bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   return watermark && *watermark >= position;
 }
 
+bool KeepsAll(const Filter& filter) { return filter.Keeps(""); }
+
 // Going back drops writes and uses their positions again. As in Redis, the connection ends.
 [[noreturn]] void RejectAfterDrop(Client& client) {
   client.outdated = true;
@@ -37,6 +39,7 @@ bool IsFromBeforeADrop(const Client& client) {
 
 // One call of WAIT. A cluster client may send it to any node, on a connection that did not make the
 // write. So it asks for all logs: for its node's own directly, and for the others through a round.
+// And since any key may be meant, it counts no filtered peer.
 class PeerCount {
  public:
   PeerCount(Client& client, int64_t wanted, Instant deadline)
@@ -45,7 +48,6 @@ class PeerCount {
         wanted_(wanted),
         deadline_(deadline),
         reign_(node_.view().settings),
-        keys_(client.used_keys),
         earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
@@ -55,8 +57,6 @@ class PeerCount {
     CheckRole();
     if (refused.Before(arrived).worst != Fate::kRan) RejectBehindRefusal();
     goal_ = client_.pipeline.Seen();
-    // Any key may be meant then.
-    if (client_.pipeline.UsedUndeclaredKeys()) keys_ = {};
     const bool has_seen = !goal_.empty();
     const std::vector<LogId> own = node_.own_logs();
     for (const LogId log : own) {
@@ -120,7 +120,7 @@ class PeerCount {
   bool Holds(const Peer& peer, const Goal& goal) const {
     return std::ranges::all_of(goal, [&](const auto& part) {
       const std::shared_ptr<ServedLog> log = node_.LastServed(part.first);
-      return log && Covers(*log, peer, part.second) && keys_.KeptBy(log->FilterAt(peer));
+      return log && Covers(*log, peer, part.second) && KeepsAll(log->FilterAt(peer));
     });
   }
 
@@ -138,12 +138,11 @@ class PeerCount {
   }
 
   int64_t CountConfirming() const {
-    const auto keeps = [this](const Filter& filter) { return keys_.KeptBy(filter); };
     return std::ranges::count_if(node_.view().settings.peers, [&](const Peer& peer) {
       if (!Holds(peer, goal_)) return false;
       const auto round = rounds_.find(peer.name);
       return round != rounds_.end() && round->second->held &&
-             std::ranges::all_of(*round->second->held, keeps);
+             std::ranges::all_of(*round->second->held, KeepsAll);
     });
   }
 
@@ -178,7 +177,6 @@ class PeerCount {
   const int64_t wanted_;
   const Instant deadline_;
   const Reign reign_;
-  UsedKeys keys_;
   const Future<> earlier_wait_;
   Goal goal_;
   std::map<std::string, std::shared_ptr<const PeerRounds::Round>> rounds_;

@@ -92,7 +92,7 @@ TEST_F(WaitTest, NoWaitConfirmsAKeyThatTheFilterDrops) {
   for (int i = 0; i < 100; ++i) {
     caller.Ask(fmt::format("SET pay:{0} 1;SET fee:{0} 1", i));
   }
-  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50;SET other 1;WAIT 1 50", "audit"), ":1 +OK :0");
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50;SET other 1;WAIT 1 50", "audit"), ":0 +OK :0");
   EXPECT_EQ(AskWithPeer(caller, "HARBOR.WAIT pay:1 audit 50;HARBOR.WAIT other 50", "audit"),
             ":1 :0");
   EXPECT_EQ(caller.Ask("HARBOR.WAIT other audit 0"),
@@ -104,7 +104,7 @@ TEST_F(WaitTest, NoWaitConfirmsAScriptsUndeclaredKeyThatTheFilterDrops) {
   FilterAudit();
   Caller& caller = Connect();
   const std::string set = R"lua(EVAL "return redis.call('SET', ARGV[1], 1)" 1 pay:{b} )lua";
-  EXPECT_EQ(AskWithPeer(caller, set + "pay:{b};WAIT 1 50", "audit"), "+OK :1");
+  EXPECT_EQ(AskWithPeer(caller, set + "pay:{b};HARBOR.WAIT pay:{b} 50", "audit"), "+OK :1");
   EXPECT_EQ(AskWithPeer(caller, set + "other:{b};WAIT 1 50", "audit"), "+OK :0");
   EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "dr"), ":1");
 }
@@ -118,8 +118,21 @@ TEST_F(WaitTest, AFilterAppliesToKeysFromBeforeItWasSet) {
     dropped.Ask(fmt::format("SET pay:{} 1", i));
   }
   FilterAudit();
-  EXPECT_EQ(AskWithPeer(kept, "WAIT 1 50", "audit"), ":1");
+  EXPECT_EQ(AskWithPeer(kept, "HARBOR.WAIT pay:1 50", "audit"), ":1");
   EXPECT_EQ(AskWithPeer(dropped, "WAIT 1 50", "audit"), ":0");
+}
+
+TEST_F(WaitTest, CountsNoFilteredPeerSinceAnotherConnectionMayHaveMadeTheWrite) {
+  FilterAudit();
+  Caller& caller = Connect();
+  caller.Ask("SET pay:1 1");
+  Connect().Ask("SET other 1");
+  EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50;WAITAOF 0 1 50", "audit"), ":0 *2 :1 :0");
+}
+
+TEST_F(WaitTest, CountsNoPeerWhoseCopyOfAnotherNodesLogIsFiltered) {
+  options.await_peer = [](LogId, std::string) -> Task<Filter> { co_return Filter{{"pay:"}}; };
+  EXPECT_EQ(AskWithPeer(Connect(), "SET pay:1 1;WAIT 1 50", "dr"), "+OK :0");
 }
 
 TEST_F(WaitTest, TheFilterOfThePeersCopyCountsAndNotTheOneAskedFor) {

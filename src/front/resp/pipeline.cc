@@ -127,11 +127,6 @@ bool Pipeline::UsedInFormerRole() const {
                              [](const auto& entry) { return entry.second.UsedInFormerRole(); });
 }
 
-bool Pipeline::UsedUndeclaredKeys() const {
-  return std::ranges::any_of(queues_,
-                             [](const auto& entry) { return entry.second.used_undeclared_keys(); });
-}
-
 size_t Pipeline::request_bytes() const {
   size_t bytes = 0;
   for (const auto& [log, queue] : queues_) {

@@ -53,8 +53,6 @@ class Pipeline {
   // Whether the cluster has been a standby since one of its commands, so that what it saw may have
   // been dropped.
   bool UsedInFormerRole() const;
-  // Whether one of its scripts has named a key that it did not declare.
-  bool UsedUndeclaredKeys() const;
   size_t request_bytes() const;
   size_t reply_bytes() const;
 

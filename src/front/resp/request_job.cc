@@ -109,8 +109,8 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
   try {
-    request.command->on_keys({transaction, args, reply, context_->cursors, context_->scripts,
-                              script_time_, answers_.undeclared_keys});
+    request.command->on_keys(
+        {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
     NoteError(rejection.what());

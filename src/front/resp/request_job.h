@@ -25,7 +25,6 @@ struct Answers {
   std::vector<size_t> failed;        // Which of them have an error.
   std::vector<size_t> refused;       // Which of them a library may send again, in order.
   std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
-  bool undeclared_keys = false;
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit

@@ -22,7 +22,6 @@ struct Run {
   const Call& call;
   std::string_view sha;
   std::string_view refusal;
-  std::vector<BytesView> declared;  // Sorted.
   std::optional<uint16_t> slot;
   // Of the replies that the script gets.
   Protocol protocol = Protocol::kResp2;
@@ -85,11 +84,7 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   if (SlotOfKeys(*command, args) != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
-  command->ForEachKey(args, [&](BytesView key) {
-    call.undeclared_keys |= !std::ranges::binary_search(run.declared, key);
-  });
-  command->on_keys(
-      {call.data, args, reply, call.cursors, call.scripts, call.script_time, call.undeclared_keys});
+  command->on_keys({call.data, args, reply, call.cursors, call.scripts, call.script_time});
   call.data.CheckEntry();
 }
 
@@ -209,8 +204,7 @@ int OpenRedisLibrary(lua_State* lua) {
 
 Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, std::string_view refusal) {
   const Args keys = CountedKeys(call.args);
-  Run run{call, sha, refusal, {keys.begin(), keys.end()}};
-  std::ranges::sort(run.declared);
+  Run run{call, sha, refusal};
   if (!keys.empty()) run.slot = SlotOf(keys[0]);
   lua_pushlightuserdata(lua, &run);
   lua_setfield(lua, LUA_REGISTRYINDEX, kRunName);
