@@ -28,6 +28,9 @@ struct Call {
   Transaction::Key Get(BytesView key, Transaction::Type type) const;
 };
 
+// Is called before each of a script's writes, and may throw to refuse it.
+using WriteCheck = void (*)();
+
 // The keys of EVAL and the like, which follow their count. Throws a Rejection if that is wrong.
 Args CountedKeys(Args args);
 
@@ -61,6 +64,8 @@ struct Command {
 
   // Whether these arguments need no reads.
   bool (*blind)(Args) = nullptr;
+  // It runs as a read only because the cluster took no writes when it arrived.
+  bool writes_on_primary = false;
   // Not queued by MULTI.
   bool steers_multi = false;
   // It has no keys, but changes the node or a connection.

@@ -36,7 +36,7 @@ RefusedWrites::Fate RefusedWrites::FateOf(std::string_view error) {
 }
 
 void RefusedWrites::Note(LogId log, const Command& command, Args args, Fate fate) {
-  if (!command.writes()) return;
+  if (!command.writes() && !command.writes_on_primary) return;
   std::pair key(log, Fingerprint(command, args));
   if (const auto tried = writes_.find(key);
       tried != writes_.end() && tried->second.before_pause > 0) {
@@ -52,8 +52,8 @@ void RefusedWrites::Note(LogId log, const Command& command, Args args, Fate fate
 
 void RefusedWrites::Note(LogId log, const RequestList& list, const RequestList::Request& request,
                          Fate fate) {
-  if (!request.writes()) return;
   if (request.multi) return Note(log, request.multi->commands, fate);
+  if (request.command == nullptr) return;
   std::vector<BytesView> scratch;
   Note(log, *request.command, list.ArgsOf(request, scratch), fate);
 }

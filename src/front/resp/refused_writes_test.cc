@@ -59,6 +59,17 @@ TEST_P(RefusedWrite, ItsRetryMakesUpForItAtOnce) {
   }
 }
 
+TEST_P(RefusedWrite, MayBeAScriptThatAStandbyRefused) {
+  const std::string script = "EVAL \"return redis.call('INCR', 'b')\" 1 b";
+  for (const std::string& write : {script, "MULTI;" + script + ";EXEC"}) {
+    router.settings().role = Role::kStandby;
+    EXPECT_THAT(caller.Ask(write), HasSubstr("-READONLY"));
+    router.settings().role = Role::kPrimary;
+    EXPECT_THAT(AskAndWait(""), kFails) << write;
+    EXPECT_THAT(AskAndWait(write + ";"), EndsWith(" :1")) << write;
+  }
+}
+
 TEST_P(RefusedWrite, DoesNotCountIfNoLibraryWouldRetryIt) {
   SendRefused("SET b 1", Fault::kNoSpace);
   EXPECT_THAT(AskAndWait("SET b 2;"), testing::MatchesRegex("-OOM .*OK :1"));

@@ -21,7 +21,7 @@ using sandbox::TextAt;
 struct Run {
   const Call& call;
   std::string_view sha;
-  std::string_view refusal;
+  WriteCheck check_write;
   std::optional<uint16_t> slot;
   // Of the replies that the script gets.
   Protocol protocol = Protocol::kResp2;
@@ -80,7 +80,7 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   if (command->on_keys == nullptr || command->keys.counted) {
     Reject("ERR This Redis command is not allowed from script");
   }
-  if (command->writes() && !run.refusal.empty()) Reject("{}", run.refusal);
+  if (command->writes()) run.check_write();
   if (SlotOfKeys(*command, args) != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
@@ -202,9 +202,9 @@ int OpenRedisLibrary(lua_State* lua) {
   return 0;
 }
 
-Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, std::string_view refusal) {
+Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, WriteCheck check_write) {
   const Args keys = CountedKeys(call.args);
-  Run run{call, sha, refusal};
+  Run run{call, sha, check_write};
   if (!keys.empty()) run.slot = SlotOf(keys[0]);
   lua_pushlightuserdata(lua, &run);
   lua_setfield(lua, LUA_REGISTRYINDEX, kRunName);

@@ -14,7 +14,7 @@ inline bool NamesScriptBySha(Args args) { return Is(args[0].substr(0, 7), "evals
 int OpenRedisLibrary(lua_State* lua);
 
 // Calls the function on the stack for an EVAL or the like, and returns its encoded reply. Raises
-// the text of an error reply instead. Unless `refusal` is empty, that error answers each write.
-Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, std::string_view refusal);
+// the text of an error reply instead.
+Bytes CallScript(lua_State* lua, std::string_view sha, const Call& call, WriteCheck check_write);
 
 }  // namespace harbor::resp

@@ -10,11 +10,15 @@ namespace {
 // Why a script may not write.
 enum Bar { kNoBar, kReadOnlyCommand, kReadOnlyUser, kStandby, kNoKeys };
 
-std::string RefusalText(Bar bar) {
-  if (bar == kReadOnlyCommand) return "ERR Write commands are not allowed from read-only scripts.";
-  if (bar == kReadOnlyUser) return "NOPERM this user has no permissions to write";
-  if (bar == kNoKeys) return "ERR a script must declare a key in the slot that it writes to";
-  return bar == kStandby ? ErrorText(Error(Fault::kReadOnly, "")) : "";
+template <Bar kBar>
+void CheckWrite() {
+  if (kBar == kReadOnlyCommand) {
+    Reject("ERR Write commands are not allowed from read-only scripts.");
+  }
+  if (kBar == kReadOnlyUser) Reject("NOPERM this user has no permissions to write");
+  if (kBar == kNoKeys) Reject("ERR a script must declare a key in the slot that it writes to");
+  // This ends its transaction too, whose other writes the log may take by now.
+  if (kBar == kStandby) Fail(Fault::kReadOnly, "the script arrived at a standby");
 }
 
 template <Bar kBar>
@@ -23,7 +27,8 @@ void Eval(const Call& call) {
                                                   : std::make_shared<const Script>(call.args[1]);
   if (!script) Reject("NOSCRIPT No matching script. Please use EVAL.");
   call.data.Attempt([&] {
-    call.scripts.Run(*script, call, RefusalText(script->no_writes ? kReadOnlyCommand : kBar));
+    call.scripts.Run(*script, call,
+                     script->no_writes ? CheckWrite<kReadOnlyCommand> : CheckWrite<kBar>);
   });
 }
 
@@ -33,7 +38,8 @@ const Command& Form() {
   static const Command kForm = {.name = "eval",
                                 .access = kBar == kNoBar ? Access::kReadWrite : Access::kReadOnly,
                                 .keys = {.counted = true},
-                                .on_keys = Eval<kBar>};
+                                .on_keys = Eval<kBar>,
+                                .writes_on_primary = kBar == kStandby};
   return kForm;
 }
 

@@ -134,7 +134,7 @@ void Scripts::Compile(const Script& script) {
   Execute(script, spent, allow, [](lua_State* /*lua*/) {});
 }
 
-void Scripts::Run(const Script& script, const Call& call, std::string_view refusal) {
+void Scripts::Run(const Script& script, const Call& call, WriteCheck check_write) {
   // Beyond the free part, a script's memory is borrowed as room for its reply would be.
   const auto allow = [&](size_t bytes) {
     if (bytes <= kFreeBytes) return;
@@ -147,7 +147,7 @@ void Scripts::Run(const Script& script, const Call& call, std::string_view refus
   };
   Bytes reply;
   Execute(script, call.script_time, allow,
-          [&](lua_State* lua) { reply = CallScript(lua, script.sha, call, refusal); });
+          [&](lua_State* lua) { reply = CallScript(lua, script.sha, call, check_write); });
   call.reply.Encoded(reply);
 }
 

@@ -40,9 +40,9 @@ class Scripts {
 
   // Throws a Rejection, and forgets the script, if it does not compile.
   void Compile(const Script& script);
-  // Runs it for an EVAL or the like. Unless `refusal` is empty, that error answers each write.
+  // Runs it for an EVAL or the like.
   // Throws as any command does, but leaves it to the caller to undo the script's changes.
-  void Run(const Script& script, const Call& call, std::string_view refusal);
+  void Run(const Script& script, const Call& call, WriteCheck check_write);
 
  private:
   using Recent = std::list<std::shared_ptr<const Script>>;

@@ -109,6 +109,26 @@ TEST_F(ScriptsTest, AStandbyRunsOneThatWasHeldThroughAHandoff) {
   EXPECT_EQ(caller().Replies(), ":0");
 }
 
+TEST_F(ScriptsTest, ATransactionThatSpansAPromotionDoesNotCommitWithoutIt) {
+  for (const std::string call : {"call", "pcall"}) {
+    router.settings().role = Role::kStandby;
+    Ask("MULTI;EVAL \"redis." + call + "('DECR', 'a')\" 1 a");
+    router.settings().role = Role::kPrimary;
+    EXPECT_THAT(Ask("INCR {a}b;EXEC"), StartsWith("+QUEUED -READONLY"));
+  }
+  EXPECT_EQ(router.log(1).last(), 0);
+}
+
+TEST_F(ScriptsTest, NorDoesOneThatIsHeldThroughAPromotion) {
+  router.settings().role = Role::kStandby;
+  router.Close(1);
+  caller().Ask("MULTI;INCR {a}b;EVAL \"redis.call('DECR', 'a')\" 1 a;EXEC");
+  router.settings().role = Role::kPrimary;
+  router.Open(1);
+  EXPECT_THAT(caller().Replies(), StartsWith("-READONLY"));
+  EXPECT_EQ(router.log(1).last(), 0);
+}
+
 TEST_F(ScriptsTest, AMapHasAsManyPairsAsItSaysThoughTheCollectorEmptiesIt) {
   for (int garbage = 10'000; garbage < 1'000'000; garbage += 50'000) {
     const std::string reply = Eval(
