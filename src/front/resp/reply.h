@@ -17,6 +17,12 @@ class Rejection : public std::runtime_error {
   bool redirects() const { return BytesView(what()).starts_with("MOVED "); }
 };
 
+// One of Harbor's own limits. No script can catch it, and it fails a whole transaction.
+class OverLimit : public Rejection {
+ public:
+  using Rejection::Rejection;
+};
+
 template <class... Args>
 [[noreturn]] void Reject(fmt::format_string<Args...> format, Args&&... args) {
   throw Rejection(fmt::format(format, std::forward<Args>(args)...));

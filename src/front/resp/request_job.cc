@@ -69,6 +69,9 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     undo();
     request.Refuse(ErrorText(error), reply);
     NoteError(ErrorText(error));
+  } catch (const OverLimit& limit) {
+    undo();
+    reply.Error(limit.what());
   } catch (const NeedsThread&) {
     undo();
     throw;
@@ -111,6 +114,8 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   try {
     request.command->on_keys(
         {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
+  } catch (const OverLimit&) {
+    throw;
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());
     NoteError(rejection.what());

@@ -84,6 +84,34 @@ TEST_F(ScriptsTest, AWriteToFullDisksEndsItAndItsTransaction) {
   EXPECT_EQ(Eval("return redis.call('DEL', '{a}deposit')"), ":1");
 }
 
+TEST_F(ScriptsTest, ALimitCannotBeCaughtAndFailsTheWholeTransaction) {
+  for (const Bytes field : {"f", "g", "h"}) {
+    caller().SendBytes(Encode({"HSET", "{a}large", field, Bytes(11 * kMiB, 'v')}));
+  }
+  ASSERT_EQ(caller().Replies(), ":1 :1 :1");
+  const auto expect_nothing_done = [this](const std::vector<Bytes>& command) {
+    Ask("MULTI;INCR {a}before");
+    caller().SendBytes(Encode(command));
+    EXPECT_THAT(Ask("INCR {a}after;EXEC"), MatchesRegex(".QUEUED .QUEUED -ERR [a-z].*limit.*"));
+    EXPECT_EQ(router.log(1).last(), 3);
+  };
+  const auto in_script = [](std::vector<Bytes> words) {
+    words.insert(words.begin(), {"EVAL", "pcall(redis.pcall, unpack(ARGV))", "1", "a"});
+    return words;
+  };
+  const Bytes long_name = "{a}" + Bytes(kMaxKeyBytes, 'n');
+  const std::vector<Bytes> commands[] = {{"RENAME", "{a}large", "a"},
+                                         {"SETRANGE", "a", std::to_string(kMaxValueBytes), "x"},
+                                         {"HSET", "a", long_name, "1"},
+                                         {"HSCAN", "{a}large", "0", "MATCH", long_name}};
+  for (const std::vector<Bytes>& command : commands) {
+    SCOPED_TRACE(command[0]);
+    expect_nothing_done(command);
+    expect_nothing_done(in_script(command));
+  }
+  expect_nothing_done(in_script({"SET", long_name, "1"}));
+}
+
 TEST_F(ScriptsTest, AReaderRunsThoseThatOnlyRead) {
   options.users = {{"default", HashPassword("secret"), Access::kReadOnly}};
   EXPECT_THAT(Eval("return 1"), StartsWith("-NOAUTH"));
