@@ -10,8 +10,9 @@ struct AwaitWatermark {
   static constexpr std::string_view kMethod = "log.await_watermark";
   struct Reply {
     Position goal = 0;
-    std::optional<Filter> held;  // Once the peer has reached the goal.
-    HARBOR_FIELDS(goal, held);
+    std::optional<Filter> held;     // Once the peer has reached the goal.
+    uint64_t settings_version = 0;  // The latest that the owner knows.
+    HARBOR_FIELDS(goal, held, settings_version);
   };
 
   LogId log{};
@@ -34,6 +35,7 @@ Task<AwaitWatermark::Reply> Answer(LogRouter& logs, AwaitWatermark request) {
     }
     co_await log->watermark_moved().Wait(deadline);
   }
+  reply.settings_version = std::max(logs.view().settings.version, log->settings().version);
   co_return reply;
 }
 
@@ -49,7 +51,9 @@ Task<Filter> AwaitPeerCatchUp(Cluster& cluster, LogId log, std::string peer) {
   while (true) {
     const NodeId owner = cluster.view().OwnerOf(log).node;
     auto reply = co_await Try(cluster.Call(owner, request, {Priority::kRead, 2 * kPoll}));
-    if (reply.ok() && reply->held) co_return *reply->held;
+    if (reply.ok() && reply->held && reply->settings_version <= cluster.settings().version) {
+      co_return *reply->held;
+    }
     if (reply.ok()) request.goal = reply->goal;
     co_await Sleep(kRetryPause);
   }

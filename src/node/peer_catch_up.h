@@ -10,7 +10,8 @@ namespace harbor {
 void ServePeerCatchUp(RpcServer& server, LogRouter& logs);
 
 // Returns once the peer holds all that the log held at the call, through any handoff. Yields the
-// keys that the peer keeps. It never gives up.
+// keys that the peer keeps. It never gives up. By then this node's settings are as new as the
+// owner's, so they show if the log has dropped writes.
 Task<Filter> AwaitPeerCatchUp(Cluster& cluster, LogId log, std::string peer);
 
 }  // namespace harbor

@@ -105,7 +105,6 @@ TEST_F(CommandsTest, WaitRemembersWhatWasCoveredBeforeALogMoved) {
   router.log(1).SetWatermark("dr", 1);
   EXPECT_EQ(caller.Replies(), ":1");
   EXPECT_THAT(uncovered.Replies(), StartsWith("-UNBLOCKED log 0 moved"));
-  EXPECT_THAT(uncovered.Ask("WAIT 1 0"), StartsWith("-UNBLOCKED"));
 }
 
 TEST_F(CommandsTest, WaitDoesNotTrustAWatermarkFromBeforeARewind) {

@@ -86,8 +86,7 @@ class Node {
 
   std::vector<LogId> own_logs_;
   std::optional<Instant> last_loss_;
-  // Without these, one old write to a log that has since left would fail every later WAIT on its
-  // connection.
+  // For a WAIT that a log leaves behind, or that cannot take its new owner's word.
   std::map<LogId, std::shared_ptr<ServedLog>> last_served_;
   Scope scope_;
 };

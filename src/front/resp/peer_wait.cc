@@ -64,6 +64,7 @@ class PeerCount {
         if (!co_await AwaitNews()) co_return 0;
       }
     }
+    LeaveMovedLogsToRounds();
     CheckRole();
     // A deposed cluster's logs may have gone back to before the write that the caller means.
     if (!has_seen && node_.view().settings.role != Role::kPrimary) co_return co_await CountNobody();
@@ -94,6 +95,13 @@ class PeerCount {
       goal_[log] = std::max(goal_[log], served->committed());
     }
     return true;
+  }
+
+  // Their watermarks here stand still, and their new owners have all that was committed here.
+  void LeaveMovedLogsToRounds() {
+    for (const auto& [log, position] : std::exchange(goal_, {})) {
+      (node_.RouteOf(log).here ? goal_ : left_to_rounds_)[log] = position;
+    }
   }
 
   bool AddNewEntryToGoal() {
@@ -159,10 +167,11 @@ class PeerCount {
     }
   }
 
-  void CheckRole() const {
-    if (IsFromBeforeADrop(client_) || reign_.EndedBy(node_.view().settings)) {
-      RejectAfterDrop(client_);
-    }
+  void CheckRole() {
+    const Settings& settings = node_.view().settings;
+    if (IsFromBeforeADrop(client_) || reign_.EndedBy(settings)) RejectAfterDrop(client_);
+    // Once deposed, a new owner may have gone back to before what was committed here.
+    if (settings.role != Role::kPrimary) goal_.merge(left_to_rounds_);
   }
 
   // False at the deadline.
@@ -179,6 +188,7 @@ class PeerCount {
   const Reign reign_;
   const Future<> earlier_wait_;
   Goal goal_;
+  Goal left_to_rounds_;
   std::map<std::string, std::shared_ptr<const PeerRounds::Round>> rounds_;
 };
 

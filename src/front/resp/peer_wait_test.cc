@@ -303,5 +303,45 @@ TEST_F(WaitTest, CountsNoPeerThatLacksAnotherNodesLogEvenOnceDeposed) {
   EXPECT_EQ(AskWithPeer(caller, "WAIT 1 50", "dr"), ":0");
 }
 
+// The log of the caller's write has left this node before a peer held it.
+class WaitAfterHandoff : public SessionTest {
+ protected:
+  void SetUp() override {
+    options.await_peer = [this](LogId, const std::string&) { return new_owner.Get(); };
+    caller = &Connect();
+    caller->Ask("SET b 1");
+    router.Close(0);
+    router.SetOwner(0, "there");
+    caller->Send("WAIT 1 0");
+    router.log(1).SetWatermark("dr", router.log(1).last());
+    ASSERT_EQ(caller->Replies(), "");
+  }
+
+  std::string OnceTheNewOwnerConfirms() {
+    new_owner.Set(Filter{});
+    return caller->Replies();
+  }
+
+  Future<Filter> new_owner;
+  Caller* caller = nullptr;
+};
+
+TEST_F(WaitAfterHandoff, TakesTheNewOwnersWord) { EXPECT_EQ(OnceTheNewOwnerConfirms(), ":1"); }
+
+TEST_F(WaitAfterHandoff, DoesNotOnceDeposedSinceTheLogMayHaveGoneBack) {
+  router.settings().role = Role::kDeposed;
+  EXPECT_THAT(OnceTheNewOwnerConfirms(), StartsWith("-UNBLOCKED"));
+}
+
+TEST_F(WaitAfterHandoff, DoesNotAfterAPromotion) {
+  ++router.settings().era;
+  EXPECT_THAT(OnceTheNewOwnerConfirms(), StartsWith("-UNBLOCKED"));
+}
+
+TEST_F(WaitAfterHandoff, DoesNotAfterARejoin) {
+  ++router.settings().demotions;
+  EXPECT_THAT(OnceTheNewOwnerConfirms(), StartsWith("-UNBLOCKED"));
+}
+
 }  // namespace
 }  // namespace harbor::resp
