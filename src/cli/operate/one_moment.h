@@ -2,8 +2,8 @@
 
 // Finds the latest moment through which a copy has every log.
 //
-// Steady times compare only within one reign, and on one side of a boot that took them back. So the
-// moment lies in the earliest such stretch in which any log ends.
+// Steady times compare only within one reign, and between two boots. So the moment lies in the
+// latest such stretch in which every log has entries.
 
 #include "cli/operate/site.h"
 
@@ -17,7 +17,8 @@ struct Moment {
 };
 
 // `logs` are all of the site's. `chosen_ms`, unless 0, is the steady time that an interrupted run
-// found. Throws kNotFound if a log is trimmed past the moment.
+// found. Throws kNotFound if a log is trimmed past the moment, and kRefused if nothing tells two
+// boots apart.
 Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, WallMs chosen_ms);
 
 }  // namespace harbor

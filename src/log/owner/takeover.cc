@@ -211,7 +211,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
       .stamp = settings.followed.stamp,
       .lead_ms = times.era == settings.era ? times.lead_ms : times.LeadIn(settings.clock_steps_ms),
       .clock_steps_ms = settings.clock_steps_ms,
-      .base = times.base};
+      // Another cluster's base is ordered by the revisions of another etcd.
+      .base = times.era == settings.era ? times.base : TimeBase{}};
 }
 
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/members/placement.h"
+#include "log/owner/step_back.h"
 #include "log/owner/takeover.h"
 
 namespace harbor {
@@ -146,9 +147,19 @@ Task<> Trimmer::TakeCheckpoint() {
 }
 
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
-  return directory_.state().settings.role != Role::kStandby ||
-         checkpoint.high.time_ms < context_.cluster.view().complete_ms +
-                                       directory_.state().history.TimesAt(entries_.last()).lead_ms;
+  const DirectoryState& state = directory_.state();
+  if (state.settings.role != Role::kStandby) return true;
+  const WallMs complete_ms = context_.cluster.view().complete_ms;
+  const Term* before = &state.history.TimesAt(checkpoint.high.position);
+  WallMs steady_ms = checkpoint.high.time_ms - before->lead_ms;
+  for (const Term& term : state.history.terms) {
+    if (term.first <= checkpoint.high.position || term.first > entries_.last()) continue;
+    // Otherwise a boot with slow clocks would stop trimming until they had made up for it.
+    const bool may_be_passed = complete_ms + TimeBase::kSlackMs >= term.base.taken_ms;
+    if (may_be_passed) steady_ms -= LongestStepBackMs(*before, term);
+    before = &term;
+  }
+  return steady_ms < complete_ms;
 }
 
 Task<> Trimmer::Trim(Keep keep) {
