@@ -6,7 +6,7 @@
 
 **Cause** Commands that check a limit themselves reported it as any error of one command.
 
-**Fix** They throw `OverLimit`, which ends the script and the transaction. That includes the limits of a script's undeclared key and of a pattern.
+**Fix** They throw `Abort`, which ends the script and the transaction. That includes the limits of a script's undeclared key and of a pattern.
 
 **Test** `ScriptsTest.ALimitCannotBeCaughtAndFailsTheWholeTransaction`.
 

@@ -98,7 +98,7 @@ bool GlobMatches(BytesView pattern, BytesView text) {
 }
 
 BytesView PatternArg(BytesView pattern) {
-  if (pattern.size() > kMaxPatternBytes) throw OverLimit("ERR pattern exceeds the limit of 1 KiB");
+  if (pattern.size() > kMaxPatternBytes) throw Abort("ERR pattern exceeds the limit of 1 KiB");
   return pattern;
 }
 

@@ -16,7 +16,7 @@ void Client::Reset() {
 std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
   std::optional<uint16_t> slot;
   command.ForEachKey(args, [&](BytesView key) {
-    if (key.size() > kMaxKeyBytes) throw OverLimit("ERR key exceeds the limit of 64 KiB");
+    if (key.size() > kMaxKeyBytes) throw Abort("ERR key exceeds the limit of 64 KiB");
     const uint16_t own = SlotOf(key);
     if (slot && slot != own) RejectCrossSlot();
     slot = own;

@@ -27,7 +27,7 @@ class Hash {
 };
 
 BytesView NewField(BytesView field) {
-  if (field.size() > kMaxFieldBytes) throw OverLimit("ERR field exceeds the limit of 64 KiB");
+  if (field.size() > kMaxFieldBytes) throw Abort("ERR field exceeds the limit of 64 KiB");
   return field;
 }
 

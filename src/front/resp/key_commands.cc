@@ -32,9 +32,9 @@ void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms)
     return bytes <= kMaxEntryBytes && fields.size() <= kMostFields;
   });
   if (fields.size() > kMostFields) {
-    throw OverLimit("ERR hash exceeds the limit of 524288 fields for RENAME");
+    throw Abort("ERR hash exceeds the limit of 524288 fields for RENAME");
   }
-  if (bytes > kMaxEntryBytes) throw OverLimit("ERR hash exceeds the limit of 32 MiB for an entry");
+  if (bytes > kMaxEntryBytes) throw Abort("ERR hash exceeds the limit of 32 MiB for an entry");
   call.data.Delete(to);
   for (const auto& [field, value] : fields) {
     call.data.SetField(to, field, value);

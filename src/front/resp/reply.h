@@ -17,8 +17,9 @@ class Rejection : public std::runtime_error {
   bool redirects() const { return BytesView(what()).starts_with("MOVED "); }
 };
 
-// One of Harbor's own limits. No script can catch it, and it fails a whole transaction.
-class OverLimit : public Rejection {
+// For one of Harbor's own limits, or a script that the node lacks. No script can catch it, and it
+// fails a whole transaction.
+class Abort : public Rejection {
  public:
   using Rejection::Rejection;
 };

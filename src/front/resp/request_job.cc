@@ -69,9 +69,10 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     undo();
     request.Refuse(ErrorText(error), reply);
     NoteError(ErrorText(error));
-  } catch (const OverLimit& limit) {
+  } catch (const Abort& abort) {
     undo();
-    reply.Error(limit.what());
+    reply.Error(abort.what());
+    NoteError(abort.what());
   } catch (const NeedsThread&) {
     undo();
     throw;
@@ -114,7 +115,7 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   try {
     request.command->on_keys(
         {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
-  } catch (const OverLimit&) {
+  } catch (const Abort&) {
     throw;
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());

@@ -96,7 +96,7 @@ bool CallCommand(lua_State* lua) {
   Reply reply(text, run.protocol, &room);
   try {
     RunCommand(run, CommandWords(lua), reply);
-  } catch (const OverLimit&) {
+  } catch (const Abort&) {
     Meter::Of(lua).Stop(std::current_exception());
   } catch (const Rejection& rejection) {
     reply.Error(rejection.what());

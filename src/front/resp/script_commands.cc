@@ -25,7 +25,7 @@ template <Bar kBar>
 void Eval(const Call& call) {
   const auto script = NamesScriptBySha(call.args) ? call.scripts.Find(call.args[1])
                                                   : std::make_shared<const Script>(call.args[1]);
-  if (!script) Reject("NOSCRIPT No matching script. Please use EVAL.");
+  if (!script) throw Abort("NOSCRIPT No matching script. Please use EVAL.");
   call.data.Attempt([&] {
     call.scripts.Run(*script, call,
                      script->no_writes ? CheckWrite<kReadOnlyCommand> : CheckWrite<kBar>);

@@ -157,6 +157,12 @@ TEST_F(ScriptsTest, NorDoesOneThatIsHeldThroughAPromotion) {
   EXPECT_EQ(router.log(1).last(), 0);
 }
 
+TEST_F(ScriptsTest, NorDoesOneWhoseScriptTheNodeDoesNotKnow) {
+  Ask("MULTI;INCR {a}b;EVALSHA " + Bytes(40, '0') + " 1 a");
+  EXPECT_THAT(Ask("EXEC"), StartsWith("-NOSCRIPT"));
+  EXPECT_EQ(router.log(1).last(), 0);
+}
+
 TEST_F(ScriptsTest, AMapHasAsManyPairsAsItSaysThoughTheCollectorEmptiesIt) {
   for (int garbage = 10'000; garbage < 1'000'000; garbage += 50'000) {
     const std::string reply = Eval(

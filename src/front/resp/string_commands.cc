@@ -190,7 +190,7 @@ void SetNew(const Call& call) { call.reply.Integer(SetPairs(call, /*only_new=*/t
 // Writes `part` at `offset`, padding with zeros, and answers the new length.
 void Overwrite(const Call& call, Key key, size_t offset, BytesView part) {
   if (offset + part.size() > kMaxValueBytes) {
-    throw OverLimit("ERR string would exceed the limit of 16 MiB for a value");
+    throw Abort("ERR string would exceed the limit of 16 MiB for a value");
   }
   const size_t size = std::max(key.value.size(), offset + part.size());
   call.data.SetRange(call.args[1], std::move(key), offset, part);
