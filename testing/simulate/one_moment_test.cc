@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "log/owner/takeover.h"
@@ -16,8 +17,7 @@ class NoExport final : public Export {
 };
 
 // Writes go to two logs in turn, so a moment keeps some first ones of them all.
-class OneMoment : public testing::Test {
- protected:
+struct WritesInTurn {
   static Plan TwoLogs() {
     Plan plan = MakePlan(Topology::kFanOut);
     plan.logs = 2;
@@ -27,17 +27,17 @@ class OneMoment : public testing::Test {
 
   void WriteInTurn(Site& site, int rounds) {
     for (int round = 0; round < rounds; ++round) {
-      for (const LogId log : scenario_.logs()) {
-        writes_.emplace_back(log, AwaitAnswer(scenario_, site, log, Clients::Request::kBlindWrite));
-        scenario_.RunFor(100ms);
+      for (const LogId log : scenario.logs()) {
+        writes.emplace_back(log, AwaitAnswer(scenario, site, log, Clients::Request::kBlindWrite));
+        scenario.RunFor(100ms);
       }
     }
   }
 
   void HoldBackLog1FromFar() {
-    scenario_.RunFor(500ms);
-    all_held_ = writes_.size();
-    scenario_.intercept = [](const Scenario::Message& message) {
+    scenario.RunFor(500ms);
+    all_held = writes.size();
+    scenario.intercept = [](const Scenario::Message& message) {
       return Scenario::Fate{.lost = message.to.site == "far" && LogShippedBy(message) == LogId{1}};
     };
   }
@@ -51,41 +51,41 @@ class OneMoment : public testing::Test {
       }
       node.machine.Crash();
     }
-    if (outage > 0s) scenario_.RunFor(outage);
+    if (outage > 0s) scenario.RunFor(outage);
     site.BootStopped();
-    scenario_.RunFor(3s);
+    scenario.RunFor(3s);
   }
 
   // As machines do whose clocks have no battery.
-  void BootToTheSameDate() { BootWithSkew(scenario_.primary(), began_ - Now() - 1h); }
+  void BootToTheSameDate() { BootWithSkew(scenario.primary(), began - Now() - 1h); }
 
   // The outage is doubted until the links heal.
   void BootWithLinksDown(Duration outage) {
-    scenario_.world().fabric().Cut("primary", "dr");
-    scenario_.world().fabric().Cut("primary", "far");
-    BootWithSkew(scenario_.primary(), 0s, outage);
+    scenario.world().fabric().Cut("primary", "dr");
+    scenario.world().fabric().Cut("primary", "far");
+    BootWithSkew(scenario.primary(), 0s, outage);
   }
 
   void HealLinks() {
-    scenario_.world().fabric().Heal();
-    scenario_.RunFor(10s);
+    scenario.world().fabric().Heal();
+    scenario.RunFor(10s);
   }
 
-  void TrimLog0OfFar() { scenario_.Checkpoint(scenario_.site("far")); }
+  void TrimLog0OfFar() { scenario.Checkpoint(scenario.site("far")); }
 
   // A batch ends with its term, so new owners give shipping a place to stop.
   void WriteInNewTerms() {
-    Site& site = scenario_.primary();
+    Site& site = scenario.primary();
     for (Node& node : site.nodes()) {
       node.machine.Crash();
       site.Boot(node);
-      scenario_.RunFor(2s);
+      scenario.RunFor(2s);
     }
-    WriteInTurn(scenario_.primary(), 10);
+    WriteInTurn(scenario.primary(), 10);
   }
 
   void ShipToFarOnlyTermsBegunBy(Position in_log0, Position in_log1) {
-    scenario_.intercept = [=](const Scenario::Message& message) {
+    scenario.intercept = [=](const Scenario::Message& message) {
       if (message.to.site != "far" || !LogShippedBy(message)) return Scenario::Fate{};
       const auto batch = Unpack<Batch>(message.request);
       return Scenario::Fate{.lost = batch.term.first >
@@ -95,110 +95,112 @@ class OneMoment : public testing::Test {
 
   // Log 0 gets a checkpoint later in the stretch, and then the end of the doubt.
   void LeaveLog1OfFarInADoubtedStretch() {
-    WriteInTurn(scenario_.primary(), 5);
+    WriteInTurn(scenario.primary(), 5);
     BootWithLinksDown(60s);
-    WriteInTurn(scenario_.primary(), 10);
-    all_held_ = writes_.size();
-    const Position in_log1 = writes_.back().second;
+    WriteInTurn(scenario.primary(), 10);
+    all_held = writes.size();
+    const Position in_log1 = writes.back().second;
     WriteInNewTerms();
-    ShipToFarOnlyTermsBegunBy(writes_[writes_.size() - 2].second, in_log1);
+    ShipToFarOnlyTermsBegunBy(writes[writes.size() - 2].second, in_log1);
     HealLinks();
     TrimLog0OfFar();
     ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
-    WriteInTurn(scenario_.primary(), 1);
-    scenario_.AwaitWatermark(writes_[writes_.size() - 2].second, "far");
+    WriteInTurn(scenario.primary(), 1);
+    scenario.AwaitWatermark(writes[writes.size() - 2].second, "far");
   }
 
   Result<Promotion> PlanForFar() {
-    scenario_.RunFor(2s);
-    Site& far = scenario_.site("far");
+    scenario.RunFor(2s);
+    Site& far = scenario.site("far");
     harbor::Site console(far.name(), far.admin().network(), far.admin().meta());
     NoExport out;
-    return scenario_.Attempt(Promote(console, {.dry_run = true, .consistent = &out}));
+    return scenario.Attempt(Promote(console, {.dry_run = true, .consistent = &out}));
   }
 
   void ExpectFarToKeepJustWhatBothLogsHold() {
     Result<Promotion> plan = PlanForFar();
     ASSERT_TRUE(plan.ok()) << plan.error().what();
-    ASSERT_GE(plan->logs[0].end.position, writes_[writes_.size() - 2].second);
+    ASSERT_GE(plan->logs[0].end.position, writes[writes.size() - 2].second);
     std::vector<bool> kept;
-    for (const auto& [log, position] : writes_) {
+    for (const auto& [log, position] : writes) {
       kept.push_back(position <= plan->logs[Raw(log)].kept);
     }
     EXPECT_TRUE(std::ranges::is_sorted(kept, std::greater())) << testing::PrintToString(kept);
-    EXPECT_GE(std::ranges::count(kept, true), all_held_ - 1);
+    EXPECT_GE(std::ranges::count(kept, true), all_held - 1);
   }
 
-  Scenario scenario_{TwoLogs()};
-  std::vector<std::pair<LogId, Position>> writes_;
-  size_t all_held_ = 0;
-  const Instant began_ = Now();
+  Scenario scenario{TwoLogs()};
+  std::vector<std::pair<LogId, Position>> writes;
+  size_t all_held = 0;
+  const Instant began = Now();
 };
 
+class OneMoment : public testing::Test, public WritesInTurn {};
+
 TEST_F(OneMoment, LiesBeforeABootThatOnlyOneLogHasPassed) {
-  WriteInTurn(scenario_.primary(), 150);
+  WriteInTurn(scenario.primary(), 150);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
-  BootWithSkew(scenario_.primary(), -25s);
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesAfterABootThatEveryLogHasPassed) {
-  WriteInTurn(scenario_.primary(), 150);
-  BootWithSkew(scenario_.primary(), -25s);
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 150);
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesBetweenTwoBootsWithSlowClocks) {
-  WriteInTurn(scenario_.primary(), 5);
-  BootWithSkew(scenario_.primary(), -60s);
-  WriteInTurn(scenario_.primary(), 150);
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -60s);
+  WriteInTurn(scenario.primary(), 150);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
-  BootWithSkew(scenario_.primary(), -80s);
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -80s);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesBetweenTwoBootsToTheSameDate) {
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   BootToTheSameDate();
-  WriteInTurn(scenario_.primary(), 100);
+  WriteInTurn(scenario.primary(), 100);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   BootToTheSameDate();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesBeforeARightBootBetweenTwoToTheSameDate) {
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   BootToTheSameDate();
-  WriteInTurn(scenario_.primary(), 100);
+  WriteInTurn(scenario.primary(), 100);
   HoldBackLog1FromFar();
-  BootWithSkew(scenario_.primary(), 0s);
-  WriteInTurn(scenario_.primary(), 5);
+  BootWithSkew(scenario.primary(), 0s);
+  WriteInTurn(scenario.primary(), 5);
   BootToTheSameDate();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, IsRefusedOnlyWhileALogLacksAThirdBootToTheSameDate) {
   for (int boot = 0; boot < 3; ++boot) {
-    WriteInTurn(scenario_.primary(), 150);
+    WriteInTurn(scenario.primary(), 150);
     if (boot == 2) HoldBackLog1FromFar();
     BootToTheSameDate();
   }
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   EXPECT_TRUE(PlanForFar().Is(Fault::kRefused));
-  scenario_.intercept = nullptr;
-  scenario_.RunFor(15s);
+  scenario.intercept = nullptr;
+  scenario.RunFor(15s);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
@@ -214,39 +216,39 @@ TEST_F(OneMoment, InADoubtedStretchIsNotTrimmedAway) {
 }
 
 TEST_F(OneMoment, IsFoundThoughOneLogIsTrimmedPastTheEndOfADoubt) {
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   BootWithLinksDown(90s);
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   HealLinks();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   TrimLog0OfFar();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesBeforeABootWithFastClocks) {
-  WriteInTurn(scenario_.primary(), 20);
+  WriteInTurn(scenario.primary(), 20);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 5);
-  BootWithSkew(scenario_.primary(), 1h);
-  WriteInTurn(scenario_.primary(), 5);
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), 1h);
+  WriteInTurn(scenario.primary(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 TEST_F(OneMoment, LiesInTheEarliestReignThatALogEndsIn) {
-  scenario_.RunFor(2s);
-  BootWithSkew(scenario_.dr(), 8s);
-  for (Node& node : scenario_.dr().nodes()) {
+  scenario.RunFor(2s);
+  BootWithSkew(scenario.dr(), 8s);
+  for (Node& node : scenario.dr().nodes()) {
     node.machine.SetWallSkew(0s);
   }
-  WriteInTurn(scenario_.primary(), 80);
+  WriteInTurn(scenario.primary(), 80);
   HoldBackLog1FromFar();
-  WriteInTurn(scenario_.primary(), 50);
-  Operator user(scenario_);
-  user.Complete("switchover", [&] { return user.Switchover(scenario_.primary(), scenario_.dr()); });
-  WriteInTurn(scenario_.dr(), 5);
+  WriteInTurn(scenario.primary(), 50);
+  Operator user(scenario);
+  user.Complete("switchover", [&] { return user.Switchover(scenario.primary(), scenario.dr()); });
+  WriteInTurn(scenario.dr(), 5);
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
@@ -258,6 +260,19 @@ TEST_F(OneMoment, FirstTermOfAReignInheritsNoBoot) {
   EXPECT_EQ(NewTerm(settings, history, 1).base.revision, 500);
   settings.era = 2;
   EXPECT_TRUE(NewTerm(settings, history, 1).base.IsBefore({.revision = 1}));
+}
+
+TEST(OpenBug, AStandbyTrimsPastASlowBootThatAnotherLogLacks) {
+  WritesInTurn logs;
+  Site& primary = logs.scenario.primary();
+  logs.WriteInTurn(primary, 150);
+  logs.HoldBackLog1FromFar();
+  logs.BootWithSkew(primary, -25s);
+  logs.WriteInTurn(primary, 5);
+  ASSERT_TRUE(logs.PlanForFar().ok());
+  logs.TrimLog0OfFar();
+  const Result<Promotion> plan = logs.PlanForFar();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plan.ok()) << plan.error().what(), "trimmed past");
 }
 
 }  // namespace
