@@ -72,9 +72,6 @@ void AwaitRepaired(Deployment& deployment, Site& site) {
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
                  [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });
   }
-  for (Node& node : site.nodes()) {
-    node.moved = false;
-  }
 }
 
 void AwaitTrimmed(Deployment& deployment, Site& site) {

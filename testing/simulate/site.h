@@ -15,7 +15,8 @@ struct Node {
   Core* core = nullptr;            // Null until it has started, and once its process has ended.
   bool gone = false;               // For good.
   const Node* original = nullptr;  // Of a twin.
-  bool moved = false;              // To another failure domain, since the last full repair.
+  // To another failure domain, ever: a table that was placed before may be finished much later.
+  bool moved = false;
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }
