@@ -517,3 +517,4 @@ No other model has checked these.
 | Three seeds in ten draw shared domains, and strike whole ones | They are drawn last, so the other seeds keep their plans. |
 | Most restored backups are recent | An old one also takes the directory back, which stops the log before its marks are looked at. |
 | `switchover` and `verify` stop the load on one more link: a window of 800 bytes with a round trip of 190 ms | Weaker for that link. It carries about 4 kB/s. In seed 2136 it shipped 4,197 entries while clients wrote 5,348, so `switchover` rightly refused. |
+| The story of a seed whose source changes waits 500 ms after `peer remove` | It assumes that the seeded site has no entries. In seed 22046 a log had changed hands 66 ms before, and its former owner was still shipping. Harbor called that copy a fork, but the ledger held it to the new primary's history. |

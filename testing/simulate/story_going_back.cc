@@ -71,6 +71,8 @@ void Story::BeginSeedAheadOf(Site& standby, Site& empty) {
   source.ChangeSettings([](Settings& settings) { settings.peers.back().addresses.pop_back(); });
   deployment_.RunFor(rng_.Between(0s, 4s));
   operator_.Complete("peer remove", [&] { return operator_.RemovePeer(source, empty.name()); });
+  // An owner that has just handed a log over still ships for 300 ms.
+  deployment_.RunFor(500ms);
 }
 
 void Story::ChangeSourceOfSeed(Site& standby, Site& empty) {
