@@ -215,6 +215,67 @@ So did the 26 unit suites under both. The directed simulations ran only under th
 
 Assertions catch the first two. `LostTail.AMarkInEtcdStopsTheLog` and `PeersRemember.*` fail with `marks-are-ignored`. We did not find out why no seed does, or since when.
 
+### The runs from 8abf69a
+
+A model made them, on 8 cores of a machine at a load of 40 to 340. Every process wrote its sanitizer's reports to a file. RocksDB and the other libraries were not instrumented.
+"Mended" is 8abf69a with the fixes for [the exit](bugs/exiting-node-uses-freed-memory.md) and [the rebuild](bugs/lost-extra-holder-blocks-a-rebuild.md).
+
+| Sanitizer | Commit | Run | Result |
+| --- | --- | --- | --- |
+| ASan with UBSan | 8abf69a | 185 tests of real processes | **Three reports**, all at a process's exit. 183 pass, one is skipped, and one fails. |
+| | 8abf69a | Seeds 1 to 400 | No report |
+| | Mended | 25 of those tests, from around the time of the reports | No report; all pass |
+| | Mended | `harbor chaos --seed 11 --seconds 240 --rate 1000 --patience-seconds 180` | No report; passes, with 595 handoffs |
+| TSan | 8abf69a | `harbor chaos --seed 7 --seconds 180 --rate 500 --logs 8 --users 16 --patience-seconds 180` | No report; passes, with 198 handoffs |
+| | 8abf69a | The suites `rocks`, `system` and `blocks`; `system` again when mended | No report |
+| | Mended | 18 tests of real processes: tables, large values, scripts, expiry and repair | No report. 16 pass, and two fail. |
+
+The failures are the two `test_a_crowd_with_...` of `tests/test_large_values.py`. The log changed its owner under the load, and they do not follow `MOVED`. Both failed so in a second run under ASan too.
+
+The simulator then learned to draw shared failure domains, to strike whole ones, and to move a node to another.
+
+| Seeds | Commit | Result |
+| --- | --- | --- |
+| 1 to 3,000 | On the way | **2539** showed the stuck rebuild. 2136 was [the simulator's error](test-changes.md#shared-failure-domains-in-the-random-simulator). |
+| 1 to 10,000 | 94ecdb2 | All pass |
+| 20,001 to 22,500, edited so that all share domains and five times as many use `rs(10,4)` | 6b4a052 | 22046 fails, by our reading through [another error of the simulator](test-changes.md#shared-failure-domains-in-the-random-simulator) |
+
+On 94ecdb2 seeds catch all 26 planted bugs. Two needed teaching:
+
+- `marks-are-ignored` needs a backup that is newer than the log's directory.
+- `unverified-rebuild` passed 3,000 seeds. Each rebuilt table is now checked as it is recorded, before a scrub can mend it, and one strike puts rot beside a loss.
+
+`expiry-by-wall-clock` is caught only just within the 3,000 seeds that the script tries.
+
+| Planted bug | First failing seed |
+| --- | --- |
+| `commit-early` | 1 |
+| `quorum-is-k-plus-m` | 7 |
+| `late-block-counts` | 2 |
+| `sealed-with-a-late-holder` | 14 |
+| `narrowed-unchecked` | 87 |
+| `one-absent-is-enough` | 223 |
+| `extra-block-is-rebuilt-as-another` | 63 |
+| `spare-is-ignored` | 151 |
+| `no-fence` | 5 |
+| `no-duplicate-check` | 11 |
+| `read-skips-landers` | 2 |
+| `revocation-leaves-grant-open` | 10 |
+| `lander-frees-what-is-only-shown` | 15 |
+| `trim-above-watermark` | 12 |
+| `unverified-rebuild` | 110 |
+| `acknowledge-before-sync` | 1 |
+| `restarted-holder-says-absent` | 1,235 |
+| `marks-are-ignored` | 29 |
+| `no-tail-rewrite` | 4 |
+| `tail-not-kept-in-etcd` | 129 |
+| `no-ownership-proof` | 224 |
+| `expiry-by-wall-clock` | 2,880 |
+| `weakened-table` | 44 |
+| `drafts-are-garbage` | 83 |
+| `extras-crowd-a-domain` | 4 |
+| `crowded-domain-is-left` | 360 |
+
 ## The takeover model
 
 | `testing/model/check.py` | States | Result |
