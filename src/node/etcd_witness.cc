@@ -111,8 +111,11 @@ Task<> EtcdWitness::KeepChecking() {
   const auto is_overruled = [&] { return !was_marked && !knows_more_ && IsMarkedAsRestored(view); };
   const std::string own_key = MemberKey(cluster_.NameOf(cluster_.self()));
   MetaStore::Revision own_revision = view.RevisionOf(own_key);
+  // A restored etcd's revision may catch up before the watch is back, which then shows nothing.
+  uint64_t reconnections = follower_.reconnections();
   const auto has_news = [&] {
-    return Recall().records.size() > 1 || follower_.etcd_lacks_view() || is_overruled();
+    return Recall().records.size() > 1 || follower_.etcd_lacks_view() || is_overruled() ||
+           follower_.reconnections() != reconnections;
   };
   for (Result<> checked = Done{};;) {
     while (checked.ok() && !has_news()) {
@@ -124,6 +127,7 @@ Task<> EtcdWitness::KeepChecking() {
     while (!is_overruled() && co_await cluster_.changed().Wait(at)) {
     }
     if (!IsFollowing()) continue;
+    reconnections = follower_.reconnections();
     // A node that was marked down may have been away for longer than etcd keeps its past.
     const MetaStore::Revision revision = view.RevisionOf(own_key);
     const bool saw_mark = is_overruled();

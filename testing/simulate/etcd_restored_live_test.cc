@@ -199,6 +199,55 @@ TEST_P(EtcdRestoredInADrain, EndsItAndRefusesToCancelIt) {
 
 INSTANTIATE_TEST_SUITE_P(BackupHasTheDrain, EtcdRestoredInADrain, testing::Bool());
 
+TEST_F(EtcdRestoredLive, ShowsInStatusThoughItsRevisionCaughtUpUnseen) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  harbor::Site console(site_->name(), site_->admin().network(), site_->admin().meta());
+  const Node& drained = site_->nodes().back();
+  const auto restore = site_->etcd().Backup();
+  ASSERT_TRUE(scenario_->Attempt(BeginDrain(console, drained.name())).ok());
+  const auto status_tells = [&] {
+    return *scenario_->Attempt(AnyNodeIsAheadOfEtcd(site_->admin().network(), site_->view()));
+  };
+  for (const bool restored : {false, true}) {
+    scenario_->RunFor(1min);
+    site_->etcd().down = true;
+    scenario_->RunFor(9s);
+    if (restored) restore();
+    // As the owners' marks do.
+    for (int i = 0; restored && i < 1000; ++i) {
+      site_->etcd().Apply({.put = {{"other", ""}}});
+    }
+    site_->etcd().down = false;
+    scenario_->RunFor(15s);
+    EXPECT_EQ(status_tells(), restored);
+  }
+  ExpectRecoverToRebuild();
+  EXPECT_EQ(site_->view().Find(drained.id())->duty, Duty::kDraining);
+}
+
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerOnceItIsMarked) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  scenario_->RunFor(15s);
+  const auto restore = site_->etcd().Backup();
+  Node& old = scenario_->Owner(*site_);
+  old.machine.Isolate();
+  old.machine.Pause();
+  scenario_->Await("an heir", [&] { return site_->Owner(kLog) && site_->Owner(kLog) != &old; });
+  scenario_->Write();
+  restore();
+  scenario_->RunFor(15s);
+  // So that no holder can tell it of the heir.
+  for (Node& node : site_->nodes()) {
+    if (&node != &old) node.machine.Crash();
+  }
+  old.machine.Isolate(false);
+  const Future<Position> answer = scenario_->Begin(*site_, old, Scenario::Request::kConfirmLast);
+  old.machine.Resume();
+  EXPECT_FALSE(scenario_->Attempt(answer.Get()).ok());
+}
+
 TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
   Start(QuietSite({1, 2}, 5));
   scenario_->Write(3);

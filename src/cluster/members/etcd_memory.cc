@@ -10,10 +10,6 @@ using Record = MetaStore::Record;
 // Each takes a read of etcd's past. The oldest are of the nodes that have been out of touch.
 constexpr size_t kMostReplacedRecords = 8;
 
-std::string RestoredKey(const Settings& settings) {
-  return fmt::format("harbor/view/restored/{:016x}/{}", Raw(settings.id), settings.generation);
-}
-
 Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory) {
   MetaStore::Transaction read;
   std::ranges::transform(memory.records, std::back_inserter(read.get), &Record::key);
@@ -83,6 +79,10 @@ Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory) {
   // A member that has missed a change counts its revisions behind the others.
   meta.SwitchMember();
   co_return co_await SeemsToHaveForgotten(meta, memory);
+}
+
+std::string RestoredKey(const Settings& settings) {
+  return fmt::format("harbor/view/restored/{:016x}/{}", Raw(settings.id), settings.generation);
 }
 
 bool IsMarkedAsRestored(const View& view) {

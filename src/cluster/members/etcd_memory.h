@@ -35,6 +35,7 @@ void AskForMemories(Network& network, const View& view, Duration timeout,
 // False if etcd holds another cluster or generation.
 Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory);
 
+std::string RestoredKey(const Settings& settings);
 bool IsMarkedAsRestored(const View& view);
 // Yields the mark.
 Task<MetaStore::Record> MarkAsRestored(MetaStore& meta, Settings settings);

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/members/etcd_memory.h"
 #include "cluster/members/health.h"
 #include "cluster/members/news.h"
 #include "cluster/members/placement.h"
@@ -87,8 +88,12 @@ Task<> Claim::MovePointer(Bytes pointer) {
 }
 
 Task<> Claim::Confirm() {
-  const auto outcome = co_await cluster_->Commit({.get = {OwnerKey(log_)}});
+  const auto outcome =
+      co_await cluster_->Commit({.get = {OwnerKey(log_), RestoredKey(cluster_->settings())}});
   CheckOwner(outcome.got.at(0));
+  if (outcome.got.at(1).revision != 0) {
+    Fail(Fault::kUnavailable, "etcd is older than the nodes, and may have forgotten a later owner");
+  }
 }
 
 Task<> Claim::HandTo(NodeId node) {

@@ -44,6 +44,7 @@ Task<> ViewFollower::Follow() {
   watching_etcd_ = false;
   const uint32_t generation = cluster_.settings().generation;
   size_t failures = 0;
+  bool lost_etcd = false;
   // Grows while relays time out, since all may be overloaded.
   Duration lateness = kRelayLateness;
   while (cluster_.settings().generation == generation) {
@@ -55,6 +56,7 @@ Task<> ViewFollower::Follow() {
                            : cluster_.meta().Watch(std::string(kViewPrefix), through_));
     if (!changes.ok()) {
       watching_etcd_ = false;
+      lost_etcd |= !relay;
       failures = relay ? failures + 1 : 0;
       if (relay && changes.Is(Fault::kTimeout)) lateness = std::min<Duration>(4 * lateness, 2s);
       // A relay that has died has logs waiting for their next owner to hear of it.
@@ -73,6 +75,10 @@ Task<> ViewFollower::Follow() {
     }
     through_ = std::max(through_, changes->through);
     advanced_.Notify();
+    if (std::exchange(lost_etcd, false)) {
+      ++reconnections_;
+      cluster_.changed().Notify();
+    }
   }
 }
 

@@ -30,6 +30,8 @@ class ViewFollower {
   // How far it has followed etcd, unless that was in another generation than the view's.
   std::optional<MetaStore::Revision> through() const;
   bool etcd_lacks_view() const { return etcd_lacks_view_; }
+  // How often its watch of etcd has come back after failing.
+  uint64_t reconnections() const { return reconnections_; }
 
  private:
   std::optional<NodeId> PickRelay(size_t failures) const;
@@ -43,6 +45,7 @@ class ViewFollower {
   MetaStore::Revision through_ = 0;
   bool watching_etcd_ = false;
   bool etcd_lacks_view_ = false;
+  uint64_t reconnections_ = 0;
   Signal advanced_;
 };
 
