@@ -98,6 +98,29 @@ def test_a_trimmed_expiry_is_not_surely_a_delete_of_a_hash_that_the_primary_kept
     assert [line["certain"] for line in lines_of(export)] == [False]
 
 
+def test_an_expired_hash_is_as_certain_as_its_fields(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old, new = pair.client("primary"), pair.client("dr")
+    pair.link("--cut")
+    pair.run("dr", "promote", "--yes")
+    pair.run("primary", "peer", "remove", "dr")
+    # Whenever the old primary yields, it has yet to remove one of these.
+    lives = [2**n for n in range(2, 12)]
+    new.pipeline([("SET", f"timer:{life}", "x", "EX", life + 2) for life in lives])
+    for life in lives:
+        old.pipeline([("HSET", str(life), "token", "x"), ("EXPIRE", str(life), life)])
+    pair.run("primary", "checkpoint")
+    pair.link("--heal")
+    wait_until(lambda: pair.status("primary")["logs"][0]["role"] == "deposed")
+    life = next(life for life in lives if new.call("TTL", f"timer:{life}") > 3)
+    wait_until(lambda: not new.call("EXISTS", f"timer:{life}"), timeout=life + 60)
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    rows = {line["effects"][0]["op"]: line["certain"] for line in lines_of(export)
+            if line.get("row") and line["effects"][0]["key"] == str(life)}
+    assert rows == {"set_field": True, "set_hash": True}
+
+
 def test_a_log_whose_tables_are_lost_is_still_exported_and_reseeded(start_pair):
     pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
     old = pair.client("primary")

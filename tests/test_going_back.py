@@ -3,9 +3,12 @@
 import json
 import os
 import subprocess
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from harness import HARBOR, wait_until
+import pytest
+
+from harness import HARBOR, Connection, ReplyError, wait_until
 
 
 def test_a_reseed_exports_the_rows_that_a_trimmed_log_no_longer_tells(start_pair):
@@ -93,6 +96,45 @@ def test_a_follower_of_a_log_that_goes_back_fails_rather_than_skip(start_pair):
             follower.kill()
         assert "kept" not in printed.read_text()
         assert "has gone back" in follower.stderr.read()
+
+
+def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    pair.link("--cut")
+    old = pair.client("primary")
+    old.call("SET", "pay", "dropped")
+    _, last = old.call("HARBOR.POSITION", "pay")
+
+    def read_at_the_owner():
+        for node in pair.processes("primary", "node"):
+            connection = stack.enter_context(Connection(node["client"]))
+            with suppress(ReplyError):
+                assert connection.call("HARBOR.LOG", 0, last, 1)
+                return connection
+
+    with ExitStack() as stack:
+        reader = wait_until(read_at_the_owner)
+        pair.run("dr", "promote", "--yes")
+        pair.client("dr").pipeline([("SET", "pay", "kept")] * (last + 1))
+        pair.link("--heal")
+        pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
+        pair.wait_mirrored("dr", "primary")
+        for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1)):
+            with pytest.raises(ReplyError, match="has gone back|MOVED"):
+                reader.call("HARBOR.LOG", 0, *page)
+    assert len(old.call("HARBOR.LOG", 0, last, 1) + old.call("HARBOR.LOG", 0, last + 1, 1)) == 2
+
+
+def test_a_deposed_primary_shows_neither_its_log_nor_its_position(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    pair.run("dr", "promote", "--yes", "--force")
+    wait_until(lambda: pair.status("primary")["logs"][0]["role"] == "deposed")
+    for node in pair.processes("primary", "node"):
+        for command in (("HARBOR.LOG", 0, 1, 10), ("HARBOR.LOG", 0, 10**6, 10),
+                        ("HARBOR.POSITION", "pay")):
+            with Connection(node["client"]) as connection:
+                with pytest.raises(ReplyError, match="MOVED|has been promoted"):
+                    connection.call(*command)
 
 
 def rot(pair, cluster, pattern):

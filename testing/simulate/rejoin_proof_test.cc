@@ -90,6 +90,22 @@ TEST(Rejoin, IsRefusedByAPrimaryThatCannotReadItsTables) {
   EXPECT_GE(scenario.Status(scenario.primary()).last, 100);
 }
 
+TEST(Switchover, DoesNotFollowAFilteredCopyThatWasPromoted) {
+  Plan plan = MakePlan();
+  plan.sites[1].filter = {{"a"}};
+  plan.options.open_log.heartbeat_interval = 24h;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& old = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write(10));
+  ASSERT_TRUE(scenario.Attempt(user.Promote(scenario.dr(), false)).ok());
+  scenario.Await("its deposal", [&] { return scenario.Status(old).role == Role::kDeposed; });
+  const Result<> refused = scenario.Attempt(user.Switchover(old, scenario.dr()));
+  ASSERT_FALSE(refused.ok());
+  EXPECT_NE(std::string(refused.error().what()).find("was a filtered copy"), std::string::npos);
+  EXPECT_EQ(old.view().settings.role, Role::kDeposed);
+}
+
 TEST(Rejoin, EmptiesNothingThatThePrimaryCannotReach) {
   Scenario scenario;
   Operator user(scenario);

@@ -53,6 +53,22 @@ Task<> CheckReadsEveryRow(Site& primary, LogId log) {
   } while (!request.from.empty());
 }
 
+void CheckHasEveryKey(const Site& primary, std::span<const LogDescription> theirs, const Site& site,
+                      std::span<const LogDescription> ours) {
+  for (size_t log = 0; log < ours.size(); ++log) {
+    const std::optional<Widening>& latest = theirs[log].widening;
+    const Widening* widening = latest ? latest->LatestToLack(ours[log].origin.filter) : nullptr;
+    if (ours[log].end.position == 0 || widening == nullptr) continue;
+    const Position shared = CommonPrefix(ours[log].history, ours[log].end.position,
+                                         theirs[log].history, theirs[log].end.position);
+    if (shared >= widening->at) continue;
+    Fail(Fault::kRefused,
+         "{} was a filtered copy, so {} may hold the only copy of other keys; save them, empty its "
+         "nodes and etcd, and use `harbor peer add`",
+         primary.name(), site.name());
+  }
+}
+
 void CheckKeepsEntriesAfter(const LogDescription& log, LogId id, Position position) {
   if (position == 0 || position + 1 >= log.first) return;
   Fail(Fault::kRefused, "the primary has trimmed log {} past the fork; use `rejoin --reseed`",

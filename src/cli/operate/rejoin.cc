@@ -43,18 +43,7 @@ Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, c
            rebuilt ? "; --reseed exports all of it first" : ", which is never overwritten");
     }
   }
-  for (size_t log = 0; log < ours.size(); ++log) {
-    const std::optional<Widening>& latest = theirs[log].widening;
-    const Widening* widening = latest ? latest->LatestToLack(ours[log].origin.filter) : nullptr;
-    if (HoldsNothing(ours[log]) || widening == nullptr) continue;
-    const Position shared = CommonPrefix(ours[log].history, ours[log].end.position,
-                                         theirs[log].history, theirs[log].end.position);
-    if (shared >= widening->at) continue;
-    Fail(Fault::kRefused,
-         "{} was a filtered copy, so {} may hold the only copy of other keys; save them, empty its "
-         "nodes and etcd, and use `harbor peer add`",
-         primary.name(), site.name());
-  }
+  CheckHasEveryKey(primary, theirs, site, ours);
   const Reign reign = LatestReign(theirs);
   if (LatestReign(ours).Supersedes(reign)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",

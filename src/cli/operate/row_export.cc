@@ -187,9 +187,12 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     // Our hash may have expired, while the primary gave its own a new deadline.
     const bool may_be_expiry = effect.kind == EffectKind::kDeleteField &&
                                theirs.written().Has(RowKey(RowKind::kHash, effect.key));
+    // Only a string vanishes without an entry. A hash's fields must not be applied without its
+    // deadline.
+    const bool may_have_vanished =
+        effect.kind == EffectKind::kPutString && HasExpired(effect.expires_ms, theirs.time_ms());
     const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
-                         theirs.written().SurelyLacks(row_key) &&
-                         !HasExpired(effect.expires_ms, theirs.time_ms());
+                         theirs.written().SurelyLacks(row_key) && !may_have_vanished;
     out.AddRow(log.id, log.ours.end, effect, certain);
     ++exported;
   };

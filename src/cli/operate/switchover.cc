@@ -185,6 +185,7 @@ Task<> Follow(RoleChange& from, Site& to) {
   if (LatestReign(ours).Supersedes(LatestReign(theirs))) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}", from.site().name(), to.name());
   }
+  CheckHasEveryKey(to, theirs, from.site(), ours);
   for (uint32_t log = 0; log < ours.size(); ++log) {
     CheckKeepsEntriesAfter(theirs[log], LogId{log}, ours[log].end.position);
   }

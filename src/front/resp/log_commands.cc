@@ -68,6 +68,7 @@ void WaitInMulti(Client& client, Args args, Reply& reply) {
 }
 
 Task<> ReplyPosition(Log log, LogId id, Reply& reply) {
+  log->RequireNotOutranked();
   const Position last = co_await log->ConfirmLast();
   reply.Array(2);
   reply.Integer(Raw(id));
@@ -126,8 +127,9 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
   }
-  co_await client.WithLog(FirstSlot(id, logs),
-                          [&](Log log) { return ReplyLogPage(log, page, reply); });
+  co_await client.WithLog(FirstSlot(id, logs), [&](Log log) {
+    return ReplyLogPage(log, page, client.last_listed[id], reply);
+  });
 }
 
 Command Overlapping(Command command) {

@@ -81,7 +81,8 @@ Fit Measure(const Entry& entry, size_t skip, size_t& room) {
   return fit;
 }
 
-void ReplyWhatFits(const LogPage& page, std::span<const Entry> entries, Reply& reply) {
+// For each entry that fits, how many of its effects do.
+std::vector<size_t> WhatFits(const LogPage& page, std::span<const Entry> entries) {
   const size_t skip = page.skip.value_or(0);
   size_t room = page.most_bytes;
   std::vector<size_t> counts;
@@ -100,6 +101,12 @@ void ReplyWhatFits(const LogPage& page, std::span<const Entry> entries, Reply& r
     }
     counts.push_back(fit.effects);
   }
+  return counts;
+}
+
+void ReplyEntries(const LogPage& page, std::span<const Entry> entries,
+                  std::span<const size_t> counts, Reply& reply) {
+  const size_t skip = page.skip.value_or(0);
   reply.Array(counts.size());
   for (size_t i = 0; i < counts.size(); ++i) {
     reply.Array(3);
@@ -118,11 +125,18 @@ void ReplyWhatFits(const LogPage& page, std::span<const Entry> entries, Reply& r
 
 }  // namespace
 
-Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply) {
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, LastListed& listed,
+                    Reply& reply) {
   const Position from = page.from;
   const uint64_t count = page.count;
+  log->RequireNotOutranked();
   // A former owner must not pass its own end off as the log's.
   const Position last = co_await log->ConfirmLast();
+  const bool goes_on = from == listed.position + 1 || (from == listed.position && page.skip > 0U);
+  if (goes_on && log->TermAt(listed.position) != listed.term) {
+    Reject("ERR the log has gone back, and no longer has the entry that was read at {}",
+           listed.position);
+  }
   std::vector<std::shared_ptr<const Run>> runs;
   size_t bytes = 0;
   // One read ends with its extent.
@@ -144,7 +158,9 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply) 
       if (at >= from) entries.push_back(*entry);
     }
   }
-  ReplyWhatFits(page, entries, reply);
+  const std::vector<size_t> counts = WhatFits(page, entries);
+  if (const Position end = from + counts.size() - 1; end >= from) listed = {end, log->TermAt(end)};
+  ReplyEntries(page, entries, counts, reply);
 }
 
 }  // namespace harbor::resp

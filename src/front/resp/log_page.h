@@ -13,7 +13,14 @@ struct LogPage {
   size_t most_bytes;
 };
 
-// Throws a Rejection if the first entry, or with `skip` the first effect, does not fit.
-Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply);
+// The last entry of a log that a connection was given.
+struct LastListed {
+  Position position = 0;
+  TermId term{};
+};
+
+// Throws a Rejection if the first entry, or with `skip` the first effect, does not fit, or if the
+// page goes on from an entry that the log has dropped.
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, LastListed& listed, Reply& reply);
 
 }  // namespace harbor::resp

@@ -42,6 +42,16 @@ class OpenLog::Served final : public ServedLog {
     return Start(open_log_->scope, ReadConfirmed(from, byte_limit, priority)).Get();
   }
 
+  TermId TermAt(Position position) const override {
+    if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
+    return position <= committed() ? open_log_->state().history.IdAt(position) : TermId{};
+  }
+
+  void RequireNotOutranked() const override {
+    if (closed() || !open_log_->IsOutranked()) return;
+    Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
+  }
+
   std::optional<Position> Watermark(std::string_view peer) const override {
     if (!closed() && !open_log_->WatermarksAreOfThisEra()) return std::nullopt;
     return WatermarkOf(closed() ? last_watermarks_ : open_log_->watermarks, peer);
@@ -76,9 +86,7 @@ class OpenLog::Served final : public ServedLog {
   }
 
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
-    if (open_log_->IsOutranked()) {
-      Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
-    }
+    RequireNotOutranked();
     co_await open_log_->landed.CatchUp();
     PutOffWhileUnsure();
     co_return co_await open_log_->executor.Read(std::move(job));

@@ -31,6 +31,10 @@ class ServedLog {
   // Throws kNotFound below the first retained entry.
   virtual Task<std::vector<std::shared_ptr<const Run>>> ReadLog(Position from, size_t byte_limit,
                                                                 Priority priority) = 0;
+  // The term of the entry there, which a log that has gone back never uses again. 0 past the end.
+  virtual TermId TermAt(Position /*position*/) const { return {}; }
+  // Throws kUnavailable once another cluster has been promoted. Read checks this itself.
+  virtual void RequireNotOutranked() const {}
 
   // Empty until the peer has answered this owner. A closed log keeps its last.
   virtual std::optional<Position> Watermark(std::string_view peer) const = 0;
