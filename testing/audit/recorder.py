@@ -172,7 +172,7 @@ class Recorder:
         again = ask_watermark(client, peer, lane)
         if again and again.watermark == mark.watermark:
             self._record.add(events.Retention(mark.site, mark.start, now(), mark.log, position,
-                                              found, log_ended=page == []))
+                                              found, log_ended=page == [] or has_gone_back(page)))
 
     def _follow_log(self, client: Client, lane: str, cursor: list[int]) -> None:
         slot, log = slot_of(lane), self._logs[lane]
@@ -246,6 +246,10 @@ def ask_watermark(client: Client, peer: str, lane: str) -> events.Watermark | No
     if watermark is None:
         return None
     return events.Watermark(client.site.name, start, now(), log, last, watermark)
+
+
+def has_gone_back(reply: Any) -> bool:
+    return isinstance(reply, ErrorReply) and reply.text.startswith("ERR the log has gone back")
 
 
 def is_trimmed(reply: Any) -> bool:
