@@ -97,3 +97,49 @@ file. No cut was aimed at a handoff's or a probe's few milliseconds, and no site
 pool, but level 0 now merges in the high one. So it injected nothing, and was stopped after eight minutes. By then its one
 log took 8,800 of the 20,000 writes a second, and DR was 2 minutes behind. It now looks in the high pool, and ran once more,
 on 14 cores. No other model has checked that change.
+
+## The rounds after the fixes of 0.3.0
+
+A model ran all 16 rounds on 8abf69a, once each, and changed no round or check. All passed, with no violation in 507,000 exchanges.
+They ran one at a time on 8 cores, which other work used too. The load is the peak on the machine's 32 cores.
+
+| Round | Seconds | Exchanges | Load |
+| --- | ---: | ---: | ---: |
+| `disaster` | 135 | 20,173 | 101 |
+| `whole-sites` | 183 | 22,188 | 185 |
+| `lost-disks` | 651 | 74,976 | 300 |
+| `blackout` | 266 | 58,142 | 104 |
+| `consistent` | 121 | 22,261 | 72 |
+| `promote-back` | 261 | 11,788 | 130 |
+| `processes` | 247 | 36,110 | 170 |
+| `switchover` | 87 | 12,581 | 135 |
+| `full-disks` | 217 | 39,688 | 107 |
+| `large-values` | 523 | 36,866 | 139 |
+| `cold-reads` | 182 | 15,668 | 112 |
+| `partitions` | 257 | 42,471 | 70 |
+| `slow-disks` | 270 | 49,477 | 65 |
+| `slow-machines` | 141 | 22,228 | 57 |
+| `mixed-pipelines` | 121 | 7,691 | 52 |
+| `busy-log` | 434 | 34,439 | 60 |
+
+| Later run | Rounds | Result |
+| --- | --- | --- |
+| 8abf69a | `large-values`, with a debugger that paused stalled owners | Passed. |
+| 6b4a052 | The same, and `whole-sites` | Passed. |
+| f1ffbac | `full-disks`, `large-values` | Passed. |
+
+**Thin.** `busy-log` took 6,300 of its 20,000 writes a second, and finished one scan, in 193 s. `whole-sites` and `lost-disks` finished two each.
+
+**A stall that no check sees.** In the first `large-values`, a primary's log committed nothing for 19 s, with all of that site's nodes up.
+The round then cut its owner's power. The owner had reported the stall, and DR's watermark was at the log's end throughout.
+
+The debugger sampled nine stalls of over 3 s, and five gave usable stacks. In four a flush was writing tables, and in one it waited for a merge.
+A large commit holds back its log until it is applied, and that needs the room that a flush makes. So these are the [waits of large values](large-values.md#is-the-line-fair)
+on busy cores. That is likely true of the 19 s as well, since that round cuts the power as a flush starts, but no stack shows it. Nothing was changed.
+
+**Older faults.** Fifteen scripts that had shown earlier faults on real processes ran on 8abf69a too. Thirteen passed as they were. Two were outdated:
+
+| Fault | What had changed | With the script adapted |
+| --- | --- | --- |
+| A deposed primary ships dropped writes again | The set-up failed, since `peer add --no-wait` exits 1 after adding a fork. | None of 80 writes came back. |
+| Two primaries mix a standby | It passed without a race, since an emptied standby gets nothing before `peer add`. | Both ran that at once, four times, and all 16 logs followed one primary each time. Yet both were told that they ship to it. |
