@@ -26,6 +26,7 @@ void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
   const SiteTime own = clock.Read();
   const int64_t most = own.steady_ms - sink.steady_ms;
   const int64_t if_dates_agree = most - (own.civil_ms - sink.civil_ms);
+  if (!std::exchange(sink_base_, sink.base).IsSameAs(sink.base)) ahead_ms_.reset();
   // Each round trip bounds the difference, so a slow one leaves a good estimate as it is.
   ahead_ms_ = std::clamp(ahead_ms_.value_or(if_dates_agree), most - round_trip / 1ms, most);
   clock.HearPeer(sink.Plus(most - *ahead_ms_));
@@ -36,7 +37,8 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
   if (!ahead_ms_) return std::nullopt;
   const SiteTime own = open_log_.context.cluster.clock().Read();
   const LogClock& log = open_log_.executor.clock();
-  return SourceTime{log.Lead() + *ahead_ms_, own.Plus(*ahead_ms_ - own.steady_ms), log.IsGuess()};
+  return SourceTime{log.Lead() + *ahead_ms_, own.Plus(*ahead_ms_ - own.steady_ms), log.IsGuess(),
+                    sink_base_};
 }
 
 std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
@@ -57,9 +59,11 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   ClusterClock& clock = open_log.context.cluster.clock();
   const SiteTime& site = source.site;
   if (!Plausible(source.log_ms) || !Plausible(site)) return;
+  if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
   LogClock& log = open_log.executor.clock();
-  // A time that is too late would expire keys at a promotion.
-  if (!source.is_guess || source.log_ms < log.Lead()) log.HearLead(source.log_ms);
+  // A time that is too late would expire keys at a promotion, and one guess confirms no other.
+  if (!source.is_guess || (!log.IsGuess() && source.log_ms < log.Lead()))
+    log.HearLead(source.log_ms);
   clock.HearPeer(site.Plus(clock.Steady()));
 }
 

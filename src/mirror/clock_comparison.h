@@ -14,7 +14,8 @@ struct SourceTime {
   int64_t log_ms = 0;
   SiteTime site;
   bool is_guess = false;  // Of `log_ms`; see LogClock::IsGuess.
-  HARBOR_FIELDS(log_ms, site, is_guess);
+  TimeBase sink_base;     // When that was measured.
+  HARBOR_FIELDS(log_ms, site, is_guess, sink_base);
 };
 
 // The source's half.
@@ -28,6 +29,7 @@ class ClockComparison {
  private:
   OpenLog& open_log_;
   std::optional<int64_t> ahead_ms_;  // This site's steady time less the sink's.
+  TimeBase sink_base_;
 };
 
 // For any answer to another site, and for its asker, whose logs may wait for that after a boot.

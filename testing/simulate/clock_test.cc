@@ -516,6 +516,93 @@ TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) { ExpectNoHarmBeyondARelay(
 
 TEST(BootWithClocksAhead, OfARelayIsNotPassedOn) { ExpectNoHarmBeyondARelay({}, 24h); }
 
+void ExpectTheLeaseToOutliveAPromotion(Clocks& clocks, Site& site) {
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(site, false)).ok());
+  clocks.RunFor(kLongestClockTrial);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+}
+
+TEST(BootOfAStandby, VoidsWhatItsSourceHadMeasured) {
+  for (const Duration skew_before : {Duration(0h), Duration(-2h)}) {
+    Clocks clocks(TwoLogs(Topology::kChain));
+    Site& far = clocks.site("far");
+    clocks.Skew(far, skew_before);
+    clocks.Restart(far, /*new_boot=*/true);
+    clocks.SetFor(clocks.primary(), "lease", 1h);
+    clocks.RunFor(10s);
+    clocks.Stop(far, /*new_boot=*/true);
+    clocks.RunFor(2s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    clocks.RunFor(6s);
+    clocks.Skew(far, skew_before + 2h);
+    far.BootStopped();
+    clocks.RunFor(10s);
+    clocks.Skew(far, {});
+    clocks.RunFor(45s);
+    ExpectTheLeaseToOutliveAPromotion(clocks, far);
+  }
+}
+
+TEST(BootOfAStandby, ALittleBehindDoesNotFallBackOnThePrimarysWrongDate) {
+  // An outage that hides the primary's error leaves its log's time behind too.
+  for (const Duration outage : {Duration(0min), Duration(21min)}) {
+    SCOPED_TRACE(outage / 1min);
+    Clocks clocks;
+    clocks.Stop(clocks.primary(), /*new_boot=*/true);
+    clocks.Stop(clocks.dr(), /*new_boot=*/false);
+    clocks.RunFor(outage);
+    clocks.Skew(clocks.primary(), -20min);
+    clocks.primary().BootStopped();
+    clocks.dr().BootStopped();
+    clocks.SetFor(clocks.primary(), "lease", 10min);
+    clocks.RunFor(10s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    clocks.Skew(clocks.dr(), -1min);
+    clocks.Restart(clocks.dr(), /*new_boot=*/true);
+    clocks.Skew(clocks.dr(), {});
+    ExpectTheLeaseToOutliveAPromotion(clocks, clocks.dr());
+  }
+}
+
+TEST(BootOfAStandby, DoesNotCountTheCorrectionOfBothSitesDatesAsAnOutage) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.Skew(clocks.primary(), -2h);
+  clocks.Skew(clocks.dr(), -2h);
+  clocks.RunFor(45s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Skew(clocks.dr(), {});
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(kClockTrial);
+  ExpectTheLeaseToOutliveAPromotion(clocks, clocks.dr());
+}
+
+TEST(BootWithClocksAhead, IsNotConfirmedByAPeerThatHasBootedLikewise) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  for (const Duration skew : {Duration(2h), Duration(0h)}) {
+    for (Site* site : {&clocks.primary(), &clocks.dr()}) {
+      clocks.Skew(*site, skew);
+      site->BootStopped();
+    }
+    clocks.RunFor(10s);
+  }
+  clocks.RunFor(kClockTrial);
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+}
+
+TEST(BootWithClocksAhead, ExpiresNothingEarlyThoughEtcdCannotRecordTheCorrection) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", 2h);
+  Site& site = clocks.primary();
+  clocks.Skew(site, {});
+  site.etcd().down = true;
+  clocks.RunFor(kLongestClockTrial + 5s);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  EXPECT_FALSE(clocks.Has(site, "token"));
+}
+
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));

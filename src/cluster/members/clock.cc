@@ -27,7 +27,12 @@ WallMs ClusterClock::Steady() const {
 SiteTime ClusterClock::Read() const {
   const WallMs steady = Steady();
   const int64_t steps = settings_.clock_steps_ms;
-  return {steady, steady + steps, steady + machines_ahead_ms_.value_or(steps), settings_.id, base_};
+  SiteTime now{steady, steady + steps, steady + machines_ahead_ms_.value_or(steps), settings_.id,
+               base_};
+  const Duration trial =
+      ClocksAgree(now.machines_ms, now.civil_ms) ? kClockTrial : kLongestClockTrial;
+  now.on_trial = booted_ms_ != 0 && steady < booted_ms_ + trial / 1ms;
+  return now;
 }
 
 Task<> ClusterClock::AwaitAgreed() {
@@ -35,13 +40,6 @@ Task<> ClusterClock::AwaitAgreed() {
     if (Now() >= give_up) Fail(Fault::kUnavailable, "too few nodes answer to agree on the time");
     co_await set_.Wait(give_up);
   }
-}
-
-bool ClusterClock::OnTrial() const {
-  const SiteTime now = Read();
-  const Duration trial =
-      ClocksAgree(now.machines_ms, now.civil_ms) ? kClockTrial : kLongestClockTrial;
-  return booted_ms_ != 0 && now.steady_ms < booted_ms_ + trial / 1ms;
 }
 
 void ClusterClock::HearPeer(SiteTime time) {

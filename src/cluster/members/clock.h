@@ -25,11 +25,12 @@ struct SiteTime {
   WallMs machines_ms = 0;  // By most of its machines' own clocks.
   ClusterId cluster{};
   TimeBase base;
+  bool on_trial = false;
 
   SiteTime Plus(int64_t ms) const {
-    return {steady_ms + ms, civil_ms + ms, machines_ms + ms, cluster, base};
+    return {steady_ms + ms, civil_ms + ms, machines_ms + ms, cluster, base, on_trial};
   }
-  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms, cluster, base);
+  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms, cluster, base, on_trial);
 };
 
 // The time that a cluster's nodes agree on. No one machine's clock moves it; ClockKeeper does.
@@ -53,7 +54,7 @@ class ClusterClock {
   // much time had passed before that is only their word.
   WallMs booted_ms() const { return booted_ms_; }
   // Whether that word may yet be taken back.
-  bool OnTrial() const;
+  bool OnTrial() const { return Read().on_trial; }
 
   // Notes another site's times as of now, as a witness for or against a step.
   void HearPeer(SiteTime time);

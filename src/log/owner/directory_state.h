@@ -160,9 +160,11 @@ struct Edit {
   std::optional<int64_t> behind_peer_ms;
   std::optional<TimeBase> lead_base;
   std::optional<ComparedDates> compared;
+  std::optional<bool> gap_is_guess;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
+                gap_is_guess);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -195,6 +197,7 @@ struct DirectoryState {
   int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
   TimeBase lead_base;          // Of the steady time in `lead_ms`.
   ComparedDates compared;      // For `behind_peer_ms`.
+  bool gap_is_guess = false;   // Of what is doubted. See LogClock.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -219,7 +222,8 @@ struct DirectoryState {
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared);
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
+                gap_is_guess);
 };
 
 }  // namespace harbor

@@ -11,6 +11,14 @@ namespace {
 constexpr int64_t kLongestHandoffMs = 5000;
 constexpr int64_t kStoredLeadSlackMs = kClockToleranceMs / 2;
 
+// How far the date is ahead of the earliest of its witnesses. A correction of the machines' clocks
+// takes a while to reach the date, and needs etcd.
+int64_t AheadOfWitnessesMs(const ClusterClock& clock) {
+  const SiteTime own = clock.Read();
+  const SiteTime peer = clock.Peer().value_or(own);
+  return own.civil_ms - std::min({own.machines_ms, peer.civil_ms, peer.machines_ms});
+}
+
 }  // namespace
 
 LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
@@ -90,7 +98,9 @@ int64_t LogClock::CorrectionAtBootMs() const {
   const DirectoryState& state = directory_.state();
   const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
   const int64_t error_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate());
-  const int64_t correction_ms = error_ms - (PeerIsAsCompared() ? BehindPeerMs() : 0);
+  const int64_t correction_ms = IsOwn(LastTerm())
+                                    ? error_ms - (PeerIsAsCompared() ? BehindPeerMs() : 0)
+                                    : LastTerm().AheadOfDate();
   return correction_ms > kClockToleranceMs ? correction_ms : 0;
 }
 
@@ -105,6 +115,13 @@ std::optional<int64_t> LogClock::StoredLead() const {
   if (end_when_opened_ms_ - *stored > opened_ms + kLongestHandoffMs) return std::nullopt;
   if (entries_.end().time_ms - *stored >= clock.booted_ms()) return stored;
   return std::min(*stored, LastTerm().LeadIn(context_.cluster.settings().clock_steps_ms));
+}
+
+// With a void lead, the gap rests on the date of a former source, which may be the one that was
+// wrong. It is doubted, but never believed.
+bool LogClock::GapIsGuess() const {
+  const DirectoryState& state = directory_.state();
+  return state.gap_is_guess || (state.lead_ms && !StoredLead());
 }
 
 int64_t LogClock::TermLead() const {
@@ -159,15 +176,20 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const int64_t by_steady = StoredLead().value_or(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
-  const int64_t correction_ms = IsOwn(last) && idle_since_boot ? CorrectionAtBootMs() : 0;
+  const int64_t correction_ms = idle_since_boot ? CorrectionAtBootMs() : 0;
   const int64_t claimed = std::min(by_term - correction_ms, by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
-  if (const std::optional<SiteTime> peer = clock.Peer()) {
-    const int64_t ahead = clock.Civil() - peer->civil_ms;
-    const int64_t by_peer = by_term - correction_ms - ahead;
-    return {std::max(least, ahead > kClockToleranceMs ? std::min(claimed, by_peer) : claimed)};
+  if (!clock.OnTrial() || (clock.Peer() && !clock.Peer()->on_trial)) {
+    int64_t believed = claimed;
+    if (const int64_t ahead = AheadOfWitnessesMs(clock); ahead > kClockToleranceMs) {
+      believed = std::min(believed, by_term - correction_ms - ahead);
+    }
+    if (GapIsGuess()) {
+      believed = std::min(
+          believed, idle_since_boot ? entries_.end().time_ms - clock.booted_ms() : TermLead());
+    }
+    return {std::max(least, believed)};
   }
-  if (!clock.OnTrial()) return {std::max(least, claimed)};
   // A pause since the boot is beyond doubt.
   const bool jumps = idle_since_boot &&
                      clock.booted_ms() + TermLead() > entries_.end().time_ms + kClockToleranceMs;
@@ -225,7 +247,12 @@ Task<> LogClock::Align(WallMs reached_ms) {
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());
   const int64_t lead_ms = term.lead_ms + term.doubted_ms;
-  co_await directory_.Commit({.term = std::move(term), .lead_ms = lead_ms, .lead_base = base})
+  const bool is_guess = term.doubted_ms > 0 && GapIsGuess();
+  co_await directory_
+      .Commit({.term = std::move(term),
+               .lead_ms = lead_ms,
+               .lead_base = base,
+               .gap_is_guess = is_guess})
       .Get();
   heard_lead_ms_.reset();
 }
