@@ -10,6 +10,7 @@
 
 **Test** `BootWithClocksAhead.IsNotConfirmedByAPeerThatHasBootedLikewise`.
 
-**Wrong guesses** None.
+**Wrong guesses** At first a promotion dropped the doubt that it could now inherit, and so the outage. `test_a_released_builds_data_opens_whole` caught that,
+and `BootWithRightClocks.OfBothSitesCountsTheOutageThoughAPromotionComesInTheDoubt` now covers it.
 
 **Cost** If both sites boot together, keys that may have expired in the outage give an error for two minutes, as with no peer.

@@ -603,6 +603,30 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyThoughEtcdCannotRecordTheCorrection
   EXPECT_FALSE(clocks.Has(site, "token"));
 }
 
+TEST(BootWithRightClocks, OfBothSitesCountsTheOutageThoughAPromotionComesInTheDoubt) {
+  for (const bool owner_dies : {false, true}) {
+    SCOPED_TRACE(owner_dies);
+    Clocks clocks;
+    Site& dr = clocks.dr();
+    clocks.SetFor(clocks.primary(), "token", 5min);
+    clocks.SetFor(clocks.primary(), "lease", 15min);
+    clocks.Stop(clocks.primary(), /*new_boot=*/true);
+    clocks.Stop(dr, /*new_boot=*/true);
+    clocks.RunFor(10min);
+    clocks.primary().BootStopped();
+    dr.BootStopped();
+    clocks.RunFor(10s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    if (owner_dies) dr.Boot(clocks.Owner(dr));
+    ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
+    EXPECT_FALSE(clocks.Try(dr, false, [](Transaction& data) { data.Get("token"); }).ok());
+    clocks.RunFor(kClockTrial);
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
+    EXPECT_FALSE(clocks.Has(dr, "token"));
+  }
+}
+
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));

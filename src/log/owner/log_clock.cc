@@ -117,6 +117,17 @@ std::optional<int64_t> LogClock::StoredLead() const {
   return std::min(*stored, LastTerm().LeadIn(context_.cluster.settings().clock_steps_ms));
 }
 
+// A source tells its lead without what it doubts, which a promotion inherits.
+int64_t LogClock::StoredLeadWithDoubt(int64_t by_date) const {
+  const std::optional<int64_t> stored = StoredLead();
+  const Term& next = NextTerm();
+  const bool is_own = IsOwn(LastTerm()) ||
+                      (IsOwn(next) && directory_.state().lead_ms == next.lead_ms + next.doubted_ms);
+  if (!stored || is_own || LastTerm().doubted_ms == 0) return stored.value_or(by_date);
+  const int64_t lead_ms = *stored + LastTerm().doubted_ms;
+  return ClocksAgree(lead_ms, by_date) ? by_date : lead_ms;
+}
+
 // With a void lead, the gap rests on the date of a former source, which may be the one that was
 // wrong. It is doubted, but never believed.
 bool LogClock::GapIsGuess() const {
@@ -138,7 +149,8 @@ int64_t LogClock::TermLead() const {
 
 LogClock::Times LogClock::Wanted() const {
   const Times of_term{TermLead(), NextTerm().doubted_ms};
-  if (directory_.state().settings.role != Role::kPrimary || HeardLead()) return {of_term.lead_ms};
+  if (directory_.state().settings.role != Role::kPrimary) return {of_term.lead_ms};
+  if (HeardLead() && LastTerm().doubted_ms == 0) return {of_term.lead_ms};
   const bool doubted = of_term.doubted_ms > 0 || LastTerm().doubted_ms > 0;
   const WallMs booted_ms = context_.cluster.clock().booted_ms();
   const bool idle_since_boot =
@@ -173,7 +185,7 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
   const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
-  const int64_t by_steady = StoredLead().value_or(by_date);
+  const int64_t by_steady = StoredLeadWithDoubt(by_date);
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
   const int64_t correction_ms = idle_since_boot ? CorrectionAtBootMs() : 0;

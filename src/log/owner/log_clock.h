@@ -54,6 +54,7 @@ class LogClock {
   int64_t CorrectionAtBootMs() const;
   std::optional<int64_t> HeardLead() const;
   std::optional<int64_t> StoredLead() const;
+  int64_t StoredLeadWithDoubt(int64_t by_date) const;
   bool GapIsGuess() const;
   int64_t TermLead() const;
   Times Wanted() const;
