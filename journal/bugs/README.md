@@ -8,17 +8,18 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (open)](a-past-with-no-trace-in-reach-is-served.md)
-- [A reseed replays a log that the primary has whole (open)](a-reseed-replays-a-log-that-the-primary-has-whole.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
-- [Scans of large hash fields in tables can hold up small reads (open)](scans-of-large-fields-hold-up-small-reads.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
+- [A standby trims past a slow boot that another log lacks (open)](standby-trims-past-a-slow-boot.md)
 - [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
 
+- [A full standby deposes a healthy primary without `--force`](a-full-standby-deposes-a-healthy-primary.md)
+- [A loss during a consistent promotion blocks every promotion](a-loss-during-a-cut-blocks-every-promotion.md)
 - [An abandoned consistent promotion blocked the next one](abandoned-consistent-promotion-blocks-the-next-disaster.md)
 - [A resumed consistent promotion promoted emptied logs](consistent-promotion-skips-its-checks.md)
 - [A suspended promotion outlived a later one](held-up-consistent-promotion-drops-later-writes.md)
@@ -29,14 +30,19 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A killed `switchover` could be finished for another cluster](second-switchover-loses-writes.md)
 - [A reseed beside a `switchover` or `promote` made an empty primary](switchover-beside-a-reseed-makes-an-empty-primary.md)
 - [`switchover` called a forked cluster a standby of the primary](switchover-claims-an-unfed-standby.md)
+- [`switchover` follows a filtered copy that was promoted](switchover-follows-a-filtered-copy.md)
 - [A fault of etcd left a `switchover` paused for good](switchover-leaves-writes-paused.md)
 - [Two drains at once stopped all writes](two-drains-stop-all-writes.md)
 
 ## 2. `rejoin` dropped data before proving the other copy
 
+- [A row export revives an expired hash](a-row-export-revives-an-expired-hash.md)
+- [A second filtered promotion hides the first](a-second-filtered-promotion-hides-the-first.md)
+- [An export calls a stale row certain](an-export-calls-a-stale-row-certain.md)
 - [The export listed a hash's expiry as a lost delete](export-lists-expiry-as-a-lost-delete.md)
 - [An exported `PERSIST` lacked its value](exported-patch-cannot-be-reconciled.md)
 - [`peer add` succeeded for a peer that could not follow](peer-add-succeeds-but-nothing-can-ship.md)
+- [`rejoin` drops tables that nothing can replace](rejoin-drops-tables-that-nothing-can-replace.md)
 - [`rejoin --reseed` emptied the only whole copy](rejoin-empties-the-only-whole-copy.md)
 - [`rejoin` shipped every key to a filtered copy](rejoin-ships-every-key-to-a-filtered-peer.md)
 - [`rejoin` made a standby that the primary could not reach](rejoined-third-cluster-never-catches-up.md)
@@ -60,10 +66,13 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`mirror.landing = off` is ignored after a restart](landing-off-is-ignored-after-a-restart.md)
 - [An unreadable standby confirms new writes](unreadable-standby-confirms-new-writes.md)
 - [A wait counts a peer known to hold other data](wait-counts-a-peer-known-to-hold-other-data.md)
+- [WAIT counted a filtered peer that drops the key just written](wait-counts-a-peer-that-drops-the-written-key.md)
 - [A wait counts the dead site after a promotion](wait-counts-dead-site-after-promotion.md)
+- [After one handoff, a connection's WAIT failed for good](wait-fails-for-good-after-a-handoff.md)
 
 ## 5. News of a promotion travelled one way
 
+- [A deposed primary serves its old log](a-deposed-primary-serves-its-old-log.md)
 - [An earlier promotion deposes a later one](earlier-promotion-deposes-a-later-one.md)
 - [News of a promotion travels one way](news-of-a-promotion-travels-one-way.md)
 - [`promote` deposes a healthy primary through a relay](promote-deposes-a-healthy-primary-through-a-relay.md)
@@ -76,6 +85,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [A last stripe that was shown below full width stopped its log later](last-stripe-below-full-width.md)
 - [Reads got no answer once the engine needed full width](reads-hang-below-full-width.md)
+- [`recover` waited two minutes when too few nodes ran](recover-waits-below-full-width.md)
 - [One disk that took no writes kept a log from opening](unwritable-disk-keeps-log-closed.md)
 - [Writes got no answer while a log could not commit](writes-hang-below-full-width.md)
 
@@ -84,15 +94,21 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A half-made landing stream blocked `recover`](half-made-landing-stream-blocks-recover.md)
 - [A log that had lost a sealed extent could be neither used nor given up](lost-sealed-extent-has-no-remedy.md)
 - [A log that was given up blocked `promote` for good](promote-refuses-for-good-after-accept-loss-empty.md)
+- [The last log that is given up still blocks the promotion](the-last-given-up-log-still-blocks-promotion.md)
 - [`status --check` passed on a standby that could not be read](unreadable-standby-passes-the-check.md)
 
 ## 9. A rolled-back etcd outranked the disks
 
 - [An accepted release of etcd lost acknowledged writes](accepted-old-etcd-loses-acknowledged-writes.md)
+- [A log served its past beside a node that knew better](bystander-of-a-restore-is-not-heard.md)
+- [A restore of etcd went unnoticed in a drain, or if only a node marked down knew](etcd-restored-in-a-drain-goes-unnoticed.md)
 - [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
 - [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
+- [A restored etcd vouched for a former owner](restored-etcd-vouches-for-a-former-owner.md)
 - [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
+- [`status` missed an etcd that was restored from just before a drain](status-misses-an-etcd-restored-from-before-a-drain.md)
+- [A member of etcd with a damaged revision was believed when alone in reach, and by its watchers](unchecked-etcd-member-gives-an-epoch-twice.md)
 
 ## 10. Answering pings counted as health
 
@@ -103,6 +119,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A node replaced in another rack left five blocks of a stripe there](moved-node-crowds-a-domain.md)
 - [A node that could not call out marked the healthy ones down](node-that-cannot-call-out.md)
 - [A node whose path dropped large packets kept logs closed](node-that-drops-large-packets.md)
+- [A sound disk was shunned when all disks turned noisy](onset-of-noise-shuns-a-sound-disk.md)
 - [The background scrub missed old blocks under writes, and after handoffs](scrub-misses-its-round.md)
 - [`harbor scrub` exited 0 with copies unchecked](scrub-passes-unchecked-copies.md)
 - [`status` found nothing to do while etcd was full, or lacked a member](status-passes-while-etcd-is-full.md)
@@ -113,6 +130,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
 - [A landed backlog stopped a relay for good](landed-backlog-stops-a-relay.md)
 - [With long keys, memory grew with the data](long-keys-outgrow-the-memory.md)
+- [Scans of large hash fields held up small reads](scans-of-large-fields-hold-up-small-reads.md)
 - [A script ran 30 times as long as its limit](script-outruns-its-time-limit.md)
 - [60 KB of SETRANGE took 2.4 GiB, and the node](setrange-takes-gigabytes.md)
 - [150 KB of HMGET took a gigabyte](small-hmget-takes-gigabytes.md)
@@ -127,14 +145,18 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A failed script changed a hash's deadline](failed-script-changes-a-deadline.md)
 - [A failed WATCH was forgotten, and a redirected one was not](failed-watch-is-misjudged.md)
 - [A held pipeline got CLUSTERDOWN from the node that served it](held-pipeline-gets-clusterdown.md)
+- [A transaction that passed a limit committed in part](limit-fails-only-part-of-a-transaction.md)
 - [Scripts answered unlike Redis's](lua-answers-unlike-redis.md)
 - [A node's own bad certificate kept a revoked peer trusted](own-bad-certificate-keeps-a-peer-trusted.md)
 - [A pipeline crashed the node that lost its log](pipeline-crashes-on-unknown-outcome.md)
 - [A removed user came back](removed-user-returns.md)
 - [Root's edit locked the nodes out of their file](root-edit-locks-nodes-out.md)
 - [A script's map put its connection out of step](script-map-reply-is-short.md)
+- [On full disks a script ran on without its own writes](script-misses-its-own-write-on-full-disks.md)
 - [A silent first name server blocked promotion](silent-name-server-blocks-promotion.md)
 - [A standby refused a script that only read](standby-refuses-a-reading-script.md)
+- [A transaction committed without a script that its node did not know](transaction-commits-without-an-unknown-script.md)
+- [A transaction that spanned a promotion committed without its script](transaction-commits-without-its-script.md)
 
 ## 13. A small fault of a disk was taken for a large one
 
@@ -162,8 +184,11 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [Below full width, a 3x primary showed a write that was on too few disks](3x-primary-shows-a-write-on-too-few-disks.md)
 - [One damaged revision split etcd's members](a-damaged-revision-splits-etcd.md)
+- [A full standby is sent its refused batches again and again](a-full-standby-is-sent-refused-batches-again.md)
 - [A handoff bounced clients between two nodes](a-handoff-bounces-clients-between-two-nodes.md)
 - [A lull among noisy disks shunned a sound one](a-lull-among-noisy-disks-shuns-a-sound-one.md)
+- [A reseed replays a log that the primary has whole](a-reseed-replays-a-log-that-the-primary-has-whole.md)
+- [A stall is reported late](a-stall-is-reported-late.md)
 - [An aborted transaction kept the effects of commands without keys](aborted-transaction-keeps-keyless-effects.md)
 - [`accept-loss` drops entries that are intact in a landing stream](accept-loss-drops-intact-landed-entries.md)
 - [`accept-loss --empty` erases a log after saying that it keeps every key](accept-loss-empties-a-log-that-could-be-kept.md)
@@ -178,20 +203,26 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [After a clean stop under load, logs still waited for a node that stayed off](clean-stop-under-load-leaves-a-log-waiting.md)
 - [redis-py could not read CLIENT INFO](client-info-lacks-fields.md)
 - [Of several waits on an older connection, only the first was refused](closing-wait-lets-the-next-be-resent.md)
+- [A closed log's reads waited for another log's merge](closing-waits-for-another-logs-merge.md)
 - [A consistent promotion destroys a log that could be read](consistent-promotion-destroys-a-readable-log.md)
 - [A consistent promotion that could not export left DR unpromotable](consistent-promotion-is-stuck-on-a-lost-extent.md)
+- [`promote --consistent` cut a log by the lead of a later term](consistent-promotion-misplaces-a-doubted-stretch.md)
 - [`promote --consistent` compared times of different clocks](consistent-promotion-mixes-two-sites-clocks.md)
+- [`promote --consistent` took two boots for one](consistent-promotion-takes-two-boots-for-one.md)
 - [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
+- [A deleted copy's file could hide from the sweep](deleted-copies-hide-from-the-sweep.md)
 - [`rejoin` is stuck on a lost extent that is never declared lost](deposed-log-hides-a-lost-extent.md)
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
 - [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
 - [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
 - [Each change stored the whole list of tables](each-change-stores-the-list-of-tables.md)
+- [An old boot with the link down made `promote --consistent` refuse](ended-doubt-blocks-consistent-promotion.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
 - [etcd restored from before the nodes restarted went unnoticed](etcd-restored-from-before-a-restart-goes-unnoticed.md)
 - [etcd restored under running nodes went unnoticed](etcd-restored-under-running-nodes-goes-unnoticed.md)
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
+- [A node that was exiting used freed memory](exiting-node-uses-freed-memory.md)
 - [A few nodes that booted with wrong clocks moved the whole site's time](few-booted-nodes-drag-the-time.md)
 - [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
@@ -208,7 +239,10 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Late nodes let a drain pass on a restored etcd](late-nodes-let-a-drain-pass-on-a-restored-etcd.md)
 - [A like write cleared another's refusal](like-write-clears-a-refusal.md)
 - [One entry of HARBOR.LOG passed the limit on replies](log-page-passes-the-reply-limit.md)
+- [`log read --follow` goes on across a fork](log-read-follows-across-a-fork.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
+- [A lost extra holder kept a stripe from being rebuilt](lost-extra-holder-blocks-a-rebuild.md)
+- [A merge that was too large for full disks kept them full for good](merges-too-large-for-full-disks.md)
 - [A wait took a missing key for one that was known to be missing](missing-key-passes-for-read.md)
 - [After a boot with no peer, new locks were refused for two minutes](new-keys-are-in-doubt-after-a-boot.md)
 - [One machine with its old disk stopped a rebuilt standby](old-machine-stops-a-rebuilt-site.md)
@@ -216,6 +250,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
 - [Orphaned copies outlasted many sweeps under frequent handoffs](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
+- [A boot that corrected part of an error expired keys, if the peer had gone ahead](partly-corrected-boot-expires-keys.md)
 - [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer that had gone ahead hid a boot's correction, and keys expired](peer-ahead-hides-a-boots-correction.md)
@@ -233,6 +268,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A relay that booted with clocks ahead expired keys on the site beyond it](relay-passes-on-its-boots-wrong-time.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
 - [Repeated batches burst past a peer's rate limit](repeated-batches-burst-past-the-rate-limit.md)
+- [Replaced tables piled up behind a stalled probe](replaced-tables-pile-up-behind-a-probe.md)
 - [Requests fail just before a site's last node starts](requests-fail-just-before-the-last-node-starts.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
 - [A member restarted during a founding left etcd without a quorum](restart-during-founding-wedges-etcd.md)
@@ -244,6 +280,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
 - [A checkpoint can leave dead rows that an ended snapshot kept](settling-leaves-what-an-ended-snapshot-kept.md)
+- [A boot a few seconds ahead expired keys early](short-gap-at-a-boot-is-believed.md)
 - [Short-lived owners leave one turn of the scrub unfinished](short-lived-owners-leave-one-turn-of-the-scrub.md)
 - [After `recover`, a standby dropped a landing stripe that it had shown](shown-landing-stripe-is-dropped-by-recover.md)
 - [The simulator called a bad sector in unused bytes damage](simulator-calls-unused-bytes-damage.md)
@@ -263,9 +300,11 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
+- [Two steady times chased each other round the nodes for good](two-times-chase-each-other.md)
 - [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
 - [One unreadable row kept readable values out of the export](unreadable-row-ends-the-export.md)
 - [An unrelated primary with the same name and peer stops](unrelated-primary-of-one-name-stops.md)
+- [`verify` aborts on a prefix that is not text](verify-aborts-on-a-binary-prefix.md)
 - [`verify` counted entries that a standby withholds](verify-counts-entries-that-a-standby-withholds.md)
 - [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)
 - [`verify` names keys that only one of two filters keeps](verify-names-keys-that-one-filter-drops.md)
