@@ -21,6 +21,14 @@ struct AwaitWatermark {
   HARBOR_FIELDS(log, peer, goal);
 };
 
+// A rejoin takes a log back to what the peer holds, or empties it, before it counts a demotion.
+void RequireNotRejoining(const ServedLog& log) {
+  log.RequireNotOutranked();
+  if (log.settings().role == Role::kDeposed && log.committed() == 0) {
+    Fail(Fault::kUnavailable, "the log may have been emptied for a new seed");
+  }
+}
+
 Task<AwaitWatermark::Reply> Answer(LogRouter& logs, AwaitWatermark request) {
   const std::shared_ptr<ServedLog> log = logs.Find(request.log);
   if (!log) Fail(Fault::kNotOwner, "log {} is not served here", Raw(request.log));
@@ -30,6 +38,7 @@ Task<AwaitWatermark::Reply> Answer(LogRouter& logs, AwaitWatermark request) {
     const Peer* peer = logs.view().settings.FindPeer(request.peer);
     const std::optional<Position> watermark = log->Watermark(request.peer);
     if (peer != nullptr && watermark && *watermark >= reply.goal) {
+      RequireNotRejoining(*log);
       reply.held = log->FilterAt(*peer);
       break;
     }

@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
+#include "node/messages.h"
+#include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -28,6 +30,41 @@ TEST(PeerCatchUp, IsNotBelievedByANodeThatHasYetToHearOfALoss) {
   asker.Reset(site.view());
   EXPECT_TRUE(scenario.Attempt(held.Get()).ok());
 }
+
+class PeerCatchUpDuringRejoin : public testing::TestWithParam<bool> {};
+
+TEST_P(PeerCatchUpDuringRejoin, IsNotClaimedByALogThatHasDroppedWrites) {
+  Scenario scenario;
+  Operator user(scenario);
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = CrossesLink(message)};
+  };
+  const Position dropped = scenario.Write(10);
+  ASSERT_TRUE(scenario.Attempt(user.Promote(scenario.dr(), false)).ok());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == RewindLog::kMethod && message.reply != nullptr};
+  };
+  {
+    Scope command;
+    Start(command, user.Rejoin(site, scenario.dr(), /*reseed=*/GetParam()));
+    scenario.Await("the log to go back", [&] { return scenario.Status(site).last < dropped; });
+  }
+  scenario.RunFor(10s);
+  ASSERT_EQ(site.view().settings.demotions, 0);
+
+  Node& owner = scenario.Owner(site);
+  ServePeerCatchUp(owner.core->server(), owner.core->logs());
+  Cluster asker(site.admin().network(), site.admin().meta(), NodeIdOf("asker"), site.view());
+  Scope scope;
+  const Future<Filter> held =
+      Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
+  scenario.RunFor(10s);
+  EXPECT_FALSE(held.ready());
+}
+
+INSTANTIATE_TEST_SUITE_P(Reseed, PeerCatchUpDuringRejoin, testing::Bool());
 
 }  // namespace
 }  // namespace harbor::simulate
