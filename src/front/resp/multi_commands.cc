@@ -112,6 +112,8 @@ RequestList AnswerKeyless(Client& client, const RequestList& commands) {
     Reply reply(text, request.protocol);
     try {
       request.command->at_once(client, args, reply);
+    } catch (const Abort&) {
+      throw;
     } catch (const Rejection& rejection) {
       reply.Error(rejection.what());
     }
@@ -169,9 +171,9 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
     return reply.NilArray();
   }
+  if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   // With no watch, it is as sure to run as a single command.
   if (watching.watches.empty()) NoteKeys(client, open.commands);
-  if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   try {
     client.pipeline.Extend(*slot).Add(multi, *slot, client.protocol);

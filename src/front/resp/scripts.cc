@@ -46,7 +46,7 @@ bool ParseShebang(BytesView line) {
 }  // namespace
 
 Script::Script(BytesView text) {
-  if (text.size() > kMaxScriptBytes) Reject("ERR script exceeds the limit of 1 MiB");
+  if (text.size() > kMaxScriptBytes) throw Abort("ERR script exceeds the limit of 1 MiB");
   sha = Sha1Hex(text);
   if (text.starts_with("#!")) {
     const size_t end = text.find('\n');

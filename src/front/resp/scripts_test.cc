@@ -55,6 +55,16 @@ TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
   EXPECT_EQ(router.log(1).last(), 0);
 }
 
+TEST_F(ScriptsTest, ALimitInACommandWithoutKeysFailsItsWholeTransaction) {
+  for (const Bytes& command : {Encode({"SCRIPT", "LOAD", Bytes(kMiB + 1, 'x')}),
+                               Encode({"CONFIG", "GET", Bytes(kKiB + 1, 'x')})}) {
+    Ask("MULTI;INCR a");
+    caller().SendBytes(command);
+    EXPECT_THAT(Ask("EXEC"), MatchesRegex(".QUEUED -ERR [a-z]+ exceeds the limit of 1 .iB"));
+    EXPECT_EQ(Ask("GET a"), "$-1");
+  }
+}
+
 TEST_F(ScriptsTest, OneThatFailsInATransactionSparesTheRest) {
   EXPECT_THAT(Ask("MULTI;HSET a f 1;EVAL \"redis.call('HSET', 'a', 'g', 2, 'h', 3) error()\" 1 a;"
                   "HSET a i 4;EVAL 'return 5' 0;EXEC"),
