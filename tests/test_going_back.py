@@ -103,13 +103,16 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
     pair.link("--cut")
     old = pair.client("primary")
     old.call("SET", "pay", "dropped")
+    _, middle = old.call("HARBOR.POSITION", "pay")
+    old.call("SET", "pay", "dropped too")
     _, last = old.call("HARBOR.POSITION", "pay")
 
     def read_at_the_owner():
         for node in pair.processes("primary", "node"):
             connection = stack.enter_context(Connection(node["client"]))
             with suppress(ReplyError):
-                assert connection.call("HARBOR.LOG", 0, last, 1)
+                assert connection.call("HARBOR.LOG", 0, middle, last - middle + 1)[-1][0] == last
+                assert connection.call("HARBOR.LOG", 0, 1, 1)
                 return connection
 
     with ExitStack() as stack:
@@ -119,7 +122,7 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
         pair.link("--heal")
         pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
         pair.wait_mirrored("dr", "primary")
-        for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1)):
+        for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1), (middle + 1, 1)):
             with pytest.raises(ReplyError, match="has gone back|MOVED"):
                 reader.call("HARBOR.LOG", 0, *page)
     assert len(old.call("HARBOR.LOG", 0, last, 1) + old.call("HARBOR.LOG", 0, last + 1, 1)) == 2

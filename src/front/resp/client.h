@@ -52,7 +52,7 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
-  std::map<uint64_t, LastListed> last_listed;  // By log.
+  std::map<uint64_t, ListedTerms> listed;  // By log.
   // Set once the wait before the one that is starting has ended.
   Future<> earlier_wait;
   // Since when SCAN has told it of every log that left this node.

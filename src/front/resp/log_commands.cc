@@ -128,7 +128,7 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     page.skip = CountArg(args[4]);
   }
   co_await client.WithLog(FirstSlot(id, logs), [&](Log log) {
-    return ReplyLogPage(log, page, client.last_listed[id], reply);
+    return ReplyLogPage(log, page, client.listed[id], reply);
   });
 }
 

@@ -123,19 +123,49 @@ void ReplyEntries(const LogPage& page, std::span<const Entry> entries,
   }
 }
 
+void NoteListed(const ServedLog& log, Position first, Position end, ListedTerms& listed) {
+  while (first < end) {
+    const TermId term = log.TermAt(first);
+    Position last = log.TermAt(end - 1) == term ? end - 1 : first;
+    while (last + 1 < end && log.TermAt(last + 1) == term) {
+      ++last;
+    }
+    listed.Note(first, last, term);
+    first = last + 1;
+  }
+}
+
 }  // namespace
 
-Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, LastListed& listed,
+void ListedTerms::Note(Position first, Position last, TermId term) {
+  constexpr size_t kMostRanges = 32;
+  const std::optional<TermId> after = At(last + 1);
+  from_.erase(from_.lower_bound(first), from_.upper_bound(last + 1));
+  if (At(first) != term) from_[first] = term;
+  if (after != term) from_[last + 1] = after;
+  while (from_.size() > kMostRanges) {
+    // The range just noted stays.
+    const auto second = std::next(from_.begin());
+    from_.erase(second->first <= first ? from_.begin() : std::prev(from_.end()));
+    from_.rbegin()->second.reset();
+  }
+}
+
+std::optional<TermId> ListedTerms::At(Position position) const {
+  const auto next = from_.upper_bound(position);
+  return next == from_.begin() ? std::nullopt : std::prev(next)->second;
+}
+
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& listed,
                     Reply& reply) {
   const Position from = page.from;
   const uint64_t count = page.count;
   log->RequireNotOutranked();
   // A former owner must not pass its own end off as the log's.
   const Position last = co_await log->ConfirmLast();
-  const bool goes_on = from == listed.position + 1 || (from == listed.position && page.skip > 0U);
-  if (goes_on && log->TermAt(listed.position) != listed.term) {
-    Reject("ERR the log has gone back, and no longer has the entry that was read at {}",
-           listed.position);
+  const Position previous = page.skip > 0U ? from : from - 1;
+  if (const auto term = listed.At(previous); term && log->TermAt(previous) != *term) {
+    Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
   std::vector<std::shared_ptr<const Run>> runs;
   size_t bytes = 0;
@@ -159,7 +189,7 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, LastListed& li
     }
   }
   const std::vector<size_t> counts = WhatFits(page, entries);
-  if (const Position end = from + counts.size() - 1; end >= from) listed = {end, log->TermAt(end)};
+  NoteListed(*log, from, from + counts.size(), listed);
   ReplyEntries(page, entries, counts, reply);
 }
 

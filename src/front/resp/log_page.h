@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "front/resp/reply.h"
 #include "log/owner/served_log.h"
 
@@ -13,14 +15,20 @@ struct LogPage {
   size_t most_bytes;
 };
 
-// The last entry of a log that a connection was given.
-struct LastListed {
-  Position position = 0;
-  TermId term{};
+// The terms of the entries of a log that a connection was last given at each position.
+class ListedTerms {
+ public:
+  void Note(Position first, Position last, TermId term);
+  std::optional<TermId> At(Position position) const;
+
+ private:
+  // Each holds up to the next. If there are too many, the outermost are forgotten.
+  std::map<Position, std::optional<TermId>> from_;
 };
 
 // Throws a Rejection if the first entry, or with `skip` the first effect, does not fit, or if the
 // page goes on from an entry that the log has dropped.
-Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, LastListed& listed, Reply& reply);
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& listed,
+                    Reply& reply);
 
 }  // namespace harbor::resp

@@ -1,5 +1,7 @@
 // HARBOR.LOG keeps to the limit on replies.
 
+#include "front/resp/log_page.h"
+
 #include <regex>
 
 #include "testing/fakes/session_fixture.h"
@@ -68,6 +70,29 @@ TEST_F(LogPageTest, AnEntryAboveTheLimitIsReadInParts) {
 TEST_F(LogPageTest, AnEffectAboveTheLimitIsNotTakenForTheEnd) {
   Connect().Ask("SET b " + Bytes(kLimit, 'v'));
   EXPECT_THAT(Read("1 1 0"), StartsWith("-ERR an effect of entry 1 exceeds"));
+}
+
+TEST(ListedTerms, AReadReplacesOnlyItsOwnPositions) {
+  ListedTerms listed;
+  listed.Note(10, 20, TermId{1});
+  listed.Note(14, 15, TermId{2});
+  EXPECT_EQ(listed.At(9), std::nullopt);
+  EXPECT_EQ(listed.At(13), TermId{1});
+  EXPECT_EQ(listed.At(14), TermId{2});
+  EXPECT_EQ(listed.At(16), TermId{1});
+  EXPECT_EQ(listed.At(21), std::nullopt);
+}
+
+TEST(ListedTerms, KeepsTheLatestOfManyScatteredReadsAndInventsNone) {
+  ListedTerms listed;
+  for (Position i = 0; i < 1000; ++i) {
+    const Position position = 2 + 2 * (i * 37 % 101);
+    listed.Note(position, position, TermId{1});
+    ASSERT_EQ(listed.At(position), TermId{1});
+    for (Position unread = 1; unread < 210; unread += 2) {
+      ASSERT_EQ(listed.At(unread), std::nullopt);
+    }
+  }
 }
 
 }  // namespace
