@@ -64,6 +64,27 @@ def test_an_amended_value_is_not_certain_once_the_primary_has_written_its_key(st
     assert rows == {("left", True), ("replaced", False), ("account", False)}
 
 
+def test_a_row_is_not_certain_once_the_primary_has_written_another_row_of_its_key(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old, new = pair.client("primary"), pair.client("dr")
+    old.call("HSET", "credited", "balance", 0)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("SET", "string", 1), ("HSET", "hash", "f", 1), ("DEL", "credited"),
+                  ("SET", "now a hash", 1), ("HSET", "now a string", "f", 1)])
+    pair.run("primary", "peer", "remove", "dr")
+    pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes")
+    new.pipeline([("HSET", "now a hash", "f", 2), ("SET", "now a string", 2),
+                  ("HINCRBY", "credited", "balance", 500)])
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    rows = {(line["effects"][0]["key"], line["certain"]) for line in lines_of(export)}
+    assert rows == {("string", True), ("hash", True), ("credited", False),
+                    ("now a hash", False), ("now a string", False)}
+
+
 def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
     pair = start_pair(dr=14, logs=2, link_rtt_ms=2)
     pair.wait_mirrored()

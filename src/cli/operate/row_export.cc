@@ -8,7 +8,7 @@ namespace harbor {
 namespace {
 
 constexpr CallOptions kPageCall = ListRows::kCall;
-constexpr size_t kMaxWrittenBytes = 128 * kMiB;
+constexpr size_t kMaxWrittenBytes = 256 * kMiB;
 constexpr size_t kBytesPerWrittenRow = 64;  // Beside its key.
 
 // The rows that a log's entries have changed since a fork, as far as it can be told.
@@ -35,8 +35,9 @@ class WrittenRows {
     const std::optional<BytesView> hash = FieldsPrefix(row_key);
     return rows_.contains(row_key) || (hash && cleared_.contains(*hash));
   }
-  bool SurelyLacks(BytesView row_key) const {
-    return complete_ && !gave_up_ && !Has(row_key) && !patched_.contains(row_key);
+  // By the user's key, since to apply one of its rows may undo a write to another.
+  bool SurelyLacksKey(BytesView key) const {
+    return complete_ && !gave_up_ && !keys_.contains(key);
   }
 
  private:
@@ -45,10 +46,13 @@ class WrittenRows {
   void Note(const Effect& effect) {
     if (IsBookkeeping(effect.kind)) return;
     change_.Assign(effect);
-    Keys& keys = change_.op == RowChange::Op::kDeletePrefix ? cleared_
-                 : change_.op == RowChange::Op::kPatch      ? patched_
-                                                            : rows_;
-    if (keys.insert(change_.key).second) bytes_ += change_.key.size() + kBytesPerWrittenRow;
+    Insert(keys_, effect.key);
+    if (change_.op == RowChange::Op::kPatch) return;
+    Insert(change_.op == RowChange::Op::kDeletePrefix ? cleared_ : rows_, change_.key);
+  }
+
+  void Insert(Keys& keys, BytesView key) {
+    if (keys.emplace(key).second) bytes_ += key.size() + kBytesPerWrittenRow;
   }
 
   Site& site_;
@@ -57,7 +61,7 @@ class WrittenRows {
   bool complete_;
   bool gave_up_ = false;
   Keys rows_;
-  Keys patched_;
+  Keys keys_;
   Keys cleared_;  // The prefixes of hashes that lost all their fields.
   size_t bytes_ = 0;
   RowChange change_;
@@ -129,9 +133,12 @@ Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, bool certain,
   co_return any;
 }
 
-bool WasSent(const LogDescription& copy, BytesView key) {
-  return !copy.seed.copying &&
-         (!copy.widening || copy.widening->LatestToLack({{Bytes(key)}}) == nullptr);
+// A copy that was once filtered lacks older keys, but so does a primary that followed it since.
+bool WasSent(const ForkedLog& log, BytesView key) {
+  if (log.ours.seed.copying) return false;
+  const Widening* widening =
+      log.ours.widening ? log.ours.widening->LatestToLack({{Bytes(key)}}) : nullptr;
+  return widening == nullptr || widening->at <= log.fork;
 }
 
 }  // namespace
@@ -192,7 +199,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     const bool may_have_vanished =
         effect.kind == EffectKind::kPutString && HasExpired(effect.expires_ms, theirs.time_ms());
     const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
-                         theirs.written().SurelyLacks(row_key) && !may_have_vanished;
+                         theirs.written().SurelyLacksKey(effect.key) && !may_have_vanished;
     out.AddRow(log.id, log.ours.end, effect, certain);
     ++exported;
   };
@@ -210,7 +217,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     if (our == nullptr || (their != nullptr && their->key < our->key)) {
       // We deleted it, unless the primary wrote it later or we were never sent it.
       const Effect deletion = EffectThatDeletes(their->key);
-      if (!theirs.written().Has(their->key) && WasSent(log.ours, deletion.key)) {
+      if (!theirs.written().Has(their->key) && WasSent(log, deletion.key)) {
         offer(their->key, deletion);
       }
       theirs.Advance();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -37,17 +38,24 @@ ExportFile::ExportFile(std::filesystem::path path) : path_(std::filesystem::abso
     Fail(Fault::kInvalid, "{} is not a regular file", path_.string());
   }
   // It holds users' values.
-  const int descriptor = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  if (descriptor >= 0) file_.reset(::fdopen(descriptor, "a"));
-  if (file_ == nullptr) FailToWrite(Fault::kInvalid, path_);
+  file_ = Lock(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  ReadEarlierLines();
+}
+
+ExportFile::File ExportFile::Lock(int descriptor) const {
+  File file(descriptor >= 0 ? ::fdopen(descriptor, "a") : nullptr);
+  if (file == nullptr) FailToWrite(Fault::kInvalid, path_);
   // A buffer would write its rest on closing, after a line that a failure has cut short.
-  std::ignore = std::setvbuf(file_.get(), nullptr, _IONBF, 0);
-  if (::flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) FailToWrite(Fault::kIo, path_);
+  std::ignore = std::setvbuf(file.get(), nullptr, _IONBF, 0);
+  const bool locked = ::flock(descriptor, LOCK_EX | LOCK_NB) == 0;
+  if (!locked && errno != EWOULDBLOCK) FailToWrite(Fault::kIo, path_);
+  // Whoever had the lock may have replaced the file.
+  struct stat status{};
+  if (!locked || (::fstat(descriptor, &status) == 0 && status.st_nlink == 0)) {
     Fail(Fault::kRefused, "another command is exporting to {}; let it finish, or end it",
          path_.string());
   }
-  ReadEarlierLines();
+  return file;
 }
 
 void ExportFile::ReadEarlierLines() {
@@ -75,16 +83,22 @@ void ExportFile::ReadEarlierLines() {
   if (!again.flush()) FailToWrite(Fault::kIo, path_);
 }
 
-bool ExportFile::Remember(const nlohmann::ordered_json& line) {
+ExportFile::Digest ExportFile::IdentityOf(const nlohmann::ordered_json& line) {
   // Whether a row is certain can change between runs, as the primary goes on writing.
   const bool is_row = line.contains("row");
   const std::string text =
       fmt::format("{} {} {} {} {}", is_row, line.at("log").dump(), line.at("position").dump(),
                   line.at("time_ms").dump(), line.at("effects").dump());
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  Digest digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  const bool is_new = lines_.insert(digest).second;
-  if (is_new && is_row) ++rows_;
+  return digest;
+}
+
+bool ExportFile::Remember(const nlohmann::ordered_json& line) {
+  const bool certain = line.value("certain", false);
+  const auto [known, is_new] = lines_.emplace(IdentityOf(line), certain);
+  if (known->second && !certain) doubted_.insert(known->first);
+  if (is_new && line.contains("row")) ++rows_;
   return is_new;
 }
 
@@ -124,8 +138,34 @@ void ExportFile::NoteMissingRows(LogId log, std::string_view why) {
              path_.string(), Raw(log), why);
 }
 
+// In a copy, since the file may hold all that is left of some writes.
+void ExportFile::RewriteDoubtedRows() {
+  const std::filesystem::path target = std::filesystem::canonical(path_);
+  std::string name = target.string() + ".XXXXXX";
+  File copy = Lock(::mkostemp(name.data(), O_APPEND | O_CLOEXEC));
+  std::ifstream in(target);
+  std::ofstream out(name);
+  for (std::string text; std::getline(in, text);) {
+    if (auto line = nlohmann::ordered_json::parse(text); doubted_.contains(IdentityOf(line))) {
+      line["certain"] = false;
+      text = line.dump();
+    }
+    out << text << '\n';
+  }
+  if (in.bad() || !in.eof() || !out.flush() || ::fsync(::fileno(copy.get())) != 0 ||
+      ::rename(name.c_str(), target.c_str()) != 0) {
+    const int failure = errno;
+    ::unlink(name.c_str());
+    errno = failure;
+    FailToWrite(Fault::kIo, path_);
+  }
+  file_ = std::move(copy);
+  doubted_.clear();
+}
+
 void ExportFile::Sync() {
   Flush();
+  if (!doubted_.empty()) RewriteDoubtedRows();
   if (::fsync(::fileno(file_.get())) != 0) FailToWrite(Fault::kIo, path_);
   const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   const bool synced = folder >= 0 && ::fsync(folder) == 0;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
@@ -9,8 +10,9 @@
 
 namespace harbor {
 
-// Dropped entries and rows as JSON Lines. An existing file is only added to, and gets none twice,
-// so that a second run keeps what the first has exported and already dropped.
+// Dropped entries and rows as JSON Lines. An existing file loses none, and gets none twice,
+// so that a second run keeps what the first has exported and already dropped. A row in it stops
+// being certain if the second run doubts it.
 class ExportFile final : public Export {
  public:
   // Throws kInvalid if the file cannot be written or holds anything else, and kRefused if another
@@ -27,20 +29,29 @@ class ExportFile final : public Export {
   size_t rows() const { return rows_; }
 
  private:
+  using Digest = std::array<unsigned char, 32>;
+
   void ReadEarlierLines();
   // Gives whether the line is new.
   bool Remember(const nlohmann::ordered_json& line);
   void Write(const nlohmann::ordered_json& line);
   void Flush();
+  void RewriteDoubtedRows();
 
   struct Close {
     void operator()(std::FILE* file) const { std::ignore = std::fclose(file); }
   };
 
+  using File = std::unique_ptr<std::FILE, Close>;
+
+  static Digest IdentityOf(const nlohmann::ordered_json& line);
+  File Lock(int descriptor) const;
+
   std::filesystem::path path_;
-  std::set<std::array<unsigned char, 32>> lines_;  // Their digests.
+  std::map<Digest, bool> lines_;  // Whether each is a certain row.
+  std::set<Digest> doubted_;      // Rows that the file still calls certain.
   size_t rows_ = 0;
-  std::unique_ptr<std::FILE, Close> file_;
+  File file_;
   std::string unwritten_;       // Whole lines.
   std::optional<int> failure_;  // The errno of the write that failed.
 };

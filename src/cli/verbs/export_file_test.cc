@@ -57,6 +57,26 @@ TEST_F(Exporting, AgainWritesTheEarlierLinesAgainInCaseTheirSyncFailed) {
   EXPECT_EQ(ReadWholeFile(path_), kFirst);
 }
 
+TEST_F(Exporting, AgainDoubtsARowThatWasCertain) {
+  ExportThrough(1);
+  const auto export_row = [](ExportFile& file, BytesView key, bool certain) {
+    file.AddRow(LogId{3}, {}, {.kind = EffectKind::kDeleteString, .key = key}, certain);
+    file.Sync();
+  };
+  for (const bool certain : {true, false, true}) {
+    ExportFile file(path_);
+    export_row(file, "left", true);
+    export_row(file, "written", certain);
+    if (!certain) export_row(file, "later", true);
+    EXPECT_TRUE(FailedWith(Attempt([&] { ExportThrough(1); }), Fault::kRefused, "another command"));
+  }
+  ExportFile wanted(folder_ / "wanted.jsonl");
+  export_row(wanted, "left", true);
+  export_row(wanted, "written", false);
+  export_row(wanted, "later", true);
+  EXPECT_EQ(ReadWholeFile(path_), Bytes(kFirst) + ReadWholeFile(folder_ / "wanted.jsonl"));
+}
+
 TEST_F(Exporting, KeepsAWholeLastLineThatLacksItsNewline) {
   WriteWholeFile(path_, kFirst.substr(0, kFirst.size() - 1));
   EXPECT_EQ(ExportFile(path_).size(), 1);
