@@ -2,6 +2,7 @@
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -86,6 +87,48 @@ def test_a_refused_namesake_leaves_the_real_peer_trusted(sites, tmp_path):
 
 def small_site(init_site, name, role="standby"):
     return init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
+
+
+def test_of_two_primaries_that_add_an_empty_standby_at_once_only_one_says_it_ships(init_site):
+    primaries = {name: small_site(init_site, name, "primary") for name in ("east", "west")}
+    standby = init_site("dr", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
+
+    def add(name):
+        return primaries[name].run("peer", "add", "dr", "--no-wait", expect=None).stdout
+
+    # These only exchange authorities, so that neither has to wait for that in the race.
+    assert not any(map(add, primaries))
+    standby.start_all()
+    with ThreadPoolExecutor() as pool:
+        said = dict(zip(primaries, pool.map(add, primaries)))
+    source = wait_until(lambda: standby.status()["logs"][0].get("source"))
+    assert {name for name in said if "ships to" in said[name]} <= {source}
+    assert "ships to" in add(source)
+
+
+def test_a_primary_that_was_once_filtered_exports_its_deletes_of_other_keys(init_site):
+    east = small_site(init_site, "east", "primary")
+    pays = init_site("pays", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1,
+                     "--set", "log.retention=0").start_all()
+    west = small_site(init_site, "west")
+    east.run("peer", "add", "pays", "--prefix", "pay:")
+    east.client().call("SET", "pay:1", "10")
+    east.wait_mirrored("pays")
+    for name in list(east.running):
+        east.kill(name)
+    pays.run("promote", "--yes")
+    pays.run("peer", "remove", "east", expect=None)
+    pays.run("peer", "add", "west")
+    pays.client().call("SET", "card:1", "4111")
+    pays.wait_mirrored("west")
+    pays.run("peer", "remove", "west")
+    pays.client().call("DEL", "card:1")
+    pays.run("checkpoint")
+    west.run("promote", "--yes", "--force")
+    export = pays.dir / "lost.jsonl"
+    pays.run("rejoin", "--from", "west", "--export", export, "--reseed")
+    lines = map(json.loads, export.read_text().splitlines())
+    assert [(line["row"], line["effects"][0]["key"]) for line in lines] == [(True, "card:1")]
 
 
 def test_verify_takes_a_prefix_that_is_not_text(init_site):

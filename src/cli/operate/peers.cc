@@ -10,6 +10,9 @@
 namespace harbor {
 namespace {
 
+// For a peer to hear from this cluster's nodes, which may have yet to get its authority.
+constexpr Duration kFollowWait = 3s;
+
 Task<Location> LocateAt(Site& site, const Peer& peer, LogId log) {
   Gather<Location> answers;
   for (const Address& address : peer.addresses) {
@@ -53,9 +56,13 @@ Task<std::string> ObstacleAt(Site& site, const Peer& peer, LogId log, const LogD
   co_return can_tell && !follows ? fmt::format("its log {} is a fork", Raw(log)) : "";
 }
 
+Reign ReignOfLog(const LogDescription& log) {
+  return ReignOf(log.settings, log.history, log.end.position);
+}
+
 Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
   const SinkState sink = co_await ProbeSink(site, peer, log, own);
-  const Reign reign = ReignOf(own.settings, own.history, own.end.position);
+  const Reign reign = ReignOfLog(own);
   if (reign.IsForeignTo(sink.reign) || reign.IsForeignTo(sink.followed)) {
     Fail(Fault::kRefused, "peer {} holds other data, which is never overwritten", peer.name);
   }
@@ -93,6 +100,23 @@ Task<std::string> AddPeer(Site& site, Peer peer) {
     if (!obstacle.empty()) co_return std::move(obstacle);
   }
   co_return "";
+}
+
+Task<bool> AwaitFollowing(Site& site, Peer peer) {
+  for (const Instant give_up = Now() + kFollowWait;; co_await Sleep(50ms)) {
+    const LogDescription own = co_await site.CallOwner(DescribeLog{LogId{}});
+    const SinkState sink = co_await ProbeSink(site, peer, LogId{}, own);
+    const Reign reign = ReignOfLog(own);
+    if (reign.empty()) co_return false;
+    if (reign.IsForeignTo(sink.followed)) {
+      Fail(
+          Fault::kRefused,
+          "{0} is a peer now, but gets nothing: it has begun to follow another primary, with other "
+          "data. Run `harbor peer remove {0}`",
+          peer.name);
+    }
+    if (!sink.followed.empty() || Now() >= give_up) co_return !sink.followed.empty();
+  }
 }
 
 Task<> RemovePeer(Site& site, std::string name) {

@@ -7,6 +7,9 @@ namespace harbor {
 // Checks that `peer` is another cluster of this shape that holds no other data, and starts shipping
 // to it. An empty one is seeded. Yields why it must rejoin first, or nothing. Safe to run again.
 Task<std::string> AddPeer(Site& site, Peer peer);
+// An empty peer follows the first primary that reaches it. Yields whether it soon follows this
+// cluster's history, and fails if another's.
+Task<bool> AwaitFollowing(Site& site, Peer peer);
 // Lets go of the log that is kept for it. An unknown name is kNotFound.
 Task<> RemovePeer(Site& site, std::string name);
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change);

@@ -86,7 +86,7 @@ class Add : public PeerVerb {
     app.add_option("--peer-config", peer_path_,
                    "Its file, for its addresses and authority (default: NAME.toml beside -c FILE)")
         ->type_name("FILE");
-    app.add_flag("--no-wait", no_wait_, "Return at once; the seed goes on without this command");
+    app.add_flag("--no-wait", no_wait_, "Let the seed go on without this command");
   }
 
   int Run() override {
@@ -129,7 +129,11 @@ class Add : public PeerVerb {
       return kExitSuccess;
     }
     if (!no_wait_) admin.Run(WaitForSeed(admin, name_));
-    fmt::print("{} ships to {}.\n", admin.config().name(), name_);
+    if (admin.Run(AwaitFollowing(admin.site(), peer))) {
+      fmt::print("{} ships to {}.\n", admin.config().name(), name_);
+    } else {
+      fmt::print("{} is a peer now, but has yet to follow; see `harbor status`.\n", name_);
+    }
     return kExitSuccess;
   }
 
