@@ -199,6 +199,10 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
          read);
   }
   EntryPage reply{.first = request.from == 0 ? open_log.entries.first() : request.from};
+  // So that a follower which has only waited at the end also learns if that is dropped.
+  if (request.from > 1 && request.from - 1 == open_log.entries.last()) {
+    reply.last_term = history.IdAt(request.from - 1);
+  }
   while (true) {
     auto runs = co_await Try(open_log.entries.Read(reply.first, kMiB, Priority::kRead));
     const bool may_skip = request.skips_lost && runs.Is(Fault::kUnavailable);

@@ -106,6 +106,33 @@ TEST(Switchover, DoesNotFollowAFilteredCopyThatWasPromoted) {
   EXPECT_EQ(old.view().settings.role, Role::kDeposed);
 }
 
+Task<EntryPage> ReadPage(Cluster& cluster, ReadLogEntries request) {
+  co_return co_await cluster.Call(cluster.view().OwnerOf(request.log).node, request);
+}
+
+TEST(Rejoin, IsNoticedByAFollowerThatHasOnlyWaitedAtTheEnd) {
+  Scenario scenario;
+  Operator user(scenario);
+  Site& old = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [](const Message& message) { return Fate{.lost = CrossesLink(message)}; };
+  scenario.Write(10);
+  ASSERT_TRUE(scenario.Attempt(user.Promote(scenario.dr(), false)).ok());
+  scenario.intercept = nullptr;
+  scenario.Await("its deposal", [&] { return scenario.Status(old).role == Role::kDeposed; });
+  ReadLogEntries request{.log = Scenario::kLog, .from = scenario.Status(old).last + 1};
+  const auto read = [&] {
+    Cluster follower(old.admin().network(), old.admin().meta(), NodeIdOf("follower"), old.view());
+    return scenario.Attempt(old.admin().Call(ReadPage(follower, request)));
+  };
+  const EntryPage page = *read();
+  ASSERT_TRUE(page.entries.empty());
+  request.follows = page.last_term;
+  EXPECT_TRUE(read().ok());
+  ASSERT_TRUE(scenario.Attempt(user.Rejoin(old, scenario.dr(), false)).ok());
+  EXPECT_TRUE(read().Is(Fault::kRefused));
+}
+
 TEST(Rejoin, EmptiesNothingThatThePrimaryCannotReach) {
   Scenario scenario;
   Operator user(scenario);

@@ -33,13 +33,13 @@ class LogRead : public Verb {
     ReadLogEntries request{.log = LogId{log_}, .from = from_, .sure_only = true};
     do {
       const EntryPage reply = co_await admin.CallOwner(request, kReadCall);
+      if (!reply.entries.empty() || request.follows == TermId{}) request.follows = reply.last_term;
       if (reply.entries.empty()) {
         if (!follow_) co_return;
         co_await Sleep(kFollowPause);
         continue;
       }
       request.from = reply.first;
-      request.follows = reply.last_term;
       BytesView entries = reply.entries;
       while (const std::optional<Entry> entry = TakeEntry(entries)) {
         fmt::print("{}\n", EntryToJson(request.from++, *entry).dump());
