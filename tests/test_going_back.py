@@ -123,7 +123,7 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
         pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
         pair.wait_mirrored("dr", "primary")
         for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1), (middle + 1, 1)):
-            with pytest.raises(ReplyError, match="has gone back|MOVED"):
+            with pytest.raises(ReplyError, match="has gone back"):
                 reader.call("HARBOR.LOG", 0, *page)
     assert len(old.call("HARBOR.LOG", 0, last, 1) + old.call("HARBOR.LOG", 0, last + 1, 1)) == 2
 
@@ -132,12 +132,17 @@ def test_a_deposed_primary_shows_neither_its_log_nor_its_position(start_pair):
     pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
     pair.run("dr", "promote", "--yes", "--force")
     wait_until(lambda: pair.status("primary")["logs"][0]["role"] == "deposed")
-    for node in pair.processes("primary", "node"):
-        for command in (("HARBOR.LOG", 0, 1, 10), ("HARBOR.LOG", 0, 10**6, 10),
-                        ("HARBOR.POSITION", "pay")):
-            with Connection(node["client"]) as connection:
-                with pytest.raises(ReplyError, match="MOVED|has been promoted"):
-                    connection.call(*command)
+
+    def refusal_of_owner(command):
+        for node in pair.processes("primary", "node"):
+            with Connection(node["client"]) as connection, pytest.raises(ReplyError) as refusal:
+                connection.call(*command)
+            if "MOVED" not in str(refusal.value):
+                return str(refusal.value)
+
+    for command in (("HARBOR.LOG", 0, 1, 10), ("HARBOR.LOG", 0, 10**6, 10),
+                    ("HARBOR.POSITION", "pay")):
+        assert "has been promoted" in wait_until(lambda: refusal_of_owner(command))
 
 
 def rot(pair, cluster, pattern):
