@@ -239,7 +239,7 @@ The simulator then learned to draw shared failure domains, to strike whole ones,
 | 1 to 3,000 | On the way | **2539** showed the stuck rebuild. 2136 was [the simulator's error](test-changes.md#shared-failure-domains-in-the-random-simulator). |
 | 1 to 10,000 | 94ecdb2 | All pass |
 | 20,001 to 22,500, edited so that all share domains and five times as many use `rs(10,4)` | 6b4a052 | 22046 fails, by our reading through [another error of the simulator](test-changes.md#shared-failure-domains-in-the-random-simulator) |
-| 10,001 to 16,000 | 1204d09 | **10211 fails**, and is not mended. An owner below full width applied an uncommitted entry and withheld it. Its two disks and etcd were then lost. No client or peer had seen it, but the ledger counts whatever an engine applies as shown. |
+| 10,001 to 16,000 | 1204d09 | **10211** showed [a heartbeat that was confirmed from too few disks](bugs/torn-heartbeat-is-confirmed-and-shipped.md). |
 
 On 94ecdb2 seeds catch all 26 planted bugs. Two needed teaching:
 

@@ -136,6 +136,38 @@ TEST(ReadsOnly, APrimaryShipsAllButTheStripeThatItWithholds) {
   scenario.Finish();
 }
 
+TEST(ReadsOnly, ATornHeartbeatIsNeitherConfirmedNorShippedButKeysAreRead) {
+  Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
+  plan.sites[0].nodes = 3;
+  plan.options.open_log.heartbeat_interval = 1s;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(3s);
+  Node& owner = scenario.Owner(site);
+  Node& away = &owner == &site.nodes().front() ? site.nodes().back() : site.nodes().front();
+  bool is_torn = false;
+  scenario.intercept = [&](const Message& message) {
+    const bool tears = message.to.name == away.name() && AppendsEntries(message);
+    is_torn |= tears;
+    return Fate{.lost = tears};
+  };
+  scenario.Await("a heartbeat", [&] { return is_torn; });
+  scenario.RunFor(10ms);
+  away.machine.Crash();
+  site.Boot(owner);
+  scenario.intercept = nullptr;
+  scenario.RunFor(20s);
+  const Position sure = scenario.monitor().FullWidthThrough(site, kLog);
+  ASSERT_GT(scenario.Status(site).last, sure);
+  for (const auto request : {kConfirmLast, kReadLog}) {
+    EXPECT_TRUE(scenario.TryOnce(site, request).Is(Fault::kUnavailable));
+  }
+  EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
+  EXPECT_EQ(scenario.ReadAll(scenario.dr()), sure);
+  scenario.Finish();
+}
+
 TEST(ReadsOnly, AWithheldStripeIsNeitherSeededNorVerified) {
   Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
   plan.sites[0].nodes = 3;

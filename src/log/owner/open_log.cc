@@ -88,7 +88,7 @@ class OpenLog::Served final : public ServedLog {
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
     RequireNotOutranked();
     co_await open_log_->landed.CatchUp();
-    PutOffWhileUnsure();
+    if (open_log_->context.unsure.has_keys()) PutOffWhileUnsure();
     co_return co_await open_log_->executor.Read(std::move(job));
   }
 

@@ -51,8 +51,8 @@ void UnsureKeys::NoteAnswer(LogId stream, Epoch lander,
   OfStream& known = streams_[stream];
   if (!unsure) {
     known.sure_at = std::max(known.sure_at, lander);
-    if (lander < known.unsure_at || known.rows.empty()) return;
-    known.rows.clear();
+    if (lander < known.unsure_at || !known.rows) return;
+    known.rows.reset();
   } else {
     if (lander <= known.sure_at || unsure->empty()) return;
     known.unsure_at = std::max(known.unsure_at, lander);
@@ -65,31 +65,34 @@ void UnsureKeys::NoteAnswer(LogId stream, Epoch lander,
 
 void UnsureKeys::NoteStored(Position position) {
   if (!rows_ || position < last_) return;
-  own_rows_.clear();
+  own_rows_.reset();
   for (auto& [id, stream] : streams_) {
-    stream.rows.clear();
+    stream.rows.reset();
   }
   Publish();
 }
 
-void UnsureKeys::Note(const Run& run, RowKeys& rows) {
+void UnsureKeys::Note(const Run& run, std::optional<RowKeys>& rows) {
+  first_ = std::min(first_, run.first);
+  last_ = std::max(last_, run.last);
+  if (!rows) rows.emplace();
   ForEachEffect(run.entries, [&](const Effect& effect) {
     if (IsBookkeeping(effect.kind)) return;
-    rows.insert(RowKey(RowKind::kString, effect.key));
-    rows.insert(RowKey(RowKind::kHash, effect.key));
-    first_ = std::min(first_, run.first);
-    last_ = std::max(last_, run.last);
+    rows->insert(RowKey(RowKind::kString, effect.key));
+    rows->insert(RowKey(RowKind::kHash, effect.key));
   });
 }
 
 void UnsureKeys::Publish() {
-  RowKeys all = own_rows_;
+  std::optional<RowKeys> all = own_rows_;
   for (const auto& [id, stream] : streams_) {
-    all.insert(stream.rows.begin(), stream.rows.end());
+    if (!stream.rows) continue;
+    if (!all) all.emplace();
+    all->insert(stream.rows->begin(), stream.rows->end());
   }
   if (!rows_) since_ = Now();
-  if (all.empty()) first_ = UINT64_MAX;
-  rows_ = all.empty() ? nullptr : std::make_shared<const RowKeys>(std::move(all));
+  if (!all) first_ = UINT64_MAX;
+  rows_ = all ? std::make_shared<const RowKeys>(std::move(*all)) : nullptr;
 }
 
 void UnsureKeys::RequireNone() const {

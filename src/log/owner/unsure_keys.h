@@ -10,6 +10,7 @@ namespace harbor {
 
 // The keys that entries on too few disks have changed. Below full width such an entry may have been
 // confirmed, so its keys' old values must not be shown, and it may yet be lost, so nor the new.
+// One that changes no key counts too, since another entry may yet take its position.
 class UnsureKeys {
  public:
   void Add(const Run& run);
@@ -19,7 +20,8 @@ class UnsureKeys {
   // The log's own extents have all entries through here at full width.
   void NoteStored(Position position);
 
-  // Since when there have been any.
+  bool has_keys() const { return rows_ && !rows_->empty(); }
+  // Since when there have been any such entries.
   std::optional<Instant> since() const { return rows_ ? std::optional(since_) : std::nullopt; }
   // How far a log that ends at `last` may be shipped, since a peer would show them.
   Position SureThrough(Position last) const { return rows_ ? std::min(last, first_ - 1) : last; }
@@ -33,17 +35,18 @@ class UnsureKeys {
   class Guarded;
 
   struct OfStream {
-    RowKeys rows;
+    std::optional<RowKeys> rows;
     Epoch unsure_at{};  // The latest lander that named any.
     Epoch sure_at{};    // The latest that had none. It will have none later either.
   };
 
-  void Note(const Run& run, RowKeys& rows);
+  void Note(const Run& run, std::optional<RowKeys>& rows);
   void Publish();
 
-  RowKeys own_rows_;
+  // Each of these is unset while no entry is unsure.
+  std::optional<RowKeys> own_rows_;
   std::map<LogId, OfStream> streams_;
-  std::shared_ptr<const RowKeys> rows_;  // All of them. Null if none. Other threads read it.
+  std::shared_ptr<const RowKeys> rows_;  // All of them. Other threads read it.
   Position first_ = UINT64_MAX;
   Position last_ = 0;
   Instant since_;
