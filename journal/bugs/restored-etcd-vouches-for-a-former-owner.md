@@ -6,7 +6,7 @@
 
 **Cause** An owner whose holders do not answer proves its ownership by etcd. It did not look whether other nodes had marked that etcd as restored.
 
-**Fix** The proof reads the mark in the same transaction, and fails if it is there. Until some node has made the mark, nothing that such an owner can reach knows better.
+**Fix** The proof reads the mark in the same transaction, and fails if it is there. [Until some node has made the mark](unmarked-restored-etcd-vouches-for-a-former-owner.md), nothing that such an owner can reach knows better.
 
 **Test** `EtcdRestoredLive.VouchesForNoFormerOwnerOnceItIsMarked`.
 

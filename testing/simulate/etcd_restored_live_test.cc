@@ -1,5 +1,7 @@
 // etcd is restored from a backup while the nodes run on, so no takeover is there to notice.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/operate/duties.h"
 #include "cluster/members/old_etcd.h"
 #include "testing/simulate/lost_etcd_fixture.h"
@@ -226,26 +228,44 @@ TEST_F(EtcdRestoredLive, ShowsInStatusThoughItsRevisionCaughtUpUnseen) {
   EXPECT_EQ(site_->view().Find(drained.id())->duty, Duty::kDraining);
 }
 
-TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerOnceItIsMarked) {
-  Start(QuietSite({1, 2}, 5));
-  scenario_->Write(3);
-  scenario_->RunFor(15s);
-  const auto restore = site_->etcd().Backup();
-  Node& old = scenario_->Owner(*site_);
+struct FormerOwner {
+  Result<Position> answer;  // Where it says that the log ends.
+  Position acknowledged;    // By its heir.
+};
+
+FormerOwner AskAFormerOwner(Duration after_restore) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(15s);
+  const auto restore = site.etcd().Backup();
+  Node& old = scenario.Owner(site);
   old.machine.Isolate();
   old.machine.Pause();
-  scenario_->Await("an heir", [&] { return site_->Owner(kLog) && site_->Owner(kLog) != &old; });
-  scenario_->Write();
+  scenario.Await("an heir",
+                 [&] { return site.Owner(Scenario::kLog) && site.Owner(Scenario::kLog) != &old; });
+  const Position acknowledged = scenario.Write();
   restore();
-  scenario_->RunFor(15s);
+  if (after_restore > 0s) scenario.RunFor(after_restore);
   // So that no holder can tell it of the heir.
-  for (Node& node : site_->nodes()) {
+  for (Node& node : site.nodes()) {
     if (&node != &old) node.machine.Crash();
   }
   old.machine.Isolate(false);
-  const Future<Position> answer = scenario_->Begin(*site_, old, Scenario::Request::kConfirmLast);
+  // Not through the ledger, which would end the test at a stale answer.
+  const std::shared_ptr<ServedLog> served = old.Find(Scenario::kLog);
   old.machine.Resume();
-  EXPECT_FALSE(scenario_->Attempt(answer.Get()).ok());
+  return {scenario.Attempt(old.machine.Call(served->ConfirmLast())), acknowledged};
+}
+
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerOnceItIsMarked) {
+  EXPECT_FALSE(AskAFormerOwner(/*after_restore=*/15s).answer.ok());
+}
+
+TEST(OpenBug, ARestoredEtcdVouchesForAFormerOwnerUntilItIsMarked) {
+  FormerOwner old = AskAFormerOwner(/*after_restore=*/0s);
+  const bool is_stale = old.answer.ok() && *old.answer < old.acknowledged;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
 TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
