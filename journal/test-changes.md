@@ -510,7 +510,7 @@ and `GoldenMessages.Shipping` and `Landing`, which pin one more field.
 
 ## Shared failure domains in the random simulator
 
-No other model has checked these.
+Another model has checked only the last of these.
 
 | Change | Why |
 | --- | --- |
@@ -518,3 +518,9 @@ No other model has checked these.
 | Most restored backups are recent | An old one also takes the directory back, which stops the log before its marks are looked at. |
 | `switchover` and `verify` stop the load on one more link: a window of 800 bytes with a round trip of 190 ms | Weaker for that link. It carries about 4 kB/s. In seed 2136 it shipped 4,197 entries while clients wrote 5,348, so `switchover` rightly refused. |
 | The story of a seed whose source changes waits 500 ms after `peer remove` | It assumes that the seeded site has no entries. In seed 22046 a log had changed hands 66 ms before, and its former owner was still shipping. Harbor called that copy a fork, but the ledger held it to the new primary's history. |
+
+That model found that the wait hides no bug. It replayed seed 22046 without the wait, and saw the same failure: the seeded site had the old primary's entries through 161, far beyond the promoted one.
+It then only told the ledger that the seeded site need not follow the promotion. Harbor reported the fork at the same instant, both rejoins finished, and the audit of exports and `verify` passed.
+Nothing promises that shipping has stopped when `peer remove` returns. The wait does cost this story its rare case of a finished seed that is ahead.
+
+`EtcdRestoredLive.VouchesForNoFormerOwnerOnceItIsMarked` now shares its steps with an expected failure, and asks the owner without the ledger. It still demands an error. No other model has checked that.
