@@ -47,7 +47,8 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
         return wait_until(listed, "the losses to be listed", interval=1)
 
     def accepted():
-        pair.run("primary", "accept-loss", "--empty", "--yes", expect=None)
+        if pair.run("primary", "accept-loss", "--empty", "--yes", expect=None).returncode != 0:
+            return None
         with suppress(ReplyError):
             return pair.client("primary").pipeline([("GET", min(keys)) for keys in (lost, values)])
         return None
