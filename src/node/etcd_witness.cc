@@ -19,6 +19,8 @@ constexpr size_t kMostRecords = 8;
 // Checks keep out of a takeover's way, and a large cluster's are spread out.
 constexpr Duration kLeastDelay = 500ms;
 constexpr Duration kSpreadPerNode = 20ms;
+// A watch that is resumed on a restored etcd, as after a pause, may show no sign of that.
+constexpr Duration kLongestUnchecked = 10s;
 
 }  // namespace
 
@@ -81,6 +83,8 @@ Task<> EtcdWitness::Check(const View& view, bool whole) {
   bool knows_more = false;
   if (known_.memory.IsOf(settings)) {
     next.memory.through = std::max(next.memory.through, known_.memory.through);
+  }
+  if (known_.memory.IsOf(settings) || known_.memory.IsLaterThan(settings)) {
     knows_more = co_await HasForgotten(meta, known_.memory);
   }
   const Roster roster = roster_.Latest();
@@ -91,7 +95,7 @@ Task<> EtcdWitness::Check(const View& view, bool whole) {
   }
   if (knows_more) {
     const Record mark = co_await MarkAsRestored(meta, settings);
-    if (IsFollowing()) cluster_.Learn(mark);
+    if (IsFollowing() && mark.key == RestoredKey(cluster_.settings())) cluster_.Learn(mark);
     if (!knows_more_) {
       spdlog::error("etcd is older than what this node has seen; run `harbor recover --force`");
     }
@@ -118,8 +122,9 @@ Task<> EtcdWitness::KeepChecking() {
            follower_.reconnections() != reconnections;
   };
   for (Result<> checked = Done{};;) {
-    while (checked.ok() && !has_news()) {
-      co_await cluster_.changed().Wait();
+    const Instant due = Now() + kLongestUnchecked;
+    while (checked.ok() && !has_news() && Now() < due) {
+      co_await cluster_.changed().Wait(due);
     }
     known_.memory = Recall();
     const auto place = static_cast<int64_t>(Raw(cluster_.self()) % view.members.size());

@@ -77,6 +77,10 @@ Task<> Membership::TryToJoin() {
     co_await Create();
     view = co_await ReadView(cluster_.meta());
   }
+  // It cannot join an etcd from before a `recover`, but must warn the nodes that can.
+  if (witness_.Recall().IsLaterThan(view.settings) && !IsMarkedAsRestored(view)) {
+    co_await witness_.CheckBeforeJoining(view);
+  }
   co_await CheckSettings(view.settings);
   if (!identity_ && view.Find(self_.id()) == nullptr && co_await HoldsBlocks()) {
     Fail(Fault::kUnavailable,

@@ -1,6 +1,7 @@
 // etcd and a log's first holders go back to before its true holders were added, and those are off.
 // All that knows of the lost time is a node that has no directory of the log.
 
+#include "cluster/members/etcd_memory.h"
 #include "testing/simulate/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
@@ -32,14 +33,24 @@ class Bystander : public LostEtcdTest {
     last_ = scenario_->Write(3);
   }
 
-  void GoBack() {
-    CutPower(first_);
-    CutPower(added_);
+  void RecoverAndWrite() {
+    ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+    scenario_->RunFor(10s);
+    last_ = scenario_->Write(3);
+  }
+
+  void RestoreEtcd() {
     restore_();
     // Its revisions pass those that the bystander remembers.
     for (int i = 0; i < 1000; ++i) {
       site_->etcd().Apply({.put = {{"other", ""}}});
     }
+  }
+
+  void GoBack() {
+    CutPower(first_);
+    CutPower(added_);
+    RestoreEtcd();
     for (Node* node : first_) {
       node->machine.drive().Restore(images_.at(node));
       site_->Boot(*node);
@@ -93,11 +104,48 @@ TEST_F(Bystander, ThatHasRestartedKeepsTheLogClosed) {
   ExpectNoAnswerUntilRecover();
 }
 
+TEST_F(Bystander, ThatSawARecoverMarksEtcdUnasked) {
+  RecoverAndWrite();
+  CutPower(first_);
+  CutPower(added_);
+  restore_();
+  scenario_->RunFor(20s);
+  EXPECT_TRUE(IsMarkedAsRestored(site_->view()));
+}
+
+TEST_F(Bystander, ThatSawARecoverAndCannotReachEtcdKeepsTheLogClosed) {
+  RecoverAndWrite();
+  site_->etcd().cut_off = {bystander_->name()};
+  GoBack();
+  ExpectNoAnswerUntilRecover();
+}
+
+TEST_F(Bystander, ThatSawARecoverAndStartsLateStopsTheLog) {
+  RecoverAndWrite();
+  CutPower({bystander_});
+  GoBackUnseen();
+  site_->Boot(*bystander_);
+  ExpectClosed(kOld);
+}
+
 TEST_F(Bystander, ThatWasPausedStopsTheLog) {
   bystander_->machine.Pause();
   GoBackUnseen();
   bystander_->machine.Resume();
   ExpectClosed(kOld);
+}
+
+TEST_F(Bystander, ThatWasPausedMarksEtcdThoughItsWatchShowsNothing) {
+  for (const Node& node : site_->nodes()) {
+    if (&node != bystander_) site_->etcd().cut_off.insert(node.name());
+  }
+  scenario_->RunFor(10s);
+  bystander_->machine.Pause();
+  scenario_->RunFor(20s);
+  RestoreEtcd();
+  bystander_->machine.Resume();
+  scenario_->RunFor(5s);
+  EXPECT_TRUE(IsMarkedAsRestored(site_->view()));
 }
 
 TEST_F(Bystander, ThatStartsLateStopsTheLogAndKeepsItsNewerCopies) {

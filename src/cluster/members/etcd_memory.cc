@@ -10,16 +10,19 @@ using Record = MetaStore::Record;
 // Each takes a read of etcd's past. The oldest are of the nodes that have been out of touch.
 constexpr size_t kMostReplacedRecords = 8;
 
+std::optional<Settings> SettingsIn(const Record& record) {
+  if (record.check == MetaStore::Check::kFailed || record.value.empty()) return std::nullopt;
+  return UnpackMeta<Settings>(record.value);
+}
+
 Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory) {
   MetaStore::Transaction read;
   std::ranges::transform(memory.records, std::back_inserter(read.get), &Record::key);
   read.get.push_back(SettingsKey());
   const MetaStore::Outcome present = co_await meta.Commit(std::move(read));
-  const Record& settings = present.got.back();
-  if (settings.check == MetaStore::Check::kFailed || settings.value.empty() ||
-      !memory.IsOf(UnpackMeta<Settings>(settings.value))) {
-    co_return false;
-  }
+  const std::optional<Settings> settings = SettingsIn(present.got.back());
+  if (!settings) co_return false;
+  if (!memory.IsOf(*settings)) co_return memory.IsLaterThan(*settings);
   if (present.revision < memory.through) co_return true;
   Gather<bool> denials;
   for (size_t i = 0; i < memory.records.size(); ++i) {
@@ -44,6 +47,7 @@ EtcdMemory Unconfirmed(const View& view, const std::map<NodeId, EtcdMemory>& mem
   EtcdMemory all{view.settings.id, view.settings.generation};
   std::map<std::tuple<MetaStore::Revision, std::string, Bytes>, Record> distinct;
   for (const auto& [node, memory] : memories) {
+    if (memory.IsLaterThan(view.settings)) return {memory.cluster, memory.generation};
     if (!memory.IsOf(view.settings)) continue;
     all.through = std::max(all.through, memory.through);
     for (const Record& record : memory.records) {
@@ -90,6 +94,10 @@ bool IsMarkedAsRestored(const View& view) {
 }
 
 Task<Record> MarkAsRestored(MetaStore& meta, Settings settings) {
+  const MetaStore::Outcome read = co_await meta.Commit({.get = {SettingsKey()}});
+  if (const auto present = SettingsIn(read.got.at(0)); present && present->id == settings.id) {
+    settings.generation = std::min(settings.generation, present->generation);
+  }
   const std::string key = RestoredKey(settings);
   co_return (co_await meta.Commit({.expect = {{key, 0}}, .put = {{key, ""}}, .get = {key}}))
       .got.at(0);

@@ -18,6 +18,10 @@ struct EtcdMemory {
   bool IsOf(const Settings& settings) const {
     return cluster == settings.id && generation == settings.generation;
   }
+  // It has seen a `recover` that these settings are from before.
+  bool IsLaterThan(const Settings& settings) const {
+    return cluster == settings.id && generation > settings.generation;
+  }
   HARBOR_FIELDS(cluster, generation, through, records);
 };
 
@@ -32,12 +36,12 @@ struct GetEtcdMemory {
 void AskForMemories(Network& network, const View& view, Duration timeout,
                     Gather<EtcdMemory>& answers);
 
-// False if etcd holds another cluster or generation.
+// False if etcd holds another cluster, or a later generation.
 Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory);
 
 std::string RestoredKey(const Settings& settings);
 bool IsMarkedAsRestored(const View& view);
-// Yields the mark.
+// Yields the mark. If etcd holds an earlier generation than these settings, that one gets it.
 Task<MetaStore::Record> MarkAsRestored(MetaStore& meta, Settings settings);
 
 // Marks an etcd that has forgotten any of these, and yields any mark. What `view` bears out is
