@@ -81,6 +81,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
 
 bool Sink::LacksRoomAfter(Position last) const {
   const Cluster& cluster = open_log_.context.cluster;
+  if (open_log_.context.MustDeletesWait()) return true;
   return unfit_after_ == last ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
 
@@ -203,6 +204,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   }
   if (run->first <= end) run = Slice(run, end + 1, run->last);
   if (!HasRoom(open_log_.context.cluster)) {
+    if (open_log_.context.MustDeletesWait() && HasEffects(run->entries)) throw DisksAreFull();
     const size_t harmless = CountStoringNoValue(run->entries);
     if (end + harmless < run->last) unfit_after_ = end + harmless;
     if (harmless == 0) throw DisksAreFull();

@@ -74,7 +74,7 @@ class RunningCore final : public Core {
     server_.Handle<News>([this](News news) { return HearNews(cluster_, std::move(news)); });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
-    host_.emplace(cluster_, surroundings_.engines, *repairer_, options_);
+    host_.emplace(cluster_, surroundings_.engines, *repairer_, *store_, options_);
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
     server_.Handle<IsAheadOfEtcd>(
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });

@@ -23,8 +23,11 @@ class LogHost final : public LogRouter {
     LossWatch losses{open_log};
   };
 
-  LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const CoreOptions& options)
-      : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {}
+  LogHost(Cluster& cluster, EngineFactory& engines, Repairer& repairer, const BlockStore& store,
+          const CoreOptions& options)
+      : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {
+    share_->disk_reserve = [&store] { return store.usage().reserve_bytes; };
+  }
 
   // Never ends. Cancelling it closes every log.
   Task<> Run();

@@ -1,7 +1,9 @@
-// A standby whose disks have only their reserve left.
+// A standby whose disks have only their reserve left, and the deletes that free it or a primary.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <random>
 
 #include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
@@ -45,6 +47,73 @@ TEST(FullStandby, TakesEntriesThatStoreNoValueUpToTheFirstThatDoes) {
   EXPECT_EQ(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
   AddSpace(scenario.dr());
   scenario.Finish();
+}
+
+// After the first, each takes as much log as a delete, and full disks treat it as one.
+class TouchLongKey final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    Bytes key(8 * kKiB, 'a');
+    std::generate(key.begin() + 1, key.end(), std::mt19937(key.size()));
+    if (!transaction.SetExpiry(key, transaction.now_ms() + 24h / 1ms)) {
+      transaction.SetField(key, "f", "v");
+    }
+    transaction.EndEntry();
+  }
+};
+
+Task<Position> SubmitTouch(Node& owner) {
+  co_return co_await owner.Find(Scenario::kLog)->Submit(std::make_shared<TouchLongKey>()).Get();
+}
+
+Result<Position> Touch(Scenario& scenario) {
+  scenario.RunFor(10ms);
+  Node& owner = scenario.Owner(scenario.primary());
+  return scenario.Attempt(owner.machine.Call(SubmitTouch(owner)));
+}
+
+TEST(DeleteRation, LeavesAPrimaryRoomToCompactAndIsRenewedAfterwards) {
+  Scenario scenario;
+  Site& primary = scenario.primary();
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch(scenario));
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(10s);
+  FillDisks(scenario, primary);
+  ASSERT_TRUE(Touch(scenario).ok());
+  while (Touch(scenario).ok()) {
+  }
+  EXPECT_TRUE(Touch(scenario).Is(Fault::kNoSpace));
+  for (Node& node : primary.nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    ASSERT_GT(drive.capacity - drive.UsedBytes(), scenario.plan().options.blocks.disk_reserve / 2);
+  }
+  EXPECT_TRUE(scenario.TryOnce(primary, Scenario::Request::kReadInTurn).ok());
+  const Position last = scenario.Status(primary).last;
+  scenario.Await("a heartbeat", [&] { return scenario.Status(primary).last > last; });
+
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_TRUE(Touch(scenario).ok());
+}
+
+TEST(DeleteRation, LetsAStandbyTakeAllDeletesInRounds) {
+  Scenario scenario;
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch(scenario));
+  FillDisks(scenario, scenario.dr());
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.drive().capacity -= scenario.plan().options.blocks.disk_reserve / 4;
+  }
+  scenario.RunFor(1s);
+  Position last = 0;
+  for (int i = 0; i < 160; ++i) {
+    last = *Touch(scenario);
+  }
+  scenario.RunFor(1s);
+  EXPECT_LT(scenario.Watermark(), last - 60);
+  scenario.RunFor(60s);
+  EXPECT_GE(scenario.Watermark(), last);
 }
 
 // Log 1 is stuck ten seconds behind log 0 when the disks fill.

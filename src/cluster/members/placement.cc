@@ -20,7 +20,7 @@ enum class Fitness : uint8_t {
   kWarming,
   kSlow,
   kFull,
-  kSpent,
+  kShort,
   kExhausted,
   kFailed
 };
@@ -44,7 +44,7 @@ Fitness FitnessOf(const Cluster& cluster, NodeId node, std::span<const NodeId> a
   if (!cluster.Healthy(node)) return Fitness::kFailed;
   const Member& member = *cluster.view().Find(node);
   if (member.fullness == Fullness::kExhausted) return Fitness::kExhausted;
-  if (member.fullness == Fullness::kSpent) return Fitness::kSpent;
+  if (member.fullness == Fullness::kShort) return Fitness::kShort;
   if (member.fullness == Fullness::kFull) return Fitness::kFull;
   if (member.slow && avoid_slow) return Fitness::kSlow;
   if (member.warming) return Fitness::kWarming;
@@ -90,7 +90,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   };
   add(Fitness::kGood, preferred);
   for (const auto fitness : {Fitness::kGood, Fitness::kAvoided, Fitness::kWarming, Fitness::kSlow,
-                             Fitness::kFull, Fitness::kSpent, Fitness::kExhausted}) {
+                             Fitness::kFull, Fitness::kShort, Fitness::kExhausted}) {
     if (optional && fitness > Fitness::kAvoided) return chosen;
     add(fitness, per_domain);
   }
@@ -228,6 +228,8 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
 }
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
+
+bool HasReserveToSpare(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kShort); }
 
 bool HasRoomForDeletes(const Cluster& cluster) {
   return CanPlaceBelow(cluster, Fullness::kExhausted);

@@ -40,7 +40,9 @@ bool AvoidsSlowNodes(const Cluster& cluster);
 
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);
-// The same for nodes whose reserve is exhausted.
+// The same for nodes that are short of reserve.
+bool HasReserveToSpare(const Cluster& cluster);
+// And for those whose reserve is exhausted.
 bool HasRoomForDeletes(const Cluster& cluster);
 
 }  // namespace harbor

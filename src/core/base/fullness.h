@@ -8,8 +8,8 @@ namespace harbor {
 enum class Fullness : uint8_t {
   kRoomy = 0,
   kFull = 1,       // Only the reserve is left.
-  kSpent = 2,      // Too little of it is left for compaction.
-  kExhausted = 3,  // Or even for deletes.
+  kShort = 2,      // Compaction needs the rest of it, so deletes are rationed.
+  kExhausted = 3,  // Too little is left for either.
 };
 
 }  // namespace harbor

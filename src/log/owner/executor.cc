@@ -258,6 +258,7 @@ Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
   auto snapshot = co_await applier_.SnapshotFrom(seen_applied_);
   seen_applied_ = snapshot->applied().position;
   workspace_->SetDisksFull(!HasRoom(context_.cluster));
+  workspace_->SetDeletesWait(context_.MustDeletesWait());
   co_return snapshot;
 }
 

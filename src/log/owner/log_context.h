@@ -2,6 +2,7 @@
 
 #include "cluster/members/ownership.h"
 #include "log/owner/accepted_loss.h"
+#include "log/owner/delete_ration.h"
 #include "log/owner/node_share.h"
 #include "log/owner/options.h"
 #include "log/owner/unfinished_extents.h"
@@ -38,6 +39,7 @@ struct LogContext {
   size_t TailBytes() const {
     return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
   }
+  bool MustDeletesWait() const { return deletes.IsUsedUp(*node); }
   // These reach repair. Damage does only while the log is open.
   DamageReport ReportDamage();
   void Release(std::vector<Holder> copies);
@@ -54,6 +56,7 @@ struct LogContext {
   Claim claim;
   CopyIds ids;
   UnfinishedExtents unfinished;
+  DeleteRation deletes{cluster};
   std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
   bool writable = true;         // False if it is taken over below full width.
   std::string problem;          // What it is waiting for, for operators.

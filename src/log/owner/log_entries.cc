@@ -63,7 +63,10 @@ void LogEntries::Show(RunPtr run, Frames frames) {
   }
   shown_ = {run->last, run->last_time_ms};
   const size_t bytes = run->entries.size() + kRunOverheadBytes;
-  if (HasEffects(run->entries)) last_change_ = run->last;
+  if (HasEffects(run->entries)) {
+    last_change_ = run->last;
+    context_.deletes.Take(run->entries.size());
+  }
   recent_.push_back({std::move(run), std::move(frames), bytes_appended_});
   bytes_appended_ += bytes;
 }

@@ -106,6 +106,7 @@ Task<> Trimmer::FreeSpaceWhileFull() {
   while (true) {
     const Position last = entries_.last();
     co_await Sleep(kTidyInterval);
+    if (HasRoom(context_.cluster)) context_.deletes.GiveBack(context_.deletes.taken());
     // What a peer lacks stays, with the tables beneath it, so a try would only use up the reserve.
     if (HasRoom(context_.cluster) || LowestWatermark() < last) continue;
     if (!IsWhole(directory_.state(), entries_.last())) continue;
@@ -113,7 +114,9 @@ Task<> Trimmer::FreeSpaceWhileFull() {
     const bool changed = entries_.last_change() > tried_at;
     if (!changed && Now() < rest_until) continue;
     tried_at = entries_.last();
+    const uint64_t deletes = context_.deletes.taken();
     co_await FreeSpace();
+    context_.deletes.GiveBack(deletes);
     rest = changed ? kTidyInterval : std::min(2 * rest + kTidyInterval, kLongestRest);
     rest_until = Now() + rest;
   }

@@ -1,5 +1,7 @@
 // Compaction frees the space of deleted rows, though the disks have little room for its own tables.
 
+#include <gtest/gtest-spi.h>
+
 #include "testing/fakes/rocks_fixture.h"
 
 namespace harbor {
@@ -130,6 +132,18 @@ TEST_F(FullDisks, LeaveEverySnapshotExactWhicheverMergesAreRefused) {
     ExpectExact(snapshot);
   }
   ExpectExactNowAndWhenReopened();
+}
+
+// See journal/bugs/disks-too-full-for-any-merge.md.
+using OpenBugOfFullDisks = FullDisks;
+TEST_F(OpenBugOfFullDisks, NothingIsFreedOnceNoMergeFits) {
+  Write(50);
+  loop_.Run(engine_->Reclaim());
+  const uint64_t full = store_.StoredBytes();
+  store_.compactions_fit_below = full;
+  Delete(EffectKind::kDeleteString);
+  loop_.Run(engine_->Reclaim());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(store_.StoredBytes(), full / 2), "StoredBytes");
 }
 
 }  // namespace

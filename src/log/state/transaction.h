@@ -91,7 +91,7 @@ class Transaction {
 
   // Makes the changes since the last call one entry, if there are any. Past kMaxEntryBytes it drops
   // them and throws kInvalid. While disks are full, it drops them and throws kNoSpace if they set a
-  // string or a field.
+  // string or a field, or if deletes have to wait.
   virtual void EndEntry() = 0;
   // Throws if EndEntry would. Reads may miss the changes of such an entry.
   virtual void CheckEntry() const {}

@@ -28,6 +28,12 @@ Error DisksFull() {
           "the cluster's disks are full; delete keys, let peers catch up, or add space"};
 }
 
+Error DeletesWait() {
+  return {Fault::kNoSpace,
+          "the cluster's disks are full, and earlier deletes have yet to free space; try again, "
+          "let peers catch up, or add space"};
+}
+
 class LogWorkspace final : public Workspace, private KeyReader {
  public:
   explicit LogWorkspace(const Snapshot& snapshot) : log_(snapshot.applied()) {
@@ -50,6 +56,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   bool Use(std::shared_ptr<const Prefetched> rows) override { return log_.Use(std::move(rows)); }
   void SetOnLoop(bool on_loop) override { log_.base().on_loop = on_loop; }
   void SetDisksFull(bool full) override { disks_full_ = full; }
+  void SetDeletesWait(bool wait) override { deletes_wait_ = wait; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
   size_t batch_bytes() const override { return log_.batch_bytes(); }
@@ -65,7 +72,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
       if (log_.effects().empty()) continue;  // The job has written it again.
       // A life that is over tells this from a client's delete.
       log_.Add({.kind = EffectKind::kPutLife, .key = key, .expires_ms = 1});
-      EndEntry();
+      EndEntryUnlessSpoiled();
     }
   }
 
@@ -211,17 +218,13 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   void EndEntry() override {
-    if (const std::optional<Error> why = log_.spoiled()) {
-      AbandonEntry();
-      throw Error(*why);
-    }
-    if (log_.effects().empty()) return;
-    watches_.NoteEffects(log_.effects());
-    log_.EndEntry(now_ms_);
+    if (MustEntryWait()) log_.Spoil(DeletesWait());
+    EndEntryUnlessSpoiled();
   }
 
   void CheckEntry() const override {
     if (const std::optional<Error>& why = log_.spoiled()) throw Error(*why);
+    if (MustEntryWait()) throw DeletesWait();
   }
 
   void AbandonEntry() override {
@@ -291,9 +294,22 @@ class LogWorkspace final : public Workspace, private KeyReader {
     DeleteHeader(key, stored);
   }
 
+  bool MustEntryWait() const { return deletes_wait_ && !log_.effects().empty(); }
+
+  void EndEntryUnlessSpoiled() {
+    if (const std::optional<Error> why = log_.spoiled()) {
+      AbandonEntry();
+      throw Error(*why);
+    }
+    if (log_.effects().empty()) return;
+    watches_.NoteEffects(log_.effects());
+    log_.EndEntry(now_ms_);
+  }
+
   PendingLog log_;
   WatchTable watches_;
   bool disks_full_ = false;
+  bool deletes_wait_ = false;
   bool may_have_hashes_ = false;
 };
 

@@ -44,6 +44,8 @@ class Workspace {
   virtual void SetOnLoop(bool on_loop) = 0;
   // While it is set, entries may only delete and change expiry times.
   virtual void SetDisksFull(bool full) = 0;
+  // While it is set, they may not even do that.
+  virtual void SetDeletesWait(bool wait) = 0;
   // Whether SetString would now neither read nor block.
   virtual bool SetsAreBlind() const = 0;
   // The last entry ended, and the bytes of this batch so far.

@@ -434,6 +434,23 @@ TEST(Workspace, NorDoesAHeaderThatItPutAndTookBack) {
   }
 }
 
+TEST(Workspace, WhileDeletesWaitReadsAndHeartbeatsGoOn) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  transaction.SetString("a", "v", 0);
+  transaction.EndEntry();
+  primary.Finish();
+
+  primary.Begin(2);
+  primary.workspace->SetDeletesWait(true);
+  transaction.Delete("a");
+  EXPECT_THROW(transaction.CheckEntry(), Error);
+  EXPECT_THROW(transaction.EndEntry(), Error);
+  EXPECT_EQ(transaction.Get("a").value, "v");
+  EXPECT_NO_THROW(transaction.EndEntry());
+  EXPECT_EQ(primary.Finish(/*heartbeat=*/true)->last, 2);
+}
+
 TEST(Workspace, WatchesSeeChangesExpiryAndOtherOwners) {
   Primary primary;
   Transaction& transaction = primary.Begin(1);

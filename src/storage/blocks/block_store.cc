@@ -53,8 +53,8 @@ void Store::Serve(RpcServer& server) {
 }
 
 BlockStore::Usage Store::usage() const {
-  return {space_.used(), space_.free(), space_.fullness(), bytes_read_for_repair_,
-          scheduler_.busy()};
+  return {space_.used(),          space_.free(),     space_.fullness(),
+          bytes_read_for_repair_, scheduler_.busy(), space_.reserve()};
 }
 
 std::string Store::write_problem() const {

@@ -303,6 +303,7 @@ TEST(DiskSpace, ASmallFixedReserveStillHasRoomForAMergeOfAFewFlushes) {
   while (space.fullness() == Fullness::kRoomy) {
     space.Take(kMiB);
   }
+  EXPECT_EQ(space.fullness(), Fullness::kFull);
   EXPECT_TRUE(space.Admits(Priority::kCompaction, 24 * kMiB));
 }
 
@@ -312,7 +313,7 @@ TEST(DiskSpace, CompactionsThatTakeAllTheyMayLeaveRoomForDeletesAndThenForAFlush
   while (space.Admits(Priority::kCompaction, kKiB)) {
     space.Take(kKiB);
   }
-  EXPECT_EQ(space.fullness(), Fullness::kSpent);
+  EXPECT_EQ(space.fullness(), Fullness::kShort);
   uint64_t deletes = 0;
   for (; space.fullness() < Fullness::kExhausted; deletes += kKiB) {
     space.Take(kKiB);
@@ -345,12 +346,12 @@ TEST(BlockStore, TheReserveIsNotForRepairAndItsLastPartOnlyForCommits) {
   const Bytes more(400 * kKiB, 'b');
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kRepair).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(2), 0, more, Priority::kCompaction).ok());
-  EXPECT_EQ(rig.store->usage().fullness, Fullness::kFull);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kShort);
   const Bytes nearly_all(rig.store->usage().free_bytes - 50 * kKiB, 'c');
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kFlush).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all, Priority::kCompaction).Is(Fault::kNoSpace));
   EXPECT_TRUE(rig.Append(Id(3), 0, nearly_all).ok());
-  EXPECT_GE(rig.store->usage().fullness, Fullness::kSpent);
+  EXPECT_EQ(rig.store->usage().fullness, Fullness::kExhausted);
   EXPECT_TRUE(rig.Append(Id(4), 0, more).Is(Fault::kNoSpace));
   *rig.Ask(DeleteCopies{kEpoch, {Id(1), Id(2)}});
   EXPECT_EQ(rig.store->usage().fullness, Fullness::kRoomy);

@@ -29,12 +29,13 @@ class DiskSpace {
   }
   // As the reserve goes, work stops in an order that leaves a way out. In sixteenths of it:
   //   16  full       new values and repair
-  //    4  spent      a compaction's next extent, and at 3 the one under way
+  //   12  short      deletes beyond a DeleteRation, so that their compaction fits
+  //    3             compactions
   //    2  exhausted  deletes, which a compaction must never shut out
   //    1             flushes, which free the log that deletes wrote
   Fullness fullness() const {
     if (free() <= Sixteenths(2)) return Fullness::kExhausted;
-    if (free() <= Sixteenths(4)) return Fullness::kSpent;
+    if (free() <= Sixteenths(12)) return Fullness::kShort;
     return free() <= reserve() ? Fullness::kFull : Fullness::kRoomy;
   }
 

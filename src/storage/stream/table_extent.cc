@@ -61,11 +61,11 @@ Task<> Store(Cluster& cluster, Extent& extent, std::shared_ptr<const Bytes> payl
 Task<DraftExtent> WriteOnce(Cluster& cluster, CopyIds& ids, std::shared_ptr<const Bytes> payload,
                             Priority priority, Layout layout, const WritePace& pace) {
   const std::vector<NodeId> nodes = PlaceInGroup(cluster, Random());
-  const auto spent = [&](NodeId node) {
-    return cluster.view().Find(node)->fullness >= Fullness::kSpent;
+  const auto exhausted = [&](NodeId node) {
+    return cluster.view().Find(node)->fullness >= Fullness::kExhausted;
   };
-  if (priority > Priority::kFlush && std::ranges::any_of(nodes, spent)) {
-    Fail(Fault::kNoSpace, "the disks are full, and their reserve is spent");
+  if (priority > Priority::kFlush && std::ranges::any_of(nodes, exhausted)) {
+    Fail(Fault::kNoSpace, "the disks are full, and their reserve is exhausted");
   }
   DraftExtent fresh = NewExtent(cluster, ids, StreamKind::kTable, nodes);
   fresh.extent.layout = std::min(layout, BestLayout(fresh.extent.code));
