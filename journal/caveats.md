@@ -15,7 +15,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | An entry read below full width may vanish with etcd | **Fixed** on [a standby](bugs/entry-shown-below-full-width-vanishes.md) and on [a primary](bugs/3x-primary-shows-a-write-on-too-few-disks.md). |
 | Positions agree only with no fork; a seed serves no reads | **Inherent:** two primaries out of touch number their own entries, and half a seed cannot tell a missing key from one to come. |
 | A resent command may count twice; overload gives unknown outcomes | **Inherent:** the protocol gives a command no id. The [overload](results-0.2.0.md) is **open** until its run is repeated with the fix. |
-| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer, and [new keys are in doubt](bugs/new-keys-are-in-doubt-after-a-boot.md) too. |
+| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer. |
 | A loss past m with no trace goes unnoticed | **Fixed** where there is a trace: a [damaged block](bugs/damaged-end-read-as-never-written.md), a [peer](bugs/peers-that-answer-miss-a-lost-end.md), or [etcd's mark](bugs/forced-recover-forgets-a-known-loss.md). The rest is **inherent**: it leaves what a torn write does. `accept-loss` is the operator's consent. |
 | Another cluster's files may be served | **Inherent** for files of 0.1.0, which [name no cluster](who-answered.md#disks). **Open** for files that are there at a `recover`. |
 | A rebuilt or old primary answers while cut off, and an old one until it rejoins | **Fixed** once [either](bugs/rebuilt-primary-in-touch-answers-nil.md) [is in touch](bugs/deposed-primary-serves-old-data.md). **Inherent** while cut off: to ask first, writes would wait on DR. |
@@ -26,7 +26,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | Promotion needs an operator, 14 nodes, etcd, a whole seed, the files and enough cores | **Inherent:** DR cannot tell a dead primary from a cut link, and a stripe needs k+m nodes. The rest is what any site needs to run. |
 | After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **[Fixed](bugs/3x-log-waits-after-a-power-cut.md)** for `3x` on six nodes or more, and **open** on fewer. A standby that [refused some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md) is **fixed**. |
 | Only strings and hashes; a fixed number of logs | **Open,** as features. Neither loses data or answers wrongly. |
-| No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. That a full standby [cannot free itself](bugs/full-standby-cannot-free-itself.md) is **open**. |
+| No bound on lag; no shipping or repair below 14 nodes, or to a full standby | **Inherent:** a link may be cut for any time, and a watermark needs k+m blocks on disks. That a full standby [cannot free itself](bugs/full-standby-cannot-free-itself.md) is **partly open**. |
 | Repair keeps a floor whatever the lag; long rebuilds are unmeasured | The floor is a [choice](repair-pace.md): without it a lagging site never repairs. The measurements are **open**. |
 | A down node waits `repair.delay`; an unfinished table stays degraded; damage is forgotten with its owner | The delay is **inherent** in not knowing whether a node returns, and is a setting. The other two are **open**, though the scrub [now finds](bugs/scrub-misses-its-round.md) damage again within a period. |
 | No change of owner while etcd is down; a silent machine costs a second | **Inherent** while etcd decides owners, and since silence takes time to tell from delay. |

@@ -8,11 +8,14 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (open)](a-past-with-no-trace-in-reach-is-served.md)
+- [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
+- [A full standby refuses the expiry of a short string (open)](full-standby-refuses-the-expiry-of-a-short-string.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [A standby trims past a slow boot that another log lacks (open)](standby-trims-past-a-slow-boot.md)
+- [A restored etcd vouches for a former owner until a node marks it (open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
 
@@ -39,8 +42,11 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A row export revives an expired hash](a-row-export-revives-an-expired-hash.md)
 - [A second filtered promotion hides the first](a-second-filtered-promotion-hides-the-first.md)
 - [An export calls a stale row certain](an-export-calls-a-stale-row-certain.md)
+- [A differing row was certain though the new primary had written its key](certain-row-undoes-a-write-to-its-key.md)
 - [The export listed a hash's expiry as a lost delete](export-lists-expiry-as-a-lost-delete.md)
 - [An exported `PERSIST` lacked its value](exported-patch-cannot-be-reconciled.md)
+- [The loser of two `peer add` commands was told that it ships](loser-of-two-peer-adds-is-told-it-ships.md)
+- [A primary that was once filtered exported no deletes outside that filter](once-filtered-primary-exports-no-deletes.md)
 - [`peer add` succeeded for a peer that could not follow](peer-add-succeeds-but-nothing-can-ship.md)
 - [`rejoin` drops tables that nothing can replace](rejoin-drops-tables-that-nothing-can-replace.md)
 - [`rejoin --reseed` emptied the only whole copy](rejoin-empties-the-only-whole-copy.md)
@@ -49,6 +55,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A second `peer add` erased the filter](repeated-peer-add-erases-the-filter.md)
 - [A rerun reported an empty export](rerun-consistent-promotion-reports-no-export.md)
 - [`rejoin --reseed` emptied the only readable copy](reseed-from-an-unreadable-primary-destroys-the-data.md)
+- [A second `rejoin` left a stale row certain](second-rejoin-leaves-a-row-certain.md)
 - [Two commands corrupted one export](two-rejoins-corrupt-the-export.md)
 
 ## 3. A seed's source was unchecked
@@ -65,6 +72,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Landers confirm writes for a lost log, or beyond a lost stream](landers-confirm-writes-for-a-lost-log.md)
 - [`mirror.landing = off` is ignored after a restart](landing-off-is-ignored-after-a-restart.md)
 - [An unreadable standby confirms new writes](unreadable-standby-confirms-new-writes.md)
+- [`WAIT` confirmed a write that a running rejoin had dropped](wait-confirms-a-write-that-a-rejoin-is-dropping.md)
 - [A wait counts a peer known to hold other data](wait-counts-a-peer-known-to-hold-other-data.md)
 - [WAIT counted a filtered peer that drops the key just written](wait-counts-a-peer-that-drops-the-written-key.md)
 - [A wait counts the dead site after a promotion](wait-counts-dead-site-after-promotion.md)
@@ -100,8 +108,10 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## 9. A rolled-back etcd outranked the disks
 
 - [An accepted release of etcd lost acknowledged writes](accepted-old-etcd-loses-acknowledged-writes.md)
+- [A bystander that had seen a `recover` was not heard](bystander-of-a-recover-is-not-heard.md)
 - [A log served its past beside a node that knew better](bystander-of-a-restore-is-not-heard.md)
 - [A restore of etcd went unnoticed in a drain, or if only a node marked down knew](etcd-restored-in-a-drain-goes-unnoticed.md)
+- [A bystander that was paused through a restore never checked etcd](paused-bystander-never-checks-etcd.md)
 - [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
 - [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
@@ -145,6 +155,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A failed script changed a hash's deadline](failed-script-changes-a-deadline.md)
 - [A failed WATCH was forgotten, and a redirected one was not](failed-watch-is-misjudged.md)
 - [A held pipeline got CLUSTERDOWN from the node that served it](held-pipeline-gets-clusterdown.md)
+- [A limit in a command without keys failed only that command](keyless-limit-fails-only-its-command.md)
 - [A transaction that passed a limit committed in part](limit-fails-only-part-of-a-transaction.md)
 - [Scripts answered unlike Redis's](lua-answers-unlike-redis.md)
 - [A node's own bad certificate kept a revoked peer trusted](own-bad-certificate-keeps-a-peer-trusted.md)
@@ -211,6 +222,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`promote --consistent` took two boots for one](consistent-promotion-takes-two-boots-for-one.md)
 - [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
 - [A deleted copy's file could hide from the sweep](deleted-copies-hide-from-the-sweep.md)
+- [Deleting many small keys from full disks left them full for good](deletes-use-up-the-room-for-merges.md)
 - [`rejoin` is stuck on a lost extent that is never declared lost](deposed-log-hides-a-lost-extent.md)
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
 - [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
@@ -228,6 +240,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
 - [A flood of the largest values took a node past its memory](flood-passes-the-memory.md)
 - [One failed read of a patched string reopened a log's state](flush-gives-up-on-a-patched-row.md)
+- [A follower that had printed nothing missed a rejoin](follower-at-the-end-misses-a-rejoin.md)
 - [A write error that Linux forgot lost appends silently](forgotten-write-error.md)
 - [A full read of the view was thought to be stale at times (it is not)](full-read-of-the-view-may-be-stale.md)
 - [A log that was given up can still block the promotion of all](half-seeded-log-blocks-promotion-for-good.md)
@@ -238,6 +251,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Large reads held up small ones](large-reads-hold-up-small-ones.md)
 - [Late nodes let a drain pass on a restored etcd](late-nodes-let-a-drain-pass-on-a-restored-etcd.md)
 - [A like write cleared another's refusal](like-write-clears-a-refusal.md)
+- [`HARBOR.LOG` went on from a dropped entry in the middle of a page](log-page-goes-on-from-a-dropped-entry.md)
 - [One entry of HARBOR.LOG passed the limit on replies](log-page-passes-the-reply-limit.md)
 - [`log read --follow` goes on across a fork](log-read-follows-across-a-fork.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
@@ -254,6 +268,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer that had gone ahead hid a boot's correction, and keys expired](peer-ahead-hides-a-boots-correction.md)
+- [A peer that had just booted confirmed a wrong date](peer-on-trial-confirms-a-wrong-boot.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
 - [A peer whose nodes were all replaced during a cut was not found again](peer-replaced-during-a-cut-is-not-found.md)
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
@@ -289,8 +304,10 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [The simulator took a lost answer for a lost copy](simulator-took-a-lost-answer-for-a-lost-copy.md)
 - [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
 - [With a small reserve, the space of deleted keys never returned](small-reserve-never-frees-space.md)
+- [A source told a booted sink its old offset, and a promotion expired keys](source-tells-a-booted-sink-its-old-offset.md)
 - [A stalled disk could hold up its node's loop](stalled-disk-holds-up-the-loop.md)
 - [A standby aborts when a revocation is fenced](standby-aborts-when-revocation-is-fenced.md)
+- [A standby's boot counted the correction of its clocks as an outage](standby-boot-counts-a-correction-as-outage.md)
 - [An intact standby is told that it has lost its replacement's entries](standby-is-credited-with-its-replacements-watermark.md)
 - [A wrong date on DR expired keys at a promotion](standbys-date-expires-keys-at-a-promotion.md)
 - [A filtered copy was said to lose nothing](status-says-a-filtered-copy-would-lose-nothing.md)
@@ -298,6 +315,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
 - [A takeover reported a loss when it had all that it needed](takeover-reports-a-loss-it-could-rule-out.md)
 - [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
+- [A heartbeat on too few disks was confirmed and shipped](torn-heartbeat-is-confirmed-and-shipped.md)
+- [The clocks' trial ended by a date that every clock denied](trial-ends-by-a-date-that-all-clocks-deny.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
 - [Two steady times chased each other round the nodes for good](two-times-chase-each-other.md)
@@ -308,6 +327,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`verify` counted entries that a standby withholds](verify-counts-entries-that-a-standby-withholds.md)
 - [verify hung after a reseed under load](verify-hangs-after-a-reseed.md)
 - [`verify` names keys that only one of two filters keeps](verify-names-keys-that-one-filter-drops.md)
+- [A void lead fell back on the primary's wrong date](void-lead-falls-back-on-a-wrong-date.md)
 - [HARBOR.WAIT confirmed a payment that rejoin had dropped](wait-confirms-a-dropped-write.md)
 - [A wait confirmed a write that a library then sent again](wait-confirms-behind-a-refused-write.md)
 - [A wait confirmed a payment that accept-loss had dropped](wait-confirms-what-accept-loss-dropped.md)

@@ -62,14 +62,25 @@ class TouchLongKey final : public Job {
   }
 };
 
-Task<Position> SubmitTouch(Node& owner) {
-  co_return co_await owner.Find(Scenario::kLog)->Submit(std::make_shared<TouchLongKey>()).Get();
+class TouchShortString final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    if (!transaction.SetExpiry("a", transaction.now_ms() + 24h / 1ms)) {
+      transaction.SetString("a", "v", 0);
+    }
+    transaction.EndEntry();
+  }
+};
+
+Task<Position> Submit(Node& owner, std::shared_ptr<Job> job) {
+  co_return co_await owner.Find(Scenario::kLog)->Submit(std::move(job)).Get();
 }
 
+template <typename Kind = TouchLongKey>
 Result<Position> Touch(Scenario& scenario) {
   scenario.RunFor(10ms);
   Node& owner = scenario.Owner(scenario.primary());
-  return scenario.Attempt(owner.machine.Call(SubmitTouch(owner)));
+  return scenario.Attempt(owner.machine.Call(Submit(owner, std::make_shared<Kind>())));
 }
 
 TEST(DeleteRation, LeavesAPrimaryRoomToCompactAndIsRenewedAfterwards) {
@@ -114,6 +125,16 @@ TEST(DeleteRation, LetsAStandbyTakeAllDeletesInRounds) {
   EXPECT_LT(scenario.Watermark(), last - 60);
   scenario.RunFor(60s);
   EXPECT_GE(scenario.Watermark(), last);
+}
+
+TEST(OpenBug, AFullStandbyRefusesTheExpiryOfAShortString) {
+  Scenario scenario;
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch<TouchShortString>(scenario));
+  FillDisks(scenario, scenario.dr());
+  const Position expiry = *Touch<TouchShortString>(scenario);
+  scenario.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(scenario.Watermark(), expiry), "expiry");
 }
 
 // Log 1 is stuck ten seconds behind log 0 when the disks fill.

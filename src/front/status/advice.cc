@@ -249,7 +249,7 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
   }
   if (report.etcd_is_old) {
     advice.push_back({Severity::kCritical, "etcd-old",
-                      "etcd is older than the nodes, as after a restore. Running logs go on, but "
+                      "etcd is older than the nodes, as after a restore. Logs may be closed, and "
                       "this cluster cannot change its role or its peers.",
                       "Run `harbor recover --force`."});
   }
