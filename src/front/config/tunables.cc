@@ -96,7 +96,7 @@ void AddLog(Rows& rows, LogOptions& log) {
   rows.Time("slow_holder", log.slow_holder, 10ms, 1min,
             "How far a holder may trail when a commit cannot do without it.");
   rows.Time("hand_over_after", log.hand_over_after, 0s, 1s,
-            "On 3x, the last holder is used once a commit is this late; 0 is always.");
+            "On 3x, the last extra holder is used once a commit is this late; 0 is always.");
   rows.Time("commit_interval", log.commit_interval, 0s, 1s,
             "The shortest time between commits while writes overlap. Load stretches it.");
   rows.Size("commit_size", log.commit_bytes, 4 * kKiB, kFullCommitBytes,
