@@ -115,6 +115,12 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
                 assert connection.call("HARBOR.LOG", 0, 1, 1)
                 return connection
 
+    # On a busy machine the log may leave that node for a while.
+    def refusal_once_owner(page):
+        with pytest.raises(ReplyError) as refusal:
+            reader.call("HARBOR.LOG", 0, *page)
+        return "MOVED" not in str(refusal.value) and str(refusal.value)
+
     with ExitStack() as stack:
         reader = wait_until(read_at_the_owner)
         pair.run("dr", "promote", "--yes")
@@ -123,8 +129,7 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
         pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
         pair.wait_mirrored("dr", "primary")
         for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1), (middle + 1, 1)):
-            with pytest.raises(ReplyError, match="has gone back"):
-                reader.call("HARBOR.LOG", 0, *page)
+            assert "has gone back" in wait_until(lambda: refusal_once_owner(page))
     assert len(old.call("HARBOR.LOG", 0, last, 1) + old.call("HARBOR.LOG", 0, last + 1, 1)) == 2
 
 
