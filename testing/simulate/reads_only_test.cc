@@ -1,5 +1,6 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -165,6 +166,27 @@ TEST(ReadsOnly, ATornHeartbeatIsNeitherConfirmedNorShippedButKeysAreRead) {
   }
   EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
   EXPECT_EQ(scenario.ReadAll(scenario.dr()), sure);
+  scenario.Finish();
+}
+
+TEST(OpenBug, AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies) {
+  Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
+  plan.sites[0].nodes = 3;
+  plan.options.open_log.heartbeat_interval = 1s;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(12s);
+  // The last heartbeat is on every disk, and DR has it.
+  scenario.AwaitWatermark(scenario.Status(site).last + 1);
+  scenario.Owner(site).machine.Crash();
+  scenario.RunFor(20s);
+  ASSERT_EQ(scenario.Status(site).last, scenario.monitor().FullWidthThrough(site, kLog));
+  EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
+  for (const auto request : {kConfirmLast, kReadLog}) {
+    const Result<Position> answer = scenario.TryOnce(site, request);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.ok()) << answer.error().what(), "too few disks");
+  }
   scenario.Finish();
 }
 
