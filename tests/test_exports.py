@@ -85,6 +85,30 @@ def test_a_row_is_not_certain_once_the_primary_has_written_another_row_of_its_ke
                     ("now a hash", False), ("now a string", False)}
 
 
+def test_a_second_run_doubts_deletes_of_keys_that_the_primary_has_written_since(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old, new = pair.client("primary"), pair.client("dr")
+    keys = {"left": {"key": "left"}, b"\xfe": {"key_base64": "/g=="}, "set": {"key": "set"},
+            b"\xff": {"key_base64": "/w=="}, "now a hash": {"key": "now a hash"}}
+    old.pipeline([("SET", key, 1) for key in keys])
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("DEL", key) for key in keys])
+    pair.run("primary", "peer", "remove", "dr")
+    pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes")
+    # What a run leaves if it is killed after its export.
+    export = pair.dir / "lost.jsonl"
+    row = {"log": 0, "position": 1, "time_ms": 1, "row": True, "certain": True}
+    export.write_text("".join(json.dumps(row | {"effects": [{"op": "delete"} | key]}) + "\n"
+                              for key in keys.values()))
+    new.pipeline([("SET", "set", 2), ("SET", b"\xff", 2), ("DEL", "now a hash"),
+                  ("HSET", "now a hash", "f", 2)])
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    assert [line["certain"] for line in lines_of(export)[:5]] == [True, True, False, False, False]
+
+
 def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
     pair = start_pair(dr=14, logs=2, link_rtt_ms=2)
     pair.wait_mirrored()

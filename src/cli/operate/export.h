@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "log/state/engine.h"
 
 namespace harbor {
@@ -12,6 +14,9 @@ class Export {
   // A row in which the log that ends at `end` differs from the primary's, as the effect that would
   // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
+  // The log's rows from earlier runs stay certain only if their keys are still `unwritten`.
+  virtual void ReviewEarlierRows(LogId /*log*/,
+                                 const std::function<bool(BytesView)>& /*unwritten*/) {}
   // The whole values that the log's writes only amend cannot all be read.
   virtual void NoteMissingRows(LogId /*log*/, std::string_view /*why*/) {}
   // Makes all that was added durable.

@@ -213,7 +213,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     }
     const ListedRow* our = ours.row();
     const ListedRow* their = theirs.row();
-    if (our == nullptr && (their == nullptr || log.ours.seed.copying)) co_return exported;
+    if (our == nullptr && (their == nullptr || log.ours.seed.copying)) break;
     if (our == nullptr || (their != nullptr && their->key < our->key)) {
       // We deleted it, unless the primary wrote it later or we were never sent it.
       const Effect deletion = EffectThatDeletes(their->key);
@@ -228,6 +228,10 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     ours.Advance();
     if (both) theirs.Advance();
   }
+  // A row is not always offered again once the primary has written its key.
+  out.ReviewEarlierRows(log.id,
+                        [&](BytesView key) { return theirs.written().SurelyLacksKey(key); });
+  co_return exported;
 }
 
 }  // namespace harbor

@@ -1,6 +1,7 @@
 #include "cli/verbs/export_file.h"
 
 #include <fcntl.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -29,6 +30,17 @@ nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) 
   nlohmann::ordered_json line{{"log", Raw(log)}};
   line.update(EntryToJson(position, entry));
   return line;
+}
+
+Bytes KeyOf(const nlohmann::ordered_json& effect) {
+  if (effect.contains("key")) return effect.at("key").get<Bytes>();
+  const auto text = effect.at("key_base64").get<std::string>();
+  Bytes key(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(key.data()),
+                                   reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  const int padding = std::ranges::count(text, '=');
+  key.resize(std::max(size - padding, 0));
+  return key;
 }
 
 }  // namespace
@@ -72,7 +84,12 @@ void ExportFile::ReadEarlierLines() {
       break;
     }
     try {
-      Remember(nlohmann::ordered_json::parse(line));
+      const auto parsed = nlohmann::ordered_json::parse(line);
+      Remember(parsed);
+      if (parsed.value("certain", false)) {
+        earlier_rows_[parsed.at("log").get<LogId>()].emplace_back(
+            IdentityOf(parsed), KeyOf(parsed.at("effects").at(0)));
+      }
     } catch (const nlohmann::json::exception&) {
       Fail(Fault::kInvalid, "{}:{} is not an exported entry; name a new file", path_.string(),
            number);
@@ -130,6 +147,12 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   line["row"] = true;
   line["certain"] = certain;
   Write(line);
+}
+
+void ExportFile::ReviewEarlierRows(LogId log, const std::function<bool(BytesView)>& unwritten) {
+  for (const auto& [row, key] : earlier_rows_[log]) {
+    if (!unwritten(key)) doubted_.insert(row);
+  }
 }
 
 void ExportFile::NoteMissingRows(LogId log, std::string_view why) {

@@ -22,6 +22,7 @@ class ExportFile final : public Export {
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
   // Says so on standard error.
+  void ReviewEarlierRows(LogId log, const std::function<bool(BytesView)>& unwritten) override;
   void NoteMissingRows(LogId log, std::string_view why) override;
   void Sync() override;
   // How many entries and rows the file holds.
@@ -50,6 +51,8 @@ class ExportFile final : public Export {
   std::filesystem::path path_;
   std::map<Digest, bool> lines_;  // Whether each is a certain row.
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
+  // The rows that earlier runs left certain, with their keys.
+  std::map<LogId, std::vector<std::pair<Digest, Bytes>>> earlier_rows_;
   size_t rows_ = 0;
   File file_;
   std::string unwritten_;       // Whole lines.
