@@ -6,10 +6,10 @@
 
 **Cause** No mark is made for a heartbeat, so an heir below full width cannot tell that the last one reached every disk. It then confirms no end of the log, and each of those commands asks for the end first.
 
-**Fix** None yet. A page could stop before the unsure entry, and be refused only if it starts there or later. A peer's watermark could also show that the entry was committed.
+**Fix** On a primary, a peer's watermark now shows that the heartbeat was committed. The bug remains on a standby, and on a primary whose peers lack the heartbeat or are out of reach. There a page could stop before the unsure entry, and be refused only if it starts there or later.
 
-**Test** `OpenBug.AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies`.
+**Test** `ReadsOnly.ALastHeartbeatThatAPeerHoldsIsConfirmed`, whose requests were refused before. For the rest, `OpenBug.AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies`.
 
 **Wrong guesses** That the last sure entry could stand for the log's end. The dead owner may have confirmed the heartbeat, so the position would go back, and a page before the end would be empty. This was not run.
 
-**Cost** None, since no code changed.
+**Cost** None known.

@@ -169,25 +169,50 @@ TEST(ReadsOnly, ATornHeartbeatIsNeitherConfirmedNorShippedButKeysAreRead) {
   scenario.Finish();
 }
 
-TEST(OpenBug, AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies) {
-  Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
-  plan.sites[0].nodes = 3;
-  plan.options.open_log.heartbeat_interval = 1s;
-  Scenario scenario(plan);
+struct IdlePair {
+  static Plan MakeIdlePlan() {
+    Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
+    plan.sites[0].nodes = 3;
+    plan.options.open_log.heartbeat_interval = 1s;
+    return plan;
+  }
+
+  // The last heartbeat is then on every disk of the primary.
+  void KillTheOwner(bool dr_has_all) {
+    scenario.AwaitWatermark(scenario.Write());
+    if (!dr_has_all) scenario.world().fabric().Cut("primary", "dr");
+    scenario.RunFor(12500ms);
+    if (dr_has_all) scenario.AwaitWatermark(scenario.Status(site).last + 1);
+    scenario.Owner(site).machine.Crash();
+    scenario.RunFor(1s);
+    scenario.world().fabric().Heal();
+    scenario.RunFor(20s);
+    EXPECT_EQ(scenario.Status(site).last, scenario.monitor().FullWidthThrough(site, kLog));
+    EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
+  }
+
+  Scenario scenario{MakeIdlePlan()};
   Site& site = scenario.primary();
-  scenario.AwaitWatermark(scenario.Write());
-  scenario.RunFor(12s);
-  // The last heartbeat is on every disk, and DR has it.
-  scenario.AwaitWatermark(scenario.Status(site).last + 1);
-  scenario.Owner(site).machine.Crash();
-  scenario.RunFor(20s);
-  ASSERT_EQ(scenario.Status(site).last, scenario.monitor().FullWidthThrough(site, kLog));
-  EXPECT_TRUE(scenario.TryOnce(site, kReadAll).ok());
+};
+
+TEST(ReadsOnly, ALastHeartbeatThatAPeerHoldsIsConfirmed) {
+  IdlePair pair;
+  pair.KillTheOwner(/*dr_has_all=*/true);
   for (const auto request : {kConfirmLast, kReadLog}) {
-    const Result<Position> answer = scenario.TryOnce(site, request);
+    const Result<Position> answer = pair.scenario.TryOnce(pair.site, request);
+    EXPECT_TRUE(answer.ok()) << answer.error().what();
+  }
+  pair.scenario.Finish();
+}
+
+TEST(OpenBug, AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies) {
+  IdlePair pair;
+  pair.KillTheOwner(/*dr_has_all=*/false);
+  for (const auto request : {kConfirmLast, kReadLog}) {
+    const Result<Position> answer = pair.scenario.TryOnce(pair.site, request);
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.ok()) << answer.error().what(), "too few disks");
   }
-  scenario.Finish();
+  pair.scenario.Finish();
 }
 
 TEST(ReadsOnly, AWithheldStripeIsNeitherSeededNorVerified) {

@@ -148,6 +148,10 @@ void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> posi
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
     watermarks[peer] = *position;
+    // A primary's entry reaches a peer only once it is committed.
+    if (state().settings.role == Role::kPrimary && !context.unsure.has_keys()) {
+      context.unsure.NoteStored(*position);
+    }
   } else {
     watermarks.erase(peer);
   }
