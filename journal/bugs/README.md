@@ -228,6 +228,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
 - [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
 - [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
+- [A doubting source's lead passed for a void one](doubted-lead-passes-for-a-void-one.md)
 - [Each change stored the whole list of tables](each-change-stores-the-list-of-tables.md)
 - [An old boot with the link down made `promote --consistent` refuse](ended-doubt-blocks-consistent-promotion.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
@@ -260,6 +261,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A merge that was too large for full disks kept them full for good](merges-too-large-for-full-disks.md)
 - [A wait took a missing key for one that was known to be missing](missing-key-passes-for-read.md)
 - [After a boot with no peer, new locks were refused for two minutes](new-keys-are-in-doubt-after-a-boot.md)
+- [An old correction of the clocks made a promotion drop the time since a boot](old-correction-drops-a-standbys-outage.md)
 - [One machine with its old disk stopped a rebuilt standby](old-machine-stops-a-rebuilt-site.md)
 - [A wait on a connection from before a rejoin confirmed a dropped write](older-connection-confirms-a-dropped-write.md)
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
@@ -275,6 +277,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
 - [After a power cut with four nodes off, an rs(10,4) standby could not read some confirmed keys](power-cut-leaves-confirmed-keys-unreadable.md)
 - [After a power cut, a promoted `rs(10,4)` site could wait for nodes that stayed off](promoted-site-waits-after-a-power-cut.md)
+- [A promotion counted an ended doubt twice](promotion-counts-an-ended-doubt-twice.md)
+- [A promotion with a backlog dropped the outage](promotion-with-a-backlog-drops-the-outage.md)
 - [A rate limit charged for batches that were never sent](rate-limit-charges-unsent-batches.md)
 - [After a promotion, a read inside MULTI did not allow a wait for a missing key](read-in-a-transaction-allows-no-wait.md)
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
@@ -288,12 +292,14 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Requests fail just before a site's last node starts](requests-fail-just-before-the-last-node-starts.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
 - [A member restarted during a founding left etcd without a quorum](restart-during-founding-wedges-etcd.md)
+- [A restart forgot a peer's right date](restart-forgets-the-peers-right-date.md)
 - [A restored etcd turned replaced nodes away, and told the operator to empty them](restored-etcd-turns-replaced-nodes-away.md)
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
 - [Blocks whose scrub fell due while a whole site was off waited for the next period](scrub-forgets-an-outage.md)
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
+- [A second promotion believed a guessed gap](second-promotion-believes-a-guessed-gap.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
 - [A checkpoint can leave dead rows that an ended snapshot kept](settling-leaves-what-an-ended-snapshot-kept.md)
 - [A boot a few seconds ahead expired keys early](short-gap-at-a-boot-is-believed.md)

@@ -37,8 +37,13 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
   if (!ahead_ms_) return std::nullopt;
   const SiteTime own = open_log_.context.cluster.clock().Read();
   const LogClock& log = open_log_.executor.clock();
-  return SourceTime{log.Lead() + *ahead_ms_, own.Plus(*ahead_ms_ - own.steady_ms), log.IsGuess(),
-                    sink_base_};
+  const LogClock::Doubt doubt = log.DoubtOfLead();
+  return SourceTime{log.Lead() + *ahead_ms_,
+                    own.Plus(*ahead_ms_ - own.steady_ms),
+                    log.IsGuess(),
+                    sink_base_,
+                    doubt.ms,
+                    doubt.is_guess};
 }
 
 std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
@@ -58,12 +63,15 @@ std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
 void HearSource(OpenLog& open_log, const SourceTime& source) {
   ClusterClock& clock = open_log.context.cluster.clock();
   const SiteTime& site = source.site;
-  if (!Plausible(source.log_ms) || !Plausible(site)) return;
+  if (!Plausible(source.log_ms) || !Plausible(source.doubted_ms) || !Plausible(site)) return;
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
   LogClock& log = open_log.executor.clock();
   // A time that is too late would expire keys at a promotion, and one guess confirms no other.
-  if (!source.is_guess || (!log.IsGuess() && source.log_ms < log.Lead()))
-    log.HearLead(source.log_ms);
+  if (!source.is_guess) {
+    log.HearLead(source.log_ms, {source.doubted_ms, source.gap_is_guess});
+  } else if (!log.IsGuess() && source.log_ms < log.Lead()) {
+    log.HearLead(source.log_ms, log.DoubtOfLead());
+  }
   clock.HearPeer(site.Plus(clock.Steady()));
 }
 

@@ -15,7 +15,10 @@ struct SourceTime {
   SiteTime site;
   bool is_guess = false;  // Of `log_ms`; see LogClock::IsGuess.
   TimeBase sink_base;     // When that was measured.
-  HARBOR_FIELDS(log_ms, site, is_guess, sink_base);
+  // What `log_ms` lacks; see LogClock::Doubt.
+  int64_t doubted_ms = 0;
+  bool gap_is_guess = false;
+  HARBOR_FIELDS(log_ms, site, is_guess, sink_base, doubted_ms, gap_is_guess);
 };
 
 // The source's half.

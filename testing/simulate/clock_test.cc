@@ -627,6 +627,144 @@ TEST(BootWithRightClocks, OfBothSitesCountsTheOutageThoughAPromotionComesInTheDo
   }
 }
 
+TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyCountsTheOutageAtAPromotion) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "token", 110s);
+  clocks.SetFor(clocks.primary(), "lease", 160s);
+  clocks.RunFor(1s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(60s);
+  clocks.primary().BootStopped();
+  clocks.RunFor(10s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  clocks.RunFor(55s);
+  EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+  EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+class SlowLink : public Clocks {
+ public:
+  SlowLink() : Clocks(SlowPlan()) {}
+
+  // Shipping it takes over a minute.
+  void WriteBacklog() {
+    for (int key = 0; key < 400; ++key) {
+      Bytes value(20 * kKiB, 0);
+      std::ranges::generate(value, [] { return static_cast<char>(Random()); });
+      Do(primary(), true,
+         [&](Transaction& data) { data.SetString(std::to_string(key), value, 0); });
+    }
+  }
+  void LosePrimaryInTheBacklog() {
+    RunFor(15s);
+    Stop(primary(), /*new_boot=*/false);
+    EXPECT_TRUE(Has(dr(), "0"));
+    EXPECT_FALSE(Has(dr(), "399"));
+  }
+
+ private:
+  static Plan SlowPlan() {
+    Plan plan = TwoLogs();
+    plan.ship_bytes_per_second = 100 * kKiB;
+    return plan;
+  }
+};
+
+TEST(BootWithRightClocks, OfBothSitesCountsTheOutageAtAPromotionWithABacklog) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    SlowLink clocks;
+    clocks.SetFor(clocks.primary(), "token", 9min);
+    clocks.SetFor(clocks.primary(), "lease", 15min);
+    clocks.WriteBacklog();
+    clocks.Stop(clocks.primary(), /*new_boot=*/true);
+    clocks.Stop(clocks.dr(), /*new_boot=*/true);
+    clocks.RunFor(10min);
+    clocks.primary().BootStopped();
+    clocks.dr().BootStopped();
+    clocks.LosePrimaryInTheBacklog();
+    if (restarts) clocks.Restart(clocks.dr(), /*new_boot=*/false);
+    ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+    clocks.RunFor(kClockTrial);
+    EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+    EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+  }
+}
+
+TEST(BootOfAStandby, DoesNotCountADoubtThatItsSourceHasEndedTwice) {
+  SlowLink clocks;
+  clocks.SetFor(clocks.primary(), "lease", 20min);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(10min);
+  clocks.primary().BootStopped();
+  clocks.WriteBacklog();
+  clocks.RunFor(kClockTrial + 5s);
+  clocks.Skew(clocks.dr(), 2h);
+  clocks.dr().BootStopped();
+  clocks.LosePrimaryInTheBacklog();
+  clocks.Restart(clocks.dr(), /*new_boot=*/false);
+  ExpectTheLeaseToOutliveAPromotion(clocks, clocks.dr());
+}
+
+TEST(BootWithClocksAhead, RemembersThroughARestartWhatAPeerOnTrialTold) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "token", 9min);
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(10min);
+  clocks.Skew(clocks.primary(), 2h);
+  clocks.primary().BootStopped();
+  clocks.dr().BootStopped();
+  clocks.RunFor(10s);
+  clocks.world().fabric().Cut("primary", "dr");
+  clocks.Restart(clocks.primary(), /*new_boot=*/false);
+  clocks.RunFor(kLongestClockTrial);
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
+}
+
+TEST(BootOfAStandby, LeavesAGuessedGapUnbelievedByTheNextPrimaryToo) {
+  Clocks clocks(TwoLogs(Topology::kChain));
+  Site& far = clocks.site("far");
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.RunFor(21min);
+  clocks.Skew(clocks.primary(), -20min);
+  clocks.primary().BootStopped();
+  clocks.SetFor(clocks.primary(), "lease", 10min);
+  clocks.RunFor(10s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Stop(far, /*new_boot=*/true);
+  clocks.Skew(clocks.dr(), -1min);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  far.BootStopped();
+  clocks.Skew(clocks.dr(), {});
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  clocks.RunFor(10s);
+  clocks.Stop(clocks.dr(), /*new_boot=*/false);
+  ExpectTheLeaseToOutliveAPromotion(clocks, far);
+}
+
+TEST(BootOfAStandby, CountsTheTimeSinceThoughBothSitesDatesOnceSteppedBack) {
+  Clocks clocks;
+  clocks.Skew(clocks.primary(), -1h);
+  clocks.Skew(clocks.dr(), -1h);
+  clocks.RunFor(45s);
+  clocks.SetFor(clocks.primary(), "token", 100s);
+  clocks.SetFor(clocks.primary(), "lease", 150s);
+  clocks.RunFor(1s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.RunFor(4s);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(kClockTrial);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+  EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   ASSERT_TRUE(clocks.IsInDoubt(clocks.primary(), "token"));

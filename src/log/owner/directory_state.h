@@ -93,6 +93,13 @@ struct ComparedDates {
   HARBOR_FIELDS(own_base, peer, peer_base, peer_steps_ms);
 };
 
+// The date that a peer told while this cluster's clocks were on trial.
+struct WitnessedDate {
+  int64_t date_ms = 0;  // Less this cluster's steady time.
+  TimeBase base;        // Of that steady time.
+  HARBOR_FIELDS(date_ms, base);
+};
+
 // Any of its parts may be set. They apply together.
 struct Edit {
   // Seals the open extent, if `sealed` is set, and names the log's open and spare extents.
@@ -161,10 +168,12 @@ struct Edit {
   std::optional<TimeBase> lead_base;
   std::optional<ComparedDates> compared;
   std::optional<bool> gap_is_guess;
+  std::optional<int64_t> source_doubted_ms;
+  std::optional<WitnessedDate> witness;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
-                gap_is_guess);
+                gap_is_guess, source_doubted_ms, witness);
 };
 
 // An edit costs in proportion to what it changes, however many files and extents there are.
@@ -191,13 +200,15 @@ struct DirectoryState {
   std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
   ClusterId sole_source{};  // The cluster that shipped all of the last term, or 0 if unknown.
   WallMs scrubbed_through_ms = 0;  // See Catalog.
-  // The log's time, with what is doubted, less this cluster's steady time, as last measured against
-  // a source or written here. Another cluster's term tells that only if the two dates agree.
+  // The log's time less this cluster's steady time, as last measured against a source, or written
+  // here with what is doubted. Another cluster's term tells that only if the two dates agree.
   std::optional<int64_t> lead_ms;
   int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
   TimeBase lead_base;          // Of the steady time in `lead_ms`.
   ComparedDates compared;      // For `behind_peer_ms`.
   bool gap_is_guess = false;   // Of what is doubted. See LogClock.
+  int64_t source_doubted_ms = 0;  // What a measured `lead_ms` lacks.
+  std::optional<WitnessedDate> witness;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -223,7 +234,7 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
-                gap_is_guess);
+                gap_is_guess, source_doubted_ms, witness);
 };
 
 }  // namespace harbor

@@ -18,14 +18,16 @@ struct Term {
   int64_t clock_steps_ms = 0;
   // What the lead lacks of a jump that only the clocks of a site that had just booted spoke for.
   int64_t doubted_ms = 0;
-  TimeBase base;  // Of that steady time.
+  TimeBase base;              // Of that steady time.
+  bool gap_is_guess = false;  // Whether what is doubted is never to be believed.
 
   int64_t AheadOfDate() const { return lead_ms + doubted_ms - clock_steps_ms; }
   // When an entry of this time was written. Unlike deadlines, entries leave out what is doubted.
   WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + clock_steps_ms; }
   // The lead over the steady time of another cluster, which has these steps and the same date.
   int64_t LeadIn(int64_t steps_ms) const { return AheadOfDate() + steps_ms; }
-  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms, base);
+  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms, base,
+                gap_is_guess);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

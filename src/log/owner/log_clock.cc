@@ -11,13 +11,8 @@ namespace {
 constexpr int64_t kLongestHandoffMs = 5000;
 constexpr int64_t kStoredLeadSlackMs = kClockToleranceMs / 2;
 
-// How far the date is ahead of the earliest of its witnesses. A correction of the machines' clocks
-// takes a while to reach the date, and needs etcd.
-int64_t AheadOfWitnessesMs(const ClusterClock& clock) {
-  const SiteTime own = clock.Read();
-  const SiteTime peer = clock.Peer().value_or(own);
-  return own.civil_ms - std::min({own.machines_ms, peer.civil_ms, peer.machines_ms});
-}
+// A correction of the machines' clocks takes a while to reach the date, and needs etcd.
+WallMs EarliestDate(const SiteTime& site) { return std::min(site.civil_ms, site.machines_ms); }
 
 }  // namespace
 
@@ -38,21 +33,76 @@ TimeBase LogClock::BaseAsOfNow() const {
   return {context_.cluster.clock().base().taken_ms, view.settings.generation, view.LastRevision()};
 }
 
-void LogClock::HearLead(int64_t lead_ms) {
+void LogClock::HearLead(int64_t lead_ms, Doubt doubt) {
   heard_lead_ms_ = lead_ms;
+  heard_doubt_ = doubt;
   heard_base_ = context_.cluster.clock().base();
   const DirectoryState& state = directory_.state();
   const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs ||
-                       !heard_base_.IsSameAs(state.lead_base);
+                       !heard_base_.IsSameAs(state.lead_base) ||
+                       std::abs(state.source_doubted_ms - doubt.ms) > kStoredLeadSlackMs ||
+                       state.gap_is_guess != doubt.is_guess;
   if (!is_news || state.settings.role != Role::kStandby) return;
-  Store({.lead_ms = lead_ms, .lead_base = BaseAsOfNow()});
+  Store({.lead_ms = lead_ms,
+         .lead_base = BaseAsOfNow(),
+         .gap_is_guess = doubt.is_guess,
+         .source_doubted_ms = doubt.ms});
+}
+
+LogClock::Doubt LogClock::SourceDoubt() const {
+  const DirectoryState& state = directory_.state();
+  return HeardLead() ? heard_doubt_ : Doubt{state.source_doubted_ms, state.gap_is_guess};
+}
+
+LogClock::Doubt LogClock::DoubtOfLead() const {
+  if (directory_.state().settings.role != Role::kPrimary) return SourceDoubt();
+  const int64_t doubted_ms = DoubtedMs();
+  return {doubted_ms, doubted_ms > 0 && GapIsGuess()};
 }
 
 std::optional<int64_t> LogClock::HeardLead() const {
   return context_.cluster.clock().base().IsSameAs(heard_base_) ? heard_lead_ms_ : std::nullopt;
 }
 
+// The trial may end under an owner that has never heard the peer.
+void LogClock::StoreWitness() {
+  const ClusterClock& clock = context_.cluster.clock();
+  const std::optional<SiteTime> peer = clock.Peer();
+  if (!peer || !clock.OnTrial()) return;
+  const int64_t date_ms = EarliestDate(*peer) - clock.Steady();
+  const std::optional<int64_t> stored = StoredWitness();
+  const bool is_news =
+      stored ? !ClocksAgree(*stored, date_ms)
+             : peer->on_trial && EarliestDate(*peer) + kClockToleranceMs < clock.Civil();
+  if (is_news) Store({.witness = WitnessedDate{date_ms, clock.base()}});
+}
+
+// It holds until the doubt ends: a restart of all nodes on trial counts as another boot, though the
+// clocks are as wrong as they were.
+std::optional<int64_t> LogClock::StoredWitness() const {
+  const std::optional<WitnessedDate>& witness = directory_.state().witness;
+  if (!witness) return std::nullopt;
+  if (witness->base.IsSameAs(context_.cluster.clock().base())) return witness->date_ms;
+  const History& history = directory_.state().history;
+  for (const Term* term = &LastTerm(); term->doubted_ms > 0 && IsOwn(*term);
+       term = &history.TimesAt(term->first - 1)) {
+    if (witness->base.IsSameAs(term->base)) return witness->date_ms;
+  }
+  return std::nullopt;
+}
+
+// How far the date is ahead of the earliest of its witnesses.
+int64_t LogClock::AheadOfWitnessesMs() const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const SiteTime own = clock.Read();
+  WallMs by_peer = own.civil_ms;
+  if (const auto stored = StoredWitness()) by_peer = own.steady_ms + *stored;
+  if (const auto peer = clock.Peer()) by_peer = EarliestDate(*peer);
+  return own.civil_ms - std::min(own.machines_ms, by_peer);
+}
+
 void LogClock::NotePeersDate() {
+  StoreWitness();
   const DirectoryState& state = directory_.state();
   // Until an entry has followed a boot, the old figure is still needed.
   if (!IsOwn(LastTerm()) || entries_.end().time_ms <= end_when_opened_ms_) return;
@@ -112,7 +162,11 @@ std::optional<int64_t> LogClock::StoredLead() const {
   const std::optional<int64_t> stored = directory_.state().lead_ms;
   if (!stored || IsOwn(LastTerm()) || clock.booted_ms() == 0) return stored;
   const WallMs opened_ms = clock.Steady() - (harbor::Now() - opened_at_) / 1ms;
-  if (end_when_opened_ms_ - *stored > opened_ms + kLongestHandoffMs) return std::nullopt;
+  const TimeBase& base = directory_.state().lead_base;
+  const bool predates_boot = !base.IsSameAs(clock.base()) || base.IsBefore(clock.base());
+  if (predates_boot && end_when_opened_ms_ - *stored > opened_ms + kLongestHandoffMs) {
+    return std::nullopt;
+  }
   if (entries_.end().time_ms - *stored >= clock.booted_ms()) return stored;
   return std::min(*stored, LastTerm().LeadIn(context_.cluster.settings().clock_steps_ms));
 }
@@ -120,11 +174,9 @@ std::optional<int64_t> LogClock::StoredLead() const {
 // A source tells its lead without what it doubts, which a promotion inherits.
 int64_t LogClock::StoredLeadWithDoubt(int64_t by_date) const {
   const std::optional<int64_t> stored = StoredLead();
-  const Term& next = NextTerm();
-  const bool is_own = IsOwn(LastTerm()) ||
-                      (IsOwn(next) && directory_.state().lead_ms == next.lead_ms + next.doubted_ms);
-  if (!stored || is_own || LastTerm().doubted_ms == 0) return stored.value_or(by_date);
-  const int64_t lead_ms = *stored + LastTerm().doubted_ms;
+  const int64_t doubted_ms = directory_.state().source_doubted_ms;
+  if (!stored || doubted_ms == 0) return stored.value_or(by_date);
+  const int64_t lead_ms = *stored + doubted_ms;
   return ClocksAgree(lead_ms, by_date) ? by_date : lead_ms;
 }
 
@@ -132,7 +184,7 @@ int64_t LogClock::StoredLeadWithDoubt(int64_t by_date) const {
 // wrong. It is doubted, but never believed.
 bool LogClock::GapIsGuess() const {
   const DirectoryState& state = directory_.state();
-  return state.gap_is_guess || (state.lead_ms && !StoredLead());
+  return SourceDoubt().is_guess || LastTerm().gap_is_guess || (state.lead_ms && !StoredLead());
 }
 
 int64_t LogClock::TermLead() const {
@@ -150,8 +202,9 @@ int64_t LogClock::TermLead() const {
 LogClock::Times LogClock::Wanted() const {
   const Times of_term{TermLead(), NextTerm().doubted_ms};
   if (directory_.state().settings.role != Role::kPrimary) return {of_term.lead_ms};
-  if (HeardLead() && LastTerm().doubted_ms == 0) return {of_term.lead_ms};
-  const bool doubted = of_term.doubted_ms > 0 || LastTerm().doubted_ms > 0;
+  const bool inherits_doubt = LastTerm().doubted_ms > 0 || SourceDoubt().ms > 0;
+  if (HeardLead() && !inherits_doubt) return {of_term.lead_ms};
+  const bool doubted = of_term.doubted_ms > 0 || inherits_doubt;
   const WallMs booted_ms = context_.cluster.clock().booted_ms();
   const bool idle_since_boot =
       entries_.last() > 0 && entries_.end().time_ms - of_term.lead_ms < booted_ms;
@@ -189,17 +242,22 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
   const int64_t correction_ms = idle_since_boot ? CorrectionAtBootMs() : 0;
-  const int64_t claimed = std::min(by_term - correction_ms, by_steady);
+  // A correction explains none of the time since the boot.
+  const int64_t since_boot = entries_.end().time_ms - clock.booted_ms();
+  const auto corrected = [&](int64_t lead_ms) {
+    return std::clamp(since_boot, lead_ms - correction_ms, lead_ms);
+  };
+  const int64_t claimed = std::min(corrected(by_term), by_steady);
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (!clock.OnTrial() || (clock.Peer() && !clock.Peer()->on_trial)) {
     int64_t believed = claimed;
-    if (const int64_t ahead = AheadOfWitnessesMs(clock); ahead > kClockToleranceMs) {
-      believed = std::min(believed, by_term - correction_ms - ahead);
+    if (const int64_t ahead = AheadOfWitnessesMs(); ahead > kClockToleranceMs) {
+      believed = std::min(believed, corrected(by_term - ahead));
     }
     if (GapIsGuess()) {
-      believed = std::min(
-          believed, idle_since_boot ? entries_.end().time_ms - clock.booted_ms() : TermLead());
+      believed = std::min(believed, idle_since_boot ? since_boot : TermLead());
     }
+    if (last.gap_is_guess && !IsOwn(last)) believed = std::min(believed, by_date - last.doubted_ms);
     return {std::max(least, believed)};
   }
   // A pause since the boot is beyond doubt.
@@ -259,12 +317,13 @@ Task<> LogClock::Align(WallMs reached_ms) {
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());
   const int64_t lead_ms = term.lead_ms + term.doubted_ms;
-  const bool is_guess = term.doubted_ms > 0 && GapIsGuess();
+  const bool is_guess = term.gap_is_guess = term.doubted_ms > 0 && GapIsGuess();
   co_await directory_
       .Commit({.term = std::move(term),
                .lead_ms = lead_ms,
                .lead_base = base,
-               .gap_is_guess = is_guess})
+               .gap_is_guess = is_guess,
+               .source_doubted_ms = 0})
       .Get();
   heard_lead_ms_.reset();
 }

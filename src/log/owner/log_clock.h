@@ -12,12 +12,19 @@ namespace harbor {
 // rest is *doubted*, until a peer has told its date or the clocks' trial is over.
 class LogClock {
  public:
+  struct Doubt {
+    int64_t ms = 0;
+    bool is_guess = false;  // Then it is never to be believed.
+  };
+
   LogClock(LogContext& context, Directory& directory, LogEntries& entries);
 
   // On a standby, the time that its source has reached.
   WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
   int64_t Lead() const { return Wanted().lead_ms; }
   int64_t DoubtedMs() const { return Wanted().doubted_ms; }
+  // What Lead() lacks. On a standby, that is what its source doubts.
+  Doubt DoubtOfLead() const;
   // When the site booted, in the log's time with what is doubted.
   WallMs BootedMs() const;
   // The log's time, with what is doubted, less the date.
@@ -33,7 +40,7 @@ class LogClock {
 
   // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
   // heir may be promoted without hearing from any.
-  void HearLead(int64_t lead_ms);
+  void HearLead(int64_t lead_ms, Doubt doubt);
   // Call it when a peer has told its date.
   void NotePeersDate();
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
@@ -49,12 +56,16 @@ class LogClock {
 
   bool IsOwn(const Term& term) const;
   void Store(Edit edit);
+  void StoreWitness();
+  std::optional<int64_t> StoredWitness() const;
+  int64_t AheadOfWitnessesMs() const;
   int64_t BehindPeerMs() const;
   bool PeerIsAsCompared() const;
   int64_t CorrectionAtBootMs() const;
   std::optional<int64_t> HeardLead() const;
   std::optional<int64_t> StoredLead() const;
   int64_t StoredLeadWithDoubt(int64_t by_date) const;
+  Doubt SourceDoubt() const;
   bool GapIsGuess() const;
   int64_t TermLead() const;
   Times Wanted() const;
@@ -72,6 +83,7 @@ class LogClock {
   const Instant opened_at_;
   const WallMs end_when_opened_ms_;
   std::optional<int64_t> heard_lead_ms_;
+  Doubt heard_doubt_;
   TimeBase heard_base_;
   std::optional<Future<>> storing_;
 };
