@@ -56,6 +56,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A second `peer add` erased the filter](repeated-peer-add-erases-the-filter.md)
 - [A rerun reported an empty export](rerun-consistent-promotion-reports-no-export.md)
 - [`rejoin --reseed` emptied the only readable copy](reseed-from-an-unreadable-primary-destroys-the-data.md)
+- [A second `rejoin` left a stale delete certain](second-rejoin-leaves-a-delete-certain.md)
 - [A second `rejoin` left a stale row certain](second-rejoin-leaves-a-row-certain.md)
 - [Two commands corrupted one export](two-rejoins-corrupt-the-export.md)
 
