@@ -277,6 +277,9 @@ On 94ecdb2 seeds catch all 26 planted bugs. Two needed teaching:
 | `extras-crowd-a-domain` | 4 |
 | `crowded-domain-is-left` | 360 |
 
+On 584656a, 3,000 seeds from 300,000 gave one failure, which was the checker's. In seed 301688 a node lost power after it had rebuilt a table, and was still off when the copy was recorded.
+The file was torn, but the node's synced journal held the bytes, with the writer's checksum. The check of a rebuilt copy now waits until its node runs, and that seed passes with the same faults.
+
 ## The takeover model
 
 | `testing/model/check.py` | States | Result |

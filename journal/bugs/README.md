@@ -12,6 +12,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [A full standby refuses the expiry of a short string (open)](full-standby-refuses-the-expiry-of-a-short-string.md)
 - [An idle 3x log hides its position and entries once its owner dies (open)](idle-log-is-unreadable-after-one-node-dies.md)
+- [Keys expire late on a booted standby whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)

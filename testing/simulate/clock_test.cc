@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testing/simulate/operator.h"
@@ -763,6 +764,22 @@ TEST(BootOfAStandby, CountsTheTimeSinceThoughBothSitesDatesOnceSteppedBack) {
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+TEST(OpenBug, AStandbyDropsItsOutageIfBothSitesDatesOnceSteppedBack) {
+  Clocks clocks;
+  clocks.Skew(clocks.primary(), -1h);
+  clocks.Skew(clocks.dr(), -1h);
+  clocks.RunFor(45s);
+  clocks.SetFor(clocks.primary(), "token", 200s);
+  clocks.RunFor(1s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(5min);
+  clocks.dr().BootStopped();
+  clocks.RunFor(kClockTrial + 10s);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(clocks.dr(), "token")), "token");
 }
 
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {

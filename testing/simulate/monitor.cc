@@ -118,8 +118,9 @@ void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& st
     if (extent.id.kind != StreamKind::kTable) continue;
     for (size_t i = 0; i < extent.holders.size(); ++i) {
       const Holder& holder = extent.holders[i];
-      if (holder.copy == extent.id || !Stored(site, log).rebuilt.insert(holder.copy).second)
-        continue;
+      // A loss of power may have torn the file, which its node mends from the journal at its start.
+      if (holder.copy == extent.id || !site.node(holder.node).machine.running()) continue;
+      if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
       const sim::Drive& drive = site.node(holder.node).machine.drive();
       const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
       if (drive.rotted() || copy.size() != extent.length) continue;
