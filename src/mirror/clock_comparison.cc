@@ -66,11 +66,11 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   if (!Plausible(source.log_ms) || !Plausible(source.doubted_ms) || !Plausible(site)) return;
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
   LogClock& log = open_log.executor.clock();
-  // A time that is too late would expire keys at a promotion, and one guess confirms no other.
-  if (!source.is_guess) {
-    log.HearLead(source.log_ms, {source.doubted_ms, source.gap_is_guess});
-  } else if (!log.IsGuess() && source.log_ms < log.Lead()) {
-    log.HearLead(source.log_ms, log.DoubtOfLead());
+  const LogClock::Doubt doubt{source.doubted_ms, source.gap_is_guess};
+  if (source.is_guess) {
+    log.HearGuess(source.log_ms, doubt);
+  } else {
+    log.HearLead(source.log_ms, doubt);
   }
   clock.HearPeer(site.Plus(clock.Steady()));
 }

@@ -647,7 +647,7 @@ TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyCountsTheOutageAtAPromotion
 
 class SlowLink : public Clocks {
  public:
-  SlowLink() : Clocks(SlowPlan()) {}
+  explicit SlowLink(Topology topology = Topology::kPair) : Clocks(SlowPlan(topology)) {}
 
   // Shipping it takes over a minute.
   void WriteBacklog() {
@@ -666,8 +666,8 @@ class SlowLink : public Clocks {
   }
 
  private:
-  static Plan SlowPlan() {
-    Plan plan = TwoLogs();
+  static Plan SlowPlan(Topology topology) {
+    Plan plan = TwoLogs(topology);
     plan.ship_bytes_per_second = 100 * kKiB;
     return plan;
   }
@@ -692,6 +692,30 @@ TEST(BootWithRightClocks, OfBothSitesCountsTheOutageAtAPromotionWithABacklog) {
     EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
     EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
   }
+}
+
+TEST(BootWithRightClocks, OfARelayKeepsTheOutageThatItsLostSourceDoubted) {
+  SlowLink clocks(Topology::kChain);
+  Site& far = clocks.site("far");
+  clocks.SetFor(clocks.primary(), "token", 9min);
+  clocks.SetFor(clocks.primary(), "lease", 15min);
+  clocks.RunFor(3s);
+  clocks.world().fabric().Cut("dr", "far");
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(10min);
+  clocks.primary().BootStopped();
+  clocks.dr().BootStopped();
+  clocks.WriteBacklog();
+  clocks.RunFor(45s);
+  clocks.LosePrimaryInTheBacklog();
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.world().fabric().Heal();
+  clocks.RunFor(80s);
+  clocks.Stop(clocks.dr(), /*new_boot=*/false);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(far, false)).ok());
+  EXPECT_FALSE(clocks.Has(far, "token"));
+  EXPECT_TRUE(clocks.Has(far, "lease"));
 }
 
 TEST(BootOfAStandby, DoesNotCountADoubtThatItsSourceHasEndedTwice) {

@@ -49,6 +49,15 @@ void LogClock::HearLead(int64_t lead_ms, Doubt doubt) {
          .source_doubted_ms = doubt.ms});
 }
 
+// A time that is too late would expire keys at a promotion, and one guess confirms no other. So a
+// guess only lowers the time that is sure, and the time with what is doubted, each by itself.
+void LogClock::HearGuess(int64_t lead_ms, Doubt doubt) {
+  if (IsGuess() || lead_ms >= Lead()) return;
+  const Doubt own = DoubtOfLead();
+  const int64_t doubted_ms = std::min(doubt.ms, Lead() + own.ms - lead_ms);
+  HearLead(lead_ms, {doubted_ms, doubted_ms > 0 && (doubt.is_guess || own.is_guess)});
+}
+
 LogClock::Doubt LogClock::SourceDoubt() const {
   const DirectoryState& state = directory_.state();
   return HeardLead() ? heard_doubt_ : Doubt{state.source_doubted_ms, state.gap_is_guess};

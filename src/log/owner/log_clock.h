@@ -41,6 +41,8 @@ class LogClock {
   // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
   // heir may be promoted without hearing from any.
   void HearLead(int64_t lead_ms, Doubt doubt);
+  // The same from a source that can only guess.
+  void HearGuess(int64_t lead_ms, Doubt doubt);
   // Call it when a peer has told its date.
   void NotePeersDate();
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
