@@ -57,6 +57,7 @@ struct FakeStore {
   std::shared_ptr<FakeRows> rows = std::make_shared<FakeRows>();
   std::vector<std::shared_ptr<const Run>> runs;
   Position first = 1;
+  std::map<Position, TermId> terms = {{0, TermId{}}};  // Each holds up to the next.
 };
 
 class FakeLog final : public ServedLog {
@@ -122,6 +123,10 @@ class FakeLog final : public ServedLog {
     auto runs = store_.runs;
     std::erase_if(runs, [&](const auto& run) { return run->last < from; });
     co_return runs;
+  }
+
+  TermId TermAt(Position position) const override {
+    return position <= last() ? std::prev(store_.terms.upper_bound(position))->second : TermId{};
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {

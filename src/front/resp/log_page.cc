@@ -146,9 +146,30 @@ void ListedTerms::Note(Position first, Position last, TermId term) {
   while (from_.size() > kMostRanges) {
     // The range just noted stays.
     const auto second = std::next(from_.begin());
-    from_.erase(second->first <= first ? from_.begin() : std::prev(from_.end()));
-    from_.rbegin()->second.reset();
+    if (second->first <= first) {
+      Blur(from_.begin());
+      from_.erase(from_.begin());
+    } else {
+      Blur(std::prev(from_.end(), 2));
+      from_.erase(std::prev(from_.end()));
+      from_.rbegin()->second.reset();
+    }
   }
+}
+
+void ListedTerms::Blur(Ranges::const_iterator range) {
+  const auto& [first, term] = *range;
+  if (!term) return;
+  const Position end = std::next(range)->first;
+  Span& span = blurred_.try_emplace(*term, Span{first, end}).first->second;
+  span = {std::min(span.first, first), std::max(span.end, end)};
+}
+
+bool ListedTerms::MayDiffer(Position position, TermId term) const {
+  if (const std::optional<TermId> listed = At(position)) return *listed != term;
+  return std::ranges::any_of(blurred_, [&](const auto& one) {
+    return one.first != term && one.second.first <= position && position < one.second.end;
+  });
 }
 
 std::optional<TermId> ListedTerms::At(Position position) const {
@@ -164,7 +185,7 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   // A former owner must not pass its own end off as the log's.
   const Position last = co_await log->ConfirmLast();
   const Position previous = page.skip > 0U ? from : from - 1;
-  if (const auto term = listed.At(previous); term && log->TermAt(previous) != *term) {
+  if (listed.MayDiffer(previous, log->TermAt(previous))) {
     Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
   std::vector<std::shared_ptr<const Run>> runs;

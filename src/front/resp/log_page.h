@@ -20,10 +20,22 @@ class ListedTerms {
  public:
   void Note(Position first, Position last, TermId term);
   std::optional<TermId> At(Position position) const;
+  // Whether what it was last given there may be of a term other than `term`.
+  bool MayDiffer(Position position, TermId term) const;
 
  private:
-  // Each holds up to the next. If there are too many, the outermost are forgotten.
-  std::map<Position, std::optional<TermId>> from_;
+  using Ranges = std::map<Position, std::optional<TermId>>;
+  struct Span {
+    Position first;
+    Position end;
+  };
+
+  void Blur(Ranges::const_iterator range);
+
+  // Each holds up to the next. If there are too many, the outermost are blurred.
+  Ranges from_;
+  // One span for each term, around all such ranges. No client can add terms.
+  std::map<TermId, Span> blurred_;
 };
 
 // Throws a Rejection if the first entry, or with `skip` the first effect, does not fit, or if the

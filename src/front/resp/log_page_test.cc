@@ -1,4 +1,4 @@
-// HARBOR.LOG keeps to the limit on replies.
+// HARBOR.LOG keeps to the limit on replies, and does not go on across a fork.
 
 #include "front/resp/log_page.h"
 
@@ -70,6 +70,35 @@ TEST_F(LogPageTest, AnEntryAboveTheLimitIsReadInParts) {
 TEST_F(LogPageTest, AnEffectAboveTheLimitIsNotTakenForTheEnd) {
   Connect().Ask("SET b " + Bytes(kLimit, 'v'));
   EXPECT_THAT(Read("1 1 0"), StartsWith("-ERR an effect of entry 1 exceeds"));
+}
+
+// Its parameter is how many entries a term has.
+class ScatteredLookups : public LogPageTest, public testing::WithParamInterface<Position> {};
+
+INSTANTIATE_TEST_SUITE_P(Terms, ScatteredLookups, testing::Values(1, 7, 1000));
+
+TEST_P(ScatteredLookups, DoNotLetAReaderGoOnAcrossAFork) {
+  constexpr Position kLast = 300;
+  constexpr Position kFork = 200;
+  auto& terms = router.store(0).terms;
+  Caller& reader = Connect();
+  for (Position at = 1; at <= kLast; ++at) {
+    reader.Ask("INCR b");
+    terms[at] = TermId{1 + at / GetParam()};
+  }
+  const auto read = [&](Position at) { return reader.Ask(fmt::format("HARBOR.LOG 0 {} 1", at)); };
+  for (Position at = kLast; at > 0; at -= 2) {
+    ASSERT_THAT(read(at), StartsWith("*1 "));
+  }
+
+  terms.erase(terms.upper_bound(kFork), terms.end());
+  terms[kFork] = TermId{5000};
+  for (Position at = kLast; at > 0; at -= 2) {
+    ASSERT_THAT(read(at + 1), StartsWith(at < kFork ? "*1 " : "-ERR the log has gone back")) << at;
+  }
+  for (Position at = kFork; at <= kLast; ++at) {
+    ASSERT_THAT(read(at), StartsWith("*1 ")) << at;
+  }
 }
 
 TEST(ListedTerms, AReadReplacesOnlyItsOwnPositions) {
