@@ -240,6 +240,17 @@ TEST_F(ScriptsTest, TheLeastUsedAreForgotten) {
   EXPECT_THAT(Eval(first, "EVALSHA"), StartsWith("-NOSCRIPT"));
 }
 
+// Redis 7.0 forgets no script, so there this transaction always runs whole.
+TEST_F(ScriptsTest, ATransactionIsNotTornByOthersScriptsPushingOutItsOwn) {
+  const std::string credit = Ask("SCRIPT LOAD \"return redis.call('INCR', 'a')\"").substr(4);
+  Ask("MULTI;DECR {a}b;EVALSHA " + credit + " 1 a");
+  for (int i = 0; i < 20; ++i) {
+    node().jobs->scripts.Add(std::make_shared<Script>(Bytes(kMiB - i, ' ')));
+  }
+  EXPECT_THAT(Ask("EXEC"), StartsWith("-NOSCRIPT"));
+  EXPECT_EQ(Ask("MGET a {a}b"), "*2 $-1 $-1");
+}
+
 // These came after Redis 7.0, with which tests/test_redis_parity.py compares the rest.
 TEST_F(ScriptsTest, AnyHashThatOneCommandWroteCanBeRenamed) {
   std::vector<Bytes> words{"HSET", "a"};
