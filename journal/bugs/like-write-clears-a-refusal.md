@@ -15,9 +15,9 @@ And a wait got `MOVED` behind a `CLUSTERDOWN`, so that a library would send it o
 **Fix** It counts refusals, of every kind in one place. A write stands for a retry only if it follows a moment when the client had all of its replies and had begun no request.
 The second runs from when the refusal leaves, [while the node awaits input](wait-in-the-socket-forgets-a-refusal.md).
 
-One case cannot be told from a retry: a client that sends the like write after that moment, in a packet of its own, without having looked at the refusal.
+One case cannot be told from a retry: a client that sends the like write after that moment, in a packet of its own, without having looked at the refusal. [A later fix](another-callers-write-clears-a-refusal.md) fails both, after `CLUSTERDOWN` or `READONLY`.
 
-**Test** `RefusedWrite.*`, of which `ItsRetryMakesUpForItAtOnce` pins what must stay.
+**Test** `RefusedWrite.*`, of which `TheRetryOfAnUnknownScriptMakesUpForItAtOnce` pins what must stay.
 
 **Wrong guesses** Counting alone, which still lets the second `INCR` cancel the first.
 

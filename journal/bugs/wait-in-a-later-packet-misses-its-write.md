@@ -5,13 +5,22 @@
 **Showed** Over fakes. A caller sends a write and, without awaiting its reply, a wait, which arrives after the write's refusal has left. The wait
 answers 1 before the library has sent the write again, in two cases:
 
-- Another caller on that connection sends the same write meanwhile, which passes for the retry.
-- The refusal was `MOVED`, and the retry takes over a second. The wait is redirected after that second, and gets to the new owner first.
+- The refusal was `MOVED`, and the wait gets to the new owner first. Either the library sends it straight there, or it is redirected after a second, and the retry takes longer.
+- The refusal was `NOSCRIPT`, or `MOVED` from a node that then took the log. Another caller on that connection sends the same write, which passes for the retry.
 
 **Cause** A wait names no write, so the node must guess whether a library still has one to send.
 
-**Fix** None. In both cases the node gets the same bytes, at the same times, as from a client that awaited each reply, and whose wait must succeed.
-A longer memory would only move the limit, and fail correct clients for longer. A caller that awaits the write's reply is safe.
+**Fix** [One case](another-callers-write-clears-a-refusal.md) is fixed. No fix of the rest leaves waits usable. Take two runs, in which a client gets `MOVED` for a write,
+and then the new owner gets a wait on another connection. In one, the wait is that caller's, and the retry has yet to come. In the other, the writer has gone for good, and the wait is a stranger's.
+Every node gets the same bytes at the same times. To be safe in the first, a cluster must fail the wait in the second, however late it comes: one `MOVED` would end a log's waits for ever.
+Closing the writer's connection changes neither run.
 
-**Test** `OpenBug.AnotherCallersLikeWritePassesForTheRetryOfARefusedOne` and `OpenBug.AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond`,
+The second case could be made an error. But it has the bytes of a correct client's first use of a script on a node, or of its ride through a takeover, and those would fail too.
+
+A caller that awaits the write's reply is safe.
+
+**Test** `OpenBug.AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond` and `OpenBug.AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne`,
 expected to fail.
+
+**Wrong guesses** An error for every wait within a second of `MOVED`, and no redirection. That cured the first test, though not a wait sent straight to the new owner.
+But ioredis and go-redis, awaiting each reply, then failed 7 of 9 runs of the tests in which they ride through the end of an owner. It was undone.

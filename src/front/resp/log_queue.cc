@@ -98,12 +98,11 @@ bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
 
 void LogQueue::Accept(Flight& flight) {
   Answers& answers = flight.job->answers();
-  if (!answers.refused.empty() || !refused_writes_.empty()) {
+  if (!answers.fates.empty() || !refused_writes_.empty()) {
     const RequestList& list = *flight.work.list;
     for (size_t i = 0; i < answers.ends.size(); ++i) {
-      refused_writes_.Note(
-          log_, list, list.requests()[flight.work.first + i],
-          std::ranges::binary_search(answers.refused, i) ? Fate::kRefused : Fate::kRan);
+      refused_writes_.Note(log_, list, list.requests()[flight.work.first + i],
+                           i < answers.fates.size() ? answers.fates[i] : Fate::kRan);
     }
   }
   for (const size_t i : answers.failed) {

@@ -10,7 +10,7 @@ namespace harbor::resp {
 namespace {
 
 constexpr size_t kMostWrites = 256;
-// Stands for a log's further ones, for which no retry makes up.
+// Stands for a log's other ones, for which no retry makes up.
 constexpr size_t kAnyOtherWrite = 0;
 
 // A script is the same whether it is named by its text or by its digest.
@@ -31,20 +31,21 @@ size_t Fingerprint(const Command& command, Args all) {
 RefusedWrites::Fate RefusedWrites::FateOf(std::string_view error) {
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "MOVED") return Fate::kRedirected;
-  const bool passes = code == "CLUSTERDOWN" || code == "READONLY" || code == "NOSCRIPT";
-  return passes ? Fate::kRefused : Fate::kRan;
+  if (code == "NOSCRIPT") return Fate::kUnknownScript;
+  return code == "CLUSTERDOWN" || code == "READONLY" ? Fate::kRefused : Fate::kRan;
 }
 
 void RefusedWrites::Note(LogId log, const Command& command, Args args, Fate fate) {
   if (!command.writes() && !command.writes_on_primary) return;
   std::pair key(log, Fingerprint(command, args));
   if (const auto tried = writes_.find(key);
-      tried != writes_.end() && tried->second.before_pause > 0) {
+      fate != Fate::kUnknownScript && tried != writes_.end() && tried->second.before_pause > 0) {
     --tried->second.before_pause;
     if (--tried->second.count == 0) writes_.erase(tried);
   }
   if (fate == Fate::kRan) return;
-  if (writes_.size() >= kMostWrites && !writes_.contains(key)) key.second = kAnyOtherWrite;
+  const bool has_room = writes_.size() < kMostWrites || writes_.contains(key);
+  if (fate == Fate::kRefused || !has_room) key.second = kAnyOtherWrite;
   Alike& alike = writes_[key];
   alike = {alike.count + 1, alike.before_pause, std::max(alike.worst, fate)};
   all_sent_ = false;

@@ -7,15 +7,18 @@
 
 namespace harbor::resp {
 
-// One connection's writes that were refused, and have not been tried again. A library may send them
-// again unseen, and its caller would take a wait that it had sent behind them to cover that.
+// One connection's writes that were just refused. A library may send them again unseen, and its
+// caller would take a wait that it had sent behind them to cover that.
+//
+// A like write may be another caller's, so it passes for the retry only after MOVED and NOSCRIPT,
+// which correct clients meet in every takeover, and at the first use of a script.
 class RefusedWrites {
  public:
   // A wait that arrives so long after a refusal has left was not sent together with the write.
   static constexpr Duration kMemory = 1s;
 
   // From the mildest to the worst.
-  enum class Fate : uint8_t { kRan, kRedirected, kRefused };
+  enum class Fate : uint8_t { kRan, kRedirected, kUnknownScript, kRefused };
   // kRan for an error that no library retries.
   static Fate FateOf(std::string_view error);
 

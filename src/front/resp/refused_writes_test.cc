@@ -11,6 +11,8 @@ using testing::EndsWith;
 using testing::HasSubstr;
 
 const auto kFails = HasSubstr("-ERR an earlier write");
+const std::string kByText = "EVAL return(7) 1 b";
+const std::string kBySha = "EVALSHA bc70ae583496ef68242126e5f723b4224435af02 1 b";
 
 // Its parameter is a wait. The key b is in log 0, and a in log 1.
 class RefusedWrite : public SessionTest, public testing::WithParamInterface<std::string> {
@@ -49,13 +51,17 @@ class RefusedWrite : public SessionTest, public testing::WithParamInterface<std:
 
 INSTANTIATE_TEST_SUITE_P(Waits, RefusedWrite, testing::Values("HARBOR.WAIT b 50", "WAIT 1 50"));
 
-TEST_P(RefusedWrite, ItsRetryMakesUpForItAtOnce) {
+// It may be another caller's, while the library still has the refused one to send.
+TEST_P(RefusedWrite, ALikeWriteDoesNotPassForItsRetry) {
   for (const std::string write : {"SET b 1", "INCR b", "MULTI;INCR b;INCR b;EXEC"}) {
     for (int attempt = 0; attempt < 3; ++attempt) {
       SendRefused(write);
     }
     EXPECT_THAT(AskAndWait(""), kFails) << write;
-    EXPECT_THAT(AskAndWait(write + ";"), EndsWith(" :1")) << write;
+    EXPECT_THAT(AskAndWait(write + ";"), kFails) << write;
+    EXPECT_THAT(AskAndWait(""), kFails) << write;
+    world.RunFor(RefusedWrites::kMemory);
+    EXPECT_EQ(AskAndWait(""), ":1") << write;
   }
 }
 
@@ -66,7 +72,10 @@ TEST_P(RefusedWrite, MayBeAScriptThatAStandbyRefused) {
     EXPECT_THAT(caller.Ask(write), HasSubstr("-READONLY"));
     router.settings().role = Role::kPrimary;
     EXPECT_THAT(AskAndWait(""), kFails) << write;
-    EXPECT_THAT(AskAndWait(write + ";"), EndsWith(" :1")) << write;
+    EXPECT_THAT(AskAndWait(write + ";"), kFails) << write;
+    EXPECT_THAT(AskAndWait(""), kFails) << write;
+    world.RunFor(RefusedWrites::kMemory);
+    EXPECT_EQ(AskAndWait(""), ":1") << write;
   }
 }
 
@@ -75,10 +84,36 @@ TEST_P(RefusedWrite, DoesNotCountIfNoLibraryWouldRetryIt) {
   EXPECT_THAT(AskAndWait("SET b 2;"), testing::MatchesRegex("-OOM .*OK :1"));
 }
 
+// Every first use of a script on a node is like this.
+TEST_P(RefusedWrite, TheRetryOfAnUnknownScriptMakesUpForItAtOnce) {
+  for (const std::string& write : {kBySha, "MULTI;INCR b;" + kBySha + ";EXEC"}) {
+    EXPECT_THAT(caller.Ask("SCRIPT FLUSH;" + write), HasSubstr("-NOSCRIPT"));
+    caller.Ask("SCRIPT LOAD return(7)");
+    EXPECT_THAT(AskAndWait(""), kFails) << write;
+    EXPECT_THAT(AskAndWait(write + ";"), EndsWith(":7 :1")) << write;
+  }
+}
+
 TEST_P(RefusedWrite, EachOfTwoAlikeNeedsItsOwnRetry) {
-  SendRefused("INCR b;INCR b");
-  EXPECT_THAT(AskAndWait("INCR b;"), kFails);
-  EXPECT_EQ(AskAndWait("INCR b;"), ":2 :1");
+  caller.Ask(kBySha + ";" + kBySha);
+  EXPECT_THAT(AskAndWait(kByText + ";"), kFails);
+  EXPECT_EQ(AskAndWait(kByText + ";"), ":7 :1");
+}
+
+TEST_P(RefusedWrite, AnotherCallOfTheUnknownScriptIsNoRetry) {
+  caller.Ask(kBySha);
+  caller.Ask(kBySha);
+  EXPECT_THAT(AskAndWait(kByText + ";"), kFails);
+  EXPECT_EQ(AskAndWait(kByText + ";"), ":7 :1");
+}
+
+TEST_P(RefusedWrite, NorIsAScriptThatWasSentWithIt) {
+  router.log(1).manual = true;
+  caller.Send(kBySha + ";WATCH a;" + kByText + ";" + GetParam());
+  router.log(1).manual = false;
+  router.log(1).RunNext();
+  world.RunFor(1ms);
+  EXPECT_THAT(Confirmed(), testing::MatchesRegex("-NOSCRIPT.*OK :7 -ERR an earlier write.*"));
 }
 
 TEST_P(RefusedWrite, ALikeOneThatWasSentWithItIsNoRetry) {
@@ -211,12 +246,10 @@ TEST_F(RedirectedWrite, HasAWaitThatHoldsUpNoOtherCaller) {
 // In both, the caller has not awaited its write, and the library has yet to send it again.
 using OpenBug = SessionTest;
 
-TEST_F(OpenBug, AnotherCallersLikeWritePassesForTheRetryOfARefusedOne) {
+TEST_F(OpenBug, AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne) {
   Caller& shared = Connect();
-  router.log(0).refusal = Fault::kUnavailable;
-  ASSERT_THAT(shared.Ask("INCR b"), HasSubstr("-CLUSTERDOWN"));
-  router.log(0).refusal.reset();
-  ASSERT_EQ(shared.Ask("INCR b"), ":1");
+  ASSERT_THAT(shared.Ask(kBySha), HasSubstr("-NOSCRIPT"));
+  ASSERT_EQ(shared.Ask(kByText), ":7");
   shared.Send("HARBOR.WAIT b 50");
   router.log(0).SetWatermark("dr", router.log(0).last());
   const std::string reply = shared.Replies();

@@ -4,7 +4,6 @@
 
 #include "front/resp/read_hints.h"
 #include "front/resp/recent_keys.h"
-#include "front/resp/refused_writes.h"
 
 namespace harbor::resp {
 namespace {
@@ -124,8 +123,11 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
 }
 
 void RequestJob::NoteError(std::string_view error) {
-  if (RefusedWrites::FateOf(error) == RefusedWrites::Fate::kRan) return;
-  answers_.refused.push_back(answers_.ends.size());
+  using Fate = RefusedWrites::Fate;
+  const Fate fate = RefusedWrites::FateOf(error);
+  if (fate == Fate::kRan) return;
+  answers_.fates.resize(answers_.ends.size() + 1, Fate::kRan);
+  answers_.fates.back() = std::max(answers_.fates.back(), fate);
 }
 
 void RequestJob::Allow(size_t buffer_bytes) {

@@ -2,6 +2,7 @@
 
 #include "front/resp/budget.h"
 #include "front/resp/cursors.h"
+#include "front/resp/refused_writes.h"
 #include "front/resp/request_list.h"
 #include "front/resp/scripts.h"
 #include "log/state/job.h"
@@ -23,8 +24,9 @@ struct Answers {
   uint32_t errors = 0;
   uint32_t writes = 0;
   std::vector<size_t> failed;        // Which of them have an error.
-  std::vector<size_t> refused;       // Which of them a library may send again, in order.
   std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
+  // Up to the last that a library may send again.
+  std::vector<RefusedWrites::Fate> fates;
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit
