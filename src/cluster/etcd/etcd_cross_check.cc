@@ -1,5 +1,7 @@
 #include "cluster/etcd/etcd_cross_check.h"
 
+#include <algorithm>
+
 #include "cluster/etcd/etcd_json.h"
 #include "cluster/members/record_check.h"
 #include "core/runtime/future.h"
@@ -11,6 +13,7 @@ using Changes = MetaStore::Changes;
 using Record = MetaStore::Record;
 
 constexpr Duration kAskAnotherAfter = 200ms;
+constexpr Duration kLongestBeforeAnother = 2s;
 // For a third member, once the second has contradicted the first.
 constexpr Duration kPatience = 1s;
 
@@ -75,12 +78,15 @@ Task<bool> EtcdCrossCheck::Refutes(size_t member, const Changes& answer, Read re
   bool is_contradicted = false;
   std::optional<Error> silence;
   Instant give_up = kNever;
+  // If the first was slow too, asking a third would only add to their load.
+  const Duration usual_wait =
+      std::clamp(4 * first_.delay(), kAskAnotherAfter, kLongestBeforeAnother);
   while (Now() < give_up && (!unasked.empty() || opinions.pending() > 0)) {
     if (!unasked.empty()) {
       opinions.Add(unasked.front(), BearsOut(unasked.front(), member, answer, read));
       unasked.pop_front();
     }
-    auto opinion = co_await opinions.Next(unasked.empty() ? give_up : Now() + kAskAnotherAfter);
+    auto opinion = co_await opinions.Next(unasked.empty() ? give_up : Now() + usual_wait);
     if (!opinion) continue;
     if (!opinion->result.ok()) {
       silence = opinion->result.error();

@@ -15,8 +15,9 @@ class EtcdCrossCheck {
   // Reads the same keys again, through the given member.
   using Read = std::function<Task<MetaStore::Changes>(EtcdGateway&)>;
 
-  // Each of `members` talks to one member only.
-  explicit EtcdCrossCheck(const Members& members) : members_(members) {}
+  // Answers come from `first`. Each of `members` talks to one member only.
+  EtcdCrossCheck(const EtcdGateway& first, const Members& members)
+      : first_(first), members_(members) {}
 
   // Whether some other member contradicts what `member` answered, and none bears it out. Throws
   // kUnreachable if there are others, and none answers.
@@ -26,6 +27,7 @@ class EtcdCrossCheck {
   Task<bool> BearsOut(size_t other, size_t member, const MetaStore::Changes& answer,
                       const Read& read);
 
+  const EtcdGateway& first_;
   const Members& members_;
   size_t preferred_ = 0;  // The last that bore an answer out.
 };

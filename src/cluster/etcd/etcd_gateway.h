@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/etcd/http_connection.h"
+#include "cluster/etcd/connection_pool.h"
 
 namespace harbor {
 
@@ -23,6 +23,8 @@ class EtcdGateway {
   size_t member() const { return member_; }
   size_t members() const { return addresses_.size(); }
   const std::vector<std::string>& addresses() const { return addresses_; }
+  // How long the last answer took.
+  Duration delay() const { return delay_; }
   void UseNextMember();
   std::unique_ptr<HttpConnection> Connect(size_t member);
   // Stops using `member`, and returns `error` with the member's address added.
@@ -38,13 +40,13 @@ class EtcdGateway {
   };
 
   Task<Bytes> TryOn(Attempt& attempt, Kind kind, const std::string& path, const std::string& json);
-  std::unique_ptr<HttpConnection> TakeIdle();
 
   AsioLoop& loop_;
   TlsCredentials& credentials_;
   std::vector<std::string> addresses_;
   size_t member_ = 0;
-  std::vector<std::unique_ptr<HttpConnection>> idle_;  // All to the member in use.
+  std::vector<ConnectionPool> pools_;  // By member.
+  Duration delay_{};
   size_t in_flight_ = 0;
   Signal finished_;
 };

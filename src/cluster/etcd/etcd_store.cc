@@ -53,7 +53,7 @@ void GetOnePut(MetaStore::Transaction& transaction) {
 EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
                      std::vector<std::string> endpoints)
     : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))),
-      cross_check_(std::make_unique<EtcdCrossCheck>(members_)) {
+      cross_check_(std::make_unique<EtcdCrossCheck>(*gateway_, members_)) {
   for (const std::string& address : gateway_->addresses()) {
     members_.push_back(std::make_unique<EtcdGateway>(loop, credentials, std::vector{address}));
   }

@@ -70,7 +70,8 @@ Task<> HttpConnection::AwaitChange(Instant deadline) {
 unsigned HttpConnection::status() const { return parser_->get().result_int(); }
 
 bool HttpConnection::reusable() const {
-  return !closed_ && parser_ && parser_->is_done() && parser_->keep_alive() &&
+  const bool is_idle = !parser_ || (parser_->is_done() && parser_->keep_alive());
+  return !closed_ && is_idle && channel_->secured() &&
          channel_->trust() == TlsChannel::Trust::kOwnCluster;
 }
 

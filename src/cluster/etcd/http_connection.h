@@ -23,6 +23,8 @@ class HttpConnection final : private TlsChannel::User {
 
   // Of the last response.
   unsigned status() const;
+  bool closed() const { return closed_.has_value(); }
+  // Whether it is secured, and has no request under way.
   bool reusable() const;
 
  private:
