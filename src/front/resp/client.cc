@@ -3,6 +3,13 @@
 #include "core/base/slots.h"
 
 namespace harbor::resp {
+namespace {
+
+uint64_t UserOf(const Client& client, const Command& command) {
+  return command.keys.counted ? RecentKeys::ScriptsOf(client.id) : client.id;
+}
+
+}  // namespace
 
 void Client::Reset() {
   protocol = Protocol::kResp2;
@@ -26,18 +33,26 @@ std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
 
 uint16_t Client::UseKeys(const Command& command, Args args) {
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
-  const Settings& settings = node.view().settings;
-  command.ForEachKey(args, [&](BytesView key) {
-    // What a transaction queues may never run.
-    if (!multi) node.recent_keys.Note(settings, id, RecentKeys::Hash(key));
-  });
+  // What a transaction queues may never run.
+  if (!multi) NoteKeys(command, args);
   return slot ? *slot : NearestSlot();
+}
+
+void Client::NoteKeys(const Command& command, Args args) const {
+  const Settings& settings = node.view().settings;
+  if (!RecentKeys::AreNeeded(settings)) return;
+  // No reply of theirs says that a key is missing.
+  if (command.name == "watch" || command.name == "msetnx") return;
+  command.ForEachKey(args, [&](BytesView key) {
+    node.recent_keys.Note(settings, UserOf(*this, command), RecentKeys::Hash(key));
+  });
 }
 
 void Client::ForgetKeys(const Command& command, Args args) const {
   const Settings& settings = node.view().settings;
   if (!RecentKeys::AreNeeded(settings)) return;
-  command.ForEachKey(args, [&](BytesView key) { node.recent_keys.Forget(settings, id, key); });
+  command.ForEachKey(
+      args, [&](BytesView key) { node.recent_keys.Forget(settings, UserOf(*this, command), key); });
 }
 
 void Client::ForgetKeys(const RequestList& list, const RequestList::Request& request) const {

@@ -66,6 +66,7 @@ struct Client {
   void Reset();
   // The slot in which a request runs. Notes its keys as used, and throws as SlotOfKeys does.
   uint16_t UseKeys(const Command& command, Args args);
+  void NoteKeys(const Command& command, Args args) const;
   // For a request that failed, and so told it nothing of its keys.
   void ForgetKeys(const Command& command, Args args) const;
   void ForgetKeys(const RequestList& list, const RequestList::Request& request) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <unordered_set>
 #include <vector>
 
 #include "front/resp/arguments.h"
@@ -23,6 +24,8 @@ struct Call {
   Scripts& scripts;
   // What the request's scripts have taken so far. Those of a transaction share one limit.
   Duration& script_time;
+  // A script takes out each key that it has used.
+  std::unordered_set<BytesView>& unused_keys;
 
   // Throws a Rejection if the key exists with another type.
   Transaction::Key Get(BytesView key, Transaction::Type type) const;

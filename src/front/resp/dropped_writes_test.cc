@@ -97,5 +97,38 @@ TEST_F(MissingKey, HasNotBeenReadByACommandThatFailed) {
   EXPECT_THAT(Connect().Ask("INCRBY {b}x x;GET b;HARBOR.WAIT b 50"), testing::EndsWith(" $-1 :1"));
 }
 
+TEST_F(MissingKey, HasNotBeenReadByACommandThatOnlyNamesIt) {
+  router.settings().era = 2;
+  router.log(0).SetWatermark("dr", 100);
+  Connect().Ask("SET {b}x 1");
+  for (const std::string names :
+       {"WATCH b", "MSETNX {b}x 1 b 1", "EVAL return(1) 1 b", "MULTI;EVAL return(1) 1 b;EXEC",
+        R"lua(EVAL "return redis.call('GET', KEYS[1])" 2 {b}x b)lua",
+        R"lua(EVAL "redis.pcall('INCRBY', 'b', 'x')" 1 b)lua"}) {
+    EXPECT_THAT(Connect().Ask(names + ";HARBOR.WAIT b 50;GET b"),
+                testing::HasSubstr(" -ERR the key does not exist"))
+        << names;
+    for (const std::string& reads : {"GET b;" + names, names + ";GET b"}) {
+      EXPECT_THAT(Connect().Ask(reads + ";HARBOR.WAIT b 50"), testing::EndsWith(" :1")) << reads;
+    }
+  }
+}
+
+TEST_F(MissingKey, MayBeReadByAScriptOrAWatchedTransaction) {
+  router.settings().era = 2;
+  router.log(0).SetWatermark("dr", 100);
+  for (const std::string reads :
+       {R"lua(EVAL "return redis.call('GET', 'b')" 2 {b}x b)lua", "WATCH b;MULTI;GET b;EXEC"}) {
+    EXPECT_THAT(Connect().Ask(reads + ";HARBOR.WAIT b 50"), testing::EndsWith("$-1 :1")) << reads;
+  }
+}
+
+TEST_F(MissingKey, HasNotBeenReadByATransactionThatAWatchStopped) {
+  router.settings().era = 2;
+  router.log(0).SetWatermark("dr", 100);
+  EXPECT_THAT(Connect().Ask("WATCH b {b}x;SET {b}x 1;MULTI;GET b;EXEC;HARBOR.WAIT b 50"),
+              testing::HasSubstr("*-1 -ERR the key does not exist"));
+}
+
 }  // namespace
 }  // namespace harbor::resp

@@ -108,6 +108,9 @@ void LogQueue::Accept(Flight& flight) {
   for (const size_t i : answers.failed) {
     on_failure_(*flight.work.list, flight.work.list->requests()[flight.work.first + i]);
   }
+  for (const BytesView key : std::exchange(answers.unused_keys, {})) {
+    node_.recent_keys.Forget(node_.view().settings, RecentKeys::ScriptsOf(client_id_), key);
+  }
   flight.work.first += answers.ends.size();
   flight.work.prepaid_bytes = flight.job->room_wanted();
   if (flight.job->complete()) {
@@ -193,7 +196,8 @@ bool LogQueue::LaunchFirst() {
   const bool reading = flying_.empty() && !work.submits();
   auto job = std::make_shared<RequestJob>(
       RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes,
-                       RecentKeys::AreNeeded(served_->settings())},
+                       RecentKeys::AreNeeded(served_->settings()) ||
+                           RecentKeys::AreNeeded(node_.view().settings)},
       node_.jobs, halt_);
   Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));

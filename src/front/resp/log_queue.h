@@ -20,11 +20,12 @@ using FailureListener = std::function<void(const RequestList&, const RequestList
 class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
-  LogQueue(Node& node, LogId log, Budget::Account& account, const std::function<void()>& wake,
-           const Redirector& redirect, RefusedWrites& refused_writes,
-           const FailureListener& on_failure)
+  LogQueue(Node& node, LogId log, uint64_t client_id, Budget::Account& account,
+           const std::function<void()>& wake, const Redirector& redirect,
+           RefusedWrites& refused_writes, const FailureListener& on_failure)
       : node_(node),
         log_(log),
+        client_id_(client_id),
         account_(account),
         wake_(wake),
         redirect_(redirect),
@@ -96,6 +97,7 @@ class LogQueue {
 
   Node& node_;
   const LogId log_;
+  const uint64_t client_id_;
   Budget::Account& account_;
   const std::function<void()>& wake_;
   const Redirector& redirect_;

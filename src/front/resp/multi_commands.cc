@@ -136,9 +136,7 @@ void NoteKeys(Client& client, const RequestList& commands) {
   std::vector<BytesView> scratch;
   for (const RequestList::Request& request : commands.requests()) {
     if (request.command == nullptr) continue;
-    request.command->ForEachKey(commands.ArgsOf(request, scratch), [&](BytesView key) {
-      client.node.recent_keys.Note(client.node.view().settings, client.id, RecentKeys::Hash(key));
-    });
+    client.NoteKeys(*request.command, commands.ArgsOf(request, scratch));
   }
 }
 
@@ -172,8 +170,7 @@ void Exec(Client& client, Args args, Reply& reply) {
     return reply.NilArray();
   }
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
-  // With no watch, it is as sure to run as a single command.
-  if (watching.watches.empty()) NoteKeys(client, open.commands);
+  NoteKeys(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   try {
     client.pipeline.Extend(*slot).Add(multi, *slot, client.protocol);

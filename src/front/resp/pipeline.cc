@@ -11,10 +11,10 @@ RequestList& Pipeline::Extend(uint16_t slot) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found =
-        queues_
-            .try_emplace(log, node_, log, account_, wake_, redirect_, refused_writes_, on_failure_)
-            .first;
+    found = queues_
+                .try_emplace(log, node_, log, client_id_, account_, wake_, redirect_,
+                             refused_writes_, on_failure_)
+                .first;
   }
   Expect(&found->second, 1);
   return found->second.OpenList();

@@ -8,9 +8,10 @@ namespace harbor::resp {
 class Pipeline {
  public:
   // `wake` asks for Advance to be called soon.
-  Pipeline(Node& node, Budget::Account& account, std::function<void()> wake, Redirector redirect,
-           FailureListener on_failure)
+  Pipeline(Node& node, uint64_t client_id, Budget::Account& account, std::function<void()> wake,
+           Redirector redirect, FailureListener on_failure)
       : node_(node),
+        client_id_(client_id),
         account_(account),
         wake_(std::move(wake)),
         redirect_(std::move(redirect)),
@@ -73,6 +74,7 @@ class Pipeline {
   void Emit(Bytes& out);
 
   Node& node_;
+  const uint64_t client_id_;
   Budget::Account& account_;
   const std::function<void()> wake_;
   const Redirector redirect_;

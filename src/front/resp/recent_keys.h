@@ -15,6 +15,9 @@ class RecentKeys {
   // In place of a connection's id: a change speaks for all connections, and any other use for its
   // own.
   static constexpr uint64_t kWriter = 0;
+  // In place of it for a script's keys. Those that it leaves unused are forgotten, and that must
+  // not undo the connection's other reads.
+  static uint64_t ScriptsOf(uint64_t connection) { return ~connection; }
 
   static bool AreNeeded(const Settings& settings) {
     return settings.era > 1 || settings.losses > 0;

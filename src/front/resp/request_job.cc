@@ -54,13 +54,17 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     if (writes) transaction.AbandonEntry();
     answers_.text.resize(reply_start_);
   };
+  bool ran = true;
   try {
     if (writes && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
       NoteError(plan_.refusal);
     } else {
-      request.multi ? RunMulti(*request.multi, transaction, reply)
-                    : RunCommand(*plan_.list, request, transaction, reply);
+      if (request.multi) {
+        ran = RunMulti(*request.multi, transaction, reply);
+      } else {
+        RunCommand(*plan_.list, request, transaction, reply);
+      }
       if (writes) EndEntry(transaction);
       answers_.writes += writes;
     }
@@ -82,13 +86,13 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     return;
   }
   answers_.errors += reply.errors();
-  if (reply.errors() > 0) answers_.failed.push_back(answers_.ends.size());
+  if (reply.errors() > 0 || !ran) answers_.failed.push_back(answers_.ends.size());
   answers_.ends.push_back(answers_.text.size());
 }
 
 void RequestJob::EndEntry(Transaction& transaction) {
   std::vector<size_t> changed;
-  BytesView rest = plan_.notes_changes ? transaction.effects() : BytesView();
+  BytesView rest = plan_.notes_keys ? transaction.effects() : BytesView();
   while (const std::optional<Effect> effect = TakeEffect(rest)) {
     const size_t hash = RecentKeys::Hash(effect->key);
     if (changed.empty() || changed.back() != hash) changed.push_back(hash);
@@ -97,13 +101,17 @@ void RequestJob::EndEntry(Transaction& transaction) {
   answers_.changed_keys.insert(answers_.changed_keys.end(), changed.begin(), changed.end());
 }
 
-void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
+bool RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
   const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
-  if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
+  if (std::ranges::any_of(multi.watches, changed)) {
+    reply.NilArray();
+    return false;
+  }
   reply.Array(multi.commands.requests().size());
   for (const RequestList::Request& request : multi.commands.requests()) {
     RunCommand(multi.commands, request, transaction, reply);
   }
+  return true;
 }
 
 void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
@@ -111,9 +119,14 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   const Args args = list.ArgsOf(request, args_);
   args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
+  std::unordered_set<BytesView> unused;
+  if (plan_.notes_keys && request.command->keys.counted) {
+    request.command->ForEachKey(args, [&](BytesView key) { unused.insert(key); });
+  }
   try {
     request.command->on_keys(
-        {transaction, args, reply, context_->cursors, context_->scripts, script_time_});
+        {transaction, args, reply, context_->cursors, context_->scripts, script_time_, unused});
+    answers_.unused_keys.insert(answers_.unused_keys.end(), unused.begin(), unused.end());
   } catch (const Abort&) {
     throw;
   } catch (const Rejection& rejection) {

@@ -23,8 +23,9 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
-  std::vector<size_t> failed;        // Which of them have an error.
-  std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
+  std::vector<size_t> failed;          // Which of them have an error, or did not run.
+  std::vector<size_t> changed_keys;    // Their hashes, if the plan asks.
+  std::vector<BytesView> unused_keys;  // Those that scripts only declared, if it asks. In the list.
   // Up to the last that a library may send again.
   std::vector<RefusedWrites::Fate> fates;
 };
@@ -42,7 +43,7 @@ class RequestJob final : public Job, private Reply::Bound {
     size_t first = 0;          // The requests before it are answered.
     std::string refusal;       // If set, the error that answers each write.
     size_t prepaid_bytes = 0;  // The room that the caller has set aside for replies.
-    bool notes_changes = false;
+    bool notes_keys = false;
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -70,7 +71,8 @@ class RequestJob final : public Job, private Reply::Bound {
   };
 
   void Answer(const RequestList::Request& request, Transaction& transaction);
-  void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
+  // False if a watch stopped it.
+  bool RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);
   void NoteError(std::string_view error);

@@ -47,12 +47,12 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
       wake_(std::move(wake)),
       account_(node.jobs->budget, wake_),
       pipeline_(
-          node, account_, wake_,
+          node, ++node.last_client_id, account_, wake_,
           [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); },
           [this](const RequestList& list, const RequestList::Request& request) {
             client_.ForgetKeys(list, request);
           }),
-      client_{node, pipeline_, ++node.last_client_id, std::move(address), [this] {
+      client_{node, pipeline_, node.last_client_id, std::move(address), [this] {
                 killed_ = true;
                 wake_();
               }} {
