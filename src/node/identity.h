@@ -14,7 +14,8 @@ struct Identity {
   std::string node;
   uint32_t generation = 0;  // It refuses epochs of earlier ones.
   bool blank = false;       // It took this from a recovery, and has not joined since.
-  HARBOR_FIELDS(cluster, node, generation, blank);
+  uint32_t readmitted = 0;  // As in its record when it last joined.
+  HARBOR_FIELDS(cluster, node, generation, blank, readmitted);
 };
 
 // The contents of the file.

@@ -12,7 +12,16 @@ TEST(Identity, GoldenBytes) {
   sim::World world;
   const std::shared_ptr<Disk> disk = world.tester().disk();
   world.Run(SaveIdentity(disk, {ClusterId{4}, "n", 2}));
-  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a7019404a16e02c2cecf7bea44");
+  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a8019504a16e02c200cebc508ed0");
+}
+
+TEST(Identity, OfAnEarlierReleaseIsRead) {
+  sim::World world;
+  const std::shared_ptr<Disk> disk = world.tester().disk();
+  disk->Open("identity", true)
+      ->Write(0, "\x92\xa7\x01\x94\x04\xa1\x6e\x02\xc2\xce\xcf\x7b\xea\x44");
+  EXPECT_EQ(PackIdentity(world.Run(LoadIdentity(disk)).value_or(Identity{})),
+            PackIdentity({ClusterId{4}, "n", 2}));
 }
 
 TEST(Identity, OfAnUnknownVersionIsRefusedAndNotRewrittenAsDamaged) {

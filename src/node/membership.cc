@@ -95,8 +95,8 @@ Task<> Membership::TryToJoin() {
     co_await AnswerFor(view.settings.id);
   }
   co_await witness_.CheckBeforeJoining(view);
-  co_await Register(view, disk_is_new);
-  co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false);
+  const Member record = co_await Register(view, disk_is_new);
+  co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false, record.readmitted);
   const std::string lineage = LineageKey(view.settings);
   view = co_await ReadView(cluster_.meta());
   if (LineageKey(view.settings) != lineage || view.Find(self_.id()) == nullptr) {
@@ -204,36 +204,47 @@ void Membership::RefuseAsEvicted(const Member& known, ClusterId cluster) const {
   Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
 }
 
-Task<> Membership::Register(const View& view, bool disk_is_new) {
+Task<Member> Membership::Register(const View& view, bool disk_is_new) {
   Member record = self_;
   record.up = true;
   record.since_ms = WallNow();
   // While a cluster is being founded, there is no work for a cold node to hold up.
   record.warming = view.OwnerOf(LogId{0}).node != NodeId{};
   record.fullness = store_.usage().fullness;
+  if (!disk_is_new) record.readmitted = identity_->readmitted;
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
     }
     if (known->duty == Duty::kEvicted && !disk_is_new) RefuseAsEvicted(*known, view.settings.id);
+    if (!disk_is_new && !identity_->blank && record.readmitted < known->readmitted) {
+      Fail(Fault::kRefused, "this node was evicted, and the {} at {} has since taken its place",
+           known->name, known->address);
+    }
+    record.readmitted = std::max(record.readmitted, known->readmitted);
     record.duty = known->duty;
     record.duty_changes = known->duty_changes;
-    if (record.duty == Duty::kEvicted) record.SetDuty(Duty::kServing);
+    if (record.duty == Duty::kEvicted) record.Readmit();
   }
   const std::string key = MemberKey(self_.name);
   const auto outcome = co_await cluster_.meta().Commit(
       {.expect = {{key, view.RevisionOf(key)}}, .put = {{key, PackMeta(record)}}});
   if (!outcome.applied) Fail(Fault::kUnavailable, "this node's record changed meanwhile");
+  co_return record;
 }
 
-Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank) {
+Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank, uint32_t readmitted) {
   const auto turn = co_await saving_.Lock();
   co_await AnswerFor(cluster);
   if (identity_ && identity_->cluster == cluster) {
-    if (identity_->generation >= generation && identity_->blank == blank) co_return;
+    if (identity_->generation >= generation && identity_->blank == blank &&
+        identity_->readmitted >= readmitted) {
+      co_return;
+    }
+    readmitted = std::max(readmitted, identity_->readmitted);
     generation = std::max(generation, identity_->generation);
   }
-  const Identity identity{cluster, self_.name, generation, blank};
+  const Identity identity{cluster, self_.name, generation, blank, readmitted};
   co_await SaveIdentity(disk_, identity);
   identity_ = identity;
   store_.RequireGeneration(generation);

@@ -53,8 +53,8 @@ class Membership {
   Task<> CheckSettings(const Settings& settings);
   Task<bool> HoldsBlocks();
   void RefuseAsEvicted(const Member& known, ClusterId cluster) const;
-  Task<> Register(const View& view, bool disk_is_new);
-  Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank);
+  Task<Member> Register(const View& view, bool disk_is_new);
+  Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank, uint32_t readmitted = 0);
 
   Cluster& cluster_;
   RpcServer& server_;

@@ -28,5 +28,44 @@ TEST(Duties, OfTwoDrainsThatLeaveTooFewNodesOneIsRefused) {
   }
 }
 
+// A node is evicted, and its disk kept on a machine that is off. An empty one takes its name.
+class ReplacedNode : public testing::Test {
+ protected:
+  ReplacedNode() {
+    scenario_.Write();
+    node_.machine.Crash();
+    site_.SetDuty(node_, Duty::kEvicted);
+    retired_ = &site_.BootTwin(node_);
+    retired_->machine.Crash();
+    node_.machine.drive().Wipe();
+    site_.Boot(node_);
+    scenario_.RunFor(5s);
+  }
+
+  void ExpectTheOldDiskToBeRefused() {
+    site_.Boot(*retired_);
+    scenario_.RunFor(5s);
+    EXPECT_EQ(retired_->core, nullptr);
+  }
+
+  Scenario scenario_{QuietSite({1, 2}, 5)};
+  Site& site_ = scenario_.primary();
+  Node& node_ = site_.nodes()[0];
+  Node* retired_;
+};
+
+TEST_F(ReplacedNode, DoesNotDisplaceItsReplacement) {
+  ExpectTheOldDiskToBeRefused();
+  EXPECT_NE(node_.core, nullptr);
+}
+
+TEST_F(ReplacedNode, DoesNotStandInWhileItsReplacementRestarts) {
+  node_.machine.Crash();
+  ExpectTheOldDiskToBeRefused();
+  site_.Boot(node_);
+  scenario_.RunFor(5s);
+  EXPECT_NE(node_.core, nullptr);
+}
+
 }  // namespace
 }  // namespace harbor::simulate

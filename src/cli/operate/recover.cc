@@ -77,7 +77,7 @@ void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
     node.duty_changes = known->duty_changes;
     if (node.duty != Duty::kEvicted) continue;
     // That is how an evicted node joins again.
-    if (std::ranges::count(emptied, node.name, &Member::name) > 0) node.SetDuty(Duty::kServing);
+    if (std::ranges::count(emptied, node.name, &Member::name) > 0) node.Readmit();
     // A restored etcd has let it back in, so it may have the only copies of new data.
     const Member* restored = before.Find(node.id());
     const bool is_back = restored != nullptr && restored->Alive() &&

@@ -100,9 +100,14 @@ struct Member {
   bool warming = false;              // Has returned, and has not yet been seen to be quick.
   uint8_t release = 0;               // kRelease of the build that it last ran, or 0 before 0.3.0.
   uint32_t duty_changes = 0;  // Tells the later of two duties, even once etcd has been restored.
+  uint32_t readmitted = 0;    // `duty_changes` when an empty disk last ended an eviction.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
+  void Readmit() {
+    SetDuty(Duty::kServing);
+    readmitted = duty_changes;
+  }
   bool Full() const { return fullness >= Fullness::kFull; }
   bool Alive() const { return up && duty != Duty::kEvicted; }
   // Whether it can be given logs and new extents.
@@ -110,7 +115,8 @@ struct Member {
   // Whether it should be, while there is a choice.
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
-                since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes);
+                since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
+                readmitted);
 };
 
 struct Owner {

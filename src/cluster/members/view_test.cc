@@ -48,10 +48,10 @@ TEST(EtcdRecords, GoldenBytes) {
                       false,
                       Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "01dc0011a16ea172a161a16ca163a16809c305c20302c201c20000");
-  // As an earlier release wrote it, without the last four fields.
+  EXPECT_EQ(Hex(PackMeta(member)), "01dc0012a16ea172a161a16ca163a16809c305c20302c201c2000000");
+  // As an earlier release wrote it, without the last five fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 4);
+  earlier.resize(earlier.size() - 5);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));
