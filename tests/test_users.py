@@ -94,3 +94,11 @@ def test_a_broken_file_changes_nothing_and_one_without_users_lets_nobody_in(site
     finally:
         site.config.write_text(good)
     connect(site, site.admin).close()
+
+
+@pytest.mark.parametrize("saved", ["secret\r\n", "\ufeffsecret\r\n"])
+def test_a_password_file_may_be_saved_on_windows(site, saved):
+    give_password(site, "add", "app", saved, "--access", "read-write")
+    with connect(site, ("app", "secret")):
+        site.run("bench", "--rate", 10, "--seconds", 1, "--lag", "none", "--user", "app",
+                 "--password-file", site.dir / "password")

@@ -3,7 +3,7 @@
 
 #include "cli/load/report.h"
 #include "cli/verbs/load_support.h"
-#include "cli/verbs/verb.h"
+#include "cli/verbs/setup.h"
 
 namespace harbor {
 namespace {
@@ -168,12 +168,7 @@ class Bench : public Verb {
       const char* password = std::getenv("HARBOR_PASSWORD");
       return password ? password : "";
     }
-    std::ifstream file(password_file_);
-    std::string password;
-    if (!std::getline(file, password)) {
-      Fail(Fault::kInvalid, "cannot read a password from {}", password_file_);
-    }
-    return password;
+    return ReadPassword(password_file_);
   }
 
   load::Router Connect() {

@@ -2,6 +2,8 @@
 
 #include <openssl/rand.h>
 
+#include <fstream>
+
 namespace harbor {
 
 void NodePlacement::Declare(CLI::App& app) {
@@ -35,6 +37,18 @@ std::string NewPassword() {
   std::array<unsigned char, 32> random{};
   HARBOR_CHECK(RAND_priv_bytes(random.data(), random.size()) == 1);
   return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+std::string ReadPassword(const std::string& file) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::ifstream lines(file);
+  if (!lines) Fail(Fault::kInvalid, "cannot read a password from {}", file);
+  std::string password;
+  std::getline(lines, password);
+  if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
+  password = password.substr(0, password.find('\r'));
+  if (password.empty()) Fail(Fault::kInvalid, "the first line of {} is empty", file);
+  return password;
 }
 
 }  // namespace harbor

@@ -29,5 +29,7 @@ class NodePlacement {
 
 // 256 random bits, as text.
 std::string NewPassword();
+// The file's first line. Throws kInvalid if it has none.
+std::string ReadPassword(const std::string& file);
 
 }  // namespace harbor

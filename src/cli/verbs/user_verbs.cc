@@ -23,10 +23,7 @@ std::string HashOfPasswordIn(const std::string& file) {
   if (!std::filesystem::exists(file)) {
     WriteWholeFile(std::filesystem::absolute(file), NewPassword() + "\n", 0600);
   }
-  const Bytes lines = ReadWholeFile(file);
-  const std::string password = lines.substr(0, lines.find_first_of("\r\n"));
-  if (password.empty()) Fail(Fault::kInvalid, "the first line of {} is empty", file);
-  return HashPassword(password);
+  return HashPassword(ReadPassword(file));
 }
 
 class UserVerb : public Verb {
