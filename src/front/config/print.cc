@@ -6,6 +6,7 @@
 
 #include "core/system/folder_lock.h"
 #include "core/system/posix_disk.h"
+#include "front/config/machines.h"
 #include "front/config/tunables.h"
 #include "front/config/units.h"
 
@@ -30,6 +31,12 @@ std::string QuotedList(const std::vector<std::string>& items) {
 std::string QuotedPath(const Config& config, const fs::path& path) {
   const fs::path relative = path.lexically_relative(config.path.parent_path());
   return Quoted(relative.empty() || *relative.begin() == ".." ? path : relative);
+}
+
+// Other machines keep their copy of the file in another folder, which their data must not follow.
+std::string QuotedDataDir(const Config& config, const fs::path& path) {
+  const bool is_local = std::ranges::all_of(config.nodes, NamesLoopback, &NodeConfig::host);
+  return is_local ? QuotedPath(config, path) : Quoted(path);
 }
 
 std::string ClusterText(const Config& config) {
@@ -62,8 +69,9 @@ dir = {}
 clients = {}
 )toml",
       initial.name, CodeText(initial.code), initial.logs,
-      initial.role == Role::kPrimary ? "primary" : "standby", QuotedPath(config, config.data_dir),
-      listen, QuotedPath(config, config.tls_dir), config.client_tls);
+      initial.role == Role::kPrimary ? "primary" : "standby",
+      QuotedDataDir(config, config.data_dir), listen, QuotedPath(config, config.tls_dir),
+      config.client_tls);
 }
 
 std::string TunablesText(Config config) {
@@ -103,7 +111,7 @@ std::string ProcessText(const Config& config, std::string_view table, const Proc
   std::string text =
       fmt::format("\n[[{}]]\nname = \"{}\"\nhost = \"{}\"\n", table, process.name, process.host);
   if (process.data_dir != config.data_dir / process.name) {
-    text += fmt::format("data_dir = {}\n", QuotedPath(config, process.data_dir));
+    text += fmt::format("data_dir = {}\n", QuotedDataDir(config, process.data_dir));
   }
   return text + fmt::format("port = {}\n", process.port);
 }
