@@ -57,6 +57,20 @@ def peak_mib(process):
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
 
 
+def test_unread_replies_stay_within_a_small_memory(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "128MiB"})
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    value = os.urandom(1 << 20)
+    with Connection(owner["client"], timeout=120) as late:
+        late.call("SET", "blob", value)
+        late.send(*[("GET", "blob")] * 200)
+        # Connections take turns, so by the end the first has had all that it may.
+        with Connection(owner["client"], timeout=120) as prompt:
+            assert all(prompt.call("INCR", "turns") for _ in range(200))
+        assert all(late.read() == value for _ in range(200))
+    assert peak_mib(owner) < 128
+
+
 def test_a_crowd_with_the_largest_values_stays_within_the_default_memory(start_pair):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2)
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])

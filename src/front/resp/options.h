@@ -24,6 +24,8 @@ struct RespOptions {
   // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections
   // take no new work until some is released.
   size_t node_buffer_bytes = 256 * kMiB;
+  // Of one connection's replies. Large, since many clients send a whole pipeline before they read.
+  size_t max_unread_bytes = 64 * kMiB;
   // The largest reply to one command or transaction.
   size_t max_reply_bytes = 64 * kMiB;
 

@@ -12,8 +12,6 @@ constexpr size_t kPipelineBytes = 8 * kMiB;
 constexpr size_t kReadAheadBytes = 16 * kKiB;
 // Windows do not hold a node below this, so that commits which are slow at any size stay full.
 constexpr size_t kLeastBacklogBytes = 256 * kKiB;
-// Large, since many clients send a whole pipeline before they read any reply.
-constexpr size_t kOutputBytes = 64 * kMiB;
 constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
 // About what a pending wait holds besides its arguments: coroutine frames and a timer.
 constexpr size_t kBytesPerWait = 2 * kKiB;
@@ -110,7 +108,7 @@ void Session::UpdateAccount() {
 }
 
 size_t Session::OutputRoom() const {
-  const size_t limit = logged_in() ? kOutputBytes : kOutputBytesBeforeLogin;
+  const size_t limit = logged_in() ? node_.options.max_unread_bytes : kOutputBytesBeforeLogin;
   return limit - std::min(limit, sending_bytes_);
 }
 

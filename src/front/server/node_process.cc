@@ -60,6 +60,10 @@ RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
   RespOptions options = config.clients;
   options.max_clients = limits.clients;
   options.node_buffer_bytes = std::min(options.node_buffer_bytes, config.memory_bytes / 4);
+  // One connection may overdraw that, and its replies are held twice while their buffer grows.
+  if (config.memory_bytes / 4 < options.max_unread_bytes) {
+    options.max_unread_bytes = config.memory_bytes / 8;
+  }
   return options;
 }
 
