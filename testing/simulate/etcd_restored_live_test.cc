@@ -233,37 +233,62 @@ struct FormerOwner {
   Position acknowledged;    // By its heir.
 };
 
-FormerOwner AskAFormerOwner(Duration after_restore) {
+// The one other holder that is left when a former owner wakes.
+enum class Fellow : uint8_t { kNone, kSawTheHeir, kWasPausedToo };
+
+FormerOwner AskAFormerOwner(Fellow fellow, Duration after_restore = 0s) {
   Scenario scenario(QuietSite({1, 2}, 5));
   Site& site = scenario.primary();
   scenario.Write(3);
   scenario.RunFor(15s);
   const auto restore = site.etcd().Backup();
   Node& old = scenario.Owner(site);
-  old.machine.Isolate();
-  old.machine.Pause();
+  Node& other = *scenario.Holders(site).back();
+  std::vector<Node*> paused{&old};
+  if (fellow == Fellow::kWasPausedToo) paused.push_back(&other);
+  for (Node* node : paused) {
+    node->machine.Isolate();
+    node->machine.Pause();
+  }
   scenario.Await("an heir",
                  [&] { return site.Owner(Scenario::kLog) && site.Owner(Scenario::kLog) != &old; });
   const Position acknowledged = scenario.Write();
   restore();
   if (after_restore > 0s) scenario.RunFor(after_restore);
-  // So that no holder can tell it of the heir.
   for (Node& node : site.nodes()) {
-    if (&node != &old) node.machine.Crash();
+    if (&node != &old && (&node != &other || fellow == Fellow::kNone)) node.machine.Crash();
   }
-  old.machine.Isolate(false);
+  // The dead holders and etcd answer first.
+  scenario.intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.delay = message.from.name == other.name() ? 100ms : 0ms};
+  };
   // Not through the ledger, which would end the test at a stale answer.
   const std::shared_ptr<ServedLog> served = old.Find(Scenario::kLog);
-  old.machine.Resume();
-  return {scenario.Attempt(old.machine.Call(served->ConfirmLast())), acknowledged};
+  for (Node* node : paused) {
+    node->machine.Isolate(false);
+    node->machine.Resume();
+  }
+  FormerOwner asked{scenario.Attempt(old.machine.Call(served->ConfirmLast())), acknowledged};
+  scenario.intercept = nullptr;
+  return asked;
 }
 
 TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerOnceItIsMarked) {
-  EXPECT_FALSE(AskAFormerOwner(/*after_restore=*/15s).answer.ok());
+  for (const Fellow fellow : {Fellow::kNone, Fellow::kWasPausedToo}) {
+    EXPECT_FALSE(AskAFormerOwner(fellow, /*after_restore=*/15s).answer.ok());
+  }
 }
 
-TEST(OpenBug, ARestoredEtcdVouchesForAFormerOwnerUntilItIsMarked) {
-  FormerOwner old = AskAFormerOwner(/*after_restore=*/0s);
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerThatReachesNoOtherNode) {
+  EXPECT_FALSE(AskAFormerOwner(Fellow::kNone).answer.ok());
+}
+
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerWhileOneHolderKnowsBetter) {
+  EXPECT_FALSE(AskAFormerOwner(Fellow::kSawTheHeir).answer.ok());
+}
+
+TEST(OpenBug, ARestoredEtcdVouchesForAFormerOwnerBesideAHolderThatWasPausedToo) {
+  FormerOwner old = AskAFormerOwner(Fellow::kWasPausedToo);
   const bool is_stale = old.answer.ok() && *old.answer < old.acknowledged;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }

@@ -16,7 +16,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
       writer(std::move(taken.writer)),
       catalog(context, *directory, *writer),
       repair(repairer.Adopt(catalog)),
-      proof(context, *writer),
+      proof(context, *directory, *writer),
       upkeep_(context.CloseOnError()) {
   context.repair = repair.get();
   // The sweep would take minutes to find them all, and starts afresh with each owner.
