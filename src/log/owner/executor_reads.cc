@@ -87,6 +87,7 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
         const bool done = RunUnlessStopped(*job, reading->transaction());
         return std::tuple(done, reading->latest_expiry_seen(), reading->TakeDeletion());
       });
+  context_.unsure.RequireTimeReached(expiry_ms, at.position);
   // A commit under way may yet renew the key.
   if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
   if (deletion) {

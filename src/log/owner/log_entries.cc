@@ -34,6 +34,7 @@ Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
 
 void LogEntries::Absorb(std::vector<Unpacked> landed) {
   if (landed.empty()) return;
+  context_.unsure.NoteFollowing(end(), landed);
   for (Unpacked& entries : landed) {
     Show(entries.run, nullptr);
     Queue(std::move(entries));

@@ -46,6 +46,16 @@ void UnsureKeys::Add(const Run& run) {
   Publish();
 }
 
+void UnsureKeys::NoteFollowing(Applied end, std::span<const Unpacked> entries) {
+  for (const auto& [chunk, run] : entries) {
+    if (run->last <= end.position) continue;
+    if (end.position < first_) sure_time_ms_ = end.time_ms;
+    if (run->last >= first_) AddKeys(*run, following_rows_);
+    end = {run->last, run->last_time_ms};
+  }
+  if (rows_) Publish();
+}
+
 void UnsureKeys::NoteAnswer(LogId stream, Epoch lander,
                             const std::optional<std::vector<Chunk>>& unsure) {
   OfStream& known = streams_[stream];
@@ -75,11 +85,14 @@ void UnsureKeys::NoteStored(Position position) {
 void UnsureKeys::Note(const Run& run, std::optional<RowKeys>& rows) {
   first_ = std::min(first_, run.first);
   last_ = std::max(last_, run.last);
-  if (!rows) rows.emplace();
+  AddKeys(run, rows ? *rows : rows.emplace());
+}
+
+void UnsureKeys::AddKeys(const Run& run, RowKeys& rows) {
   ForEachEffect(run.entries, [&](const Effect& effect) {
     if (IsBookkeeping(effect.kind)) return;
-    rows->insert(RowKey(RowKind::kString, effect.key));
-    rows->insert(RowKey(RowKind::kHash, effect.key));
+    rows.insert(RowKey(RowKind::kString, effect.key));
+    rows.insert(RowKey(RowKind::kHash, effect.key));
   });
 }
 
@@ -91,12 +104,21 @@ void UnsureKeys::Publish() {
     all->insert(stream.rows->begin(), stream.rows->end());
   }
   if (!rows_) since_ = Now();
-  if (!all) first_ = UINT64_MAX;
+  if (all) {
+    all->insert(following_rows_.begin(), following_rows_.end());
+  } else {
+    first_ = UINT64_MAX;
+    following_rows_.clear();
+  }
   rows_ = all ? std::make_shared<const RowKeys>(std::move(*all)) : nullptr;
 }
 
 void UnsureKeys::RequireNone() const {
   if (rows_) FailUnsure();
+}
+
+void UnsureKeys::RequireTimeReached(WallMs expiry_ms, Position at) const {
+  if (at >= first_ && expiry_ms > sure_time_ms_) FailUnsure();
 }
 
 std::shared_ptr<const Snapshot> UnsureKeys::Guard(std::shared_ptr<const Snapshot> snapshot) const {
