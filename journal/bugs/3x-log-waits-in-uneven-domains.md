@@ -1,4 +1,4 @@
-# A 3x log waits after a power cut of six nodes in uneven domains (open)
+# A 3x log waits after a power cut of six nodes in uneven domains (no fix exists)
 
 **Found by** a model testing [commits on five of six holders](3x-log-waits-after-a-power-cut.md).
 
@@ -6,10 +6,15 @@
 
 **Cause** The limit of two holders in a domain applies to extra holders too. An open extent gets five there, and four in domains of 4, 1 and 1.
 
-**Fix** None. `docs/guarantees.md` now counts at most two nodes in each domain. Starting or evicting the absent nodes ends the wait.
+**Fix** None can keep the other promises. Call the domains a, b and c, and let one node of b be late. No commit may wait for it or for etcd, so a write is acknowledged without it.
+Then the power fails, the disks of a lose that write, and the other two nodes stay off. That is the loss of one domain, which Harbor must bear, and the two that are off have the write.
+But the four that answer are byte for byte as if it had never been made. So a rule that opens the log in the harmless case loses the write in this one. With 4, 1 and 1 no node need be late.
+Starting or evicting the absent nodes ends the wait.
 
-**Test** `OpenBug.ALogWaitsAfterAPowerCutOfUnevenDomains` is expected to fail. `PowerCutOfSix.AtOnceInEvenDomainsLeavesTheLogWritable` is its control.
+**Test** `OpenBug.ALogWaitsAfterAPowerCutOfUnevenDomains` is expected to fail. `PowerCutOfSix.AtOnceInEvenDomainsLeavesTheLogWritable` is its control, and `PowerCutOfSix.LosesNoWriteThatAWholeDomainForgets` is the case above.
 
-**Wrong guesses** That one line would do. Letting extra holders exceed the limit made the test's logs open, but was taken back for what the code shows. `ExtentWriter::Sealed` keeps the first three fit holders whatever their domains, and four of five holders could commit within one domain. Losing that domain would then lose acknowledged writes, which is worse than a wait. A fix needs commits, seals and takeovers that count domains.
+**Wrong guesses** Two, both taken back. Letting any extra holder exceed the limit lets a commit lie within one domain.
+Doing that only beyond the fourth holder keeps every commit as widely spread as before. But with it the last test lost its acknowledged write.
+A rule that counts domains could still open the log when the absent nodes are in the largest domain. That was not built.
 
 **Cost** None.

@@ -142,6 +142,41 @@ TEST(PowerCutOfSix, AtOnceInEvenDomainsLeavesTheLogWritable) {
   EXPECT_EQ(ProblemAfterAPowerCut("aabbcc", 0s), "");
 }
 
+// Why uneven domains must wait: the four that answer look just as if the write had never been made.
+TEST(PowerCutOfSix, LosesNoWriteThatAWholeDomainForgets) {
+  Plan plan = QuietSite(kCopies, 6);
+  for (size_t i = 0; i < 6; ++i) {
+    plan.sites[0].domains[fmt::format("primary-{}", i)] = "aaabbc"[i];
+  }
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.RunFor(kWidening);
+  scenario.Write(3);
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node* node : site.NodesIn("a")) {
+    images[node] = node->machine.drive().SyncedImage();
+  }
+  std::vector<Node*> off = site.NodesIn("b");
+  if (off.back() == &scenario.Owner(site)) std::ranges::reverse(off);
+  const Node* late = std::exchange(off.back(), site.NodesIn("c").front());
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = AppendsEntries(message) && message.to.name == late->name()};
+  };
+  site.etcd().down = true;  // So that there is no mark.
+  const Position last = scenario.Write();
+  CutPower(site);
+  site.etcd().down = false;
+  scenario.intercept = nullptr;
+  for (const auto& [node, image] : images) {
+    node->machine.drive().Restore(image);
+  }
+  BootAllBut(site, off);
+  scenario.RunFor(30s);
+  site.BootStopped();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
 TEST(OpenBug, ALogWaitsAfterAPowerCutThatTakesNodesOneByOne) {
   const std::string problem = ProblemAfterAPowerCut("abcdef", 30ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "waiting for");
