@@ -1,5 +1,7 @@
 """`harbor recover` while the nodes with a log's newest directory are off."""
 
+import shutil
+
 from harness import wait_until
 from harness.rollback import answer_to, write_and_roll_back
 
@@ -24,4 +26,35 @@ def test_a_rolled_back_disk_gives_no_nil_while_the_other_holders_are_off(init_si
         site.start(node)
     wait_until(lambda: "missed some writes" in (log()["problem"] or ""), "a later directory")
     wait_until(lambda: site.run("recover", "--force", expect=None).returncode == 0, "all its nodes")
+    assert answer_to(site, "GET", "key") == b"value"
+
+
+def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1).start_all()
+    site.wait_all_up()
+    nodes = {node["name"]: node for node in site.processes("node")}
+
+    def owner():
+        log = site.status().get("logs", [{}])[0]
+        return log.get("open") and nodes.pop(log["owner"], None)
+
+    # So the log's directory begins after every node has joined.
+    site.kill(wait_until(owner, "an owner")["name"])
+    emptied = wait_until(owner, "an heir")
+    answer_to(site, "SET", "key", "value")
+    (etcd,) = site.processes("etcd")
+    for process in (etcd, emptied):
+        site.kill(process["name"])
+    for process in (etcd, emptied):
+        shutil.rmtree(process["data_dir"])
+        site.start(process)
+    output = site.dir / f"{emptied['name']}.log"
+    wait_until(lambda: "etcd does not know" in output.read_text(), "the emptied node to listen")
+
+    def recover():
+        done = site.run("recover", expect=None)
+        return done if "Rebuilt" in done.stdout else None
+
+    recovered = wait_until(recover, "a recovery")
+    assert recovered.returncode == 0, recovered.stderr
     assert answer_to(site, "GET", "key") == b"value"

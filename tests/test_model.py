@@ -15,6 +15,7 @@ EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
 TRAILERS = "K=2 M=1 TRAILERS"
 SHORT_CODE = "K=2 M=1 SHORT_CODE"
 WIDE = "K=1 M=1 W=1 S=1 RECOVERERS=1"
+READS_ONLY = "K=1 M=1 READS_ONLY"
 
 
 def check(defines):
@@ -24,7 +25,8 @@ def check(defines):
 
 @pytest.mark.parametrize(
     "defines",
-    [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE, WIDE],
+    [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE, WIDE,
+     READS_ONLY, f"{TRAILERS} READS_ONLY"],
 )
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)
@@ -57,6 +59,8 @@ def test_takeover_rule_holds(defines):
         (f"{EXTRA} ONE_MORE_OFF", "not_stuck"),
         (f"{TRAILERS} ACK_EARLY", "nothing_dropped"),
         (f"{TRAILERS} TRAILER_UNUSED", "not_stuck"),
+        (f"{READS_ONLY} TELL_EARLY", "still_decodes"),
+        (f"{READS_ONLY} DEMAND_WITHHELD", "not_stuck"),
     ],
 )
 def test_weakened_rule_fails(defines, broken):

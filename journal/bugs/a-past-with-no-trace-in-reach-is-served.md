@@ -1,4 +1,4 @@
-# A past that nothing running can tell from the present is served (open)
+# A past that nothing running can tell from the present is served (no fix exists)
 
 **Found by** a model fixing [the wait for absent holders](old-state-is-served-while-its-holders-are-off.md).
 
@@ -17,8 +17,8 @@
 The same holds for the others, where the price is the promise to go on without m nodes, or every takeover beside three dead ones.
 A node that loses power may not have saved its last second of etcd's changes, or 20 s in a cluster of 1,000.
 A peer that remembers more does stop the log. So does the first node that returns with the true directory, or with more of a restored etcd, before repair deletes anything there.
-In the last row, repair may delete newer copies on a node that returns without a directory.
+After `recover`, so does [one with only later blocks](repair-deletes-later-blocks-that-recover-missed.md).
 
-**Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off`, which is expected to fail.
+**Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` and, for the third row, `OpenBug.ARestoredEtcdVouchesForAFormerOwnerBesideAHolderThatWasPausedToo`. Both are expected to fail.
 
 **Cost** A wrong answer until then, and two histories that cannot be merged. Start every node, and run `harbor recover --force` with the current file, after restoring anything.

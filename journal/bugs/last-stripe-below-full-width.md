@@ -6,10 +6,10 @@
 
 **Cause** Cause 7: a takeover for reads recorded the end after a stripe that had only k blocks. It kept the payload in etcd only up to 256 KiB, and even then read it back from the holders.
 
-**Fix** The last stripe is served from memory. One that lacks its trailer is dropped, since nothing relied on it. Any other that may not bear m more losses goes into etcd whole, up to 1.4 MB, which is more than a landing record. With a larger one the log waits for full width.
+**Fix** The last stripe is served from memory. One that lacks its trailer is dropped, since nothing relied on it. Any other that may not bear m more losses goes into etcd whole, up to 1.4 MB, which is more than a landing record. A larger one [is left to the next takeover](large-last-stripe-stops-all-reads.md).
 
 **Test** `ReadsOnly.*` in `testing/simulate/reads_only_test.cc`; all three failed before.
 
 **Wrong guesses** None.
 
-**Cost** A takeover for reads hears every holder that is up. A `3x` log whose last commit is over 1.4 MB, and under no mark, serves nothing until three nodes are up.
+**Cost** A takeover for reads hears every holder that is up.

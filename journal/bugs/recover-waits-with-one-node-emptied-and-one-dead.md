@@ -1,15 +1,16 @@
-# On `3x`, `recover` waits with one node emptied and one dead (open)
+# On `3x`, `recover` waited with one node emptied and one dead
 
 **Found by** a model testing [the wait for absent holders](old-state-is-served-while-its-holders-are-off.md), which brought it in.
 
 **Showed** etcd was lost, one of five nodes was dead, and one started on an empty disk. `recover` exited 1, and three of four logs waited for the dead node. No data was lost.
 
-**Cause** A holder that has restarted may have lost a later directory, and with k = 1 any silent node may have its last copy.
+**Cause** A later directory could have been on the emptied node, the dead one, and a third that had gone back too. Nothing recorded that the other nodes had run throughout.
 
-**Fix** None that keeps every right answer was found. Not waiting while the restarted and silent holders are at most m looks safe, since a holder that ran throughout still has the directory.
-But that holder may have been cut off, and the later directory have been on the emptied node, the dead one, and a third that has gone back too.
-The log waits in that case now, and would serve its old state. Telling the two apart needs to know that the nodes which are not holders ran throughout, and nothing records that.
+**Fix** A `3x` directory begins with a roll call of the site's processes. One that still runs cannot have lost a later directory unawares. A later directory needs three nodes, so the heir does not wait if at most two are unaccounted for.
+With three it must: they are just what a later directory would leave.
 
-**Test** `test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead`, which is expected to fail. `AbsentHolders.AreGivenUpAfterARecoverWithAnEmptiedHolder` checks the way on.
+**Test** `AbsentHolders.HoldUpNoRecoverWithOneEmptiedAndOneDead`, which failed before, and `test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead`. `AbsentHolders.AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack` holds the limit.
 
-**Cost** The operator must start the dead node, or run `harbor nodes evict --accept-loss` on it, as `recover` says. In the case that was found, every log then opened with its data.
+**Wrong guesses** That it would do to count the directory's own holders. The one that ran throughout may have been cut off.
+
+**Cost** Nine bytes for each node in a `3x` directory's snapshot. A node that joined or restarted after the directory began counts as unaccounted for.

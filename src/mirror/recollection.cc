@@ -168,15 +168,20 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectorySta
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;
+  Position certain = 0;
   for (const auto& [name, answer] : answers) {
     if (IsSource(state, name)) {
-      KeepFurthest(best, name, scales.FromSource(answer, answer.confirmed));
+      const Position known = scales.FromSource(answer, answer.confirmed);
+      KeepFurthest(best, name, known);
+      certain = std::max(certain, known);
     } else if (!scales.MayRetrace() || !source_answers) {
       // The peer's word may be wrong about that, so it counts only if the source has none.
       const bool only_source = !source_answers && !answer.has_other_source;
       KeepFurthest(best, name, scales.FromPeer(answer, only_source));
+      if (!scales.MayRetrace()) certain = std::max(certain, scales.FromPeer(answer, false));
     }
   }
+  best.certain = certain;
   co_return best;
 }
 

@@ -15,6 +15,9 @@
  * holders that lack that next one. If K > M, it must then finish though M holders hang and none is evicted.
  * So must it with SHORT_CODE, where any K-M blocks decode. With K = 1 it must finish though W hang.
  *
+ * With READS_ONLY a recoverer may serve without writing the last stripe again. It shows that stripe only if K+M holders
+ * have it, or one was told that it is committed. Later recoverers demand what it showed, and keep no stripe beyond what it found.
+ *
  * Each of these weakenings must fail:
  *   QUORUM_COMMIT      commit with one block missing
  *   QUORUM_READ        prove ownership with one holder missing
@@ -38,6 +41,8 @@
  *   ONE_MORE_OFF       with W: demand a finish though W+1 hang, which shows that no more can be borne
  *   ACK_EARLY          with TRAILERS: acknowledge a stripe before its trailer
  *   TRAILER_UNUSED     with TRAILERS: count the holders that lack the stripe itself
+ *   TELL_EARLY         with READS_ONLY: tell the holders of a stripe before it is committed
+ *   DEMAND_WITHHELD    with READS_ONLY: later recoverers wait for a stripe that was withheld
  *
  * Rot leaves no trace here. In the code, a holder with a damaged block is no witness against its stripe.
  *
@@ -75,6 +80,16 @@
 #define N (K + M + W + S)
 #if APPENDS > 3
 #error "a holder has room for three stripes"
+#endif
+
+#if defined(READS_ONLY) && defined(SPARE)
+#error "READS_ONLY has one extent"
+#endif
+
+#ifdef TELL_EARLY
+#define TOLD sent[0]
+#else
+#define TOLD committed[0]
 #endif
 
 #if defined(QUORUM_COMMIT)
@@ -126,6 +141,13 @@
 #define DECISIVE (decodes + 2)
 #else
 #define DECISIVE (decodes + 1)
+#endif
+
+/* An earlier recoverer may have dropped a stripe whose trailer reached only unheard holders. */
+#ifdef TRAILERS
+#define UNDER_WAY (decodes == at_most -> 2 : 1)
+#else
+#define UNDER_WAY 1
 #endif
 
 #ifdef SHORT_CODE
@@ -189,6 +211,8 @@ byte kept[EXTENTS];
 byte copied[EXTENTS];  /* the stripe that it wrote again, or 0 */
 bool serving;
 byte served[EXTENTS];  /* the most that any recoverer has shown */
+byte in_sight;         /* blocks of the last stripe that it keeps */
+byte at_most = APPENDS + 1;  /* where a recoverer for reads ended the extent */
 
 /* Scratch, zero between steps. */
 byte e, i, j, count, decodes, absent, witness;
@@ -202,8 +226,8 @@ inline Judge() {
   for (j : 1 .. APPENDS) {
     count = 0;
     for (i : HoldersOf(e)) { count = count + Is(i, HEARD_HAS + j) }
-    decodes = (count >= BLOCKS_NEEDED && decodes == j - 1 -> j : decodes);
-    followed = followed || (count > 0 && j > decodes + 1)
+    decodes = (count >= BLOCKS_NEEDED && decodes == j - 1 && j <= at_most -> j : decodes);
+    followed = followed || (count > 0 && j > decodes + UNDER_WAY)
   }
   count = 0;
   for (i : HoldersOf(e)) {
@@ -216,7 +240,15 @@ inline Judge() {
     count = count + (Lacks(i, DECISIVE) || Is(i, EVICTED))
   }
   may_end = !followed &&
-    (absent >= ABSENT_NEEDED || (count >= LACKING_NEEDED && witness >= WITNESSES_NEEDED))
+    (decodes == at_most || absent >= ABSENT_NEEDED ||
+     (count >= LACKING_NEEDED && witness >= WITNESSES_NEEDED));
+#ifdef READS_ONLY
+  may_end = may_end && (phase == Recorded || decodes >= served[0]);
+#endif
+#ifdef DEMAND_WITHHELD
+  may_end = may_end && (at_most > APPENDS || decodes == at_most);
+#endif
+  skip
 }
 
 /* Some weakenings switch off a check that would fire first and hide the loss that they cause. */
@@ -395,6 +427,11 @@ inline Decide() {
 #if defined(SPARE) && !defined(NO_OVERRIDE)
   kept[0] = (kept[1] > 0 && Acked(0) < kept[0] -> Acked(0) : kept[0]);
 #endif
+#ifdef READS_ONLY
+  for (i : HoldersOf(0)) {
+    in_sight = in_sight + (phase == Decided && kept[0] > 0 && Is(i, HEARD_HAS + kept[0]))
+  }
+#endif
   if
   :: phase == Decided -> ForgetAnswers(); printf("recoverer keeps %d\n", kept[0])
   :: else -> for (e : 0 .. EXTENTS - 1) { kept[e] = 0 }
@@ -439,12 +476,19 @@ inline Seal() {
 active proctype Recoverer() {
   do
   :: d_step { epoch < RECOVERERS && phase != Recorded ->
-       epoch++; phase = Reading; ForgetAnswers();
+       epoch++; phase = Reading; in_sight = 0; ForgetAnswers();
        for (e : 0 .. EXTENTS - 1) { kept[e] = 0; copied[e] = 0 }
        printf("recoverer %d starts\n", epoch); Settle() }
   :: d_step { phase == Reading -> Decide(); Settle() }
   :: d_step { phase == Decided -> Rewrite(); Settle() }
   :: d_step { phase == Rewritten -> Seal(); printf("recoverer records the end\n"); Settle() }
+#ifdef READS_ONLY
+  :: d_step { phase == Decided ->
+       phase = Idle; serving = true; at_most = kept[0];
+       j = (TOLD >= kept[0] || in_sight >= K + M -> kept[0] : kept[0] - 1);
+       served[0] = (j > served[0] -> j : served[0]);
+       printf("recoverer shows %d\n", j); Settle() }
+#endif
 #ifdef SERVE_EARLY
   :: d_step { phase == Rewritten || phase == Recorded ->
 #else

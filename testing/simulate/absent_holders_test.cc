@@ -87,6 +87,21 @@ class AbsentHolders : public LostEtcdTest {
     scenario_->Finish();
   }
 
+  Position RecoverWithOneEmptiedAndOneDead(size_t nodes, bool a_bystander_restarts = false) {
+    user_.reset();
+    Start(QuietSite({1, 2}, nodes));
+    const Position last = scenario_->Write(3);
+    scenario_->RunFor(15s);
+    if (a_bystander_restarts) site_->Boot(*AllBut(DirectoryHolders()).front());
+    Node& emptied = *LeaveTwoBehind().front();
+    site_->etcd().Wipe();
+    emptied.machine.drive().Wipe();
+    site_->Boot(emptied);
+    EXPECT_TRUE(TryToRecover().ok());
+    scenario_->RunFor(20s);
+    return last;
+  }
+
   std::optional<sim::Drive::Image> image_;
 };
 
@@ -190,6 +205,22 @@ TEST_F(AbsentHolders, AreNamedAtOnceIfRecoverIsLeftBelowFullWidth) {
   EXPECT_NE(stall->shortage.find(off.name()), std::string::npos) << stall->shortage;
   site_->BootStopped();
   EXPECT_EQ(scenario_->Attempt(Operator::AwaitLogs(*site_))->shortage, "");
+}
+
+TEST_F(AbsentHolders, HoldUpNoRecoverWithOneEmptiedAndOneDead) {
+  for (const size_t nodes : {4, 5, 9}) {
+    SCOPED_TRACE(nodes);
+    const Position last = RecoverWithOneEmptiedAndOneDead(nodes);
+    ASSERT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
+    EXPECT_GE(scenario_->ReadAll(*site_), last);
+    scenario_->Finish();
+  }
+}
+
+// Those three could have held a later directory.
+TEST_F(AbsentHolders, AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack) {
+  RecoverWithOneEmptiedAndOneDead(9, /*a_bystander_restarts=*/true);
+  ExpectClosed(kWaiting);
 }
 
 TEST_F(AbsentHolders, AreGivenUpAfterARecoverWithAnEmptiedHolder) {

@@ -90,6 +90,15 @@ TEST_P(PeersRemember, WhatEtcdNeverHeardOf) {
   backup.RestoreAllBut({});
   site.etcd().down = false;
   ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
+
+  // The loss stays known without that peer, and to the next owner.
+  for (Site& each : scenario.sites()) {
+    for (Node& node : each.nodes()) {
+      node.machine.Crash();
+    }
+  }
+  site.BootStopped();
+  ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -38,13 +37,18 @@ Plan WithValuesOf(size_t bytes, Plan plan) {
 // Lets one write's stripe in `site` reach all but `missed` nodes, and yields those. They stay off,
 // as does any other site. The stripe's writer restarts; so do all others, unless it is a plain
 // copy.
-std::vector<Node*> TearAndRestart(Scenario& scenario, Site& site, size_t missed) {
+std::vector<Node*> TearAndRestart(Scenario& scenario, Site& site, size_t missed,
+                                  bool edits_are_lost = false) {
   std::vector<Node*> away;
   for (Node& node : site.nodes()) {
     const auto owns = [&](LogId log) { return site.view().OwnerOf(log).node == node.id(); };
     if (away.size() < missed && !owns(kLog) && !owns(kStream)) away.push_back(&node);
   }
   scenario.intercept = [&](const Message& message) {
+    if (edits_are_lost && message.method == AppendBlocks::kMethod &&
+        Unpack<AppendBlocks>(message.request).copy.kind == StreamKind::kDirectory) {
+      return Fate{.lost = true};
+    }
     return Fate{.lost = AppendsEntries(message) &&
                         std::ranges::count(away, message.to.name, &Node::name) > 0};
   };
@@ -119,6 +123,59 @@ TEST(ReadsOnly, ALargeTornStripeThatIsShownIsKeptInEtcd) {
   scenario.Finish();
 }
 
+// The parameter says whether the stripe is the first of an extent that the directory has as spare.
+class TornStripeTooLargeForEtcd : public testing::TestWithParam<bool> {
+ protected:
+  TornStripeTooLargeForEtcd() {
+    scenario_.Owner(site_);
+    scenario_.RunFor(2s);
+    last_ = scenario_.Write();
+    TearAndRestart(scenario_, site_, 1, /*edits_are_lost=*/GetParam());
+  }
+
+  void ExpectItWithheld() {
+    scenario_.RunFor(20s);
+    ASSERT_NE(site_.Owner(kLog), nullptr) << scenario_.Describe();
+    ASSERT_GT(scenario_.Status(site_).last, last_);
+    const auto read = [&](Position from) {
+      const ReadLogEntries request{.log = kLog, .from = from, .sure_only = true};
+      return scenario_.Attempt(site_.CallOwner(kLog, request));
+    };
+    EXPECT_TRUE(read(last_).ok());
+    EXPECT_TRUE(read(last_ + 1).Is(Fault::kUnavailable));
+  }
+
+  Scenario scenario_{WithValuesOf(1500 * kKiB, QuietSite({1, 2}, 3))};
+  Site& site_ = scenario_.primary();
+  Position last_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(InSpare, TornStripeTooLargeForEtcd, testing::Bool());
+
+TEST_P(TornStripeTooLargeForEtcd, HidesOnlyItselfEvenAfterARestart) {
+  ExpectItWithheld();
+  for (Node& node : site_.nodes()) {
+    if (node.core != nullptr) site_.Boot(node);
+  }
+  ExpectItWithheld();
+  site_.BootStopped();
+  EXPECT_GT(scenario_.ReadAll(site_), last_);
+  scenario_.Finish();
+}
+
+TEST_P(TornStripeTooLargeForEtcd, IsNotNeededLater) {
+  ExpectItWithheld();
+  for (Node& node : site_.nodes()) {
+    if (node.core == nullptr) continue;
+    node.machine.LosePower();
+    node.machine.drive().Wipe();
+  }
+  // The ledger counts what an engine applied, though no client was shown it.
+  site_.ledger(kLog).Fork(Epoch{Raw(site_.view().OwnerOf(kLog).epoch) + 1}, last_);
+  site_.BootStopped();
+  EXPECT_GE(scenario_.ReadAll(site_), last_);
+  scenario_.Finish();
+}
+
 TEST(ReadsOnly, APrimaryShipsAllButTheStripeThatItWithholds) {
   Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
   plan.sites[0].nodes = 3;
@@ -169,6 +226,13 @@ TEST(ReadsOnly, ATornHeartbeatIsNeitherConfirmedNorShippedButKeysAreRead) {
   scenario.Finish();
 }
 
+void ExpectNothingWithheld(Scenario& scenario, Site& site) {
+  for (const auto request : {kReadAll, kConfirmLast, kReadLog}) {
+    const Result<Position> answer = scenario.TryOnce(site, request);
+    EXPECT_TRUE(answer.ok()) << answer.error().what();
+  }
+}
+
 struct IdlePair {
   static Plan MakeIdlePlan() {
     Plan plan = NarrowStandby({1, 2}, /*landing=*/true);
@@ -198,21 +262,48 @@ struct IdlePair {
 TEST(ReadsOnly, ALastHeartbeatThatAPeerHoldsIsConfirmed) {
   IdlePair pair;
   pair.KillTheOwner(/*dr_has_all=*/true);
-  for (const auto request : {kConfirmLast, kReadLog}) {
-    const Result<Position> answer = pair.scenario.TryOnce(pair.site, request);
-    EXPECT_TRUE(answer.ok()) << answer.error().what();
-  }
+  ExpectNothingWithheld(pair.scenario, pair.site);
   pair.scenario.Finish();
 }
 
-TEST(OpenBug, AnIdleLogOfThreeNodesHidesItsPositionAndEntriesOnceItsOwnerDies) {
+TEST(ReadsOnly, AnIdleLogShowsItsPositionAndEntriesOnceItsOwnerDies) {
   IdlePair pair;
   pair.KillTheOwner(/*dr_has_all=*/false);
-  for (const auto request : {kConfirmLast, kReadLog}) {
-    const Result<Position> answer = pair.scenario.TryOnce(pair.site, request);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.ok()) << answer.error().what(), "too few disks");
-  }
+  ExpectNothingWithheld(pair.scenario, pair.site);
   pair.scenario.Finish();
+}
+
+TEST(ReadsOnly, AnIdleStandbyShowsItsPositionAndEntriesWhicheverNodeDies) {
+  for (const bool landing : {false, true}) {
+    for (size_t victim = 0; victim < 3; ++victim) {
+      SCOPED_TRACE(fmt::format("landing {}, node {}", landing, victim));
+      Plan plan = NarrowStandby({1, 2}, landing);
+      plan.options.open_log.heartbeat_interval = 1s;
+      Scenario scenario(plan);
+      scenario.Write();
+      scenario.RunFor(12s);
+      scenario.AwaitWatermark(scenario.Status(scenario.primary()).last + 1);
+      std::next(scenario.dr().nodes().begin(), victim)->machine.Crash();
+      scenario.RunFor(20s);
+      ExpectNothingWithheld(scenario, scenario.dr());
+      scenario.Finish();
+    }
+  }
+}
+
+TEST(ReadsOnly, AWriteIsReadThoughItsOwnerDiedBeforeAnyMark) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(2s);
+  site.etcd().down = true;
+  scenario.Write();
+  scenario.RunFor(10ms);
+  scenario.Owner(site).machine.Crash();
+  site.etcd().down = false;
+  scenario.RunFor(20s);
+  ExpectNothingWithheld(scenario, site);
+  scenario.Finish();
 }
 
 TEST(ReadsOnly, AWithheldStripeIsNeitherSeededNorVerified) {

@@ -2,8 +2,8 @@
 
 #include "core/runtime/for_each.h"
 #include "log/owner/directory_remains.h"
+#include "log/owner/later_copies.h"
 #include "storage/blocks/messages.h"
-#include "storage/stream/recovery.h"
 
 namespace harbor {
 namespace {
@@ -17,17 +17,12 @@ Task<CopyList> FenceAndList(Network& network, Callee node, LogId log, Epoch epoc
   co_return co_await network.Call(node, ListCopies{log});
 }
 
-// In one copy of a log extent, whose first stripe has none. Needs no other copy.
-size_t CountStripesWithEntries(BytesView copy, const CopyId& extent) {
-  size_t count = 0;
-  for (uint64_t offset = 0; offset < copy.size();) {
-    const std::optional<Block> block = ParseAnyBlock(copy.substr(offset), {extent, offset});
-    if (!block) break;
-    const bool is_trailer = block->stored.size() == kBlockHeaderBytes;
-    if (offset > 0 && !is_trailer) ++count;
-    offset += block->stored.size();
-  }
-  return count;
+// Whether `witness` belongs to the history that led to this directory.
+bool AccountsFor(const DirectorySnapshot& directory, const CopyId& witness) {
+  const Lineage lineage = LineageThrough(directory.state.ancestors, directory.self.id);
+  if (witness.kind == StreamKind::kDirectory) return IsAncestor(witness, lineage);
+  return GenerationOf(directory.self.id.epoch) == GenerationOf(witness.epoch) &&
+         !IsBeyond(witness, LastExtentOf(directory.state));
 }
 
 class Finder {
@@ -64,7 +59,7 @@ class Finder {
       found_.trace = last ? "it has blocks that are later than the last directory that is left"
                           : "it has blocks, but no directory is left";
     }
-    if (old) Heed(*old, directory.self.id);
+    if (old) Heed(*old, directory);
     co_return std::move(found_);
   }
 
@@ -92,7 +87,7 @@ class Finder {
       DirectoryRemains remains = co_await Read(extent);
       const DirectorySnapshot& directory = remains.replay.directory();
       const Lineage lineage = LineageThrough(directory.state.ancestors, extent);
-      if (!remains.established() || !IsAncestor(*old.doubt->witness, lineage)) continue;
+      if (!remains.established() || !AccountsFor(directory, *old.doubt->witness)) continue;
       if (!IsStranger(old.directory.id, lineage)) co_return false;
       Take(directory);
       const bool has_turned = !old.doubt->has_turned;
@@ -126,29 +121,24 @@ class Finder {
 
   // Whether some copy can only have been written under a later directory than this one.
   Task<bool> WentBeyond(const DirectorySnapshot& directory) {
-    const Epoch epoch = directory.self.id.epoch;
-    const CopyId known = std::max(directory.state.open.value_or(Extent{}).id,
-                                  directory.state.spare.value_or(Extent{}).id);
+    const CopyId known = LastExtentOf(directory.state);
     for (const auto& [copy, holders] : copies_) {
       if (copy <= known) break;
-      if (copy.kind == StreamKind::kTable && copy.epoch > epoch) co_return true;
-      if (copy.kind != StreamKind::kLog) continue;
-      // A takeover writes the log's last stripe again before it has a directory of its own.
-      const bool may_be_rewritten = epoch != Epoch{} && copy.epoch > epoch;
-      const size_t harmless = may_be_rewritten && !search_.too_many_lost ? 1 : 0;
       for (const Callee& holder : holders) {
-        auto bytes = co_await Try(ReadWholeCopy(network_, holder, copy));
-        if (!bytes.ok()) found_.failed.insert(holder.party.node);
-        if (bytes.ok() && CountStripesWithEntries(*bytes, copy) > harmless) co_return true;
+        auto shows =
+            co_await Try(ShowsLaterDirectory(network_, holder, copy, known, search_.too_many_lost));
+        if (!shows.ok()) found_.failed.insert(holder.party.node);
+        if (shows.ok() && *shows) co_return true;
       }
     }
     co_return false;
   }
 
   // What etcd knew still holds, unless the disks have moved on since.
-  void Heed(const Pointer& old, const CopyId& directory) {
+  void Heed(const Pointer& old, const DirectorySnapshot& snapshot) {
+    const CopyId& directory = snapshot.self.id;
     if (old.directory.id < directory) return;
-    if (old.doubt && !old.doubt->etcd_is_old) found_.trace = old.doubt->reason;
+    if (old.doubt && !old.doubt->etcd_is_old) HeedDoubt(*old.doubt, snapshot);
     if (old.directory.holders.empty()) return;
     if (old.directory.id == directory) {
       found_.pointer = {old.directory, old.ends, old.committed};
@@ -156,6 +146,15 @@ class Finder {
     }
     found_.trace = "etcd knew of a later directory than any that is left";
     if (found_.pointer) found_.pointer->committed = old.committed;
+  }
+
+  // Blocks that no directory accounted for remain a witness until one does.
+  void HeedDoubt(const Pointer::Doubt& doubt, const DirectorySnapshot& directory) {
+    if (doubt.witness && doubt.witness->kind != StreamKind::kDirectory) {
+      if (AccountsFor(directory, *doubt.witness)) return;
+      found_.witness = doubt.witness;
+    }
+    found_.trace = doubt.reason;
   }
 
   Network& network_;

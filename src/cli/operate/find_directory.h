@@ -21,8 +21,9 @@ struct FoundDirectory {
   Grant grant;
   // Why the log must have gone on beyond it, or have had one. Empty if nothing says so.
   std::string trace;
-  bool half_made = false;   // It has only the beginning of its first directory.
-  std::set<NodeId> failed;  // The nodes that could not be asked, or not be read.
+  std::optional<CopyId> witness;  // A copy that an owner took for such a trace.
+  bool half_made = false;         // It has only the beginning of its first directory.
+  std::set<NodeId> failed;        // The nodes that could not be asked, or not be read.
 };
 
 // Fences a log, and finds its directory from the blocks and from `old`, the pointer that etcd still

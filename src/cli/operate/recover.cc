@@ -122,7 +122,7 @@ Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& 
     doubt = "nothing is left of it";
   }
   Pointer pointer = found.pointer.value_or(Pointer{});
-  if (!doubt.empty()) pointer.doubt = {doubt};
+  if (!doubt.empty()) pointer.doubt = {.reason = doubt, .witness = found.witness};
   return PackMeta(pointer);
 }
 

@@ -12,10 +12,23 @@ constexpr Duration kNodePatience = 2s;
 constexpr Duration kDownNodePatience = 50ms;
 constexpr Duration kAskAgainInterval = 2s;
 
+// How many nodes may have been given a later directory, without showing one that is in use.
+size_t CountUnaccounted(const View& view, const Census& census, const RollCall& roll_call) {
+  return std::ranges::count_if(view.members, [&](const auto& one) {
+    const auto& [node, member] = one;
+    const auto has_it = [&](const auto& stranger) { return stranger.second.contains(node); };
+    if (std::ranges::any_of(census.strangers, has_it)) return true;
+    if (member.duty == Duty::kEvicted) return std::ranges::count(roll_call.evicted, node) == 0;
+    const auto list = census.lists.find(node);
+    return list == census.lists.end() ||
+           std::ranges::count(roll_call.running, list->second.incarnation) == 0;
+  });
+}
+
 // The fewest blocks of a stripe that silent nodes must have to hide a later directory. Nothing if
 // the directory's holders show that there is none to fear.
 std::optional<size_t> BlocksToHide(const LogContext& context, const Census& census,
-                                   const Extent& directory) {
+                                   const Extent& directory, const RollCall& roll_call) {
   bool one_ran_throughout = false;
   bool one_restarted = false;
   for (const Holder& holder : directory.holders) {
@@ -32,6 +45,10 @@ std::optional<size_t> BlocksToHide(const LogContext& context, const Census& cens
   // `recover` took this directory from the disks, of which m may have gone back at a restart.
   const bool is_from_disks = GenerationOf(directory.id.epoch) < GenerationOf(context.claim.epoch());
   if (one_ran_throughout && !(is_from_disks && one_restarted)) return std::nullopt;
+  if (one_ran_throughout &&
+      CountUnaccounted(context.cluster.view(), census, roll_call) < code.width()) {
+    return std::nullopt;
+  }
 
   // Up to m silent holders leave enough to decode it.
   size_t seen = 0;
@@ -82,8 +99,9 @@ Task<Census> TakeCensus(LogContext& context, const Lineage& ancestors, bool pati
   }
 }
 
-Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Extent& directory) {
-  const std::optional<size_t> enough = BlocksToHide(context, census, directory);
+Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Extent& directory,
+                            const RollCall& roll_call) {
+  const std::optional<size_t> enough = BlocksToHide(context, census, directory, roll_call);
   if (directory.holders.empty() || !enough) co_return false;
   Cluster& cluster = context.cluster;
   std::vector<Member> silent;

@@ -6,6 +6,7 @@
 
 #include "log/owner/lineage.h"
 #include "log/owner/log_context.h"
+#include "log/owner/roll_call.h"
 
 namespace harbor {
 
@@ -25,6 +26,7 @@ Task<Census> TakeCensus(LogContext& context, const Lineage& ancestors, bool pati
 
 // If the nodes that did not answer may hide a later directory than this one, names them in
 // `context`, waits a while for them to start or be evicted, and yields true.
-Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Extent& directory);
+Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Extent& directory,
+                            const RollCall& roll_call);
 
 }  // namespace harbor

@@ -135,6 +135,9 @@ Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
 Task<> Directory::MoveToNewExtent(BytesView edits) {
   // Spares the packing while the caller waits for nodes.
   PlaceNearSelf(context_.cluster);
+  // With a larger k, m silent nodes can hide no directory in any case.
+  const Code code = context_.cluster.settings().code;
+  if (code.k <= code.m) state_->roll_call = RollCall::Of(context_.cluster.view());
   // Only the caller changes the state, so it stands still.
   const Bytes snapshot = co_await Blocking([state = state_] { return PackSnapshot(*state); });
   while (true) {

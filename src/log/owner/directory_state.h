@@ -8,6 +8,7 @@
 #include "log/owner/grant.h"
 #include "log/owner/history.h"
 #include "log/owner/lineage.h"
+#include "log/owner/roll_call.h"
 #include "log/state/engine.h"
 #include "storage/stream/extent_table.h"
 
@@ -209,6 +210,7 @@ struct DirectoryState {
   bool gap_is_guess = false;   // Of what is doubted. See LogClock.
   int64_t source_doubted_ms = 0;  // What a measured `lead_ms` lacks.
   std::optional<WitnessedDate> witness;
+  RollCall roll_call;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -234,7 +236,7 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
-                gap_is_guess, source_doubted_ms, witness);
+                gap_is_guess, source_doubted_ms, witness, roll_call);
 };
 
 }  // namespace harbor

@@ -32,7 +32,8 @@ struct Pointer {
     // The last stripe may be on only k holders, so a small one is kept here too.
     uint64_t last_offset = 0;
     std::optional<Bytes> last_payload;
-    HARBOR_FIELDS(length, last_offset, last_payload);
+    bool may_lose_last = false;  // That stripe was withheld, and is too large to keep here.
+    HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last);
   };
   // Where a takeover below full width, or an owner that stopped, found the extents to end. Later
   // takeovers obey it.
@@ -47,7 +48,7 @@ struct Pointer {
   struct Doubt {
     std::string reason;
     bool etcd_is_old = false;       // Then nothing is lost, and only `recover` will do.
-    std::optional<CopyId> witness;  // A directory of another history, which `recover` turns to.
+    std::optional<CopyId> witness;  // A copy of another history, which `recover` turns to.
     bool has_turned = false;        // So that the witness is of the history that ran on meanwhile.
     HARBOR_FIELDS(reason, etcd_is_old, witness, has_turned);
   };

@@ -5,6 +5,7 @@
 #include "cluster/members/landing_streams.h"
 #include "log/owner/collection.h"
 #include "log/owner/directory_format.h"
+#include "log/owner/later_copies.h"
 #include "log/owner/loss.h"
 #include "log/owner/salvage.h"
 #include "storage/stream/recovery.h"
@@ -84,7 +85,10 @@ class Search {
     const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
     const bool reads_only = !context_.writable;
     ExtentEnd end{.hear_all = reads_only};
-    if (recorded != nullptr) {
+    if (recorded != nullptr && recorded->may_lose_last) {
+      extent.length = recorded->last_offset;
+      end.at_most = recorded->length;
+    } else if (recorded != nullptr) {
       extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
       end.recorded = recorded->length;
     }
@@ -105,6 +109,7 @@ class Search {
   Task<> RecoverLog(std::optional<Pointer::Ends> recorded) {
     DirectoryState& state = found.state;
     Pointer::Ends& ends = *found.pointer->ends;
+    found.last_extent = LastExtentOf(state);
     Extent open = *std::exchange(state.open, std::nullopt);
     const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
 
@@ -124,7 +129,7 @@ class Search {
       // The writer had moved on, and said where the open extent ends.
       const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
       HARBOR_CHECK(before && before->segment.extent == open.id);
-      open.length = before->length;
+      open.length = ends.open.length = before->length;
       open.payload_bytes = before->payload_bytes;
       open.stripes = before->stripes;
       state.PushSegment(open, before->segment);
@@ -150,7 +155,15 @@ Task<Recollection> Recall(const Search& search, const AskPeers& ask_peers) {
   // A peer may have forgotten what a log that is going back has already given up.
   if (search.vouched || !ask_peers || found.state.rewind_to) co_return best;
   const Recollection peer = co_await ask_peers(found.state);
-  co_return peer.committed > best.committed ? peer : best;
+  co_return peer.committed > 0 && peer.committed >= best.committed ? peer : best;
+}
+
+// The peer that knows of a loss may be gone at the next look, or for the next owner.
+Task<> RaiseMark(Claim& claim, Position committed) {
+  auto pointer = UnpackMeta<Pointer>(claim.pointer());
+  if (committed <= pointer.committed) co_return;
+  pointer.committed = committed;
+  co_await claim.MovePointer(PackMeta(pointer));
 }
 
 Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState& state) {
@@ -228,6 +241,7 @@ Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeer
     co_return Inheritance{};
   }
   if (context.accepted_loss == AcceptedLoss::kNone) {
+    if (known.certain > last) co_await RaiseMark(context.claim, known.certain);
     NoteLoss(context,
              fmt::format("it is lost after position {}, but {} knows that {} was committed", last,
                          known.cluster, known.committed));

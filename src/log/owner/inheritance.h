@@ -16,12 +16,14 @@ struct Inheritance {
   bool last_is_unsure = false;       // That stripe is not known to bear the loss of m more disks.
   std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
   std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
+  CopyId last_extent;                // The later of those two.
 };
 
 // How far another cluster knows a log to have come here.
 struct Recollection {
   std::string cluster;
   Position committed = 0;
+  Position certain = 0;  // So much of that holds whatever a silent cluster may say later.
 };
 
 // Asks the clusters that a log with this directory ships to or from. Returns soon, even if none

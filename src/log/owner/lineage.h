@@ -13,11 +13,13 @@ namespace harbor {
 struct Ancestor {
   CopyId last;
   uint64_t first_serial = 0;
+  // If `recover` took that directory from the disks: the serial of the last log extent it named.
+  uint64_t recovered_through = 0;
 
   bool Has(const CopyId& copy) const {
     return copy.epoch == last.epoch && first_serial <= copy.serial && copy.serial <= last.serial;
   }
-  HARBOR_FIELDS(last, first_serial);
+  HARBOR_FIELDS(last, first_serial, recovered_through);
 };
 
 // Oldest first. Nothing is known of the epochs before the first.

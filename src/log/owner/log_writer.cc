@@ -2,6 +2,7 @@
 
 #include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
+#include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 constexpr Duration kHolderCheckInterval = 200ms;
 constexpr size_t kShortExtentBytes = 1 * kMiB;
 constexpr size_t kFewSegments = 128;
+// The mean and the burst of notes to holders. A landing stream's heartbeats come in bursts.
+constexpr Duration kNoteInterval = 50ms;
+constexpr int kNotesAtOnce = 8;
 
 }  // namespace
 
@@ -22,6 +26,7 @@ LogWriter::LogWriter(LogContext& context, Directory& directory, std::unique_ptr<
   if (!open_) return;
   scope_.Spawn(KeepSpare());
   scope_.Spawn(MoveWhenIdle());
+  if (open_->extent().code.k == 1) scope_.Spawn(TellOfLastCommits());
 }
 
 Task<> LogWriter::Append(std::vector<Chunk> chunks) {
@@ -44,6 +49,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     Extend(segment_, chunk);
   }
   context_.committed = segment_.last;
+  committed_.Notify();
 }
 
 void LogWriter::StartAfter(Applied start) {
@@ -153,6 +159,26 @@ Task<> LogWriter::MoveWhenIdle() {
   while (true) {
     co_await SleepUntil(NextTick(kHolderCheckInterval));
     if (!appending_.locked() && WantsToMove() && SpareReady()) MoveToSpare();
+  }
+}
+
+// An heir below full width shows the last stripe only if it knows it to be committed. No block
+// follows that one to say so, and whole copies have no trailers.
+Task<> LogWriter::TellOfLastCommits() {
+  Position told = 0;
+  for (Instant next;;) {
+    while (segment_.empty() || segment_.last == told) {
+      co_await committed_.Wait();
+    }
+    told = segment_.last;
+    const Extent& extent = open_->extent();
+    for (const Holder& holder : extent.holders) {
+      // A call is sent at once.
+      std::ignore = context_.cluster.Call(holder.node, NoteCommitted{holder.copy, extent.length},
+                                          {Priority::kCommit});
+    }
+    next = std::max(next, Now() - kNotesAtOnce * kNoteInterval) + kNoteInterval;
+    co_await SleepUntil(next);
   }
 }
 

@@ -50,6 +50,7 @@ class LogWriter {
   Task<> KeepSpare();
   Task<> RecordNewSpare();
   Task<> MoveWhenIdle();
+  Task<> TellOfLastCommits();
 
   LogContext& context_;
   Directory& directory_;
@@ -61,6 +62,7 @@ class LogWriter {
   bool abandoned_ = false;
   Mutex appending_;
   Signal spare_changed_;
+  Signal committed_;
   Scope scope_;
 };
 

@@ -94,10 +94,16 @@ Task<std::vector<Unpacked>> UnpackLanded(std::vector<Chunk> landed) {
 Task<> RecordEnd(LogContext& context, const Inheritance& found) {
   Pointer pointer = *found.pointer;
   const Position last = found.state.SealedEnd().position;
-  if (!found.last_is_unsure) {
-    if (IsWhole(found.state, last)) pointer.committed = std::max(pointer.committed, last);
-    if (PackMeta(pointer).size() > kMaxPointerBytes) {
-      pointer.ends->open.last_payload = pointer.ends->spare.last_payload = std::nullopt;
+  if (!found.last_is_unsure && IsWhole(found.state, last)) {
+    pointer.committed = std::max(pointer.committed, last);
+  }
+  // A lander may complete an unsure stripe, and show it.
+  const bool must_keep = found.last_is_unsure && IsLandingStream(context.claim.log());
+  if (!must_keep && PackMeta(pointer).size() > kMaxPointerBytes) {
+    for (Pointer::End* end : {&pointer.ends->open, &pointer.ends->spare}) {
+      // Nothing is shown of an unsure stripe, so the next takeover may judge it afresh.
+      end->may_lose_last = end->last_payload && found.last_is_unsure;
+      end->last_payload.reset();
     }
   }
   Bytes packed = PackMeta(pointer);

@@ -9,6 +9,7 @@
 #include "core/runtime/promise.h"
 #include "log/owner/census.h"
 #include "log/owner/directory_remains.h"
+#include "log/owner/later_copies.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
@@ -100,9 +101,51 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Str
   co_return std::nullopt;
 }
 
+// `recover` judged only the nodes that it heard. Throws if there is none, but `node` did not
+// answer.
+Task<std::optional<Pointer::Doubt>> FindLaterBlocks(Cluster& cluster, const Lineage& ancestors,
+                                                    NodeId node, const CopyList& list) {
+  for (size_t i = 0; i + 1 < ancestors.size(); ++i) {
+    const Ancestor& taken = ancestors[i];
+    if (taken.recovered_through == 0) continue;
+    const CopyId known{taken.last.log, taken.last.epoch, taken.recovered_through, StreamKind::kLog};
+    for (const StoredCopy& copy : list.copies | std::views::reverse) {
+      if (GenerationOf(copy.id.epoch) >= GenerationOf(ancestors[i + 1].last.epoch)) continue;
+      if (!IsBeyond(copy.id, known) || cluster.view().Find(node) == nullptr) continue;
+      auto shows = co_await Try(
+          ShowsLaterDirectory(cluster.network(), AnyProcessOf(cluster, node), copy.id, known));
+      if (shows.Is(Fault::kIo) || !*shows) continue;
+      co_return Pointer::Doubt{
+          .reason = fmt::format("`recover` missed some writes: {} has blocks that are later than "
+                                "the directory that it found",
+                                cluster.NameOf(node)),
+          .witness = copy.id};
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<> StopOpening(LogContext& context, Pointer::Doubt doubt) {
   co_await StopLog(context, std::move(doubt));
   throw Error(*context.closed);
+}
+
+// Repair vets the nodes that do not answer now.
+Task<> RequireNoLaterBlocks(LogContext& context, const Lineage& ancestors) {
+  Cluster& cluster = context.cluster;
+  Gather<CopyList> lists;
+  const Census census = co_await TakeCensus(context, ancestors);
+  for (const NodeId node : std::views::keys(census.lists)) {
+    if (cluster.view().Find(node) == nullptr) continue;
+    lists.Add(Raw(node),
+              cluster.network().Call(AnyProcessOf(cluster, node), ListCopies{context.claim.log()}));
+  }
+  while (auto list = co_await lists.Next()) {
+    if (!list->result.ok()) continue;
+    const auto node = static_cast<NodeId>(list->tag);
+    auto doubt = co_await Try(FindLaterBlocks(cluster, ancestors, node, *list->result));
+    if (doubt.ok() && *doubt) co_await StopOpening(context, std::move(**doubt));
+  }
 }
 
 // A log binds only what etcd has held, so later settings show a backup even if no log has moved.
@@ -148,10 +191,11 @@ Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patie
 }
 
 // Returns once enough nodes have answered to rule a witness out. Yields whether that took a wait.
-Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const Extent& directory) {
+Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const Extent& directory,
+                          const RollCall& roll_call) {
   for (bool waited = false;; waited = true) {
     const Census census = co_await RequireNoWitness(context, ancestors, /*patient=*/waited);
-    if (co_await AwaitSilentNodes(context, census, directory)) continue;
+    if (co_await AwaitSilentNodes(context, census, directory, roll_call)) continue;
     context.awaited.clear();
     co_return waited;
   }
@@ -224,13 +268,20 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
   // Only now, since the search may have waited for the nodes that know.
   const bool is_vouched = *(co_await vouched.Next())->result;
-  if (!is_vouched && co_await RuleOutWitness(context, ancestors, pointer.directory)) {
+  if (!is_vouched &&
+      co_await RuleOutWitness(context, ancestors, pointer.directory, found.state.roll_call)) {
     // The nodes that have come may know more of its end.
     found = co_await Inherit(context, std::move(ask_peers));
   }
   co_await RequireSettingsAsLate(context, found.state.settings.version);
   co_await StayClosedIfMarked(context, ancestors);
+  // An operator who accepts a loss gives up whatever went beyond.
+  const bool may_have_missed =
+      found.pointer && context.accepted_loss == AcceptedLoss::kNone &&
+      GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
+  if (may_have_missed) ancestors.back().recovered_through = found.last_extent.serial;
   ancestors.push_back(OwnDirectories(context.ids));
+  if (may_have_missed) co_await RequireNoLaterBlocks(context, ancestors);
   // A log that an operator has emptied has given up all earlier directories.
   if (found.pointer || pointer.directory.holders.empty())
     found.state.ancestors = std::move(ancestors);
@@ -242,6 +293,10 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   if (IsMarkedAsRestored(context.cluster.view())) co_return false;
   Lineage ancestors = state.ancestors;
   ancestors.push_back(OwnDirectories(context.ids));
+  auto later = co_await Try(FindLaterBlocks(context.cluster, ancestors, node, list));
+  if (later.ok() && *later) co_await StopLog(context, **later);
+  if (!later.ok() || *later) co_return false;
+
   std::vector<CopyId> strangers;
   for (const StoredCopy& copy : list.copies) {
     if (IsStranger(copy.id, ancestors)) strangers.push_back(copy.id);

@@ -46,6 +46,7 @@ void Store::Serve(RpcServer& server) {
   server.Handle<ReadCopies>([this](auto request) { return ReadSmall(std::move(request)); });
   server.Handle<FenceLog>([this](auto request) { return Fence(request); });
   server.Handle<CompleteCopy>([this](auto request) { return Complete(std::move(request)); });
+  server.Handle<NoteCommitted>([this](auto request) { return Note(request); });
   server.Handle<VouchForOwner>([this](auto request) { return Vouch(request); });
   server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
   server.Handle<ListCopies>([this](auto request) { return List(request.log); });

@@ -6,6 +6,7 @@
 
 #include "core/erasure/stripe.h"
 #include "core/runtime/signal.h"
+#include "storage/blocks/messages.h"
 
 namespace harbor {
 
@@ -25,7 +26,8 @@ struct KnownCopy {
 
 struct KnownLog {
   Epoch fence{};
-  bool failing = false;  // Its last commit here could not be written.
+  bool failing = false;     // Its last commit here could not be written.
+  NoteCommitted committed;  // The latest.
   // All of its log and directory copies, since fences rest on those, and its tables until they
   // rest.
   std::map<CopyId, KnownCopy> copies;

@@ -102,7 +102,8 @@ struct ReadCopies {
 struct FenceReply {
   Incarnation incarnation{};
   std::optional<uint64_t> length;  // Of all that was ever accepted. Empty if the copy is unknown.
-  HARBOR_FIELDS(incarnation, length);
+  uint64_t committed = 0;          // As far as NoteCommitted has said.
+  HARBOR_FIELDS(incarnation, length, committed);
 };
 
 // Refuses the log's appends from earlier epochs until this node restarts, waits for those already
@@ -114,6 +115,17 @@ struct FenceLog {
   Epoch epoch{};
   CopyId copy;
   HARBOR_FIELDS(epoch, copy);
+};
+
+// Tells a holder that a quorum has this much of a log's open extent. Uses no disk. kFenced if a
+// later epoch has fenced the log.
+struct NoteCommitted {
+  static constexpr std::string_view kMethod = "blocks.committed";
+  using Reply = Empty;
+
+  CopyId copy;
+  uint64_t length = 0;
+  HARBOR_FIELDS(copy, length);
 };
 
 // Succeeds if an append by this epoch would still pass; fails as AppendBlocks does. Uses no disk.

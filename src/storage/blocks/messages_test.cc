@@ -28,8 +28,9 @@ TEST(GoldenMessages, Writes) {
 
 TEST(GoldenMessages, Fences) {
   ExpectPinned("blocks.fence", FenceLog{.epoch = Epoch{5}, .copy = kCopy}, "[5, [7,8,9,2]]");
-  ExpectPinned(FenceReply{.incarnation = kIncarnation, .length = 0}, "[11, 0]");
-  ExpectPinned(FenceReply{.incarnation = kIncarnation}, "[11, null]");
+  ExpectPinned(FenceReply{.incarnation = kIncarnation, .length = 0, .committed = 3}, "[11, 0, 3]");
+  ExpectPinned(FenceReply{.incarnation = kIncarnation}, "[11, null, 0]");
+  ExpectPinned("blocks.committed", NoteCommitted{.copy = kCopy, .length = 3}, "[[7,8,9,2], 3]");
   ExpectPinned("blocks.vouch",
                VouchForOwner{.log = LogId{7}, .epoch = Epoch{5}, .incarnation = kIncarnation},
                "[7, 5, 11]");

@@ -50,6 +50,7 @@ class Store final : public BlockStore {
   Task<> WriteOwnFile(KnownCopy& copy, JournalRecord record, Priority priority);
   Task<> AppendsFinished(CopyId id);
   Task<FenceReply> Fence(FenceLog request);
+  Task<Empty> Note(NoteCommitted request);
   Task<Empty> Vouch(VouchForOwner request);
 
   // In store_completion.cc.

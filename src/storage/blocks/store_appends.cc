@@ -155,7 +155,16 @@ Task<FenceReply> Store::Fence(FenceLog request) {
   co_await AppendsFinished(request.copy);
   const KnownCopy* copy = Find(request.copy);
   if (!loaded_ && !(copy && copy->turns > 0)) Fail(Fault::kIo, "this disk is not yet recovered");
-  co_return FenceReply{incarnation_, copy ? std::optional(copy->accepted) : std::nullopt};
+  const NoteCommitted& noted = logs_[request.copy.log].committed;
+  co_return FenceReply{incarnation_, copy ? std::optional(copy->accepted) : std::nullopt,
+                       noted.copy == request.copy ? noted.length : 0};
+}
+
+Task<Empty> Store::Note(NoteCommitted request) {
+  CheckEpoch(request.copy.log, request.copy.epoch);
+  NoteCommitted& noted = logs_[request.copy.log].committed;
+  if (std::tie(request.copy, request.length) > std::tie(noted.copy, noted.length)) noted = request;
+  co_return Empty{};
 }
 
 Task<Empty> Store::Vouch(VouchForOwner request) {

@@ -22,6 +22,7 @@ constexpr Duration kLongestRead = 1min;
 struct Answer {
   bool restarted = false;          // Since the extent was opened.
   std::optional<uint64_t> length;  // Empty if it does not know the extent.
+  uint64_t committed = 0;          // As far as the writer told it.
   Bytes copy;
   uint64_t unreadable_until = 0;  // Zeros before this may stand for bytes that it has.
 };
@@ -32,7 +33,9 @@ Task<Answer> FenceAndRead(Cluster& cluster, Epoch epoch, Holder holder, Duration
   // That is one lost disk, and says no more and no less than an empty one.
   if (!reply.ok() && HasOtherDisk(reply.error())) co_return Answer{.restarted = true};
   const FenceReply fenced = *reply;
-  Answer answer{.restarted = fenced.incarnation != holder.incarnation, .length = fenced.length};
+  Answer answer{.restarted = fenced.incarnation != holder.incarnation,
+                .length = fenced.length,
+                .committed = fenced.committed};
   if (answer.length) {
     // Only the process that was fenced speaks for the copy.
     Callee callee = CalleeFor(cluster.view(), *cluster.view().Find(holder.node));
@@ -133,7 +136,9 @@ class Judge {
   }
 
  private:
-  bool AtRecordedEnd() const { return end_.recorded && offset_ >= extent_.length; }
+  bool AtRecordedEnd() const {
+    return (end_.recorded && offset_ >= extent_.length) || offset_ >= end_.at_most;
+  }
   // Where the first stripe that does not count would start.
   uint64_t Cut() const { return std::max(offset_, end_.recorded.value_or(0)); }
 
@@ -167,7 +172,11 @@ class Judge {
   }
 
   bool BearsMLosses(uint64_t offset) const {
-    return BlocksAt(offset).size() >= extent_.code.k + cluster_.settings().code.m;
+    const auto was_told = [offset](const std::optional<Answer>& answer) {
+      return answer && answer->committed > offset;
+    };
+    return std::ranges::any_of(answers_, was_told) ||
+           BlocksAt(offset).size() >= extent_.code.k + cluster_.settings().code.m;
   }
 
   LastStripe JudgeLast() const {
@@ -195,7 +204,7 @@ class Judge {
 
   bool IsFollowed() const {
     // An earlier takeover may have dropped a stripe whose trailer reached only unheard holders.
-    const size_t blocks = extent_.trailers && end_.recorded ? 2 : 1;
+    const size_t blocks = extent_.trailers && AtRecordedEnd() ? 2 : 1;
     for (size_t i = 0; i < answers_.size(); ++i) {
       const std::optional<Answer>& answer = answers_[i];
       if (answer && HasBlockAfter(answer->copy, extent_.id, i, Cut(), blocks)) return true;

@@ -19,6 +19,8 @@ using WaitReport = std::function<bool(const RecoveryWait&)>;
 struct ExtentEnd {
   std::optional<uint64_t> recorded;
   bool hear_all = false;  // Ask every holder that is up, to learn all there is of the last stripe.
+  // In place of `recorded`, where the stripe that ends here need not be found again.
+  uint64_t at_most = UINT64_MAX;
 };
 
 // What is known of the last stripe that decodes, or that lies between the length and a recorded
