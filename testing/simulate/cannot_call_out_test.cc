@@ -81,5 +81,25 @@ TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
   scenario.Finish();
 }
 
+TEST(CannotCallOut, ALoneSurvivorServesThoughItWasMarkedDown) {
+  for (const bool silently : {false, true}) {
+    Scenario scenario(QuietSite({1, 2}, 3));
+    Site& site = scenario.primary();
+    const Position last = scenario.Write();
+    scenario.RunFor(3s);
+    Node& survivor = *scenario.Holders(site).back();
+    survivor.machine.Pause();
+    scenario.Await("it to be marked down", [&] { return !site.view().Find(survivor.id())->up; });
+    for (Node& node : site.nodes()) {
+      if (&node != &survivor) silently ? node.machine.LosePower() : node.machine.Crash();
+    }
+    survivor.machine.Resume();
+    scenario.RunFor(50s);
+    ASSERT_EQ(site.Owner(Scenario::kLog), &survivor) << scenario.Describe();
+    EXPECT_GE(scenario.ReadAll(site), last);
+    scenario.Finish();
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -38,7 +38,8 @@ Task<> Detector::Run() {
   watched_ = {};
   // When a whole site starts, the others are only a moment behind.
   co_await Sleep(options_.silence_limit / 2);
-  co_await FirstOf(WatchSuccessor(0), WatchSuccessor(1), WatchSuccessor(2), DisputeBeingDown());
+  co_await FirstOf(WatchSuccessor(0), WatchSuccessor(1), WatchSuccessor(2), DisputeBeingDown(),
+                   hail_.KeepAnswering());
 }
 
 Duration Detector::lateness() const {
@@ -260,7 +261,7 @@ Task<> Detector::DisputeBeingDown() {
     // A node that only some others can reach would otherwise flap at full speed.
     if (Now() - last_dispute > kLongestDispute) wait = options_.ping_interval;
     co_await Sleep(wait);
-    if (!co_await ReachesOthers()) continue;
+    if (!co_await MayReturn()) continue;
     Member self = Self();
     if (self.up || self.duty == Duty::kEvicted || self.incarnation != incarnation) continue;
     self.up = true;
@@ -275,6 +276,12 @@ Task<> Detector::DisputeBeingDown() {
       last_dispute = Now();
     }
   }
+}
+
+Task<bool> Detector::MayReturn() {
+  if (co_await ReachesOthers()) co_return true;
+  Result<bool> is_last = co_await Try(hail_.IsUnanswered());
+  co_return is_last.ok() && *is_last;
 }
 
 Task<bool> Detector::ReachesOthers() {

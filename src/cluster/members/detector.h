@@ -4,6 +4,7 @@
 
 #include "cluster/members/cluster.h"
 #include "cluster/members/detector_options.h"
+#include "cluster/members/hail.h"
 #include "cluster/members/pulse.h"
 
 namespace harbor {
@@ -89,12 +90,14 @@ class Detector {
   Task<bool> CannotCallOut();
   Task<> MarkDown(Member seen);
   Task<> DisputeBeingDown();
+  Task<bool> MayReturn();
   Task<bool> ReachesOthers();
 
   Cluster& cluster_;
   const Pulse& pulse_;
   DetectorOptions options_;
   std::array<Watched, kWatched> watched_;
+  Hail hail_{cluster_, 2 * longest_silence()};
   Instant last_pong_{};
   std::map<NodeId, Instant> last_pings_;  // Of this node, by each watcher.
 };
