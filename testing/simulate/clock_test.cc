@@ -1017,8 +1017,7 @@ TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {
       return clocks.Try(site, false, [key](Transaction& data) { data.Get(key); })
           .Is(Fault::kUnavailable);
     };
-    // Without a mark, an heir cannot tell that the last write was committed.
-    EXPECT_TRUE(owner_dies && !marked ? is_withheld("lease") : clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Has(site, "lease"));
     EXPECT_TRUE(is_withheld("token"));
     site.BootStopped();
     EXPECT_FALSE(clocks.Has(site, "token"));
