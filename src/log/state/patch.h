@@ -12,6 +12,10 @@
 
 namespace harbor {
 
+// A string up to this size is shipped whole when part of it changes, which spares each site's
+// flush a read.
+constexpr size_t kMaxWholeStringBytes = 256;
+
 // Appends the step for this effect, up to its bytes, which are the effect's value.
 void AppendStepHead(Bytes& patch, const Effect& effect);
 

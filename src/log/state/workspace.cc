@@ -4,16 +4,13 @@
 #include "core/base/varint.h"
 #include "log/state/field_names.h"
 #include "log/state/key_reader.h"
+#include "log/state/patch.h"
 #include "log/state/pending_log.h"
 #include "log/state/scan_page.h"
 #include "log/state/watch_table.h"
 
 namespace harbor {
 namespace {
-
-// A string up to this size is shipped whole when part of it changes, which spares each site's
-// flush a read.
-constexpr size_t kMaxWholeStringBytes = 256;
 
 // Deleting a hash's fields by name repeats its key, so it is done only while that takes little
 // room.
@@ -197,6 +194,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) override {
     HARBOR_CHECK(log_.effects().empty());
+    if (deletes_wait_) throw DeletesWait();
     for (const Bytes& key : keys) {
       const Key hash = StoredHash(key);
       HasExpired(hash.expires_ms, now_ms_) ? DropHash(key, hash)

@@ -451,6 +451,27 @@ TEST(Workspace, WhileDeletesWaitReadsAndHeartbeatsGoOn) {
   EXPECT_EQ(primary.Finish(/*heartbeat=*/true)->last, 2);
 }
 
+TEST(Workspace, WhileDeletesWaitSoDoesTheSweepOfExpiredHashes) {
+  Primary primary;
+  Transaction& transaction = primary.Begin(1);
+  transaction.SetField("a", "f", "v");
+  transaction.SetExpiry("a", 2);
+  transaction.EndEntry();
+  primary.Finish();
+
+  const std::vector<Bytes> keys{"a"};
+  primary.workspace->SetDeletesWait(true);
+  EXPECT_THROW(primary.Begin(3).TidyHashes(keys, std::nullopt), Error);
+  EXPECT_EQ(transaction.Get("a").type, Type::kNone);
+  EXPECT_EQ(primary.Finish(), nullptr);
+
+  primary.workspace->SetDeletesWait(false);
+  primary.Begin(4).TidyHashes(keys, std::nullopt);
+  primary.Finish();
+  primary.ApplyAll();
+  EXPECT_EQ(AllRows(*primary.applied), Rows());
+}
+
 TEST(Workspace, WatchesSeeChangesExpiryAndOtherOwners) {
   Primary primary;
   Transaction& transaction = primary.Begin(1);
