@@ -76,10 +76,13 @@ Compactor::~Compactor() {
 void Compactor::BeforeFlush() {
   std::unique_lock lock(mutex_);
   gauges_.backlog = merges_ > 0 ? gauges_.backlog + 1 : 0;
+  refused_since_flush_ = false;
   WaitWhile(lock, [this] { return MustFlushWait(); });
 }
 
 bool Compactor::MustFlushWait() const {
+  // The room that merges lack may be in the log, which only a flush frees.
+  if (refused_since_flush_) return false;
   if (tree_[0].size() >= kMaxLevel0Tables) return true;
   // A probe keeps the tables that it began with, and flushes of large rows soon replace them all.
   const uint64_t beside_probe = flushes_ - probe_began_at_.value_or(flushes_);
@@ -224,6 +227,7 @@ void Compactor::StartMerge(const Merge& merge) {
     const std::lock_guard lock(mutex_);
     --merges_;
     if (of_level0) level0_tables_merging_ = 0;
+    refused_since_flush_ |= !status.ok();
     status.ok() ? plan_.Finished(merge) : plan_.FoundNoRoom(merge);
     StartWork();
   });

@@ -89,6 +89,7 @@ class Compactor {
   size_t jobs_ = 0;
   size_t merges_ = 0;
   size_t level0_tables_merging_ = 0;
+  bool refused_since_flush_ = false;  // A merge has found no room since the last flush began.
   bool stopping_ = false;
 
   uint64_t flushes_ = 0;

@@ -123,13 +123,26 @@ TEST_F(FullDisks, LeaveEverySnapshotExactWhicheverMergesAreRefused) {
     Write(1);
     if (step % 30 == 10) Delete(EffectKind::kDeleteString);
     if (step % 30 == 20) snapshots.push_back(engine_->TakeSnapshot());
-    // Or level 0 might fill, and a flush wait for room that never comes.
-    if (step % 60 == 59) store_.compactions_fit_below = UINT64_MAX;
     if (step % 20 == 19) loop_.Run(engine_->Reclaim());
   }
   EXPECT_GT(store_.refusals, 0);
   for (const auto& snapshot : snapshots) {
     ExpectExact(snapshot);
+  }
+  ExpectExactNowAndWhenReopened();
+}
+
+// Only a flush lets the log be trimmed, which may be what makes room for a merge.
+TEST_F(FullDisks, TakeFlushesThoughLevel0IsFullAndCannotBeMerged) {
+  store_.compactions_fit_below = 0;
+  Write(80);
+  Delete(EffectKind::kDeleteString);
+  const uint64_t full = store_.StoredBytes();
+  store_.compactions_fit_below = full + 5 * kFlushBytes;
+  // Each table becomes a run, and there are too few levels for one round to take all.
+  for (int rounds = 0; store_.StoredBytes() >= full / 2; ++rounds) {
+    ASSERT_LT(rounds, 10);
+    loop_.Run(engine_->Reclaim());
   }
   ExpectExactNowAndWhenReopened();
 }
