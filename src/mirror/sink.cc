@@ -4,6 +4,7 @@
 #include "core/runtime/stages.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
+#include "mirror/new_values.h"
 
 namespace harbor {
 namespace {
@@ -15,16 +16,13 @@ constexpr int kPaceFactor = 3;
 constexpr Duration kSlowestPace = 40ms;
 // Less than a source waits for the answer.
 constexpr Duration kLongestProbeWait = 1s;
+constexpr Duration kLongestWaitForRows = 1s;
+constexpr Duration kRestWithoutRows = 10s;
 
-// How many of the first entries a full primary would have taken too.
-size_t CountStoringNoValue(BytesView entries) {
-  size_t count = 0;
-  for (; auto entry = TakeEntry(entries); ++count) {
-    while (const auto effect = TakeEffect(entry->effects)) {
-      if (HasValue(effect->kind) && !IsBookkeeping(effect->kind)) return count;
-    }
-  }
-  return count;
+Task<size_t> CountByRows(Applier& applier, RunPtr run) {
+  auto rows = co_await applier.SnapshotFrom(run->first - 1, Now() + kLongestWaitForRows);
+  co_return co_await BlockingOnTables(
+      [run, rows = std::move(rows)] { return CountBeforeNewValue(run->entries, *rows); });
 }
 
 }  // namespace
@@ -82,7 +80,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
 bool Sink::LacksRoomAfter(Position last) const {
   const Cluster& cluster = open_log_.context.cluster;
   if (open_log_.context.MustDeletesWait()) return true;
-  return unfit_after_ == last ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
+  const bool needs_room = unfit_after_ == last || Now() < rows_missed_until_;
+  return needs_room ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
 
 // Returns once all that has arrived or landed is stored.
@@ -167,6 +166,22 @@ Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
   return origin;
 }
 
+// How many of its first entries full disks may take.
+Task<size_t> Sink::CountHarmless(RunPtr run) {
+  const Position end = run->first - 1;
+  size_t harmless = CountBeforeNewValue(run->entries, *EmptySnapshot());
+  if (FirstValueMayBeHeld(run->entries)) {
+    auto counted = co_await Try(CountByRows(open_log_.applier, run));
+    if (!counted.ok()) {
+      rows_missed_until_ = Now() + kRestWithoutRows;
+      co_return harmless;
+    }
+    harmless = *counted;
+  }
+  if (end + harmless < run->last) unfit_after_ = end + harmless;
+  co_return harmless;
+}
+
 // Yields no run for a repeat, and only the first entries if the rest do not fit.
 // Landed entries may be absorbed at any moment, even in the log's turn.
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
@@ -205,8 +220,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   if (run->first <= end) run = Slice(run, end + 1, run->last);
   if (!HasRoom(open_log_.context.cluster)) {
     if (open_log_.context.MustDeletesWait() && HasEffects(run->entries)) throw DisksAreFull();
-    const size_t harmless = CountStoringNoValue(run->entries);
-    if (end + harmless < run->last) unfit_after_ = end + harmless;
+    const size_t harmless = co_await CountHarmless(run);
     if (harmless == 0) throw DisksAreFull();
     run = Slice(run, run->first, end + harmless);
   }

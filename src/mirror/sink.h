@@ -53,6 +53,7 @@ class Sink {
   void NoteLag(int64_t lag_ms);
   Task<> Run();
   Task<> TakeFirst();
+  Task<size_t> CountHarmless(RunPtr run);
   Task<Committer::Part> Admit(Batch batch, uint64_t number);
   Task<> CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
                          Waiting waiting);
@@ -75,6 +76,7 @@ class Sink {
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;
   std::optional<Position> unfit_after_;  // Rows, or an entry with a value, were refused there.
+  Instant rows_missed_until_{};          // A string was refused since its row could not be read.
   Loaded loaded_;
   Instant piece_at_ = Now();
   uint64_t taken_ = 0;  // Batches.

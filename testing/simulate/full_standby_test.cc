@@ -72,6 +72,14 @@ class TouchShortString final : public Job {
   }
 };
 
+class ReplaceShortString final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    transaction.SetString("a", "w", transaction.now_ms() + 24h / 1ms);
+    transaction.EndEntry();
+  }
+};
+
 Task<Position> Submit(Node& owner, std::shared_ptr<Job> job) {
   co_return co_await owner.Find(Scenario::kLog)->Submit(std::move(job)).Get();
 }
@@ -127,14 +135,25 @@ TEST(DeleteRation, LetsAStandbyTakeAllDeletesInRounds) {
   EXPECT_GE(scenario.Watermark(), last);
 }
 
-TEST(OpenBug, AFullStandbyRefusesTheExpiryOfAShortString) {
+TEST(FullStandby, TakesTheExpiryOfAShortStringButNoNewValueOfIt) {
   Scenario scenario;
   scenario.Write();
   scenario.AwaitWatermark(*Touch<TouchShortString>(scenario));
   FillDisks(scenario, scenario.dr());
   const Position expiry = *Touch<TouchShortString>(scenario);
   scenario.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(scenario.Watermark(), expiry), "expiry");
+  EXPECT_GE(scenario.Watermark(), expiry);
+
+  // These all come in one batch.
+  scenario.world().fabric().Cut("primary", "dr");
+  ASSERT_TRUE(Touch<TouchShortString>(scenario).ok());
+  const Position value = *Touch<ReplaceShortString>(scenario);
+  const Position last = *Touch<TouchShortString>(scenario);
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.Watermark(), value - 1);
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
 }
 
 // Log 1 is stuck ten seconds behind log 0 when the disks fill.
