@@ -15,6 +15,9 @@ constexpr int64_t kDiskCriticalSeconds = 3600;
 // Past this, lag is an outage of the mirror and no longer a hiccup.
 constexpr int64_t kLagCriticalMs = 60'000;
 
+constexpr std::string_view kAddSpace =
+    "Enlarge the full disks, or raise storage.disk_limit and restart their nodes";
+
 using AdviceList = std::list<Advice>;
 
 // Some logs, each with a reason. Logs with the same reason are told together.
@@ -125,19 +128,28 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
 }
 
 void AdviseOnStalls(const Report& report, AdviceList& advice) {
+  const bool disks_are_full = !NodesWhere(report, &NodeReport::full).empty();
   LogGroup stalled;
   int64_t longest_ms = 0;
+  bool all_lack_room = true;
   for (const LogReport& log : report.logs) {
     if (log.stalled_ms.value_or(0) == 0) continue;
-    stalled.Add(log, log.problem.value_or(fmt::format("a commit on {} does not end", *log.owner)));
+    // Behind a commit that does not end, all earlier entries would be applied by now.
+    const bool lacks_room = disks_are_full && !log.problem && log.applied < log.last;
+    all_lack_room &= lacks_room;
+    const std::string reason = lacks_room ? "the disks are too full for the tables"
+                                          : fmt::format("a commit on {} does not end", *log.owner);
+    stalled.Add(log, log.problem.value_or(reason));
     longest_ms = std::max(longest_ms, *log.stalled_ms);
   }
   if (stalled.empty()) return;
-  advice.push_back({Severity::kCritical, "stalled",
-                    fmt::format("Nothing could be written to {} for up to {}: {}.", stalled.Names(),
-                                SpanText(longest_ms), stalled.Reason()),
-                    "Mend the nodes and disks that are named here. If none is, read the owner's "
-                    "log; restarting it moves its logs to other nodes."});
+  advice.push_back(
+      {Severity::kCritical, "stalled",
+       fmt::format("Nothing could be written to {} for up to {}: {}.", stalled.Names(),
+                   SpanText(longest_ms), stalled.Reason()),
+       all_lack_room ? fmt::format("{}. They may need twice their size for a while.", kAddSpace)
+                     : "Mend the nodes and disks that are named here. If none is, read the owner's "
+                       "log; restarting it moves its logs to other nodes."});
 }
 
 void AdviseOnLaggingPeer(const Report& report, const std::string& name, const LogGroup& stuck,
@@ -292,7 +304,13 @@ void AdviseOnStripes(const Report& report, AdviceList& advice) {
 }
 
 void AdviseOnDisks(const Report& report, AdviceList& advice) {
-  std::string action = "Add nodes or disk space, or run `harbor checkpoint`.";
+  const auto full = NodesWhere(report, &NodeReport::full);
+  // On full disks, logs take checkpoints by themselves.
+  std::string action = full.empty() ? "Add nodes or disk space, or run `harbor checkpoint`."
+                                    : fmt::format(
+                                          "{}. Adding nodes helps too, and so does deleting keys "
+                                          "while compactions still fit.",
+                                          kAddSpace);
   for (const auto& [name, peer] : report.peers) {
     if (peer.lag.current) continue;
     action = fmt::format(
@@ -300,7 +318,6 @@ void AdviseOnDisks(const Report& report, AdviceList& advice) {
         "resort run `harbor peer remove`.",
         name);
   }
-  const auto full = NodesWhere(report, &NodeReport::full);
   const std::optional<int64_t> seconds = report.storage.seconds_until_full;
   if (!full.empty()) {
     advice.push_back({Severity::kCritical, "disk-full",
