@@ -19,6 +19,7 @@ class FakeFileStore final : public FileStore {
   Files files;
   Duration delay{};
   bool is_writable = true;
+  bool is_full = false;
   bool reads_fail = false;
   bool compactions_wait = false;
   uint64_t compactions_fit_below = UINT64_MAX;  // Of the files, with the table being written.
@@ -50,6 +51,7 @@ class FakeFileStore final : public FileStore {
 
   LogId log() const override { return {}; }
   bool writable() const override { return is_writable; }
+  bool IsFull() const override { return is_full; }
 
   std::vector<std::string> List() const override {
     std::vector<std::string> names;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/members/placement.h"
+
 namespace harbor {
 namespace {
 
@@ -101,6 +103,8 @@ class Table final : public FileStore::TableWriter {
 };
 
 }  // namespace
+
+bool DirectoryFiles::IsFull() const { return !HasRoom(context_.cluster); }
 
 Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
   Edit::WriteFile write{std::move(name), std::move(bytes), append};

@@ -21,6 +21,7 @@ class DirectoryFiles final : public FileReader {
   const Claim& claim() const { return context_.claim; }
   LogId log() const override { return context_.claim.log(); }
   bool writable() const override { return context_.writable; }
+  bool IsFull() const override;
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;
   std::unique_ptr<TableWriter> NewTable() override;
   Task<> Rename(std::string from, std::string to) override;

@@ -229,13 +229,15 @@ Applied Database::ReadApplied() {
 }
 
 void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Snapshot> tables,
-                     Applied applied, FlushGates& gates, size_t largest_value) {
+                     Applied applied, FlushGates& gates, size_t largest_value,
+                     bool disks_are_full) {
   const ScopedRole role(ThreadRole::kFlusher);
   const auto open = Use();
   compactor_->BeforeFlush();
   const auto loan = bridge_->Borrow(gates.large_flushes, largest_value);
   FlushWriter writer(options_, *bridge_, gates.lone_tables);
-  const Compactor::Flushed flushed = WriteTables(writer, changes, std::move(tables), applied);
+  const Compactor::Flushed flushed =
+      WriteTables(writer, changes, std::move(tables), applied, disks_are_full);
   ++stores_;
   PinOvertakenReaders();
   IngestTables(writer.paths());
@@ -269,7 +271,8 @@ void Database::Reclaim() {
 }
 
 Compactor::Flushed Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
-                                         std::shared_ptr<const Snapshot> tables, Applied applied) {
+                                         std::shared_ptr<const Snapshot> tables, Applied applied,
+                                         bool disks_are_full) {
   const auto check = [this](const rocksdb::Status& status) {
     Check(status, Fault::kUnavailable, "write a table");
   };
@@ -283,7 +286,8 @@ Compactor::Flushed Database::WriteTables(FlushWriter& writer, const WriteBuffer:
     bytes += size;
     squares += size * size;
   };
-  const std::vector<Bytes> deleted_prefixes = VisitFlushedRows(changes, std::move(tables), add);
+  const std::vector<Bytes> deleted_prefixes =
+      VisitFlushedRows(changes, std::move(tables), add, disks_are_full);
   for (const Bytes& prefix : deleted_prefixes) {
     check(writer.DeletePrefix(prefix));
   }

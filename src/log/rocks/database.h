@@ -31,7 +31,7 @@ class Database : public std::enable_shared_from_this<Database> {
   // compaction is far behind, and for its turn if a value is large. `tables` shows all earlier
   // calls.
   void Store(const WriteBuffer::View& changes, std::shared_ptr<const Snapshot> tables,
-             Applied applied, FlushGates& gates, size_t largest_value);
+             Applied applied, FlushGates& gates, size_t largest_value, bool disks_are_full);
 
   const Compactor::Gauges& gauges() const { return gauges_; }
   // As Engine's.
@@ -56,7 +56,8 @@ class Database : public std::enable_shared_from_this<Database> {
   void Check(const rocksdb::Status& status, Fault fault, std::string_view doing) const;
   Applied ReadApplied();
   Compactor::Flushed WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
-                                 std::shared_ptr<const Snapshot> tables, Applied applied);
+                                 std::shared_ptr<const Snapshot> tables, Applied applied,
+                                 bool disks_are_full);
   void IngestTables(const std::vector<std::string>& paths);
 
   void NoteTree(const rocksdb::ColumnFamilyMetaData& tree);

@@ -97,14 +97,15 @@ class OwnRows {
 
 std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,
                                     std::shared_ptr<const Snapshot> tables,
-                                    const FlushedRowVisitor& visit) {
+                                    const FlushedRowVisitor& visit, bool disks_are_full) {
   const std::vector<Bytes> prefixes = changes.DeletedPrefixes();
   OwnRows own(changes, visit, prefixes.empty());
 
   std::vector<Bytes> unlisted;
   size_t room = kLeastListedBytes + prefixes.size() * WriteBuffer::kReadCostBytes;
   InGroups(prefixes, [&](std::span<const Bytes> group) {
-    std::vector<Listing> listings = ListSideBySide(*tables, group);
+    std::vector<Listing> listings =
+        disks_are_full ? std::vector<Listing>(group.size()) : ListSideBySide(*tables, group);
     for (size_t i = 0; i < group.size(); ++i) {
       if (!TakeRoom(listings[i], room)) listings[i].reset();
       if (!listings[i]) unlisted.push_back(group[i]);

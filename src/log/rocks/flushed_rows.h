@@ -14,11 +14,12 @@ using FlushedRowVisitor =
 //
 // - A patched row becomes a whole one, so compaction can judge any row's expiry by itself.
 // - A deleted prefix with few rows becomes their deletes, since RocksDB keeps every range delete
-//   of a table in memory.
+//   of a table in memory. Not if the disks are full: those deletes can take twenty times the space
+//   of the entries, by which they are rationed.
 //
 // Yields the other deleted prefixes, in order. Blocks, and throws kUnavailable.
 std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,
                                     std::shared_ptr<const Snapshot> tables,
-                                    const FlushedRowVisitor& visit);
+                                    const FlushedRowVisitor& visit, bool disks_are_full = false);
 
 }  // namespace harbor

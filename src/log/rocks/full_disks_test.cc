@@ -22,6 +22,21 @@ class FullDisks : public RocksTest {
     }
   }
 
+  void WriteHashes(size_t hashes, size_t fields_each, size_t value_bytes) {
+    while (keys_.size() < hashes) {
+      std::deque<Bytes> strings;
+      std::vector<Effect> fields(
+          fields_each, {EffectKind::kPutField, keys_.emplace_back(std::to_string(random_()))});
+      for (Effect& field : fields) {
+        field.field = strings.emplace_back(std::to_string(random_()));
+        field.value = strings.emplace_back(RandomBytes(value_bytes));
+      }
+      loop_.Run(engine_->Apply({Append(fields)}));
+    }
+    loop_.Run(engine_->Flush());
+    loop_.Run(engine_->Reclaim());
+  }
+
   // Three keys in four.
   void Delete(EffectKind kind) {
     std::vector<Effect> deletes;
@@ -75,21 +90,34 @@ TEST_F(FullDisks, AreFreedThoughCompactionIsFarBehind) {
 
 // They have too many fields for a flush to list, and so leave range deletes.
 TEST_F(FullDisks, AreFreedOfLargeHashes) {
-  while (keys_.size() < 320) {
-    std::deque<Bytes> strings;
-    std::vector<Effect> fields(
-        300, {EffectKind::kPutField, keys_.emplace_back(std::to_string(random_()))});
-    for (Effect& field : fields) {
-      field.field = strings.emplace_back(std::to_string(random_()));
-      field.value = strings.emplace_back(RandomBytes(40));
-    }
-    loop_.Run(engine_->Apply({Append(fields)}));
-  }
-  loop_.Run(engine_->Flush());
-  loop_.Run(engine_->Reclaim());
+  WriteHashes(320, 300, 40);
   keys_.resize(keys_.size() * 3 / 4);
   Delete(EffectKind::kDeleteFields);
   ExpectHalfFreed();
+}
+
+// Deletes of their fields would take nearly as much space as the fields.
+TEST_F(FullDisks, AreFreedOfHashesWhoseFieldsAFlushWouldList) {
+  WriteHashes(2000, 40, 4);
+  store_.is_full = true;
+  const uint64_t flushed = store_.bytes_written[Priority::kFlush];
+  Delete(EffectKind::kDeleteFields);
+  EXPECT_LT(store_.bytes_written[Priority::kFlush] - flushed, keys_.size() * 100);
+  ExpectHalfFreed();
+}
+
+TEST_F(FullDisks, KeepHashesExactThatAreDeletedAndWrittenAgain) {
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  for (int step = 0; step < 300; ++step) {
+    store_.is_full = random_() % 4 != 0;
+    loop_.Run(engine_->Apply({ChangeHashes(20)}));
+    if (step % 3 == 0) loop_.Run(engine_->Flush());
+    if (step % 50 == 0) snapshots.push_back(engine_->TakeSnapshot());
+  }
+  for (const auto& snapshot : snapshots) {
+    ExpectExact(snapshot);
+  }
+  ExpectExactNowAndWhenReopened();
 }
 
 // These tables have several parts, so the refusal comes in the middle of one.

@@ -80,7 +80,7 @@ class RocksEngine final : public Engine {
         });
     RenewTables(applied_);
     StartBuffer(0);
-    scope_.Spawn(StoreFrozen());
+    scope_.Spawn(StoreFrozen(files));
   }
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
@@ -271,15 +271,15 @@ class RocksEngine final : public Engine {
     dirty_ = freeze_wanted_ = false;
   }
 
-  Task<> StoreFrozen() {
+  Task<> StoreFrozen(const FileStore& files) {
     while (true) {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
       co_await BlockingOnTables([database = database_, frozen = frozen_.front(), tables = tables_,
-                                 gates = node_->flush_gates]() mutable {
+                                 gates = node_->flush_gates, full = files.IsFull()]() mutable {
         database->Store(*frozen.view, std::move(tables), frozen.applied, *gates,
-                        frozen.largest_value);
+                        frozen.largest_value, full);
       });
       const Applied flushed = frozen_.front().applied;
       Thaw(frozen_.front().bytes);

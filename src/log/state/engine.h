@@ -81,6 +81,8 @@ class FileStore {
   virtual LogId log() const = 0;
   // False below full width, when the engine must open without changing any file.
   virtual bool writable() const = 0;
+  // Whether only the disks' reserve is left.
+  virtual bool IsFull() const { return false; }
   virtual std::vector<std::string> List() const = 0;
   virtual std::optional<uint64_t> SizeOf(const std::string& name) const = 0;
   // Short only at the end of the file. Throws kNotFound or kUnavailable.
