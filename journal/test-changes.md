@@ -510,8 +510,8 @@ and `GoldenMessages.Shipping` and `Landing`, which pin one more field. All were 
 
 ## Two tests of full disks
 
-Since f1ffbac, `FullDisks.LeaveEverySnapshotExactWhicheverMergesAreRefused` lifts the limit on space at steps 59 and 119.
-That is weaker, as another model found. It avoids [a stall that is not fixed](bugs/disks-too-full-for-any-merge.md): with 64 tables in level 0, a flush waits for as long as their merge is refused. The test checks snapshots as it did.
+From f1ffbac, `FullDisks.LeaveEverySnapshotExactWhicheverMergesAreRefused` lifted the limit on space at steps 59 and 119.
+That was weaker, as another model found. [The stall that it avoided](bugs/flush-waits-for-a-merge-that-cannot-fit.md) is fixed, and the test has its first workload again.
 
 `BlockStore.TheReserveIsNotForRepairAndItsLastPartOnlyForCommits` now expects *short* with two thirds of the reserve left, since
 [that level was moved](bugs/deletes-use-up-the-room-for-merges.md). Its next check is stricter, and a test of `DiskSpace` checks *full*.

@@ -88,6 +88,17 @@ def test_a_crowd_with_the_largest_values_stays_within_the_default_memory(start_p
     assert peak_mib(owner) < 1024
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/large-values-pass-a-small-memory.md")
+def test_the_largest_value_stays_within_the_least_memory(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "64MiB"})
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    with Connection(owner["client"], timeout=120) as connection:
+        connection.call("SET", "blob", os.urandom(16 << 20))
+        connection.call("GET", "blob")
+    assert peak_mib(owner) < 64
+
+
 def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(start_pair):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "256MiB"})
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])

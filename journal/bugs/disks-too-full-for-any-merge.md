@@ -1,12 +1,15 @@
 # Disks with no room for the smallest merge stay full (open)
 
-**Found by** a model testing the store, and one that fixed [its find](deletes-use-up-the-room-for-merges.md).
+**Found by** a model testing the store, and those that fixed [its](deletes-use-up-the-room-for-merges.md) [finds](expiring-hashes-use-up-the-room-for-merges.md).
 
-**Showed** With less than an eighth of the reserve left, the space of deleted keys never returned. A load of small hashes that all expired within seconds took disks with a reserve of 8 MiB there, in four runs of five, and in two of three on 8abf69a, before the ration. `status` then wrongly says that a commit does not end.
+**Showed** With no room for a merge, the space of deleted keys does not return. `EXPIRE` on every 20 kB string of full disks took them there, in two runs of two.
 
-**Cause** A merge writes before it frees, and stops at three sixteenths of the reserve. Logs learn of a disk's fullness some 200 ms late, and the ration of deletes counts entries, which are smaller than the rows of a deleted hash.
-So a burst can still take the room for merges. So can other programs' files. With 64 tables in level 0, flushes then wait too.
+**Cause** A merge writes before it frees, and stops at three sixteenths of the reserve. A change of a long string's expiry is a few bytes in the log, which is what the ration of deletes counts,
+but its flush writes the whole string again. Other programs' files can take the room too.
 
-**Fix** None. More space, or a higher `storage.disk_limit`, is the way out. The ration was the attempt: it slows the way there, but frees no disk that has arrived.
+**Fix** None. More space, or a higher `storage.disk_limit`, is the way out, and `status` says so. The flushes that are due take the new space first: one more reserve was too little, and twice the disk's size was enough.
+
+The ration was the attempt. It keeps deletes and expired hashes from getting there, but frees no disk that has arrived. Counting a string's size in it was considered, and not built:
+the ration ends once there is any room, and the rest of the commands would then come at once.
 
 **Test** `OpenBugOfFullDisks.NothingIsFreedOnceNoMergeFits`, which is expected to fail.

@@ -1,11 +1,15 @@
-# A full standby refuses the expiry of a short string (open)
+# A full standby refused the expiry of a short string
 
 **Found by** a model testing [the ration of deletes](deletes-use-up-the-room-for-merges.md) in the simulator.
 
-**Showed** `EXPIRE` on a short string stopped shipping to a full standby, though the runbook advised expiring keys to free one. Nothing is lost.
+**Showed** `EXPIRE` on a short string stopped shipping to a full standby, though the runbook advised expiring keys to free one. Nothing was lost.
 
-**Cause** Such a change is logged as the whole string, which the standby cannot tell from a new value.
+**Cause** Such a change is logged as the whole string, which the standby took for a new value.
 
-**Fix** None was tried. The entry would have to say that it stores nothing new. The runbook now advises only deletes, and `rejoin --reseed` is the way out afterwards.
+**Fix** A full standby looks short strings up, and takes those whose value it holds already. The entries are unchanged. If it cannot read its rows, it refuses, and is offered the batch again after 10 s.
 
-**Test** `OpenBug.AFullStandbyRefusesTheExpiryOfAShortString`, which is expected to fail.
+**Test** `FullStandby.TakesTheExpiryOfAShortStringButNoNewValueOfIt` and `NewValues.*`.
+
+**Wrong guesses** That the entry would have to say that it stores nothing new.
+
+**Cost** A read for each such string, only while the disks are full.
