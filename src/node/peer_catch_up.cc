@@ -6,13 +6,18 @@ namespace {
 constexpr Duration kPoll = 1s;
 constexpr Duration kRetryPause = 50ms;
 
+// A `recover` may give a version out again, so the generation comes first.
+using Edition = std::pair<uint32_t, uint64_t>;
+
+Edition EditionOf(const Settings& settings) { return {settings.generation, settings.version}; }
+
 struct AwaitWatermark {
   static constexpr std::string_view kMethod = "log.await_watermark";
   struct Reply {
     Position goal = 0;
-    std::optional<Filter> held;     // Once the peer has reached the goal.
-    uint64_t settings_version = 0;  // The latest that the owner knows.
-    HARBOR_FIELDS(goal, held, settings_version);
+    std::optional<Filter> held;  // Once the peer has reached the goal.
+    Edition settings;            // The latest that the owner knows.
+    HARBOR_FIELDS(goal, held, settings);
   };
 
   LogId log{};
@@ -44,7 +49,7 @@ Task<AwaitWatermark::Reply> Answer(LogRouter& logs, AwaitWatermark request) {
     }
     co_await log->watermark_moved().Wait(deadline);
   }
-  reply.settings_version = std::max(logs.view().settings.version, log->settings().version);
+  reply.settings = std::max(EditionOf(logs.view().settings), EditionOf(log->settings()));
   co_return reply;
 }
 
@@ -60,7 +65,7 @@ Task<Filter> AwaitPeerCatchUp(Cluster& cluster, LogId log, std::string peer) {
   while (true) {
     const NodeId owner = cluster.view().OwnerOf(log).node;
     auto reply = co_await Try(cluster.Call(owner, request, {Priority::kRead, 2 * kPoll}));
-    if (reply.ok() && reply->held && reply->settings_version <= cluster.settings().version) {
+    if (reply.ok() && reply->held && reply->settings <= EditionOf(cluster.settings())) {
       co_return *reply->held;
     }
     if (reply.ok()) request.goal = reply->goal;

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "core/runtime/promise.h"
 #include "node/messages.h"
 #include "testing/simulate/operator.h"
@@ -23,6 +25,36 @@ TEST(PeerCatchUp, IsNotBelievedByANodeThatHasYetToHearOfALoss) {
 
   site.ChangeSettings([](Settings& settings) { ++settings.losses; });
   scenario.Await("the owner to hear", [&] { return owner.core->cluster().settings().losses > 0; });
+  const Future<Filter> held =
+      Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
+  scenario.RunFor(10s);
+  EXPECT_FALSE(held.ready());
+  asker.Reset(site.view());
+  EXPECT_TRUE(scenario.Attempt(held.Get()).ok());
+}
+
+// `recover` counts on from the last version that a log had bound, so it can give one out again.
+TEST(PeerCatchUp, IsNotBelievedByANodeThatHasYetToHearOfARecovery) {
+  Scenario scenario;
+  Operator user(scenario);
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  View before = site.view();
+  before.settings.version += 10;
+  const auto members = std::views::values(before.members);
+  user.Complete("recover", [&] {
+    return user.Recover(site, {members.begin(), members.end()}, /*force=*/true);
+  });
+  site.ChangeSettings([](Settings& settings) { ++settings.losses; });
+  scenario.AwaitWatermark(scenario.Write());
+  Node& owner = scenario.Owner(site);
+  ServePeerCatchUp(owner.core->server(), owner.core->logs());
+  View stale = site.view();
+  ASSERT_GT(stale.settings.generation, before.settings.generation);
+  stale.settings = before.settings;
+  Cluster asker(site.admin().network(), site.admin().meta(), NodeIdOf("asker"), stale);
+  Scope scope;
+
   const Future<Filter> held =
       Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
   scenario.RunFor(10s);
