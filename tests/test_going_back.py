@@ -146,7 +146,8 @@ def test_a_deposed_primary_shows_neither_its_log_nor_its_position(start_pair):
                 return str(refusal.value)
 
     for command in (("HARBOR.LOG", 0, 1, 10), ("HARBOR.LOG", 0, 10**6, 10),
-                    ("HARBOR.POSITION", "pay")):
+                    ("HARBOR.POSITION", "pay"), ("HARBOR.WATERMARK", "pay", "dr"),
+                    ("HARBOR.WATERMARK", "pay", "dr", 10**6, 0)):
         assert "has been promoted" in wait_until(lambda: refusal_of_owner(command))
 
 

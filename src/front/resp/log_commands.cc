@@ -90,8 +90,10 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
+  log->RequireNotOutranked();
   const Position last = log->committed();
   co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
+  log->RequireNotOutranked();
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);
   reply.Integer(Raw(id));
