@@ -119,6 +119,10 @@ TEST_P(InterruptedCut, CanBeGivenUpOnceALossHasPutItOutOfReach) {
   const Result<> refused = scenario.Attempt(user.Promote(dr, true));
   ASSERT_TRUE(refused.Is(Fault::kRefused));
   EXPECT_NE(std::string(refused.error().what()).find("--force"), std::string::npos);
+  harbor::Site console(dr.name(), dr.admin().network(), dr.admin().meta());
+  const Result<Promotion> unforced = scenario.Attempt(Promote(console, {}));
+  ASSERT_TRUE(unforced.Is(Fault::kRefused));
+  EXPECT_STREQ(unforced.error().what(), refused.error().what());
   ASSERT_TRUE(scenario.Attempt(user.Promote(dr, false)).ok());
   EXPECT_EQ(scenario.Status(dr).role, Role::kPrimary);
   EXPECT_GE(scenario.Status(dr).applied, last);

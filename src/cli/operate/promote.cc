@@ -169,13 +169,23 @@ std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
   return fmt::format("log {} has no checkpoint from before the time when all were complete", id);
 }
 
+[[noreturn]] void FailAsOutOfReach(const Settings& settings, std::string_view obstacle) {
+  Fail(Fault::kRefused, "{}; promote without --consistent{}", obstacle,
+       ChosenCut(settings) != 0
+           ? " and with --force. Keep the export: the logs may lack any write in it"
+           : "");
+}
+
 // Its export may be impossible, so it can be given up until it drops entries, and again if a loss
 // leaves no way to finish it. Earlier releases noted neither their moment nor that they had begun.
 void RequireCutGivenUp(const RoleChange& change, std::span<const LogDescription> logs, bool force) {
   const Unfinished& unfinished = change.unfinished();
   const bool is_noted = unfinished.moment.steady_ms == ChosenCut(change.settings());
   for (size_t log = 0; is_noted && log < logs.size(); ++log) {
-    if (force && !WhyOutOfReach(logs[log], log, unfinished.moment.kept.at(log)).empty()) return;
+    const std::string obstacle = WhyOutOfReach(logs[log], log, unfinished.moment.kept.at(log));
+    if (obstacle.empty()) continue;
+    if (force) return;
+    FailAsOutOfReach(change.settings(), obstacle);
   }
   const bool is_intact = is_noted && !unfinished.going_back;
   if (is_intact && force) return;
@@ -242,12 +252,7 @@ Task<Promotion> Plan(RoleChange& change, const Logs& all, bool consistent) {
   plan.complete_ms = moment.date_ms;
   for (size_t log = 0; log < logs.size(); ++log) {
     const std::string obstacle = WhyOutOfReach(logs[log], log, moment.kept.at(log));
-    if (!obstacle.empty()) {
-      Fail(Fault::kRefused, "{}; promote without --consistent{}", obstacle,
-           ChosenCut(change.settings()) != 0
-               ? " and with --force. Keep the export: the logs may lack any write in it"
-               : "");
-    }
+    if (!obstacle.empty()) FailAsOutOfReach(change.settings(), obstacle);
     plan.logs[log].kept = std::min(moment.kept[log], logs[log].end.position);
   }
   co_return plan;
