@@ -48,6 +48,11 @@ def test_a_rolling_restart_costs_clients_only_a_reconnect(start_pair):
     assert_nothing_lost(pair, writer)
 
 
+def counted_stripes(pair, cluster):
+    stripes = pair.status(cluster)["stripes"]
+    return stripes["unreadable"] is not None and stripes
+
+
 def test_losing_a_whole_failure_domain_loses_nothing(start_pair):
     # Each DR domain has more nodes than the code may lose, so this holds only by placement.
     pair = start_pair(primary=15, dr=25, domains=5, logs=8)
@@ -63,7 +68,7 @@ def test_losing_a_whole_failure_domain_loses_nothing(start_pair):
         writer.wait_for_more(200)
     assert_nothing_lost(pair, writer)
     for cluster in ("primary", "dr"):
-        assert pair.status(cluster)["stripes"]["unreadable"] == 0
+        assert wait_until(lambda: counted_stripes(pair, cluster))["unreadable"] == 0
 
 
 def test_certificates_are_replaced_with_no_restart(init_site):

@@ -1,8 +1,18 @@
 #pragma once
 
+#include "core/base/checksum.h"
 #include "front/status/meter.h"
 
 namespace harbor {
+
+// Two views have the same one if they take the same processes to be running.
+inline uint64_t DigestOfProcesses(const View& view) {
+  uint64_t digest = 0;
+  for (const auto& [id, member] : view.members) {
+    if (member.Alive()) digest += Mix(Mix(Raw(id)) ^ Raw(member.incarnation));
+  }
+  return digest;
+}
 
 // All that one node says about itself.
 struct NodeReading {
@@ -15,8 +25,9 @@ struct NodeReading {
   // The machine's clock, and those of another site's machines, less the cluster's date.
   std::optional<int64_t> clock_ahead_ms;
   std::optional<int64_t> peer_ahead_ms;
+  std::optional<uint64_t> processes;  // DigestOfProcesses of its view.
   HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild, certificate_expiry_ms, clock_ahead_ms,
-                peer_ahead_ms);
+                peer_ahead_ms, processes);
 };
 
 struct GetNodeReading {

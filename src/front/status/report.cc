@@ -211,21 +211,26 @@ std::optional<WallMs> CompleteThrough(const std::vector<LogReport>& logs) {
   return least;
 }
 
-// Owners learn from etcd that a holder is down.
+// Owners learn from etcd that a holder is down. One that is only late may be busy.
 bool OwnersMayMissALoss(const Survey& survey) {
-  return !survey.etcd_answers && std::ranges::any_of(survey.failures, [&](const auto& failure) {
-    return survey.view.members.at(failure.first).Alive();
+  return std::ranges::any_of(survey.failures, [&](const auto& failure) {
+    return survey.view.members.at(failure.first).Alive() &&
+           (!survey.etcd_answers || failure.second.fault() != Fault::kTimeout);
   });
 }
 
 StripeReport ReportStripes(const Survey& survey, const std::vector<Holding>& claims) {
   const Code code = survey.view.settings.code;
-  const bool doubtful = OwnersMayMissALoss(survey);
+  const bool all_doubtful = OwnersMayMissALoss(survey);
+  const uint64_t processes = DigestOfProcesses(survey.view);
   StripeReport stripes;
   uint64_t healthy = 0;
   uint64_t degraded = 0;
   uint64_t unreadable = 0;
   for (const Holding& claim : claims) {
+    // An owner surveys a node again only once it has heard of the restart.
+    const bool doubtful = all_doubtful || (claim.node != nullptr &&
+                                           claim.node->processes.value_or(processes) != processes);
     stripes.logs_unsurveyed += doubtful || !claim.open() || !claim.log->health.surveyed;
     if (claim.log == nullptr) continue;
     for (const auto& [blocks, count] : StripesByBlocksRemaining(code, *claim.log)) {

@@ -22,6 +22,7 @@ NodeReading Reporter::Read() {
                       .certificate_expiry_ms = certificate_expiry_
                                                    ? std::optional(certificate_expiry_())
                                                    : std::nullopt};
+  reading.processes = DigestOfProcesses(core_.cluster().view());
   if (!clock.agreed()) return reading;
   reading.clock_ahead_ms = WallNow() - clock.Civil();
   if (const auto peer = clock.Peer()) reading.peer_ahead_ms = peer->machines_ms - clock.Civil();

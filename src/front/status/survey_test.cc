@@ -23,6 +23,7 @@ class SurveyTest : public testing::Test {
       machine.Own(std::make_unique<Reporter>(core));
       machine.network().Serve(&core.server());
       machines_.push_back(&machine);
+      cores_.push_back(&core);
       addresses_.push_back(machine.address());
     }
     StoreView();
@@ -41,6 +42,7 @@ class SurveyTest : public testing::Test {
   sim::World world_;
   Survey made_up_ = HealthySurvey(Role::kPrimary, 40);
   std::vector<sim::Machine*> machines_;
+  std::vector<Core*> cores_;
   std::vector<Address> addresses_;
 };
 
@@ -66,6 +68,26 @@ TEST_F(SurveyTest, NodeKnownToBeDownIsNotWaitedFor) {
   EXPECT_LT(world_.elapsed(), 200ms);
   EXPECT_EQ(report.nodes[3].state, NodeState::kDown);
   EXPECT_EQ(report.nodes[4].state, NodeState::kSuspect);
+}
+
+TEST_F(SurveyTest, NoStripeIsWholeByAnOwnerThatHasYetToHearOfARestart) {
+  ASSERT_EQ(BuildReport(*Ask()).stripes.degraded, 0u);
+  Member restarted = made_up_.view.members.at(Node(3));
+  restarted.incarnation = Incarnation{2};
+  Put(made_up_.view, MemberKey(restarted.name), restarted);
+  StoreView();
+  cores_[3]->server().Identify({.node = Node(3), .incarnation = restarted.incarnation});
+  cores_[3]->cluster().Reset(made_up_.view);
+  const Report report = BuildReport(*Ask());
+  ASSERT_EQ(report.nodes[3].state, NodeState::kUp);
+  EXPECT_EQ(report.stripes.logs_unsurveyed, 39u);
+  EXPECT_EQ(report.stripes.healthy, 10u);
+  EXPECT_EQ(report.stripes.degraded, std::nullopt);
+}
+
+TEST_F(SurveyTest, NoStripeIsWholeUntilADeadNodeIsMarkedDown) {
+  machines_[3]->Crash();
+  EXPECT_EQ(BuildReport(*Ask()).stripes.healthy, std::nullopt);
 }
 
 TEST_F(SurveyTest, WithEtcdDownTheViewComesFromANodeThatIsLeft) {
