@@ -2,12 +2,44 @@
 
 #include <set>
 
-#include "node/messages.h"
+#include "core/runtime/for_each.h"
+#include "node/common_stretch.h"
 
 namespace harbor {
+namespace {
+
+constexpr size_t kLogsAtOnce = 32;
+// Logs that are level, and this far from their common stretch, are not about to leave it.
+constexpr int64_t kLongPastMs = 60'000;
+
+template <class Request>
+Task<typename Request::Reply> CallOwner(Cluster& cluster, const Request& request) {
+  return cluster.Call(cluster.view().OwnerOf(request.log).node, request);
+}
+
+// `ends` is what the logs' last entries would tell if their times compared, and `level` whether
+// those are close. It stands in if no consistent promotion is to be had, so that trimming goes on.
+Task<CommonStretch> LookAcrossBreaks(Cluster& cluster, CommonStretch ends, bool level) {
+  const auto describe = [&](size_t log) {
+    return CallOwner(cluster, DescribeLog{static_cast<LogId>(log)});
+  };
+  std::vector<LogDescription> logs;
+  for (auto& log : co_await ForEach<LogDescription>(ends.spans.size(), kLogsAtOnce, describe)) {
+    logs.push_back(std::move(*log));
+  }
+  auto common = co_await Try(
+      FindCommonStretch(logs, [&](ReadLogEntries request) { return CallOwner(cluster, request); }));
+  if (common.Is(Fault::kNotFound) || common.Is(Fault::kRefused)) co_return ends;
+  // Nodes that boot seconds apart may give one steady time bases that never count as the same.
+  if (level && ends.steady_ms > common->steady_ms + kLongPastMs) co_return ends;
+  co_return std::move(*common);
+}
+
+}  // namespace
 
 Task<> PublishCompletenessOnce(Cluster& cluster) {
   const uint32_t logs = cluster.settings().logs;
+  const MetaStore::Revision settings_revision = cluster.view().RevisionOf(SettingsKey());
   std::set<NodeId> owners;
   for (uint32_t log = 0; log < logs; ++log) {
     owners.insert(cluster.view().OwnerOf(LogId{log}).node);
@@ -16,20 +48,33 @@ Task<> PublishCompletenessOnce(Cluster& cluster) {
   for (const NodeId owner : owners) {
     answers.Add(0, cluster.Call(owner, GetNodeStatus{}));
   }
-  std::map<LogId, WallMs> reached;
+  std::map<LogId, LogStatus> open;
   while (auto answer = co_await answers.Next()) {
     for (const LogStatus& log : answer->result->logs) {
-      if (log.open) reached[log.id] = log.last_steady_ms;
+      if (log.open) open[log.id] = log;
     }
   }
-  if (reached.size() < logs) co_return;
-  WallMs complete_ms = reached.begin()->second;
-  for (const auto& [log, time_ms] : reached) {
-    complete_ms = std::min(complete_ms, time_ms);
+  if (open.size() < logs) co_return;
+  CommonStretch common{.steady_ms = std::numeric_limits<WallMs>::max()};
+  WallMs latest_ms = 0;
+  bool has_break = false;
+  for (const auto& [id, log] : open) {
+    common.steady_ms = std::min(common.steady_ms, log.last_steady_ms);
+    common.spans.push_back({log.last_break, log.last});
+    latest_ms = std::max(latest_ms, log.last_steady_ms);
+    has_break |= log.last_break != 0;
   }
-  if (complete_ms == cluster.view().complete_ms) co_return;
-  co_await cluster.Commit({.expect = {{SettingsKey(), cluster.view().RevisionOf(SettingsKey())}},
-                           .put = {{CompleteKey(), PackMeta(complete_ms)}}});
+  // An empty log has the time 0, and holds back all others.
+  if (has_break && common.steady_ms != 0) {
+    const bool level = latest_ms <= common.steady_ms + TimeBase::kSlackMs;
+    common = co_await LookAcrossBreaks(cluster, common, level);
+  } else {
+    common.spans.clear();
+  }
+  const View& view = cluster.view();
+  if (common.steady_ms == view.complete_ms && common.spans == view.complete_spans) co_return;
+  co_await cluster.Commit({.expect = {{SettingsKey(), settings_revision}},
+                           .put = {{CompleteKey(), PackComplete(common.steady_ms, common.spans)}}});
 }
 
 Task<> PublishCompleteness(Cluster& cluster, Duration interval) {

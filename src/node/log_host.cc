@@ -8,6 +8,7 @@
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
 #include "log/owner/heir_warming.h"
+#include "log/owner/step_back.h"
 #include "mirror/recollection.h"
 #include "mirror/voiding.h"
 
@@ -74,6 +75,10 @@ LogStatus StatusOf(LogHost::Hosted& open) {
                    .health = open_log.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
+  if (!state.checkpoints.empty()) {
+    status.last_break =
+        LastBreakIn(state.history, state.checkpoints.front().high.position, end.position);
+  }
   status.unreadable = !open_log.applier.problem().empty();
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.role == Role::kStandby && end.position > 0) {

@@ -38,9 +38,11 @@ struct LogStatus {
   WallMs last_steady_ms = 0;    // The same moment as `last_time_ms`, in its writer's steady time.
   bool unreadable = false;      // It is open, but its state is not.
   AcceptedLoss remedy{};        // If it has lost data, the least that lets it go on.
+  Position last_break = 0;      // Of its steady time, since its oldest checkpoint. 0 for none.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
-                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy);
+                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
+                last_break);
 };
 
 struct NodeStatus {

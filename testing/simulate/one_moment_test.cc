@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "log/owner/takeover.h"
@@ -262,17 +261,65 @@ TEST_F(OneMoment, FirstTermOfAReignInheritsNoBoot) {
   EXPECT_TRUE(NewTerm(settings, history, 1).base.IsBefore({.revision = 1}));
 }
 
-TEST(OpenBug, AStandbyTrimsPastASlowBootThatAnotherLogLacks) {
-  WritesInTurn logs;
-  Site& primary = logs.scenario.primary();
-  logs.WriteInTurn(primary, 150);
-  logs.HoldBackLog1FromFar();
-  logs.BootWithSkew(primary, -25s);
-  logs.WriteInTurn(primary, 5);
-  ASSERT_TRUE(logs.PlanForFar().ok());
-  logs.TrimLog0OfFar();
-  const Result<Promotion> plan = logs.PlanForFar();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plan.ok()) << plan.error().what(), "trimmed past");
+TEST_F(OneMoment, BeforeASlowBootThatALogLacksIsNotTrimmedAway) {
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
+  ASSERT_TRUE(PlanForFar().ok());
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, IsNotTrimmedAwayForACheckpointBetweenItAndASlowBoot) {
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 10);
+  TrimLog0OfFar();
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 60);
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LetsLogsTrimWhileOneCatchesUpWithABootAndAfterwards) {
+  Site& far = scenario.site("far");
+  WriteInTurn(scenario.primary(), 5);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 10);
+  const Position before_boot = writes[writes.size() - 2].second;
+  TrimLog0OfFar();
+  WriteInTurn(scenario.primary(), 10);
+  const Position in_log1 = writes.back().second;
+  BootWithSkew(scenario.primary(), -1h);
+  WriteInTurn(scenario.primary(), 5);
+  const Position after_boot = writes[writes.size() - 2].second;
+  const auto first_after_a_trim = [&] {
+    scenario.RunFor(30s);
+    TrimLog0OfFar();
+    return scenario.Status(far).first;
+  };
+  EXPECT_LT(first_after_a_trim(), before_boot);
+
+  ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
+  EXPECT_GT(first_after_a_trim(), before_boot);
+  ExpectFarToKeepJustWhatBothLogsHold();
+
+  scenario.intercept = nullptr;
+  EXPECT_GT(first_after_a_trim(), after_boot);
+}
+
+TEST_F(OneMoment, BetweenTwoBootsToTheSameDateIsNotTrimmedAway) {
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 200);
+  HoldBackLog1FromFar();
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 5);
+  TrimLog0OfFar();
+  scenario.RunFor(15s);
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
 }
 
 }  // namespace

@@ -2,152 +2,13 @@
 
 #include <algorithm>
 
-#include "cluster/members/clock.h"
-#include "log/owner/step_back.h"
+#include "node/common_stretch.h"
 
 namespace harbor {
 namespace {
 
-// How much later than one log's last entry before a boot another's may be.
-constexpr int64_t kSlackMs = 2 * kClockToleranceMs;
-
-// A place where a log's steady time breaks off though its base is the same on both sides: at a boot
-// that an earlier release did not record, at one to the same time as the last, or around another.
-struct Break {
-  Position after = 0;
-  Position resumes = 0;
-  // The times on its two sides. Only bounds, if the entries are trimmed.
-  WallMs low_ms = 0;
-  WallMs high_ms = 0;
-
-  bool Overlaps(const Break& other) const {
-    return low_ms <= other.high_ms + kSlackMs && other.low_ms <= high_ms + kSlackMs;
-  }
-};
-
-struct Span {
-  Position first = 0;
-  Position last = 0;
-};
-
-// A log's entries of one reign and one base.
-struct Stretch {
-  Span span;
-  WallMs end_ms = 0;  // In steady time.
-  std::vector<Break> breaks;
-};
-
-Reign ReignOf(const Term& term) { return {term.founder, term.era, term.stamp}; }
-
-bool ShareSteadyTime(const Term& one, const Term& other) {
-  return ReignOf(one) == ReignOf(other) && one.base.IsSameAs(other.base);
-}
-
-bool IsEarlier(const Term& one, const Term& other) {
-  if (ReignOf(one) == ReignOf(other)) return one.base.IsBefore(other.base);
-  return ReignOf(other).Supersedes(ReignOf(one));
-}
-
-// For each log, its last entry of the latest reign and base that all have.
-std::vector<Position> EndsInOneSteadyTime(const std::vector<LogDescription>& logs) {
-  std::vector<Position> ends;
-  ends.reserve(logs.size());
-  for (const LogDescription& log : logs) {
-    ends.push_back(log.end.position);
-  }
-  for (bool moved = true; std::exchange(moved, false);) {
-    const Term* earliest = nullptr;
-    for (size_t log = 0; log < logs.size(); ++log) {
-      const Term* term = logs[log].history.At(ends[log]);
-      if (term != nullptr && (earliest == nullptr || IsEarlier(*term, *earliest))) earliest = term;
-    }
-    for (size_t log = 0; earliest != nullptr && log < logs.size(); ++log) {
-      const Term* term = logs[log].history.At(ends[log]);
-      if (term == nullptr || ShareSteadyTime(*term, *earliest)) continue;
-      ends[log] = term->first - 1;
-      moved = true;
-    }
-  }
-  return ends;
-}
-
-// In the log's own time.
-Task<WallMs> TimeAt(Site& site, LogId id, const LogDescription& log, Position position) {
-  if (position == 0) co_return 0;
-  if (position == log.end.position) co_return log.end.time_ms;
-  if (position < log.first) Fail(Fault::kNotFound, "log {} is trimmed past that time", Raw(id));
-  const EntryPage page = co_await site.CallOwner(ReadLogEntries{id, position});
-  BytesView entries = page.entries;
-  const std::optional<Entry> entry = TakeEntry(entries);
-  if (!entry) Fail(Fault::kRefused, "log {} went back meanwhile", Raw(id));
-  co_return entry->time_ms;
-}
-
-Task<Break> BreakBetween(Site& site, LogId id, const LogDescription& log, const Term& before,
-                         const Term& term) {
-  const Position after = log.history.EndOfTerm(before.first, log.end.position);
-  const Position kept = std::min(log.first, log.end.position);
-  const WallMs from_ms = co_await TimeAt(site, id, log, std::max(after, kept)) - before.lead_ms;
-  const WallMs to_ms = co_await TimeAt(site, id, log, std::max(term.first, kept)) - term.lead_ms;
-  const bool adjoin = after + 1 == term.first;
-  co_return Break{.after = after,
-                  .resumes = term.first,
-                  .low_ms = after < kept ? 0 : std::min(from_ms, to_ms),
-                  .high_ms = adjoin ? from_ms : std::max(from_ms, to_ms)};
-}
-
-Task<Stretch> StretchOf(Site& site, LogId id, const LogDescription& log, Position last) {
-  const Term& last_term = log.history.TimesAt(last);
-  const WallMs end_ms = co_await TimeAt(site, id, log, last) - last_term.lead_ms;
-  Stretch stretch{.span = {1, last}, .end_ms = end_ms};
-  const Term* before = nullptr;
-  for (const Term& term : log.history.terms) {
-    if (term.first > last || !ShareSteadyTime(term, last_term)) continue;
-    if (before == nullptr) {
-      stretch.span.first = term.first;
-    } else if (const bool returns = log.history.At(term.first - 1) != before;
-               returns || LongestStepBackMs(*before, term) > kClockToleranceMs) {
-      const Break found = co_await BreakBetween(site, id, log, *before, term);
-      if (returns || !ClocksAgree(found.low_ms, found.high_ms)) stretch.breaks.push_back(found);
-    }
-    before = &term;
-  }
-  co_return stretch;
-}
-
-// Whether a log has passed what is the `nth` break, from 0, of another.
-bool HasPassed(const Stretch& log, const Break& other, size_t nth) {
-  if (log.span.last == 0 || log.end_ms > other.high_ms + kSlackMs) return true;
-  const auto is_alike = [&other](const Break& own) { return own.Overlaps(other); };
-  if (std::ranges::none_of(log.breaks, is_alike)) return false;
-  if (log.breaks.size() > nth) return true;
-  Fail(Fault::kRefused,
-       "the primary's clocks went back over the same time more than once, so the logs' times do "
-       "not compare; promote without --consistent");
-}
-
-// The entries between the breaks that all logs have passed and any that one has yet to reach.
-Span Comparable(const Stretch& own, const std::vector<Stretch>& all) {
-  Span span = own.span;
-  for (size_t nth = 0; nth < own.breaks.size(); ++nth) {
-    const Break& next = own.breaks[nth];
-    const auto has_passed = [&](const Stretch& log) { return HasPassed(log, next, nth); };
-    if (!std::ranges::all_of(all, has_passed)) return {span.first, next.after};
-    span.first = next.resumes;
-  }
-  return span;
-}
-
-// The log's time before which it lacks no entry, if only those through `last` count.
-Task<WallMs> CompleteBefore(Site& site, LogId id, const LogDescription& log, Position last) {
-  // Only a boot shows that no more had the same time. A promotion may have lost some.
-  const bool boot_follows = last < log.end.position && ReignOf(log.history.TimesAt(last)) ==
-                                                           ReignOf(log.history.TimesAt(last + 1));
-  co_return co_await TimeAt(site, id, log, last) + (boot_follows ? 1 : 0);
-}
-
 // Each term has its own lead, so they are searched one by one, from the last.
-Task<Position> LastBefore(Site& site, LogId id, const LogDescription& log, Span span,
+Task<Position> LastBefore(Site& site, LogId id, const LogDescription& log, LogSpan span,
                           WallMs steady_ms) {
   while (span.last >= span.first) {
     const Term& term = log.history.TimesAt(span.last);
@@ -163,28 +24,13 @@ Task<Position> LastBefore(Site& site, LogId id, const LogDescription& log, Span 
 }  // namespace
 
 Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, WallMs chosen_ms) {
-  const std::vector<Position> ends = EndsInOneSteadyTime(logs);
-  const std::vector<Stretch> stretches = co_await site.ForEachLog<Stretch>(
-      [&](LogId log) { return StretchOf(site, log, logs[Raw(log)], ends[Raw(log)]); });
-  std::vector<Span> spans;
-  spans.reserve(logs.size());
-  for (const Stretch& stretch : stretches) {
-    spans.push_back(Comparable(stretch, stretches));
-  }
-  const std::vector<WallMs> times = co_await site.ForEachLog<WallMs>(
-      [&](LogId log) { return CompleteBefore(site, log, logs[Raw(log)], spans[Raw(log)].last); });
-
-  Moment moment{.steady_ms = std::numeric_limits<WallMs>::max()};
-  for (size_t log = 0; log < logs.size(); ++log) {
-    const Term& term = logs[log].history.TimesAt(spans[log].last);
-    if (spans[log].last == 0 || times[log] - term.lead_ms >= moment.steady_ms) continue;
-    moment.steady_ms = times[log] - term.lead_ms;
-    moment.date_ms = term.DateOf(times[log]);
-  }
+  const CommonStretch common = co_await FindCommonStretch(
+      logs, [&site](ReadLogEntries request) { return site.CallOwner(request); });
+  Moment moment{common.steady_ms, common.date_ms};
   // Logs that an interrupted run has cut already end before the time that it chose.
   if (chosen_ms != 0) moment.date_ms += chosen_ms - std::exchange(moment.steady_ms, chosen_ms);
   moment.kept = co_await site.ForEachLog<Position>([&](LogId log) {
-    return LastBefore(site, log, logs[Raw(log)], spans[Raw(log)], moment.steady_ms);
+    return LastBefore(site, log, logs[Raw(log)], common.spans[Raw(log)], moment.steady_ms);
   });
   co_return moment;
 }

@@ -1,9 +1,6 @@
 #pragma once
 
 // Finds the latest moment through which a copy has every log.
-//
-// Steady times compare only within one reign, and between two boots. So the moment lies in the
-// latest such stretch in which every log has entries.
 
 #include "cli/operate/site.h"
 

@@ -32,6 +32,18 @@ Task<T> Update(MetaStore& meta, std::string key, std::string missing,
   }
 }
 
+struct SpannedTime {
+  WallMs time_ms = 0;
+  std::vector<LogSpan> spans;
+  HARBOR_FIELDS(time_ms, spans);
+};
+
+SpannedTime UnpackComplete(BytesView value) {
+  const bool has_spans =
+      value[0] == kMetaVersion && ParsePacked(value.substr(1))->type == msgpack::type::ARRAY;
+  return has_spans ? UnpackMeta<SpannedTime>(value) : SpannedTime{UnpackMeta<WallMs>(value)};
+}
+
 }  // namespace
 
 bool Filter::Keeps(BytesView key) const {
@@ -61,6 +73,10 @@ std::string MemberKey(std::string_view name) { return fmt::format("{}{}", kMembe
 std::string OwnerKey(LogId log) { return fmt::format("{}{}", kOwnerPrefix, Raw(log)); }
 std::string PointerKey(LogId log) { return fmt::format("harbor/pointer/{}", Raw(log)); }
 
+Bytes PackComplete(WallMs complete_ms, const std::vector<LogSpan>& spans) {
+  return spans.empty() ? PackMeta(complete_ms) : PackMeta(SpannedTime{complete_ms, spans});
+}
+
 bool View::Merge(const MetaStore::Record& record) {
   if (!record.key.starts_with(kViewPrefix) || record.revision <= RevisionOf(record.key)) {
     return false;
@@ -73,7 +89,9 @@ bool View::Merge(const MetaStore::Record& record) {
   } else if (record.key == SettingsKey()) {
     settings = UnpackMeta<Settings>(record.value);
   } else if (record.key == CompleteKey()) {
-    complete_ms = UnpackMeta<WallMs>(record.value);
+    SpannedTime complete = UnpackComplete(record.value);
+    complete_ms = complete.time_ms;
+    complete_spans = std::move(complete.spans);
   } else if (record.key.starts_with(kMemberPrefix)) {
     const auto member = UnpackMeta<Member>(record.value);
     members[member.id()] = member;

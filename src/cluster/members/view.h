@@ -125,6 +125,14 @@ struct Owner {
   HARBOR_FIELDS(node, epoch);
 };
 
+struct LogSpan {
+  Position first = 0;
+  Position last = 0;
+
+  bool operator==(const LogSpan&) const = default;
+  HARBOR_FIELDS(first, last);
+};
+
 NodeId NodeIdOf(std::string_view name);
 
 // Every node watches the keys under this prefix.
@@ -151,12 +159,17 @@ T UnpackMeta(BytesView bytes) {
   return UnpackVersioned<T>(kMetaVersion, "a record in etcd", bytes);
 }
 
+// The record under CompleteKey. With no spans it is the bare time.
+Bytes PackComplete(WallMs complete_ms, const std::vector<LogSpan>& spans);
+
 // A copy of the watched keys. It may be stale, so it decides only when and where to act.
 class View {
  public:
   Settings settings;  // Version 0 if the cluster does not exist.
   std::map<NodeId, Member> members;
   WallMs complete_ms = 0;  // On a standby: every log is known to hold all entries before this time.
+  // While a log keeps entries of two steady times: for each log, those that are of that time's.
+  std::vector<LogSpan> complete_spans;
 
   // Keeps the newer of each record. Returns whether anything changed.
   bool Merge(const MetaStore::Record& record);

@@ -152,17 +152,15 @@ Task<> Trimmer::TakeCheckpoint() {
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
   const DirectoryState& state = directory_.state();
   if (state.settings.role != Role::kStandby) return true;
-  const WallMs complete_ms = context_.cluster.view().complete_ms;
-  const Term* before = &state.history.TimesAt(checkpoint.high.position);
-  WallMs steady_ms = checkpoint.high.time_ms - before->lead_ms;
-  for (const Term& term : state.history.terms) {
-    if (term.first <= checkpoint.high.position || term.first > entries_.last()) continue;
-    // Otherwise a boot with slow clocks would stop trimming until they had made up for it.
-    const bool may_be_passed = complete_ms + TimeBase::kSlackMs >= term.base.taken_ms;
-    if (may_be_passed) steady_ms -= LongestStepBackMs(*before, term);
-    before = &term;
+  const View& view = context_.cluster.view();
+  const Position position = checkpoint.high.position;
+  if (const size_t log = Raw(context_.claim.log()); log < view.complete_spans.size()) {
+    if (position >= view.complete_spans[log].last) return false;
+    if (position < view.complete_spans[log].first) return true;
+  } else if (LastBreakIn(state.history, state.checkpoints.front().high.position, position) != 0) {
+    return false;
   }
-  return steady_ms < complete_ms;
+  return checkpoint.high.time_ms - state.history.TimesAt(position).lead_ms < view.complete_ms;
 }
 
 Task<> Trimmer::Trim(Keep keep) {
