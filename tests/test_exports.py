@@ -5,6 +5,8 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import ReplyError, wait_until
 
 
@@ -107,6 +109,28 @@ def test_a_second_run_doubts_deletes_of_keys_that_the_primary_has_written_since(
     pair.link("--heal")
     pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
     assert [line["certain"] for line in lines_of(export)[:5]] == [True, True, False, False, False]
+
+
+@pytest.mark.parametrize("flags", [(), ("--reseed",)])
+def test_a_second_run_judges_the_rows_of_a_log_that_the_first_has_dropped(start_pair, flags):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2, settings={"log.retention": "1h"})
+    old, new = pair.client("primary"), pair.client("dr")
+    old.pipeline([("SET", key, "v" * 300) for key in ("left", "replaced")])
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("APPEND", key, "late") for key in ("left", "replaced")])
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+
+    def certain_after_a_run():
+        pair.run("primary", "rejoin", "--from", "dr", "--export", export, *flags)
+        return {line["effects"][0]["key"] for line in lines_of(export) if line.get("certain")}
+
+    assert certain_after_a_run() == {"left", "replaced"}
+    new.call("SET", "replaced", "newer")
+    pair.wait_mirrored("dr", "primary")
+    assert certain_after_a_run() == {"left"}
 
 
 def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):

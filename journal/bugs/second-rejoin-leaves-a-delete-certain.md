@@ -12,4 +12,4 @@
 
 **Wrong guesses** That it is enough to report the skipped deletes. If DR replaces the string with a hash, neither side has the string's row.
 
-**Cost** A second run holds the keys of the file's certain rows in memory. A log that the first run has already dropped is not compared again, so its rows stay as they were.
+**Cost** A second run holds the keys of the file's certain rows in memory. A log that the first run had already dropped needed [another fix](second-rejoin-skips-a-dropped-log.md).

@@ -1,10 +1,19 @@
 #pragma once
 
-#include <functional>
+#include <map>
+#include <set>
 
 #include "log/state/engine.h"
 
 namespace harbor {
+
+// The last entry of a log that two clusters share. It has no term if that is not known.
+struct Fork {
+  Position position = 0;
+  TermId term{};
+
+  auto operator<=>(const Fork&) const = default;
+};
 
 // Where writes go before they are dropped. A second run may offer the same ones again.
 class Export {
@@ -14,9 +23,13 @@ class Export {
   // A row in which the log that ends at `end` differs from the primary's, as the effect that would
   // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
-  // The log's rows from earlier runs stay certain only if their keys are still `unwritten`.
-  virtual void ReviewEarlierRows(LogId /*log*/,
-                                 const std::function<bool(BytesView)>& /*unwritten*/) {}
+  // Kept with the log's certain rows, since nothing else tells it once the log has been dropped.
+  virtual void NoteFork(LogId /*log*/, Fork /*fork*/) {}
+  // The keys of the log's rows that earlier runs left certain, by their fork.
+  virtual std::map<Fork, std::set<Bytes>> EarlierKeys(LogId /*log*/) { return {}; }
+  // Those rows stay certain only if their keys are still `unwritten`.
+  virtual void ReviewEarlierRows(LogId /*log*/, Fork /*fork*/,
+                                 const std::set<Bytes>& /*unwritten*/) {}
   // The whole values that the log's writes only amend cannot all be read.
   virtual void NoteMissingRows(LogId /*log*/, std::string_view /*why*/) {}
   // Makes all that was added durable.

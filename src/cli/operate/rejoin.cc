@@ -160,6 +160,7 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
     rejoined.logs.push_back({last, shared});
     forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork, fork == shared});
     if (!reseed) CheckCanGoBack(forked.back());
+    out.NoteFork(forked.back().id, forked.back().LastShared());
     exported_after.push_back(std::max(fork, ours[log].first - 1));
     kept.push_back(reseed ? 0 : fork);
   }
@@ -169,8 +170,10 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   auto rows = co_await Try(site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce));
   // If the rows cannot be read, the way on is `accept-loss`, which may drop these entries.
   if (rows.ok() || rows.Is(Fault::kUnavailable)) {
+    co_await site.ForEachLog<void>([&](LogId log) { return ReviewExport(primary, log, out); },
+                                   kLogsComparedAtOnce);
     const auto pick_certain = [&](LogId log, std::set<Bytes> row_keys) {
-      return UnwrittenSinceFork(primary, forked[Raw(log)], std::move(row_keys));
+      return UnwrittenSinceFork(primary, log, forked[Raw(log)].LastShared(), std::move(row_keys));
     };
     rejoined.exported =
         co_await ExportWritesAfter(change, std::move(exported_after), out, pick_certain);

@@ -164,12 +164,12 @@ bool ForkedLog::EntriesTellAll() const {
   return fork_is_known && fork + 1 >= ours.first && HasEntriesOfSeed(theirs, ours);
 }
 
-Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, ForkedLog log, std::set<Bytes> row_keys) {
-  if (!log.fork_is_known) co_return {};
-  auto now = co_await Try(primary.CallOwner(DescribeLog{log.id}));
-  if (!now.ok()) co_return {};
-  for (Position next = log.fork + 1; next <= now->end.position && !row_keys.empty();) {
-    auto read = co_await Try(primary.CallOwner(ReadLogEntries{log.id, next}, kPageCall));
+Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, LogId log, Fork fork,
+                                         std::set<Bytes> row_keys) {
+  auto now = co_await Try(primary.CallOwner(DescribeLog{log}));
+  if (!now.ok() || !now->history.Has(fork.position, fork.term)) co_return {};
+  for (Position next = fork.position + 1; next <= now->end.position && !row_keys.empty();) {
+    auto read = co_await Try(primary.CallOwner(ReadLogEntries{log, next}, kPageCall));
     if (!read.ok() || read->entries.empty()) co_return {};
     for (BytesView rest = read->entries; const auto entry = TakeEntry(rest); ++next) {
       ForEachEffect(entry->encoded, [&row_keys](const Effect& effect) {
@@ -179,6 +179,19 @@ Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, ForkedLog log, std::set<
     }
   }
   co_return row_keys;
+}
+
+Task<> ReviewExport(Site& primary, LogId log, Export& out) {
+  for (auto& [fork, keys] : out.EarlierKeys(log)) {
+    std::set<Bytes> rows;
+    for (const Bytes& key : keys) {
+      rows.insert(RowKey(RowKind::kString, key));
+    }
+    rows = co_await UnwrittenSinceFork(primary, log, fork, std::move(rows));
+    std::erase_if(keys,
+                  [&](const Bytes& key) { return !rows.contains(RowKey(RowKind::kString, key)); });
+    out.ReviewEarlierRows(log, fork, keys);
+  }
 }
 
 Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out) {
@@ -228,9 +241,6 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     ours.Advance();
     if (both) theirs.Advance();
   }
-  // A row is not always offered again once the primary has written its key.
-  out.ReviewEarlierRows(log.id,
-                        [&](BytesView key) { return theirs.written().SurelyLacksKey(key); });
   co_return exported;
 }
 

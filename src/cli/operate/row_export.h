@@ -28,11 +28,16 @@ struct ForkedLog {
   // Whether our entries after the fork are all that we hold and they may lack. Otherwise some are
   // trimmed, the fork is unknown, or an unfinished seed has rows from past the log's end.
   bool EntriesTellAll() const;
+  Fork LastShared() const { return {fork, fork_is_known ? ours.history.IdAt(fork) : TermId{}}; }
 };
 
 // Those of these strings' and hashes' rows whose keys `primary` has surely not written since the
 // fork.
-Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, ForkedLog log, std::set<Bytes> row_keys);
+Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, LogId log, Fork fork,
+                                         std::set<Bytes> row_keys);
+
+// Doubts the rows of earlier runs whose keys `primary` may have written by now.
+Task<> ReviewExport(Site& primary, LogId log, Export& out);
 
 // Unless the entries tell all, exports the rows in which the deposed cluster differs from
 // `primary`, and yields how many. It leaves out those that our entries after the fork tell, and

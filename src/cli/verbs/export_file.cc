@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "log/state/entry_json.h"
 
@@ -41,6 +42,19 @@ Bytes KeyOf(const nlohmann::ordered_json& effect) {
   const int padding = std::ranges::count(text, '=');
   key.resize(std::max(size - padding, 0));
   return key;
+}
+
+// The term is text, since many readers of JSON round large numbers.
+std::string TextOf(Fork fork) { return fmt::format("{}:{:x}", fork.position, Raw(fork.term)); }
+
+std::optional<Fork> ForkOf(const nlohmann::ordered_json& line) {
+  if (!line.contains("fork")) return std::nullopt;
+  std::istringstream text(line.at("fork").get<std::string>());
+  Position position = 0;
+  char colon = 0;
+  uint64_t term = 0;
+  text >> position >> colon >> std::hex >> term;
+  return Fork{position, TermId{term}};
 }
 
 }  // namespace
@@ -87,8 +101,8 @@ void ExportFile::ReadEarlierLines() {
       const auto parsed = nlohmann::ordered_json::parse(line);
       Remember(parsed);
       if (parsed.value("certain", false)) {
-        earlier_rows_[parsed.at("log").get<LogId>()].emplace_back(
-            IdentityOf(parsed), KeyOf(parsed.at("effects").at(0)));
+        earlier_rows_[parsed.at("log").get<LogId>()].push_back(
+            {IdentityOf(parsed), KeyOf(parsed.at("effects").at(0)), ForkOf(parsed)});
       }
     } catch (const nlohmann::json::exception&) {
       Fail(Fault::kInvalid, "{}:{} is not an exported entry; name a new file", path_.string(),
@@ -146,12 +160,22 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects});
   line["row"] = true;
   line["certain"] = certain;
+  if (certain && forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
   Write(line);
 }
 
-void ExportFile::ReviewEarlierRows(LogId log, const std::function<bool(BytesView)>& unwritten) {
-  for (const auto& [row, key] : earlier_rows_[log]) {
-    if (!unwritten(key)) doubted_.insert(row);
+std::map<Fork, std::set<Bytes>> ExportFile::EarlierKeys(LogId log) {
+  std::map<Fork, std::set<Bytes>> keys;
+  for (const CertainRow& row : earlier_rows_[log]) {
+    keys[row.fork.value_or(forks_.at(log))].insert(row.key);
+  }
+  return keys;
+}
+
+void ExportFile::ReviewEarlierRows(LogId log, Fork fork, const std::set<Bytes>& unwritten) {
+  for (const CertainRow& row : earlier_rows_[log]) {
+    if (row.fork.value_or(forks_.at(log)) != fork) continue;
+    if (!unwritten.contains(row.key)) doubted_.insert(row.identity);
   }
 }
 

@@ -21,8 +21,10 @@ class ExportFile final : public Export {
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
+  void NoteFork(LogId log, Fork fork) override { forks_[log] = fork; }
+  std::map<Fork, std::set<Bytes>> EarlierKeys(LogId log) override;
+  void ReviewEarlierRows(LogId log, Fork fork, const std::set<Bytes>& unwritten) override;
   // Says so on standard error.
-  void ReviewEarlierRows(LogId log, const std::function<bool(BytesView)>& unwritten) override;
   void NoteMissingRows(LogId log, std::string_view why) override;
   void Sync() override;
   // How many entries and rows the file holds.
@@ -31,6 +33,12 @@ class ExportFile final : public Export {
 
  private:
   using Digest = std::array<unsigned char, 32>;
+
+  struct CertainRow {
+    Digest identity;
+    Bytes key;
+    std::optional<Fork> fork;  // If its line has none, this run's counts.
+  };
 
   void ReadEarlierLines();
   // Gives whether the line is new.
@@ -51,8 +59,8 @@ class ExportFile final : public Export {
   std::filesystem::path path_;
   std::map<Digest, bool> lines_;  // Whether each is a certain row.
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
-  // The rows that earlier runs left certain, with their keys.
-  std::map<LogId, std::vector<std::pair<Digest, Bytes>>> earlier_rows_;
+  std::map<LogId, std::vector<CertainRow>> earlier_rows_;
+  std::map<LogId, Fork> forks_;
   size_t rows_ = 0;
   File file_;
   std::string unwritten_;       // Whole lines.
