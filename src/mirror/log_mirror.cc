@@ -101,11 +101,6 @@ Task<> LogMirror::AwaitShipped() {
   }
 }
 
-bool LogMirror::IsShippingTo(const std::string& peer) const {
-  const auto found = shippers_.find(peer);
-  return found != shippers_.end() && found->second->shipping();
-}
-
 Duration LogMirror::active_lag() const {
   Duration worst = sink_.lag();
   for (const auto& [name, shipper] : shippers_) {

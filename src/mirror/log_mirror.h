@@ -17,7 +17,6 @@ class LogMirror {
   std::map<std::string, PeerStatus> status() const;
   // Returns once every peer to which entries are flowing holds them all.
   Task<> AwaitShipped();
-  bool IsShippingTo(const std::string& peer) const;
   // The worst lag that this log's traffic shows, in either direction.
   Duration active_lag() const;
 

@@ -82,6 +82,29 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
   }
 }
 
+Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
+  PeerLink link(cluster);
+  const auto is_peer = [&peer](Result<Location>& found) {
+    return found.ok() && !IsStranger(peer, *found);
+  };
+  Gather<Location> answers;
+  answers.Add(0, link.Find(peer, {log}));
+  auto best = co_await answers.Next(Now() + kAskAnother);
+  if (best && is_peer(best->result)) co_return std::move(*best->result);
+  for (const Address& address : peer.addresses) {
+    Peer at_one = peer;
+    at_one.addresses = {address};
+    answers.Add(0, link.Find(std::move(at_one), {log}));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (is_peer(answer->result)) co_return std::move(*answer->result);
+    // Who answered instead tells more than who did not.
+    if (!best || answer->result.ok() || answer->result.Is(Fault::kRefused))
+      best = std::move(answer);
+  }
+  co_return std::move(*best->result);
+}
+
 Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
   const Instant next_try = Now() + kSinkIsLate;
   auto found = co_await Try(Find(std::move(peer), {log, past, kMoveWait / 1ms}));

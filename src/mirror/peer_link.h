@@ -86,6 +86,9 @@ class PeerLink {
   Scope scope_;
 };
 
+// PeerLink::Find, which asks only a few nodes, for a caller that will not try again.
+Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log);
+
 // This server's links, each made when it is first needed.
 class PeerLinks {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/owner/step_back.h"
 #include "log/owner/takeover.h"
 #include "log/owner/witnesses.h"
 #include "mirror/admission.h"
@@ -18,8 +19,7 @@ constexpr Duration kAskAgainInterval = 5s;
 using Answers = std::map<std::string, Recalled>;
 
 Task<Recalled> Ask(Cluster& cluster, Peer peer, Recall request) {
-  PeerLink link(cluster);
-  const Location found = co_await link.Find(std::move(peer), {request.route.log});
+  const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), request.route.log);
   if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   request.route.to = found.id;
   co_return co_await cluster.network().Call(found.owner, request);
@@ -48,8 +48,6 @@ Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, P
   }
   co_return answers;
 }
-
-Reign ReignOf(const Term& term) { return {term.founder, term.era, term.stamp}; }
 
 // Weighs the answers against a log that ends at `last`. What a cluster dropped on purpose, when it
 // went back or an operator accepted a loss, proves nothing.

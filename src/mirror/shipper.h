@@ -14,11 +14,6 @@ class Shipper {
 
   const Peer& peer() const { return peer_; }
   PeerStatus status() const;
-  // Whether the sink takes this log's entries, or will once it has room, as far as is known.
-  bool shipping() const {
-    return streaming() || awaits_room_ ||
-           (problem_.text.empty() && (seeding_ || status().watermark));
-  }
   bool streaming() const { return sender_.running(); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;

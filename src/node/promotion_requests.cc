@@ -11,23 +11,21 @@ namespace {
 
 constexpr int kStateTries = 3;
 
-// A sink's question to its source: is it a primary that can take writes, and ships the log to it?
-// A relay that ships it asks its own sources.
+// A sink's question to its source: is it a primary that can take writes? Whether it ships at the
+// moment does not matter. A relay asks its own sources.
 struct IsLeading {
   static constexpr std::string_view kMethod = "mirror.is_leading";
   using Reply = bool;
 
   LogId log{};
-  std::string peer;
   Reign followed;
   bool is_deposed = false;        // It takes no entries, so a primary only probes it.
   std::vector<ClusterId> askers;  // So that the question does not circle in a ring.
-  HARBOR_FIELDS(log, peer, followed, is_deposed, askers);
+  HARBOR_FIELDS(log, followed, is_deposed, askers);
 };
 
 Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
-  PeerLink link(cluster);
-  const Location found = co_await link.Find(std::move(peer), {question.log});
+  const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), question.log);
   if (found.owner.empty()) co_return false;
   co_return co_await cluster.network().Call(found.owner, question);
 }
@@ -35,10 +33,14 @@ Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
 Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<ClusterId> askers) {
   const Settings& own = cluster.settings();
   askers.push_back(own.id);
-  const IsLeading question{log, own.name, own.followed, own.role == Role::kDeposed, askers};
+  const IsLeading question{log, own.followed, own.role == Role::kDeposed, askers};
   Gather<bool> answers;
   for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));
+  }
+  // Its source may not have called since the log opened.
+  if (const Origin& origin = host.Get(log).open_log.state().origin; !origin.addresses.empty()) {
+    answers.Add(0, AskPeer(cluster, {origin.name, origin.addresses}, question));
   }
   // Its successor may never call it.
   for (const Peer& peer : own.peers) {
@@ -51,12 +53,10 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
 }
 
 Task<bool> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
-  LogHost::Hosted& open = host.Get(request.log);
-  const OpenLog& open_log = open.open_log;
+  const OpenLog& open_log = host.Get(request.log).open_log;
   const Reign reign = ReignOf(open_log);
   const bool serves_asker =
-      request.is_deposed ? reign == request.followed || reign.Supersedes(request.followed)
-                         : reign == request.followed && open.mirror.IsShippingTo(request.peer);
+      reign == request.followed || (request.is_deposed && reign.Supersedes(request.followed));
   const bool is_well = open_log.context.writable && open_log.context.problem.empty();
   if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
     co_return false;

@@ -6,7 +6,7 @@
 
 namespace harbor {
 
-// Whether a primary that can take writes is shipping this log here, if only through relays.
+// Whether this log's primary answers, if only through relays, and can take writes.
 struct HasLivePrimary {
   static constexpr std::string_view kMethod = "log.has_live_primary";
   using Reply = bool;

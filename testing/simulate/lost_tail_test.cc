@@ -73,6 +73,31 @@ TEST(LostTail, HoldersThatAreUpAreHeardEvenIfTheyAnswerLast) {
   ExpectToWait(scenario, site, "more blocks of a committed stripe are lost");
 }
 
+TEST(LostTail, APeerIsHeardThoughMostOfItsAddressesAreDead) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Plan plan = MakePlan();
+    plan.options.open_log.heartbeat_interval = 24h;
+    Scenario scenario(plan, seed);
+    Site& site = scenario.primary();
+    scenario.AwaitWatermark(scenario.Write(3));
+    scenario.RunFor(2s);
+    Backup backup(site);
+    site.etcd().down = true;
+    const Position last = scenario.Write(3);
+    scenario.AwaitWatermark(last);
+    backup.RestoreAllBut({});
+    site.etcd().down = false;
+    const Address live = site.view().settings.peers[0].addresses.back();
+    scenario.intercept = [live](const Scenario::Message& message) {
+      const bool is_dead = message.to.site == "dr" && !live.starts_with(message.to.name + ":");
+      // A probe would find the loss a moment after the log had opened.
+      return Scenario::Fate{.lost = message.method == Probe::kMethod ||
+                                    (message.method == Locate::kMethod && is_dead)};
+    };
+    ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
+  }
+}
+
 class PeersRemember : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Sites, PeersRemember, testing::Values("primary", "dr"));
 

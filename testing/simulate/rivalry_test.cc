@@ -46,6 +46,30 @@ TEST(Promote, IsRefusedBesideAHealthyPrimaryEvenIfThatIsIdle) {
   scenario.Finish();
 }
 
+TEST(Promote, IsRefusedBesideAHealthyPrimaryThatHasYetToCallAfterARestart) {
+  Scenario scenario(ThreeLogs());
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == Probe::kMethod};
+  };
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.Crash();
+  }
+  scenario.dr().BootStopped();
+  scenario.RunFor(10s);
+  EXPECT_TRUE(PromoteDr(scenario).Is(Fault::kRefused));
+  EXPECT_EQ(scenario.dr().view().settings.role, Role::kStandby);
+}
+
+TEST(Promote, IsRefusedBesideAHealthyPrimaryThatHasPausedShipping) {
+  Scenario scenario(ThreeLogs());
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.primary().ChangeSettings([](Settings& settings) { settings.peers[0].paused = true; });
+  scenario.RunFor(5s);
+  EXPECT_TRUE(PromoteDr(scenario).Is(Fault::kRefused));
+  EXPECT_TRUE(PromoteDr(scenario, {.force = true}).ok());
+}
+
 TEST(Promote, SpendsUnderTwoSecondsOnASilentPrimary) {
   Scenario scenario(ThreeLogs());
   AwaitMirrored(scenario, scenario.primary());

@@ -302,11 +302,9 @@ class PrimaryGuard {
           [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
     }
     Fail(Fault::kRefused,
-         "{0} is a healthy primary or relays one, and ships every log here. To swap the roles and "
-         "lose "
-         "nothing, run `harbor switchover --to {1}` on the primary. To depose it anyway, and leave "
-         "its "
-         "newest writes behind, add --force",
+         "{0} is a healthy primary or relays one, and answers for every log. To swap the roles "
+         "and lose nothing, run `harbor switchover --to {1}` on the primary. To depose it anyway, "
+         "and leave its newest writes behind, add --force",
          primary, change_.site().name());
   }
 

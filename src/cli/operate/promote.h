@@ -32,8 +32,8 @@ struct Promotion {
 
 // Makes a standby the primary, without the old one, and returns once every log has the role,
 // except those that no node can take over: they take it when they open.
-// Throws kRefused while a healthy primary ships every log. Safe to run again after a crash at any
-// step, and beside any other command.
+// Throws kRefused while a healthy primary answers for every log. Safe to run again after a crash at
+// any step, and beside any other command.
 Task<Promotion> Promote(Site& site, PromoteOptions options);
 
 // Throws kRefused unless every log is a whole copy, of one history, that can take writes.
