@@ -47,6 +47,27 @@ def test_an_export_has_amended_values_whole_and_no_expiry(start_pair):
         ("set", "long", "v" * 300), ("set_field", "held", "amount", "100"), ("set_hash", "held", 1)]
 
 
+def test_a_hash_whose_trimmed_deadline_has_passed_is_exported_as_deleted(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    old = pair.client("primary")
+    old.call("HSET", "mandate", "account", 1)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    pair.run("primary", "peer", "remove", "dr")
+    old.call("EXPIRE", "mandate", 6)
+    pair.run("primary", "checkpoint")
+    # This one is swept later, even if the checkpoint has outlasted the other.
+    old.pipeline([("HSET", "later", "f", 1), ("EXPIRE", "later", 6)])
+    swept = '{"op":"delete_hash","key":"later"}'
+    wait_until(lambda: swept in pair.run("primary", "log", "read", "--log", "0").stdout)
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    rows = [line["effects"][0] for line in lines_of(export) if line.get("certain")]
+    assert {"op": "delete_hash", "key": "mandate"} in rows
+
+
 def test_an_amended_value_is_not_certain_once_the_primary_has_written_its_key(start_pair):
     pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
     old, new = pair.client("primary"), pair.client("dr")

@@ -12,25 +12,6 @@ constexpr size_t kLogsExportedAtOnce = 16;
 constexpr size_t kKeysExportedAtOnce = 8;
 constexpr Duration kRetryPause = 1s;
 
-// False for a heartbeat, and for a primary's own removal of keys that had expired.
-bool IsClientsWrite(const Entry& entry) {
-  std::set<BytesView> deleted;
-  std::set<BytesView> expired;
-  for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
-    const EffectKind kind = effect->kind;
-    if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
-        (kind == EffectKind::kPutLife && HasExpired(effect->expires_ms, entry.time_ms))) {
-      expired.insert(effect->key);
-    } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
-               kind == EffectKind::kDeleteFields || kind == EffectKind::kDeleteString) {
-      deleted.insert(effect->key);
-    } else if (!IsBookkeeping(kind)) {
-      return true;
-    }
-  }
-  return !std::ranges::includes(expired, deleted);
-}
-
 // A patch, or a hash's new deadline, is of no use without the value, which may expire elsewhere.
 void NoteAmendedRows(const Entry& entry, std::set<Bytes>& row_keys) {
   for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {

@@ -11,11 +11,17 @@ constexpr CallOptions kPageCall = ListRows::kCall;
 constexpr size_t kMaxWrittenBytes = 256 * kMiB;
 constexpr size_t kBytesPerWrittenRow = 64;  // Beside its key.
 
+enum class Counted : uint8_t { kAllEntries, kExportedEntries };
+
 // The rows that a log's entries have changed since a fork, as far as it can be told.
 class WrittenRows {
  public:
-  WrittenRows(Site& site, LogId log, Position fork, Position first)
-      : site_(site), log_(log), next_(std::max(fork + 1, first)), complete_(first <= fork + 1) {}
+  WrittenRows(Site& site, LogId log, Position fork, Position first, Counted counted)
+      : site_(site),
+        log_(log),
+        counted_(counted),
+        next_(std::max(fork + 1, first)),
+        complete_(first <= fork + 1) {}
 
   Task<> ReadThrough(Position last) {
     while (next_ <= last && !gave_up_) {
@@ -25,6 +31,7 @@ class WrittenRows {
       if (gave_up_) co_return;
       if (read->entries.empty()) Fail(Fault::kRefused, "log {} went back meanwhile", Raw(log_));
       for (BytesView rest = read->entries; const auto entry = TakeEntry(rest); ++next_) {
+        if (counted_ == Counted::kExportedEntries && !IsClientsWrite(*entry)) continue;
         ForEachEffect(entry->encoded, [this](const Effect& effect) { Note(effect); });
       }
     }
@@ -57,6 +64,7 @@ class WrittenRows {
 
   Site& site_;
   LogId log_;
+  Counted counted_;
   Position next_;
   bool complete_;
   bool gave_up_ = false;
@@ -70,8 +78,10 @@ class WrittenRows {
 // One cluster's rows in order, with what it has written up to the moment of each.
 class RowCursor {
  public:
-  RowCursor(Site& site, ListRows request, Position fork, Position first)
-      : site_(site), request_(std::move(request)), written_(site, request_.log, fork, first) {}
+  RowCursor(Site& site, ListRows request, Position fork, Position first, Counted counted)
+      : site_(site),
+        request_(std::move(request)),
+        written_(site, request_.log, fork, first, counted) {}
 
   bool NeedsPage() const { return index_ == page_.rows.size() && !ended_; }
   Task<> NextPage() {
@@ -143,6 +153,24 @@ bool WasSent(const ForkedLog& log, BytesView key) {
 
 }  // namespace
 
+bool IsClientsWrite(const Entry& entry) {
+  std::set<BytesView> deleted;
+  std::set<BytesView> expired;
+  for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
+    const EffectKind kind = effect->kind;
+    if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
+        (kind == EffectKind::kPutLife && HasExpired(effect->expires_ms, entry.time_ms))) {
+      expired.insert(effect->key);
+    } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
+               kind == EffectKind::kDeleteFields || kind == EffectKind::kDeleteString) {
+      deleted.insert(effect->key);
+    } else if (!IsBookkeeping(kind)) {
+      return true;
+    }
+  }
+  return !std::ranges::includes(expired, deleted);
+}
+
 Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool certain,
                        Export& out) {
   ListRows request{log, {}, ListRows::Detail::kValues, row_key, row_key + '\0'};
@@ -198,8 +226,8 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
   if (log.EntriesTellAll()) co_return 0;
   const Filter& filter = log.ours.origin.filter;
   RowCursor ours(change.site(), {log.id, filter, ListRows::Detail::kValues}, log.fork,
-                 log.ours.first);
-  RowCursor theirs(primary, {log.id, filter}, log.fork, log.theirs.first);
+                 log.ours.first, Counted::kExportedEntries);
+  RowCursor theirs(primary, {log.id, filter}, log.fork, log.theirs.first, Counted::kAllEntries);
   uint64_t exported = 0;
   const auto offer = [&](BytesView row_key, const Effect& effect) {
     if (ours.written().Has(row_key)) return;

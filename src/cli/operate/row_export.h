@@ -8,6 +8,9 @@
 
 namespace harbor {
 
+// False for a heartbeat, and for a primary's own removal of keys that had expired.
+bool IsClientsWrite(const Entry& entry);
+
 // Exports a string's row, or a hash's with its fields, if it exists in a log that stays at `end`.
 // It tries only once.
 Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool certain,

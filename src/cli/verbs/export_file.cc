@@ -100,6 +100,9 @@ void ExportFile::ReadEarlierLines() {
     try {
       const auto parsed = nlohmann::ordered_json::parse(line);
       Remember(parsed);
+      for (const auto& effect : parsed.at("effects")) {
+        if (!parsed.contains("row")) earlier_effects_.insert(IdentityOf(parsed, effect));
+      }
       if (parsed.value("certain", false)) {
         earlier_rows_[parsed.at("log").get<LogId>()].push_back(
             {IdentityOf(parsed), KeyOf(parsed.at("effects").at(0)), ForkOf(parsed)});
@@ -125,11 +128,31 @@ ExportFile::Digest ExportFile::IdentityOf(const nlohmann::ordered_json& line) {
   return digest;
 }
 
+ExportFile::Digest ExportFile::IdentityOf(const nlohmann::ordered_json& line,
+                                          const nlohmann::ordered_json& effect) {
+  return IdentityOf({{"log", line.at("log")},
+                     {"position", line.at("position")},
+                     {"time_ms", line.at("time_ms")},
+                     {"effects", effect}});
+}
+
+ExportFile::Place ExportFile::PlaceOf(const nlohmann::ordered_json& line) {
+  return {line.at("time_ms").get<WallMs>(), line.at("position").get<Position>()};
+}
+
 bool ExportFile::Remember(const nlohmann::ordered_json& line) {
   const bool certain = line.value("certain", false);
   const auto [known, is_new] = lines_.emplace(IdentityOf(line), certain);
   if (known->second && !certain) doubted_.insert(known->first);
   if (is_new && line.contains("row")) ++rows_;
+  if (is_new && !line.contains("row") && !line.contains("rest")) ++entries_;
+  const auto log = line.at("log").get<LogId>();
+  const Place place = PlaceOf(line);
+  latest_[log] = std::max(latest_[log], place);
+  if (certain) {
+    Place& earliest = earliest_certain_.emplace(log, place).first->second;
+    earliest = std::min(earliest, place);
+  }
   return is_new;
 }
 
@@ -151,7 +174,17 @@ void ExportFile::Flush() {
 }
 
 void ExportFile::Add(LogId log, Position position, const Entry& entry) {
-  Write(LineOf(log, position, entry));
+  nlohmann::ordered_json line = LineOf(log, position, entry);
+  // A cluster with another filter may have exported a part of it.
+  auto& effects = line.at("effects").get_ref<nlohmann::ordered_json::array_t&>();
+  const auto is_there = [&](const auto& effect) {
+    return earlier_effects_.contains(IdentityOf(line, effect));
+  };
+  if (!earlier_effects_.empty() && std::erase_if(effects, is_there) > 0) {
+    if (effects.empty()) return;
+    line["rest"] = true;
+  }
+  Write(line);
 }
 
 void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certain) {
@@ -185,6 +218,35 @@ void ExportFile::NoteMissingRows(LogId log, std::string_view why) {
              path_.string(), Raw(log), why);
 }
 
+// Clusters that got more or less of a log may export to one file.
+void ExportFile::DoubtOutdatedRows() {
+  const auto is_latest = [this](const auto& log) { return log.second == latest_.at(log.first); };
+  if (std::ranges::all_of(earliest_certain_, is_latest)) return;
+  const auto for_each_line = [this](const auto& visit) {
+    std::ifstream in(path_);
+    for (std::string text; std::getline(in, text);) {
+      visit(nlohmann::ordered_json::parse(text));
+    }
+    if (in.bad() || !in.eof()) FailToWrite(Fault::kIo, path_);
+  };
+  std::map<Bytes, Place> last_told;
+  for_each_line([&](const auto& line) {
+    for (const auto& effect : line.at("effects")) {
+      Place& last = last_told[KeyOf(effect)];
+      last = std::max(last, PlaceOf(line));
+    }
+  });
+  for_each_line([&](auto row) {
+    if (!row.value("certain", false)) return;
+    const Digest identity = IdentityOf(row);
+    // It stands if the file has the same row as of then.
+    const auto [time_ms, position] = last_told.at(KeyOf(row.at("effects").at(0)));
+    row["time_ms"] = time_ms;
+    row["position"] = position;
+    if (!lines_.contains(IdentityOf(row))) doubted_.insert(identity);
+  });
+}
+
 // In a copy, since the file may hold all that is left of some writes.
 void ExportFile::RewriteDoubtedRows() {
   const std::filesystem::path target = std::filesystem::canonical(path_);
@@ -212,6 +274,7 @@ void ExportFile::RewriteDoubtedRows() {
 
 void ExportFile::Sync() {
   Flush();
+  DoubtOutdatedRows();
   if (!doubted_.empty()) RewriteDoubtedRows();
   if (::fsync(::fileno(file_.get())) != 0) FailToWrite(Fault::kIo, path_);
   const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);

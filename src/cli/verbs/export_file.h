@@ -12,7 +12,7 @@ namespace harbor {
 
 // Dropped entries and rows as JSON Lines. An existing file loses none, and gets none twice,
 // so that a second run keeps what the first has exported and already dropped. A row in it stops
-// being certain if the second run doubts it.
+// being certain if the second run doubts it, or another cluster's lines tell of a later value.
 class ExportFile final : public Export {
  public:
   // Throws kInvalid if the file cannot be written or holds anything else, and kRefused if another
@@ -28,11 +28,12 @@ class ExportFile final : public Export {
   void NoteMissingRows(LogId log, std::string_view why) override;
   void Sync() override;
   // How many entries and rows the file holds.
-  size_t size() const { return lines_.size() - rows_; }
+  size_t size() const { return entries_; }
   size_t rows() const { return rows_; }
 
  private:
   using Digest = std::array<unsigned char, 32>;
+  using Place = std::pair<WallMs, Position>;
 
   struct CertainRow {
     Digest identity;
@@ -45,6 +46,7 @@ class ExportFile final : public Export {
   bool Remember(const nlohmann::ordered_json& line);
   void Write(const nlohmann::ordered_json& line);
   void Flush();
+  void DoubtOutdatedRows();
   void RewriteDoubtedRows();
 
   struct Close {
@@ -54,6 +56,10 @@ class ExportFile final : public Export {
   using File = std::unique_ptr<std::FILE, Close>;
 
   static Digest IdentityOf(const nlohmann::ordered_json& line);
+  // That of a line with only this one of its effects.
+  static Digest IdentityOf(const nlohmann::ordered_json& line,
+                           const nlohmann::ordered_json& effect);
+  static Place PlaceOf(const nlohmann::ordered_json& line);
   File Lock(int descriptor) const;
 
   std::filesystem::path path_;
@@ -61,6 +67,10 @@ class ExportFile final : public Export {
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
   std::map<LogId, std::vector<CertainRow>> earlier_rows_;
   std::map<LogId, Fork> forks_;
+  std::set<Digest> earlier_effects_;  // Of earlier runs' entries, each with its entry's place.
+  std::map<LogId, Place> latest_;     // Of each log's lines.
+  std::map<LogId, Place> earliest_certain_;
+  size_t entries_ = 0;
   size_t rows_ = 0;
   File file_;
   std::string unwritten_;       // Whole lines.

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "core/system/posix_disk.h"
 #include "testing/fakes/test_support.h"
@@ -75,6 +76,47 @@ TEST_F(Exporting, AgainDoubtsARowThatWasCertain) {
   export_row(wanted, "written", false);
   export_row(wanted, "later", true);
   EXPECT_EQ(ReadWholeFile(path_), Bytes(kFirst) + ReadWholeFile(folder_ / "wanted.jsonl"));
+}
+
+TEST_F(Exporting, FromTwoClustersGivesEachEffectOnceAndNoOutdatedRowAsCertain) {
+  const auto set = [](BytesView key, BytesView value) {
+    return Effect{.kind = EffectKind::kPutString, .key = key, .value = value};
+  };
+  // The narrow copy lacks one key of the first entry, and all of the second.
+  const auto export_copy = [&](bool narrow) {
+    ExportFile file(path_);
+    Bytes first;
+    Bytes second;
+    AppendEffect(first, set("changed", "old"));
+    if (!narrow) AppendEffect(first, set("unshipped", "old"));
+    AppendEffect(second, set("changed", "new"));
+    file.Add(LogId{3}, 1, {9, first});
+    if (!narrow) file.Add(LogId{3}, 2, {9, second});
+    const Applied end{narrow ? 1u : 2u, 9};
+    file.AddRow(LogId{3}, end, set("changed", narrow ? "old" : "new"), true);
+    file.AddRow(LogId{3}, end, set("left", "old"), true);
+    file.Sync();
+    return file.size();
+  };
+  for (const bool narrow_first : {false, true}) {
+    std::filesystem::remove(path_);
+    export_copy(narrow_first);
+    EXPECT_EQ(export_copy(!narrow_first), 2);
+    EXPECT_EQ(export_copy(false), 2);
+    std::multiset<std::string> writes;
+    std::set<std::string> certain;
+    std::istringstream lines(ReadWholeFile(path_));
+    for (std::string text; std::getline(lines, text);) {
+      const auto line = nlohmann::json::parse(text);
+      for (const auto& effect : line["effects"]) {
+        const std::string said = effect.value("key", "") + "=" + effect.value("value", "");
+        if (!line.contains("row")) writes.insert(said);
+        if (line.value("certain", false)) certain.insert(said);
+      }
+    }
+    EXPECT_EQ(writes, (std::multiset<std::string>{"changed=new", "changed=old", "unshipped=old"}));
+    EXPECT_EQ(certain, (std::set<std::string>{"changed=new", "left=old"}));
+  }
 }
 
 TEST_F(Exporting, KeepsAWholeLastLineThatLacksItsNewline) {
