@@ -24,6 +24,13 @@ def test_every_verb_has_help_with_an_example():
         assert "harbor " + " ".join(verb) in example, verb
 
 
+def test_the_manuals_peer_add_with_addresses_parses(tmp_path):
+    [line] = re.findall(r"`harbor (peer add [^`]*--address[^`]*)`",
+                        (ROOT / "docs/deploy.md").read_text())
+    # It gets as far as its missing file.
+    assert "primary.toml" in harbor(*line.split(), expect=2, cwd=tmp_path).stderr.splitlines()[0]
+
+
 @pytest.mark.parametrize("args, cause", [
     ([], "Usage"),
     (["frobnicate"], "frobnicate"),
