@@ -7,7 +7,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 
 | Caveat of 0.2.0 | Now |
 | --- | --- |
-| Disks keep what they sync, and no process is hostile | **Inherent** for disks: if all lie, nothing is left. Hostile processes are outside the [design](who-answered.md#calls). **Open:** any trusted peer may ship to a standby. |
+| Disks keep what they sync, and no process is hostile | **Inherent** for disks: if all lie, nothing is left. Hostile processes are outside the [design](who-answered.md#calls). **Open:** [any trusted peer](#any-trusted-peer-may-ship) may ship to a standby. |
 | Operators must not evict a node that may return, restore etcd, or misuse `--new` | **Fixed** for [eviction](bugs/evicting-paused-nodes-loses-data-for-good.md), which needs consent, and a [restored etcd](bugs/restored-etcd-rolls-logs-back.md), which stops logs once a node with the true directory answers. **Open:** until then the old state is served, and [`--new`](bugs/returning-etcd-member-wedges-rebuilt-etcd.md) is taken at its word. |
 | A filtered peer covers only its keys | **Inherent:** it is sent no others. `status` [now says so](bugs/status-says-a-filtered-copy-would-lose-nothing.md). |
 | Two standbys of one name are not told apart | **[Fixed](bugs/twin-standby-takes-confirmed-writes.md).** A copy of a standby's disks and etcd is **inherent**: it holds all that the original could show. |
@@ -21,7 +21,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | A rebuilt or old primary answers while cut off, and an old one until it rejoins | **Fixed** once [either](bugs/rebuilt-primary-in-touch-answers-nil.md) [is in touch](bugs/deposed-primary-serves-old-data.md). **Inherent** while cut off: to ask first, writes would wait on DR. |
 | A primary that is full of unshipped log refuses writes | **Inherent:** the only other way is to skip entries. |
 | A takeover waits 1 s for DR, a new primary 3 s, and `switchover` 5 s | **Inherent** in asking: they are the bounds on finding a [lost end](lost-tails.md) or an [earlier primary](one-history.md), and on draining. A pause that [outlasted its bound](bugs/switchover-leaves-writes-paused.md) is fixed. |
-| A disaster loses what is above the watermark; nothing ships during an upgrade; a promoted site is alone | **Inherent** while writes do not wait on DR, and with one site left. **Open:** shipping between two releases. |
+| A disaster loses what is above the watermark; nothing ships during an upgrade; a promoted site is alone | **Inherent** while writes do not wait on DR, and with one site left. **Open:** [shipping between two releases](#nothing-ships-during-an-upgrade). |
 | Order holds only within a log | **Inherent** in logs that ship independently. `promote --consistent` is **[fixed](bugs/consistent-promotion-mixes-two-sites-clocks.md)** across boots and reigns. **Open:** a full standby [trims](bugs/full-standby-cannot-free-itself.md) what it needs. |
 | Promotion needs an operator, 14 nodes, etcd, a whole seed, the files and enough cores | **Inherent:** DR cannot tell a dead primary from a cut link, and a stripe needs k+m nodes. The rest is what any site needs to run. |
 | After a power cut, only an `rs(10,4)` standby does without m nodes | **Fixed** for [any `rs(10,4)` site](bugs/promoted-site-waits-after-a-power-cut.md), and [after a clean stop](bugs/clean-stop-needs-every-node.md). **[Fixed](bugs/3x-log-waits-after-a-power-cut.md)** for `3x` on six nodes or more, and **open** on fewer. A standby that [refused some confirmed keys](bugs/power-cut-leaves-confirmed-keys-unreadable.md) is **fixed**. |
@@ -33,6 +33,47 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | A torn last stripe stalls its log, or `recover` | **[Fixed](bugs/promoted-site-waits-after-a-power-cut.md)** on `rs(10,4)` with up to m away. For `3x`, see above. |
 | Only tables have fixed-length stripes at 1.4x | **Open,** by choice: a small commit cannot fill a stripe, and the [shorter code](torn-stripes.md) keeps a takeover prompt. All but the cache bear m losses. |
 | 1,000 nodes, and terabytes in a log, are not shown | **Open:** [only 0.1.0](results-0.2.0.md#600-and-1000-nodes) has run on 1,000. |
+
+## Four that remain
+
+A third model looked into these. Only the upgrade and the slow boot were run; the rest is reasoned from the code.
+
+### Nothing ships during an upgrade
+
+We tried a 0.3.0 that accepts wire version 2, as the standby of a 0.2.0 primary. Entries shipped, and `HARBOR.WAIT` answered 1.
+But `promote` without `--force` then deposed the healthy primary. `mirror.is_leading` differs between the releases, and that one message could be translated.
+
+We did not go on, for two reasons. The same version also keeps two releases from sharing one site's stripes.
+And a standby of 0.3.0 relies on rules that only its source can keep: a source of 0.2.0 [ships entries that may not stay](bugs/3x-primary-shows-a-write-on-too-few-disks.md),
+and its terms [name no boot](bugs/consistent-promotion-takes-two-boots-for-one.md). The simulator runs one release, so it could not check such a pair.
+A pause claims nothing and skips nothing, and the primary keeps the backlog.
+
+### Any trusted peer may ship
+
+A peer that is only mistaken gets nowhere. A sink takes entries only of the history and reign that its cluster follows, which continue its own terms, and with its own filter (`src/mirror/admission.cc`).
+Those are the same entries, whoever sends them. Rings and diamonds rely on that, as does a seed that another source finishes.
+
+A hostile peer can claim a later reign. A list of allowed sources would not stop it, since names are [stated, not signed](who-answered.md#calls), and a relay that is allowed could forge what it passes on.
+That takes entries and promotions signed by their primary, which is a new format, and was not tried.
+
+### What `recover` assumes
+
+| Assumption | Why |
+| --- | --- |
+| At most m nodes are wiped or down | **Inherent:** more may hold all that is left of a log's latest directory. |
+| The nodes that it names are started or evicted | [No rule was found](bugs/recover-waits-with-one-node-emptied-and-one-dead.md) that does without them and never serves an old state. |
+| No nodes are added meanwhile | A new node's disk is as empty as a wiped one's, and etcd, which knew the difference, is gone. So it counts among the m. |
+| It is run after etcd is restored | **Inherent** where [nothing in reach](bugs/a-past-with-no-trace-in-reach-is-served.md) remembers the lost time. |
+
+### What `promote --consistent` assumes
+
+| Assumption | Why |
+| --- | --- |
+| The primary's nodes agree on the time | **Inherent:** a client carries no token from one log to the next, so only time orders its writes. Any other order would have the logs wait for each other. |
+| The older tables and entries can be read | **Inherent:** the earlier state is built from them. |
+| Full disks have not held up a live source | [One of the two must give way](bugs/full-standby-cannot-free-itself.md). |
+| No log was trimmed past a slow boot that another lacks | **[Fixed](bugs/standby-trims-past-a-slow-boot.md).** |
+| Every log has passed a third boot to the same wrong date | **Open:** [neither bases nor times](bugs/consistent-promotion-takes-two-boots-for-one.md) tell those boots apart, so it refuses. A plain promotion works. |
 
 ## Pages that disagreed
 

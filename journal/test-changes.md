@@ -544,3 +544,5 @@ Models that had not written these changes read them.
 | `OnlyALargeHashTakesARangeDelete` expects one more row; `MemoryEngine` flushes plainly when a merge does not fit | As strict |
 | The expected failures of scans of large fields and of reseeds became ordinary tests | As strict or stricter |
 | Golden messages and directories gained fields; `TwoTimes` takes parameters | As strict |
+
+`test_losing_a_whole_failure_domain_loses_nothing` now waits until `status` knows the count of unreadable stripes, and demands that the first such count is 0. No other model has checked that.
