@@ -6,9 +6,9 @@
 
 **Cause** [The fix for `HARBOR.POSITION`](a-deposed-primary-serves-its-old-log.md) left this command out.
 
-**Fix** It makes the same check, before and after its wait.
+**Fix** It makes the same check, before and after its wait. `status` shows such a log's watermark only once the peer has answered again.
 
-**Test** `test_a_deposed_primary_shows_neither_its_log_nor_its_position`, whose new cases failed before.
+**Test** `test_a_deposed_primary_shows_neither_its_log_nor_its_position`, whose new cases failed before, as did `Confirmation.AnOutrankedLogShowsNoWatermarkFromBefore`.
 
 **Wrong guesses** None.
 

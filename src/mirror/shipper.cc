@@ -87,6 +87,7 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   route_ = {open_log_.id(), cluster_.settings().id, sink_->id, IsDoor(*sink_)};
   const Position held = open_log_.entries.last();
+  const bool was_outranked = open_log_.IsOutranked();
   const SinkState sink = co_await FirstAnswer(held);
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
@@ -105,6 +106,7 @@ Task<> Shipper::Converse(Locate locate) {
   open_log_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
   open_log_.SetWatermark(peer_.name,
                          claims && shared >= shown_from_ ? std::optional(shared) : std::nullopt);
+  asked_while_outranked_ = was_outranked;
   problem_ = {peer_.paused ? "shipping is paused" : ""};
   if (peer_.paused) co_return;
   if (!sink.takes_entries) {
@@ -283,7 +285,9 @@ Duration Shipper::active_lag() const {
 }
 
 PeerStatus Shipper::status() const {
-  return {.watermark = WatermarkOf(open_log_.watermarks, peer_.name),
+  // The promotion may have dropped what the peer confirmed before it.
+  const bool has_ended = open_log_.IsOutranked() && !asked_while_outranked_;
+  return {.watermark = has_ended ? std::nullopt : WatermarkOf(open_log_.watermarks, peer_.name),
           .lag_ms = sender_.LagMs(seeding_),
           .seeding = seeding_,
           .bytes_sent = seed_bytes_ + sender_.bytes_sent(),

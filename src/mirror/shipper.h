@@ -62,7 +62,8 @@ class Shipper {
   Obstacle ended_by_ = Obstacle::kOther;
 
   bool seeding_ = false;
-  bool awaits_room_ = false;  // The last conversation ended because the peer is full.
+  bool asked_while_outranked_ = false;  // For the watermark.
+  bool awaits_room_ = false;            // The last conversation ended because the peer is full.
   Problem problem_;
   Instant logged_at_ = Instant::min();
   Obstacle logged_obstacle_ = Obstacle::kOther;

@@ -101,6 +101,17 @@ TEST_F(Confirmation, APromotedLogCountsNoPeerFromBefore) {
   EXPECT_EQ(scenario_.Owner(dr_).Find(kLog)->Watermark("primary"), std::nullopt);
 }
 
+TEST_F(Confirmation, AnOutrankedLogShowsNoWatermarkFromBefore) {
+  scenario_.AwaitWatermark(scenario_.Write());
+  scenario_.intercept = [](const Message& message) {
+    return Fate{.lost = message.from.site == "primary" && message.to.site == "dr" &&
+                        message.method.starts_with("mirror.") && message.reply == nullptr};
+  };
+  user_.Complete("promote", [&] { return user_.Promote(dr_, false); });
+  scenario_.Await("the news", [&] { return scenario_.Status(primary_).role == Role::kDeposed; });
+  EXPECT_EQ(scenario_.Status(primary_).peers["dr"].watermark, std::nullopt);
+}
+
 TEST_F(Confirmation, APeerThatTurnsOutToBeAForkCountsNoLonger) {
   scenario_.intercept = [](const Message& message) {
     if (message.method == Probe::kMethod && message.from.site == "dr" && message.reply != nullptr) {

@@ -233,6 +233,33 @@ TEST(KilledPromotion, ThatHasDroppedNothingYieldsToAForcedPlainOne) {
   at.crowd.Finish();
 }
 
+TEST(KilledPromotion, WhoseRecordWasLostWithEtcdYieldsToAForcedPlainOne) {
+  Sites at;
+  AbandonConsistentPromotion(at);
+  at.Cut();
+  // `recover` finds the cut's time in the logs' settings, and nothing of this record.
+  at.dr.etcd().Apply({.put = {{"harbor/view/change", ""}}});
+  const Result<> unforced = at.crowd.Run(at.crowd.Promote(at.dr, !kForce));
+  ASSERT_TRUE(unforced.Is(Fault::kRefused));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "Keep the export", unforced.error().what());
+  at.Must(at.crowd.Promote(at.dr, kForce));
+  EXPECT_EQ(RoleOf(at.dr), Role::kPrimary);
+  at.crowd.Finish();
+}
+
+TEST(Switchover, IsRefusedIfTheHeirCannotShipBack) {
+  Sites at;
+  at.scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.from.site == "dr" && message.to.site == "primary" &&
+                                  message.method.starts_with("mirror.") && !message.reply};
+  };
+  EXPECT_TRUE(at.crowd.Run(at.crowd.Switchover(at.primary, at.dr)).Is(Fault::kUnreachable));
+  EXPECT_EQ(RoleOf(at.primary), Role::kPrimary);
+  at.scenario.intercept = nullptr;
+  at.Must(at.crowd.Switchover(at.primary, at.dr));
+  at.crowd.Finish();
+}
+
 TEST(KilledPromotion, ThatHasBegunToDropEntriesRefusesAForcedPlainOne) {
   Sites at;
   at.Cut();

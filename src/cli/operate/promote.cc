@@ -177,17 +177,23 @@ std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
 }
 
 // Its export may be impossible, so it can be given up until it drops entries, and again if a loss
-// leaves no way to finish it. Earlier releases noted neither their moment nor that they had begun.
+// leaves no way to finish it. Without its note, which `recover` loses and earlier releases did not
+// make, neither can be told.
 void RequireCutGivenUp(const RoleChange& change, std::span<const LogDescription> logs, bool force) {
   const Unfinished& unfinished = change.unfinished();
-  const bool is_noted = unfinished.moment.steady_ms == ChosenCut(change.settings());
-  for (size_t log = 0; is_noted && log < logs.size(); ++log) {
+  if (unfinished.moment.steady_ms != ChosenCut(change.settings())) {
+    if (force) return;
+    Fail(Fault::kRefused,
+         "a consistent promotion was interrupted; run it again with --consistent, or add --force "
+         "to go on from what is left. Keep the export: the logs may lack any write in it");
+  }
+  for (size_t log = 0; log < logs.size(); ++log) {
     const std::string obstacle = WhyOutOfReach(logs[log], log, unfinished.moment.kept.at(log));
     if (obstacle.empty()) continue;
     if (force) return;
     FailAsOutOfReach(change.settings(), obstacle);
   }
-  const bool is_intact = is_noted && !unfinished.going_back;
+  const bool is_intact = !unfinished.going_back;
   if (is_intact && force) return;
   Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent{}",
        is_intact ? ". To keep every entry instead, discard its export and add --force" : "");

@@ -156,7 +156,10 @@ Task<> BecomeStandby(RoleChange& from, const Settings& leader) {
 
 Task<Duration> Swap(RoleChange& from, Site& to_site) {
   CheckMayHandOver(from, to_site);
-  if (!IsPaused(from)) co_await AwaitSmallLag(from.site(), to_site);
+  if (!IsPaused(from)) {
+    co_await AwaitSmallLag(from.site(), to_site);
+    co_await CheckReaches(to_site, from.site());
+  }
   co_await from.Check();
   co_await to_site.Refresh();
   RoleChange to(to_site);

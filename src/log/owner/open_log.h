@@ -31,6 +31,8 @@ class OpenLog : public LogStore {
   void ForgetWatermarks();
   // Serves clients no more, even before the cluster has recorded this later reign.
   void YieldTo(const Reign& later);
+  // Whether it gets no entries, and knows of a later reign than that of its own.
+  bool IsOutranked() const;
   // The last committed position, linearizably.
   Task<Position> ConfirmLast();
   // Flushes, trims all that no peer needs, and waits until the space is free.
@@ -61,8 +63,6 @@ class OpenLog : public LogStore {
   class Served;
 
   Task<> BindSettings();
-  // Whether it gets no entries, and knows of a later reign than that of its own.
-  bool IsOutranked() const;
 
   Watermarks withdrawn_;
   uint64_t watermarks_era_ = 0;
