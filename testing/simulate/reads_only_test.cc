@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
+#include "log/owner/collection.h"
 #include "mirror/messages.h"
 #include "testing/simulate/operator.h"
 #include "testing/simulate/scenario.h"
@@ -174,6 +175,45 @@ TEST_P(TornStripeTooLargeForEtcd, IsNotNeededLater) {
   site_.BootStopped();
   EXPECT_GE(scenario_.ReadAll(site_), last_);
   scenario_.Finish();
+}
+
+TEST(ReadsOnly, ALargeTornStripeOfLandedEntriesIsNotNeededLater) {
+  Scenario scenario(WithValuesOf(30 * kKiB, NarrowStandby({1, 2}, /*landing=*/true)));
+  Site& dr = scenario.dr();
+  for (int i = 0; i < 20; ++i) {
+    scenario.AwaitWatermark(scenario.Write());
+  }
+  scenario.RunFor(3s);
+  Node& owner = scenario.Owner(dr);
+  Node& away = &owner == &dr.nodes().front() ? dr.nodes().back() : dr.nodes().front();
+  // The owner collects all of these at once.
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = message.method == Collect::kMethod};
+  };
+  const Position last = scenario.Status(dr).last + 50;
+  for (int i = 0; i < 50; ++i) {
+    scenario.AwaitWatermark(scenario.Write());
+  }
+  size_t torn_bytes = 0;
+  scenario.intercept = [&](const Message& message) {
+    const bool tears = message.to.name == away.name() && AppendsEntries(message);
+    if (tears) torn_bytes = std::max(torn_bytes, message.request.size());
+    return Fate{.lost = tears};
+  };
+  scenario.Await("a torn stripe", [&] { return torn_bytes > 0; });
+  ASSERT_GT(torn_bytes, 1400 * kKiB);
+  scenario.RunFor(500ms);  // For the mark.
+  away.machine.Crash();
+  dr.Boot(owner);
+  scenario.intercept = nullptr;
+  EXPECT_GE(scenario.ReadAll(dr), last);
+  for (Node& node : dr.nodes()) {
+    node.machine.LosePower();
+    if (&node != &away) node.machine.drive().Wipe();
+  }
+  dr.BootStopped();
+  EXPECT_GE(scenario.ReadAll(dr), last);
+  scenario.Finish();
 }
 
 TEST(ReadsOnly, APrimaryShipsAllButTheStripeThatItWithholds) {

@@ -32,7 +32,7 @@ struct Pointer {
     // The last stripe may be on only k holders, so a small one is kept here too.
     uint64_t last_offset = 0;
     std::optional<Bytes> last_payload;
-    bool may_lose_last = false;  // That stripe was withheld, and is too large to keep here.
+    bool may_lose_last = false;  // That stripe may be torn, and is too large to keep here.
     HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last);
   };
   // Where a takeover below full width, or an owner that stopped, found the extents to end. Later

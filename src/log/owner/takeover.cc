@@ -101,8 +101,9 @@ Task<> RecordEnd(LogContext& context, const Inheritance& found) {
   const bool must_keep = found.last_is_unsure && IsLandingStream(context.claim.log());
   if (!must_keep && PackMeta(pointer).size() > kMaxPointerBytes) {
     for (Pointer::End* end : {&pointer.ends->open, &pointer.ends->spare}) {
-      // Nothing is shown of an unsure stripe, so the next takeover may judge it afresh.
-      end->may_lose_last = end->last_payload && found.last_is_unsure;
+      // Only a stripe that may be torn is this large. Its entries are withheld, or else marked, and
+      // then it is committed or they have landed. So the next takeover may judge it afresh.
+      end->may_lose_last = end->last_payload.has_value();
       end->last_payload.reset();
     }
   }
