@@ -2,7 +2,7 @@
 
 **Found by** a model testing the store, and those that fixed [its](deletes-use-up-the-room-for-merges.md) [finds](expiring-hashes-use-up-the-room-for-merges.md).
 
-**Showed** With no room for a merge, the space of deleted keys does not return. `EXPIRE` on every 20 kB string of full disks took them there, in two runs of two.
+**Showed** With no room for a merge, the space of deleted keys does not return. `EXPIRE` on every 20 kB string of full disks left them so for the 25 to 60 s that each of seven runs waited. In two, a read timed out too.
 
 **Cause** A merge writes before it frees, and stops at three sixteenths of the reserve. A change of a long string's expiry is a few bytes in the log, which is what the ration of deletes counts,
 but its flush writes the whole string again. Other programs' files can take the room too.

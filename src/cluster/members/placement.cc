@@ -147,12 +147,12 @@ const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
   return patterns[number];
 }
 
-bool CanPlaceBelow(const Cluster& cluster, Fullness limit) {
-  const Code code = cluster.settings().code;
+bool CanPlaceBelow(const View& view, Fullness limit) {
+  const Code code = view.settings.code;
   std::map<std::string_view, size_t> in_domain;
   size_t usable = 0;
   bool any_lacks_space = false;
-  for (const auto& [id, member] : cluster.view().members) {
+  for (const auto& [id, member] : view.members) {
     if (!member.TakesWork()) continue;
     const bool lacks_space = member.fullness >= limit;
     any_lacks_space |= lacks_space;
@@ -227,12 +227,14 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
   return false;
 }
 
-bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
+bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster.view(), Fullness::kFull); }
 
-bool HasReserveToSpare(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kShort); }
-
-bool HasRoomForDeletes(const Cluster& cluster) {
-  return CanPlaceBelow(cluster, Fullness::kExhausted);
+bool HasReserveToSpare(const Cluster& cluster) {
+  return CanPlaceBelow(cluster.view(), Fullness::kShort);
 }
+
+bool HasRoomForDeletes(const Cluster& cluster) { return HasRoomForDeletes(cluster.view()); }
+
+bool HasRoomForDeletes(const View& view) { return CanPlaceBelow(view, Fullness::kExhausted); }
 
 }  // namespace harbor

@@ -44,5 +44,6 @@ bool HasRoom(const Cluster& cluster);
 bool HasReserveToSpare(const Cluster& cluster);
 // And for those whose reserve is exhausted.
 bool HasRoomForDeletes(const Cluster& cluster);
+bool HasRoomForDeletes(const View& view);
 
 }  // namespace harbor

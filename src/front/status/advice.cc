@@ -135,9 +135,10 @@ void AdviseOnStalls(const Report& report, AdviceList& advice) {
   for (const LogReport& log : report.logs) {
     if (log.stalled_ms.value_or(0) == 0) continue;
     // Behind a commit that does not end, all earlier entries would be applied by now.
-    const bool lacks_room = disks_are_full && !log.problem && log.applied < log.last;
+    const bool awaits_flush = disks_are_full && log.applied < log.last;
+    const bool lacks_room = !log.problem && (report.storage.exhausted || awaits_flush);
     all_lack_room &= lacks_room;
-    const std::string reason = lacks_room ? "the disks are too full for the tables"
+    const std::string reason = lacks_room ? "the disks are too full"
                                           : fmt::format("a commit on {} does not end", *log.owner);
     stalled.Add(log, log.problem.value_or(reason));
     longest_ms = std::max(longest_ms, *log.stalled_ms);

@@ -6,6 +6,7 @@
 
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/placement.h"
 #include "front/status/advice.h"
 
 namespace harbor {
@@ -382,6 +383,7 @@ Report BuildReport(const Survey& survey) {
   report.current = IsCurrent(report) && !report.etcd_is_old;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   report.storage = ReportStorage(report.nodes, claims);
+  report.storage.exhausted = !HasRoomForDeletes(survey.view);
   report.advice = Advise(report);
   return report;
 }

@@ -121,6 +121,7 @@ struct RepairReport {
 struct StorageReport {
   std::optional<uint64_t> data_bytes;
   std::optional<uint64_t> log_bytes;
+  bool exhausted = false;  // Logs take no entries, not even heartbeats.
   // Of the nodes that answer.
   std::optional<uint64_t> disk_bytes;
   std::optional<uint64_t> free_bytes;

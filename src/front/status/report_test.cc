@@ -208,19 +208,24 @@ TEST_F(ReportTest, NamesUnwritableDisksAndStalledLogs) {
   EXPECT_HAS(AdviceOn("stalled"), "log 4 for up to 20");
 }
 
-TEST_F(ReportTest, BlamesFullDisksForALogThatCannotStoreItsTables) {
+TEST_F(ReportTest, BlamesFullDisksForTheStallsThatTheyCause) {
   Log(4).stalled_ms = 20'000;
   Log(4).last = 100;
   Log(4).applied = 90;
   EXPECT_HAS(AdviceOn("stalled"), "does not end");
-  for (auto& [id, member] : survey_.view.members) {
-    member.fullness = Fullness::kExhausted;
-  }
-  EXPECT_HAS(AdviceOn("stalled"), "too full for the tables");
+  const auto fill = [this](Fullness fullness) {
+    for (auto& [id, member] : survey_.view.members) {
+      member.fullness = fullness;
+    }
+  };
+  fill(Fullness::kShort);
+  EXPECT_HAS(AdviceOn("stalled"), "the disks are too full");
   EXPECT_HAS(AdviceOn("stalled"), "storage.disk_limit");
   EXPECT_HAS(AdviceOn("disk-full"), "storage.disk_limit");
   Log(4).applied = 100;
   EXPECT_HAS(AdviceOn("stalled"), "does not end");
+  fill(Fullness::kExhausted);
+  EXPECT_HAS(AdviceOn("stalled"), "the disks are too full");
 }
 
 TEST_F(ReportTest, CertificateWarnsAMonthAheadAndIsCriticalInItsLastWeek) {
