@@ -7,12 +7,13 @@
 
 **Cause** The [check for a dropped write](wait-confirms-a-dropped-write.md) took each key that a command names as read.
 
-**Fix** `WATCH` and `MSETNX` count for no key. A watched transaction counts for its own keys if it runs, and a script for the declared keys that its commands used without an error.
-Whether a script tells its caller what it read is beyond the node.
+**Fix** A key counts once a command on it has run, in a script or not, and its request has been answered without an error. `WATCH` and `MSETNX` count for none.
+Each note has its request's place, so that a wait ignores later reads. Whether a script tells its caller what it read is beyond the node.
 
 **Test** `MissingKey.HasNotBeenReadByACommandThatOnlyNamesIt` and `HasNotBeenReadByATransactionThatAWatchStopped`, which both failed before.
-`MayBeReadByAScriptOrAWatchedTransaction` pins what must stay.
+`MayBeReadByAScriptOrAWatchedTransaction` and `StaysReadWhateverElseNamesIt` pin what must stay.
 
 **Wrong guesses** An [earlier fix](read-in-a-transaction-allows-no-wait.md) let `WATCH` stand for the reads of its transaction.
+The first form of this one still noted keys on arrival, and erased those that went unused. A tester showed that this erased other requests' reads too, and failed their waits.
 
-**Cost** On a promoted cluster, each script builds a set of its keys.
+**Cost** On a promoted cluster, a job lists the keys that it has used.

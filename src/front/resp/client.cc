@@ -3,13 +3,6 @@
 #include "core/base/slots.h"
 
 namespace harbor::resp {
-namespace {
-
-uint64_t UserOf(const Client& client, const Command& command) {
-  return command.keys.counted ? RecentKeys::ScriptsOf(client.id) : client.id;
-}
-
-}  // namespace
 
 void Client::Reset() {
   protocol = Protocol::kResp2;
@@ -31,39 +24,9 @@ std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {
   return slot;
 }
 
-uint16_t Client::UseKeys(const Command& command, Args args) {
+uint16_t Client::SlotFor(const Command& command, Args args) const {
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
-  // What a transaction queues may never run.
-  if (!multi) NoteKeys(command, args);
   return slot ? *slot : NearestSlot();
-}
-
-void Client::NoteKeys(const Command& command, Args args) const {
-  const Settings& settings = node.view().settings;
-  if (!RecentKeys::AreNeeded(settings)) return;
-  // No reply of theirs says that a key is missing.
-  if (command.name == "watch" || command.name == "msetnx") return;
-  command.ForEachKey(args, [&](BytesView key) {
-    node.recent_keys.Note(settings, UserOf(*this, command), RecentKeys::Hash(key));
-  });
-}
-
-void Client::ForgetKeys(const Command& command, Args args) const {
-  const Settings& settings = node.view().settings;
-  if (!RecentKeys::AreNeeded(settings)) return;
-  command.ForEachKey(
-      args, [&](BytesView key) { node.recent_keys.Forget(settings, UserOf(*this, command), key); });
-}
-
-void Client::ForgetKeys(const RequestList& list, const RequestList::Request& request) const {
-  if (request.multi) {
-    for (const RequestList::Request& part : request.multi->commands.requests()) {
-      ForgetKeys(request.multi->commands, part);
-    }
-  } else if (request.command != nullptr) {
-    std::vector<BytesView> scratch;
-    ForgetKeys(*request.command, list.ArgsOf(request, scratch));
-  }
 }
 
 uint16_t Client::NearestSlot() const {

@@ -64,12 +64,8 @@ struct Client {
 
   // Returns it to the state of a new connection.
   void Reset();
-  // The slot in which a request runs. Notes its keys as used, and throws as SlotOfKeys does.
-  uint16_t UseKeys(const Command& command, Args args);
-  void NoteKeys(const Command& command, Args args) const;
-  // For a request that failed, and so told it nothing of its keys.
-  void ForgetKeys(const Command& command, Args args) const;
-  void ForgetKeys(const RequestList& list, const RequestList::Request& request) const;
+  // The slot in which a request runs. Throws as SlotOfKeys does.
+  uint16_t SlotFor(const Command& command, Args args) const;
   // Where a script without keys runs: in a log of this node, if it has one.
   uint16_t NearestSlot() const;
   bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }

@@ -3,6 +3,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <unordered_map>
 
+#include "front/resp/recent_keys.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -88,6 +90,15 @@ const Command& ResolveCommand(Args args) {
   }
   if (!command->Takes(args.size())) RejectArity(command->name);
   return *command;
+}
+
+void Call::Run(const Command& command) const {
+  command.on_keys(*this);
+  // A script's own commands speak for it. MSETNX does not say which key stopped it.
+  if (used_keys == nullptr || command.keys.counted || command.name == "msetnx") return;
+  command.ForEachKey(args, [this](BytesView key) {
+    if (used_keys->size() < RecentKeys::kLeastKept) used_keys->push_back(RecentKeys::Hash(key));
+  });
 }
 
 }  // namespace harbor::resp

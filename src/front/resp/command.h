@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <unordered_set>
 #include <vector>
 
 #include "front/resp/arguments.h"
@@ -12,6 +11,7 @@
 namespace harbor::resp {
 
 struct Client;
+struct Command;
 class Cursors;
 class Scripts;
 
@@ -24,9 +24,11 @@ struct Call {
   Scripts& scripts;
   // What the request's scripts have taken so far. Those of a transaction share one limit.
   Duration& script_time;
-  // A script takes out each key that it has used.
-  std::unordered_set<BytesView>& unused_keys;
+  // If set, gathers the hashes of the keys that the request has shown to exist or be missing.
+  std::vector<size_t>* used_keys;
 
+  // Runs the command that `args` names.
+  void Run(const Command& command) const;
   // Throws a Rejection if the key exists with another type.
   Transaction::Key Get(BytesView key, Transaction::Type type) const;
 };

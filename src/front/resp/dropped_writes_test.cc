@@ -104,6 +104,7 @@ TEST_F(MissingKey, HasNotBeenReadByACommandThatOnlyNamesIt) {
   for (const std::string names :
        {"WATCH b", "MSETNX {b}x 1 b 1", "EVAL return(1) 1 b", "MULTI;EVAL return(1) 1 b;EXEC",
         R"lua(EVAL "return redis.call('GET', KEYS[1])" 2 {b}x b)lua",
+        R"lua(EVAL "return redis.call('MSETNX', KEYS[1], 1, 'b', 1)" 2 {b}x b)lua",
         R"lua(EVAL "redis.pcall('INCRBY', 'b', 'x')" 1 b)lua"}) {
     EXPECT_THAT(Connect().Ask(names + ";HARBOR.WAIT b 50;GET b"),
                 testing::HasSubstr(" -ERR the key does not exist"))
@@ -128,6 +129,20 @@ TEST_F(MissingKey, HasNotBeenReadByATransactionThatAWatchStopped) {
   router.log(0).SetWatermark("dr", 100);
   EXPECT_THAT(Connect().Ask("WATCH b {b}x;SET {b}x 1;MULTI;GET b;EXEC;HARBOR.WAIT b 50"),
               testing::HasSubstr("*-1 -ERR the key does not exist"));
+}
+
+TEST_F(MissingKey, StaysReadWhateverElseNamesIt) {
+  router.settings().era = 2;
+  router.log(0).SetWatermark("dr", 100);
+  for (const char* read : {"GET b", R"lua(EVAL "return redis.call('GET', 'b')" 1 b)lua"}) {
+    for (const char* other :
+         {"EVAL return(1) 1 b", "INCRBY b x", "WATCH {b}x;SET {b}x 1;MULTI;SET b 1;EXEC"}) {
+      for (const auto& [first, second] : {std::pair(read, other), std::pair(other, read)}) {
+        const std::string commands = fmt::format("{};{};HARBOR.WAIT b 50", first, second);
+        EXPECT_THAT(Connect().Ask(commands), testing::EndsWith(" :1")) << commands;
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -105,11 +105,8 @@ void LogQueue::Accept(Flight& flight) {
                            i < answers.fates.size() ? answers.fates[i] : Fate::kRan);
     }
   }
-  for (const size_t i : answers.failed) {
-    on_failure_(*flight.work.list, flight.work.list->requests()[flight.work.first + i]);
-  }
-  for (const BytesView key : std::exchange(answers.unused_keys, {})) {
-    node_.recent_keys.Forget(node_.view().settings, RecentKeys::ScriptsOf(client_id_), key);
+  for (const auto& [index, key] : std::exchange(answers.used_keys, {})) {
+    node_.recent_keys.Note(node_.view().settings, client_id_, key, answered_ + index);
   }
   flight.work.first += answers.ends.size();
   flight.work.prepaid_bytes = flight.job->room_wanted();
@@ -148,7 +145,6 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
     request.Refuse(text, reply);
     answers.errors += reply.errors();
     refused_writes_.Note(log_, *work.list, request, RefusedWrites::FateOf(text));
-    on_failure_(*work.list, request);
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));
@@ -194,10 +190,12 @@ bool LogQueue::LaunchFirst() {
 
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
+  const Settings& settings = served_->settings();
+  const bool notes_keys =
+      settings.role == Role::kPrimary &&
+      (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(node_.view().settings));
   auto job = std::make_shared<RequestJob>(
-      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes,
-                       RecentKeys::AreNeeded(served_->settings()) ||
-                           RecentKeys::AreNeeded(node_.view().settings)},
+      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys},
       node_.jobs, halt_);
   Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));

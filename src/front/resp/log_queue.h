@@ -9,8 +9,6 @@ namespace harbor::resp {
 
 // Gives the error for a request whose log is elsewhere.
 using Redirector = std::function<std::string(uint16_t slot, const Member& owner)>;
-// Is told of each request whose reply has an error.
-using FailureListener = std::function<void(const RequestList&, const RequestList::Request&)>;
 
 // One connection's requests for one log. They take effect, and are answered, in the order added.
 //
@@ -22,15 +20,14 @@ class LogQueue {
   // `wake` asks for Land and Launch to be called soon.
   LogQueue(Node& node, LogId log, uint64_t client_id, Budget::Account& account,
            const std::function<void()>& wake, const Redirector& redirect,
-           RefusedWrites& refused_writes, const FailureListener& on_failure)
+           RefusedWrites& refused_writes)
       : node_(node),
         log_(log),
         client_id_(client_id),
         account_(account),
         wake_(wake),
         redirect_(redirect),
-        refused_writes_(refused_writes),
-        on_failure_(on_failure) {}
+        refused_writes_(refused_writes) {}
 
   // The list to which the next request must be added.
   RequestList& OpenList();
@@ -102,7 +99,6 @@ class LogQueue {
   const std::function<void()>& wake_;
   const Redirector& redirect_;
   RefusedWrites& refused_writes_;
-  const FailureListener& on_failure_;
 
   std::deque<Work> waiting_;
   std::deque<Flight> flying_;

@@ -44,7 +44,7 @@ Task<> AddWatches(std::shared_ptr<ServedLog> log, Args keys, Watching& watching)
 Task<> WatchKeys(Client& client, Args args) {
   Node& node = client.node;
   Watching& watching = client.watching;
-  const uint16_t slot = client.UseKeys(ResolveCommand(args), args);
+  const uint16_t slot = client.SlotFor(ResolveCommand(args), args);
   if (const Member* owner = node.RouteOf(node.LogOf(slot)).elsewhere) {
     throw Rejection(client.Redirect(slot, *owner));
   }
@@ -132,14 +132,6 @@ void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
   }
 }
 
-void NoteKeys(Client& client, const RequestList& commands) {
-  std::vector<BytesView> scratch;
-  for (const RequestList::Request& request : commands.requests()) {
-    if (request.command == nullptr) continue;
-    client.NoteKeys(*request.command, commands.ArgsOf(request, scratch));
-  }
-}
-
 void Exec(Client& client, Args args, Reply& reply) {
   // Checked here and not by the table, since even a malformed EXEC ends the transaction.
   if (args.size() > 1) {
@@ -170,20 +162,18 @@ void Exec(Client& client, Args args, Reply& reply) {
     return reply.NilArray();
   }
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
-  NoteKeys(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   try {
     client.pipeline.Extend(*slot).Add(multi, *slot, client.protocol);
   } catch (const Rejection& rejection) {
     client.pipeline.refused_writes().Note(client.node.LogOf(*slot), multi->commands,
                                           RefusedWrites::FateOf(rejection.what()));
-    client.ForgetKeys({}, {.multi = multi});
     throw;
   }
 }
 
 void QueueOnKeys(Client& client, const Command& command, Args args) {
-  const uint16_t slot = client.UseKeys(command, args);
+  const uint16_t slot = client.SlotFor(command, args);
   const LogId log = client.node.LogOf(slot);
   const Route route = client.node.RouteOf(log);
   // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.

@@ -285,19 +285,14 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   // As of now, since later commands run meanwhile.
   const Reign reign(settings);
   const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
-  const bool read = recent.Has(settings, client.id, key);
-  const bool scripted = recent.Has(settings, RecentKeys::ScriptsOf(client.id), key);
   const Duration arrived = refused.listened();
   const uint64_t expected = client.pipeline.expected();
   KeyWait wait{key, std::move(name), deadline, client.earlier_wait};
 
   const LogId id = client.node.LogOf(slot);
+  const uint64_t place = client.pipeline.AddedTo(id);
   co_await client.pipeline.AwaitEarlier(id);
-  const auto still = [&](uint64_t user) {
-    return recent.Has(client.node.view().settings, user, key);
-  };
-  if (changed || (read && still(client.id)) ||
-      (scripted && still(RecentKeys::ScriptsOf(client.id)))) {
+  if (changed || recent.Has(client.node.view().settings, client.id, key, place)) {
     wait.known_in = reign;
   }
   const RefusedWrites::Earlier earlier = refused.Before(arrived, id);

@@ -11,10 +11,10 @@ RequestList& Pipeline::Extend(uint16_t slot) {
     if (const Member* owner = node_.RouteOf(log).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found = queues_
-                .try_emplace(log, node_, log, client_id_, account_, wake_, redirect_,
-                             refused_writes_, on_failure_)
-                .first;
+    found =
+        queues_
+            .try_emplace(log, node_, log, client_id_, account_, wake_, redirect_, refused_writes_)
+            .first;
   }
   Expect(&found->second, 1);
   return found->second.OpenList();
@@ -31,6 +31,11 @@ std::optional<Bytes>& Pipeline::AddLateReply(size_t bytes) {
   ++expected_;
   late_bytes_ += bytes;
   return late_.emplace_back(bytes).reply;
+}
+
+uint64_t Pipeline::AddedTo(LogId log) const {
+  const auto found = queues_.find(log);
+  return found == queues_.end() ? 0 : found->second.added();
 }
 
 Task<> Pipeline::AwaitEarlier(LogId log) {

@@ -9,13 +9,12 @@ class Pipeline {
  public:
   // `wake` asks for Advance to be called soon.
   Pipeline(Node& node, uint64_t client_id, Budget::Account& account, std::function<void()> wake,
-           Redirector redirect, FailureListener on_failure)
+           Redirector redirect)
       : node_(node),
         client_id_(client_id),
         account_(account),
         wake_(std::move(wake)),
-        redirect_(std::move(redirect)),
-        on_failure_(std::move(on_failure)) {}
+        redirect_(std::move(redirect)) {}
 
   // The list to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
@@ -30,6 +29,8 @@ class Pipeline {
   Task<> AwaitEarlier(LogId log);
   Task<> AwaitEarlier();
   RefusedWrites& refused_writes() { return refused_writes_; }
+  // How many requests it has had for a log.
+  uint64_t AddedTo(LogId log) const;
   // Grows with each request.
   uint64_t expected() const { return expected_; }
 
@@ -78,7 +79,6 @@ class Pipeline {
   Budget::Account& account_;
   const std::function<void()> wake_;
   const Redirector redirect_;
-  const FailureListener on_failure_;
   RefusedWrites refused_writes_;
   std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "cluster/members/view.h"
 
@@ -15,9 +15,7 @@ class RecentKeys {
   // In place of a connection's id: a change speaks for all connections, and any other use for its
   // own.
   static constexpr uint64_t kWriter = 0;
-  // In place of it for a script's keys. Those that it leaves unused are forgotten, and that must
-  // not undo the connection's other reads.
-  static uint64_t ScriptsOf(uint64_t connection) { return ~connection; }
+  static constexpr size_t kLeastKept = 32768;
 
   static bool AreNeeded(const Settings& settings) {
     return settings.era > 1 || settings.losses > 0;
@@ -25,26 +23,24 @@ class RecentKeys {
 
   static size_t Hash(BytesView key) { return std::hash<BytesView>()(key); }
 
-  void Note(const Settings& settings, uint64_t user, size_t key_hash) {
+  // `request` is its place among the connection's requests for the key's log.
+  void Note(const Settings& settings, uint64_t user, size_t key_hash, uint64_t request = 0) {
     if (!AreNeeded(settings) || settings.role != Role::kPrimary) return;
     if (newer_.size() == kLeastKept) older_ = std::exchange(newer_, {});
-    newer_.insert(Fingerprint(settings, user, key_hash));
+    newer_.try_emplace(Fingerprint(settings, user, key_hash), request);
   }
 
-  void Forget(const Settings& settings, uint64_t user, BytesView key) {
+  bool Has(const Settings& settings, uint64_t user, BytesView key,
+           uint64_t before_request = UINT64_MAX) const {
     const size_t fingerprint = Fingerprint(settings, user, Hash(key));
-    newer_.erase(fingerprint);
-    older_.erase(fingerprint);
-  }
-
-  bool Has(const Settings& settings, uint64_t user, BytesView key) const {
-    const size_t fingerprint = Fingerprint(settings, user, Hash(key));
-    return newer_.contains(fingerprint) || older_.contains(fingerprint);
+    const auto is_in = [&](const auto& uses) {
+      const auto found = uses.find(fingerprint);
+      return found != uses.end() && found->second < before_request;
+    };
+    return is_in(newer_) || is_in(older_);
   }
 
  private:
-  static constexpr size_t kLeastKept = 32768;
-
   static size_t Fingerprint(const Settings& settings, uint64_t user, size_t hash) {
     for (const uint64_t part : {settings.era, settings.demotions, settings.losses, user}) {
       boost::hash_combine(hash, part);
@@ -52,8 +48,8 @@ class RecentKeys {
     return hash;
   }
 
-  std::unordered_set<size_t> newer_;
-  std::unordered_set<size_t> older_;
+  std::unordered_map<size_t, uint64_t> newer_;
+  std::unordered_map<size_t, uint64_t> older_;
 };
 
 }  // namespace harbor::resp

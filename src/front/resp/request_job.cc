@@ -48,23 +48,20 @@ bool RequestJob::complete() const {
 
 void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
   const bool writes = request.writes();
+  used_keys_.clear();
   reply_start_ = answers_.text.size();
   Reply reply(answers_.text, request.protocol, this);
   const auto undo = [&] {
     if (writes) transaction.AbandonEntry();
     answers_.text.resize(reply_start_);
   };
-  bool ran = true;
   try {
     if (writes && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
       NoteError(plan_.refusal);
     } else {
-      if (request.multi) {
-        ran = RunMulti(*request.multi, transaction, reply);
-      } else {
-        RunCommand(*plan_.list, request, transaction, reply);
-      }
+      request.multi ? RunMulti(*request.multi, transaction, reply)
+                    : RunCommand(*plan_.list, request, transaction, reply);
       if (writes) EndEntry(transaction);
       answers_.writes += writes;
     }
@@ -86,7 +83,10 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     return;
   }
   answers_.errors += reply.errors();
-  if (reply.errors() > 0 || !ran) answers_.failed.push_back(answers_.ends.size());
+  if (reply.errors() > 0) used_keys_.clear();
+  for (const size_t key : used_keys_) {
+    answers_.used_keys.emplace_back(answers_.ends.size(), key);
+  }
   answers_.ends.push_back(answers_.text.size());
 }
 
@@ -101,17 +101,13 @@ void RequestJob::EndEntry(Transaction& transaction) {
   answers_.changed_keys.insert(answers_.changed_keys.end(), changed.begin(), changed.end());
 }
 
-bool RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
+void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
   const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
-  if (std::ranges::any_of(multi.watches, changed)) {
-    reply.NilArray();
-    return false;
-  }
+  if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
   reply.Array(multi.commands.requests().size());
   for (const RequestList::Request& request : multi.commands.requests()) {
     RunCommand(multi.commands, request, transaction, reply);
   }
-  return true;
 }
 
 void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
@@ -119,14 +115,10 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   const Args args = list.ArgsOf(request, args_);
   args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
-  std::unordered_set<BytesView> unused;
-  if (plan_.notes_keys && request.command->keys.counted) {
-    request.command->ForEachKey(args, [&](BytesView key) { unused.insert(key); });
-  }
+  std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
   try {
-    request.command->on_keys(
-        {transaction, args, reply, context_->cursors, context_->scripts, script_time_, unused});
-    answers_.unused_keys.insert(answers_.unused_keys.end(), unused.begin(), unused.end());
+    Call{transaction, args, reply, context_->cursors, context_->scripts, script_time_, used}.Run(
+        *request.command);
   } catch (const Abort&) {
     throw;
   } catch (const Rejection& rejection) {

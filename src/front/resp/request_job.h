@@ -23,9 +23,9 @@ struct Answers {
   std::vector<size_t> ends;
   uint32_t errors = 0;
   uint32_t writes = 0;
-  std::vector<size_t> failed;          // Which of them have an error, or did not run.
-  std::vector<size_t> changed_keys;    // Their hashes, if the plan asks.
-  std::vector<BytesView> unused_keys;  // Those that scripts only declared, if it asks. In the list.
+  std::vector<size_t> changed_keys;  // Their hashes, if the plan asks.
+  // Likewise, each with the index of its reply. A reply with an error has none.
+  std::vector<std::pair<size_t, size_t>> used_keys;
   // Up to the last that a library may send again.
   std::vector<RefusedWrites::Fate> fates;
 };
@@ -71,8 +71,7 @@ class RequestJob final : public Job, private Reply::Bound {
   };
 
   void Answer(const RequestList::Request& request, Transaction& transaction);
-  // False if a watch stopped it.
-  bool RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
+  void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);
   void NoteError(std::string_view error);
@@ -87,7 +86,8 @@ class RequestJob final : public Job, private Reply::Bound {
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
   Duration time_in_scripts_{};
-  Duration script_time_{};  // Of the present request.
+  Duration script_time_{};         // Of the present request.
+  std::vector<size_t> used_keys_;  // Likewise.
   size_t args_run_ = 0;
   size_t room_wanted_ = 0;
 };

@@ -84,11 +84,8 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   if (SlotOfKeys(*command, args) != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
-  command->on_keys(
-      {call.data, args, reply, call.cursors, call.scripts, call.script_time, call.unused_keys});
-  if (!call.unused_keys.empty()) {
-    command->ForEachKey(args, [&](BytesView key) { call.unused_keys.erase(key); });
-  }
+  Call{call.data, args, reply, call.cursors, call.scripts, call.script_time, call.used_keys}.Run(
+      *command);
   call.data.CheckEntry();
 }
 

@@ -31,7 +31,6 @@ void NoteRejected(Client& client, const Command& command, Args args, const Rejec
   if (fate == RefusedWrites::Fate::kRan) return;
   const std::optional<uint16_t> slot = SlotOfKeys(command, args);
   if (!slot) return;
-  client.ForgetKeys(command, args);
   RefusedWrites& refused = client.pipeline.refused_writes();
   const LogId log = client.node.LogOf(*slot);
   if (client.multi) refused.Note(log, client.multi->commands, fate);
@@ -46,10 +45,7 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
       account_(node.jobs->budget, wake_),
       pipeline_(
           node, ++node.last_client_id, account_, wake_,
-          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); },
-          [this](const RequestList& list, const RequestList::Request& request) {
-            client_.ForgetKeys(list, request);
-          }),
+          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); }),
       client_{node, pipeline_, node.last_client_id, std::move(address), [this] {
                 killed_ = true;
                 wake_();
@@ -201,7 +197,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       QueueInMulti(client_, command, args);
       reply.Status("QUEUED");
     } else if (command.on_keys) {
-      const uint16_t slot = client_.UseKeys(command, args);
+      const uint16_t slot = client_.SlotFor(command, args);
       pipeline_.Extend(slot).Add(&command, args, slot, client_.protocol);
     } else if (command.overlaps) {
       StartWait(command, args);
