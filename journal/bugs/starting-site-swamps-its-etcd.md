@@ -17,5 +17,6 @@ The 202 nodes then started in 54 s.
 **Wrong guesses** That one machine is simply too small: 0.2.0 started on the same cores. Keeping the connections alone halved the handshakes, and the site still did not start.
 Nor did it with a patience that grew while the limit of a call stayed at 4 s.
 
-**Cost** If etcd was slow just before a member hangs, one call may wait 8 s for that member, and not 2. A start is still slower than in 0.2.0, since each owner now
+**Cost** If etcd was slow just before a member hangs, one call may wait 8 s for that member, and not 2. A tester who slowed etcd and then hung it timed takeovers and `promote` at 2 to 18 s, against 1 to 4 before.
+A start is still slower than in 0.2.0, since each owner now
 [asks every node](bystander-of-a-restore-is-not-heard.md), and on one machine all those handshakes share its cores.

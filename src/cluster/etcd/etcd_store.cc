@@ -108,6 +108,11 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
     if (current == feed) current.reset();
     co_return all;
   }
+  // The caller may be starting afresh, and a feed that nobody awaits may be of lost contents.
+  if (const auto idle = feeds_.find(prefix);
+      idle != feeds_.end() && idle->second.use_count() == 1) {
+    idle->second->End();
+  }
   co_return co_await ReadAll(prefix);
 }
 

@@ -1,9 +1,11 @@
 #include "cluster/etcd/etcd_store.h"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "cluster/etcd/etcd_gateway.h"
 #include "core/runtime/future.h"
+#include "core/runtime/promise.h"
 #include "core/system/posix_disk.h"
 #include "testing/fakes/test_etcd.h"
 
@@ -187,6 +189,28 @@ TEST_F(OneMember, AWatchGoesOnAfterARestartAndAfterAWipe) {
   EXPECT_LT(follower.through, before);
   Put("p/key", "and on");
   AwaitSeen(follower, "p/key", "and on");
+}
+
+TEST_F(OneMember, AWatchAfterAWholeReadTellsOfNothingThatEtcdHasLost) {
+  const Revision first = Put("a/first", "");
+  const Revision lost = Put("a/lost", "");
+  ASSERT_EQ(loop_.Run(store_.Watch("a/", first)).records.at(0).key, "a/lost");
+  etcd_.Kill(0);
+  etcd_.Wipe(0);
+  etcd_.Start(0);
+  // The revision catches up while this loop, and so the old watch, stands still.
+  std::thread([&] {
+    AsioLoop loop;
+    TlsCredentials credentials(authority_.Issue("other"));
+    EtcdStore store(loop, credentials, etcd_.endpoints());
+    for (const Instant deadline = Now() + 60s; Now() < deadline; loop.Run(Pause(20ms))) {
+      auto outcome = loop.Run(Try(store.Commit({.put = {{"a/new", ""}}})));
+      if (outcome.ok() && outcome->revision > lost) return;
+    }
+  }).join();
+  loop_.Run(Insist({}));
+  loop_.Run(store_.Watch("a/", 0));
+  EXPECT_EQ(loop_.Run(store_.Watch("a/", first)).records.at(0).key, "a/new");
 }
 
 TEST_F(OneMember, BothSidesCheckCertificates) {
