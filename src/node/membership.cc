@@ -87,7 +87,7 @@ Task<> Membership::TryToJoin() {
          "this node has data, but etcd does not know it; run `harbor recover`");
   }
   co_await RequireNoEarlierRelease(cluster_.network(), view);
-  if (was_superseded_) co_await YieldToSuccessor(view);
+  if (was_superseded_ || MissedTheUpgrade(view)) co_await YieldToSuccessor(view);
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
   {
     // Once it has registered, others may call it before it has heard back.
@@ -103,6 +103,14 @@ Task<> Membership::TryToJoin() {
     Fail(Fault::kUnavailable, "etcd lost this node's record");
   }
   cluster_.Reset(std::move(view));
+}
+
+// Whether this release has run under this name elsewhere, but never from this folder. Earlier ones
+// kept no roster, and no trace of an eviction once the name was taken again.
+bool Membership::MissedTheUpgrade(const View& view) const {
+  const Member* known = view.Find(self_.id());
+  return known != nullptr && known->release >= kRelease && known->address != self_.address &&
+         identity_ && !identity_->blank && roster_.Latest().members.empty();
 }
 
 // Otherwise two twins whose supervisors restart them would displace each other for ever.

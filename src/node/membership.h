@@ -47,6 +47,7 @@ class Membership {
   Task<> HeedLabels();
   Task<> KeepLabel();
   Task<> TryToJoin();
+  bool MissedTheUpgrade(const View& view) const;
   Task<> YieldToSuccessor(const View& view);
   Task<> AnswerFor(ClusterId cluster);
   Task<> Create();

@@ -67,5 +67,17 @@ TEST_F(ReplacedNode, DoesNotStandInWhileItsReplacementRestarts) {
   EXPECT_NE(node_.core, nullptr);
 }
 
+// Those kept no trace of an eviction that had ended, and no roster.
+TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseDisplacesNothing) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  Node& retired = site.BootTwin(site.nodes()[0]);
+  retired.machine.disk()->Remove("roster");
+  scenario.RunFor(5s);
+  EXPECT_NE(site.nodes()[0].core, nullptr);
+  EXPECT_EQ(retired.core, nullptr);
+}
+
 }  // namespace
 }  // namespace harbor::simulate
