@@ -91,3 +91,9 @@ def test_a_deployed_file_keeps_the_data_folder_that_was_named(tmp_path):
     harbor("certs", "export", "-c", tmp_path / "east.toml", "--host", "a", "--to", tmp_path / "etc")
     deployed, = (tmp_path / "etc").glob("*.toml")
     assert str(data / "east-0") in harbor("config", "list", "-c", deployed, "--json").stdout
+
+
+def test_a_password_file_in_utf_16_is_refused(site):
+    (site.dir / "app").write_text("secret\n", encoding="utf-16")
+    with pytest.raises(RuntimeError, match="UTF-8"):
+        add_user(site, "app")

@@ -6,10 +6,10 @@
 
 **Cause** Each had its own reader.
 
-**Fix** They share one, which drops both.
+**Fix** They share one, which drops both. A second tester found that UTF-16 passed silently, so a line with a zero byte is refused.
 
-**Test** `test_a_password_file_may_be_saved_on_windows`, whose two cases failed before.
+**Test** `test_a_password_file_may_be_saved_on_windows`, whose two cases failed before, and `test_a_password_file_in_utf_16_is_refused`.
 
 **Wrong guesses** None. A cluster's file and a peer's certificate, saved in 40 other ways, were read rightly or refused with the cause.
 
-**Cost** A password cannot begin with U+FEFF.
+**Cost** A password cannot begin with U+FEFF, or hold a zero byte.

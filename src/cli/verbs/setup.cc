@@ -48,6 +48,8 @@ std::string ReadPassword(const std::string& file) {
   if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
   password = password.substr(0, password.find('\r'));
   if (password.empty()) Fail(Fault::kInvalid, "the first line of {} is empty", file);
+  if (password.find('\0') != std::string::npos)
+    Fail(Fault::kInvalid, "save {} as UTF-8 text", file);
   return password;
 }
 
