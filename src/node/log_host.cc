@@ -210,8 +210,8 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   if (served.Is(Fault::kUnavailable) && context.establishing) co_await RecordEnds(held);
   *served;
   if (context.repair != nullptr) context.repair->DeleteReleased();
-  // The heir may be about to stop too.
-  if (stopped_ || view().Find(self())->stopping) co_await RecordEnds(held);
+  // The heir may be about to stop too, or hear too few holders to find the ends.
+  if (stopped_ || view().Find(self())->stopping || context.LacksNodes()) co_await RecordEnds(held);
   if (stopped_) co_return;
   if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
   co_await context.claim.HandTo(held.heir);

@@ -91,6 +91,27 @@ TEST(StuckLog, StaysWithAnOwnerThatSeemsSlow) {
   EXPECT_EQ(site.Owner(kLog), &owner);
 }
 
+TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.RunFor(15s);
+  const Position last = scenario.Write();
+  scenario.RunFor(10s);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  Node& owner = scenario.Owner(site);
+  holders[1]->machine.Crash();
+  holders[2]->machine.Crash();
+  site.Boot(*holders[3]);
+  scenario.RunFor(20s);
+  ASSERT_EQ(site.Owner(kLog), &owner);
+  site.SetDuty(owner, Duty::kDraining);
+  scenario.RunFor(20s);
+  ASSERT_EQ(site.Owner(kLog), holders[3]) << scenario.Describe();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  site.SetDuty(owner, Duty::kServing);
+  scenario.Finish();
+}
+
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {
   for (size_t cut = 0; cut < 5; ++cut) {
     Scenario scenario(QuietSite({1, 2}, 5));
