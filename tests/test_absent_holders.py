@@ -6,6 +6,14 @@ from harness import wait_until
 from harness.rollback import answer_to, write_and_roll_back
 
 
+def recover(site):
+    def attempt():
+        done = site.run("recover", expect=None)
+        return done if "Rebuilt" in done.stdout else None
+
+    return wait_until(attempt, "a recovery")
+
+
 def test_a_rolled_back_disk_gives_no_nil_while_the_other_holders_are_off(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
     off = write_and_roll_back(site, keep_etcd=False)
@@ -13,11 +21,7 @@ def test_a_rolled_back_disk_gives_no_nil_while_the_other_holders_are_off(init_si
     def log():
         return wait_until(lambda: site.status().get("logs"), "a status")[0]
 
-    def recover():
-        done = site.run("recover", expect=None)
-        return done if "Rebuilt" in done.stdout else None
-
-    stalled = wait_until(recover, "a recovery")
+    stalled = recover(site)
     assert stalled.returncode == 1
     assert all(node["name"] in stalled.stderr for node in off)
     assert not log()["open"]
@@ -51,10 +55,26 @@ def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site)
     output = site.dir / f"{emptied['name']}.log"
     wait_until(lambda: "etcd does not know" in output.read_text(), "the emptied node to listen")
 
-    def recover():
-        done = site.run("recover", expect=None)
-        return done if "Rebuilt" in done.stdout else None
+    recovered = recover(site)
+    assert recovered.returncode == 0, recovered.stderr
+    assert answer_to(site, "GET", "key") == b"value"
 
-    recovered = wait_until(recover, "a recovery")
+
+def test_recover_counts_no_node_as_lost_that_was_drained_and_evicted(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 6, "--logs", 1).start_all()
+    site.wait_all_up()
+    answer_to(site, "SET", "key", "value")
+    *_, dead, first, second = (node["name"] for node in site.processes("node"))
+    for name in (first, second):
+        site.run("nodes", "drain", name)
+        site.kill(name)
+        site.run("nodes", "evict", name)
+    (etcd,) = site.processes("etcd")
+    for name in (etcd["name"], dead):
+        site.kill(name)
+    shutil.rmtree(etcd["data_dir"])
+    site.start(etcd)
+
+    recovered = recover(site)
     assert recovered.returncode == 0, recovered.stderr
     assert answer_to(site, "GET", "key") == b"value"

@@ -16,7 +16,8 @@ constexpr Duration kRetryPause = 5s;
 // In what `recover` needs.
 bool AreAlike(const Roster& one, const Roster& other) {
   const auto gist = [](const Member& member) {
-    return std::tie(member.name, member.domain, member.address, member.duty, member.duty_changes);
+    return std::tie(member.name, member.domain, member.address, member.duty, member.duty_changes,
+                    member.left_no_directory);
   };
   return one.cluster == other.cluster &&
          std::ranges::equal(one.members, other.members, {}, gist, gist);
@@ -52,6 +53,7 @@ Roster Merged(Roster one, Roster other) {
     if (member.duty_changes <= kept.duty_changes) continue;
     kept.duty = member.duty;
     kept.duty_changes = member.duty_changes;
+    kept.left_no_directory = member.left_no_directory;
   }
   one.members.clear();
   std::ranges::move(std::views::values(members), std::back_inserter(one.members));

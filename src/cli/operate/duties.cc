@@ -8,6 +8,7 @@
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/record_upkeep.h"
+#include "log/owner/formats.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -182,6 +183,26 @@ Task<> RequireDispensable(Site& site, std::vector<std::string> names) {
          "nodes that are down; only if those disks are gone for good, add --accept-loss",
          fmt::join(names, ", "), need);
   }
+}
+
+Task<std::set<NodeId>> NodesWithoutDirectories(Site& site) {
+  const auto members = std::views::keys(site.view().members);
+  std::set<NodeId> nodes(members.begin(), members.end());
+  const std::vector<LogId> logs = LogsAndStreams(site.view());
+  const auto read = [&](size_t i) { return site.meta().Commit({.get = {PointerKey(logs[i])}}); };
+  for (auto& outcome : co_await ForEach<MetaStore::Outcome>(logs.size(), kListsAtOnce, read)) {
+    const MetaStore::Record& record = outcome->got.at(0);
+    if (record.check == MetaStore::Check::kFailed) co_return {};
+    if (record.value.empty()) continue;
+    const auto pointer = UnpackMeta<Pointer>(record.value);
+    // A log that has not opened since `recover`, or is in doubt, may have a later directory.
+    if (pointer.doubt || GenerationOf(pointer.directory.id.epoch) < site.view().settings.generation)
+      co_return {};
+    for (const Holder& holder : pointer.directory.holders) {
+      nodes.erase(holder.node);
+    }
+  }
+  co_return nodes;
 }
 
 }  // namespace harbor

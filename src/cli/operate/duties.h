@@ -2,6 +2,8 @@
 
 // Checks on taking nodes out of service.
 
+#include <set>
+
 #include "cli/operate/site.h"
 
 namespace harbor {
@@ -16,5 +18,8 @@ Task<bool> AwaitDrained(Site& site, std::string name, std::function<void(std::st
 
 // Throws kRefused unless every log is known to do without these nodes, which are down.
 Task<> RequireDispensable(Site& site, std::vector<std::string> names);
+
+// The members that hold no log's directory, so that `recover` need not count them as lost.
+Task<std::set<NodeId>> NodesWithoutDirectories(Site& site);
 
 }  // namespace harbor

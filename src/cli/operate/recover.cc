@@ -64,6 +64,7 @@ void AddUnlisted(std::vector<Member>& nodes, const Roster& roster, bool evicted)
                      known.client_address, known.http_address});
     nodes.back().duty = known.duty;
     nodes.back().duty_changes = known.duty_changes;
+    nodes.back().left_no_directory = known.left_no_directory;
   }
 }
 
@@ -75,6 +76,7 @@ void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
     if (known == roster.members.end()) continue;
     node.duty = known->duty;
     node.duty_changes = known->duty_changes;
+    node.left_no_directory = known->left_no_directory;
     if (node.duty != Duty::kEvicted) continue;
     // That is how an evicted node joins again.
     if (std::ranges::count(emptied, node.name, &Member::name) > 0) node.Readmit();
@@ -228,7 +230,8 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   // An evicted node is not waited for: its disk is as good as empty.
   for (const Member& node : nodes) {
     const auto is_it = [&node](const Member& other) { return other.name == node.name; };
-    if (node.duty == Duty::kEvicted && std::erase_if(missing, is_it) > 0) emptied.push_back(node);
+    if (node.duty != Duty::kEvicted || std::erase_if(missing, is_it) == 0) continue;
+    if (!node.left_no_directory) emptied.push_back(node);
   }
   CheckFewMissing(missing, emptied, initial.code);
 

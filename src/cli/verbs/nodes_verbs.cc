@@ -88,7 +88,7 @@ class Evict : public NodeVerb {
       gives_up_disks |= member.duty != Duty::kEvicted;
     }
     if (gives_up_disks && !accepts_loss_) co_await RequireDispensable(admin.site(), names_);
-    co_await EvictTogether(admin.meta(), names_);
+    co_await EvictTogether(admin.meta(), names_, co_await NodesWithoutDirectories(admin.site()));
     for (const std::string& name : names_) {
       fmt::print("{} is evicted. Its blocks are being rebuilt on other nodes.\n", name);
     }

@@ -1,7 +1,5 @@
 #include "cluster/members/eviction.h"
 
-#include <set>
-
 #include "cluster/members/record_upkeep.h"
 
 namespace harbor {
@@ -11,7 +9,8 @@ void RequireDown(const Member& member) {
   Fail(Fault::kRefused, "{} is up; drain it, or stop it first if its disk is lost", member.name);
 }
 
-Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
+Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names,
+                     std::set<NodeId> without_directories) {
   while (true) {
     const View view = co_await ReadView(meta);
     MetaStore::Transaction eviction;
@@ -23,6 +22,7 @@ Task<> EvictTogether(MetaStore& meta, std::vector<std::string> names) {
       RequireDown(*found);
       Member member = *found;
       member.SetDuty(Duty::kEvicted);
+      member.left_no_directory = without_directories.contains(member.id());
       eviction.expect.emplace_back(MemberKey(name), view.RevisionOf(MemberKey(name)));
       eviction.put.emplace_back(MemberKey(name), PackMeta(member));
     }

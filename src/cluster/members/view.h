@@ -101,6 +101,7 @@ struct Member {
   uint8_t release = 0;               // kRelease of the build that it last ran, or 0 before 0.3.0.
   uint32_t duty_changes = 0;  // Tells the later of two duties, even once etcd has been restored.
   uint32_t readmitted = 0;    // `duty_changes` when an empty disk last ended an eviction.
+  bool left_no_directory = false;  // None that was in use when it was last evicted.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -116,7 +117,7 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted);
+                readmitted, left_no_directory);
 };
 
 struct Owner {
