@@ -230,17 +230,22 @@ void ExportFile::DoubtOutdatedRows() {
     if (in.bad() || !in.eof()) FailToWrite(Fault::kIo, path_);
   };
   std::map<Bytes, Place> last_told;
-  for_each_line([&](const auto& line) {
+  // A comparison of rows says nothing of a key that is as the primary's again.
+  std::map<LogId, Place> last_rows;
+  for_each_line([&](const nlohmann::ordered_json& line) {
+    Place& rows = last_rows[line.at("log").get<LogId>()];
+    if (line.contains("row")) rows = std::max(rows, PlaceOf(line));
     for (const auto& effect : line.at("effects")) {
       Place& last = last_told[KeyOf(effect)];
       last = std::max(last, PlaceOf(line));
     }
   });
-  for_each_line([&](auto row) {
+  for_each_line([&](nlohmann::ordered_json row) {
     if (!row.value("certain", false)) return;
     const Digest identity = IdentityOf(row);
     // It stands if the file has the same row as of then.
-    const auto [time_ms, position] = last_told.at(KeyOf(row.at("effects").at(0)));
+    const auto [time_ms, position] = std::max(last_told.at(KeyOf(row.at("effects").at(0))),
+                                              last_rows.at(row.at("log").get<LogId>()));
     row["time_ms"] = time_ms;
     row["position"] = position;
     if (!lines_.contains(IdentityOf(row))) doubted_.insert(identity);

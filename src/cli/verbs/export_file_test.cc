@@ -1,5 +1,6 @@
 #include "cli/verbs/export_file.h"
 
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -117,6 +118,27 @@ TEST_F(Exporting, FromTwoClustersGivesEachEffectOnceAndNoOutdatedRowAsCertain) {
     EXPECT_EQ(writes, (std::multiset<std::string>{"changed=new", "changed=old", "unshipped=old"}));
     EXPECT_EQ(certain, (std::set<std::string>{"changed=new", "left=old"}));
   }
+}
+
+// A trimmed log exports nothing for a key that it set and then deleted. A third cluster got only
+// the first of those writes.
+bool RevivesADeletedKey(bool another_row_differs) {
+  const ScratchFolder folder;
+  for (const bool is_third : {false, true}) {
+    ExportFile file(folder / "lost.jsonl");
+    const Effect row{.kind = EffectKind::kPutString, .key = is_third ? "deleted" : "another"};
+    if (is_third || another_row_differs) {
+      file.AddRow(LogId{3}, {is_third ? 1u : 2u, 9}, row, /*certain=*/is_third);
+    }
+    file.Sync();
+  }
+  return ReadWholeFile(folder / "lost.jsonl").find(R"("certain":true)") != Bytes::npos;
+}
+
+TEST_F(Exporting, DoubtsARowThatTheRowsOfALaterEndLack) { EXPECT_FALSE(RevivesADeletedKey(true)); }
+
+TEST(OpenBug, AnExportWithNoRowsLeavesAThirdClustersOutdatedRowCertain) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(RevivesADeletedKey(false)), "RevivesADeletedKey");
 }
 
 TEST_F(Exporting, KeepsAWholeLastLineThatLacksItsNewline) {
