@@ -84,13 +84,15 @@ def test_an_init_that_failed_runs_again(site):
     assert "never overwritten" in harbor(*init, expect=1).stderr
 
 
-def test_a_deployed_file_keeps_the_data_folder_that_was_named(tmp_path):
-    data = tmp_path / "disk"
+@pytest.mark.parametrize("absolute", [True, False])
+def test_a_deployed_file_keeps_the_data_folder_that_was_named(tmp_path, absolute):
+    data = tmp_path / "disk" if absolute else "disk"
     harbor("init", "-c", tmp_path / "east.toml", "--role", "primary", "--hosts", "a,b,c",
            "--data-dir", data)
     harbor("certs", "export", "-c", tmp_path / "east.toml", "--host", "a", "--to", tmp_path / "etc")
     deployed, = (tmp_path / "etc").glob("*.toml")
-    assert str(data / "east-0") in harbor("config", "list", "-c", deployed, "--json").stdout
+    listed = harbor("config", "list", "-c", deployed, "--json").stdout
+    assert str(deployed.parent / data / "east-0") in listed
 
 
 def test_a_password_file_in_utf_16_is_refused(site):

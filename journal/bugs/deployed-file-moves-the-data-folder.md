@@ -6,10 +6,10 @@
 
 **Cause** Every path below the file was written as a relative one, so that a local cluster's folder can move.
 
-**Fix** A data folder is relative only if all nodes are on loopback.
+**Fix** A data folder is written as it was given, unless all nodes are on loopback.
 
 **Test** `test_a_deployed_file_keeps_the_data_folder_that_was_named`, which failed before.
 
-**Wrong guesses** None.
+**Wrong guesses** The first fix made every such path absolute. A tester showed that a relative one then named the operator's own folder.
 
 **Cost** None. Files that exist are read as before.

@@ -93,8 +93,9 @@ class Init : public Verb {
     const std::vector<Machine> machines = placement_.Machines();
     const bool local = std::ranges::all_of(machines, NamesLoopback, &Machine::host);
     const fs::path usual_data_dir = local ? config.path.parent_path() : "/var/lib/harbor";
-    config.data_dir =
-        data_dir_.empty() ? usual_data_dir : fs::absolute(data_dir_).lexically_normal();
+    config.data_dir = data_dir_.empty() ? usual_data_dir : fs::path(data_dir_);
+    // On other machines, a relative one is beside their copy of the file.
+    if (local) config.data_dir = fs::absolute(config.data_dir).lexically_normal();
     config.tls_dir = config.path.parent_path() / (initial.name + "-tls");
     config.client_tls = secure_ || !local;
     AddEtcdMembers(config, etcd_hosts_.empty() ? ChooseEtcdHosts(machines) : etcd_hosts_,
