@@ -280,6 +280,23 @@ On 94ecdb2 seeds catch all 26 planted bugs. Two needed teaching:
 On 584656a, 3,000 seeds from 300,000 gave one failure, which was the checker's. In seed 301688 a node lost power after it had rebuilt a table, and was still off when the copy was recorded.
 The file was torn, but the node's synced journal held the bytes, with the writer's checksum. The check of a rebuilt copy now waits until its node runs, and that seed passes with the same faults.
 
+## On two cores
+
+ef40d57 ran under `taskset`, with the C++ tests on one pair of cores and the Python tests on another. Other programs shared those cores, at a load of up to 550 on 32.
+
+| Tests | Minutes | Result |
+| --- | --- | --- |
+| C++, with the simulations | 13 | All 28 suites passed. |
+| Python | 61 | 432 passed, 3 failed as expected, and 4 failed. |
+| 141 of those again | 30 | 137 passed, 3 failed as expected, and 1 failed. |
+
+Every test passed at least once, but no whole run was green. Both `test_a_crowd_with_...` passed twice.
+
+- Three failures were the runner's mistakes: two tests of packages had only a partial copy of the build, and one test's folder was deleted under it.
+- The audit's `rejoin` got no answer from etcd in time, while a site of 600 to 1,000 nodes ran on the same machine.
+- In the second run, `test_dr_holds_incompressible_data_once_...` found 1.777 times the data after a checkpoint. That fits one log of four left untrimmed.
+  A log waits only 3 s for the others to pass its checkpoint, and four smaller runs showed waits of up to 1.8 s. It did not repeat, so that cause is a guess.
+
 ## The takeover model
 
 | `testing/model/check.py` | States | Result |
