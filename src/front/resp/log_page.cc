@@ -138,7 +138,6 @@ void NoteListed(const ServedLog& log, Position first, Position end, ListedTerms&
 }  // namespace
 
 void ListedTerms::Note(Position first, Position last, TermId term) {
-  constexpr size_t kMostRanges = 32;
   const std::optional<TermId> after = At(last + 1);
   from_.erase(from_.lower_bound(first), from_.upper_bound(last + 1));
   if (At(first) != term) from_[first] = term;

@@ -18,6 +18,8 @@ struct LogPage {
 // The terms of the entries of a log that a connection was last given at each position.
 class ListedTerms {
  public:
+  static constexpr size_t kMostRanges = 1024;
+
   void Note(Position first, Position last, TermId term);
   std::optional<TermId> At(Position position) const;
   // Whether what it was last given there may be of a term other than `term`.

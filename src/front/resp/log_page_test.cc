@@ -78,8 +78,8 @@ class ScatteredLookups : public LogPageTest, public testing::WithParamInterface<
 INSTANTIATE_TEST_SUITE_P(Terms, ScatteredLookups, testing::Values(1, 7, 1000));
 
 TEST_P(ScatteredLookups, DoNotLetAReaderGoOnAcrossAFork) {
-  constexpr Position kLast = 300;
-  constexpr Position kFork = 200;
+  constexpr Position kLast = 3 * ListedTerms::kMostRanges;
+  constexpr Position kFork = 2 * ListedTerms::kMostRanges;
   auto& terms = router.store(0).terms;
   Caller& reader = Connect();
   for (Position at = 1; at <= kLast; ++at) {
@@ -114,11 +114,12 @@ TEST(ListedTerms, AReadReplacesOnlyItsOwnPositions) {
 
 TEST(ListedTerms, KeepsTheLatestOfManyScatteredReadsAndInventsNone) {
   ListedTerms listed;
-  for (Position i = 0; i < 1000; ++i) {
-    const Position position = 2 + 2 * (i * 37 % 101);
+  constexpr Position kPlaces = ListedTerms::kMostRanges + 1;
+  for (Position i = 0; i < 3 * kPlaces; ++i) {
+    const Position position = 2 + 2 * (i * 37 % kPlaces);
     listed.Note(position, position, TermId{1});
     ASSERT_EQ(listed.At(position), TermId{1});
-    for (Position unread = 1; unread < 210; unread += 2) {
+    for (Position unread = 1; unread < 2 * kPlaces + 8; unread += 2) {
       ASSERT_EQ(listed.At(unread), std::nullopt);
     }
   }
