@@ -407,6 +407,10 @@ TEST_P(UnsureKeysOfAStandby, GetAnErrorUntilTheirStripeIsAtFullWidth) {
     EXPECT_TRUE(scenario.TryOnce(scenario.dr(), request).Is(Fault::kUnavailable));
   }
   EXPECT_GT(scenario.Status(scenario.dr()).last, covered);
+  // The next owner would show what a mark covers.
+  scenario.RunFor(2s);
+  EXPECT_LE(UnpackMeta<Pointer>(scenario.dr().etcd().Get(PointerKey(kLog)).value).committed,
+            covered);
   scenario.dr().BootStopped();
   EXPECT_GT(scenario.ReadAll(scenario.dr()), covered);
   scenario.Finish();

@@ -39,7 +39,7 @@ void LogEntries::Absorb(std::vector<Unpacked> landed) {
     Show(entries.run, nullptr);
     Queue(std::move(entries));
   }
-  context_.committed = std::max(context_.committed, last());
+  context_.committed = std::max(context_.committed, context_.unsure.SureThrough(last()));
   grew_.Notify();
   absorbed_.Notify();
 }
@@ -88,8 +88,8 @@ Task<> LogEntries::Store() {
       chunks.push_back(std::move(chunk));
     }
     co_await writer_.Append(std::move(chunks));
-    context_.committed = last();
     context_.unsure.NoteStored(stored());
+    context_.committed = std::max(stored(), context_.unsure.SureThrough(last()));
     for (auto& [run, frames] : runs) {
       Show(std::move(run), std::move(frames));
     }

@@ -273,8 +273,8 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   auto open = co_await OpenWithTail(context, std::move(early), std::move(stripes));
   segment.extent = open->extent().id;
   state.open = open->extent();
-  context.committed = state.committed =
-      found.landed.empty() ? segment.last : found.landed.back().last;
+  const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
+  context.committed = state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
 
   if (context.accepted_loss != AcceptedLoss::kNone) state.accepted_end = segment.last;
   state.DropTermsAfter(segment.last);
