@@ -12,4 +12,4 @@
 
 **Wrong guesses** None.
 
-**Cost** Each gains a field. Keys written during such a doubt still live longer by the gap.
+**Cost** Each gains a field. Keys written during such a doubt [lived longer by the gap](guessed-gap-lengthens-new-keys.md).

@@ -20,16 +20,22 @@ bool Plausible(const SiteTime& time) {
 
 }  // namespace
 
-void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
-  ClusterClock& clock = open_log_.context.cluster.clock();
-  if (!clock.agreed() || !Plausible(sink)) return;
+std::optional<SiteTime> ClockComparison::Measure(const SiteTime& sink, Duration round_trip) {
+  const ClusterClock& clock = open_log_.context.cluster.clock();
+  if (!clock.agreed() || !Plausible(sink)) return std::nullopt;
   const SiteTime own = clock.Read();
   const int64_t most = own.steady_ms - sink.steady_ms;
   const int64_t if_dates_agree = most - (own.civil_ms - sink.civil_ms);
   if (!std::exchange(sink_base_, sink.base).IsSameAs(sink.base)) ahead_ms_.reset();
   // Each round trip bounds the difference, so a slow one leaves a good estimate as it is.
   ahead_ms_ = std::clamp(ahead_ms_.value_or(if_dates_agree), most - round_trip / 1ms, most);
-  clock.HearPeer(sink.Plus(most - *ahead_ms_));
+  return sink.Plus(most - *ahead_ms_);
+}
+
+void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
+  const std::optional<SiteTime> now = Measure(sink, round_trip);
+  if (!now) return;
+  open_log_.context.cluster.clock().HearPeer(*now);
   open_log_.executor.clock().NotePeersDate();
 }
 
@@ -65,6 +71,7 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   const SiteTime& site = source.site;
   if (!Plausible(source.log_ms) || !Plausible(source.doubted_ms) || !Plausible(site)) return;
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
+  clock.HearPeer(site.Plus(clock.Steady()));
   LogClock& log = open_log.executor.clock();
   const LogClock::Doubt doubt{source.doubted_ms, source.gap_is_guess};
   if (source.is_guess) {
@@ -72,7 +79,6 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   } else {
     log.HearLead(source.log_ms, doubt);
   }
-  clock.HearPeer(site.Plus(clock.Steady()));
 }
 
 }  // namespace harbor

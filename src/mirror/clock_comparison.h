@@ -26,6 +26,9 @@ class ClockComparison {
  public:
   explicit ClockComparison(OpenLog& open_log) : open_log_(open_log) {}
 
+  // Yields the sink's times as of now, unless they cannot be compared.
+  std::optional<SiteTime> Measure(const SiteTime& sink, Duration round_trip);
+  // It also takes the sink for a witness.
   void HearSink(const SiteTime& sink, Duration round_trip);
   std::optional<SourceTime> ForSink() const;
 

@@ -84,8 +84,10 @@ struct SinkState {
   std::string damage;
   bool wants_rows = false;  // It has been emptied, perhaps because the whole log does not fit.
   bool lacks_room = false;  // It would refuse again what the source is waiting to send.
+  std::optional<SiteTime> time;
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
-                filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room);
+                filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
+                time);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.

@@ -88,6 +88,7 @@ Task<> Shipper::Converse(Locate locate) {
   route_ = {open_log_.id(), cluster_.settings().id, sink_->id, IsDoor(*sink_)};
   const Position held = open_log_.entries.last();
   const bool was_outranked = open_log_.IsOutranked();
+  const Instant asked_at = early_ ? early_->asked_at : Now();
   const SinkState sink = co_await FirstAnswer(held);
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
@@ -122,6 +123,7 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink.lacks_room) throw DisksAreFull();
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
+  if (sink.time) sender_.HearSink(*sink.time, Now() - asked_at);
   co_await sender_.Run({*sink_, route_, filter_, shared + 1, held});
 }
 

@@ -74,7 +74,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .damage = std::move(damage),
       // Each `rejoin` counts as a demotion.
       .wants_rows = last == 0 && state.settings.demotions > 0,
-      .lacks_room = lacks_room};
+      .lacks_room = lacks_room,
+      .time = TimeForReceipt(open_log_)};
 }
 
 bool Sink::LacksRoomAfter(Position last) const {

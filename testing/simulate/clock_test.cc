@@ -1,117 +1,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "testing/simulate/operator.h"
-#include "testing/simulate/scenario.h"
+#include "testing/simulate/clocks_fixture.h"
 
 namespace harbor::simulate {
 namespace {
-
-// Runs a function as a job. The ledgers do not follow its keys, so these tests never settle.
-class FunctionJob final : public Job {
- public:
-  explicit FunctionJob(std::function<void(Transaction&)> run) : run_(std::move(run)) {}
-  void Run(Transaction& transaction) override {
-    run_(transaction);
-    transaction.EndEntry();
-  }
-
- private:
-  std::function<void(Transaction&)> run_;
-};
-
-Task<Position> Perform(Node& node, std::shared_ptr<Job> job, bool writes) {
-  const auto log = node.Find(Scenario::kLog);
-  if (!log) Fail(Fault::kNotOwner, "the log has moved");
-  co_return co_await (writes ? log->Submit(job) : log->Read(job)).Get();
-}
-
-Plan TwoLogs(Topology topology = Topology::kPair) {
-  Plan plan = MakePlan(topology);
-  plan.logs = 2;
-  return plan;
-}
-
-class Clocks : public Scenario {
- public:
-  explicit Clocks(Plan plan = TwoLogs(), uint64_t seed = 1) : Scenario(std::move(plan), seed) {
-    Write();
-    RunFor(3s);
-  }
-
-  Result<Position> Try(Site& site, bool writes, std::function<void(Transaction&)> run) {
-    Node& owner = Owner(site);
-    const auto job = std::make_shared<FunctionJob>(std::move(run));
-    return Attempt(owner.machine.Call(Perform(owner, job, writes)));
-  }
-  void Do(Site& site, bool writes, const std::function<void(Transaction&)>& run) {
-    Await("an answer", [&] { return Try(site, writes, run).ok(); });
-  }
-  void SetFor(Site& site, const Bytes& key, Duration life) {
-    Do(site, true, [&](Transaction& data) {
-      data.SetString(key, "", data.now_ms() + life / 1ms);
-      data.NoteLife(key, data.now_ms() + life / 1ms);
-    });
-  }
-  void SetUntil(Site& site, const Bytes& key, WallMs date) {
-    Do(site, true,
-       [&](Transaction& data) { data.SetString(key, "", date + data.ahead_of_date_ms); });
-  }
-  bool Has(Site& site, const Bytes& key) {
-    bool found = false;
-    Do(site, false,
-       [&](Transaction& data) { found = data.Get(key).type != Transaction::Type::kNone; });
-    return found;
-  }
-
-  // Keys last as long as asked, by a span or by a date on clocks that are `skew` from the truth.
-  void ExpectKeysExpireOnTime(Site& site, Duration skew = {}) {
-    SetFor(site, "span", 3s);
-    SetUntil(site, "date", WallNow() + (skew + 3s) / 1ms);
-    RunFor(1s);
-    EXPECT_TRUE(Has(site, "span"));
-    EXPECT_TRUE(Has(site, "date"));
-    RunFor(3s);
-    EXPECT_FALSE(Has(site, "span"));
-    EXPECT_FALSE(Has(site, "date"));
-  }
-
-  void ExpectLagToShowACutLink() {
-    RunFor(3s);
-    EXPECT_LT(Status(dr()).staleness_ms.value(), 2000);
-    world().fabric().Cut("primary", "dr");
-    RunFor(20s);
-    EXPECT_NEAR(Status(primary()).peers["dr"].lag_ms.value(), 20'000, 2000);
-    EXPECT_NEAR(Status(dr()).staleness_ms.value(), 20'000, 2000);
-    world().fabric().Heal();
-  }
-
-  static void Skew(Site& site, Duration skew) {
-    for (Node& node : site.nodes()) {
-      node.machine.SetWallSkew(skew);
-    }
-  }
-
-  // After a new boot, the nodes have only their machines' clocks to go by.
-  static void Stop(Node& node, bool new_boot) {
-    if (new_boot) {
-      const auto entered = node.machine.Enter();
-      node.machine.disk()->Remove("clock");
-    }
-    node.machine.Crash();
-  }
-  static void Stop(Site& site, bool new_boot) {
-    for (Node& node : site.nodes()) {
-      Stop(node, new_boot);
-    }
-  }
-
-  void Restart(Site& site, bool new_boot) {
-    Stop(site, new_boot);
-    site.BootStopped();
-    RunFor(3s);
-  }
-};
 
 class Jump : public testing::TestWithParam<Duration> {};
 
@@ -315,6 +208,40 @@ TEST(BootWithRightClocks, ShowsNoKeyThatExpiredInTheOutageAndSparesNewOnes) {
   EXPECT_FALSE(clocks.Has(site, "meanwhile"));
 }
 
+TEST(BootWithRightClocks, GivesAKeyOfTheFirstBatchItsWholeLife) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(10min);
+  site.BootStopped();
+  clocks.AwaitOpeningAsPrimary(site);
+  clocks.SetFor(site, "lease", 5min);
+  clocks.RunFor(kClockTrial + 5s);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+}
+
+TEST(BootWithClocksAhead, ExpiresKeysOnTimeThatAreSetOnceTheyAreCorrected) {
+  for (const bool etcd_is_down : {false, true}) {
+    SCOPED_TRACE(etcd_is_down);
+    AfterAnOutage clocks(Topology::kAlone, "primary", 2h);
+    Site& site = clocks.primary();
+    clocks.Skew(site, {});
+    site.etcd().down = etcd_is_down;
+    clocks.SetFor(site, "at once", 5min);
+    clocks.RunFor(5s);
+    clocks.SetFor(site, "soon", 5min - 5s);
+    clocks.SetUntil(site, "date", WallNow() + (5min - 5s) / 1ms);
+    clocks.RunFor(5min - 8s);
+    for (const bool lives : {true, false}) {
+      for (const char* key : {"at once", "soon", "date"}) {
+        EXPECT_EQ(clocks.Has(site, key), lives) << key;
+      }
+      clocks.RunFor(6s);
+    }
+    EXPECT_TRUE(clocks.Has(site, "lease"));
+  }
+}
+
 TEST(BootWithClocksAhead, ExpiresNewKeysOnTimeAndForGood) {
   AfterAnOutage clocks(Topology::kAlone, "primary", 2h);
   Site& site = clocks.primary();
@@ -485,6 +412,21 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
   }
 }
 
+TEST(BootOfAStandby, AddsNoGuessedGapToTheLivesOfNewKeys) {
+  CorrectedStandby clocks(24h);
+  Site& dr = clocks.dr();
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+  clocks.ExpectKeysExpireOnTime(dr);
+  clocks.SetFor(dr, "span", kClockTrial);
+  clocks.SetUntil(dr, "date", WallNow() + kClockTrial / 1ms);
+  clocks.RunFor(kClockTrial - 2s);
+  for (const bool lives : {true, false}) {
+    EXPECT_EQ(clocks.Has(dr, "span"), lives);
+    EXPECT_EQ(clocks.Has(dr, "date"), lives);
+    clocks.RunFor(4s);
+  }
+}
+
 // The primary is lost and its relay boots. The far site, whose clocks are always right, then
 // catches up from the relay and is promoted.
 void ExpectNoHarmBeyondARelay(Duration skew_before, Duration skew_after) {
@@ -496,7 +438,6 @@ void ExpectNoHarmBeyondARelay(Duration skew_before, Duration skew_after) {
   clocks.SetFor(clocks.primary(), "lease", 1h);
   clocks.RunFor(5s);
   clocks.Stop(far, /*new_boot=*/false);
-  // The first batches carry no time, so there must be many.
   for (int i = 0; i < 200; ++i) {
     clocks.Do(clocks.primary(), true,
               [](Transaction& data) { data.SetString("filler", Bytes(50 * kKiB, 'x'), 0); });
@@ -788,6 +729,133 @@ TEST(BootOfAStandby, CountsTheTimeSinceThoughBothSitesDatesOnceSteppedBack) {
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+TEST(BootWithRightClocks, CountsAnOutageThatThePeerSawThoughBothDatesOnceSteppedBack) {
+  Clocks clocks;
+  clocks.Skew(clocks.primary(), -1h);
+  clocks.Skew(clocks.dr(), -1h);
+  clocks.RunFor(45s);
+  clocks.SetFor(clocks.primary(), "token", 30s);
+  clocks.SetFor(clocks.primary(), "lease", 90s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.RunFor(60s);
+  clocks.primary().BootStopped();
+  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
+  clocks.RunFor(3s);
+  clocks.Skew(clocks.primary(), {});
+  clocks.Restart(clocks.primary(), /*new_boot=*/true);
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+}
+
+TEST(BootWithRightClocks, CountsTheOutageThoughTheClocksGoAheadForAWhile) {
+  AfterAnOutage clocks(Topology::kAlone, "primary", {});
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "meanwhile", kClockTrial);
+  clocks.Skew(site, 2h);
+  clocks.RunFor(40s);
+  clocks.Skew(site, {});
+  clocks.RunFor(kClockTrial - 35s);
+  EXPECT_FALSE(clocks.Has(site, "meanwhile"));
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+}
+
+TEST(BootOfAStandby, AheadKeepsItsSourcesOutageWhenItIsCorrectedAfterAPromotion) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "token", 9min);
+  clocks.SetFor(clocks.primary(), "lease", 15min);
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(10min);
+  clocks.Skew(clocks.dr(), 2h);
+  clocks.primary().BootStopped();
+  clocks.dr().BootStopped();
+  clocks.RunFor(10s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  clocks.RunFor(2s);
+  clocks.Skew(clocks.dr(), {});
+  clocks.RunFor(kClockTrial);
+  EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+  EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
+}
+
+TEST(BootOfAStandby, ExpiresNothingEarlyThoughItsSourceWasBehind) {
+  for (const auto& [before, at_boot] : {std::pair<Duration, Duration>{0h, 1h}, {-1h, 0h}}) {
+    SCOPED_TRACE(before / 1h);
+    Clocks clocks(TwoLogs(Topology::kChain));
+    Site& far = clocks.site("far");
+    for (Site& site : clocks.sites()) {
+      clocks.Stop(site, /*new_boot=*/&site != &clocks.dr());
+    }
+    clocks.RunFor(21min);
+    clocks.Skew(clocks.primary(), -20min);
+    clocks.Skew(far, before);
+    std::ranges::for_each(clocks.sites(), &Site::BootStopped);
+    clocks.SetFor(clocks.primary(), "lease", 10min);
+    clocks.RunFor(10s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    clocks.Stop(clocks.dr(), /*new_boot=*/false);
+    clocks.Skew(far, at_boot);
+    clocks.Restart(far, /*new_boot=*/true);
+    clocks.Skew(far, {});
+    clocks.RunFor(40s);
+    ExpectTheLeaseToOutliveAPromotion(clocks, far);
+  }
+}
+
+TEST(BootWithClocksBehind, OfAStandbyExpiresNothingEarlyAtARightBootAfterItsPromotion) {
+  Clocks clocks;
+  Site& dr = clocks.dr();
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(dr, /*new_boot=*/true);
+  clocks.RunFor(10min);
+  clocks.Skew(dr, -2h);
+  clocks.primary().BootStopped();
+  dr.BootStopped();
+  clocks.RunFor(10s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+  clocks.SetFor(dr, "lease", 5min);
+  clocks.Skew(dr, {});
+  clocks.Restart(dr, /*new_boot=*/true);
+  clocks.RunFor(kClockTrial);
+  EXPECT_TRUE(clocks.Has(dr, "lease"));
+}
+
+TEST(BootWithClocksBehind, ExpiresNothingEarlyOnASiteThatCatchesUpInOneGo) {
+  Clocks clocks(TwoLogs(Topology::kChain));
+  clocks.world().fabric().Cut("dr", "far");
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/false);
+  clocks.RunFor(6min);
+  clocks.Skew(clocks.primary(), -5min);
+  clocks.primary().BootStopped();
+  clocks.dr().BootStopped();
+  clocks.SetFor(clocks.primary(), "lease", 5min);
+  clocks.RunFor(5s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.world().fabric().Heal();
+  clocks.RunFor(10s);
+  ExpectTheLeaseToOutliveAPromotion(clocks, clocks.site("far"));
+}
+
+TEST(OpenBug, ARightBootExpiresKeysEarlyIfThePeerHadGoneAsFarBehind) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(110s);
+  clocks.Skew(site, -100s);
+  site.BootStopped();
+  clocks.SetFor(site, "lease", kClockTrial + 60s);
+  clocks.RunFor(5s);
+  clocks.Skew(clocks.dr(), -100s);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.Stop(clocks.dr(), /*new_boot=*/false);
+  clocks.Skew(site, {});
+  clocks.Restart(site, /*new_boot=*/true);
+  clocks.RunFor(kClockTrial);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clocks.Has(site, "lease")), "lease");
 }
 
 TEST(OpenBug, AStandbyDropsItsOutageIfBothSitesDatesOnceSteppedBack) {

@@ -4,6 +4,7 @@
 
 #include "mirror/messages.h"
 #include "testing/simulate/scenario.h"
+#include "testing/simulate/seed_range.h"
 
 namespace harbor::simulate {
 namespace {
@@ -330,16 +331,8 @@ TEST(Promote, OfTheOldPrimaryIsRefusedEvenIfTheNewOneHasRemovedIt) {
   at.crowd.Finish();
 }
 
-// CROWD_SEEDS=FIRST-LAST runs others.
 TEST(Crowd, LosesNothingOnTwoSitesOrThree) {
-  uint64_t first = 1;
-  uint64_t last = 40;
-  if (const char* range = std::getenv("CROWD_SEEDS")) {
-    char* dash = nullptr;
-    first = std::strtoull(range, &dash, 10);
-    last = *dash == '-' ? std::strtoull(dash + 1, nullptr, 10) : first;
-  }
-  for (uint64_t seed = first; seed <= last; ++seed) {
+  for (const uint64_t seed : SeedRange("CROWD_SEEDS", 40)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     constexpr std::array kTopologies{Topology::kPair,  Topology::kFanOut, Topology::kPair,
                                      Topology::kChain, Topology::kFanOut, Topology::kRing};

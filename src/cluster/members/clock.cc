@@ -42,6 +42,22 @@ Task<> ClusterClock::AwaitAgreed() {
   }
 }
 
+bool ClusterClock::HasJustStepped() const {
+  return own_machine_ahead_ms_ && !ClocksAgree(WallNow() - Steady(), *own_machine_ahead_ms_);
+}
+
+Task<> ClusterClock::AwaitMachines() {
+  for (const Instant give_up = Now() + kAgreementWait; HasJustStepped() && Now() < give_up;) {
+    co_await set_.Wait(give_up);
+  }
+}
+
+void ClusterClock::SetMachinesAhead(int64_t of_steady_ms) {
+  machines_ahead_ms_ = of_steady_ms;
+  own_machine_ahead_ms_ = WallNow() - Steady();
+  set_.Notify();
+}
+
 void ClusterClock::HearPeer(SiteTime time) {
   peer_ = time;
   peer_heard_at_ = Now();
@@ -54,6 +70,7 @@ std::optional<SiteTime> ClusterClock::Peer() const {
 
 void ClusterClock::Set(WallMs steady_ms, bool agreed) {
   over_monotonic_ms_ = steady_ms - MonotonicMs();
+  if (!agreed_) own_machine_ahead_ms_ = WallNow() - steady_ms;
   agreed_ = agreed;
   set_.Notify();
 }

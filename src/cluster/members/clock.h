@@ -50,6 +50,11 @@ class ClusterClock {
   // Throws kUnavailable after some seconds.
   Task<> AwaitAgreed();
 
+  // Whether this machine's clock has stepped since the others' were read, as they may have too.
+  bool HasJustStepped() const;
+  // Returns once they have been read again, or after some seconds.
+  Task<> AwaitMachines();
+
   // When the site last had to take the time from its machines' clocks, in steady time, or 0. How
   // much time had passed before that is only their word.
   WallMs booted_ms() const { return booted_ms_; }
@@ -65,12 +70,13 @@ class ClusterClock {
   void Set(WallMs steady_ms, bool agreed);
   void SetBooted(WallMs steady_ms) { booted_ms_ = steady_ms; }
   void SetBase(TimeBase base) { base_ = base; }
-  void SetMachinesAhead(int64_t of_steady_ms) { machines_ahead_ms_ = of_steady_ms; }
+  void SetMachinesAhead(int64_t of_steady_ms);
 
  private:
   const Settings& settings_;
   std::optional<int64_t> over_monotonic_ms_;  // With no keeper, it follows the machine.
   std::optional<int64_t> machines_ahead_ms_;
+  std::optional<int64_t> own_machine_ahead_ms_;  // When the others' were read.
   bool agreed_ = true;
   WallMs booted_ms_ = 0;
   TimeBase base_;

@@ -60,7 +60,7 @@ struct Expiry {
   }
   // Call it once the key has this deadline.
   void NoteLife(const Call& call, BytesView key) const {
-    if (from_now) call.data.NoteLife(key, at_ms);
+    from_now ? call.data.NoteLife(key, at_ms) : call.data.NoteDate(key, at_ms);
   }
 };
 

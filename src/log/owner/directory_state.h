@@ -91,7 +91,8 @@ struct ComparedDates {
   ClusterId peer{};
   TimeBase peer_base;
   int64_t peer_steps_ms = 0;
-  HARBOR_FIELDS(own_base, peer, peer_base, peer_steps_ms);
+  int64_t own_steps_ms = 0;
+  HARBOR_FIELDS(own_base, peer, peer_base, peer_steps_ms, own_steps_ms);
 };
 
 // The date that a peer told while this cluster's clocks were on trial.

@@ -8,6 +8,7 @@ Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
       transaction_(workspace_->Begin(std::move(plan_.snapshot), plan_.now_ms, plan_.oldest_fetch)) {
   transaction_.ahead_of_date_ms = plan_.ahead_of_date_ms;
   transaction_.doubted_ms = plan_.doubted_ms;
+  transaction_.guessed_ms = plan_.guessed_ms;
   transaction_.booted_ms = plan_.booted_ms;
 }
 

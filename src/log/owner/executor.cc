@@ -217,10 +217,13 @@ Task<> Executor::EndLargeTurn() {
 
 // Throws kUnavailable only before it has started any job.
 Task<> Executor::RunBatch(Committer::Place place) {
-  if (!context_.cluster.clock().agreed()) co_await context_.cluster.clock().AwaitAgreed();
+  ClusterClock& time = context_.cluster.clock();
+  if (!time.agreed()) co_await time.AwaitAgreed();
+  if (time.HasJustStepped() && clock_.DoubtedMs() > 0) co_await time.AwaitMachines();
   if (!clock_.Aligned(clock_ms_)) {
     co_await committer_.AwaitIdle();
     co_await clock_.Align(clock_ms_);
+    next_heartbeat_ = Now();
   }
   auto snapshot = co_await PrepareWorkspace();
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
@@ -268,12 +271,14 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
   large_batch_ = large_turn_.held() && waiting_.StartsLarge();
   if (!large_turn_.held()) waiting_.PassBacklog(context_.options.commit_bytes);
   tick_.NoteBatch(waiting_.bytes());
+  const LogClock::Doubt doubt = clock_.OwnDoubt();
   return {.jobs = waiting_.First(large_batch_),
           .snapshot = std::move(snapshot),
           .oldest_fetch = fetcher_.OldestFetch(),
           .now_ms = Tick(),
           .ahead_of_date_ms = clock_.AheadOfDate(),
-          .doubted_ms = clock_.DoubtedMs(),
+          .doubted_ms = doubt.CredibleMs(),
+          .guessed_ms = doubt.GuessedMs(),
           .booted_ms = clock_.BootedMs(),
           .log_time_ms = committer_.end().time_ms,
           .byte_limit = committer_.room(),

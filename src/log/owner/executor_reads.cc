@@ -63,7 +63,7 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
   const Position last = entries_.last();
   const WallMs clock_ms = TimeForRead();
-  const int64_t doubted_ms = clock_.DoubtedMs();
+  const LogClock::Doubt doubt = clock_.OwnDoubt();
   const WallMs booted_ms = clock_.BootedMs();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
@@ -77,12 +77,13 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   check_whole(at.position);
   const WallMs now_ms = std::max(clock_ms, at.time_ms);
   const auto [done, expiry_ms, deletion] =
-      co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubted_ms, booted_ms,
+      co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubt, booted_ms,
                                  ahead_ms = clock_.AheadOfDate(), small = &line == &small_reads_] {
         const LargeRowTurn turn(small);
         const auto reading = Reading::Create(snapshot, now_ms);
         reading->transaction().ahead_of_date_ms = ahead_ms;
-        reading->transaction().doubted_ms = doubted_ms;
+        reading->transaction().doubted_ms = doubt.CredibleMs();
+        reading->transaction().guessed_ms = doubt.GuessedMs();
         reading->transaction().booted_ms = booted_ms;
         const bool done = RunUnlessStopped(*job, reading->transaction());
         return std::tuple(done, reading->latest_expiry_seen(), reading->TakeDeletion());

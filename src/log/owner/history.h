@@ -20,6 +20,7 @@ struct Term {
   int64_t doubted_ms = 0;
   TimeBase base;              // Of that steady time.
   bool gap_is_guess = false;  // Whether what is doubted is never to be believed.
+  int64_t date_slack_ms = 0;  // How far the date can step back before it denies any of the doubt.
 
   int64_t AheadOfDate() const { return lead_ms + doubted_ms - clock_steps_ms; }
   // When an entry of this time was written. Unlike deadlines, entries leave out what is doubted.
@@ -27,7 +28,7 @@ struct Term {
   // The lead over the steady time of another cluster, which has these steps and the same date.
   int64_t LeadIn(int64_t steps_ms) const { return AheadOfDate() + steps_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms, base,
-                gap_is_guess);
+                gap_is_guess, date_slack_ms);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

@@ -38,13 +38,19 @@ void LogClock::HearLead(int64_t lead_ms, Doubt doubt) {
   heard_doubt_ = doubt;
   heard_base_ = context_.cluster.clock().base();
   const DirectoryState& state = directory_.state();
+  const int64_t behind_ms = BehindPeerMs();
+  const ComparedDates compared = ComparedNow();
   const bool is_news = !state.lead_ms || std::abs(*state.lead_ms - lead_ms) > kStoredLeadSlackMs ||
                        !heard_base_.IsSameAs(state.lead_base) ||
                        std::abs(state.source_doubted_ms - doubt.ms) > kStoredLeadSlackMs ||
-                       state.gap_is_guess != doubt.is_guess;
+                       state.gap_is_guess != doubt.is_guess ||
+                       !ClocksAgree(behind_ms, state.behind_peer_ms) ||
+                       compared.own_steps_ms != state.compared.own_steps_ms;
   if (!is_news || state.settings.role != Role::kStandby) return;
   Store({.lead_ms = lead_ms,
+         .behind_peer_ms = behind_ms,
          .lead_base = BaseAsOfNow(),
+         .compared = compared,
          .gap_is_guess = doubt.is_guess,
          .source_doubted_ms = doubt.ms});
 }
@@ -64,7 +70,10 @@ LogClock::Doubt LogClock::SourceDoubt() const {
 }
 
 LogClock::Doubt LogClock::DoubtOfLead() const {
-  if (directory_.state().settings.role != Role::kPrimary) return SourceDoubt();
+  return directory_.state().settings.role == Role::kPrimary ? OwnDoubt() : SourceDoubt();
+}
+
+LogClock::Doubt LogClock::OwnDoubt() const {
   const int64_t doubted_ms = DoubtedMs();
   return {doubted_ms, doubted_ms > 0 && GapIsGuess()};
 }
@@ -100,14 +109,27 @@ std::optional<int64_t> LogClock::StoredWitness() const {
   return std::nullopt;
 }
 
-// How far the date is ahead of the earliest of its witnesses.
+// The date less steady time, for what is doubted. That rests on the machines' clocks alone, so it
+// follows them back at once, or new keys would get the error for more life.
+int64_t LogClock::StepsInDoubt() const {
+  const SiteTime own = context_.cluster.clock().Read();
+  if (ClocksAgree(EarliestDate(own), own.civil_ms)) return own.civil_ms - own.steady_ms;
+  const int64_t steps_ms = own.machines_ms - own.steady_ms;
+  const Term& term = NextTerm();
+  return IsOwn(term) && ClocksAgree(steps_ms, term.clock_steps_ms) ? term.clock_steps_ms : steps_ms;
+}
+
+int64_t LogClock::StepsMs() const {
+  if (AwaitsFirstEntry()) return NextTerm().clock_steps_ms;
+  return DoubtedMs() > 0 ? StepsInDoubt() : context_.cluster.settings().clock_steps_ms;
+}
+
+// How far that date is ahead of a peer's.
 int64_t LogClock::AheadOfWitnessesMs() const {
   const ClusterClock& clock = context_.cluster.clock();
-  const SiteTime own = clock.Read();
-  WallMs by_peer = own.civil_ms;
-  if (const auto stored = StoredWitness()) by_peer = own.steady_ms + *stored;
-  if (const auto peer = clock.Peer()) by_peer = EarliestDate(*peer);
-  return own.civil_ms - std::min(own.machines_ms, by_peer);
+  std::optional<int64_t> by_peer = StoredWitness();
+  if (const auto peer = clock.Peer()) by_peer = EarliestDate(*peer) - clock.Steady();
+  return by_peer ? StepsInDoubt() - *by_peer : 0;
 }
 
 void LogClock::NotePeersDate() {
@@ -118,16 +140,22 @@ void LogClock::NotePeersDate() {
   const ClusterClock& clock = context_.cluster.clock();
   if (!clock.base().IsSameAs(LastTerm().base)) return;
   const int64_t behind_ms = BehindPeerMs();
-  const SiteTime peer = clock.Peer().value_or(SiteTime{});
+  const ComparedDates compared = ComparedNow();
   // Two peers with one date must not replace each other with every answer.
   const bool another_will_do = state.compared.peer != ClusterId{} &&
-                               state.compared.peer != peer.cluster &&
+                               state.compared.peer != compared.peer &&
                                clock.base().IsSameAs(state.compared.own_base);
-  const bool is_stale = behind_ms > kClockToleranceMs && !PeerIsAsCompared() && !another_will_do;
+  const bool may_be_behind = std::max(behind_ms, LastTerm().AheadOfDate()) > kClockToleranceMs;
+  const bool is_stale = may_be_behind && !PeerIsAsCompared() && !another_will_do;
   if (ClocksAgree(behind_ms, state.behind_peer_ms) && !is_stale) return;
-  Store({.behind_peer_ms = behind_ms,
-         .compared =
-             ComparedDates{clock.base(), peer.cluster, peer.base, peer.civil_ms - peer.steady_ms}});
+  Store({.behind_peer_ms = behind_ms, .compared = compared});
+}
+
+ComparedDates LogClock::ComparedNow() const {
+  const ClusterClock& clock = context_.cluster.clock();
+  const SiteTime peer = clock.Peer().value_or(SiteTime{});
+  return {clock.base(), peer.cluster, peer.base, peer.civil_ms - peer.steady_ms,
+          context_.cluster.settings().clock_steps_ms};
 }
 
 // What is left out now is offered again with the next measurement.
@@ -151,16 +179,34 @@ bool LogClock::PeerIsAsCompared() const {
 }
 
 // If the date was behind a peer's or the log's own, the boot may have put it right. That much of
-// the gap is no outage, unless a peer shows that the date is still behind. One that has booted or
+// the gap is no outage, unless a peer shows how far the date has moved. One that has booted or
 // stepped shows nothing, since it may have gone ahead.
 int64_t LogClock::CorrectionAtBootMs() const {
   const DirectoryState& state = directory_.state();
   const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
-  const int64_t error_ms = std::max(behind_peer_ms, LastTerm().AheadOfDate());
-  const int64_t correction_ms = IsOwn(LastTerm())
-                                    ? error_ms - (PeerIsAsCompared() ? BehindPeerMs() : 0)
-                                    : LastTerm().AheadOfDate();
+  int64_t correction_ms = LastTerm().AheadOfDate();
+  if (IsOwn(LastTerm())) {
+    correction_ms = PeerIsAsCompared() ? state.behind_peer_ms - BehindPeerMs()
+                                       : std::max(behind_peer_ms, correction_ms);
+  }
   return correction_ms > kClockToleranceMs ? correction_ms : 0;
+}
+
+// How far the date has stepped beyond the later of the two dates when the lead was measured.
+int64_t LogClock::AheadOfMeasuredDatesMs() const {
+  const DirectoryState& state = directory_.state();
+  return StepsInDoubt() - state.compared.own_steps_ms - state.behind_peer_ms;
+}
+
+// A standby's boot may have put steady time ahead: by as much as its date was behind its source's,
+// or has stepped back since. Then this is the most that its stored lead can stand for.
+std::optional<int64_t> LogClock::CorrectedStoredLead() const {
+  const DirectoryState& state = directory_.state();
+  if (IsOwn(LastTerm()) || context_.cluster.clock().base().IsSameAs(BaseOfLead()))
+    return std::nullopt;
+  const int64_t correction_ms = -AheadOfMeasuredDatesMs();
+  if (!StoredLead() || correction_ms <= kClockToleranceMs) return std::nullopt;
+  return state.lead_ms.value() + state.source_doubted_ms - correction_ms;
 }
 
 // A boot founds steady time anew, so a lead that a standby stored before holds only if the clocks
@@ -208,7 +254,16 @@ int64_t LogClock::TermLead() const {
   return measured && !ClocksAgree(*measured, lead) ? *measured : lead;
 }
 
+// All else is judged from the last entry, and would find a new term's lead to be out of place.
+bool LogClock::AwaitsFirstEntry() const {
+  const Term& term = NextTerm();
+  return term.first > entries_.last() && term.id == aligned_term_ && IsOwn(term) &&
+         context_.cluster.clock().base().IsSameAs(term.base);
+}
+
 LogClock::Times LogClock::Wanted() const {
+  if (AwaitsFirstEntry())
+    return {NextTerm().lead_ms, NextTerm().doubted_ms, NextTerm().date_slack_ms};
   const Times of_term{TermLead(), NextTerm().doubted_ms};
   if (directory_.state().settings.role != Role::kPrimary) return {of_term.lead_ms};
   const bool inherits_doubt = LastTerm().doubted_ms > 0 || SourceDoubt().ms > 0;
@@ -224,7 +279,7 @@ LogClock::Times LogClock::Wanted() const {
   const Times after = AfterBoot(idle_since_boot);
   const bool same = ClocksAgree(after.lead_ms, of_term.lead_ms) &&
                     ClocksAgree(after.doubted_ms, of_term.doubted_ms);
-  return same ? of_term : after;
+  return same ? Times{of_term.lead_ms, of_term.doubted_ms, after.date_slack_ms} : after;
 }
 
 const TimeBase& LogClock::BaseOfLead() const {
@@ -246,8 +301,10 @@ int64_t LogClock::WithoutGap(int64_t lead_ms) const {
 LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const ClusterClock& clock = context_.cluster.clock();
   const Term& last = LastTerm();
-  const int64_t by_date = last.LeadIn(context_.cluster.settings().clock_steps_ms);
-  const int64_t by_steady = StoredLeadWithDoubt(by_date);
+  // Only a time that was reached under this base is free of the error of its clocks.
+  const bool same_base = clock.base().IsSameAs(BaseOfLead());
+  const int64_t slack_ms = same_base && IsOwn(last) ? last.date_slack_ms : 0;
+  const int64_t by_date = last.LeadIn(StepsInDoubt()) + slack_ms;
   // A step back corrects the boot. A step ahead would cut short the keys written since.
   const int64_t by_term = IsOwn(last) ? std::min(by_date, last.lead_ms + last.doubted_ms) : by_date;
   const int64_t correction_ms = idle_since_boot ? CorrectionAtBootMs() : 0;
@@ -256,12 +313,14 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const auto corrected = [&](int64_t lead_ms) {
     return std::clamp(since_boot, lead_ms - correction_ms, lead_ms);
   };
-  const int64_t claimed = std::min(corrected(by_term), by_steady);
+  int64_t claimed = std::min(corrected(by_term), StoredLeadWithDoubt(by_date));
+  if (const auto most = CorrectedStoredLead())
+    claimed = std::min(claimed, std::max(since_boot, *most));
   const int64_t least = entries_.end().time_ms - clock.Steady();
   if (!clock.OnTrial() || (clock.Peer() && !clock.Peer()->on_trial)) {
     int64_t believed = claimed;
     if (const int64_t ahead = AheadOfWitnessesMs(); ahead > kClockToleranceMs) {
-      believed = std::min(believed, corrected(by_term - ahead));
+      believed = std::min(believed, corrected((same_base ? by_date : by_term) - ahead));
     }
     if (GapIsGuess()) {
       believed = std::min(believed, idle_since_boot ? since_boot : TermLead());
@@ -273,7 +332,11 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   const bool jumps = idle_since_boot &&
                      clock.booted_ms() + TermLead() > entries_.end().time_ms + kClockToleranceMs;
   const int64_t lead = jumps ? least : std::max(least, TermLead());
-  return {lead, claimed > lead + kClockToleranceMs ? claimed - lead : 0};
+  if (claimed <= lead + kClockToleranceMs) return {lead};
+  const int64_t unclaimed_ms = corrected(by_date) - claimed;
+  const int64_t stepped_ms =
+      IsOwn(last) ? 0 : std::clamp<int64_t>(AheadOfMeasuredDatesMs(), 0, unclaimed_ms);
+  return {lead, claimed - lead, same_base ? unclaimed_ms : stepped_ms};
 }
 
 bool LogClock::IsGuess() const {
@@ -284,13 +347,15 @@ bool LogClock::IsGuess() const {
 }
 
 WallMs LogClock::BootedMs() const {
-  const Times times = Wanted();
-  return context_.cluster.clock().booted_ms() + times.lead_ms + times.doubted_ms;
+  return context_.cluster.clock().booted_ms() + Lead() + OwnDoubt().CredibleMs();
 }
 
 int64_t LogClock::AheadOfDate() const {
-  if (directory_.state().settings.role != Role::kPrimary) return NextTerm().AheadOfDate();
-  return Lead() + DoubtedMs() - context_.cluster.settings().clock_steps_ms;
+  if (directory_.state().settings.role == Role::kPrimary) {
+    return Lead() + OwnDoubt().CredibleMs() - StepsMs();
+  }
+  const Term& term = NextTerm();
+  return term.AheadOfDate() - (term.gap_is_guess ? term.doubted_ms : 0);
 }
 
 int64_t LogClock::AgeMs(WallMs time_ms) const {
@@ -310,9 +375,17 @@ int64_t LogClock::LeadToReach(WallMs reached_ms) const {
   return Lead() + (behind_ms > kClockToleranceMs ? behind_ms : 0);
 }
 
+// Whether a promoted log has what its source told, which would later pull it from its term's lead.
+bool LogClock::KeepsSourcesLead() const {
+  if (entries_.last() == 0 || IsOwn(LastTerm()) || AwaitsFirstEntry()) return false;
+  const std::optional<int64_t> told = HeardLead() ? HeardLead() : directory_.state().lead_ms;
+  return told && (!ClocksAgree(*told, NextTerm().lead_ms) || SourceDoubt().ms > 0);
+}
+
 bool LogClock::Aligned(WallMs reached_ms) const {
+  if (KeepsSourcesLead()) return false;
   return LeadToReach(reached_ms) == NextTerm().lead_ms && DoubtedMs() == NextTerm().doubted_ms &&
-         context_.cluster.settings().clock_steps_ms == NextTerm().clock_steps_ms &&
+         StepsMs() == NextTerm().clock_steps_ms &&
          context_.cluster.clock().base().IsSameAs(NextTerm().base);
 }
 
@@ -321,10 +394,12 @@ Task<> LogClock::Align(WallMs reached_ms) {
   Term term = NewTerm(state.settings, state.history, entries_.last());
   term.lead_ms = LeadToReach(reached_ms);
   term.doubted_ms = DoubtedMs();
-  term.clock_steps_ms = context_.cluster.settings().clock_steps_ms;
+  term.date_slack_ms = Wanted().date_slack_ms;
+  term.clock_steps_ms = StepsMs();
   const TimeBase base = term.base = BaseAsOfNow();
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),
                term.AheadOfDate());
+  aligned_term_ = term.id;
   const int64_t lead_ms = term.lead_ms + term.doubted_ms;
   const bool is_guess = term.gap_is_guess = term.doubted_ms > 0 && GapIsGuess();
   co_await directory_

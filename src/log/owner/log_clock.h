@@ -15,6 +15,9 @@ class LogClock {
   struct Doubt {
     int64_t ms = 0;
     bool is_guess = false;  // Then it is never to be believed.
+
+    int64_t GuessedMs() const { return is_guess ? ms : 0; }
+    int64_t CredibleMs() const { return is_guess ? 0 : ms; }
   };
 
   LogClock(LogContext& context, Directory& directory, LogEntries& entries);
@@ -23,11 +26,12 @@ class LogClock {
   WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
   int64_t Lead() const { return Wanted().lead_ms; }
   int64_t DoubtedMs() const { return Wanted().doubted_ms; }
+  Doubt OwnDoubt() const;
   // What Lead() lacks. On a standby, that is what its source doubts.
   Doubt DoubtOfLead() const;
-  // When the site booted, in the log's time with what is doubted.
+  // When the site booted, in the log's time with what is doubted but credible.
   WallMs BootedMs() const;
-  // The log's time, with what is doubted, less the date.
+  // That time of the log less the date.
   int64_t AheadOfDate() const;
   // How long ago the log's time was this.
   int64_t AgeMs(WallMs time_ms) const;
@@ -39,14 +43,15 @@ class LogClock {
   bool IsGuess() const;
 
   // The lead over this cluster's steady time, as a source has measured it. It is stored, since an
-  // heir may be promoted without hearing from any.
+  // heir may be promoted without hearing from any. The cluster's clock must have heard it first.
   void HearLead(int64_t lead_ms, Doubt doubt);
   // The same from a source that can only guess.
   void HearGuess(int64_t lead_ms, Doubt doubt);
   // Call it when a peer has told its date.
   void NotePeersDate();
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
-  // before `reached_ms`, it must first call Align, in the log's turn, which starts another.
+  // before `reached_ms`, it must first call Align, in the log's turn, which starts another. That
+  // one's times hold until it has an entry.
   bool Aligned(WallMs reached_ms) const;
   Task<> Align(WallMs reached_ms);
 
@@ -54,27 +59,35 @@ class LogClock {
   struct Times {
     int64_t lead_ms = 0;
     int64_t doubted_ms = 0;
+    int64_t date_slack_ms = 0;
   };
 
   bool IsOwn(const Term& term) const;
   void Store(Edit edit);
   void StoreWitness();
   std::optional<int64_t> StoredWitness() const;
+  int64_t StepsInDoubt() const;
+  int64_t StepsMs() const;
   int64_t AheadOfWitnessesMs() const;
   int64_t BehindPeerMs() const;
+  ComparedDates ComparedNow() const;
   bool PeerIsAsCompared() const;
   int64_t CorrectionAtBootMs() const;
+  int64_t AheadOfMeasuredDatesMs() const;
+  std::optional<int64_t> CorrectedStoredLead() const;
   std::optional<int64_t> HeardLead() const;
   std::optional<int64_t> StoredLead() const;
   int64_t StoredLeadWithDoubt(int64_t by_date) const;
   Doubt SourceDoubt() const;
   bool GapIsGuess() const;
   int64_t TermLead() const;
+  bool AwaitsFirstEntry() const;
   Times Wanted() const;
   TimeBase BaseAsOfNow() const;
   const TimeBase& BaseOfLead() const;
   int64_t WithoutGap(int64_t lead_ms) const;
   Times AfterBoot(bool idle_since_boot) const;
+  bool KeepsSourcesLead() const;
   int64_t LeadToReach(WallMs reached_ms) const;
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
@@ -87,6 +100,7 @@ class LogClock {
   std::optional<int64_t> heard_lead_ms_;
   Doubt heard_doubt_;
   TimeBase heard_base_;
+  TermId aligned_term_{};
   std::optional<Future<>> storing_;
 };
 

@@ -14,29 +14,34 @@ constexpr size_t kMostRows = 10'000;
 }  // namespace
 
 bool KeyReader::Hides(BytesView key, WallMs expires_ms) {
-  if (!HasExpired(expires_ms, now_ms())) return false;
+  if (!HasExpired(expires_ms, now_ms() + guessed_ms)) return false;
   if (!HasExpired(expires_ms, now_ms_)) {
     // Deleting the key takes further reads, once the job has run.
     if (base().on_loop) throw NeedsThread();
-    if (!HasOutlivedItsLife(key, expires_ms)) {
+    const std::optional<Bytes> life = LifeOf(key, expires_ms);
+    if (guessed_ms > 0 && life && life->empty()) return false;
+    if (!life || !HasOutlived(*life)) {
       Fail(Fault::kUnavailable,
            "a key may have expired, but the site has just booted and no peer "
            "has confirmed its clocks; try again in two minutes");
     }
     overdue_.insert_or_assign(Bytes(key), expires_ms);
-    expires_ms -= doubted_ms;
+    expires_ms -= doubted_ms + guessed_ms;
   }
   latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
   return true;
 }
 
-bool KeyReader::HasOutlivedItsLife(BytesView key, WallMs expires_ms) {
+std::optional<Bytes> KeyReader::LifeOf(BytesView key, WallMs expires_ms) {
   const Bytes row_key = RowKey(RowKind::kLife, key);
   const std::optional<Bytes> stored = rows().Get(row_key);
-  if (!stored) return false;
-  Row life = ParseRow(row_key, *stored);
-  if (life.expires_ms != expires_ms) return false;
-  const std::optional<uint64_t> life_ms = TryTakeVarint(life.value);
+  if (!stored) return std::nullopt;
+  const Row life = ParseRow(row_key, *stored);
+  return life.expires_ms == expires_ms ? std::optional(Bytes(life.value)) : std::nullopt;
+}
+
+bool KeyReader::HasOutlived(BytesView life) const {
+  const std::optional<uint64_t> life_ms = TryTakeVarint(life);
   return life_ms && std::cmp_less_equal(*life_ms, now_ms() - booted_ms);
 }
 

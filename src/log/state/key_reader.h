@@ -46,7 +46,9 @@ class KeyReader : public Transaction {
   std::map<Bytes, WallMs, std::less<>> overdue_;
 
  private:
-  bool HasOutlivedItsLife(BytesView key, WallMs expires_ms);
+  // The value of the key's row 'l', if that is for this deadline.
+  std::optional<Bytes> LifeOf(BytesView key, WallMs expires_ms);
+  bool HasOutlived(BytesView life) const;
 
   // A command looks a key up, and then the change that it makes does so again.
   std::optional<Key> last_hash_;

@@ -11,7 +11,7 @@ class Deletion final : public Job {
 
   void Run(Transaction& transaction) override {
     for (const auto& [key, expires_ms] : overdue_) {
-      if (!HasExpired(expires_ms, transaction.now_ms())) {
+      if (!HasExpired(expires_ms, transaction.now_ms() + transaction.guessed_ms)) {
         Fail(Fault::kUnavailable, "the clocks have been corrected meanwhile");
       }
       transaction.Get(key);

@@ -14,6 +14,7 @@
 //
 // While a log's time is doubted, a deadline that is counted from now gets a row 'l', which says how
 // long a life that was. It speaks only for a key with that very deadline, and expires with it.
+// If the doubt is a guess, a new deadline leaves it out, and a row with no life says so.
 //
 // Each effect overwrites or deletes rows, or bytes of one, without reading any. So a copy whose
 // rows were taken at different positions becomes exact once the log is replayed from before the

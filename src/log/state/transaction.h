@@ -46,6 +46,9 @@ class Transaction {
   // time since `booted_ms`, which is beyond doubt.
   int64_t doubted_ms = 0;
   WallMs booted_ms = 0;
+  // How much more may have passed, but will never be counted. Reading a key that expires in it
+  // throws kUnavailable too, unless it got its deadline since.
+  int64_t guessed_ms = 0;
 
   virtual Key Get(BytesView key) = 0;
   // `key` must be a hash, here and in ScanFields.
@@ -76,6 +79,10 @@ class Transaction {
   virtual bool SetExpiry(BytesView key, WallMs expires_ms) = 0;
   // Call it after setting a deadline that was counted from now.
   virtual void NoteLife(BytesView key, WallMs expires_ms) = 0;
+  // The same for a deadline that was given as a date.
+  void NoteDate(BytesView key, WallMs expires_ms) {
+    if (guessed_ms > 0 && expires_ms != 0) NoteLife(key, expires_ms);
+  }
   // Call it when a deadline moves to another key.
   virtual void CarryLife(BytesView from, BytesView to) = 0;
   // `key` must not be a string. A hash appears with its first field and goes with its last.

@@ -140,14 +140,14 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   void NoteLife(BytesView key, WallMs expires_ms) override {
     const int64_t life_ms = expires_ms - now_ms();
-    if (doubted_ms == 0 || life_ms > kLongestClockTrial / 1ms) return;
+    if (doubted_ms + guessed_ms == 0 || life_ms > guessed_ms + kLongestClockTrial / 1ms) return;
     Bytes life;
-    AppendVarint(life, life_ms);
+    if (guessed_ms == 0) AppendVarint(life, life_ms);
     log_.Add({.kind = EffectKind::kPutLife, .key = key, .value = life, .expires_ms = expires_ms});
   }
 
   void CarryLife(BytesView from, BytesView to) override {
-    if (doubted_ms == 0) return;
+    if (doubted_ms + guessed_ms == 0) return;
     const Bytes row_key = RowKey(RowKind::kLife, from);
     const std::optional<Bytes> stored = log_.Get(row_key);
     if (!stored) return;
