@@ -71,6 +71,16 @@ def test_unread_replies_stay_within_a_small_memory(start_pair):
     assert peak_mib(owner) < 128
 
 
+def test_a_small_node_holds_a_long_pipeline_that_fits_its_memory(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "192MiB"})
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    key, value = "k" * 1000, os.urandom(1000)
+    with Connection(owner["client"], timeout=120) as connection:
+        connection.call("SET", key, value)
+        connection.send(*[("GET", key)] * 50_000)
+        assert all(connection.read() == value for _ in range(50_000))
+
+
 def test_a_crowd_with_the_largest_values_stays_within_the_default_memory(start_pair):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2)
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])

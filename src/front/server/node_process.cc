@@ -61,9 +61,10 @@ RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
   options.max_clients = limits.clients;
   options.node_buffer_bytes = std::min(options.node_buffer_bytes, config.memory_bytes / 4);
   // One connection may overdraw that, and its replies are held twice while their buffer grows.
-  if (config.memory_bytes / 4 < options.max_unread_bytes) {
-    options.max_unread_bytes = config.memory_bytes / 8;
-  }
+  constexpr size_t kOtherBytes = 80 * kMiB;
+  const size_t spare = config.memory_bytes - std::min(config.memory_bytes, kOtherBytes);
+  options.max_unread_bytes =
+      std::min(options.max_unread_bytes, std::max(spare / 2, config.memory_bytes / 8));
   return options;
 }
 
