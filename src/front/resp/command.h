@@ -26,6 +26,8 @@ struct Call {
   Duration& script_time;
   // If set, gathers the hashes of the keys that the request has shown to exist or be missing.
   std::vector<size_t>* used_keys;
+  // Within a script, the cursor that it was last answered with.
+  uint64_t* last_cursor = nullptr;
 
   // Runs the command that `args` names.
   void Run(const Command& command) const;

@@ -107,7 +107,12 @@ void HScan(const Call& call) {
     return true;
   };
   const std::optional<Bytes> next = call.data.ScanFieldPage(key, place.from, visit);
-  ReplyPage(call.reply, next ? call.cursors.Save({subject, 0, *next}, cursor) : 0, items);
+  // A script may be run again, so the cursor that it was given must outlive those that follow.
+  const bool was_given = call.last_cursor != nullptr && *call.last_cursor != cursor;
+  const uint64_t following =
+      next ? call.cursors.Save({subject, 0, *next}, was_given ? 0 : cursor) : 0;
+  if (call.last_cursor != nullptr) *call.last_cursor = following;
+  ReplyPage(call.reply, following, items);
 }
 
 // A page of one log's keys. Both types go forward together: one after the other would miss a key

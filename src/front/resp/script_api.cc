@@ -25,6 +25,7 @@ struct Run {
   std::optional<uint16_t> slot;
   // Of the replies that the script gets.
   Protocol protocol = Protocol::kResp2;
+  uint64_t last_cursor = 0;
 };
 
 constexpr char kRunName[] = "run";
@@ -67,7 +68,7 @@ std::vector<BytesView> CommandWords(lua_State* lua) {
   return words;
 }
 
-void RunCommand(const Run& run, Args args, Reply& reply) {
+void RunCommand(Run& run, Args args, Reply& reply) {
   const Call& call = run.call;
   const Command* command = FindCommand(args[0]);
   if (command == nullptr) Reject("ERR Unknown Redis command called from script");
@@ -84,14 +85,15 @@ void RunCommand(const Run& run, Args args, Reply& reply) {
   if (SlotOfKeys(*command, args) != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
-  Call{call.data, args, reply, call.cursors, call.scripts, call.script_time, call.used_keys}.Run(
-      *command);
+  Call{call.data,        args,           reply,           call.cursors, call.scripts,
+       call.script_time, call.used_keys, &run.last_cursor}
+      .Run(*command);
   call.data.CheckEntry();
 }
 
 // Pushes the reply, and returns whether it is an error.
 bool CallCommand(lua_State* lua) {
-  const Run& run = RunOf(lua);
+  Run& run = RunOf(lua);
   Bytes text;
   ReplyRoom room(lua);
   Reply reply(text, run.protocol, &room);

@@ -230,6 +230,16 @@ TEST_F(ScriptsTest, OneThatFindsNoRoomRunsAgainAndCountsOnce) {
   EXPECT_EQ(Ask("GET a"), "$1 1");
 }
 
+TEST_F(ScriptsTest, OneThatRunsAgainStillHasTheCursorThatItWasGiven) {
+  options.node_buffer_bytes = kMiB;
+  Eval("for i = 1, 1000 do redis.call('HSET', 'a', i, i) end");
+  const std::string cursor = Eval("return {ok = redis.call('HSCAN', 'a', 0)[1]}").substr(1);
+  EXPECT_EQ(Eval("local second = redis.call('HSCAN', 'a', '" + cursor +
+                 "')[1] "
+                 "return #redis.call('HSCAN', 'a', second)[2] + #('x'):rep(4e6)"),
+            ":4000020");
+}
+
 TEST_F(ScriptsTest, TheLeastUsedAreForgotten) {
   const std::string first = Ask("SCRIPT LOAD 'return 1'").substr(4);
   const std::string second = Ask("SCRIPT LOAD 'return 2'").substr(4);
