@@ -7,9 +7,10 @@ Keys of a primary that was behind also expired early on a third site, if a boot 
 
 **Cause** Only a primary stored how far its date was behind a peer's, and no correction applied to a stored lead.
 
-**Fix** A standby stores that figure and its own steps with the lead. After a boot, the lead is lowered by the figure and by any step back since.
+**Fix** A standby stores that figure and its own steps with the lead. After a boot, the lead is lowered by the figure and by any step back since, and by as much as a peer then shows the date to be ahead.
 
-**Test** `BootWithClocksBehind.OfAStandbyExpiresNothingEarlyAtARightBootAfterItsPromotion` and `BootOfAStandby.ExpiresNothingEarlyThoughItsSourceWasBehind`.
+**Test** `BootWithClocksBehind.OfAStandbyExpiresNothingEarlyAtARightBootAfterItsPromotion` and `BootOfAStandby.ExpiresNothingEarlyThoughItsSourceWasBehind`,
+and `ExpiryStories.APeersDateCorrectsALeadFromBeforeTheBoot`.
 
 **Wrong guesses** None.
 

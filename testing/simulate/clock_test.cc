@@ -840,6 +840,16 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyOnASiteThatCatchesUpInOneGo) {
   ExpectTheLeaseToOutliveAPromotion(clocks, clocks.site("far"));
 }
 
+TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyShowsNoFalseLag) {
+  Clocks clocks;
+  clocks.Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.Restart(clocks.dr(), /*new_boot=*/true);
+  clocks.RunFor(30s);
+  clocks.primary().BootStopped();
+  clocks.RunFor(5s);
+  clocks.ExpectLagToShowACutLink();
+}
+
 TEST(OpenBug, ARightBootExpiresKeysEarlyIfThePeerHadGoneAsFarBehind) {
   Clocks clocks;
   Site& site = clocks.primary();

@@ -367,6 +367,9 @@ TEST(ExpiryStories, WithBootsAhead) { PlayStories({.ahead = true}); }
 TEST(ExpiryStories, WithBootsBehind) { PlayStories({.behind = true}); }
 TEST(ExpiryStories, WithAnyJumps) { PlayStories(kAnyJumps); }
 
+TEST(ExpiryStories, APeersDateCorrectsALeadFromBeforeTheBoot) {
+  EXPECT_NO_THROW(Story(3224, kAnyJumps).Play());
+}
 TEST(ExpiryStories, APromotedLogForgetsItsSourcesLead) {
   EXPECT_NO_THROW(Story(1158, kAnyJumps).Play());
 }

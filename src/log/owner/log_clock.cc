@@ -321,6 +321,10 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
     int64_t believed = claimed;
     if (const int64_t ahead = AheadOfWitnessesMs(); ahead > kClockToleranceMs) {
       believed = std::min(believed, corrected((same_base ? by_date : by_term) - ahead));
+      // A lead from before the boot has the same error.
+      if (!same_base && !IsOwn(last)) {
+        believed = std::min(believed, std::max(since_boot, claimed - ahead));
+      }
     }
     if (GapIsGuess()) {
       believed = std::min(believed, idle_since_boot ? since_boot : TermLead());
@@ -359,7 +363,10 @@ int64_t LogClock::AheadOfDate() const {
 }
 
 int64_t LogClock::AgeMs(WallMs time_ms) const {
-  const WallMs at_least = end_when_opened_ms_ + (harbor::Now() - opened_at_) / 1ms;
+  // The log's time may have stood still since it opened here, if its source was off.
+  const bool is_known =
+      entries_.end().time_ms > end_when_opened_ms_ && (HeardLead() || IsOwn(LastTerm()));
+  const WallMs at_least = is_known ? 0 : end_when_opened_ms_ + (harbor::Now() - opened_at_) / 1ms;
   return std::max({Now(), at_least, time_ms}) - time_ms;
 }
 
