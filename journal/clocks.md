@@ -51,6 +51,9 @@ after such a boot with clocks behind the key could come back.
 Steady time goes back when a site boots with its clocks behind. Until every log has shipped once after that, `promote --consistent`
 compares times from both sides of the boot, and goes back too far or refuses. No test covers that.
 
+`ExpiryStories.WithAnyJumps` fails at seed 3192, where the primary boots ahead and is lost, and the promoted site's date then steps ahead too. Keys expire early by
+the primary's error. No peer that was not ahead answered it, so the guarantees allow that, but the stories do not excuse it.
+
 ## A wrong guess
 
 Expired keys were thought to show only on logs taken over for reads. The reproduction then still served 20 of 40: where the owner

@@ -8,7 +8,7 @@
 
 **Fix** The doubt follows most machines' clocks back at once, and the term records that date. An owner whose own clock has just stepped first waits for the others to be read.
 
-**Test** `BootWithClocksAhead.ExpiresKeysOnTimeThatAreSetOnceTheyAreCorrected`.
+**Test** `BootWithClocksAhead.ExpiresKeysOnTimeThatAreSetOnceTheyAreCorrected` and `ExpiryStories.ACorrectionWhileTheClocksAreReadIsNoticed`.
 
 **Wrong guesses** Letting the date follow sooner would still need etcd.
 

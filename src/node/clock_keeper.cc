@@ -124,7 +124,11 @@ Task<> ClockKeeper::Run(RpcServer& server) {
     // A restart must not end the trial.
     if (!clock_.OnTrial()) scope_.Spawn(Remember());
     co_await SleepUntil(NextTick(kRound));
-    Slew(co_await AskOthers(kVotes - 1));
+    const int64_t machine_ms = WallNow() - clock_.Steady();
+    Poll poll = co_await AskOthers(kVotes - 1);
+    // The others may have answered just before a step of all clocks.
+    if (!ClocksAgree(machine_ms, poll.back().machine_ms)) poll = co_await AskOthers(kVotes - 1);
+    Slew(std::move(poll));
     std::ignore = co_await Try(ConsiderStep());
   }
 }

@@ -370,6 +370,9 @@ TEST(ExpiryStories, WithAnyJumps) { PlayStories(kAnyJumps); }
 TEST(ExpiryStories, APeersDateCorrectsALeadFromBeforeTheBoot) {
   EXPECT_NO_THROW(Story(3224, kAnyJumps).Play());
 }
+TEST(ExpiryStories, ACorrectionWhileTheClocksAreReadIsNoticed) {
+  EXPECT_NO_THROW(Story(3093, {.ahead = true}).Play());
+}
 TEST(ExpiryStories, APromotedLogForgetsItsSourcesLead) {
   EXPECT_NO_THROW(Story(1158, kAnyJumps).Play());
 }
