@@ -432,6 +432,99 @@ TEST_P(UnsureKeysOfAStandby, AreWaitedForIfTheLastNodeIsAboutToStart) {
   scenario.Finish();
 }
 
+// A standby's owner tears a stripe of confirmed entries, and dies before it can mark them.
+class TornStripeOfLandedEntries : public testing::Test {
+ protected:
+  TornStripeOfLandedEntries() {
+    Confirm(20);
+    scenario_.RunFor(3s);
+    owner_ = &scenario_.Owner(dr_);
+    for (Node& node : dr_.nodes()) {
+      if (&node != owner_ && node.id() != dr_.view().OwnerOf(kStream).node) away_ = &node;
+    }
+    scenario_.intercept = [this](const Message& message) {
+      if (message.method == Collect::kMethod) return Fate{.lost = !collects_};
+      if (!tears_ || message.to.name != away_->name() || !AppendsEntries(message)) return Fate{};
+      torn_.insert(Unpack<AppendBlocks>(message.request).copy.log);
+      return Fate{.lost = true};
+    };
+    Confirm(3);
+    dr_.etcd().down = tears_ = true;
+  }
+
+  void Confirm(int writes) {
+    for (int i = 0; i < writes; ++i) {
+      scenario_.AwaitWatermark(covered_ = scenario_.Write());
+    }
+  }
+
+  void KillThePrimary() {
+    for (Node& node : scenario_.primary().nodes()) {
+      node.machine.LosePower();
+    }
+  }
+
+  void TearAndTakeOver() {
+    collects_ = true;
+    scenario_.Begin(dr_, *owner_, kRead);
+    scenario_.Await("a torn stripe", [&] { return torn_.contains(kLog); });
+    scenario_.RunFor(20ms);
+    away_->machine.Crash();
+    scenario_.intercept = nullptr;
+    RestartTheOwner();
+  }
+
+  void RestartTheOwner() {
+    dr_.Boot(*owner_);
+    scenario_.RunFor(1s);
+    dr_.etcd().down = false;
+    scenario_.RunFor(30s);
+  }
+
+  Scenario scenario_{NarrowStandby({1, 2}, /*landing=*/true)};
+  Site& dr_ = scenario_.dr();
+  Node* owner_ = nullptr;
+  Node* away_ = nullptr;
+  Position covered_ = 0;
+  bool collects_ = false;
+  bool tears_ = false;
+  std::set<LogId> torn_;
+};
+
+TEST_F(TornStripeOfLandedEntries, IsShownAndOutlivesTheDisksThatHaveIt) {
+  KillThePrimary();
+  TearAndTakeOver();
+  ExpectNothingWithheld(scenario_, dr_);
+  RestartTheOwner();
+  ExpectNothingWithheld(scenario_, dr_);
+  for (Node& node : dr_.nodes()) {
+    node.machine.LosePower();
+    if (&node != away_) node.machine.drive().Wipe();
+  }
+  dr_.BootStopped();
+  EXPECT_EQ(scenario_.ReadAll(dr_), covered_);
+  scenario_.Finish();
+}
+
+TEST_F(TornStripeOfLandedEntries, IsWithheldFromTheBatchThatItsLanderToreToo) {
+  scenario_.Write();
+  scenario_.Await("a torn batch", [&] { return !torn_.empty(); });
+  // The source sends the late batch to the sink too, which stores it with those before it.
+  collects_ = true;
+  scenario_.Await("a torn stripe", [&] { return torn_.contains(kLog); });
+  KillThePrimary();
+  TearAndTakeOver();
+  ASSERT_GT(scenario_.Status(dr_).last, covered_);
+  const auto read = [&](Position from) {
+    const ReadLogEntries request{.log = kLog, .from = from, .sure_only = true};
+    return scenario_.Attempt(dr_.CallOwner(kLog, request));
+  };
+  EXPECT_TRUE(read(covered_).ok());
+  EXPECT_TRUE(read(covered_ + 1).Is(Fault::kUnavailable));
+  EXPECT_TRUE(scenario_.TryOnce(dr_, kReadAll).Is(Fault::kUnavailable));
+  scenario_.Finish();
+}
+
 // Clients' ports hold a request that gets kNotOwner, and send it again.
 TEST(ReadsOnly, AWriteIsHeldUnlessNodesStayAway) {
   Scenario scenario(QuietSite({1, 2}, 3));

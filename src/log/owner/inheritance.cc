@@ -166,8 +166,18 @@ Task<> RaiseMark(Claim& claim, Position committed) {
   co_await claim.MovePointer(PackMeta(pointer));
 }
 
-Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState& state) {
-  const Position stored = state.SealedEnd().position;
+// Where the log's own extents end, without a stripe that is unsure.
+Position SureEnd(const Inheritance& found) {
+  for (size_t i = found.last_stripes.size(); found.last_is_unsure && i > 0; --i) {
+    const std::vector<Chunk> chunks = UnpackStripe<LogStripe>(found.last_stripes[i - 1]).chunks;
+    if (!chunks.empty()) return chunks.front().first - 1;
+  }
+  return found.state.SealedEnd().position;
+}
+
+Task<> CollectLanded(LogContext& context, Inheritance& found) {
+  const DirectoryState& state = found.state;
+  const Position stored = SureEnd(found);
   Gather<Collected> answers;
   for (const LogId stream : state.grant.streams) {
     const Collect request{.stream = stream,
@@ -189,7 +199,9 @@ Task<std::vector<Chunk>> CollectLanded(LogContext& context, const DirectoryState
       context.problem = "its landing streams are not open";
     }
   }
-  co_return TakeFollowing(pool, stored);
+  std::vector<Chunk> landed = TakeFollowing(pool, stored);
+  found.landed_through = landed.empty() ? stored : landed.back().last;
+  found.landed = TakeFollowing(landed, state.SealedEnd().position);
 }
 
 // The tables may hold entries that are lost, so the state is built again from a checkpoint.
@@ -228,8 +240,8 @@ Task<std::optional<Inheritance>> TryToInherit(LogContext& context, const AskPeer
   Recollection known;
   if (has_directory) known = co_await Recall(search, ask_peers);
   // Only now, since a source may still be landing entries.
+  co_await CollectLanded(context, search.found);
   std::vector<Chunk>& landed = search.found.landed;
-  landed = co_await CollectLanded(context, search.found.state);
   const Position last =
       landed.empty() ? search.found.state.SealedEnd().position : landed.back().last;
   const bool is_enough = has_directory && GoOnWithout(context, search.found);

@@ -147,6 +147,8 @@ Task<TakenOver> ServeReadsOnly(LogContext& context, Inheritance found) {
   std::ranges::move(found.landed, std::back_inserter(tail));
   taken.landed = co_await UnpackLanded(std::move(tail));
   for (const Unpacked& entries : taken.landed) {
+    // These would outlive the stripe, so they are as sure as their landers say.
+    if (entries.run->last <= found.landed_through) continue;
     if (found.last_is_unsure && entries.run->last <= last) context.unsure.Add(*entries.run);
   }
   co_return taken;
@@ -273,6 +275,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   auto open = co_await OpenWithTail(context, std::move(early), std::move(stripes));
   segment.extent = open->extent().id;
   state.open = open->extent();
+  context.unsure.NoteStored(segment.last);
   const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
   context.committed = state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
 
