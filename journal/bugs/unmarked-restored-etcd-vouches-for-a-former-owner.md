@@ -14,4 +14,4 @@ A former owner is still fooled beside a holder that missed the heir too. That is
 
 **Wrong guesses** That any rule would end all reads with too few holders to vouch. Demanding that the silent nodes be too few to write would: five nodes with three dead must go on.
 
-**Cost** A read that etcd proves takes one more round to the holders, and waits up to 300 ms for one that is late. The last of four or more holders answers no reads, which is past the tolerance.
+**Cost** A read that etcd proves takes one more round to the holders, and waits up to 300 ms for one that is late. The last of four or more holders [answers no reads](last-of-four-holders-answers-no-reads.md), which is past the tolerance.

@@ -293,6 +293,52 @@ TEST(OpenBug, ARestoredEtcdVouchesForAFormerOwnerBesideAHolderThatWasPausedToo) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
+// Two of four nodes are long cut off. Then the owner is paused, and all the others die. With
+// `has_heir`, they first acknowledge a write, and etcd is restored from before that.
+FormerOwner AskTheLastOfFour(bool has_heir) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.RunFor(15s);
+  Position acknowledged = scenario.Write(3);
+  Node& old = scenario.Owner(site);
+  std::vector<Node*> others = scenario.Holders(site);
+  std::erase(others, &old);
+  others.at(1)->machine.Isolate();
+  others.at(2)->machine.Isolate();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.ReadAll(site), acknowledged);
+  const std::shared_ptr<ServedLog> served = old.Find(Scenario::kLog);
+  old.machine.Isolate();
+  old.machine.Pause();
+  if (has_heir) {
+    const auto restore = site.etcd().Backup();
+    for (Node* node : others) {
+      node->machine.Isolate(false);
+    }
+    scenario.Await("an heir", [&] {
+      return site.Owner(Scenario::kLog) && site.Owner(Scenario::kLog) != &old;
+    });
+    acknowledged = scenario.Write();
+    restore();
+  }
+  for (Node* node : others) {
+    node->machine.Crash();
+  }
+  old.machine.Isolate(false);
+  old.machine.Resume();
+  return {scenario.Attempt(old.machine.Call(served->ConfirmLast())), acknowledged};
+}
+
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerWhoseHoldersWereLongDown) {
+  FormerOwner old = AskTheLastOfFour(/*has_heir=*/true);
+  EXPECT_FALSE(old.answer.ok()) << *old.answer << " after " << old.acknowledged;
+}
+
+TEST(OpenBug, TheLastOfFourHoldersAnswersNoReads) {
+  const bool answers = AskTheLastOfFour(/*has_heir=*/false).answer.ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+}
+
 TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
   Start(QuietSite({1, 2}, 5));
   scenario_->Write(3);
