@@ -142,7 +142,7 @@ TEST(PowerCutOfSix, AtOnceInEvenDomainsLeavesTheLogWritable) {
   EXPECT_EQ(ProblemAfterAPowerCut("aabbcc", 0s), "");
 }
 
-// Why uneven domains must wait: the four that answer look just as if the write had never been made.
+// Why a log must wait for these two: the four that answer look as if the write had never been made.
 TEST(PowerCutOfSix, LosesNoWriteThatAWholeDomainForgets) {
   Plan plan = QuietSite(kCopies, 6);
   for (size_t i = 0; i < 6; ++i) {
