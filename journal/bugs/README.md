@@ -6,18 +6,17 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
-- [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
-- [A past that nothing running can tell from the present is served (open)](a-past-with-no-trace-in-reach-is-served.md)
+- [A 3x log waits after a power cut of six nodes in uneven domains (no fix exists)](3x-log-waits-in-uneven-domains.md)
+- [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
-- [A full standby refuses the expiry of a short string (open)](full-standby-refuses-the-expiry-of-a-short-string.md)
-- [An idle 3x log hides its position and entries once its owner dies (open)](idle-log-is-unreadable-after-one-node-dies.md)
-- [Keys expire late on a booted standby whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
+- [Keys expire late on a booted site whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
+- [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
-- [On `3x`, `recover` waits with one node emptied and one dead (open)](recover-waits-with-one-node-emptied-and-one-dead.md)
+- [A right boot expires keys early if the peer had gone as far behind (open)](peer-that-goes-behind-hides-an-error.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
-- [A standby trims past a slow boot that another log lacks (open)](standby-trims-past-a-slow-boot.md)
-- [A restored etcd vouches for a former owner until a node marks it (open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
+- [A third cluster's export revives a deleted key (partly open)](third-clusters-export-revives-a-deleted-key.md)
+- [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
 
@@ -31,12 +30,14 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A suspended `rejoin` emptied the primary](held-up-rejoin-empties-the-primary.md)
 - [A suspended `rejoin` took a log back after a later disaster](held-up-rejoin-passes-the-fence.md)
 - [A suspended `switchover` deposed a primary whose writes had been resumed](hung-switchover-deposes-the-resumed-primary.md)
+- [`promote` deposed a healthy primary that was not shipping](promote-deposes-a-primary-that-is-not-shipping.md)
 - [`promote` on the old primary deposed the healthy new one](promote-on-the-old-primary-deposes-the-healthy-one.md)
 - [A killed `switchover` could be finished for another cluster](second-switchover-loses-writes.md)
 - [A reseed beside a `switchover` or `promote` made an empty primary](switchover-beside-a-reseed-makes-an-empty-primary.md)
 - [`switchover` called a forked cluster a standby of the primary](switchover-claims-an-unfed-standby.md)
 - [`switchover` follows a filtered copy that was promoted](switchover-follows-a-filtered-copy.md)
 - [A fault of etcd left a `switchover` paused for good](switchover-leaves-writes-paused.md)
+- [`switchover` handed over to a site that could not ship back](switchover-to-a-site-that-cannot-ship-back.md)
 - [Two drains at once stopped all writes](two-drains-stop-all-writes.md)
 
 ## 2. `rejoin` dropped data before proving the other copy
@@ -45,6 +46,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A second filtered promotion hides the first](a-second-filtered-promotion-hides-the-first.md)
 - [An export calls a stale row certain](an-export-calls-a-stale-row-certain.md)
 - [A differing row was certain though the new primary had written its key](certain-row-undoes-a-write-to-its-key.md)
+- [An export lacked a trimmed `EXPIRE` of a hash that had expired](export-lacks-a-trimmed-expire.md)
 - [The export listed a hash's expiry as a lost delete](export-lists-expiry-as-a-lost-delete.md)
 - [An exported `PERSIST` lacked its value](exported-patch-cannot-be-reconciled.md)
 - [The loser of two `peer add` commands was told that it ships](loser-of-two-peer-adds-is-told-it-ships.md)
@@ -59,6 +61,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`rejoin --reseed` emptied the only readable copy](reseed-from-an-unreadable-primary-destroys-the-data.md)
 - [A second `rejoin` left a stale delete certain](second-rejoin-leaves-a-delete-certain.md)
 - [A second `rejoin` left a stale row certain](second-rejoin-leaves-a-row-certain.md)
+- [A third cluster's `rejoin` doubled writes in an export](third-clusters-rejoin-spoils-the-export.md)
 - [Two commands corrupted one export](two-rejoins-corrupt-the-export.md)
 
 ## 3. A seed's source was unchecked
@@ -80,10 +83,12 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [WAIT counted a filtered peer that drops the key just written](wait-counts-a-peer-that-drops-the-written-key.md)
 - [A wait counts the dead site after a promotion](wait-counts-dead-site-after-promotion.md)
 - [After one handoff, a connection's WAIT failed for good](wait-fails-for-good-after-a-handoff.md)
+- [`WAIT` compared settings across a `recover` by version alone](wait-ignores-the-generation.md)
 
 ## 5. News of a promotion travelled one way
 
 - [A deposed primary serves its old log](a-deposed-primary-serves-its-old-log.md)
+- [A deposed primary gave its old watermark](deposed-primary-gives-its-watermark.md)
 - [An earlier promotion deposes a later one](earlier-promotion-deposes-a-later-one.md)
 - [News of a promotion travels one way](news-of-a-promotion-travels-one-way.md)
 - [`promote` deposes a healthy primary through a relay](promote-deposes-a-healthy-primary-through-a-relay.md)
@@ -120,6 +125,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
 - [A restored etcd vouched for a former owner](restored-etcd-vouches-for-a-former-owner.md)
 - [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
+- [A large site that started at once swamped its etcd for good](starting-site-swamps-its-etcd.md)
 - [`status` missed an etcd that was restored from just before a drain](status-misses-an-etcd-restored-from-before-a-drain.md)
 - [A member of etcd with a damaged revision was believed when alone in reach, and by its watchers](unchecked-etcd-member-gives-an-epoch-twice.md)
 
@@ -208,6 +214,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`accept-loss --empty` erases a log after saying that it keeps every key](accept-loss-empties-a-log-that-could-be-kept.md)
 - [`accept-loss` gives an all-clear when no node answers](accept-loss-gives-an-all-clear-with-no-answers.md)
 - [A loss that the primary accepted stopped its intact standby](accepted-loss-stops-the-intact-standby.md)
+- [Another caller's write passed for the retry of a refused one](another-callers-write-clears-a-refusal.md)
+- [Below full width, a handoff closed a readable log](balancing-closes-a-readable-log.md)
 - [A boot with right clocks expired keys, after one with clocks behind](boot-behind-then-right-expires-keys.md)
 - [A standby kept its stored lead through a boot that corrected its clocks](boot-makes-a-stored-lead-stale.md)
 - [A boot with clocks ahead expired confirmed keys on both sites](boot-with-clocks-ahead-expires-keys.md)
@@ -226,32 +234,46 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A damaged last stripe was taken for one that was never written](damaged-end-read-as-never-written.md)
 - [A deleted copy's file could hide from the sweep](deleted-copies-hide-from-the-sweep.md)
 - [Deleting many small keys from full disks left them full for good](deletes-use-up-the-room-for-merges.md)
+- [A deployed file put its data in another folder than `--data-dir` named](deployed-file-moves-the-data-folder.md)
 - [`rejoin` is stuck on a lost extent that is never declared lost](deposed-log-hides-a-lost-extent.md)
 - [A deposed primary serves old data](deposed-primary-serves-old-data.md)
 - [An intact standby called its log lost, because its peer was ahead](diamond-peer-falsely-stops-an-intact-standby.md)
 - [A node passed `storage.disk_limit` just after its start](disk-limit-passed-at-start.md)
+- [The manual's `peer add` with two addresses was refused](documented-peer-add-is-refused.md)
 - [A doubting source's lead passed for a void one](doubted-lead-passes-for-a-void-one.md)
 - [Each change stored the whole list of tables](each-change-stores-the-list-of-tables.md)
 - [An old boot with the link down made `promote --consistent` refuse](ended-doubt-blocks-consistent-promotion.md)
+- [A standby showed what rested on an entry that it withheld](entry-behind-a-withheld-one-is-shown.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
 - [etcd restored from before the nodes restarted went unnoticed](etcd-restored-from-before-a-restart-goes-unnoticed.md)
 - [etcd restored under running nodes went unnoticed](etcd-restored-under-running-nodes-goes-unnoticed.md)
+- [An evicted machine displaced the node that had taken its name](evicted-machine-displaces-its-replacement.md)
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
 - [A node that was exiting used freed memory](exiting-node-uses-freed-memory.md)
+- [Hashes that expired on full disks left them full for good](expiring-hashes-use-up-the-room-for-merges.md)
 - [A few nodes that booted with wrong clocks moved the whole site's time](few-booted-nodes-drag-the-time.md)
 - [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
+- [Keys of the first batch after a boot expired early](first-batch-after-a-boot-drops-the-doubt.md)
+- [A site that caught up in one go kept a stale lead, and expired keys early](first-batches-carry-no-time.md)
 - [A flood of the largest values took a node past its memory](flood-passes-the-memory.md)
 - [One failed read of a patched string reopened a log's state](flush-gives-up-on-a-patched-row.md)
+- [A flush waited for ever for a merge that did not fit](flush-waits-for-a-merge-that-cannot-fit.md)
 - [A follower that had printed nothing missed a rejoin](follower-at-the-end-misses-a-rejoin.md)
 - [A write error that Linux forgot lost appends silently](forgotten-write-error.md)
 - [A full read of the view was thought to be stale at times (it is not)](full-read-of-the-view-may-be-stale.md)
+- [A full standby refused the expiry of a short string](full-standby-refuses-the-expiry-of-a-short-string.md)
+- [A guessed gap lengthened the lives of new keys](guessed-gap-lengthens-new-keys.md)
+- [A booted relay's guess dropped the doubt, and a promotion the outage](guessing-relay-drops-the-doubt.md)
 - [A log that was given up can still block the promotion of all](half-seeded-log-blocks-promotion-for-good.md)
 - [A half-sent request behind a wait never timed out](half-sent-request-behind-a-wait.md)
 - [One page of HSCAN walked any number of deleted fields](hscan-walks-deleted-fields.md)
+- [An idle 3x log hid its position and entries once its owner died](idle-log-is-unreadable-after-one-node-dies.md)
 - [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
+- [Keys that were set just after a fast boot's correction lived longer](keys-set-after-a-correction-live-longer.md)
 - [A member killed just as it started etcd stalled a founding](kill-before-etcds-first-save-stalls-a-founding.md)
+- [A large last stripe stopped all reads below full width](large-last-stripe-stops-all-reads.md)
 - [Large reads held up small ones](large-reads-hold-up-small-ones.md)
 - [Late nodes let a drain pass on a restored etcd](late-nodes-let-a-drain-pass-on-a-restored-etcd.md)
 - [A like write cleared another's refusal](like-write-clears-a-refusal.md)
@@ -260,48 +282,65 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`log read --follow` goes on across a fork](log-read-follows-across-a-fork.md)
 - [A lone etcd that was killed in its first start never served](lone-etcd-killed-at-first-start-never-starts.md)
 - [A lost extra holder kept a stripe from being rebuilt](lost-extra-holder-blocks-a-rebuild.md)
+- [A standby's mark covered a lander's unsure batch](mark-covers-a-landers-unsure-batch.md)
+- [A torn stripe of landed entries stopped its log after m losses](marked-torn-stripe-stops-its-log.md)
 - [A merge that was too large for full disks kept them full for good](merges-too-large-for-full-disks.md)
 - [A wait took a missing key for one that was known to be missing](missing-key-passes-for-read.md)
+- [`HARBOR.WAIT` confirmed a dropped write whose key had only been named](naming-a-key-counts-as-reading-it.md)
 - [After a boot with no peer, new locks were refused for two minutes](new-keys-are-in-doubt-after-a-boot.md)
+- [A log forgot its loss once the peer that knew of it was gone](noticed-loss-is-forgotten-when-the-peer-goes.md)
 - [An old correction of the clocks made a promotion drop the time since a boot](old-correction-drops-a-standbys-outage.md)
 - [One machine with its old disk stopped a rebuilt standby](old-machine-stops-a-rebuilt-site.md)
+- [An old step back made a primary drop an outage that its peer had seen](old-step-back-drops-a-primarys-outage.md)
 - [A wait on a connection from before a rejoin confirmed a dropped write](older-connection-confirms-a-dropped-write.md)
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
 - [Orphaned copies outlasted many sweeps under frequent handoffs](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
 - [A boot that corrected part of an error expired keys, if the peer had gone ahead](partly-corrected-boot-expires-keys.md)
+- [A password file that was saved on Windows was misread](password-file-from-windows-is-misread.md)
 - [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer that had gone ahead hid a boot's correction, and keys expired](peer-ahead-hides-a-boots-correction.md)
 - [A peer that had just booted confirmed a wrong date](peer-on-trial-confirms-a-wrong-boot.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
 - [A peer whose nodes were all replaced during a cut was not found again](peer-replaced-during-a-cut-is-not-found.md)
+- [A peer with some nodes down was not asked](peer-with-nodes-down-is-not-asked.md)
 - [Pending waits slowed other clients' writes](pending-waits-slow-other-writes.md)
 - [After a power cut with four nodes off, an rs(10,4) standby could not read some confirmed keys](power-cut-leaves-confirmed-keys-unreadable.md)
+- [`promote` advised a cut that was out of reach](promote-advises-a-cut-that-is-out-of-reach.md)
+- [A promoted log returned to its source's lead, and expired keys early](promoted-log-returns-to-its-sources-lead.md)
 - [After a power cut, a promoted `rs(10,4)` site could wait for nodes that stayed off](promoted-site-waits-after-a-power-cut.md)
 - [A promotion counted an ended doubt twice](promotion-counts-an-ended-doubt-twice.md)
 - [A promotion with a backlog dropped the outage](promotion-with-a-backlog-drops-the-outage.md)
+- [A prompt `recover` was itself taken for a restore](prompt-recover-is-taken-for-a-restore.md)
 - [A rate limit charged for batches that were never sent](rate-limit-charges-unsent-batches.md)
 - [After a promotion, a read inside MULTI did not allow a wait for a missing key](read-in-a-transaction-allows-no-wait.md)
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
+- [`recover` counted long-evicted nodes as losses](recover-counts-long-evicted-nodes.md)
+- [After `recover`, an interrupted cut could not be given up](recover-forbids-giving-up-a-cut.md)
+- [On `3x`, `recover` waited with one node emptied and one dead](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A redirected wait overtook its write](redirected-wait-overtakes-its-write.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [Beside a lost extent, readable writes could not be exported](rejoin-beside-a-lost-extent-exports-nothing.md)
 - [A relay that booted with clocks ahead expired keys on the site beyond it](relay-passes-on-its-boots-wrong-time.md)
 - [RENAME refused a hash far below the limit](rename-refuses-a-hash-below-the-limit.md)
+- [Repair deleted later blocks on a node that `recover` had not heard](repair-deletes-later-blocks-that-recover-missed.md)
 - [Repeated batches burst past a peer's rate limit](repeated-batches-burst-past-the-rate-limit.md)
 - [Replaced tables piled up behind a stalled probe](replaced-tables-pile-up-behind-a-probe.md)
 - [Requests fail just before a site's last node starts](requests-fail-just-before-the-last-node-starts.md)
 - [A rerun deleted the export's last line](rerun-deletes-the-exports-last-line.md)
+- [A script that was run again had lost its cursor](rerun-script-loses-its-cursor.md)
 - [A member restarted during a founding left etcd without a quorum](restart-during-founding-wedges-etcd.md)
 - [A restart forgot a peer's right date](restart-forgets-the-peers-right-date.md)
 - [A restored etcd turned replaced nodes away, and told the operator to empty them](restored-etcd-turns-replaced-nodes-away.md)
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
+- [Scattered lookups let `HARBOR.LOG` go on across a fork](scattered-lookups-hide-a-fork.md)
 - [Blocks whose scrub fell due while a whole site was off waited for the next period](scrub-forgets-an-outage.md)
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
 - [A second promotion believed a guessed gap](second-promotion-believes-a-guessed-gap.md)
+- [A second `rejoin` left the rows of a dropped log certain](second-rejoin-skips-a-dropped-log.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)
 - [A checkpoint can leave dead rows that an ended snapshot kept](settling-leaves-what-an-ended-snapshot-kept.md)
 - [A boot a few seconds ahead expired keys early](short-gap-at-a-boot-is-believed.md)
@@ -317,10 +356,16 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A stalled disk could hold up its node's loop](stalled-disk-holds-up-the-loop.md)
 - [A standby aborts when a revocation is fenced](standby-aborts-when-revocation-is-fenced.md)
 - [A standby's boot counted the correction of its clocks as an outage](standby-boot-counts-a-correction-as-outage.md)
+- [A standby forgot how its date had compared with its source's](standby-forgets-how-its-date-compared.md)
 - [An intact standby is told that it has lost its replacement's entries](standby-is-credited-with-its-replacements-watermark.md)
+- [A standby reported its source's doubted gap as lag](standby-reports-a-doubted-gap-as-lag.md)
+- [A standby trimmed past a slow boot that another log lacked](standby-trims-past-a-slow-boot.md)
 - [A wrong date on DR expired keys at a promotion](standbys-date-expires-keys-at-a-promotion.md)
 - [A filtered copy was said to lose nothing](status-says-a-filtered-copy-would-lose-nothing.md)
+- [`status` called stripes whole just as nodes died or restarted](status-trusts-an-owner-that-missed-a-restart.md)
+- [A step back shrank a doubt that had not rested on the wrong clocks](step-back-shrinks-a-sound-doubt.md)
 - [A log that could not commit was handed to a node whose disk took no writes](stuck-log-is-handed-over.md)
+- [A survivor that was marked down never served](survivor-that-was-marked-down-never-serves.md)
 - [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
 - [A takeover reported a loss when it had all that it needed](takeover-reports-a-loss-it-could-rule-out.md)
 - [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
@@ -330,6 +375,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
 - [Two steady times chased each other round the nodes for good](two-times-chase-each-other.md)
 - [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
+- [One client's unread replies took a small node past its memory](unread-replies-pass-a-small-memory.md)
 - [One unreadable row kept readable values out of the export](unreadable-row-ends-the-export.md)
 - [An unrelated primary with the same name and peer stops](unrelated-primary-of-one-name-stops.md)
 - [`verify` aborts on a prefix that is not text](verify-aborts-on-a-binary-prefix.md)

@@ -1,4 +1,4 @@
-# A restored etcd vouched for a former owner until a node marked it
+# A restored etcd vouched for a former owner until a node marked it (partly open)
 
 **Found by** a model fixing [the case with a mark](restored-etcd-vouches-for-a-former-owner.md). It was shown only in the simulator.
 
