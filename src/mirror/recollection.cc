@@ -13,6 +13,7 @@ namespace {
 
 // Enough for two new connections across the link. A peer that is down must not hold up the log.
 constexpr Duration kPatience = 1s;
+constexpr Duration kRetryAfterFailure = 100ms;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
 
@@ -23,6 +24,20 @@ Task<Recalled> Ask(Cluster& cluster, Peer peer, Recall request) {
   if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   request.route.to = found.id;
   co_return co_await cluster.network().Call(found.owner, request);
+}
+
+// The peer's log may be between owners, and a dead owner may be silent. The caller sets the limit.
+Task<Recalled> KeepAsking(Cluster& cluster, Peer peer, Recall request) {
+  Gather<Recalled> tries;
+  while (true) {
+    tries.Add(0, Ask(cluster, peer, request));
+    const Instant asked_at = Now();
+    while (auto answer = co_await tries.Next(asked_at + kSinkIsLate)) {
+      Result<Recalled>& result = answer->result;
+      if (result.ok() || result.Is(Fault::kRefused)) co_return std::move(*result);
+    }
+    co_await SleepUntil(asked_at + kRetryAfterFailure);
+  }
 }
 
 bool IsSource(const DirectoryState& state, const std::string& name) {
@@ -39,7 +54,7 @@ Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, P
   }
   Gather<Recalled> calls;
   for (size_t i = 0; i < peers.size(); ++i) {
-    calls.Add(i, Ask(cluster, peers[i], request));
+    calls.Add(i, KeepAsking(cluster, peers[i], request));
   }
   Answers answers;
   const Instant give_up = Now() + kPatience;

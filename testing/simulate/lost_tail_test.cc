@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "mirror/recollection.h"
 #include "testing/simulate/scenario.h"
 
 namespace harbor::simulate {
@@ -73,20 +74,48 @@ TEST(LostTail, HoldersThatAreUpAreHeardEvenIfTheyAnswerLast) {
   ExpectToWait(scenario, site, "more blocks of a committed stripe are lost");
 }
 
+Plan QuietPair() {
+  Plan plan = MakePlan();
+  plan.options.open_log.heartbeat_interval = 24h;
+  return plan;
+}
+
+// Restarts the site without some entries of which only its peer knows. Yields the last.
+Position LoseMirroredEntries(Scenario& scenario, Site& site) {
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.RunFor(2s);
+  Backup backup(site);
+  site.etcd().down = true;
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  backup.RestoreAllBut({});
+  site.etcd().down = false;
+  return last;
+}
+
+TEST(LostTail, APeerIsHeardThoughItsOwnerDiesAsItIsAsked) {
+  for (const bool is_silent : {false, true}) {
+    Scenario scenario(QuietPair());
+    const Position last = LoseMirroredEntries(scenario, scenario.primary());
+    Node& owner = scenario.Owner(scenario.dr());
+    bool is_asked = false;
+    scenario.intercept = [&](const Scenario::Message& message) {
+      is_asked |= message.method == Recall::kMethod;
+      return Scenario::Fate{.lost = message.method == Probe::kMethod};
+    };
+    for (const Instant give_up = Now() + 20s; !is_asked; scenario.RunFor(1ms)) {
+      ASSERT_LT(Now(), give_up);
+    }
+    is_silent ? owner.machine.LosePower() : owner.machine.Crash();
+    ExpectToWait(scenario, scenario.primary(), fmt::format("knows that {} was committed", last));
+  }
+}
+
 TEST(LostTail, APeerIsHeardThoughMostOfItsAddressesAreDead) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    Plan plan = MakePlan();
-    plan.options.open_log.heartbeat_interval = 24h;
-    Scenario scenario(plan, seed);
+    Scenario scenario(QuietPair(), seed);
     Site& site = scenario.primary();
-    scenario.AwaitWatermark(scenario.Write(3));
-    scenario.RunFor(2s);
-    Backup backup(site);
-    site.etcd().down = true;
-    const Position last = scenario.Write(3);
-    scenario.AwaitWatermark(last);
-    backup.RestoreAllBut({});
-    site.etcd().down = false;
+    const Position last = LoseMirroredEntries(scenario, site);
     const Address live = site.view().settings.peers[0].addresses.back();
     scenario.intercept = [live](const Scenario::Message& message) {
       const bool is_dead = message.to.site == "dr" && !live.starts_with(message.to.name + ":");
@@ -102,18 +131,9 @@ class PeersRemember : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Sites, PeersRemember, testing::Values("primary", "dr"));
 
 TEST_P(PeersRemember, WhatEtcdNeverHeardOf) {
-  Plan plan = MakePlan();
-  plan.options.open_log.heartbeat_interval = 24h;
-  Scenario scenario(plan);
+  Scenario scenario(QuietPair());
   Site& site = scenario.site(GetParam());
-  scenario.AwaitWatermark(scenario.Write(3));
-  scenario.RunFor(2s);
-  Backup backup(site);
-  site.etcd().down = true;
-  const Position last = scenario.Write(3);
-  scenario.AwaitWatermark(last);
-  backup.RestoreAllBut({});
-  site.etcd().down = false;
+  const Position last = LoseMirroredEntries(scenario, site);
   ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
 
   // The loss stays known without that peer, and to the next owner.
