@@ -12,16 +12,15 @@ namespace {
 constexpr int kStateTries = 3;
 
 // A sink's question to its source: is it a primary that can take writes? Whether it ships at the
-// moment does not matter. A relay asks its own sources.
+// moment does not matter. One that is no primary passes the question on.
 struct IsLeading {
   static constexpr std::string_view kMethod = "mirror.is_leading";
   using Reply = bool;
 
   LogId log{};
   Reign followed;
-  bool is_deposed = false;        // It takes no entries, so a primary only probes it.
   std::vector<ClusterId> askers;  // So that the question does not circle in a ring.
-  HARBOR_FIELDS(log, followed, is_deposed, askers);
+  HARBOR_FIELDS(log, followed, askers);
 };
 
 Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
@@ -33,7 +32,7 @@ Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
 Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<ClusterId> askers) {
   const Settings& own = cluster.settings();
   askers.push_back(own.id);
-  const IsLeading question{log, own.followed, own.role == Role::kDeposed, askers};
+  const IsLeading question{log, own.followed, askers};
   Gather<bool> answers;
   for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));
@@ -44,7 +43,7 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
   }
   // Its successor may never call it.
   for (const Peer& peer : own.peers) {
-    if (question.is_deposed) answers.Add(0, AskPeer(cluster, peer, question));
+    if (own.role == Role::kDeposed) answers.Add(0, AskPeer(cluster, peer, question));
   }
   while (auto answer = co_await answers.Next()) {
     if (answer->result.ok() && *answer->result) co_return true;
@@ -55,14 +54,13 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
 Task<bool> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
   const OpenLog& open_log = host.Get(request.log).open_log;
   const Reign reign = ReignOf(open_log);
-  const bool serves_asker =
-      reign == request.followed || (request.is_deposed && reign.Supersedes(request.followed));
+  // An asker to which nobody ships may have missed a change of roles.
+  const bool serves_asker = reign == request.followed || reign.Supersedes(request.followed);
   const bool is_well = open_log.context.writable && open_log.context.problem.empty();
   if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
     co_return false;
   }
-  const Role role = open_log.state().settings.role;
-  if (role != Role::kStandby) co_return role == Role::kPrimary;
+  if (open_log.state().settings.role == Role::kPrimary) co_return true;
   co_return co_await AskSources(cluster, host, request.log, std::move(request.askers));
 }
 

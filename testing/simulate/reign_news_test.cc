@@ -29,6 +29,12 @@ class ReignNewsTest : public testing::Test {
     user_->Complete("promote", [&] { return user_->Promote(site(name), false); });
   }
 
+  Result<Promotion> PromoteUnforced(std::string_view name) {
+    Site& standby = site(name);
+    harbor::Site console(standby.name(), standby.admin().network(), standby.admin().meta());
+    return scenario_->Attempt(harbor::Promote(console, {}));
+  }
+
   void ExpectToYield(std::string_view name) {
     fabric().Heal();
     scenario_->RunFor(10s);
@@ -110,13 +116,40 @@ TEST_F(ReignNewsTest, ALaterPromotionOutranksSwitchoversThatItNeverHeardOf) {
 
 TEST_F(ReignNewsTest, PromoteSeesAHealthyPrimaryBehindARelay) {
   Begin(Topology::kRing);
-  Site& far = site("far");
-  harbor::Site console(far.name(), far.admin().network(), far.admin().meta());
-  EXPECT_TRUE(scenario_->Attempt(harbor::Promote(console, {})).Is(Fault::kRefused));
+  EXPECT_TRUE(PromoteUnforced("far").Is(Fault::kRefused));
   for (Node& node : site("primary").nodes()) {
     node.machine.LosePower();
   }
-  EXPECT_TRUE(scenario_->Attempt(harbor::Promote(console, {})).ok());
+  EXPECT_TRUE(PromoteUnforced("far").ok());
+}
+
+class RemovedStandby : public ReignNewsTest {
+ protected:
+  RemovedStandby() {
+    Begin(Topology::kFanOut);
+    scenario_->monitor().ExcuseWatermarks(true);
+    user_->Complete("peer remove", [&] { return user_->RemovePeer(site("primary"), "far"); });
+  }
+
+  void ExpectRefusalWhileDrLives() {
+    scenario_->RunFor(10s);
+    ASSERT_TRUE(PromoteUnforced("far").Is(Fault::kRefused));
+    for (Node& node : site("dr").nodes()) {
+      node.machine.LosePower();
+    }
+    EXPECT_TRUE(PromoteUnforced("far").ok());
+  }
+};
+
+TEST_F(RemovedStandby, IsNotPromotedBesideTheHeirOfASwitchover) {
+  user_->Complete("switchover", [&] { return user_->Switchover(site("primary"), site("dr")); });
+  ExpectRefusalWhileDrLives();
+}
+
+TEST_F(RemovedStandby, IsNotPromotedBesideTheClusterThatDeposedItsSource) {
+  Promote("dr");
+  ExpectToYield("primary");
+  ExpectRefusalWhileDrLives();
 }
 
 TEST_F(ReignNewsTest, ARebuiltPrimaryIsKnownByAPeerThatHasHadAnotherSourceSince) {
