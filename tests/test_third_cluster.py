@@ -46,6 +46,40 @@ def test_a_rejoin_needs_the_primarys_trust_and_keeps_the_filter(sites):
     assert audit.client().pipeline([("GET", "pay:1"), ("GET", "card:1")]) == [b"10", None]
 
 
+@pytest.mark.parametrize("trimmed", [False, True])
+def test_a_third_clusters_lines_are_not_certain_since_the_old_primary_went_on(init_site, trimmed):
+    east, west = small_site(init_site, "east", "primary"), small_site(init_site, "west")
+    audit = init_site("audit", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1,
+                      "--set", f"log.retention={0 if trimmed else '1h'}").start_all()
+    client = east.client()
+    client.call("SET", "limit", "1" * 300)
+    for peer in ("west", "audit"):
+        east.run("peer", "add", peer)
+        east.wait_mirrored(peer)
+    east.run("peer", "remove", "west")
+    wait_until(lambda: "west" not in str(east.status()["logs"][0]["peers"]))
+    client.call("APPEND", "limit", "0")
+    east.wait_mirrored("audit")
+
+    def has_trimmed_the_write():
+        audit.run("checkpoint")
+        return "set_range" not in audit.run("log", "read", "--log", "0").stdout
+
+    if trimmed:
+        wait_until(has_trimmed_the_write)
+    east.run("peer", "remove", "audit")
+    wait_until(lambda: not east.status()["logs"][0].get("peers"))
+    client.call("SET", "limit", "1" * 300)
+    west.run("promote", "--yes", "--force")
+    west.run("peer", "add", "audit", "--no-wait", expect=None)
+    export = audit.dir / "lost.jsonl"
+    rejoin = ("rejoin", "--from", "west", "--export", export, "--reseed")
+    wait_until(lambda: audit.run(*rejoin, expect=None).returncode == 0)
+    lines = map(json.loads, export.read_text().splitlines())
+    found = [(line["effects"][0]["op"], line.get("certain")) for line in lines]
+    assert found == ([] if trimmed else [("set_range", False)]) + [("set", False)]
+
+
 def test_adding_a_peer_again_changes_only_what_is_named_and_tells_if_it_cannot_follow(sites):
     east, _, audit = sites
     east.run("peer", "add", "audit")

@@ -1,17 +1,15 @@
-# A third cluster's export revives a deleted key (partly open)
+# A third cluster's export revived a deleted key
 
 **Found by** a model testing the fix for [a shared export](third-clusters-rejoin-spoils-the-export.md).
 
-**Showed** After the fork the old primary set a key, which a third cluster got. It then deleted the key, and trimmed its log. Both rejoined with one file, whose only line for the key was the old value, certain.
+**Showed** After the fork the old primary set a key, which a third cluster got. It then deleted the key, and trimmed its log. Both rejoined with one file, whose only line for the key was the old value, as an entry or a certain row.
 
-**Cause** A row was doubted only if a later line named its key. A trimmed log exports nothing for a key that is as the new primary's again.
+**Cause** A row was doubted only if a later line named its key, and an entry never. A trimmed log exports nothing for a key that is as the new primary's again.
 
-**Fix** A row is also doubted if its log has rows from a later end, and it is not among them.
-It stays certain if no other row of that log differed, since the file then has no trace of the later end. A line that records an empty comparison would mend that, and was not tried: every line is now a write or a row.
-If the third cluster exports the write as an entry, the file still lacks the delete that followed.
+**Fix** A cluster that did not write its log's end marks every line that it adds as not certain, in `promote --consistent` too. An entry loses the mark when its writer exports it as well.
 
-**Test** `Exporting.DoubtsARowThatTheRowsOfALaterEndLack`, which failed before. `OpenBug.AnExportWithNoRowsLeavesAThirdClustersOutdatedRowCertain` is expected to fail.
+**Test** `test_a_third_clusters_lines_are_not_certain_since_the_old_primary_went_on`, which failed before, and `Exporting.FromACopyIsCertainOnlyOfWhatTheWriterExportsToo`.
 
-**Wrong guesses** None.
+**Wrong guesses** The first fix doubted a row that the rows of a later end lack. That missed entries, and an old primary with no row that differs.
 
-**Cost** If the cluster that got more is filtered, the other's rows outside that filter are doubted too.
+**Cost** If the old primary never returns, no exported line is certain. A row that a third cluster exports first stays in doubt, even if the old primary has the same one at the same end.

@@ -23,6 +23,8 @@ class Export {
   // A row in which the log that ends at `end` differs from the primary's, as the effect that would
   // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
+  // Another cluster wrote the log's end, and may have gone on to undo any of it.
+  virtual void NoteCopy(LogId /*log*/) {}
   // Kept with the log's certain rows, since nothing else tells it once the log has been dropped.
   virtual void NoteFork(LogId /*log*/, Fork /*fork*/) {}
   // The keys of the log's rows that earlier runs left certain, by their fork.

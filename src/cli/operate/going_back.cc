@@ -107,6 +107,13 @@ Task<> Rewind(Site& site, RewindLog request) {
 
 }  // namespace
 
+void NoteCopies(std::span<const LogDescription> logs, Export& out) {
+  for (uint32_t log = 0; log < logs.size(); ++log) {
+    const Term* term = logs[log].history.At(logs[log].end.position);
+    if (term == nullptr || !term->tags.empty()) out.NoteCopy(LogId{log});
+  }
+}
+
 Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> positions, Export& out,
                                  PickCertain pick_certain) {
   const auto export_log = [&](LogId log) {

@@ -147,6 +147,7 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   // Ours first: they have stopped, so all that they got from the primary is in its answer.
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
+  NoteCopies(ours, out);
   Rejoined rejoined;
   std::vector<ForkedLog> forked;
   std::vector<Position> exported_after;

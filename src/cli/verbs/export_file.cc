@@ -101,7 +101,10 @@ void ExportFile::ReadEarlierLines() {
       const auto parsed = nlohmann::ordered_json::parse(line);
       Remember(parsed);
       for (const auto& effect : parsed.at("effects")) {
-        if (!parsed.contains("row")) earlier_effects_.insert(IdentityOf(parsed, effect));
+        if (parsed.contains("row")) break;
+        const Digest identity = IdentityOf(parsed, effect);
+        earlier_effects_.insert(identity);
+        if (parsed.contains("certain")) copied_effects_.insert(identity);
       }
       if (parsed.value("certain", false)) {
         earlier_rows_[parsed.at("log").get<LogId>()].push_back(
@@ -177,6 +180,10 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
   nlohmann::ordered_json line = LineOf(log, position, entry);
   // A cluster with another filter may have exported a part of it.
   auto& effects = line.at("effects").get_ref<nlohmann::ordered_json::array_t&>();
+  for (const auto& effect : effects) {
+    if (copied_effects_.empty() || copies_.contains(log)) break;
+    confirmed_effects_.insert(copied_effects_.extract(IdentityOf(line, effect)));
+  }
   const auto is_there = [&](const auto& effect) {
     return earlier_effects_.contains(IdentityOf(line, effect));
   };
@@ -184,6 +191,7 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
     if (effects.empty()) return;
     line["rest"] = true;
   }
+  if (copies_.contains(log)) line["certain"] = false;
   Write(line);
 }
 
@@ -192,6 +200,11 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   AppendEffect(effects, effect);
   nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects});
   line["row"] = true;
+  if (certain && copies_.contains(log)) {
+    // That is no reason to doubt the same row from the log's writer.
+    if (lines_.contains(IdentityOf(line))) return;
+    certain = false;
+  }
   line["certain"] = certain;
   if (certain && forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
   Write(line);
@@ -253,15 +266,22 @@ void ExportFile::DoubtOutdatedRows() {
 }
 
 // In a copy, since the file may hold all that is left of some writes.
-void ExportFile::RewriteDoubtedRows() {
+void ExportFile::RewriteMarks() {
   const std::filesystem::path target = std::filesystem::canonical(path_);
   std::string name = target.string() + ".XXXXXX";
   File copy = Lock(::mkostemp(name.data(), O_APPEND | O_CLOEXEC));
   std::ifstream in(target);
   std::ofstream out(name);
   for (std::string text; std::getline(in, text);) {
-    if (auto line = nlohmann::ordered_json::parse(text); doubted_.contains(IdentityOf(line))) {
+    auto line = nlohmann::ordered_json::parse(text);
+    const auto is_confirmed = [&](const auto& effect) {
+      return confirmed_effects_.contains(IdentityOf(line, effect));
+    };
+    if (doubted_.contains(IdentityOf(line))) {
       line["certain"] = false;
+      text = line.dump();
+    } else if (!line.contains("row") && std::ranges::any_of(line.at("effects"), is_confirmed)) {
+      line.erase("certain");
       text = line.dump();
     }
     out << text << '\n';
@@ -275,12 +295,13 @@ void ExportFile::RewriteDoubtedRows() {
   }
   file_ = std::move(copy);
   doubted_.clear();
+  confirmed_effects_.clear();
 }
 
 void ExportFile::Sync() {
   Flush();
   DoubtOutdatedRows();
-  if (!doubted_.empty()) RewriteDoubtedRows();
+  if (!doubted_.empty() || !confirmed_effects_.empty()) RewriteMarks();
   if (::fsync(::fileno(file_.get())) != 0) FailToWrite(Fault::kIo, path_);
   const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   const bool synced = folder >= 0 && ::fsync(folder) == 0;

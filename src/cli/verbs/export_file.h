@@ -13,6 +13,7 @@ namespace harbor {
 // Dropped entries and rows as JSON Lines. An existing file loses none, and gets none twice,
 // so that a second run keeps what the first has exported and already dropped. A row in it stops
 // being certain if the second run doubts it, or another cluster's lines tell of a later value.
+// No line from a copy is certain. An entry loses that mark when its writer exports it too.
 class ExportFile final : public Export {
  public:
   // Throws kInvalid if the file cannot be written or holds anything else, and kRefused if another
@@ -21,6 +22,7 @@ class ExportFile final : public Export {
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
+  void NoteCopy(LogId log) override { copies_.insert(log); }
   void NoteFork(LogId log, Fork fork) override { forks_[log] = fork; }
   std::map<Fork, std::set<Bytes>> EarlierKeys(LogId log) override;
   void ReviewEarlierRows(LogId log, Fork fork, const std::set<Bytes>& unwritten) override;
@@ -47,7 +49,7 @@ class ExportFile final : public Export {
   void Write(const nlohmann::ordered_json& line);
   void Flush();
   void DoubtOutdatedRows();
-  void RewriteDoubtedRows();
+  void RewriteMarks();
 
   struct Close {
     void operator()(std::FILE* file) const { std::ignore = std::fclose(file); }
@@ -67,8 +69,11 @@ class ExportFile final : public Export {
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
   std::map<LogId, std::vector<CertainRow>> earlier_rows_;
   std::map<LogId, Fork> forks_;
-  std::set<Digest> earlier_effects_;  // Of earlier runs' entries, each with its entry's place.
-  std::map<LogId, Place> latest_;     // Of each log's lines.
+  std::set<LogId> copies_;
+  std::set<Digest> earlier_effects_;    // Of earlier runs' entries, each with its entry's place.
+  std::set<Digest> copied_effects_;     // Those of them that are marked as not certain.
+  std::set<Digest> confirmed_effects_;  // Those of these that their writer has now exported.
+  std::map<LogId, Place> latest_;       // Of each log's lines.
   std::map<LogId, Place> earliest_certain_;
   size_t entries_ = 0;
   size_t rows_ = 0;

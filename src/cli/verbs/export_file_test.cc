@@ -1,6 +1,5 @@
 #include "cli/verbs/export_file.h"
 
-#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -122,23 +121,51 @@ TEST_F(Exporting, FromTwoClustersGivesEachEffectOnceAndNoOutdatedRowAsCertain) {
 
 // A trimmed log exports nothing for a key that it set and then deleted. A third cluster got only
 // the first of those writes.
-bool RevivesADeletedKey(bool another_row_differs) {
-  const ScratchFolder folder;
+TEST_F(Exporting, DoubtsARowThatTheRowsOfALaterEndLack) {
   for (const bool is_third : {false, true}) {
-    ExportFile file(folder / "lost.jsonl");
+    ExportFile file(path_);
     const Effect row{.kind = EffectKind::kPutString, .key = is_third ? "deleted" : "another"};
-    if (is_third || another_row_differs) {
-      file.AddRow(LogId{3}, {is_third ? 1u : 2u, 9}, row, /*certain=*/is_third);
-    }
+    file.AddRow(LogId{3}, {is_third ? 1u : 2u, 9}, row, /*certain=*/is_third);
     file.Sync();
   }
-  return ReadWholeFile(folder / "lost.jsonl").find(R"("certain":true)") != Bytes::npos;
+  EXPECT_EQ(ReadWholeFile(path_).find(R"("certain":true)"), Bytes::npos);
 }
 
-TEST_F(Exporting, DoubtsARowThatTheRowsOfALaterEndLack) { EXPECT_FALSE(RevivesADeletedKey(true)); }
-
-TEST(OpenBug, AnExportWithNoRowsLeavesAThirdClustersOutdatedRowCertain) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(RevivesADeletedKey(false)), "RevivesADeletedKey");
+TEST_F(Exporting, FromACopyIsCertainOnlyOfWhatTheWriterExportsToo) {
+  const auto set = [](BytesView key) { return Effect{.kind = EffectKind::kPutString, .key = key}; };
+  // Yields the keys of the lines that may be applied.
+  const auto export_from = [&](bool is_copy) {
+    ExportFile file(path_);
+    const auto add = [&](Position position, BytesView key) {
+      Bytes effects;
+      AppendEffect(effects, set(key));
+      if (!is_copy) AppendEffect(effects, set("unshipped"));
+      file.Add(LogId{3}, position, {9, effects});
+    };
+    if (is_copy) {
+      file.NoteCopy(LogId{3});
+      file.AddRow(LogId{3}, {2, 9}, set("undone row"), true);
+      add(1, "undone entry");
+    }
+    file.AddRow(LogId{3}, {2, 9}, set("row"), true);
+    add(2, "entry");
+    file.Sync();
+    std::multiset<std::string> keys;
+    std::istringstream lines(ReadWholeFile(path_));
+    for (std::string text; std::getline(lines, text);) {
+      const auto line = nlohmann::json::parse(text);
+      for (const auto& effect : line["effects"]) {
+        if (line.value("certain", true)) keys.insert(effect.value("key", ""));
+      }
+    }
+    return fmt::format("{}", fmt::join(keys, ","));
+  };
+  EXPECT_EQ(export_from(true), "");
+  EXPECT_EQ(export_from(true), "");
+  EXPECT_EQ(export_from(false), "entry,unshipped");
+  std::filesystem::remove(path_);
+  EXPECT_EQ(export_from(false), "entry,row,unshipped");
+  EXPECT_EQ(export_from(true), "entry,row,unshipped");
 }
 
 TEST_F(Exporting, KeepsAWholeLastLineThatLacksItsNewline) {
