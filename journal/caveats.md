@@ -15,7 +15,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | An entry read below full width may vanish with etcd | **Fixed** on [a standby](bugs/entry-shown-below-full-width-vanishes.md) and on [a primary](bugs/3x-primary-shows-a-write-on-too-few-disks.md). |
 | Positions agree only with no fork; a seed serves no reads | **Inherent:** two primaries out of touch number their own entries, and half a seed cannot tell a missing key from one to come. |
 | A resent command may count twice; overload gives unknown outcomes | **Inherent:** the protocol gives a command no id. The [overload](results-0.2.0.md) is **open** until its run is repeated with the fix. |
-| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. **Open:** keys written while they are ahead live longer. |
+| A standby's time stands still; wrong clocks at a boot expire keys | **Inherent** on a standby, which cannot know whether the deadline has since moved. The boot is **[fixed](bugs/boot-with-clocks-ahead-expires-keys.md)**, but for clocks that stay wrong with no peer in reach, which look like a long outage. Early expiry after [two sites were behind at once](bugs/peer-that-goes-behind-hides-an-error.md) is **inherent** too. **Open:** keys written while they are ahead live longer. |
 | A loss past m with no trace goes unnoticed | **Fixed** where there is a trace: a [damaged block](bugs/damaged-end-read-as-never-written.md), a [peer](bugs/peers-that-answer-miss-a-lost-end.md), or [etcd's mark](bugs/forced-recover-forgets-a-known-loss.md). The rest is **inherent**: it leaves what a torn write does. `accept-loss` is the operator's consent. |
 | Another cluster's files may be served | **Inherent** for files of 0.1.0, which [name no cluster](who-answered.md#disks). **Open** for files that are there at a `recover`. |
 | A rebuilt or old primary answers while cut off, and an old one until it rejoins | **Fixed** once [either](bugs/rebuilt-primary-in-touch-answers-nil.md) [is in touch](bugs/deposed-primary-serves-old-data.md). **Inherent** while cut off: to ask first, writes would wait on DR. |
@@ -61,7 +61,7 @@ That takes entries and promotions signed by their primary, which is a new format
 | Assumption | Why |
 | --- | --- |
 | At most m nodes are wiped or down | **Inherent:** more may hold all that is left of a log's latest directory. |
-| The nodes that it names are started or evicted | [No rule was found](bugs/recover-waits-with-one-node-emptied-and-one-dead.md) that does without them and never serves an old state. |
+| The nodes that it names are started or evicted | **[Fixed](bugs/recover-waits-with-one-node-emptied-and-one-dead.md)** if all but m nodes have run since the log's directory began. **Open** otherwise: one node that joined later, beside an emptied and a dead one, is enough for a `3x` log to wait. |
 | No nodes are added meanwhile | A new node's disk is as empty as a wiped one's, and etcd, which knew the difference, is gone. So it counts among the m. |
 | It is run after etcd is restored | **Inherent** where [nothing in reach](bugs/a-past-with-no-trace-in-reach-is-served.md) remembers the lost time. |
 

@@ -531,7 +531,7 @@ The second found that the wait hides no bug. It replayed seed 22046 without the 
 It then only told the ledger that the seeded site need not follow the promotion. Harbor reported the fork at the same instant, both rejoins finished, and the audit of exports and `verify` passed.
 Nothing promises that shipping has stopped when `peer remove` returns. The wait does cost this story its rare case of a finished seed that is ahead.
 
-`EtcdRestoredLive.VouchesForNoFormerOwnerOnceItIsMarked` now shares its steps with an expected failure, and asks the owner without the ledger. It still demands an error. No other model has checked that.
+`EtcdRestoredLive.VouchesForNoFormerOwnerOnceItIsMarked` now shares its steps with an expected failure, and asks the owner without the ledger. It still demands an error, and another model found it as strict.
 
 ## Waits, large fields and exports
 
@@ -545,4 +545,27 @@ Models that had not written these changes read them.
 | The expected failures of scans of large fields and of reseeds became ordinary tests | As strict or stricter |
 | Golden messages and directories gained fields; `TwoTimes` takes parameters | As strict |
 
-`test_losing_a_whole_failure_domain_loses_nothing` now waits until `status` knows the count of unreadable stripes, and demands that the first such count is 0. No other model has checked that.
+## Retries, takeovers for reads and clocks
+
+A model that wrote none of these changes read them. It ran only the tests that the last two paragraphs name.
+
+| Change | Verdict |
+| --- | --- |
+| `RefusedWrite`: a like write no longer clears `CLUSTERDOWN` or `READONLY` | Stricter: the old lines demanded an unsafe confirmation. The counting of retries is now checked with `NOSCRIPT`. |
+| `test_losing_a_whole_failure_domain_loses_nothing` waits until the count of unreadable stripes is known | As strict about loss: `status` gives any count above 0 at once, and the first count must be 0. It no longer demands a complete survey at the first try. |
+| `Clock.APrimaryBelowFullWidthShowsNoExpiredKey` demands the live key in every case | Stricter |
+| `Clocks` moved to a header, and `SetUntil` calls `NoteDate`, as the commands do | As strict. No limit or time changed. |
+| `FullDisks.LeaveEverySnapshotExactWhicheverMergesAreRefused` never lifts its limit | Stricter |
+| `ListedTerms.KeepsTheLatestOfManyScatteredReadsAndInventsNone` grew with its table | As strict: it still overfills it. |
+| The expected failures of an idle log, a short string's expiry, a slow boot and a former owner became ordinary tests | As strict or stricter, with the same steps |
+| The expected failure of a third cluster's export gave way to two ordinary tests | Stricter: they cover entries too. |
+| `takeover.pml` lets a trailer follow a stripe that an earlier recoverer dropped | As strict: only `READS_ONLY` can reach that case. |
+| Golden members, identities, fences, directories and pointers gained fields | As strict. The earlier releases' bytes are still read, now for an identity too. |
+| Tests of lost ends, large hashes, reigns and crowds share their steps | The same steps and seeds |
+| The promise of reads below full width excepts the last of four holders | **Weaker,** past the tolerance. [It buys a right answer](bugs/last-of-four-holders-answers-no-reads.md), and has an expected failure. |
+| The manual no longer says that a node always keeps below `storage.memory` | **Weaker.** That bug is open, and has an expected failure. |
+
+`test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead` lost its `xfail`, and now begins the log's directory after every node has joined. That is **narrower**.
+Both forms fail before the fix, and the old form passed 20 of 20 runs after it. But with the fifth node started after the log had opened, the old form still waited for the dead node, in 3 of 3 runs.
+
+`test_a_released_builds_data_opens_whole` and its archives are unchanged. It passed for 0.1.0 and 0.2.0.
