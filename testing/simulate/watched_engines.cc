@@ -9,12 +9,13 @@ namespace {
 class WatchedEngine final : public Engine {
  public:
   WatchedEngine(std::unique_ptr<FileStore> files, std::unique_ptr<Engine> engine,
-                const Claim& claim, Site& site, Verdict& verdict)
+                const DirectoryFiles& stored, Site& site, Verdict& verdict)
       : files_(std::move(files)),
         engine_(std::move(engine)),
-        epoch_(claim.epoch()),
+        epoch_(stored.claim().epoch()),
+        unsure_(stored.unsure()),
         site_(site),
-        ledger_(site.ledger(claim.log())),
+        ledger_(site.ledger(stored.claim().log())),
         verdict_(verdict) {}
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
@@ -23,7 +24,7 @@ class WatchedEngine final : public Engine {
     for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
                        run->first, before);
-      if (!ledger_.Superseded(epoch_)) ledger_.SawRun(*run);
+      Report(run);
       before = run->last;
       if (!site_.tamper) continue;
       Run changed = *run;
@@ -46,9 +47,21 @@ class WatchedEngine final : public Engine {
   std::shared_ptr<const Snapshot> TakeSnapshot() override { return engine_->TakeSnapshot(); }
 
  private:
+  // An entry that is withheld may yet be lost. Readers report what they get, withheld or not.
+  void Report(std::shared_ptr<const Run> run) {
+    if (ledger_.Superseded(epoch_)) return;
+    unreported_.push_back(std::move(run));
+    const Position sure = unsure_.SureThrough(unreported_.back()->last);
+    for (; !unreported_.empty() && unreported_.front()->first <= sure; unreported_.pop_front()) {
+      ledger_.SawRun(*unreported_.front());
+    }
+  }
+
   std::unique_ptr<FileStore> files_;
   std::unique_ptr<Engine> engine_;
   Epoch epoch_;
+  const UnsureKeys& unsure_;
+  std::deque<std::shared_ptr<const Run>> unreported_;
   Site& site_;
   Ledger& ledger_;
   Verdict& verdict_;
@@ -76,8 +89,8 @@ class Factory final : public EngineFactory {
     auto& stored = dynamic_cast<DirectoryFiles&>(files);
     auto watched = WatchedFiles(stored, site_, deployment_);
     auto engine = co_await engines_.Open(*watched);
-    co_return std::make_unique<WatchedEngine>(std::move(watched), std::move(engine), stored.claim(),
-                                              site_, deployment_.verdict());
+    co_return std::make_unique<WatchedEngine>(std::move(watched), std::move(engine), stored, site_,
+                                              deployment_.verdict());
   }
 
  private:

@@ -19,6 +19,7 @@ class DirectoryFiles final : public FileReader {
         pace_(std::move(pace)) {}
 
   const Claim& claim() const { return context_.claim; }
+  const UnsureKeys& unsure() const { return context_.unsure; }
   LogId log() const override { return context_.claim.log(); }
   bool writable() const override { return context_.writable; }
   bool IsFull() const override;
