@@ -386,7 +386,6 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   plan = co_await Plan(change, logs, consistent);
   if (consistent) {
     co_await guard.RefuseBesidePrimary(logs);
-    NoteCopies(logs.open, *options.consistent);
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);
   }
 
