@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from harness.rollback import answer_to, write_and_roll_back
 
@@ -33,6 +35,28 @@ def test_a_rolled_back_disk_gives_no_nil_while_the_other_holders_are_off(init_si
     assert answer_to(site, "GET", "key") == b"value"
 
 
+class Waits(Exception):
+    pass
+
+
+def recover_with_one_emptied(site, emptied, *killed):
+    answer_to(site, "SET", "key", "value")
+    (etcd,) = site.processes("etcd")
+    for process in (etcd, emptied, *killed):
+        site.kill(process["name"])
+    for process in (etcd, emptied):
+        shutil.rmtree(process["data_dir"])
+        site.start(process)
+    output = site.dir / f"{emptied['name']}.log"
+    wait_until(lambda: "etcd does not know" in output.read_text(), "the emptied node to listen")
+
+    recovered = recover(site)
+    if "cannot tell where they end" in recovered.stderr:
+        raise Waits
+    assert recovered.returncode == 0, recovered.stderr
+    assert answer_to(site, "GET", "key") == b"value"
+
+
 def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1).start_all()
     site.wait_all_up()
@@ -45,19 +69,23 @@ def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site)
     # So the log's directory begins after every node has joined.
     site.kill(wait_until(owner, "an owner")["name"])
     emptied = wait_until(owner, "an heir")
-    answer_to(site, "SET", "key", "value")
-    (etcd,) = site.processes("etcd")
-    for process in (etcd, emptied):
-        site.kill(process["name"])
-    for process in (etcd, emptied):
-        shutil.rmtree(process["data_dir"])
-        site.start(process)
-    output = site.dir / f"{emptied['name']}.log"
-    wait_until(lambda: "etcd does not know" in output.read_text(), "the emptied node to listen")
+    recover_with_one_emptied(site, emptied)
 
-    recovered = recover(site)
-    assert recovered.returncode == 0, recovered.stderr
-    assert answer_to(site, "GET", "key") == b"value"
+
+# Lenient, since on a busy machine the directory may move after the join.
+@pytest.mark.xfail(strict=False, raises=Waits,
+                   reason="with the newcomer, three nodes may have had a later directory")
+def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
+    *first, late = site.processes("node")
+    for process in site.processes("etcd") + first:
+        site.start(process)
+    site.wait_serving()
+    site.start(late)
+    site.wait_all_up()
+    owner = wait_until(lambda: site.status().get("logs", [{}])[0].get("owner"), "an owner")
+    emptied, dead, *_ = sorted(first, key=lambda node: node["name"] != owner)
+    recover_with_one_emptied(site, emptied, dead)
 
 
 def test_recover_counts_no_node_as_lost_that_was_drained_and_evicted(init_site):

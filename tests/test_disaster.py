@@ -100,6 +100,7 @@ def test_consistent_promotion_goes_back_to_the_stuck_log(pair):
     export = pair.dir / "dropped.jsonl"
     pair.run("dr", "promote", "--consistent", "--export", export, "--yes")
     assert exported_keys(export) == sorted(running)
+    assert '"certain":false' not in export.read_text()
     pair.assert_holds("dr", {**before, **dict.fromkeys(running)})
     write(pair, "dr", "after")
 

@@ -1,4 +1,4 @@
-# On `3x`, `recover` waited with one node emptied and one dead
+# On `3x`, `recover` waited with one node emptied and one dead (partly open)
 
 **Found by** a model testing [the wait for absent holders](old-state-is-served-while-its-holders-are-off.md), which brought it in.
 
@@ -10,6 +10,7 @@
 With three it must: they are just what a later directory would leave.
 
 **Test** `AbsentHolders.HoldUpNoRecoverWithOneEmptiedAndOneDead`, which failed before, and `test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead`. `AbsentHolders.AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack` holds the limit.
+`test_recover_needs_no_eviction_if_a_third_node_had_joined_late` is expected to fail.
 
 **Wrong guesses** That it would do to count the directory's own holders. The one that ran throughout may have been cut off.
 
