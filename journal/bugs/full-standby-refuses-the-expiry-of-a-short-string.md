@@ -12,4 +12,5 @@
 
 **Wrong guesses** That the entry would have to say that it stores nothing new.
 
-**Cost** A read for each such string, only while the disks are full.
+**Cost** A read for each such string, only while the disks are full. A model testing the fix measured that a full standby takes only 60 to 100 such expiries a second, whereas 120,000 `DEL`s took a minute.
+So `DEL` is the way to free one.
