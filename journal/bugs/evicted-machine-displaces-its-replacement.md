@@ -16,4 +16,4 @@ A folder that has never run this release, whose name has at another address, now
 **Wrong guesses** Never giving a name twice would miss a machine that the operator replaces under its old name.
 
 **Cost** One more field in each of two records. A folder whose identity file is damaged is still let in. So is any, between a `recover` and the replacement's next join.
-One from 0.2.0 gets in while its replacement is off, as an old disk of that node would, and stops when the replacement starts.
+One from 0.2.0 gets in while its replacement is off, as an old disk of that node would, and [stops when the replacement starts](retired-disk-locks-out-its-replacement.md).

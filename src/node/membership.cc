@@ -106,11 +106,13 @@ Task<> Membership::TryToJoin() {
 }
 
 // Whether this release has run under this name elsewhere, but never from this folder. Earlier ones
-// kept no roster, and no trace of an eviction once the name was taken again.
+// kept no roster, and no trace of an eviction once the name was taken again. The folder that last
+// ran one has missed nothing: a retired disk may have started before it.
 bool Membership::MissedTheUpgrade(const View& view) const {
   const Member* known = view.Find(self_.id());
   return known != nullptr && known->release >= kRelease && known->address != self_.address &&
-         identity_ && !identity_->blank && roster_.Latest().members.empty();
+         known->left_at_upgrade != self_.address && identity_ && !identity_->blank &&
+         roster_.Latest().members.empty();
 }
 
 // Otherwise two twins whose supervisors restart them would displace each other for ever.
@@ -233,6 +235,8 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     record.duty = known->duty;
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.Readmit();
+    const Address& left = known->release < kRelease ? known->address : known->left_at_upgrade;
+    if (left != self_.address && !disk_is_new) record.left_at_upgrade = left;
   }
   const std::string key = MemberKey(self_.name);
   const auto outcome = co_await cluster_.meta().Commit(

@@ -79,5 +79,29 @@ TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseDisplacesNothing) {
   EXPECT_EQ(retired.core, nullptr);
 }
 
+TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseYieldsThoughItIsUpgradedFirst) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  Node& replacement = site.nodes()[0];
+  replacement.machine.disk()->Remove("roster");
+  replacement.machine.Crash();
+  scenario.RunFor(20s);
+  Node& other = site.nodes()[1];
+  const auto downgrade = [](Member& member) { member.release = 0; };
+  *scenario.Attempt(other.machine.Call(
+      UpdateMember(other.core->cluster().meta(), replacement.name(), downgrade)));
+  Node& retired = site.BootTwin(replacement);
+  scenario.Await("the retired disk",
+                 [&] { return site.view().Find(replacement.id())->release == kRelease; });
+  site.Boot(replacement);
+  for (int starts = 0; starts < 2; ++starts) {
+    scenario.RunFor(5s);
+    EXPECT_NE(replacement.core, nullptr);
+    ASSERT_EQ(retired.core, nullptr);
+    site.Boot(retired);
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate

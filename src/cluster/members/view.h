@@ -102,6 +102,7 @@ struct Member {
   uint32_t duty_changes = 0;  // Tells the later of two duties, even once etcd has been restored.
   uint32_t readmitted = 0;    // `duty_changes` when an empty disk last ended an eviction.
   bool left_no_directory = false;  // None that was in use when it was last evicted.
+  Address left_at_upgrade;  // Where it last ran an earlier release, until it runs this one there.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -117,7 +118,7 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted, left_no_directory);
+                readmitted, left_no_directory, left_at_upgrade);
 };
 
 struct Owner {

@@ -48,10 +48,10 @@ TEST(EtcdRecords, GoldenBytes) {
                       false,
                       Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "01dc0013a16ea172a161a16ca163a16809c305c20302c201c2000000c2");
-  // As an earlier release wrote it, without the last six fields.
+  EXPECT_EQ(Hex(PackMeta(member)), "01dc0014a16ea172a161a16ca163a16809c305c20302c201c2000000c2a0");
+  // As an earlier release wrote it, without the last seven fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 6);
+  earlier.resize(earlier.size() - 7);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));
