@@ -3,6 +3,7 @@
 **Found by** a model testing [the fix for a restored etcd](unmarked-restored-etcd-vouches-for-a-former-owner.md), which brought it.
 
 **Showed** Two of four nodes died, and 15 s later a third. The owner had every block and etcd was sound, but reads got `CLUSTERDOWN`. They had worked before that fix. Three dead nodes are past the tolerance, and no data was lost.
+The last of a standby's four nodes gave errors too, though the third had stopped cleanly. Landers use the same proof, so that is probably the same bug.
 
 **Cause** Two nodes cannot open a new extent, so the open one keeps four holders. An owner that hears from none of three fellow holders does not take etcd's word that it has no heir.
 

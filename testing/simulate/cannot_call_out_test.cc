@@ -1,6 +1,7 @@
 // A node that answers the others and reaches etcd, but whose own calls to them fail, or its large
 // ones.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testing/simulate/scenario.h"
@@ -63,6 +64,27 @@ TEST(CannotCallOut, ANodeWhosePathDropsLargeMessagesDoesNotReturnOnSmallOnes) {
     scenario.Await("it to return", is_up);
     scenario.Finish();
   }
+}
+
+TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  const std::set<std::string> few{site.nodes()[3].name(), site.nodes()[4].name()};
+  scenario.intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = few.contains(message.from.name) != few.contains(message.to.name)};
+  };
+  scenario.RunFor(40s);
+  bool is_accused = false;
+  for (int looks = 0; looks < 800; ++looks) {
+    scenario.RunFor(100ms);
+    for (const View view = site.view(); const auto& [id, member] : view.members) {
+      is_accused |= !member.up && !few.contains(member.name);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accused), "is_accused");
+  scenario.intercept = nullptr;
+  scenario.Finish();
 }
 
 TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
