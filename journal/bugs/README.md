@@ -6,16 +6,18 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
-- [A 3x log waits after a power cut of six nodes in uneven domains (no fix exists)](3x-log-waits-in-uneven-domains.md)
+- [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
+- [Two cut-off nodes keep marking the other three down (open)](cut-off-minority-marks-the-majority-down.md)
 - [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Keys expire late on a booted site whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
+- [The last of four 3x holders answers no reads (open)](last-of-four-holders-answers-no-reads.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [A right boot expires keys early if the peer had gone as far behind (open)](peer-that-goes-behind-hides-an-error.md)
+- [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
-- [A third cluster's export revives a deleted key (partly open)](third-clusters-export-revives-a-deleted-key.md)
 - [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
@@ -31,6 +33,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A suspended `rejoin` took a log back after a later disaster](held-up-rejoin-passes-the-fence.md)
 - [A suspended `switchover` deposed a primary whose writes had been resumed](hung-switchover-deposes-the-resumed-primary.md)
 - [`promote` deposed a healthy primary that was not shipping](promote-deposes-a-primary-that-is-not-shipping.md)
+- [A removed standby deposed the heir of a switchover that it had missed](promote-deposes-the-heir-of-a-missed-switchover.md)
 - [`promote` on the old primary deposed the healthy new one](promote-on-the-old-primary-deposes-the-healthy-one.md)
 - [A killed `switchover` could be finished for another cluster](second-switchover-loses-writes.md)
 - [A reseed beside a `switchover` or `promote` made an empty primary](switchover-beside-a-reseed-makes-an-empty-primary.md)
@@ -61,6 +64,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`rejoin --reseed` emptied the only readable copy](reseed-from-an-unreadable-primary-destroys-the-data.md)
 - [A second `rejoin` left a stale delete certain](second-rejoin-leaves-a-delete-certain.md)
 - [A second `rejoin` left a stale row certain](second-rejoin-leaves-a-row-certain.md)
+- [A third cluster's export revived a deleted key](third-clusters-export-revives-a-deleted-key.md)
 - [A third cluster's `rejoin` doubled writes in an export](third-clusters-rejoin-spoils-the-export.md)
 - [Two commands corrupted one export](two-rejoins-corrupt-the-export.md)
 
@@ -226,6 +230,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [redis-py could not read CLIENT INFO](client-info-lacks-fields.md)
 - [Of several waits on an older connection, only the first was refused](closing-wait-lets-the-next-be-resent.md)
 - [A closed log's reads waited for another log's merge](closing-waits-for-another-logs-merge.md)
+- [A 3x standby withheld keys that it had confirmed](confirmed-landed-keys-are-withheld.md)
 - [A consistent promotion destroys a log that could be read](consistent-promotion-destroys-a-readable-log.md)
 - [A consistent promotion that could not export left DR unpromotable](consistent-promotion-is-stuck-on-a-lost-extent.md)
 - [`promote --consistent` cut a log by the lead of a later term](consistent-promotion-misplaces-a-doubted-stretch.md)
@@ -301,6 +306,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
 - [`peer add` hung on a seed that the new primary could not finish](peer-add-hangs-on-a-seed-it-cannot-finish.md)
 - [A peer that had gone ahead hid a boot's correction, and keys expired](peer-ahead-hides-a-boots-correction.md)
+- [A takeover gave up at once on a peer whose log was between owners](peer-between-owners-is-not-asked-again.md)
 - [A peer that had just booted confirmed a wrong date](peer-on-trial-confirms-a-wrong-boot.md)
 - [A peer's rate limit misses repeated batches](peer-rate-limit-misses-repeated-batches.md)
 - [A peer whose nodes were all replaced during a cut was not found again](peer-replaced-during-a-cut-is-not-found.md)
@@ -318,7 +324,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
 - [`recover` counted long-evicted nodes as losses](recover-counts-long-evicted-nodes.md)
 - [After `recover`, an interrupted cut could not be given up](recover-forbids-giving-up-a-cut.md)
-- [On `3x`, `recover` waited with one node emptied and one dead](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A redirected wait overtook its write](redirected-wait-overtakes-its-write.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [Beside a lost extent, readable writes could not be exported](rejoin-beside-a-lost-extent-exports-nothing.md)
@@ -335,6 +340,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd turned replaced nodes away, and told the operator to empty them](restored-etcd-turns-replaced-nodes-away.md)
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
+- [At the upgrade, a retired disk locked out its replacement](retired-disk-locks-out-its-replacement.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
 - [Scattered lookups let `HARBOR.LOG` go on across a fork](scattered-lookups-hide-a-fork.md)
 - [Blocks whose scrub fell due while a whole site was off waited for the next period](scrub-forgets-an-outage.md)
@@ -350,6 +356,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [The simulator forgot a whole copy that it had seen on a disk](simulator-forgot-a-copy-that-it-had-seen.md)
 - [The simulator called a reseed's answer stale](simulator-forgot-a-rejoins-consent.md)
 - [The simulator took a lost answer for a lost copy](simulator-took-a-lost-answer-for-a-lost-copy.md)
+- [The simulator took a withheld entry for one that was shown](simulator-took-a-withheld-entry-for-shown.md)
 - [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
 - [With a small reserve, the space of deleted keys never returned](small-reserve-never-frees-space.md)
 - [A source told a booted sink its old offset, and a promotion expired keys](source-tells-a-booted-sink-its-old-offset.md)

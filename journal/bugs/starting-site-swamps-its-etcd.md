@@ -11,12 +11,14 @@ So once etcd was 200 ms late, its load multiplied; once it was 1 s late, every r
 
 **Fix** A connection outlives a read that was given up, and serves again once it has finished. A process's patience, and its wait before asking a third member, grow with the time that etcd's last answer took.
 The 202 nodes then started in 54 s.
+A primary of 400 still had 140 nodes trying to join after 200 s, each reading the whole view several times a try. So after a slow try, a node now pauses for up to 0.1 s for each node in the file.
+All 400 then joined within 100 s. [The pair as a whole](up-with-a-thousand-nodes.md) still did not come up.
 
-**Test** `BusyEtcd.ACallThatIsGivenUpCostsNoConnection` and `BusyEtcd.AMemberThatWasSlowIsGivenLonger`, which failed before.
+**Test** `LargeStart.*`, `BusyEtcd.ACallThatIsGivenUpCostsNoConnection` and `BusyEtcd.AMemberThatWasSlowIsGivenLonger`, which failed before.
 
 **Wrong guesses** That one machine is simply too small: 0.2.0 started on the same cores. Keeping the connections alone halved the handshakes, and the site still did not start.
 Nor did it with a patience that grew while the limit of a call stayed at 4 s.
 
 **Cost** If etcd was slow just before a member hangs, one call may wait 8 s for that member, and not 2. A tester who slowed etcd and then hung it timed takeovers and `promote` at 2 to 18 s, against 1 to 4 before.
-A start is still slower than in 0.2.0, since each owner now
+If etcd hangs while a site of 400 starts, its last node joins up to 40 s after that ends. A start is still slower than in 0.2.0, since each owner now
 [asks every node](bystander-of-a-restore-is-not-heard.md), and on one machine all those handshakes share its cores.

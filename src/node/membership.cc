@@ -10,6 +10,9 @@ namespace {
 
 // So long without an answer from any node that is marked up, and those marks are taken to be stale.
 constexpr Duration kSiteSilence = 10s;
+// After a try that took so long, etcd may be swamped, so a large site's next tries are spread out.
+constexpr Duration kSlowJoin = 2s;
+constexpr Duration kSpreadPerNode = 100ms;
 
 Task<bool> AnyNodeAnswers(Network& network, const View& view) {
   Gather<NodeIdentity> answers;
@@ -55,6 +58,7 @@ Task<> Membership::HeedLabels() {
 Task<> Membership::Join() {
   std::string last_problem;
   while (true) {
+    const Instant began = Now();
     auto joined = co_await Try(TryToJoin());
     if (joined.ok() || joined.Is(Fault::kRefused)) {
       *joined;
@@ -63,7 +67,8 @@ Task<> Membership::Join() {
     if (std::exchange(last_problem, joined.error().what()) != joined.error().what()) {
       spdlog::warn("waiting to join: {}", last_problem);
     }
-    co_await Sleep(200ms);
+    const auto place = static_cast<int64_t>(Raw(self_.id()) % (listed_.size() + 1));
+    co_await Sleep(200ms + (Now() - began >= kSlowJoin ? place * kSpreadPerNode : 0s));
   }
 }
 
