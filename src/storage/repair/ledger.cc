@@ -172,7 +172,7 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
   Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
   wide_.erase(id);
   if (extent != nullptr && extent->extras() > 0 && catalog_.sealed().contains(id) &&
-      wound.lost.none()) {
+      wound.lost.none() && KeepsSpread(*extent, ~wound.spared)) {
     wide_[id] = std::exchange(wound.due, {});
   }
   if (id == narrowing_) wound.due.reset();
@@ -213,8 +213,11 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
       changed_.Notify();
     }
   }
-  wound.due |= Crowding(extent, wound.due, wound.lost);
+  const BlockSet crowding = Crowding(extent, wound.due, wound.lost);
+  wound.due |= crowding;
   SpareExtras(extent, away, wound);
+  // A copy that crowds one domain is of more use in that of an extra holder which is away.
+  if (wound.lost.none() && (wound.due & ~crowding).none()) wound.given_up = wound.spared;
   if (wound.lost.count() >= extent.code.m) wound.due |= down_a_while & wound.lost;
   if (away.count() > extent.code.m + extent.extras()) wound.due.reset();
   return wound;
@@ -231,6 +234,7 @@ void Ledger::SpareExtras(const Extent& extent, BlockSet away, Wound& wound) cons
       if (!first[i] || !wound.lost[i]) continue;
       --extras;
       wound.lost.reset(i);
+      wound.spared.set(i);
       if (!sealed) continue;
       wound.given_up[i] = wound.due[i];
       wound.due.reset(i);
@@ -256,6 +260,22 @@ BlockSet Ledger::Crowding(const Extent& extent, BlockSet due, BlockSet lost) con
     }
   }
   return crowding;
+}
+
+size_t Ledger::Spread(const Extent& extent, BlockSet places) const {
+  const View& view = cluster_.view();
+  std::vector<NodeId> counted;
+  for (size_t i = 0; i < extent.holders.size(); ++i) {
+    const NodeId node = extent.holders[i].node;
+    if (!places[i]) continue;
+    if (view.Find(node) == nullptr || DomainHasRoom(view, counted, node)) counted.push_back(node);
+  }
+  return counted.size();
+}
+
+bool Ledger::KeepsSpread(const Extent& extent, BlockSet places) const {
+  return Spread(extent, places) >=
+         std::min<size_t>(extent.code.width(), Spread(extent, ~BlockSet()));
 }
 
 bool Ledger::NeedsSurvey(const Holder& holder, Incarnation incarnation) const {

@@ -17,7 +17,7 @@ class Ledger {
     Extent extent;
     BlockSet lost;
     BlockSet due;       // To be rebuilt or moved.
-    BlockSet given_up;  // Would be due, but the extent has as many extra holders.
+    BlockSet given_up;  // Lost, and taking no room: the extent has as many extra holders.
     bool retry = false;
     std::optional<NodeId> move_to;  // Set if the one due block is only being moved there.
   };
@@ -50,8 +50,12 @@ class Ledger {
   // `serials` are the copies of this epoch from earlier incarnations that were looked for.
   void NoteSurvey(NodeId node, Incarnation incarnation, std::vector<uint64_t> serials);
 
-  // The sealed extents that have extra holders and seem to lack no block, each with the copies that
-  // had better go. Those are not rebuilt.
+  // How many of the holders at `places` count, at most m in each failure domain.
+  size_t Spread(const Extent& extent, BlockSet places) const;
+  // Whether those alone bear the loss of a domain as well as all the holders do.
+  bool KeepsSpread(const Extent& extent, BlockSet places) const;
+  // The sealed extents that have extra holders and seem to lack no block or domain, each with the
+  // copies that had better go. Those are not rebuilt.
   const std::map<CopyId, BlockSet>& wide() const { return wide_; }
   // Narrowing moves holders to other places, so no rebuild of the extent may run beside it. Yields
   // false unless the extent is in wide().
@@ -95,6 +99,7 @@ class Ledger {
     BlockSet lost;
     BlockSet due;
     BlockSet given_up;
+    BlockSet spared;  // Lost, but left out of `lost` for the extra holders.
     uint64_t stripes = 0;
     uint64_t length = 0;
     std::optional<Instant> due_since;

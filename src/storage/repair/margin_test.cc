@@ -148,5 +148,69 @@ TEST(Margin, AnExtraHolderIsRefilledIfOnlyItsDomainHasRoom) {
   EXPECT_EQ(rig.world.Run(rig.ReadAll(rig.catalog.extents.at(id))), written.payloads);
 }
 
+// As when a copy that was given up returns, after another was rebuilt in its domain.
+class CrowdedExtra : public testing::Test {
+ protected:
+  void ExpectACopyInEachDomain() {
+    EXPECT_TRUE(rig_.Heals());
+    rig_.world.RunFor(1min);
+    const Extent extent = rig_.catalog.extents.at(id_);
+    EXPECT_EQ(extent.extras(), 0);
+    ASSERT_EQ(MostInOneDomain(rig_), 1);
+    rig_.Kill(*nodes_[0]);
+    rig_.Kill(*nodes_[1]);
+    EXPECT_EQ(rig_.world.Run(rig_.ReadAll(extent)), written_.payloads);
+  }
+
+  RepairRig rig_{{2, 1}, 5, {.delay = 10min}};
+  const StoreRig::Written written_ = WriteOnFirstFour(rig_);
+  const std::vector<StoreRig::Node*> nodes_ = PutInDomains(rig_, "aabcc");
+  const CopyId id_ = rig_.Seal(written_).id;
+  StoreRig::Node& alone_ = *nodes_[3];  // The only holder in its domain.
+};
+
+TEST_F(CrowdedExtra, DoesNotDisplaceACopyThatIsBrieflyAway) {
+  rig_.Evict(*nodes_[4]);
+  rig_.Kill(alone_);
+  rig_.world.RunFor(20s);
+  EXPECT_EQ(CopiesNamedOn(rig_, alone_), 1);
+  rig_.Start(alone_);
+  ExpectACopyInEachDomain();
+}
+
+TEST_F(CrowdedExtra, DoesNotDisplaceACopyWhoseCheckGetsNoAnswer) {
+  alone_.machine.Pause();
+  rig_.world.RunFor(30s);
+  EXPECT_EQ(CopiesNamedOn(rig_, alone_), 1);
+  alone_.machine.Resume();
+  ExpectACopyInEachDomain();
+}
+
+TEST_F(CrowdedExtra, DoesNotDisplaceADrainingCopyThatHasNowhereToGo) {
+  rig_.Kill(*nodes_[4]);
+  rig_.SetDuty(alone_, Duty::kDraining);
+  rig_.world.RunFor(20s);
+  EXPECT_EQ(CopiesNamedOn(rig_, alone_), 1);
+  rig_.Start(*nodes_[4]);
+  ExpectACopyInEachDomain();
+  EXPECT_EQ(CopiesNamedOn(rig_, alone_), 0);
+}
+
+TEST_F(CrowdedExtra, MovesAtOnceToTheDomainOfACopyThatIsAway) {
+  rig_.Kill(alone_);
+  ExpectACopyInEachDomain();
+}
+
+TEST_F(CrowdedExtra, DoesNotKeepAnEvictedCopyFromBeingRebuilt) {
+  rig_.Evict(alone_);
+  ExpectACopyInEachDomain();
+}
+
+TEST_F(CrowdedExtra, DoesNotKeepAWipedNodeFromBeingRefilled) {
+  rig_.Evict(*nodes_[4]);
+  rig_.Wipe(alone_);
+  ExpectACopyInEachDomain();
+}
+
 }  // namespace
 }  // namespace harbor

@@ -42,17 +42,27 @@ Task<> Narrower::TryToNarrow(Extent extent) {
   const BlockSet intact = co_await FindIntact(extent);
   const std::optional<Extent> now = catalog_.sealed().Find(extent.id);
   if (intact.count() < extent.code.width() || !now || now->holders != extent.holders) co_return;
-  if (!ledger_.StartNarrowing(extent.id)) co_return;
-  const BlockSet unwanted = ledger_.wide().at(extent.id);
-  BlockSet kept;
-  for (const BlockSet choice : {intact & ~unwanted, intact}) {
-    for (size_t place = 0; place < choice.size() && kept.count() < extent.code.width(); ++place) {
-      if (choice[place]) kept.set(place);
-    }
-  }
+  if (!ledger_.KeepsSpread(extent, intact) || !ledger_.StartNarrowing(extent.id)) co_return;
+  const BlockSet kept = ChooseKept(extent, intact);
   // It fails only when the log is closing.
   (void)co_await Try(catalog_.Narrow(extent.id, kept));
   ledger_.EndNarrowing();
+}
+
+// A copy that has yet to be drained is better than one that crowds a domain.
+BlockSet Narrower::ChooseKept(const Extent& extent, BlockSet intact) const {
+  const BlockSet unwanted = ledger_.wide().at(extent.id);
+  BlockSet kept;
+  for (const bool may_crowd : {false, true}) {
+    for (const BlockSet choice : {intact & ~unwanted, intact}) {
+      for (size_t place = 0; place < choice.size() && kept.count() < extent.code.width(); ++place) {
+        if (!choice[place]) continue;
+        const BlockSet more = BlockSet(kept).set(place);
+        if (may_crowd || ledger_.Spread(extent, more) == more.count()) kept = more;
+      }
+    }
+  }
+  return kept;
 }
 
 Task<BlockSet> Narrower::FindIntact(const Extent& extent) {

@@ -4,8 +4,8 @@
 
 namespace harbor {
 
-// Takes the extra holders off sealed extents, once k+m copies are seen to be intact. An extent that
-// has fewer is rebuilt first, from all of its holders.
+// Takes the extra holders off sealed extents, once k+m copies in enough failure domains are seen to
+// be intact. An extent that has fewer is rebuilt first, from all of its holders.
 class Narrower {
  public:
   Narrower(Cluster& cluster, Catalog& catalog, Ledger& ledger);
@@ -18,6 +18,7 @@ class Narrower {
 
   Task<> Run();
   Task<> TryToNarrow(Extent extent);
+  BlockSet ChooseKept(const Extent& extent, BlockSet intact) const;
   Task<BlockSet> FindIntact(const Extent& extent);
 
   Cluster& cluster_;
