@@ -569,3 +569,19 @@ A model that wrote none of these changes read them. It ran only the tests that t
 Both forms fail before the fix, and the old form passed 20 of 20 runs after it. But with the fifth node started after the log had opened, the old form still waited for the dead node, in 3 of 3 runs.
 
 `test_a_released_builds_data_opens_whole` and its archives are unchanged. It passed for 0.1.0 and 0.2.0.
+
+## The simulator's ledger skips withheld entries
+
+A model that did not write [that change](bugs/simulator-took-a-withheld-entry-for-shown.md) checked it. It is **justified**: the old rule fails seed 2169 for an entry that nobody was shown.
+The model planted five bugs. Under each rule it ran seeds 1 to 300, and the 95 directed simulations of torn stripes and reads below full width. The same tests and seeds failed under both.
+
+| Planted bug | Directed tests that fail | Seeds that fail |
+| --- | --- | --- |
+| A withheld key is read | 4 | 0 |
+| A withheld key reads as nil | 3 | 0 |
+| Other keys read as nil while an entry is withheld | 2 | 1 |
+| A withheld entry is shipped | 2 | 0 |
+| An heir withholds none of its log's own entries | 12 | 0 |
+
+A reply at a withheld position is now checked only once the ledger has an entry there. That left no more replies unchecked: under either rule, none in the directed tests and 38 in the seeds.
+Under either rule the seeds rarely catch a fault in withholding, so the directed tests are what guards it.
