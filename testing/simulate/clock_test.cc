@@ -850,6 +850,21 @@ TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyShowsNoFalseLag) {
   clocks.ExpectLagToShowACutLink();
 }
 
+TEST(BootWithClocksAhead, IsCorrectedByTheRightStandbyThoughTheWrongOneAnswersLast) {
+  Clocks clocks(TwoLogs(Topology::kFanOut));
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  for (Site& site : clocks.sites()) {
+    clocks.Stop(site, /*new_boot=*/true);
+  }
+  clocks.Skew(clocks.primary(), 2h);
+  clocks.Skew(clocks.dr(), 2h);
+  std::ranges::for_each(clocks.sites(), &Site::BootStopped);
+  clocks.RunFor(20s);
+  clocks.world().fabric().Cut("primary", "far");
+  clocks.RunFor(kClockTrial);
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+}
+
 TEST(OpenBug, ARightBootExpiresKeysEarlyIfThePeerHadGoneAsFarBehind) {
   Clocks clocks;
   Site& site = clocks.primary();

@@ -1,4 +1,4 @@
-// Random outages, cuts and promotions on two sites or a chain of three, judged by true time.
+// Random outages, cuts and promotions on two or three sites, judged by true time.
 
 #include <spdlog/spdlog.h>
 
@@ -19,10 +19,14 @@ struct Errors {
 
 constexpr Errors kAnyJumps{.ahead = true, .behind = true, .while_running = true};
 
+// Whether each site ships to the next, or the first to two others.
+enum class Shape : uint8_t { kLine, kFork };
+
 // The sites are small, since a story lasts for minutes.
-Plan PlanFor(uint64_t seed) {
+Plan PlanFor(uint64_t seed, Shape shape) {
   sim::Rng rng(~seed);
-  Plan plan = MakePlan(rng.Chance(0.6) ? Topology::kChain : Topology::kPair);
+  const Topology line = rng.Chance(0.6) ? Topology::kChain : Topology::kPair;
+  Plan plan = MakePlan(shape == Shape::kFork ? Topology::kFanOut : line);
   for (SitePlan& site : plan.sites) {
     site.code = {1, 1};
     site.nodes = 2;
@@ -44,7 +48,8 @@ Task<> PromoteUntilDone(Operator& user, Site& site) {
 
 class Story : public Clocks {
  public:
-  Story(uint64_t seed, Errors errors) : Clocks(PlanFor(seed), seed), errors_(errors), dice_(seed) {
+  Story(uint64_t seed, Errors errors, Shape shape = Shape::kLine)
+      : Clocks(PlanFor(seed, shape), seed), errors_(errors), shape_(shape), dice_(seed) {
     for (Site& site : sites()) {
       places_.push_back({.site = &site,
                          .frailty = dice_.OneOf({0.0, 0.6, 1.0, 1.0}),
@@ -58,6 +63,7 @@ class Story : public Clocks {
     WriteKey(places_.front());
     Pass(3s);
     Stir(dice_.Between(1, 4));
+    if (shape_ == Shape::kFork) HearBothStandbysAndLoseOne();
     while (HasFollower() && dice_.Chance(0.85)) {
       LosePrimary();
       Stir(dice_.Between(0, 3));
@@ -152,7 +158,8 @@ class Story : public Clocks {
         place.is_cut_off = !place.is_cut_off;
         spdlog::info("story: {} is cut off: {}", place.site->name(), place.is_cut_off);
       }
-      if (place.is_cut_off) world().fabric().Cut(places_[i - 1].site->name(), place.site->name());
+      const Place& source = places_[shape_ == Shape::kFork ? 0 : i - 1];
+      if (place.is_cut_off) world().fabric().Cut(source.site->name(), place.site->name());
     }
   }
 
@@ -220,20 +227,30 @@ class Story : public Clocks {
     if (!may_stay || dice_.Chance(0.5)) SetClocks(place, {});
   }
 
+  static bool IsReady(const Place& place) { return place.is_up && !place.is_cut_off; }
   bool IsPrimary(const Place& place) const { return has_primary_ && &place == &places_.front(); }
 
   // Promoting a site that has missed a promotion would make two rivals.
   bool HasFollower() const { return places_.size() > 1 && places_[1].held >= keys_at_promotion_; }
 
   void SwitchOver() {
-    const auto is_ready = [](const Place& place) { return place.is_up && !place.is_cut_off; };
-    if (sites().size() != 2 || std::ranges::count_if(places_, is_ready) != 2) return;
+    if (sites().size() != 2 || std::ranges::count_if(places_, IsReady) != 2) return;
     spdlog::info("story: a switchover to {}", places_[1].site->name());
     Operator user(*this);
     user.Complete("switchover",
                   [&] { return user.Switchover(*places_[0].site, *places_[1].site); });
     EndRun();
     std::swap(places_[0], places_[1]);
+  }
+
+  // Neither ships to the other, so only one can outlast the primary.
+  void HearBothStandbysAndLoseOne() {
+    Rewire(/*heals_all=*/true);
+    Pass(Pause());
+    Stir(dice_.Between(0, 2));
+    if (dice_.Chance(0.5)) std::swap(places_[1], places_[2]);
+    Halt(places_.back(), /*loses_power=*/false);
+    places_.pop_back();
   }
 
   void LosePrimary() {
@@ -264,13 +281,25 @@ class Story : public Clocks {
 
   void Pass(Duration time) {
     for (const Instant end = Now() + time; Now() < end;) {
-      RunFor(std::min(end - Now(), 4s + Duration{}));
+      const Instant next = std::min(end, Now() + 4s);
+      if (shape_ == Shape::kFork) ReadWhileInDoubt(next);
+      if (Now() < next) RunFor(next - Now());
       for (Place& place : places_) {
         CorrectClocks(place);
         if (!place.is_up) continue;
         if (IsPrimary(place)) WriteKey(place);
         Look(place);
       }
+    }
+  }
+
+  // Often enough to fall between the answers of two standbys.
+  void ReadWhileInDoubt(Instant end) {
+    const Place& place = places_.front();
+    bool doubts = places_.size() == 3 && std::ranges::all_of(places_, IsReady);
+    while (doubts && Now() < end) {
+      Do(*place.site, false, [&](Transaction& data) { doubts = data.doubted_ms > 0; });
+      RunFor(5ms);
     }
   }
 
@@ -320,7 +349,8 @@ class Story : public Clocks {
     judge_.Check({place.site->name(), IsPrimary(place), place.started_ms, asked_ms, WallNow()},
                  sight);
     const size_t before = std::exchange(place.held, sight.deadlines.size());
-    if (!has_primary_ || places_.size() < 2 || &place != &places_[1]) return;
+    if (!has_primary_ || IsPrimary(place)) return;
+    if (shape_ == Shape::kLine && &place != &places_[1]) return;
     Place& primary = places_[0];
     const bool keeps_up = before + 1 == place.held && place.held + 1 >= judge_.count();
     if (!primary.is_up || !keeps_up || before <= std::max(primary.first_key, place.first_key)) {
@@ -336,10 +366,11 @@ class Story : public Clocks {
   }
 
   const Errors errors_;
+  const Shape shape_;
   sim::Rng dice_;  // Not the world's, so that a change of the product leaves the story as it is.
   const double heals_ = dice_.OneOf({0.0, 0.4});
   ExpiryJudge judge_{verdict()};
-  std::deque<Place> places_;  // Each ships to the next.
+  std::deque<Place> places_;  // The primary is first.
   bool has_primary_ = true;
   bool were_wrong_ = false;
   bool in_doubt_ = false;
@@ -347,12 +378,12 @@ class Story : public Clocks {
   size_t keys_at_promotion_ = 0;
 };
 
-void PlayStories(Errors errors, uint64_t count = 10) {
+void PlayStories(Errors errors, uint64_t count = 10, Shape shape = Shape::kLine) {
   const auto seeds = SeedRange("EXPIRY_SEEDS", count);
   bool promotes = false;
   for (const uint64_t seed : seeds) {
     try {
-      Story story(seed, errors);
+      Story story(seed, errors, shape);
       story.Play();
       promotes |= story.HasPromoted();
     } catch (const Violation& violation) {
@@ -366,6 +397,10 @@ TEST(ExpiryStories, WithRightClocks) { PlayStories({}, 60); }
 TEST(ExpiryStories, WithBootsAhead) { PlayStories({.ahead = true}); }
 TEST(ExpiryStories, WithBootsBehind) { PlayStories({.behind = true}); }
 TEST(ExpiryStories, WithAnyJumps) { PlayStories(kAnyJumps); }
+TEST(ExpiryStories, WithTwoStandbysAndRightClocks) { PlayStories({}, 20, Shape::kFork); }
+TEST(ExpiryStories, WithTwoStandbysAndBootsAhead) {
+  PlayStories({.ahead = true}, 10, Shape::kFork);
+}
 
 TEST(ExpiryStories, APeersDateCorrectsALeadFromBeforeTheBoot) {
   EXPECT_NO_THROW(Story(3224, kAnyJumps).Play());

@@ -59,13 +59,32 @@ void ClusterClock::SetMachinesAhead(int64_t of_steady_ms) {
 }
 
 void ClusterClock::HearPeer(SiteTime time) {
-  peer_ = time;
-  peer_heard_at_ = Now();
+  std::erase_if(peers_, [&](const Heard& peer) {
+    return peer.time.cluster == time.cluster || !peer.AsOfNow();
+  });
+  peers_.push_back({time, Now()});
+}
+
+std::optional<SiteTime> ClusterClock::Heard::AsOfNow() const {
+  if (Now() - at > kPeerMemory) return std::nullopt;
+  return time.Plus((Now() - at) / 1ms);
 }
 
 std::optional<SiteTime> ClusterClock::Peer() const {
-  if (!peer_ || Now() - peer_heard_at_ > kPeerMemory) return std::nullopt;
-  return peer_->Plus((Now() - peer_heard_at_) / 1ms);
+  return peers_.empty() ? std::nullopt : peers_.back().AsOfNow();
+}
+
+std::optional<SiteTime> ClusterClock::EarliestPeer() const {
+  std::optional<SiteTime> earliest;
+  bool all_on_trial = true;
+  for (const Heard& peer : peers_) {
+    const std::optional<SiteTime> time = peer.AsOfNow();
+    if (!time) continue;
+    all_on_trial &= time->on_trial;
+    if (!earliest || time->EarliestDate() < earliest->EarliestDate()) earliest = time;
+  }
+  if (earliest) earliest->on_trial = all_on_trial;
+  return earliest;
 }
 
 void ClusterClock::Set(WallMs steady_ms, bool agreed) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "cluster/members/time_base.h"
 #include "cluster/members/view.h"
 #include "core/runtime/signal.h"
@@ -27,6 +29,8 @@ struct SiteTime {
   TimeBase base;
   bool on_trial = false;
 
+  // A correction of the machines' clocks takes a while to reach the date, and needs etcd.
+  WallMs EarliestDate() const { return std::min(civil_ms, machines_ms); }
   SiteTime Plus(int64_t ms) const {
     return {steady_ms + ms, civil_ms + ms, machines_ms + ms, cluster, base, on_trial};
   }
@@ -63,8 +67,11 @@ class ClusterClock {
 
   // Notes another site's times as of now, as a witness for or against a step.
   void HearPeer(SiteTime time);
-  // The same as they would be now, if they were heard lately.
+  // The last of those as they would be now, if they were heard lately.
   std::optional<SiteTime> Peer() const;
+  // The earliest of the sites that were heard lately, whichever answered last. It is on trial only
+  // if they all are.
+  std::optional<SiteTime> EarliestPeer() const;
 
   // These are the keeper's.
   void Set(WallMs steady_ms, bool agreed);
@@ -73,6 +80,13 @@ class ClusterClock {
   void SetMachinesAhead(int64_t of_steady_ms);
 
  private:
+  struct Heard {
+    SiteTime time;
+    Instant at{};
+
+    std::optional<SiteTime> AsOfNow() const;
+  };
+
   const Settings& settings_;
   std::optional<int64_t> over_monotonic_ms_;  // With no keeper, it follows the machine.
   std::optional<int64_t> machines_ahead_ms_;
@@ -81,8 +95,7 @@ class ClusterClock {
   WallMs booted_ms_ = 0;
   TimeBase base_;
   Signal set_;
-  std::optional<SiteTime> peer_;
-  Instant peer_heard_at_{};
+  std::vector<Heard> peers_;  // One for each site, the latest last.
 };
 
 // The age of a stored time. One that is still to come was wrong, and counts from `first_seen`.

@@ -132,10 +132,6 @@ Task<> Executor::WatchForStalls() {
   }
 }
 
-WallMs Executor::Tick() {
-  return clock_ms_ = std::max({clock_ms_, clock_.Now(), entries_.end().time_ms});
-}
-
 Task<> Executor::WaitForWork() {
   for (Instant start = NextBatchAt(); Now() < start; start = NextBatchAt()) {
     co_await work_.Wait(start);
@@ -209,7 +205,7 @@ Task<> Executor::EndLargeTurn() {
   const auto snapshot = co_await large_turn_.End();
   if (snapshot && workspace_ && workspace_end_ == entries_.last()) {
     // An empty batch makes the workspace let go of the entries too.
-    workspace_->Begin(snapshot, clock_ms_);
+    workspace_->Begin(snapshot, clock_.reached_ms());
     workspace_->Finish(/*heartbeat=*/false);
     seen_applied_ = workspace_end_;
   }
@@ -220,14 +216,14 @@ Task<> Executor::RunBatch(Committer::Place place) {
   ClusterClock& time = context_.cluster.clock();
   if (!time.agreed()) co_await time.AwaitAgreed();
   if (time.HasJustStepped() && clock_.DoubtedMs() > 0) co_await time.AwaitMachines();
-  if (!clock_.Aligned(clock_ms_)) {
+  if (!clock_.Aligned()) {
     co_await committer_.AwaitIdle();
-    co_await clock_.Align(clock_ms_);
+    co_await clock_.Align();
     next_heartbeat_ = Now();
   }
   auto snapshot = co_await PrepareWorkspace();
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
-  uncommitted_.push_back(clock_ms_);
+  uncommitted_.push_back(clock_.reached_ms());
   executing_ = true;
   if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
     co_await BlockingOnTables([execution] { execution->RunOnThread(); });
@@ -275,7 +271,7 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
   return {.jobs = waiting_.First(large_batch_),
           .snapshot = std::move(snapshot),
           .oldest_fetch = fetcher_.OldestFetch(),
-          .now_ms = Tick(),
+          .now_ms = clock_.Tick(),
           .ahead_of_date_ms = clock_.AheadOfDate(),
           .doubted_ms = doubt.CredibleMs(),
           .guessed_ms = doubt.GuessedMs(),

@@ -33,7 +33,6 @@ class Executor {
  private:
   bool IsPrimary() const;
   std::optional<Error> WhyNotWritable() const;
-  WallMs Tick();
 
   void NoteReadyJob();
   Task<> Run();
@@ -67,7 +66,6 @@ class Executor {
   Position workspace_end_ = 0;
   Position seen_applied_ = 0;       // By the last batch.
   bool large_batch_ = false;        // The present batch has used `large_turn_`.
-  WallMs clock_ms_ = 0;             // No later batch is older.
   std::deque<WallMs> uncommitted_;  // The times of the batches that have begun, oldest first.
   std::deque<std::vector<Promise<Position>>> started_;  // The jobs of those that have run.
   size_t jobs_in_commits_ = 0;

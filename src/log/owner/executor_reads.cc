@@ -31,7 +31,7 @@ bool RunUnlessStopped(Job& job, Transaction& transaction) try {
 WallMs Executor::TimeForRead() {
   if (!IsPrimary()) return 0;
   if (WhyNotWritable()) return clock_.Now();
-  if (uncommitted_.empty()) return Tick();
+  if (uncommitted_.empty()) return clock_.Tick();
   const bool stuck = clock_.Now() > uncommitted_.front() + kStuckCommit / 1ms;
   return stuck ? clock_.Now() : uncommitted_.front();
 }

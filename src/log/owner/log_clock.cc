@@ -11,9 +11,6 @@ namespace {
 constexpr int64_t kLongestHandoffMs = 5000;
 constexpr int64_t kStoredLeadSlackMs = kClockToleranceMs / 2;
 
-// A correction of the machines' clocks takes a while to reach the date, and needs etcd.
-WallMs EarliestDate(const SiteTime& site) { return std::min(site.civil_ms, site.machines_ms); }
-
 }  // namespace
 
 LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
@@ -85,13 +82,13 @@ std::optional<int64_t> LogClock::HeardLead() const {
 // The trial may end under an owner that has never heard the peer.
 void LogClock::StoreWitness() {
   const ClusterClock& clock = context_.cluster.clock();
-  const std::optional<SiteTime> peer = clock.Peer();
+  const std::optional<SiteTime> peer = clock.EarliestPeer();
   if (!peer || !clock.OnTrial()) return;
-  const int64_t date_ms = EarliestDate(*peer) - clock.Steady();
+  const int64_t date_ms = peer->EarliestDate() - clock.Steady();
   const std::optional<int64_t> stored = StoredWitness();
   const bool is_news =
       stored ? !ClocksAgree(*stored, date_ms)
-             : peer->on_trial && EarliestDate(*peer) + kClockToleranceMs < clock.Civil();
+             : peer->on_trial && peer->EarliestDate() + kClockToleranceMs < clock.Civil();
   if (is_news) Store({.witness = WitnessedDate{date_ms, clock.base()}});
 }
 
@@ -113,7 +110,7 @@ std::optional<int64_t> LogClock::StoredWitness() const {
 // follows them back at once, or new keys would get the error for more life.
 int64_t LogClock::StepsInDoubt() const {
   const SiteTime own = context_.cluster.clock().Read();
-  if (ClocksAgree(EarliestDate(own), own.civil_ms)) return own.civil_ms - own.steady_ms;
+  if (ClocksAgree(own.EarliestDate(), own.civil_ms)) return own.civil_ms - own.steady_ms;
   const int64_t steps_ms = own.machines_ms - own.steady_ms;
   const Term& term = NextTerm();
   return IsOwn(term) && ClocksAgree(steps_ms, term.clock_steps_ms) ? term.clock_steps_ms : steps_ms;
@@ -128,7 +125,7 @@ int64_t LogClock::StepsMs() const {
 int64_t LogClock::AheadOfWitnessesMs() const {
   const ClusterClock& clock = context_.cluster.clock();
   std::optional<int64_t> by_peer = StoredWitness();
-  if (const auto peer = clock.Peer()) by_peer = EarliestDate(*peer) - clock.Steady();
+  if (const auto peer = clock.EarliestPeer()) by_peer = peer->EarliestDate() - clock.Steady();
   return by_peer ? StepsInDoubt() - *by_peer : 0;
 }
 
@@ -261,7 +258,19 @@ bool LogClock::AwaitsFirstEntry() const {
          context_.cluster.clock().base().IsSameAs(term.base);
 }
 
+// A doubt can return before a term has recorded its end, as when the peer that ended it boots. What
+// a read has counted of the gap meanwhile must not be counted again.
 LogClock::Times LogClock::Wanted() const {
+  const Times times = ByEvidence();
+  if (times.doubted_ms == 0) return times;
+  const int64_t counted_ms = reached_ms_ - context_.cluster.clock().Steady() - times.lead_ms;
+  if (counted_ms <= kClockToleranceMs) return times;
+  const int64_t rest_ms = times.doubted_ms - counted_ms;
+  if (rest_ms <= kClockToleranceMs) return {times.lead_ms + times.doubted_ms};
+  return {times.lead_ms + counted_ms, rest_ms, times.date_slack_ms};
+}
+
+LogClock::Times LogClock::ByEvidence() const {
   if (AwaitsFirstEntry())
     return {NextTerm().lead_ms, NextTerm().doubted_ms, NextTerm().date_slack_ms};
   const Times of_term{TermLead(), NextTerm().doubted_ms};
@@ -317,7 +326,7 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
   if (const auto most = CorrectedStoredLead())
     claimed = std::min(claimed, std::max(since_boot, *most));
   const int64_t least = entries_.end().time_ms - clock.Steady();
-  if (!clock.OnTrial() || (clock.Peer() && !clock.Peer()->on_trial)) {
+  if (const auto peer = clock.EarliestPeer(); !clock.OnTrial() || (peer && !peer->on_trial)) {
     int64_t believed = claimed;
     if (const int64_t ahead = AheadOfWitnessesMs(); ahead > kClockToleranceMs) {
       believed = std::min(believed, corrected((same_base ? by_date : by_term) - ahead));
@@ -377,9 +386,10 @@ std::optional<int64_t> LogClock::StalenessMs() const {
   return AgeMs(end_ms);
 }
 
-int64_t LogClock::LeadToReach(WallMs reached_ms) const {
-  const int64_t behind_ms = std::max(reached_ms, entries_.end().time_ms) - Now();
-  return Lead() + (behind_ms > kClockToleranceMs ? behind_ms : 0);
+int64_t LogClock::LeadToReach(int64_t lead_ms) const {
+  const WallMs now_ms = context_.cluster.clock().Steady() + lead_ms;
+  const int64_t behind_ms = std::max(reached_ms_, entries_.end().time_ms) - now_ms;
+  return lead_ms + (behind_ms > kClockToleranceMs ? behind_ms : 0);
 }
 
 // Whether a promoted log has what its source told, which would later pull it from its term's lead.
@@ -389,19 +399,20 @@ bool LogClock::KeepsSourcesLead() const {
   return told && (!ClocksAgree(*told, NextTerm().lead_ms) || SourceDoubt().ms > 0);
 }
 
-bool LogClock::Aligned(WallMs reached_ms) const {
+bool LogClock::Aligned() const {
   if (KeepsSourcesLead()) return false;
-  return LeadToReach(reached_ms) == NextTerm().lead_ms && DoubtedMs() == NextTerm().doubted_ms &&
+  return LeadToReach(Lead()) == NextTerm().lead_ms && DoubtedMs() == NextTerm().doubted_ms &&
          StepsMs() == NextTerm().clock_steps_ms &&
          context_.cluster.clock().base().IsSameAs(NextTerm().base);
 }
 
-Task<> LogClock::Align(WallMs reached_ms) {
+Task<> LogClock::Align() {
   const DirectoryState& state = directory_.state();
   Term term = NewTerm(state.settings, state.history, entries_.last());
-  term.lead_ms = LeadToReach(reached_ms);
-  term.doubted_ms = DoubtedMs();
-  term.date_slack_ms = Wanted().date_slack_ms;
+  const Times times = Wanted();
+  term.lead_ms = LeadToReach(times.lead_ms);
+  term.doubted_ms = times.doubted_ms;
+  term.date_slack_ms = times.date_slack_ms;
   term.clock_steps_ms = StepsMs();
   const TimeBase base = term.base = BaseAsOfNow();
   spdlog::info("log {} goes on with its time {} ms ahead of the date", Raw(context_.claim.log()),

@@ -24,6 +24,9 @@ class LogClock {
 
   // On a standby, the time that its source has reached.
   WallMs Now() const { return context_.cluster.clock().Steady() + Lead(); }
+  // The time for a primary's next batch or read. It never goes back.
+  WallMs Tick() { return reached_ms_ = std::max({reached_ms_, Now(), entries_.end().time_ms}); }
+  WallMs reached_ms() const { return reached_ms_; }
   int64_t Lead() const { return Wanted().lead_ms; }
   int64_t DoubtedMs() const { return Wanted().doubted_ms; }
   Doubt OwnDoubt() const;
@@ -50,10 +53,10 @@ class LogClock {
   // Call it when a peer has told its date.
   void NotePeersDate();
   // Whether a primary may write in its present term. If the date has stepped, or the time is well
-  // before `reached_ms`, it must first call Align, in the log's turn, which starts another. That
+  // before the last Tick, it must first call Align, in the log's turn, which starts another. That
   // one's times hold until it has an entry.
-  bool Aligned(WallMs reached_ms) const;
-  Task<> Align(WallMs reached_ms);
+  bool Aligned() const;
+  Task<> Align();
 
  private:
   struct Times {
@@ -83,12 +86,13 @@ class LogClock {
   int64_t TermLead() const;
   bool AwaitsFirstEntry() const;
   Times Wanted() const;
+  Times ByEvidence() const;
   TimeBase BaseAsOfNow() const;
   const TimeBase& BaseOfLead() const;
   int64_t WithoutGap(int64_t lead_ms) const;
   Times AfterBoot(bool idle_since_boot) const;
   bool KeepsSourcesLead() const;
-  int64_t LeadToReach(WallMs reached_ms) const;
+  int64_t LeadToReach(int64_t lead_ms) const;
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
 
@@ -97,6 +101,7 @@ class LogClock {
   LogEntries& entries_;
   const Instant opened_at_;
   const WallMs end_when_opened_ms_;
+  WallMs reached_ms_ = 0;
   std::optional<int64_t> heard_lead_ms_;
   Doubt heard_doubt_;
   TimeBase heard_base_;
