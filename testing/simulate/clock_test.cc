@@ -865,6 +865,60 @@ TEST(BootWithClocksAhead, IsCorrectedByTheRightStandbyThoughTheWrongOneAnswersLa
   EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
 }
 
+TEST(BootWithRightClocks, LengthensNoNewKeyBesideAPeerThatIsStillBehind) {
+  Clocks clocks;
+  for (Site& site : clocks.sites()) {
+    clocks.Stop(site, /*new_boot=*/true);
+    clocks.Skew(site, -1h);
+  }
+  std::ranges::for_each(clocks.sites(), &Site::BootStopped);
+  clocks.RunFor(10s);
+  clocks.Skew(clocks.primary(), {});
+  clocks.Restart(clocks.primary(), /*new_boot=*/true);
+  clocks.RunFor(3s);
+  clocks.SetFor(clocks.primary(), "token", 10s);
+  clocks.SetFor(clocks.primary(), "lease", kClockTrial + 10s);
+  clocks.RunFor(kClockTrial);
+  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
+  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+}
+
+TEST(OpenBug, ABootDuringAGuessedDoubtDropsItsOutage) {
+  Clocks clocks;
+  Site& dr = clocks.dr();
+  clocks.Skew(dr, 1h);
+  clocks.Restart(dr, /*new_boot=*/true);
+  clocks.RunFor(5s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.RunFor(4s);
+  clocks.Skew(dr, {});
+  clocks.Restart(dr, /*new_boot=*/true);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
+  clocks.SetFor(dr, "token", 5min);
+  clocks.Stop(dr, /*new_boot=*/true);
+  clocks.RunFor(5min);
+  dr.BootStopped();
+  clocks.RunFor(kClockTrial + 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(dr, "token")), "token");
+}
+
+TEST(OpenBug, ARestartJustAfterACorrectionDropsTheDoubtedOutage) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Stop(clocks.dr(), /*new_boot=*/false);
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(5min);
+  clocks.Skew(site, 2h);
+  site.BootStopped();
+  clocks.RunFor(5s);
+  clocks.Skew(site, {});
+  clocks.RunFor(4s);
+  clocks.SetFor(site, "token", 1min);
+  clocks.Restart(site, /*new_boot=*/false);
+  clocks.RunFor(kClockTrial + 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(site, "token")), "token");
+}
+
 TEST(OpenBug, ARightBootExpiresKeysEarlyIfThePeerHadGoneAsFarBehind) {
   Clocks clocks;
   Site& site = clocks.primary();

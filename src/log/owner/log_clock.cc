@@ -183,8 +183,12 @@ int64_t LogClock::CorrectionAtBootMs() const {
   const int64_t behind_peer_ms = state.settings.peers.empty() ? 0 : state.behind_peer_ms;
   int64_t correction_ms = LastTerm().AheadOfDate();
   if (IsOwn(LastTerm())) {
-    correction_ms = PeerIsAsCompared() ? state.behind_peer_ms - BehindPeerMs()
-                                       : std::max(behind_peer_ms, correction_ms);
+    correction_ms = std::max(behind_peer_ms, correction_ms);
+    const ClusterClock& clock = context_.cluster.clock();
+    if (const auto peer = clock.Peer(); peer && PeerIsAsCompared()) {
+      const int64_t moved_ms = state.behind_peer_ms + clock.Civil() - peer->civil_ms;
+      correction_ms = std::min(moved_ms, std::max(state.behind_peer_ms, correction_ms));
+    }
   }
   return correction_ms > kClockToleranceMs ? correction_ms : 0;
 }
