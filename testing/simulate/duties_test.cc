@@ -1,5 +1,6 @@
 #include "cli/operate/duties.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
@@ -101,6 +102,49 @@ TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseYieldsThoughItIsUpgradedFi
     ASSERT_EQ(retired.core, nullptr);
     site.Boot(retired);
   }
+}
+
+// Other folders with the names of all three nodes run this release first, and take a write.
+Result<Position> ReadAfterADisplacementAtTheUpgrade(size_t displaced) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write();
+  for (Node& node : site.nodes()) {
+    node.machine.disk()->Remove("roster");
+    node.machine.Crash();
+  }
+  scenario.RunFor(20s);
+  const auto downgrade = [](Member& member) { member.release = 0; };
+  for (Node& node : site.nodes()) {
+    *scenario.Attempt(site.admin().Call(UpdateMember(site.admin().meta(), node.name(), downgrade)));
+    site.BootTwin(node);
+  }
+  const auto ask = [&](Scenario::Request request) {
+    scenario.RunFor(60s);
+    Result<Position> answer = Error(Fault::kUnavailable, "no node serves the log");
+    for (auto* nodes : {&site.nodes(), &site.twins()}) {
+      for (Node& node : *nodes) {
+        if (!node.Find(Scenario::kLog)) continue;
+        answer = scenario.Attempt(scenario.Begin(site, node, request).Get());
+      }
+    }
+    return answer;
+  };
+  *ask(Scenario::Request::kReadThenWrite);
+  for (size_t i = 0; i < displaced; ++i) {
+    site.Boot(site.nodes()[i]);
+  }
+  return ask(Scenario::Request::kReadAll);
+}
+
+TEST(Duties, WritesOutliveOneFolderThatIsDisplacedAtTheUpgrade) {
+  const Result<Position> read = ReadAfterADisplacementAtTheUpgrade(1);
+  EXPECT_TRUE(read.ok()) << read.error().what();
+}
+
+TEST(OpenBug, WritesStayOnFoldersThatAreDisplacedAtTheUpgrade) {
+  const Result<Position> read = ReadAfterADisplacementAtTheUpgrade(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.ok()) << read.error().what(), "no node serves");
 }
 
 }  // namespace
