@@ -1,5 +1,6 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -523,6 +524,52 @@ TEST_F(TornStripeOfLandedEntries, IsWithheldFromTheBatchThatItsLanderToreToo) {
   EXPECT_TRUE(read(covered_ + 1).Is(Fault::kUnavailable));
   EXPECT_TRUE(scenario_.TryOnce(dr_, kReadAll).Is(Fault::kUnavailable));
   scenario_.Finish();
+}
+
+// The lander goes silent under steady writes. Then it, the log's owner and the primary die.
+bool WithholdsTheLastConfirmedWrite(int writes, Duration pause) {
+  Scenario scenario(NarrowStandby({1, 2}, /*landing=*/true));
+  Site& dr = scenario.dr();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(3s);
+  for (int i = 0; i < writes; ++i) {
+    scenario.Write();
+    scenario.RunFor(pause);
+  }
+  Node& owner = scenario.Owner(dr);
+  Node& lander = dr.node(dr.view().OwnerOf(kStream).node);
+  EXPECT_NE(&owner, &lander);
+  lander.machine.Pause();
+  scenario.RunFor(100ms);
+  const Position covered = scenario.Watermark().value_or(0);
+  owner.machine.Crash();
+  lander.machine.Crash();
+  for (Node& node : scenario.primary().nodes()) {
+    node.machine.Crash();
+  }
+  scenario.RunFor(60s);
+  const auto read = [&](Position from) {
+    const ReadLogEntries request{.log = kLog, .from = from, .sure_only = true};
+    return scenario.Attempt(dr.CallOwner(kLog, request));
+  };
+  EXPECT_TRUE(read(covered - 10).ok());
+  return !read(covered).ok();
+}
+
+// Each try ends at another time after the lander's last note to its holders.
+int TriesThatWithholdAConfirmedWrite(Duration pause) {
+  return std::ranges::count_if(std::array{104, 105, 106, 107, 108}, [pause](int writes) {
+    return WithholdsTheLastConfirmedWrite(writes, pause);
+  });
+}
+
+TEST(ReadsOnly, TheLastNodeShowsAllThatASlowStreamConfirmed) {
+  EXPECT_EQ(TriesThatWithholdAConfirmedWrite(100ms), 0);
+}
+
+TEST(OpenBug, TheLastNodeWithholdsWhatABusyStreamConfirmedLast) {
+  const int withheld = TriesThatWithholdAConfirmedWrite(25ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withheld, 0), "withheld");
 }
 
 // Clients' ports hold a request that gets kNotOwner, and send it again.
