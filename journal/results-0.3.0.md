@@ -2,8 +2,27 @@
 
 Each [bug's file](bugs/README.md) gives its own cost in availability and formats. This is their cost in speed, together. Nothing was tuned.
 
-`harbor up`, and `harbor bench --rate 50000 --seconds 15`, on 32 AMD EPYC cores that ran nothing else. The builds ran in turns, and the host grew noisier after the first.
-CPU is that of all nodes of both sites. Every run is shown. The promoted site is the default standby after a `switchover`. A few small fixes of clocks and etcd came after e0be3e9.
+`harbor up`, and `harbor bench --rate 50000 --seconds 15`, on 32 AMD EPYC cores that ran nothing else. The builds ran in turns.
+CPU is that of all nodes of both sites. Every run is shown. The promoted site is the default standby after a `switchover`. A few small fixes came after 6009b41.
+
+| Site | | 0.2.0 (5df8414) | With the fixes (6009b41) |
+| --- | --- | --- | --- |
+| The default primary, 4 nodes of `3x` | Worst log's lag, p99, ms | 57.9, 59.9, 60.4 | 59.4, 60.4, 60.9 |
+| | Write p50, ms | 2.7, 2.9, 2.6 | 2.5, 3.1, 2.6 |
+| | Write p99, ms | 5.7, 6.3, 5.3 | 6.0, 8.0, 6.3 |
+| | CPU for a write, µs | 52, 56, 50 | 62, 63, 63 |
+| A primary of 8 nodes | Worst log's lag, p99, ms | 60.4, 59.4, 58.4 | 59.4, 59.4, 60.4 |
+| | Write p50, ms | 2.7, 2.7, 2.5 | 4.1, 3.6, 3.5 |
+| | Write p99, ms | 5.7, 5.3, 5.8 | 9.9, 9.0, 8.3 |
+| | CPU for a write, µs | 71, 71, 73 | 79, 79, 81 |
+| The promoted site, 18 nodes of `rs(10,4)` | Worst log's lag, p99, ms | 56.3, 56.3, 55.8 | 57.3, 57.3, 57.9 |
+| | Write p50, ms | 4.9, 6.2, 6.1 | 9.0, 9.2, 9.2 |
+| | Write p99, ms | 10.8, 11.0, 11.1 | 14.3, 14.3, 14.7 |
+| | CPU for a write, µs | 54, 49, 46 | 78, 78, 79 |
+
+## Earlier runs
+
+In these, the host grew noisier after the first turn.
 
 | Site | | 0.2.0 (5df8414) | With the fixes (e0be3e9) |
 | --- | --- | --- | --- |

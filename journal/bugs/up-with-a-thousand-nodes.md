@@ -1,24 +1,24 @@
-# harbor up with 1,000 nodes has not been shown to return (open)
+# `harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)
 
 **Found by** a model measuring 0.2.0.
 
-**Showed** With 667 + 333 nodes on one machine it was still waiting after 200 s, with most cores busy, and was stopped.
+**Showed** 0.2.0 ran 400 + 200 nodes on one machine, but was still waiting for 667 + 333 after 200 s. Now neither comes up. Each row is one run, on 32 cores that other programs used too:
 
-**Cause** Not shown. It then also waited for landing streams, and no longer does. Its wait for the nodes has a limit of 2 minutes and a second for each process.
-Smaller pairs were timed once each, on a machine with a load average near 100:
+| Nodes | Build | When it was stopped |
+| --- | --- | --- |
+| 667 + 333 | ef40d57 | After 240 s, 194 nodes had joined, and no log was served. |
+| 400 + 200 | ef40d57 | After 120 s, 386 had joined, and no log was served. |
+| 400 + 200 | b806351 | After 200 s, DR served all 400 logs, and the primary 61. |
+| 400 + 200 | With the pause of 6009b41 | After 170 s, the primary served all, but found no owner on DR for 294. |
 
-| Nodes | `harbor up`, s | Its own CPU, s | CPU of a node until then, s |
-| ---: | ---: | ---: | ---: |
-| 50 | 7.0 | 0.6 | 0.43 |
-| 100 | 9.5 | 1.3 | 0.59 |
-| 200 | 13.8 | 2.2 | 0.78 |
+**Cause** In the first three, [etcd was swamped](starting-site-swamps-its-etcd.md). The last was not traced, but its six etcd members had used 861 s of CPU.
+Every owner also asks every node, so the handshakes grow with the square of the site, and here they share the cores with etcd.
 
-A node's CPU grows about as the wait does. At 200, a third of all CPU was in libcrypto, presumably for handshakes, and nearly as much in the kernel.
+**Fix** In part: see that bug. Claims, and looks at etcd's past, are still repeated after a fixed pause. Spreading those out would delay takeovers, and was not tried.
+So many nodes have not been started on separate machines since 0.2.0.
 
-**Fix** None: nothing stuck or unbounded was found. 1,000 nodes were not started again.
+**Test** None in the suite. It needs a machine of its own, for `bench/targets.py many`.
 
-**Test** None. It needs a machine of its own, for `bench/targets.py thousand`.
-
-**Wrong guesses** That the polling of `harbor up` takes the cores.
+**Wrong guesses** That the polling of `harbor up` takes the cores. That nothing was stuck, since 200 nodes started in 14 s.
 
 **Cost** None.
