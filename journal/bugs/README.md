@@ -8,19 +8,24 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
+- [A boot during a guessed doubt drops its own outage (open)](boot-in-a-guessed-doubt-drops-its-outage.md)
 - [Two cut-off nodes keep marking the other three down (open)](cut-off-minority-marks-the-majority-down.md)
 - [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Keys expire late on a booted site whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
+- [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [The last of four 3x holders answers no reads (open)](last-of-four-holders-answers-no-reads.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [A right boot expires keys early if the peer had gone as far behind (open)](peer-that-goes-behind-hides-an-error.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
+- [A restart just after a correction drops the doubted outage (open)](restart-after-a-correction-drops-the-doubted-outage.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
+- [A stale original displaces a node that moved at the upgrade (open)](stale-original-displaces-a-moved-node.md)
 - [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
-- [harbor up with 1,000 nodes has not been shown to return (open)](up-with-a-thousand-nodes.md)
+- [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
+- [At the upgrade, writes stay on retired disks (open)](writes-stay-on-retired-disks.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -49,6 +54,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A second filtered promotion hides the first](a-second-filtered-promotion-hides-the-first.md)
 - [An export calls a stale row certain](an-export-calls-a-stale-row-certain.md)
 - [A differing row was certain though the new primary had written its key](certain-row-undoes-a-write-to-its-key.md)
+- [A consistent promotion's export revived a deleted key](consistent-export-revives-a-deleted-key.md)
 - [An export lacked a trimmed `EXPIRE` of a hash that had expired](export-lacks-a-trimmed-expire.md)
 - [The export listed a hash's expiry as a lost delete](export-lists-expiry-as-a-lost-delete.md)
 - [An exported `PERSIST` lacked its value](exported-patch-cannot-be-reconciled.md)
@@ -292,6 +298,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A merge that was too large for full disks kept them full for good](merges-too-large-for-full-disks.md)
 - [A wait took a missing key for one that was known to be missing](missing-key-passes-for-read.md)
 - [`HARBOR.WAIT` confirmed a dropped write whose key had only been named](naming-a-key-counts-as-reading-it.md)
+- [Taking an extra holder off an extent crowded a failure domain](narrowing-crowds-a-domain.md)
 - [After a boot with no peer, new locks were refused for two minutes](new-keys-are-in-doubt-after-a-boot.md)
 - [A log forgot its loss once the peer that knew of it was gone](noticed-loss-is-forgotten-when-the-peer-goes.md)
 - [An old correction of the clocks made a promotion drop the time since a boot](old-correction-drops-a-standbys-outage.md)
@@ -341,10 +348,12 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
 - [At the upgrade, a retired disk locked out its replacement](retired-disk-locks-out-its-replacement.md)
+- [After a right boot beside a peer that was behind, new keys lived an hour too long](right-boot-beside-a-slow-peer-lengthens-keys.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
 - [Scattered lookups let `HARBOR.LOG` go on across a fork](scattered-lookups-hide-a-fork.md)
 - [Blocks whose scrub fell due while a whole site was off waited for the next period](scrub-forgets-an-outage.md)
 - [`harbor scrub` passed over the copy of a holder that stood by](scrub-skips-the-extra-copy.md)
+- [With two standbys, a primary counted its outage twice](second-peer-doubles-the-outage.md)
 - [A second promotion believed a guessed gap](second-promotion-believes-a-guessed-gap.md)
 - [A second `rejoin` left the rows of a dropped log certain](second-rejoin-skips-a-dropped-log.md)
 - [A seed stalls for good when its relay is lost](seed-stalls-when-its-relay-is-lost.md)

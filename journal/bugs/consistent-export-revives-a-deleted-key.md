@@ -1,4 +1,4 @@
-# A consistent promotion's export revives a deleted key (open)
+# A consistent promotion's export revived a deleted key
 
 **Found by** a model testing exports.
 
@@ -6,10 +6,10 @@
 
 **Cause** A key that is as the new primary's again gets no row, and `DoubtOutdatedRows` doubts only rows.
 
-**Fix** None. The file gets the delete if the old primary has not trimmed it.
+**Fix** Where the writer has trimmed entries after the fork, its rows stand for them, so its `rejoin` marks the file's entries at those positions as not certain.
 
-**Test** `test_an_export_tells_that_a_write_dropped_by_a_promotion_was_undone` is expected to fail with the trim, and passes without.
+**Test** `test_an_export_tells_that_a_write_dropped_by_a_promotion_was_undone`, whose case with the trim failed before.
 
-**Wrong guesses** None was tried. A `rejoin` that compares rows could doubt the log's earlier entries. But the file does not say who exported an unmarked entry, so that would also doubt those from the writer's own earlier run.
+**Wrong guesses** [Marking all that the promotion exports](third-clusters-export-revives-a-deleted-key.md).
 
-**Cost** None.
+**Cost** An entry that the writer itself exported, and trimmed before a second run, is marked too.

@@ -25,6 +25,9 @@ class Export {
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
   // Another cluster wrote the log's end, and may have gone on to undo any of it.
   virtual void NoteCopy(LogId /*log*/) {}
+  // The log's writer has trimmed the entries from `first` to `last`. Its rows stand for them, and
+  // one that another cluster exported may have been undone by the rest.
+  virtual void NoteTrimmed(LogId /*log*/, Position /*first*/, Position /*last*/) {}
   // Kept with the log's certain rows, since nothing else tells it once the log has been dropped.
   virtual void NoteFork(LogId /*log*/, Fork /*fork*/) {}
   // The keys of the log's rows that earlier runs left certain, by their fork.

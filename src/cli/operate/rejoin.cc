@@ -169,6 +169,9 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
     return ExportDifferingRows(change, primary, forked[Raw(log)], out);
   };
   auto rows = co_await Try(site.ForEachLog<uint64_t>(export_rows, kLogsComparedAtOnce));
+  for (const ForkedLog& log : forked) {
+    if (rows.ok()) out.NoteTrimmed(log.id, log.fork + 1, log.ours.first - 1);
+  }
   // If the rows cannot be read, the way on is `accept-loss`, which may drop these entries.
   if (rows.ok() || rows.Is(Fault::kUnavailable)) {
     co_await site.ForEachLog<void>([&](LogId log) { return ReviewExport(primary, log, out); },

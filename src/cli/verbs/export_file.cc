@@ -106,6 +106,10 @@ void ExportFile::ReadEarlierLines() {
         earlier_effects_.insert(identity);
         if (parsed.contains("certain")) copied_effects_.insert(identity);
       }
+      if (!parsed.contains("certain")) {
+        earlier_unmarked_[parsed.at("log").get<LogId>()].emplace_back(
+            parsed.at("position").get<Position>(), IdentityOf(parsed));
+      }
       if (parsed.value("certain", false)) {
         earlier_rows_[parsed.at("log").get<LogId>()].push_back(
             {IdentityOf(parsed), KeyOf(parsed.at("effects").at(0)), ForkOf(parsed)});
@@ -193,6 +197,13 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
   }
   if (copies_.contains(log)) line["certain"] = false;
   Write(line);
+}
+
+void ExportFile::NoteTrimmed(LogId log, Position first, Position last) {
+  if (copies_.contains(log)) return;
+  for (const auto& [position, identity] : earlier_unmarked_[log]) {
+    if (position >= first && position <= last) doubted_.insert(identity);
+  }
 }
 
 void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certain) {

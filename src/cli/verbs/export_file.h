@@ -23,6 +23,7 @@ class ExportFile final : public Export {
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
   void NoteCopy(LogId log) override { copies_.insert(log); }
+  void NoteTrimmed(LogId log, Position first, Position last) override;
   void NoteFork(LogId log, Fork fork) override { forks_[log] = fork; }
   std::map<Fork, std::set<Bytes>> EarlierKeys(LogId log) override;
   void ReviewEarlierRows(LogId log, Fork fork, const std::set<Bytes>& unwritten) override;
@@ -68,6 +69,7 @@ class ExportFile final : public Export {
   std::map<Digest, bool> lines_;  // Whether each is a certain row.
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
   std::map<LogId, std::vector<CertainRow>> earlier_rows_;
+  std::map<LogId, std::vector<std::pair<Position, Digest>>> earlier_unmarked_;  // Entries.
   std::map<LogId, Fork> forks_;
   std::set<LogId> copies_;
   std::set<Digest> earlier_effects_;    // Of earlier runs' entries, each with its entry's place.

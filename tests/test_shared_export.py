@@ -1,4 +1,4 @@
-"""An open bug of exports, as an expected failure."""
+"""A consistent promotion and a `rejoin` export to one file."""
 
 import json
 
@@ -7,19 +7,13 @@ import pytest
 from harness import wait_until
 
 
-class RevivedKey(Exception):
-    pass
-
-
-@pytest.mark.parametrize("trimmed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=RevivedKey,
-    reason="journal/bugs/consistent-export-revives-a-deleted-key.md"))])
+@pytest.mark.parametrize("trimmed", [False, True])
 def test_an_export_tells_that_a_write_dropped_by_a_promotion_was_undone(start_pair, trimmed):
     # The log of "b" then stays idle, so the promotion goes back to its one write.
     pair = start_pair(dr=14, logs=2, link_rtt_ms=2, settings={"log.heartbeat_interval": "1h"})
     old = pair.client("primary")
     assert old.call("HARBOR.POSITION", "a")[0] != old.call("HARBOR.POSITION", "b")[0]
-    for key in ("a", "b", "{a}hold"):
+    for key in ("a", "b", "{a}hold", "{a}paid"):
         old.call("SET", key, "placed")
         assert old.call("HARBOR.WAIT", key, "dr", 0) == 1
     pair.link("--cut")
@@ -35,7 +29,7 @@ def test_an_export_tells_that_a_write_dropped_by_a_promotion_was_undone(start_pa
         return {key: value for key, value in values.items() if value and key.startswith("{a}")}
 
     pair.run("dr", "promote", "--yes", "--consistent", "--export", export)
-    assert replay() == {"{a}hold": "placed"}
+    assert replay() == {"{a}hold": "placed", "{a}paid": "placed"}
     pair.run("primary", "peer", "remove", "dr")
     wait_until(lambda: not any(log.get("peers") for log in pair.status("primary")["logs"]))
 
@@ -48,8 +42,4 @@ def test_an_export_tells_that_a_write_dropped_by_a_promotion_was_undone(start_pa
         wait_until(has_trimmed_the_delete)
     pair.link("--heal")
     pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
-    values = replay()
-    assert values.pop("{a}balance") == "new"
-    if "{a}hold" in values:
-        raise RevivedKey(values)
-    assert not values
+    assert replay() == {"{a}balance": "new", "{a}paid": "placed"}
