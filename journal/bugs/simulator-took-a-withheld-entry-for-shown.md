@@ -11,5 +11,6 @@
 **Test** Seed 2169 on 02a9bb0 failed before, and passes after the same takeovers.
 
 **Wrong guesses** That the holders' new note of the last commit had vouched for the torn stripe. The heir had it as unsure.
+The first fix looked again only at the next entry. On seed 2019390 a promotion came first, so the ledger forked one entry early, and called a write dropped that DR had kept and shipped on.
 
 **Cost** The bytes of an entry that stays withheld are not compared.

@@ -24,7 +24,8 @@ class WatchedEngine final : public Engine {
     for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
                        run->first, before);
-      Report(run);
+      unreported_.push_back(run);
+      ReportSureRuns();
       before = run->last;
       if (!site_.tamper) continue;
       Run changed = *run;
@@ -40,7 +41,10 @@ class WatchedEngine final : public Engine {
     if (site_.tamper_with_seed) site_.tamper_with_seed(rows);
     return engine_->Load(std::move(rows), at);
   }
-  Applied applied() const override { return engine_->applied(); }
+  Applied applied() const override {
+    ReportSureRuns();  // The last may have become sure, with no other behind it.
+    return engine_->applied();
+  }
   Applied flushed() const override { return engine_->flushed(); }
   Task<> Settle() override { return engine_->Settle(); }
   Task<> Flush() override { return engine_->Flush(); }
@@ -48,9 +52,8 @@ class WatchedEngine final : public Engine {
 
  private:
   // An entry that is withheld may yet be lost. Readers report what they get, withheld or not.
-  void Report(std::shared_ptr<const Run> run) {
-    if (ledger_.Superseded(epoch_)) return;
-    unreported_.push_back(std::move(run));
+  void ReportSureRuns() const {
+    if (unreported_.empty() || ledger_.Superseded(epoch_)) return;
     const Position sure = unsure_.SureThrough(unreported_.back()->last);
     for (; !unreported_.empty() && unreported_.front()->first <= sure; unreported_.pop_front()) {
       ledger_.SawRun(*unreported_.front());
@@ -61,7 +64,7 @@ class WatchedEngine final : public Engine {
   std::unique_ptr<Engine> engine_;
   Epoch epoch_;
   const UnsureKeys& unsure_;
-  std::deque<std::shared_ptr<const Run>> unreported_;
+  mutable std::deque<std::shared_ptr<const Run>> unreported_;
   Site& site_;
   Ledger& ledger_;
   Verdict& verdict_;
