@@ -280,6 +280,31 @@ On 94ecdb2 seeds catch all 26 planted bugs. Two needed teaching:
 On 584656a, 3,000 seeds from 300,000 gave one failure, which was the checker's. In seed 301688 a node lost power after it had rebuilt a table, and was still off when the copy was recorded.
 The file was torn, but the node's synced journal held the bytes, with the writer's checksum. The check of a rebuilt copy now waits until its node runs, and that seed passes with the same faults.
 
+| Sanitizer | Commit | Result |
+| --- | --- | --- |
+| `address,undefined` | 8abf69a | No report from 400 seeds. 185 tests of real processes showed a use of freed memory at a node's exit. With that mended, 25 of them and 240 s of `harbor chaos` give no report. |
+| `thread` | 8abf69a | No report from three unit suites or 180 s of `harbor chaos`, nor, with that fix, from 18 tests of real processes |
+
+### The runs from 02a9bb0
+
+| Seeds | Commit | Result |
+| --- | --- | --- |
+| 6,000 from 1,000,000 | 02a9bb0 | All pass |
+| 1 to 10,000 | 02a9bb0 | **6916** showed [narrowing that crowded a domain](bugs/narrowing-crowds-a-domain.md). 2169 was [the simulator's error](bugs/simulator-took-a-withheld-entry-for-shown.md). |
+| 20,000 from 2,000,000 | 932d426 | Three fail. 2019390 was a flaw in that last fix, and now passes. |
+| 3,000 from 4,000,000 | With that mended | All pass |
+
+The other two still fail, and their stories were left as they are:
+
+- In 2003789, clients write 286 kB a second behind a limit of 64 KiB, and the story waits for the standby to catch up.
+- In 2007913, three of four disks go back to a backup, on a site with no peer. Only heartbeats are lost, which etcd does not mark, so their positions are used again.
+  That is past the tolerance, and is the [loss with no trace](../docs/guarantees.md#not-promised). The story demands more.
+
+On f9585e6 seeds catch all 26 planted bugs, the last by seed 1095.
+
+On 932d426, a checker written by another model judged 150 of the 154 promises from outside, on real processes under faults. 148 held.
+One check expects a script's cursor to be retired, which [it no longer is](bugs/rerun-script-loses-its-cursor.md). `HarborDiskFull` did not fire once on a very busy machine, and did in a second run. That was not traced.
+
 ## On two cores
 
 ef40d57 ran under `taskset`, with the C++ tests on one pair of cores and the Python tests on another. Other programs shared those cores, at a load of up to 550 on 32.

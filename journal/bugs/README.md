@@ -26,6 +26,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
 - [At the upgrade, writes stay on retired disks (open)](writes-stay-on-retired-disks.md)
+- [A standby that is ahead ends the doubt before a right one answers (open)](wrong-standby-ends-the-doubt-first.md)
+- [A standby that is ahead overwrites the stored date of a right one (open)](wrong-standby-overwrites-the-stored-date.md)
 
 ## 1. Role changes committed on stale checks
 
