@@ -42,7 +42,7 @@ endfunction()
 
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 file(GLOB layers CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt
-     testing/*/CMakeLists.txt bench/*/CMakeLists.txt)
+     testkit/*/CMakeLists.txt tests/simulated/CMakeLists.txt bench/*/CMakeLists.txt)
 foreach(layer ${layers})
   cmake_path(GET layer PARENT_PATH folder)
   add_subdirectory(${folder})

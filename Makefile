@@ -6,14 +6,14 @@ CORES := $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 # Debian's Python, which sees Debian's packages.
 PYTHON := /usr/bin/python3
-CXX_FILES = $(shell find src testing bench cmake -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src testkit tests/simulated bench cmake -name '*.cc' -o -name '*.h')
 
 .PHONY: all test demo lint format fuzz deb bundle clean build-packages test-packages lint-packages
 
 all: $(BUILD)/build.ninja | build-packages
 	ninja -C $(BUILD) harbor
 
-test: $(BUILD)/build.ninja tests/clients/node_modules | test-packages
+test: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
 	ninja -C $(BUILD)
 	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900
 	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
@@ -26,7 +26,7 @@ lint: $(BUILD)/build.ninja | lint-packages
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy .
 	ninja -C $(BUILD) build.ninja
-	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/(src|testing|bench)/'
+	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/(src|testkit|tests|bench)/'
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)
@@ -51,9 +51,9 @@ $(BUILD)/build.ninja: | build-packages
 	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DHARBOR_SANITIZE=$(SANITIZE)
 
 # Some builds of Node.js bring their own npm, and conflict with Debian's.
-tests/clients/node_modules: tests/clients/package-lock.json | test-packages
+tests/processes/clients/node_modules: tests/processes/clients/package-lock.json | test-packages
 	@command -v npm >/dev/null || tools/install-packages tools/packages/npm.txt
-	npm ci --prefix tests/clients --ignore-scripts --no-audit --no-fund
+	npm ci --prefix tests/processes/clients --ignore-scripts --no-audit --no-fund
 
 build-packages:
 	@tools/install-packages tools/packages/build.txt

@@ -8,7 +8,7 @@ workload reveals the order instead: an `INCR` or `APPEND` returns the version th
 that are all different. Each check is then a sort. A unit test compares the counter and register checks with an
 exhaustive search on 100,000 small random histories.
 
-**Does it see anything?** Four bugs from `testing/plant_bugs.py` were built into the server, each for one run of 60 s
+**Does it see anything?** Four bugs from `testkit/plant_bugs.py` were built into the server, each for one run of 60 s
 with seed 1, on a shared machine.
 
 | Planted bug | Result |

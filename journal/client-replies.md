@@ -1,6 +1,6 @@
 # Replies that mislead libraries, and waits that overlap
 
-Each case was reproduced on a12d0b9; `tests/test_replies.py` has them. The fixes are in 4223a74 and the commits around it.
+Each case was reproduced on a12d0b9; `tests/processes/test_replies.py` has them. The fixes are in 4223a74 and the commits around it.
 
 ## WATCH
 

@@ -2,7 +2,7 @@
 
 ## A tenth of the size: 0a7ac44 beside a12d0b9
 
-One run each of `testing/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.
+One run each of `testkit/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.
 The new build's primary was destroyed at the end, so its unsent writes are those of that last second.
 
 | Miss | What the stages and logs show |

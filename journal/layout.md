@@ -4,7 +4,7 @@
 Runs moved to the `results-*` entries and [test-runs](test-runs.md). What remains is mostly reference: formats, commands, guarantees and settings.
 Lesser constants and options are left to the code and `--help`.
 
-**One harness.** The tests, the benchmarks, the testbed, the fleet and the demo each ran verbs, read `status` and killed processes in their own way. `testing/harness` now does.
+**One harness.** The tests, the benchmarks, the testbed, the fleet and the demo each ran verbs, read `status` and killed processes in their own way. `testkit/launcher` now does.
 The benchmarks are run by their paths, so `bench/harness.py` puts the checkout on the path for them. Making `bench` a package would have changed every command line.
 
 **Pinned bytes.** Frames and the journal are compared with hex that was written from [the formats](../docs/formats.md), not printed by the code. A message is pinned as JSON that

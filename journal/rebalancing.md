@@ -22,7 +22,7 @@ writes a second. The balancer looked every second. The machine was shared. One r
 We chose the last; the first is the parent of commit 4e9cf43. The sum over all logs varies far less by chance than one log does, and the
 sweep visits every node anyway, so it costs one more field. The rule for one log stays, since a large log sweeps slowly.
 In the last run the primary moved 882 MB after the nodes were added and the standby 333 MB, where even shares need 1,006 and 312.
-`tests/test_rebalance.py` is a smaller version, and fails on the first design.
+`tests/processes/test_rebalance.py` is a smaller version, and fails on the first design.
 
 A full cluster recovers too. Three nodes with a limit of 300 MiB refused writes after 985 values. With a fourth they took 1,379.
 
@@ -45,7 +45,7 @@ Reasoned, not built:
   the last round gave it something.
 - **Less than one copy.** In a wide cluster a node's due of a small log is a fraction of a copy. Each log rounds it up or down at
   random, so that the sum comes out right.
-- **Late logs gave nothing.** `tests/test_rebalance.py` failed once in CI. Logs learn of an empty disk at different moments, and the
+- **Late logs gave nothing.** `tests/processes/test_rebalance.py` failed once in CI. Logs learn of an empty disk at different moments, and the
   first few lifted it to within three deviations of the mean, where the others saw no need. With one table a log, one copy is enough for that.
   The allowance for whole disks is now one deviation; the test is unchanged. We thought that the rule of a tenth would keep large clusters still.
 

@@ -24,6 +24,6 @@ A decode that goes wrong fails the writer's checksum and falls back, so passing 
 | The same, for several copies at once | 176 | 67 | 28 |
 | A plain copy, for a drain or a move | 350 | 49 | 0 |
 
-Both reach the short way and both fallbacks. Chaos drains no node; `tests/test_repair.py` and `tests/test_rebalance.py` cover that on real
+Both reach the short way and both fallbacks. Chaos drains no node; `tests/processes/test_repair.py` and `tests/processes/test_rebalance.py` cover that on real
 processes. Neither met a helper whose bytes pass their own checksum and yet are wrong, which only
 `Rebuild.AHelperThatIsIntactButWrongIsLeftOut` does.

@@ -1,6 +1,6 @@
 # How many bytes a rebuild has in flight
 
-**Problem.** On `testing/testbed`, with 1 Gbit/s cards, a rebuild took the worst log's lag from 60 to 300 ms, though steering had
+**Problem.** On `testkit/testbed`, with 1 Gbit/s cards, a rebuild took the worst log's lag from 60 to 300 ms, though steering had
 slowed it to about its floor. A worker asked a dozen helpers for three whole extents at once, some 45 MB. The answers filled the queue
 before its card, and commits waited behind them or were dropped. A lower rate only made the bursts rarer.
 

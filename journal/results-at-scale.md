@@ -5,7 +5,7 @@
 The target is 400 primary servers and 200 DR nodes at 2 million writes a second. For rebuilds on 20 machines see
 [repair](results-repair.md#lag-during-a-rebuild), and for 8 TB a node, [capacity](../docs/capacity.md). Each figure here is from one run.
 
-[`testing/fleet`](../testing/fleet/README.md) runs such a test on your own machines.
+[`testkit/fleet`](../testkit/fleet/README.md) runs such a test on your own machines.
 
 ## A tenth of the size
 

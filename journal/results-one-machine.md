@@ -125,7 +125,7 @@ During the fill, at 300 MB/s with no cap, the worst log's lag reached 11 s or mo
 The same caps on one machine, at 2d61f3a, with 8 + 16 nodes on all cores and no compaction. Each node has its own ext4 disk, a loop device in memory.
 
 ```sh
-python3 -m testing.testbed.capped_disks /dev/shm/bed out --seconds 15 --iops 0 3000 3000 3000
+python3 -m testkit.testbed.capped_disks /dev/shm/bed out --seconds 15 --iops 0 3000 3000 3000
 ```
 
 | Every disk of both sites | Write p50, ms | Write p99 | Worst log's lag, p99 | At most | Writes a second on a primary disk | On a DR disk |

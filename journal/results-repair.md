@@ -7,7 +7,7 @@
 20 DR nodes, each on its own [virtual machine](results-at-scale.md#the-machines) of 4 cores, with a 1 Gbit/s card and a disk capped at 3,000 IOPS and 125 MiB/s.
 Each holds 2 to 3 GB, dropped from its page cache. 40 primary nodes take 200,000 writes a second, which is Tidewater's rate for each
 node; the link is 40 ms and 200 Mbit/s. A node is killed, wiped, and evicted 4 s later. One run each, on commit 471aa12 unless stated, with
-Hitchhiker's piggybacks. Every write was read back, except in the case with no rebuild of four nodes. [The testbed](../testing/testbed/README.md) runs the same cases on one machine.
+Hitchhiker's piggybacks. Every write was read back, except in the case with no rebuild of four nodes. [The testbed](../testkit/testbed/README.md) runs the same cases on one machine.
 
 | Case | Worst log's lag, p99 / max ms | MB/s read for each survivor | Result |
 | --- | ---: | ---: | --- |
@@ -31,7 +31,7 @@ Where CPU is short, this coding [may cost more lag](table-coding.md#lag-under-lo
 ### With and without scheduling
 
 On those machines the workers' windows alone protected lag. So *off* here is a build with neither budget nor windows.
-Both are commit 6388ae9, one run each, on 6 cores of a busy machine. [The testbed](../testing/testbed/README.md#lag-during-a-rebuild) had cards, disks and
+Both are commit 6388ae9, one run each, on 6 cores of a busy machine. [The testbed](../testkit/testbed/README.md#lag-during-a-rebuild) had cards, disks and
 `repair.floor_rate` at a quarter of the sizes above, and 10,000 writes a second. The windows do not shrink with the cards, so even *on* is over 250 ms.
 
 | | On | Off |

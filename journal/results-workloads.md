@@ -61,7 +61,7 @@ alternating runs of `blobs-flood`'s load for 8 s, on 6 cores of an overloaded ma
 | Kvrocks | 61 to 78 | 0.4 to 8.7 | 3.6 to 4.6 | 758 to 1,294 |
 
 After 2 GB of 50 kB values and a checkpoint, DR's disks hold **1.446** times the data
-(`/usr/bin/python3 -m pytest -s tests/test_overhead.py`).
+(`/usr/bin/python3 -m pytest -s tests/processes/test_overhead.py`).
 
 ## Small writes beside large ones
 

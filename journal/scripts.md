@@ -49,4 +49,4 @@ cores of a busy machine:
 | `INCR` | 113, 142 |
 | `EVALSHA` of one `INCR` | 80, 83 |
 | `EVAL` of the same | 68, 58 |
-| `EVALSHA` of `tests/clients/transfer.lua`: five commands and cjson | 51, 37 |
+| `EVALSHA` of `tests/processes/clients/transfer.lua`: five commands and cjson | 51, 37 |

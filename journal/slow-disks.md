@@ -15,7 +15,7 @@ and compacted tables. Lag was 149 ms before the rebuild began.
   It needs no agreement between nodes. Commit 96dfe7a has it behind `HARBOR_HOLD_BACK=1`, and `storage.slow_disk=1h` turns marking off there.
 
 ```sh
-python3 -m testing.testbed.lost_node /dev/shm/bed out --megabytes-each 400 --logs 10 --rate 20000 --cases slow-helper on slow-helper
+python3 -m testkit.testbed.lost_node /dev/shm/bed out --megabytes-each 400 --logs 10 --rate 20000 --cases slow-helper on slow-helper
 ```
 
 The testbed had 18 cores of a shared machine, at a load average of 30 to 56. One run of each row. A cell is the worst log's lag during the

@@ -370,7 +370,7 @@ Three were weaker. The first and the last are [restored](#torn-stripes-and-two-r
 
 ## One harness, and a moved test
 
-The Python tests' `Pair`, `Site` and waits now rest on `testing/harness`, with the same timeouts. A failed verb or wait raises `RuntimeError`, not `AssertionError`, and a wait for
+The Python tests' `Pair`, `Site` and waits now rest on `testkit/launcher`, with the same timeouts. A failed verb or wait raises `RuntimeError`, not `AssertionError`, and a wait for
 mirroring goes on while `status` gives no report, where it failed at once. `etcd_contents_test.cc` moved to `cli/operate` unchanged. The landing model's `TENURES` is `EPOCHS`.
 The planted bug `acknowledge-before-sync` follows the sync to its new file, and seed 8 catches it.
 

@@ -4,7 +4,7 @@
 
 ## The audit
 
-[`testing/audit`](../testing/audit/README.md) records what clients send and get back, and checks that against
+[`testkit/audit`](../testkit/audit/README.md) records what clients send and get back, and checks that against
 [each promise](../docs/guarantees.md). A model that wrote none of the server ran it, working from the requirements and these docs.
 No person has reviewed it. **It found no violation** in any of the runs below, and no process crashed. On one machine it found
 a stall of large writes, and three of the fifteen rounds [failed at first](#results-of-the-rounds).
@@ -36,27 +36,27 @@ a stall of large writes, and three of the fifteen rounds [failed at first](#resu
 
 The figures count observations. An observation is one comparison, and the same read serves several.
 
-The audit can fail. `tests/test_audit.py` plants a violation of each promise in a record. A build from before `WAIT` covered
+The audit can fail. `tests/processes/test_audit.py` plants a violation of each promise in a record. A build from before `WAIT` covered
 reads fails `wait-read`, one from before [the last fix of `WAIT`](waits.md) fails the round `promote-back`, and a DR site whose `fsync` does nothing fails `watermark` after a power loss.
 
 It can also miss. The runs stored a few gigabytes at most, so compactions and rebuilds were short. An earlier audit passed code
 that then [lost an extent at full size](unfinished-tables.md), in a compaction that outlasted five of its holders. The audit
-does not try bit rot, rolled-back disks, seeding, filters or a third cluster. [Other tests do](../testing/audit/README.md#what-it-leaves-to-other-tests).
+does not try bit rot, rolled-back disks, seeding, filters or a third cluster. [Other tests do](../testkit/audit/README.md#what-it-leaves-to-other-tests).
 
 ### The audit on one machine
 
 ```sh
 make
-python3 -m testing.testbed.fault_rounds /dev/shm/bed out                      # as root; all rounds, in about 50 minutes
-python3 -m testing.testbed.fault_rounds /dev/shm/bed out2 --rounds blackout   # one round
+python3 -m testkit.testbed.fault_rounds /dev/shm/bed out                      # as root; all rounds, in about 50 minutes
+python3 -m testkit.testbed.fault_rounds /dev/shm/bed out2 --rounds blackout   # one round
 grep -E 'VIOLATED|UNOBSERVED|PASS|FAIL' out/*/faults.txt
-python3 -m testing.testbed /dev/shm/bed down                                  # only after a failure
+python3 -m testkit.testbed /dev/shm/bed down                                  # only after a failure
 ```
 
 Runs with different folders can go side by side, with about 8 free cores and 20 GB of memory each. On fewer cores the recorder
 may starve, and a round then fails with a promise unobserved.
 
-Each round starts a new pair on [the testbed](../testing/testbed/README.md): 6 primary and 18 DR hosts unless noted, with TLS, passwords,
+Each round starts a new pair on [the testbed](../testkit/testbed/README.md): 6 primary and 18 DR hosts unless noted, with TLS, passwords,
 8 logs and a 40 ms link. `log.retention=0`, `storage.flush_size=4MiB` and `repair.delay=15s` make trims, tables and rebuilds
 frequent. Beside the recorder, `harbor bench` offers 16,000 writes a second. A power loss drops unsynced writes. A round ends
 with `verify` and a scrub of both sites. The seconds are for a round that has cores to spare.
@@ -156,7 +156,7 @@ with 8, 9 and 10. Most recorded writes outlast their client's 150 ms there. [The
 
 ### Planted bugs
 
-`testing/plant_bugs.py` edits one bug at a time into a copy of the tree, and runs seeds from 1 until one fails.
+`testkit/plant_bugs.py` edits one bug at a time into a copy of the tree, and runs seeds from 1 until one fails.
 
 | Bug | First failing seed | Shows as |
 | --- | --- | --- |
@@ -230,7 +230,7 @@ A model made them, on 8 cores of a machine at a load of 40 to 340. Every process
 | | 8abf69a | The suites `rocks`, `system` and `blocks`; `system` again when mended | No report |
 | | Mended | 18 tests of real processes: tables, large values, scripts, expiry and repair | No report. 16 pass, and two fail. |
 
-The failures are the two `test_a_crowd_with_...` of `tests/test_large_values.py`. The log changed its owner under the load, and they do not follow `MOVED`. Both failed so in a second run under ASan too.
+The failures are the two `test_a_crowd_with_...` of `tests/processes/test_large_values.py`. The log changed its owner under the load, and they do not follow `MOVED`. Both failed so in a second run under ASan too.
 
 The simulator then learned to draw shared failure domains, to strike whole ones, and to move a node to another.
 
@@ -324,7 +324,7 @@ Every test passed at least once, but no whole run was green. Both `test_a_crowd_
 
 ## The takeover model
 
-| `testing/model/check.py` | States | Result |
+| `testkit/model/check.py` | States | Result |
 | --- | --- | --- |
 | `K=1 M=2 APPENDS=3` | 852,830 | holds |
 | `K=2 M=2 APPENDS=3` | 4,355,575 | holds |

@@ -55,7 +55,7 @@ that arena is in use. One second and a background thread brought a primary node 
 
 48 clients that each read a 16 MiB value from tables overflowed the 128 MiB that a holder queues for one connection.
 The refusals counted as lost blocks, so a healthy cluster said that it could not read. Clients' table reads above 64 KiB
-now take turns, 32 MiB at a time for a node. `tests/test_large_values.py` fails without that.
+now take turns, 32 MiB at a time for a node. `tests/processes/test_large_values.py` fails without that.
 
 We considered a cap on each log's concurrent reads. It would also bound the copies of cached values, but it
 would make small reads wait behind slow ones. [A memory limit](memory-limit.md) later needed it.

@@ -13,8 +13,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from testing.harness.cluster import Json, Program
-from testing.harness.local_pair import LocalPair
+from testkit.launcher.cluster import Json, Program
+from testkit.launcher.local_pair import LocalPair
 
 LOST_DR_NODES = 4
 REQUIRED_RATE = 20_000

@@ -6,7 +6,7 @@
 #include "core/system/asio_loop.h"
 #include "log/rocks/rocks_engine.h"
 #include "log/state/rows.h"
-#include "testing/fakes/fake_file_store.h"
+#include "testkit/fakes/fake_file_store.h"
 
 namespace harbor::bench {
 namespace {

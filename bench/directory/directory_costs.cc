@@ -5,7 +5,7 @@
 
 #include "bench/directory/costs.h"
 #include "storage/repair/ledger.h"
-#include "testing/fakes/log_rig.h"
+#include "testkit/fakes/log_rig.h"
 
 namespace harbor::bench {
 namespace {

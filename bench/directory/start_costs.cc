@@ -9,7 +9,7 @@
 #include "log/state/rows.h"
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/copy_files.h"
-#include "testing/fakes/fake_file_store.h"
+#include "testkit/fakes/fake_file_store.h"
 
 namespace harbor::bench {
 namespace {

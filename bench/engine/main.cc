@@ -12,7 +12,7 @@
 #include "log/rocks/rocks_engine.h"
 #include "log/state/rows.h"
 #include "log/state/workspace.h"
-#include "testing/fakes/fake_file_store.h"
+#include "testkit/fakes/fake_file_store.h"
 
 namespace harbor {
 namespace {

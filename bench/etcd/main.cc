@@ -3,7 +3,7 @@
 
 #include "cluster/etcd/etcd_store.h"
 #include "core/runtime/future.h"
-#include "testing/fakes/test_etcd.h"
+#include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
 namespace {

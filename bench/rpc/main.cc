@@ -6,7 +6,7 @@
 
 #include "core/system/asio_loop.h"
 #include "core/system/tls_network.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

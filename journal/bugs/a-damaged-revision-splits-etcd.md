@@ -10,7 +10,7 @@ By the same cause two nodes could win one epoch. All that noticed was a line in 
 **Fix** After each transaction, and each read of the whole view, the same keys are read through a second member. If that differs, and the third does not bear the first out, the client turns away from it.
 A read is then repeated, and a write has an unknown outcome. A record that has changed in between is told from a missed change by asking the first member for it at that revision.
 
-**Test** `tests/test_etcd_revisions.py`, which failed before.
+**Test** `tests/processes/test_etcd_revisions.py`, which failed before.
 
 **Wrong guesses** Reading the second member at the first one's revision passes a member that has missed the last write, since it counts one behind.
 

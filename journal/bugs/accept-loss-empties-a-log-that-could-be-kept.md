@@ -10,7 +10,7 @@
 **Fix** Without `--log`, only the logs that need it are emptied, and the others go on from what is left. With `--log`, the preview says if that loses
 keys needlessly.
 
-**Test** `tests/test_accept_loss.py`.
+**Test** `tests/processes/test_accept_loss.py`.
 
 **Wrong guesses** None.
 

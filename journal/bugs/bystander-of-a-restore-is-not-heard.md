@@ -11,7 +11,7 @@ Repair then deleted a newer copy on that node.
 For a past that etcd no longer keeps, the node has counts that only grow, and its roster. A takeover that asks every node looks their records up too.
 Whoever finds something forgotten writes a mark to etcd. Until `recover`, no log opens and repair surveys no node, and nodes that knew no better close their logs.
 
-**Test** `Bystander.*` and `tests/test_bystander.py`, which failed before.
+**Test** `Bystander.*` and `tests/processes/test_bystander.py`, which failed before.
 
 **Wrong guesses** Comparing revisions alone fails once they have caught up. Putting the doubt in the pointer at once lost the name of the other directory, by which `recover` tells two histories apart; so the takeover goes on looking.
 

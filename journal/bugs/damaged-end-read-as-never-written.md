@@ -8,7 +8,7 @@
 
 **Fix** A holder is no witness if it has the block at full length with no blank sector. The log then waits for `accept-loss`. An append that a power cut tore is short or has a blank sector, and is dropped as before.
 
-**Test** `testing/simulate/damaged_end_test.cc`. The rotten case failed before; the torn one guards the other side.
+**Test** `tests/simulated/durability/damaged_end_test.cc`. The rotten case failed before; the torn one guards the other side.
 
 **Wrong guesses** Going by length and header alone would stop a log after a plain power cut, since a torn append can have both.
 

@@ -8,7 +8,7 @@
 
 **Fix** While such a stripe is under no mark and has fewer than k+m blocks in sight, a standby answers with an error for the keys that it changed, for scans that meet them, and for the log's position and entries. Landers say which batches are in such a stripe.
 
-**Test** `UnsureKeysOfAStandby` in `testing/simulate/reads_only_test.cc`, with and without landing; both failed before.
+**Test** `UnsureKeysOfAStandby` in `tests/simulated/durability/reads_only_test.cc`, with and without landing; both failed before.
 
 **Wrong guesses** Hiding the stripe would show old values of keys that a watermark covers.
 

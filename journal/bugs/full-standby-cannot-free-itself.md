@@ -13,7 +13,7 @@ Two limits are left. Deletes behind a value that does not fit must wait, since r
 live source needs, one of the two must give way. Keeping them would stop shipping until the primary's disks filled too, to serve a promotion that is
 optional, so they go. `promote --consistent` then refuses until the other logs have caught up.
 
-**Test** `FullStandby.*` and `tests/test_full_standby.py`. `OpenBug.AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits` is expected to fail.
+**Test** `FullStandby.*` and `tests/processes/test_full_standby.py`. `OpenBug.AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits` is expected to fail.
 
 **Wrong guesses** Letting the logs that are behind catch up in the reserve was considered, and not built. After a cut they may be hours apart, and a
 spent reserve stops the compactions that free space.

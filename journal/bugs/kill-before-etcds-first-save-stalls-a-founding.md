@@ -9,7 +9,7 @@
 **Fix** Before its first run a member notes the founding's token. The note counts only beside proof that etcd has saved nothing: a mark in the log's folder, which etcd itself removes as it makes the log, or
 a log with no state in it. The member then joins whoever awaits it under that token. A log that is merely missing proves nothing.
 
-**Test** `tests/test_etcd_founding.py`. The two tests of a killed member failed before.
+**Test** `tests/processes/test_etcd_founding.py`. The two tests of a killed member failed before.
 
 **Wrong guesses** Keeping the backing while etcd runs would vouch for a member that has lost its votes.
 

@@ -8,7 +8,7 @@
 
 **Fix** The last stripe is served from memory. One that lacks its trailer is dropped, since nothing relied on it. Any other that may not bear m more losses goes into etcd whole, up to 1.4 MB, which is more than a landing record. A larger one [is left to the next takeover](large-last-stripe-stops-all-reads.md).
 
-**Test** `ReadsOnly.*` in `testing/simulate/reads_only_test.cc`; all three failed before.
+**Test** `ReadsOnly.*` in `tests/simulated/durability/reads_only_test.cc`; all three failed before.
 
 **Wrong guesses** None.
 

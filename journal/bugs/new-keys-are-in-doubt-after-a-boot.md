@@ -18,7 +18,7 @@ after the boot was added to the doubt, though steady time had measured it.
 What is left has no cure. For a deadline from before the outage, or one given as a date, right clocks after a long outage and wrong ones after a short
 outage look the same, and demand opposite answers.
 
-**Test** `tests/test_expiry_after_boot.py`, `BootWithClocksAhead.ExpiresNewKeysOnTimeAndForGood`,
+**Test** `tests/processes/test_expiry_after_boot.py`, `BootWithClocksAhead.ExpiresNewKeysOnTimeAndForGood`,
 `BootWithClocksAhead.ExpiresNothingEarlyThatWasSetAfterAnEarlierBoot` and `BootWithRightClocks.DatesNewEntriesAfterTheOutage`.
 
 **Wrong guesses** Counting short lives from the earlier time puts their deadlines in the doubted gap while they are still alive. A list in the owner's

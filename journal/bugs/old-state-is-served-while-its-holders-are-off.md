@@ -16,7 +16,7 @@ rolled back. Repair could then delete the newer copies.
 
 A directory also gets a third record before any write is confirmed. Without one it was no witness against `recover`, so writes just after a takeover were passed over even once their holders returned.
 
-**Test** `AbsentHolders.*`, and `tests/test_absent_holders.py`. Both failed before. `AreHeardThoughTheirDirectoryNeverGotASpareExtent` still failed with the wait alone.
+**Test** `AbsentHolders.*`, and `tests/processes/test_absent_holders.py`. Both failed before. `AreHeardThoughTheirDirectoryNeverGotASpareExtent` still failed with the wait alone.
 
 **Wrong guesses** Waiting whenever k+m nodes are silent would stop every takeover in a large site with three dead nodes. Comparing etcd's revision with what nodes remember fails once it has caught up.
 

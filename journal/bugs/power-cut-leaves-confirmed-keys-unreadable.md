@@ -10,7 +10,7 @@
 
 If fewer than ten answer, the lander tries again whenever the members change, and tells the logs' owners once it succeeds. Before, keys stayed withheld until 14 nodes were up, even if the stripe was whole and its holders had merely started late.
 
-**Test** `TornLanding` in `testing/simulate/torn_landing_test.cc` failed before for 6, 7 and 9 blocks, and for a tenth holder that is late. It also loses etcd and four disks after the read. `ReadsOnly.ATornLandingStripeHidesNoKeyWhileFourNodesAreOff` is the former expected failure. The script of real processes failed before, and passed three times after.
+**Test** `TornLanding` in `tests/simulated/durability/torn_landing_test.cc` failed before for 6, 7 and 9 blocks, and for a tenth holder that is late. It also loses etcd and four disks after the read. `ReadsOnly.ATornLandingStripeHidesNoKeyWhileFourNodesAreOff` is the former expected failure. The script of real processes failed before, and passed three times after.
 
 **Wrong guesses** That a holder which lacks the stripe proves that it had no receipt. A disk that went back looks the same, and the standby would then show an old value of a confirmed key. A new extent on the ten nodes would not do either, since no directory could name it for `recover`.
 

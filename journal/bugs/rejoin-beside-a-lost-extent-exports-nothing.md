@@ -12,7 +12,7 @@ the entries, if the log was trimmed past the fork.
 keep the entries out. `promote --consistent` shares the first change. An extent that was lost before the fork needed none: `--reseed` works, and
 otherwise the standby asks for `accept-loss` and catches up.
 
-**Test** `testing/simulate/rejoin_beside_loss_test.cc`.
+**Test** `tests/simulated/roles/rejoin_beside_loss_test.cc`.
 
 **Wrong guesses** None.
 

@@ -8,6 +8,6 @@
 
 **Fix** A member stores its backing before it gives it, and removes it before it runs etcd. While it has one, it joins if that founder awaits it, whatever others remember.
 
-**Test** `tests/test_etcd_founding.py`, which failed before.
+**Test** `tests/processes/test_etcd_founding.py`, which failed before.
 
 **Cost** A small file in the member's folder during a founding. The backing cannot be kept while etcd runs, since it would then vouch for a member that lost its votes.

@@ -8,7 +8,7 @@
 
 **Fix** An heir seals with every holder. A live owner narrows at once only if k+m whole holders still run and no damage is known. Repair's `Narrower` takes the extra holders off once it has checked k+m intact copies. An extent with fewer is first rebuilt from all of its holders.
 
-**Test** `testing/simulate/sealing_test.cc`: the first three cases, each of which failed before.
+**Test** `tests/simulated/durability/sealing_test.cc`: the first three cases, each of which failed before.
 
 **Wrong guesses** Ranking the holders at the seal is not enough: among seven that are off, nothing tells which two still have their disks.
 

@@ -1,1 +1,1 @@
-harbor_layer(mirror USES owner TEST_USES sim)
+harbor_layer(mirror USES owner TEST_USES world)

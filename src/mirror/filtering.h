@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/members/view.h"
-#include "log/owner/chunk.h"
+#include "log/format/chunk.h"
 
 namespace harbor {
 

@@ -2,7 +2,7 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
-#include "log/owner/loss.h"
+#include "log/directory/loss.h"
 #include "mirror/admission.h"
 #include "mirror/voiding.h"
 

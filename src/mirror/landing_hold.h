@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "log/owner/collection.h"
+#include "log/commit/collection.h"
 
 namespace harbor {
 

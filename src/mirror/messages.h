@@ -2,8 +2,8 @@
 
 // What one cluster says to another. The sink alone decides what it takes.
 
-#include "log/owner/chunk.h"
-#include "log/owner/directory_state.h"
+#include "log/format/chunk.h"
+#include "log/format/directory_state.h"
 #include "mirror/clock_comparison.h"
 #include "mirror/row_tally.h"
 

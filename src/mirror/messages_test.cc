@@ -3,7 +3,7 @@
 #include "mirror/messages.h"
 
 #include "mirror/recollection.h"
-#include "testing/fakes/pinned_message.h"
+#include "testkit/fakes/pinned_message.h"
 
 namespace harbor {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "log/owner/step_back.h"
-#include "log/owner/takeover.h"
-#include "log/owner/witnesses.h"
+#include "log/format/step_back.h"
+#include "log/takeover/takeover.h"
+#include "log/takeover/witnesses.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
 

@@ -4,7 +4,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/ticks.h"
-#include "log/owner/collection.h"
+#include "log/commit/collection.h"
 
 namespace harbor {
 namespace {

@@ -2,7 +2,7 @@
 
 // Landers confirm batches without asking the log's owner, so they have to be told of a loss.
 
-#include "log/owner/log_context.h"
+#include "log/directory/log_context.h"
 
 namespace harbor {
 

@@ -1,1 +1,1 @@
-harbor_layer(node USES mirror TEST_USES sim)
+harbor_layer(node USES mirror TEST_USES world)

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/for_each.h"
-#include "log/owner/step_back.h"
+#include "log/format/step_back.h"
 
 namespace harbor {
 namespace {

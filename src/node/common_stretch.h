@@ -3,7 +3,7 @@
 // Steady times compare only within one reign, and between two boots. This finds the latest such
 // stretch in which every log of a copy has entries.
 
-#include "node/messages.h"
+#include "node/log_messages.h"
 
 namespace harbor {
 

@@ -4,6 +4,8 @@
 
 #include "core/runtime/for_each.h"
 #include "node/common_stretch.h"
+#include "node/log_messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 namespace {

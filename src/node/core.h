@@ -2,7 +2,8 @@
 
 #include "log/owner/served_log.h"
 #include "node/core_options.h"
-#include "node/messages.h"
+#include "node/identity_messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 

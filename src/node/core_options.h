@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/members/detector_options.h"
-#include "log/owner/options.h"
+#include "log/directory/options.h"
 #include "mirror/options.h"
 #include "storage/blocks/block_store.h"
 #include "storage/repair/repairer.h"

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "log/owner/witnesses.h"
-#include "node/messages.h"
+#include "log/takeover/witnesses.h"
+#include "node/identity_messages.h"
 
 namespace harbor {
 namespace {

@@ -1,7 +1,7 @@
 #include "node/earlier_release.h"
 
 #include "cluster/members/callee.h"
-#include "node/messages.h"
+#include "node/identity_messages.h"
 
 namespace harbor {
 

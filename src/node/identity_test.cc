@@ -1,9 +1,9 @@
 #include "node/identity.h"
 
 #include "core/base/checksum.h"
-#include "testing/fakes/test_bytes.h"
-#include "testing/fakes/test_errors.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/test_bytes.h"
+#include "testkit/fakes/test_errors.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
-#include "log/owner/heir_warming.h"
-#include "log/owner/step_back.h"
+#include "log/directory/heir_warming.h"
+#include "log/format/step_back.h"
 #include "mirror/recollection.h"
 #include "mirror/voiding.h"
 

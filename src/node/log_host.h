@@ -5,9 +5,11 @@
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
 #include "node/core_options.h"
+#include "node/handoff_messages.h"
+#include "node/log_messages.h"
 #include "node/loss_watch.h"
-#include "node/messages.h"
 #include "node/stall_watch.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 

@@ -3,7 +3,7 @@
 #include "cluster/members/detector.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
-#include "log/owner/heir_warming.h"
+#include "log/directory/heir_warming.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/recollection.h"

@@ -1,7 +1,7 @@
 #include "node/loss_watch.h"
 
 #include "core/runtime/ticks.h"
-#include "log/owner/loss.h"
+#include "log/directory/loss.h"
 
 namespace harbor {
 namespace {

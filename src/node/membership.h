@@ -4,7 +4,7 @@
 #include "node/core_options.h"
 #include "node/etcd_witness.h"
 #include "node/identity.h"
-#include "node/messages.h"
+#include "node/identity_messages.h"
 #include "node/roster.h"
 
 namespace harbor {

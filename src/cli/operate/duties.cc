@@ -8,7 +8,7 @@
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/record_upkeep.h"
-#include "log/owner/formats.h"
+#include "log/format/formats.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {

@@ -2,7 +2,7 @@
 #include "cluster/etcd/etcd_store.h"
 #include "cluster/members/record_upkeep.h"
 #include "core/base/slots.h"
-#include "testing/fakes/test_etcd.h"
+#include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/operate/find_directory.h"
 
 #include "core/runtime/for_each.h"
-#include "log/owner/directory_remains.h"
-#include "log/owner/later_copies.h"
+#include "log/takeover/directory_remains.h"
+#include "log/takeover/later_copies.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/members/view.h"
-#include "log/owner/directory_format.h"
+#include "log/format/directory_format.h"
 
 namespace harbor {
 

@@ -7,6 +7,7 @@
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/record_upkeep.h"
+#include "node/identity_messages.h"
 #include "node/roster.h"
 
 namespace harbor {

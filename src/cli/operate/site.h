@@ -2,7 +2,8 @@
 
 #include "cluster/members/callee.h"
 #include "core/runtime/for_each.h"
-#include "node/messages.h"
+#include "node/log_messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 

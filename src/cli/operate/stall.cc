@@ -4,6 +4,8 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/promise.h"
+#include "node/identity_messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 namespace {

@@ -2,7 +2,8 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/landing_streams.h"
-#include "node/messages.h"
+#include "node/log_messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 namespace {

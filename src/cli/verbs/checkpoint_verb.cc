@@ -4,7 +4,7 @@
 #include "cli/verbs/verb.h"
 #include "cluster/members/landing_streams.h"
 #include "node/completeness.h"
-#include "node/messages.h"
+#include "node/log_messages.h"
 
 namespace harbor {
 namespace {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/system/posix_disk.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

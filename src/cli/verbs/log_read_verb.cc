@@ -1,7 +1,7 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "log/state/entry_json.h"
-#include "node/messages.h"
+#include "node/log_messages.h"
 
 namespace harbor {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/verbs/admin.h"
 #include "cluster/members/landing_streams.h"
-#include "node/messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/landing_streams.h"
-#include "node/messages.h"
+#include "node/log_messages.h"
 
 namespace harbor {
 namespace {

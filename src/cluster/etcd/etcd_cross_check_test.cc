@@ -8,7 +8,7 @@
 #include "cluster/members/view.h"
 #include "core/runtime/promise.h"
 #include "core/system/posix_disk.h"
-#include "testing/fakes/test_etcd.h"
+#include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cluster/etcd/etcd_json.h"
 #include "core/runtime/promise.h"
-#include "testing/fakes/test_etcd.h"
+#include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
 namespace {

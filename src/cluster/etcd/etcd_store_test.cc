@@ -7,7 +7,7 @@
 #include "core/runtime/future.h"
 #include "core/runtime/promise.h"
 #include "core/system/posix_disk.h"
-#include "testing/fakes/test_etcd.h"
+#include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
 namespace {

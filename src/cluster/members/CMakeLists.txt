@@ -1,1 +1,1 @@
-harbor_layer(members USES runtime TEST_USES sim)
+harbor_layer(members USES runtime TEST_USES world)

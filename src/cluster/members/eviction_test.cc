@@ -1,7 +1,7 @@
 #include "cluster/members/eviction.h"
 
-#include "testing/fakes/test_errors.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/test_errors.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

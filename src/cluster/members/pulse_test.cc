@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "testing/sim/world.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

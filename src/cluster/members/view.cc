@@ -4,13 +4,9 @@
 
 #include "cluster/members/record_check.h"
 #include "cluster/members/record_upkeep.h"
-#include "core/base/checksum.h"
 
 namespace harbor {
 namespace {
-
-constexpr std::string_view kMemberPrefix = "harbor/view/member/";
-constexpr std::string_view kOwnerPrefix = "harbor/view/owner/";
 
 template <class T>
 Task<T> Update(MetaStore& meta, std::string key, std::string missing,
@@ -45,33 +41,6 @@ SpannedTime UnpackComplete(BytesView value) {
 }
 
 }  // namespace
-
-bool Filter::Keeps(BytesView key) const {
-  const auto matches = [key](const Bytes& prefix) { return key.starts_with(prefix); };
-  return prefixes.empty() || std::ranges::any_of(prefixes, matches);
-}
-
-bool Filter::Covers(const Filter& other) const {
-  if (other.prefixes.empty()) return Keeps("");
-  return std::ranges::all_of(other.prefixes, [this](const Bytes& prefix) { return Keeps(prefix); });
-}
-
-const Peer* Settings::FindPeer(std::string_view peer_name) const {
-  const auto found = std::ranges::find(peers, peer_name, &Peer::name);
-  return found == peers.end() ? nullptr : &*found;
-}
-
-NodeId NodeIdOf(std::string_view name) { return NodeId{std::max(Crc32c(name), 1U)}; }
-NodeId Member::id() const { return NodeIdOf(name); }
-
-std::string SettingsKey() { return "harbor/view/settings"; }
-std::string LineageKey(const Settings& settings) {
-  return fmt::format("harbor/view/lineage/{:016x}/{}", Raw(settings.id), settings.generation);
-}
-std::string CompleteKey() { return "harbor/view/complete"; }
-std::string MemberKey(std::string_view name) { return fmt::format("{}{}", kMemberPrefix, name); }
-std::string OwnerKey(LogId log) { return fmt::format("{}{}", kOwnerPrefix, Raw(log)); }
-std::string PointerKey(LogId log) { return fmt::format("harbor/pointer/{}", Raw(log)); }
 
 Bytes PackComplete(WallMs complete_ms, const std::vector<LogSpan>& spans) {
   return spans.empty() ? PackMeta(complete_ms) : PackMeta(SpannedTime{complete_ms, spans});
@@ -134,18 +103,6 @@ Task<View> ReadView(MetaStore& meta) {
     view.Merge(record);
   }
   co_return view;
-}
-
-void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& change) {
-  const Settings before = settings;
-  change(settings);
-  // What is stored names the cluster, and depends on its code and logs. Fences depend on the rest.
-  HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
-  HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
-  HARBOR_CHECK(settings.version >= before.version);
-  if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
-  if (Pack(settings) != Pack(before))
-    settings.version = std::max(settings.version, before.version + 1);
 }
 
 Task<Settings> UpdateSettings(MetaStore& meta, std::function<void(Settings&)> change) {

@@ -1,7 +1,7 @@
 #include "cluster/members/view.h"
 
-#include "testing/fakes/test_bytes.h"
-#include "testing/fakes/test_errors.h"
+#include "testkit/fakes/test_bytes.h"
+#include "testkit/fakes/test_errors.h"
 
 namespace harbor {
 namespace {

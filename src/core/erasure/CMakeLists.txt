@@ -1,1 +1,1 @@
-harbor_layer(erasure USES base TEST_USES sim)
+harbor_layer(erasure USES base TEST_USES world)

@@ -6,7 +6,7 @@
 #include <ctime>
 
 #include "core/erasure/table_layout.h"
-#include "testing/fakes/test_bytes.h"
+#include "testkit/fakes/test_bytes.h"
 
 namespace harbor {
 namespace {

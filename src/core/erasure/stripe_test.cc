@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "testing/fakes/test_bytes.h"
+#include "testkit/fakes/test_bytes.h"
 
 namespace harbor {
 namespace {

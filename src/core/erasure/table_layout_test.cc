@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/fakes/test_bytes.h"
+#include "testkit/fakes/test_bytes.h"
 
 namespace harbor {
 namespace {

@@ -1,1 +1,1 @@
-harbor_layer(runtime USES base TEST_USES sim)
+harbor_layer(runtime USES base TEST_USES world)

@@ -8,7 +8,7 @@
 
 #include "core/runtime/promise.h"
 #include "core/runtime/thread_credit.h"
-#include "testing/sim/world.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "core/runtime/future.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

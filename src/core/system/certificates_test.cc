@@ -5,7 +5,7 @@
 
 #include "core/system/openssl.h"
 #include "core/system/posix_disk.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "core/system/asio_loop.h"
 #include "core/system/posix_disk.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

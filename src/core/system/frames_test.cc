@@ -4,8 +4,8 @@
 #include <map>
 #include <random>
 
-#include "testing/fakes/test_bytes.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_bytes.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

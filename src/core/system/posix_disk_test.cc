@@ -1,6 +1,6 @@
 #include "core/system/posix_disk.h"
 
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

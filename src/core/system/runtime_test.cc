@@ -2,7 +2,7 @@
 
 #include "core/runtime/future.h"
 #include "core/system/asio_loop.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "core/system/tls_channel.h"
-#include "testing/fakes/test_node.h"
+#include "testkit/fakes/test_node.h"
 
 namespace harbor {
 namespace {

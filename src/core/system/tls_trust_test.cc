@@ -1,6 +1,6 @@
 // Who may call whom, and what the node port does with callers that are not nodes.
 
-#include "testing/fakes/test_node.h"
+#include "testkit/fakes/test_node.h"
 // After asio_loop.h, which mends Asio's includes.
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>

@@ -1,6 +1,6 @@
 // Commands without keys, in a transaction that does not run.
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

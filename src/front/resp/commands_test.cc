@@ -1,8 +1,9 @@
-// What differs from Redis, or needs a log under control. tests/test_redis_parity.py has the rest.
+// What differs from Redis, or needs a log under control. tests/processes/test_redis_parity.py has
+// the rest.
 
 #include <regex>
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

@@ -1,6 +1,6 @@
 // No wait on a connection from before writes were dropped may confirm.
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <regex>
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

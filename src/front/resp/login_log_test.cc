@@ -4,7 +4,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "testing/sim/world.h"
+#include "testkit/world/world.h"
 
 namespace harbor::resp {
 namespace {

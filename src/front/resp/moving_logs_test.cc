@@ -1,6 +1,6 @@
 // What transactions and scans answer while logs move between nodes.
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

@@ -1,7 +1,7 @@
 // Which peers a wait counts, and what goes on while it is pending.
 
 #include "front/resp/script_api.h"
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

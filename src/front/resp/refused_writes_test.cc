@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

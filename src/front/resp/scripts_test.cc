@@ -1,4 +1,4 @@
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {
@@ -261,7 +261,7 @@ TEST_F(ScriptsTest, ATransactionIsNotTornByOthersScriptsPushingOutItsOwn) {
   EXPECT_EQ(Ask("MGET a {a}b"), "*2 $-1 $-1");
 }
 
-// These came after Redis 7.0, with which tests/test_redis_parity.py compares the rest.
+// These came after Redis 7.0, with which tests/processes/test_redis_parity.py compares the rest.
 TEST_F(ScriptsTest, AnyHashThatOneCommandWroteCanBeRenamed) {
   std::vector<Bytes> words{"HSET", "a"};
   for (int i = 0; i < 500'000; ++i) {

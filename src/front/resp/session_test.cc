@@ -1,6 +1,6 @@
 // Logins, and the bounds on what clients can make a node hold.
 
-#include "testing/fakes/session_fixture.h"
+#include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
 namespace {

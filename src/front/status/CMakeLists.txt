@@ -1,1 +1,1 @@
-harbor_layer(status USES members TEST_USES sim)
+harbor_layer(status USES members TEST_USES world)

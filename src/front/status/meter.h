@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "node/messages.h"
+#include "node/status_messages.h"
 
 namespace harbor {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/fakes/fake_readings.h"
+#include "testkit/fakes/fake_readings.h"
 
 namespace harbor {
 namespace {

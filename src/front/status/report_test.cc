@@ -7,7 +7,7 @@
 #include "front/status/complaints.h"
 #include "front/status/json.h"
 #include "front/status/screen.h"
-#include "testing/fakes/fake_readings.h"
+#include "testkit/fakes/fake_readings.h"
 
 namespace harbor {
 namespace {

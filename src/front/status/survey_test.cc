@@ -4,8 +4,8 @@
 
 #include "front/status/report.h"
 #include "front/status/reporter.h"
-#include "testing/fakes/fake_readings.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/fake_readings.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

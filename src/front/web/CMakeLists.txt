@@ -1,4 +1,4 @@
-harbor_layer(web USES status resp system prometheus-cpp-core TEST_USES sim)
+harbor_layer(web USES status resp system prometheus-cpp-core TEST_USES world)
 
 # Builds the dashboard's files into the binary, as raw strings.
 file(GLOB files CONFIGURE_DEPENDS dashboard/*)

@@ -9,8 +9,8 @@
 
 #include "core/system/certificates.h"
 #include "core/system/tls_credentials.h"
-#include "testing/fakes/fake_readings.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/fake_readings.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

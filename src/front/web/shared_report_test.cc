@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/old_etcd.h"
-#include "testing/fakes/fake_readings.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/fake_readings.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

@@ -1,1 +1,1 @@
-harbor_layer(owner USES repair state stream zstd TEST_USES sim)
+harbor_layer(owner USES execute)

@@ -1,7 +1,7 @@
 #include "log/owner/directory_catalog.h"
 
 #include "cluster/members/landing_streams.h"
-#include "log/owner/witnesses.h"
+#include "log/takeover/witnesses.h"
 
 namespace harbor {
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "log/owner/log_writer.h"
+#include "log/commit/log_writer.h"
 #include "storage/repair/catalog.h"
 
 namespace harbor {

@@ -4,7 +4,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/ticks.h"
-#include "log/owner/takeover.h"
+#include "log/takeover/takeover.h"
 
 namespace harbor {
 namespace {

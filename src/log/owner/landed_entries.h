@@ -1,8 +1,8 @@
 #pragma once
 
-#include "log/owner/applier.h"
-#include "log/owner/collection.h"
-#include "log/owner/ownership_proof.h"
+#include "log/commit/applier.h"
+#include "log/commit/collection.h"
+#include "log/commit/ownership_proof.h"
 
 namespace harbor {
 

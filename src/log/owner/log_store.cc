@@ -1,6 +1,6 @@
 #include "log/owner/log_store.h"
 
-#include "log/owner/witnesses.h"
+#include "log/takeover/witnesses.h"
 
 namespace harbor {
 namespace {

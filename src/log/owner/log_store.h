@@ -1,8 +1,8 @@
 #pragma once
 
+#include "log/commit/ownership_proof.h"
 #include "log/owner/directory_catalog.h"
-#include "log/owner/ownership_proof.h"
-#include "log/owner/takeover.h"
+#include "log/takeover/takeover.h"
 #include "storage/repair/repairer.h"
 
 namespace harbor {

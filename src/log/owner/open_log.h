@@ -1,10 +1,10 @@
 #pragma once
 
-#include "log/owner/executor.h"
+#include "log/execute/executor.h"
+#include "log/execute/sweeper.h"
 #include "log/owner/landed_entries.h"
 #include "log/owner/log_store.h"
 #include "log/owner/served_log.h"
-#include "log/owner/sweeper.h"
 #include "log/owner/trimmer.h"
 
 namespace harbor {

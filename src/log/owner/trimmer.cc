@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "cluster/members/placement.h"
-#include "log/owner/step_back.h"
-#include "log/owner/takeover.h"
+#include "log/format/step_back.h"
+#include "log/takeover/takeover.h"
 
 namespace harbor {
 namespace {

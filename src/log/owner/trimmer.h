@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/owner/applier.h"
+#include "log/commit/applier.h"
 #include "log/owner/directory_catalog.h"
 
 namespace harbor {

@@ -8,7 +8,7 @@
 #include "log/rocks/store_file_system.h"
 #include "log/rocks/thread_role.h"
 #include "log/rocks/tuning.h"
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

@@ -1,8 +1,8 @@
 // What every Engine must do. The simulator's engine is held to it too.
 
 #include "log/rocks/rocks_engine.h"
-#include "testing/fakes/engine_fixture.h"
-#include "testing/fakes/memory_engine.h"
+#include "testkit/fakes/engine_fixture.h"
+#include "testkit/fakes/memory_engine.h"
 
 namespace harbor {
 namespace {

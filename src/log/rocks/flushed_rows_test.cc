@@ -3,7 +3,7 @@
 #include "core/runtime/promise.h"
 #include "log/rocks/rocks_engine.h"
 #include "log/state/scan_page.h"
-#include "testing/fakes/engine_fixture.h"
+#include "testkit/fakes/engine_fixture.h"
 
 namespace harbor {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

@@ -1,7 +1,7 @@
 #include "log/rocks/get_many.h"
 
 #include "log/rocks/rocks_engine.h"
-#include "testing/fakes/engine_fixture.h"
+#include "testkit/fakes/engine_fixture.h"
 
 namespace harbor {
 namespace {

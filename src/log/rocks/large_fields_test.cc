@@ -3,7 +3,7 @@
 #include "log/state/large_rows.h"
 #include "log/state/rows.h"
 #include "log/state/workspace.h"
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "core/system/posix_disk.h"
 #include "log/rocks/rocks_engine.h"
-#include "testing/fakes/engine_fixture.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/engine_fixture.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

@@ -2,7 +2,7 @@
 #include <rocksdb/sst_file_writer.h>
 
 #include "log/rocks/tuning.h"
-#include "testing/fakes/test_support.h"
+#include "testkit/fakes/test_support.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include "core/runtime/promise.h"
 #include "log/rocks/tuning.h"
 #include "log/state/workspace.h"
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

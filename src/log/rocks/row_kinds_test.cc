@@ -1,6 +1,6 @@
 #include "log/rocks/table_cuts.h"
 #include "log/state/rows.h"
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

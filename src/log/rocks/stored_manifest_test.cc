@@ -3,7 +3,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
 
-#include "testing/fakes/rocks_fixture.h"
+#include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
 namespace {

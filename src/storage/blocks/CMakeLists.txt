@@ -1,1 +1,1 @@
-harbor_layer(blocks USES erasure runtime TEST_USES sim)
+harbor_layer(blocks USES erasure runtime TEST_USES world)

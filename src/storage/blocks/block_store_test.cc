@@ -6,8 +6,8 @@
 #include "core/runtime/promise.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal_files.h"
-#include "testing/fakes/block_store_rig.h"
-#include "testing/fakes/test_bytes.h"
+#include "testkit/fakes/block_store_rig.h"
+#include "testkit/fakes/test_bytes.h"
 
 namespace harbor::one_store {
 namespace {

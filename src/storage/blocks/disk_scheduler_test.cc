@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/sim/world.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

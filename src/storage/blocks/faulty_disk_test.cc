@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "storage/blocks/journal_files.h"
-#include "testing/fakes/block_store_rig.h"
-#include "testing/fakes/test_bytes.h"
+#include "testkit/fakes/block_store_rig.h"
+#include "testkit/fakes/test_bytes.h"
 
 namespace harbor::one_store {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/disk_space.h"
-#include "testing/fakes/test_bytes.h"
-#include "testing/sim/world.h"
+#include "testkit/fakes/test_bytes.h"
+#include "testkit/world/world.h"
 
 namespace harbor {
 namespace {

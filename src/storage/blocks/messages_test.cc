@@ -3,7 +3,7 @@
 #include "storage/blocks/messages.h"
 
 #include "storage/blocks/complete_copy.h"
-#include "testing/fakes/pinned_message.h"
+#include "testkit/fakes/pinned_message.h"
 
 namespace harbor {
 namespace {

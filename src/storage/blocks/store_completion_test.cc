@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/blocks/complete_copy.h"
-#include "testing/fakes/block_store_rig.h"
+#include "testkit/fakes/block_store_rig.h"
 
 namespace harbor::one_store {
 namespace {

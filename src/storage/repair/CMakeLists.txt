@@ -1,1 +1,1 @@
-harbor_layer(repair USES stream TEST_USES sim)
+harbor_layer(repair USES stream TEST_USES world)

@@ -2,7 +2,7 @@
 
 #include "core/base/checksum.h"
 #include "storage/repair/messages.h"
-#include "testing/fakes/repair_rig.h"
+#include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
 namespace {

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "storage/stream/holder_read.h"
-#include "testing/fakes/repair_rig.h"
+#include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
 namespace {

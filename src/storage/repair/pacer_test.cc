@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "testing/fakes/repair_rig.h"
+#include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/repair/messages.h"
-#include "testing/fakes/repair_rig.h"
+#include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
 namespace {

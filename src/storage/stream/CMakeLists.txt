@@ -1,1 +1,1 @@
-harbor_layer(stream USES blocks members erasure TEST_USES sim)
+harbor_layer(stream USES blocks members erasure TEST_USES world)

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/stream/recovery.h"
-#include "testing/fakes/store_rig.h"
+#include "testkit/fakes/store_rig.h"
 
 namespace harbor {
 namespace {

@@ -41,7 +41,7 @@ struct RecoveredExtent {
 };
 
 // Fences an extent whose writer is gone, and finds where it ends. Waits for as long as it cannot
-// tell. Throws kFenced. testing/model/takeover.pml checks the rule.
+// tell. Throws kFenced. testkit/model/takeover.pml checks the rule.
 Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent, ExtentEnd end,
                                     WaitReport waiting);
 

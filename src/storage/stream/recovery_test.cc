@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/fakes/store_rig.h"
+#include "testkit/fakes/store_rig.h"
 
 namespace harbor {
 namespace {

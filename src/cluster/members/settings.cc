@@ -1,0 +1,24 @@
+#include "cluster/members/settings.h"
+
+#include <algorithm>
+
+namespace harbor {
+
+const Peer* Settings::FindPeer(std::string_view peer_name) const {
+  const auto found = std::ranges::find(peers, peer_name, &Peer::name);
+  return found == peers.end() ? nullptr : &*found;
+}
+
+void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& change) {
+  const Settings before = settings;
+  change(settings);
+  // What is stored names the cluster, and depends on its code and logs. Fences depend on the rest.
+  HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
+  HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
+  HARBOR_CHECK(settings.version >= before.version);
+  if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
+  if (Pack(settings) != Pack(before))
+    settings.version = std::max(settings.version, before.version + 1);
+}
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(commit USES directory TEST_USES owner world)

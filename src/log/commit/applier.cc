@@ -1,0 +1,209 @@
+#include "log/commit/applier.h"
+
+#include <spdlog/spdlog.h>
+
+namespace harbor {
+namespace {
+
+constexpr Duration kLongestSettle = 20s;
+constexpr Duration kStuckTime = 2s;
+constexpr size_t kApplyBytes = 1 * kMiB;
+// Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
+constexpr Duration kGatherTime = 50ms;
+constexpr Duration kRoomCheckInterval = 5ms;
+constexpr Duration kLongestWaitForRoom = 500ms;
+
+// Tables are written this many times faster than entries come, which leaves room for compaction.
+constexpr uint64_t kTablePaceFactor = 8;
+constexpr uint64_t kSlowestTablePace = 4 * kMiB;
+// A compaction starts this many halvings slower, and regains one with each flush that it outlasts.
+constexpr uint64_t kCompactionHalvings = 2;
+// A log slower than this has only heartbeats.
+constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
+
+Task<> Await(Future<> future) { co_await future.Get(); }
+
+}  // namespace
+
+Applier::Applier(LogContext& context, Directory& directory, LogEntries& entries,
+                 EngineFactory& engines)
+    : context_(context),
+      directory_(directory),
+      entries_(entries),
+      engines_(engines),
+      files_(context, directory, std::bind_front(&Applier::TablePace, this)),
+      scope_(context.CloseOnError()) {
+  scope_.Spawn(Run());
+  scope_.Spawn(MeasureRate());
+  if (context.writable) scope_.Spawn(CloseOnceStuck());
+}
+
+Task<> Applier::Run() {
+  while (true) {
+    auto ended = co_await Try(OpenAndFollow());
+    engine_calls_.Cancel();
+    engine_.reset();
+    if (ended.Is(Fault::kFenced)) *ended;
+    problem_ = fmt::format("the state cannot be read: {}", ended.error().what());
+    spdlog::warn("log {}: {}", Raw(context_.claim.log()), problem_);
+    ++failures_;
+    progressed_.Notify();
+    co_await Sleep(500ms);
+    // The next engine must see every file change that the last one had asked for.
+    if (context_.writable) co_await directory_.Commit({}).Get();
+  }
+}
+
+Task<> Applier::OpenAndFollow() {
+  failure_ = {};
+  engine_ = co_await engines_.Open(files_);
+  progressed_.Notify();
+  co_await FirstOf(Follow(), Await(failure_));
+}
+
+Task<> Applier::MeasureRate() {
+  while (true) {
+    const uint64_t before = entries_.bytes_appended();
+    co_await Sleep(1s);
+    bytes_per_second_ = entries_.bytes_appended() - before;
+  }
+}
+
+// An engine that may write needs full width to open, and to make room. One for reads needs neither.
+Task<> Applier::CloseOnceStuck() {
+  while (true) {
+    const Position before = applied();
+    const bool had_work = !engine_ || Next() <= entries_.last();
+    co_await Sleep(kStuckTime);
+    const bool has_work = !engine_ || Next() <= entries_.last();
+    if (had_work && has_work && applied() == before && context_.LacksNodes()) {
+      Fail(Fault::kNotOwner, "too few nodes are up to apply its entries; it opens again for reads");
+    }
+  }
+}
+
+// A table written in one burst would hold up the commits that share its disks and network.
+uint64_t Applier::TablePace(Priority priority) const {
+  const bool awaited = engine_calls_.size() > 0 || Now() <= room_awaited_until_ ||
+                       (priority == Priority::kFlush && engine_ && engine_->NodeIsCrowded());
+  const bool behind = entries_.BytesAfter(applied()) > context_.TailBytes() / 8;
+  const bool held_back = IntakeLimit() > 0 && IntakeLimit() < 2 * bytes_per_second_;
+  if (awaited || behind || held_back || bytes_per_second_ < kIdleBytesPerSecond) return 0;
+  const uint64_t pace = std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
+  if (priority != Priority::kCompaction || !engine_) return pace;
+  return pace >>
+         (kCompactionHalvings - std::min(engine_->compaction_backlog(), kCompactionHalvings));
+}
+
+Position Applier::Next() const {
+  // A seed's first rows may not have reached the files yet.
+  return directory_.state().seed.copying ? entries_.last() + 1 : applied() + 1;
+}
+
+// Clients wait for this after a takeover, so it reads the next entries while it applies the last.
+Task<> Applier::Replay() {
+  const Position end = entries_.last();
+  Gather<std::vector<RunPtr>> reading;
+  const auto read = [&](Position from) {
+    reading.Add(0, entries_.Read(from, kApplyBytes, Priority::kRead));
+  };
+  for (Position from = Next(); from <= end && from == Next();) {
+    if (reading.pending() == 0) read(from);
+    auto finished = co_await reading.Next();
+    std::vector<RunPtr> runs = std::move(*finished->result);
+    from = runs.back()->last + 1;
+    if (from <= end && !entries_.SeemsLargeAt(from)) read(from);
+    co_await engine_->Apply(std::move(runs));
+    progressed_.Notify();
+  }
+}
+
+Task<> Applier::Follow() {
+  co_await Replay();
+  problem_.clear();
+  while (true) {
+    while (Next() > entries_.last()) {
+      co_await entries_.grew().Wait();
+    }
+    const bool few = entries_.BytesAfter(applied()) < kApplyBytes / 4;
+    if (few && wanted_ <= applied()) co_await hurry_.WaitFor(kGatherTime);
+    co_await engine_->Apply(co_await entries_.Read(Next(), kApplyBytes, Priority::kRead));
+    progressed_.Notify();
+  }
+}
+
+Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position, Instant give_up) {
+  const uint64_t failures = failures_;
+  while (!engine_ || applied() < position) {
+    if (failures_ != failures) throw Error(Fault::kUnavailable, problem_);
+    if (Now() >= give_up) Fail(Fault::kUnavailable, "the log's entries are still being applied");
+    wanted_ = std::max(wanted_, position);
+    hurry_.Notify();
+    co_await progressed_.Wait(give_up);
+  }
+  co_return engine_->TakeSnapshot();
+}
+
+Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
+  const uint64_t charged = std::exchange(bytes_charged_, entries_.bytes_appended());
+  intake_.Charge(Now(), bytes_charged_ - charged, IntakeLimit());
+  if (intake_.next() > Now()) co_await SleepUntil(intake_.next());
+  while (entries_.BytesAfter(applied()) > bytes) {
+    if (!engine_ && if_closed) if_closed();
+    hurry_.Notify();
+    co_await progressed_.Wait();
+  }
+}
+
+// Waiting for room after the commit would hold up the log's small writes too. But those may take
+// all room that appears, so the wait is short. After it, applying holds back all writers alike.
+Task<> Applier::AwaitRoomForLargeRun() {
+  const Instant give_up = Now() + kLongestWaitForRoom;
+  while (engine_ && !engine_->HasRoomForLargeRun() && Now() < give_up) {
+    room_awaited_until_ = Now() + 2 * kRoomCheckInterval;
+    co_await Sleep(kRoomCheckInterval);
+  }
+}
+
+Task<std::shared_ptr<const Snapshot>> Applier::AbsorbLargeCommit() {
+  // An engine may take long to open, and a seed may start meanwhile and stop the applying.
+  const Position last = entries_.last();
+  while (engine_ && Next() <= last) {
+    wanted_ = std::max(wanted_, last);
+    hurry_.Notify();
+    co_await progressed_.WaitFor(1s);
+  }
+  entries_.ShedExcess();
+  if (!engine_ || applied() != last) co_return nullptr;
+  co_return engine_->TakeSnapshot();
+}
+
+Task<> Applier::InEngine(Task<> call) {
+  const Future<> failure = failure_;
+  auto outcome = co_await Start(engine_calls_, std::move(call)).Outcome();
+  if (outcome.ok()) co_return;
+  failure.Set(outcome.error());
+  Fail(Fault::kUnavailable, "the state cannot be written: {}", outcome.error().what());
+}
+
+Task<> Applier::Flush() {
+  co_await SnapshotFrom(directory_.state().seed.copying ? 0 : entries_.last());
+  co_await InEngine(engine_->Flush());
+}
+
+Task<> Applier::Settle() {
+  co_await SnapshotFrom(0);
+  co_await InEngine(FirstOf(engine_->Settle(), Pause(kLongestSettle)));
+}
+
+Task<> Applier::Reclaim() {
+  co_await SnapshotFrom(0);
+  co_await InEngine(engine_->Reclaim());
+}
+
+Task<> Applier::Load(Rows rows) {
+  co_await SnapshotFrom(0);
+  co_await InEngine(engine_->Load(std::move(rows), entries_.end()));
+}
+
+}  // namespace harbor

@@ -1,0 +1,75 @@
+#pragma once
+
+// What passes between a log's owner and the owners of its landing streams, the landers.
+
+#include "cluster/members/cluster.h"
+#include "log/format/chunk.h"
+#include "log/format/grant.h"
+
+namespace harbor {
+
+struct Collected {
+  Epoch context{};  // The lander's epoch.
+  bool open = false;
+  std::vector<Chunk> chunks;  // In any order, and perhaps with gaps and repeats.
+  bool is_void = false;       // The grant opens here no more, and is to be revoked.
+  // Set while the stream's last stripe is on too few disks: the chunks in it. See UnsureKeys.
+  std::optional<std::vector<Chunk>> unsure;
+  HARBOR_FIELDS(context, open, chunks, is_void, unsure);
+};
+
+// Fetches what has landed under a grant, frees what the log has stored, and opens or closes the
+// grant. A lander keeps that only in memory, so after a takeover every grant is closed.
+struct Collect {
+  static constexpr std::string_view kMethod = "landing.collect";
+  using Reply = Collected;
+
+  LogId stream{};
+  LogId log{};
+  // The owner's epoch, and a count of its requests. One that arrives after a later one changes
+  // nothing.
+  std::pair<Epoch, uint64_t> order;
+  GrantId grant;  // Or the next one, if there is none. All earlier ones are finished.
+  TermId term{};
+  // Opens the grant if this is the lander's epoch. The owner has proved its ownership since it
+  // heard of that epoch, so any successor's revocation will reach this lander or fence it.
+  Epoch open_at{};
+  bool close = false;
+  bool linearizable = false;
+  Position shown = 0;  // The owner has all through here.
+  Position stored = 0;
+  uint16_t remind_ms = 0;  // How soon it wants to hear of more.
+  HARBOR_FIELDS(stream, log, order, grant, term, open_at, close, linearizable, shown, stored,
+                remind_ms);
+};
+
+// Asks a log's owner to collect.
+struct Remind {
+  static constexpr std::string_view kMethod = "landing.remind";
+  using Reply = Empty;
+
+  LogId log{};
+  HARBOR_FIELDS(log);
+};
+
+// Has a lander confirm nothing more for these logs until they have new grants, since entries before
+// those that would land may be lost.
+struct VoidGrants {
+  static constexpr std::string_view kMethod = "landing.void";
+  using Reply = Empty;
+
+  LogId stream{};
+  std::vector<LogId> logs;
+  HARBOR_FIELDS(stream, logs);
+};
+
+// Asks the stream's present owner, once. Gives up if it changes.
+Task<Collected> CollectOnce(Cluster& cluster, Collect request);
+// Asks until a lander answers. Throws kFenced.
+Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request);
+
+// Removes from `pool`, and yields in order, the chunks that carry a log on from `last` with no gap.
+// They may overlap it and each other.
+std::vector<Chunk> TakeFollowing(std::vector<Chunk>& pool, Position last);
+
+}  // namespace harbor

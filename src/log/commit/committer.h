@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "log/commit/log_entries.h"
+#include "log/commit/ownership_proof.h"
+
+namespace harbor {
+
+// Commits the runs of a log's executor or sink, in the order given. One stripe is in flight, and
+// the runs that are added meanwhile share the next.
+class Committer {
+ public:
+  // Keeps the log's turn, for as long as any copy exists.
+  using Place = std::shared_ptr<const Mutex::Guard>;
+
+  struct Part {
+    RunPtr run;                      // Null for work that only rests on the runs before it.
+    std::optional<Chunk> chunk;      // How to store it. By default it is compressed.
+    std::function<void()> on_start;  // Before this is called, nothing of it can take effect.
+  };
+
+  // `turn` is held by whoever is adding to the log or changing who may.
+  Committer(LogContext& context, LogEntries& entries, OwnershipProof& proof, Mutex& turn);
+
+  // Waits until the next commit has room. Whoever has asked for the turn gets it first, once all
+  // places are given up. One call at a time.
+  Task<Place> Enter();
+  // The run must follow end(), and the caller must keep its place until the result is set. Success
+  // says that it and all before it are committed, and that this node owned the log after the call.
+  // A failure says that nothing of it took effect. If that is unknown, the log closes instead.
+  Future<> Add(const Place& place, Part part);
+  Task<> AwaitIdle();
+
+  bool idle() const { return parts_.empty(); }
+  // Where the log will end once all that was added is committed.
+  Applied end() const { return added_.position > entries_.last() ? added_ : entries_.end(); }
+  // How many bytes of entries would fill the next commit.
+  size_t room() const;
+  size_t last_commit_bytes() const { return last_commit_bytes_; }
+  // The average of late.
+  Duration commit_time() const { return commit_time_; }
+
+ private:
+  struct Waiting {
+    Part part;
+    Future<> done;
+
+    bool ready() const { return !part.run || part.chunk; }
+  };
+
+  Task<> Compress(Part& part);
+  Task<> Run();
+  Task<> CommitReady();
+
+  LogContext& context_;
+  LogEntries& entries_;
+  OwnershipProof& proof_;
+  Mutex& turn_;
+  std::weak_ptr<const Mutex::Guard> held_;
+  std::deque<Waiting> parts_;  // Those in flight come first.
+  size_t next_commit_bytes_ = 0;
+  size_t last_commit_bytes_ = 0;  // Of the last to start.
+  Applied added_;
+  Duration commit_time_{};
+  Signal ready_;
+  Signal moved_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(directory USES format repair TEST_USES owner world)

@@ -1,0 +1,188 @@
+#include "log/directory/directory.h"
+
+#include "cluster/members/placement.h"
+#include "core/runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+// A longer stripe would keep the holders' other commits waiting.
+constexpr size_t kMaxStripeBytes = 1 * kMiB;
+// Byte for byte, edits take a few times longer to replay than a snapshot takes to read.
+constexpr uint64_t kSnapshotBytesPerEditByte = 4;
+
+Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
+
+}  // namespace
+
+Duration MarkInterval(const Settings& settings) {
+  const Duration mean = std::max<Duration>(200ms, 20ms * settings.logs);
+  return mean * 3 / 4 + Duration(Random() % (mean / 2).count());
+}
+
+Directory::Directory(LogContext& context, DirectoryState state, std::optional<Extent> inherited)
+    : context_(context),
+      state_(std::make_shared<DirectoryState>(std::move(state))),
+      scope_(context.CloseOnError()) {
+  if (inherited) former_.push_back(std::move(*inherited));
+}
+
+Task<> Directory::Establish() {
+  context_.establishing = {.open_length = state().open->length};
+  if (state_->scrubbed_through_ms == 0)
+    state_->scrubbed_through_ms = context_.cluster.clock().Steady();
+  co_await MoveToNewExtent(NoEdits());
+  context_.establishing.reset();
+  scope_.Spawn(CommitEdits());
+  scope_.Spawn(WatchHolders());
+}
+
+void Directory::NoteEstablishing() {
+  if (context_.establishing) context_.establishing->directory_length = writer_->extent().length;
+}
+
+Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
+  if (!context_.writable) return Failed<Done>(Fault::kUnavailable, context_.problem);
+  edit.committed = context_.committed;
+  queue_.push_back({std::move(edit), std::move(drafts), {}});
+  queue_.back().committed.MayTakeEffect();
+  work_.Notify();
+  return queue_.back().committed.future();
+}
+
+Task<> Directory::RecordMark() {
+  const auto turn = co_await moving_pointer_.Lock();
+  // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
+  if (former_.empty() && !frozen_) co_await MovePointer();
+}
+
+std::optional<uint64_t> Directory::Freeze() {
+  frozen_ = true;
+  scope_.Cancel();
+  if (!writer_) return std::nullopt;
+  // Until a move has ended, both that extent and the new one hold the state, and no later edit.
+  const CopyId named = UnpackMeta<Pointer>(context_.claim.pointer()).directory.id;
+  const std::vector<Extent> all = extents();
+  const auto extent = std::ranges::find(all, named, &Extent::id);
+  HARBOR_CHECK(extent != all.end());
+  return extent->length;
+}
+
+Task<> Directory::MovePointer() {
+  // Half a seed is not worth waiting for.
+  const Position mark = IsWhole(state(), context_.committed) ? context_.committed : 0;
+  const Pointer pointer{.directory = writer_->extent(), .committed = mark};
+  co_await context_.claim.MovePointer(PackMeta(pointer));
+}
+
+std::vector<Extent> Directory::extents() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->extent());
+  return extents;
+}
+
+std::vector<Extent> Directory::ExtentsToCheck() const {
+  std::vector<Extent> extents = former_;
+  if (writer_) extents.push_back(writer_->ToCheck());
+  return extents;
+}
+
+Task<> Directory::CommitEdits() {
+  while (true) {
+    while (queue_.empty() && !move_now_) {
+      co_await work_.Wait();
+    }
+    // They stay in the queue meanwhile, so their drafts are held even if this task fails.
+    std::vector<Edit> edits;
+    for (Pending& pending : queue_) {
+      edits.push_back(std::move(pending.edit));
+    }
+    const Bytes record = Pack(edits);
+    if (move_now_ || !co_await AppendRecord(record)) co_await MoveOnceThereAreNodes(record);
+    for (const Edit& edit : edits) {
+      std::vector<Holder> unused = state_->Apply(edit);
+      queue_.front().committed.Set(Done{});
+      queue_.pop_front();
+      if (!unused.empty()) context_.Release(std::move(unused));
+    }
+    changed_.Notify();
+  }
+}
+
+size_t Directory::StripeBytes() const {
+  return std::min(context_.options.directory_bytes, kMaxStripeBytes);
+}
+
+Task<bool> Directory::AppendRecord(BytesView record) {
+  while (!record.empty()) {
+    if (!co_await writer_->Append(TakeDirectoryStripe(record, StripeBytes()))) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
+  while (true) {
+    auto moved = co_await Try(MoveToNewExtent(edits));
+    if (!moved.Is(Fault::kUnavailable)) {
+      *moved;
+      co_return;
+    }
+    co_await context_.cluster.changed().WaitFor(1s);
+  }
+}
+
+Task<> Directory::MoveToNewExtent(BytesView edits) {
+  // Spares the packing while the caller waits for nodes.
+  PlaceNearSelf(context_.cluster);
+  // With a larger k, m silent nodes can hide no directory in any case.
+  const Code code = context_.cluster.settings().code;
+  if (code.k <= code.m) state_->roll_call = RollCall::Of(context_.cluster.view());
+  // Only the caller changes the state, so it stands still.
+  const Bytes snapshot = co_await Blocking([state = state_] { return PackSnapshot(*state); });
+  while (true) {
+    BytesView rest;
+    const auto first_stripe = [&](const Extent& self) {
+      rest = snapshot;
+      return TakeDirectoryStripe(rest, StripeBytes(), self);
+    };
+    auto fresh = co_await context_.OpenExtent(StreamKind::kDirectory, {}, first_stripe);
+    if (writer_) former_.push_back(writer_->extent());
+    writer_ = std::move(fresh);
+    if (!co_await AppendRecord(rest)) continue;
+    snapshot_bytes_ = writer_->extent().payload_bytes;
+    {
+      const auto turn = co_await moving_pointer_.Lock();
+      co_await MovePointer();
+    }
+    NoteEstablishing();
+    if (!co_await AppendRecord(NoEdits())) continue;
+    NoteEstablishing();
+    // The third record shows the second committed, to one who finds only some of the copies.
+    // The edits come last, so that Freeze never finds them committed but not yet applied.
+    if (co_await AppendRecord(edits)) break;
+  }
+  abandoned_ = move_now_ = false;
+  for (Extent& extent : std::exchange(former_, {})) {
+    context_.Release(std::move(extent.holders));
+  }
+}
+
+Task<> Directory::WatchHolders() {
+  while (true) {
+    co_await SleepUntil(NextTick(250ms));
+    const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
+    const bool too_long = edit_bytes > std::max(context_.options.directory_bytes,
+                                                snapshot_bytes_ / kSnapshotBytesPerEditByte);
+    if (move_now_ || !former_.empty() || !(too_long || abandoned_ || !writer_->Sound())) continue;
+    // A move that cannot finish would stop edits that can still be committed here.
+    if (!context_.FullWidth()) continue;
+    const CopyId in_use = writer_->extent().id;
+    auto owner = co_await Try(context_.claim.Confirm());
+    if (owner.Is(Fault::kFenced)) *owner;
+    if (!owner.ok() || writer_->extent().id != in_use) continue;
+    move_now_ = true;
+    work_.Notify();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,129 @@
+#include "log/directory/directory_files.h"
+
+#include <algorithm>
+
+#include "cluster/members/placement.h"
+
+namespace harbor {
+namespace {
+
+// So that an extent is stored again before the next one loses a holder too.
+constexpr uint64_t kRewriteSpeedup = 4;
+
+class Table final : public FileStore::TableWriter {
+ public:
+  Table(LogContext& context, Directory& directory, DirectoryFiles::Pace pace)
+      : context_(context), directory_(directory), pace_(std::move(pace)) {}
+
+  Task<> Add(Bytes part, Priority priority) override {
+    priority_ = priority;
+    const Result<> added = co_await Try(StoreAndMend(std::move(part)));
+    if (added.Is(Fault::kNoSpace)) {
+      // Others wait for this space, and the sweep may take minutes.
+      for (const Held& held : std::exchange(parts_, {})) {
+        context_.Release(held->stored.extent.holders);
+      }
+    }
+    if (!added.ok()) throw Error(added.error());
+  }
+
+  Task<> Finish(std::string name) override {
+    co_await Mend();
+    Edit::WriteFile write{.name = std::move(name)};
+    std::vector<Draft> drafts;
+    // Repair sees them for as long as they are held, and the commit may stall.
+    const std::vector<Held> parts = std::exchange(parts_, {});
+    for (const Held& part : parts) {
+      write.extents.push_back(part->stored.extent);
+      drafts.push_back(part->stored.draft);
+    }
+    co_await directory_.Commit({.write_file = std::move(write)}, std::move(drafts)).Get();
+    for (const Held& part : parts) {
+      const Extent& extent = part->stored.extent;
+      // Throws if it was lost meanwhile, so that the engine keeps the tables that it replaces.
+      if (HoldersThatLeft(extent) > extent.code.m) co_await Read(extent);
+    }
+  }
+
+ private:
+  using Held = std::shared_ptr<UnfinishedExtents::Entry>;
+
+  Task<> StoreAndMend(Bytes part) {
+    parts_.push_back(co_await Store(std::move(part), 1));
+    co_await Mend();
+  }
+
+  Task<Held> Store(Bytes payload, uint64_t speedup) {
+    const WritePace pace = [this, speedup] { return speedup * pace_(priority_); };
+    DraftExtent stored = co_await WriteTableExtent(
+        context_.cluster, context_.ids, std::move(payload), priority_, Layout::kLayeredCells, pace);
+    co_return context_.unfinished.Add(std::move(stored));
+  }
+
+  // Repair cannot rebuild an unfinished table, which may take minutes. Its first extents could
+  // lose one holder after another, and then take the place of tables that are whole.
+  Task<> Mend() {
+    while (Held* part = FindWeakened()) {
+      co_await Rewrite(*part);
+    }
+  }
+
+  // A holder that has restarted may have done so on a new disk.
+  size_t HoldersThatLeft(const Extent& extent) const {
+    return std::ranges::count_if(extent.holders, [this](const Holder& holder) {
+      return !context_.cluster.StillRuns(holder.node, holder.incarnation);
+    });
+  }
+
+  Held* FindWeakened() {
+    for (Held& part : parts_) {
+      if (part->abandoned || HoldersThatLeft(part->stored.extent) > 0) return &part;
+    }
+    return nullptr;
+  }
+
+  Task<Bytes> Read(const Extent& extent) {
+    return ReadTableExtent(context_.cluster, extent, 0, extent.payload_bytes, priority_,
+                           context_.ReportDamage());
+  }
+
+  // Throws if too much is lost. The engine then starts again from the files that it had.
+  Task<> Rewrite(Held& part) {
+    const Extent old = part->stored.extent;
+    Bytes payload = co_await Read(old);
+    part = co_await Store(std::move(payload), kRewriteSpeedup);
+    context_.Release(old.holders);
+  }
+
+  LogContext& context_;
+  Directory& directory_;
+  DirectoryFiles::Pace pace_;
+  Priority priority_ = Priority::kFlush;
+  std::vector<Held> parts_;
+};
+
+}  // namespace
+
+bool DirectoryFiles::IsFull() const { return !HasRoom(context_.cluster); }
+
+Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
+  Edit::WriteFile write{std::move(name), std::move(bytes), append};
+  co_await directory_.Commit({.write_file = std::move(write)}).Get();
+}
+
+std::unique_ptr<FileStore::TableWriter> DirectoryFiles::NewTable() {
+  return std::make_unique<Table>(context_, directory_, pace_);
+}
+
+Task<> DirectoryFiles::Rename(std::string from, std::string to) {
+  Find(from);
+  Forget(from);
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(from), std::move(to)}}).Get();
+}
+
+Task<> DirectoryFiles::Remove(std::string name) {
+  Forget(name);
+  co_await directory_.Commit({.move_file = Edit::MoveFile{std::move(name)}}).Get();
+}
+
+}  // namespace harbor

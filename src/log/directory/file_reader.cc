@@ -1,0 +1,109 @@
+#include "log/directory/file_reader.h"
+
+#include <algorithm>
+
+#include "storage/stream/table_extent.h"
+
+namespace harbor {
+
+const StoredFile& FileReader::Find(const std::string& name) const {
+  const StoredFiles& files = state().files;
+  const auto found = files.find(name);
+  if (found == files.end()) Fail(Fault::kNotFound, "there is no file {}", name);
+  return found->second;
+}
+
+std::vector<std::string> FileReader::List() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : state().files) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+std::optional<uint64_t> FileReader::SizeOf(const std::string& name) const {
+  if (!state().files.contains(name)) return std::nullopt;
+  return Find(name).size;
+}
+
+std::vector<ExtentRange> FileReader::Locate(const FileRange& range) const {
+  const auto found = state().files.find(range.name);
+  if (found == state().files.end() || found->second.extents.empty()) return {};
+  const std::vector<CopyId>& ids = found->second.extents;
+  Ends& ends = ends_[range.name];
+  if (ends.offsets.empty() || ends.first_extent != ids.front()) {
+    ends = {ids.front()};
+    for (uint64_t end = 0; const CopyId& id : ids) {
+      ends.offsets.push_back(end += state().extents.at(id).payload_bytes);
+    }
+  }
+  std::vector<ExtentRange> pieces;
+  uint64_t offset = range.offset;
+  size_t left = range.size;
+  size_t i = std::ranges::upper_bound(ends.offsets, offset) - ends.offsets.begin();
+  for (; i < ids.size() && left > 0; ++i) {
+    const size_t size = std::min(left, ends.offsets[i] - offset);
+    pieces.push_back(
+        {state().extents.at(ids[i]), offset - (i > 0 ? ends.offsets[i - 1] : 0), size});
+    offset += size;
+    left -= size;
+  }
+  return pieces;
+}
+
+Task<Bytes> FileReader::Read(std::string name, uint64_t offset, size_t size, Priority priority) {
+  const StoredFile& file = Find(name);
+  if (offset >= file.size) co_return Bytes();
+  if (file.extents.empty()) co_return file.small.substr(offset, size);
+
+  std::vector<ExtentRange> pieces = Locate({std::move(name), offset, size});
+  if (priority == Priority::kRead && pieces.size() == 1 && size <= kMaxSmallReadBytes) {
+    std::vector<Result<Bytes>> read =
+        co_await ReadSmallRanges(cluster_, std::move(pieces), hedges_, report_);
+    co_return std::move(*read.front());
+  }
+  Bytes bytes;
+  for (ExtentRange& piece : pieces) {
+    Bytes part = co_await ReadTableExtent(cluster_, std::move(piece.extent), piece.offset,
+                                          piece.size, priority, report_);
+    if (pieces.size() == 1) co_return part;
+    bytes += part;
+  }
+  co_return bytes;
+}
+
+Task<std::vector<Bytes>> FileReader::ReadMany(std::vector<FileRange> ranges) {
+  std::vector<ExtentRange> pieces;
+  std::vector<size_t> range_of_piece;
+  pieces.reserve(ranges.size());
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    std::ranges::move(Locate(ranges[i]), std::back_inserter(pieces));
+    range_of_piece.resize(pieces.size(), i);
+  }
+  std::vector<Result<Bytes>> read =
+      co_await ReadSmallRanges(cluster_, std::move(pieces), hedges_, report_);
+  std::vector<Bytes> blocks(ranges.size());
+  for (size_t i = 0; i < read.size(); ++i) {
+    if (read[i].ok()) blocks[range_of_piece[i]] += *read[i];
+  }
+  for (size_t i = 0; i < read.size(); ++i) {
+    if (!read[i].ok()) blocks[range_of_piece[i]].clear();
+  }
+  co_return blocks;
+}
+
+std::optional<FileRange> FileReader::LostRangeAt(const std::string& name, uint64_t offset) const {
+  if (cluster_.settings().code.k == 1) return std::nullopt;
+  const std::vector<ExtentRange> pieces = Locate({name, offset, 1});
+  if (pieces.empty()) return std::nullopt;
+  const auto& [extent, in_extent, size] = pieces.front();
+  const uint64_t per_copy =
+      TableLayout(extent.id, extent.code, extent.layout, extent.payload_bytes).copy_payload();
+  const size_t block = in_extent / per_copy;
+  const Member* holder = cluster_.view().Find(extent.holders[block].node);
+  if (holder != nullptr && holder->up) return std::nullopt;
+  return FileRange{name, offset - in_extent % per_copy,
+                   std::min(per_copy, extent.payload_bytes - block * per_copy)};
+}
+
+}  // namespace harbor

@@ -1,0 +1,127 @@
+#include "log/directory/log_context.h"
+
+#include "cluster/members/placement.h"
+#include "core/base/checksum.h"
+#include "storage/blocks/messages.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kAttemptsWithExtras = 3;
+constexpr Duration kOpeningPatience = 5s;
+constexpr Duration kTrialInterval = 2s;
+constexpr Duration kStartingTime = 5s;
+
+// Holders for a new extent. Leaves out the `missing` nodes, if k+m others remain.
+std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId> missing,
+                                 std::vector<NodeId> avoid, size_t extras) {
+  const size_t width = cluster.settings().code.width();
+  avoid.insert(avoid.end(), missing.begin(), missing.end());
+  std::vector<NodeId> nodes = PlaceNearSelf(cluster, avoid);
+  if (extras > 0) nodes = AddExtras(cluster, std::move(nodes), extras + missing.size(), avoid);
+  for (const NodeId node : missing) {
+    if (nodes.size() > width) std::erase(nodes, node);
+  }
+  nodes.resize(std::min(nodes.size(), width + extras));
+  return nodes;
+}
+
+}  // namespace
+
+uint64_t SeedForIds(const Cluster& cluster) {
+  const Member* self = cluster.view().Find(cluster.self());
+  const uint64_t process = self != nullptr ? Raw(self->incarnation) : 0;
+  return Mix(Raw(cluster.settings().id) ^ Mix(process + Now().time_since_epoch().count()));
+}
+
+Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
+    StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {
+  // An extra whole copy is a third of a commit's messages. Extra parity is too cheap to wait for.
+  const bool hands_over = kind == StreamKind::kLog && cluster.settings().code.k == 1;
+  const FeedOptions feeding{
+      Priority::kCommit, options.slow_holder,
+      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
+  std::vector<NodeId> missing;  // From the attempts so far.
+  size_t attempts = 0;
+  const Instant give_up = Now() + kOpeningPatience;
+  for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {
+    // Extra holders get little time. Where someone is late every time, it does without them.
+    const size_t extras =
+        attempts++ < kAttemptsWithExtras ? MostExtras(cluster.settings().code) : 0;
+    const std::vector<NodeId> nodes = PlaceWithout(cluster, missing, avoid, extras);
+    DraftExtent fresh = NewExtent(cluster, ids, kind, nodes);
+    fresh.extent.trailers = NeedsTrailers(cluster.settings(), fresh.extent);
+    auto writer = std::make_unique<ExtentWriter>(cluster, std::move(fresh), feeding);
+    const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
+    if (late.empty()) {
+      opening_failed_at.reset();
+      co_return writer;
+    }
+    if (extras > 0) missing.insert(missing.end(), late.begin(), late.end());
+    std::vector<Holder> copies = writer->extent().holders;
+    writer.reset();
+    Release(std::move(copies));
+    if (extras == 0 && Now() >= give_up) {
+      opening_failed_at = Now();
+      Fail(Fault::kUnavailable, "too few nodes can write a stripe: {} takes no writes",
+           cluster.NameOf(late.front()));
+    }
+    co_await Sleep(pause);
+  }
+}
+
+bool LogContext::FullWidth() const {
+  try {
+    PlaceNearSelf(cluster);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool LogContext::LacksNodes() const {
+  return (opening_failed_at && Now() < *opening_failed_at + 2 * kOpeningPatience) || !FullWidth();
+}
+
+bool LogContext::ExpectsNodes(Instant short_since) const {
+  return Now() < short_since + kStartingTime || !LacksNodes();
+}
+
+Task<> LogContext::AwaitNodes() {
+  while (true) {
+    while (!FullWidth()) {
+      co_await Sleep(500ms);
+    }
+    const std::vector<NodeId> nodes = PlaceNearSelf(cluster);
+    ExtentWriter trial(cluster, NewExtent(cluster, ids, StreamKind::kLog, nodes),
+                       {Priority::kCommit, options.slow_holder});
+    const std::vector<NodeId> late = co_await trial.Open({});
+    // Repair deletes nothing below full width. A call is sent at once.
+    for (const NodeId node : nodes) {
+      std::ignore = cluster.Call(node, DeleteCopies{claim.epoch(), {trial.extent().id}});
+    }
+    if (late.empty()) co_return;
+    opening_failed_at = Now();
+    co_await Sleep(kTrialInterval);
+  }
+}
+
+DamageReport LogContext::ReportDamage() {
+  return [this](const CopyId& extent, const Holder& holder) {
+    if (repair != nullptr) repair->ReportDamage(extent, holder);
+  };
+}
+
+// NOLINTNEXTLINE(readability-make-member-function-const): it deletes copies.
+void LogContext::Release(std::vector<Holder> copies) {
+  if (repair != nullptr) return repair->Release(std::move(copies));
+  released_early.insert(released_early.end(), copies.begin(), copies.end());
+}
+
+void LogContext::Close(const Error& reason) {
+  if (closed) return;
+  closed = reason;
+  closing.Notify();
+}
+
+}  // namespace harbor

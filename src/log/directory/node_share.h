@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+
+#include "core/runtime/credit.h"
+#include "log/directory/flush_pace.h"
+
+namespace harbor {
+
+// What the logs of one node share, so that its memory does not grow with their number.
+struct NodeShare {
+  size_t logs = 1;
+  std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };
+  FlushPace quiet_flushes;
+  Credit large_commits{2, 4};  // See LargeTurn.
+  Credit large_batches{8};     // From peers, while they wait for those turns.
+};
+
+}  // namespace harbor

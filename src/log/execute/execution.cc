@@ -1,0 +1,68 @@
+#include "log/execute/execution.h"
+
+namespace harbor {
+
+Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
+    : workspace_(std::move(workspace)),
+      plan_(std::move(plan)),
+      transaction_(workspace_->Begin(std::move(plan_.snapshot), plan_.now_ms, plan_.oldest_fetch)) {
+  transaction_.ahead_of_date_ms = plan_.ahead_of_date_ms;
+  transaction_.doubted_ms = plan_.doubted_ms;
+  transaction_.guessed_ms = plan_.guessed_ms;
+  transaction_.booted_ms = plan_.booted_ms;
+}
+
+const ReadyJob* Execution::Next() const {
+  if (outcomes.size() == plan_.jobs.size()) return nullptr;
+  const bool full = ran_long_ || workspace_->batch_bytes() >= plan_.byte_limit;
+  return full && !job_began_at_ ? nullptr : &plan_.jobs[outcomes.size()];
+}
+
+bool Execution::RunOnLoop() {
+  workspace_->SetOnLoop(true);
+  try {
+    while (const ReadyJob* next = Next()) {
+      if (!next->job->brief()) return false;
+      workspace_->Use(next->rows);
+      RunJob(*next->job);
+    }
+  } catch (const NeedsThread&) {
+    transaction_.AbandonEntry();
+    return false;
+  }
+  Finish();
+  return true;
+}
+
+void Execution::RunOnThread() {
+  workspace_->SetOnLoop(false);
+  while (const ReadyJob* next = Next()) {
+    Job& job = *next->job;
+    if (!workspace_->Use(next->rows) && !(job.blind() && workspace_->SetsAreBlind())) {
+      PrefetchFor(job, transaction_);
+    }
+    RunJob(job);
+  }
+  Finish();
+}
+
+void Execution::RunJob(Job& job) {
+  if (!job_began_at_) job_began_at_ = workspace_->last();
+  try {
+    job.Run(transaction_);
+    workspace_->DeleteOverdue();
+    outcomes.emplace_back(workspace_->last());
+  } catch (const Error& error) {
+    transaction_.AbandonEntry();
+    const bool wrote = workspace_->last() != *job_began_at_;
+    outcomes.emplace_back(Error(wrote ? Fault::kUnknownOutcome : error.fault(), error.what()));
+  }
+  job_began_at_.reset();
+  ran_long_ = job.ran_long();
+}
+
+void Execution::Finish() {
+  run = workspace_->Finish(plan_.heartbeat || workspace_->latest_expiry_seen() > plan_.log_time_ms);
+}
+
+}  // namespace harbor

@@ -1,0 +1,307 @@
+#include "log/execute/executor.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/members/placement.h"
+#include "core/runtime/ticks.h"
+#include "log/takeover/takeover.h"
+
+namespace harbor {
+namespace {
+
+// So many replies go out before the next commit starts. The disks would idle through more.
+constexpr size_t kFewReplies = 16;
+// Input is run without waiting for the commit in flight once there is this much, and a third of
+// that commit. Less takes little time, and small runs cost more to compress.
+constexpr size_t kRunAheadBytes = 96 * kKiB;
+// More is worth a trip to another thread, since a busy log is bound by its loop.
+constexpr size_t kMostLoopBytes = 256 * kKiB;
+// How long writes wait for a log that commits nothing: for want of nodes, or for any other reason.
+constexpr Duration kWaitForNodes = 10s;
+constexpr Duration kLongestStall = 60s;
+constexpr Duration kStallCheckInterval = 500ms;
+
+// Heartbeats fall on ticks of the clock, so that the holders on every site share their syncs.
+// With a single tick, the burst would delay other logs' writes.
+Instant NextHeartbeat(const LogContext& context) {
+  constexpr int kTicks = 4;
+  const Duration interval = context.options.heartbeat_interval;
+  const Duration phase = interval * (Raw(context.ids.log()) % kTicks) / kTicks;
+  return Now() + interval - (1ms * context.cluster.clock().Civil() + phase) % interval;
+}
+
+}  // namespace
+
+Executor::Executor(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
+                   OwnershipProof& proof, Mutex& turn)
+    : context_(context),
+      directory_(directory),
+      entries_(entries),
+      applier_(applier),
+      proof_(proof),
+      fetcher_(context, entries, applier, waiting_, [this] { NoteReadyJob(); }),
+      committer_(context, entries, proof, turn),
+      large_turn_(context, applier, work_),
+      scope_(context.CloseOnError()) {
+  scope_.Spawn(Run());
+  scope_.Spawn(WatchForStalls());
+}
+
+bool Executor::IsPrimary() const {
+  const Settings& bound = directory_.state().settings;
+  return bound.role == Role::kPrimary && deposed_era_ != bound.era;
+}
+
+std::optional<Error> Executor::WhyNotWritable() const {
+  const DirectoryState& state = directory_.state();
+  if (stopped_ || context_.closed) return Error(Fault::kNotOwner, "the log is moving");
+  if (!IsPrimary()) return Error(Fault::kReadOnly, "this cluster is not the primary");
+  if (!context_.writable) return Error(Fault::kUnavailable, context_.problem);
+  if (!IsWhole(state, entries_.last()))
+    return Error(Fault::kUnavailable, "the log is being seeded");
+  return stall_;
+}
+
+Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
+  if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
+  if (!fetcher_.empty() || !waiting_.empty() || jobs_in_commits_ > 0) {
+    tick_.NoteOverlap(jobs_in_commits_ > 0);
+  }
+  const Future<Position> done = fetcher_.Add(job);
+  if (!fetcher_.empty()) tick_.NoteFetch();
+  if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
+    job->starts_at = tick_.Due(0);
+    input_held_ = true;
+  }
+  return done;
+}
+
+// Most jobs only join a batch that is due already.
+void Executor::NoteReadyJob() {
+  const bool many = waiting_.bytes() >= CommitTick::kEnoughBytes;
+  if (waiting_.size() == 1 || many || !waiting_.AllBrief()) work_.Notify();
+}
+
+bool Executor::Beat() {
+  if (WhyNotWritable()) return false;
+  next_heartbeat_ = Now();
+  work_.Notify();
+  return true;
+}
+
+void Executor::Stop() {
+  stopped_ = true;
+  work_.Notify();
+}
+
+void Executor::FailWaiting(const Error& error) {
+  waiting_.FailAll(error);
+  large_turn_.Drop();
+}
+
+void Executor::NoteProgress() {
+  progressed_at_ = Now();
+  stall_.reset();
+}
+
+// The commit goes on waiting, since it may have reached some holders. Its clients do not.
+Task<> Executor::WatchForStalls() {
+  while (true) {
+    co_await SleepUntil(NextTick(kStallCheckInterval));
+    if (uncommitted_.empty() && waiting_.empty() && !stall_) progressed_at_ = Now();
+    const Duration waited = Now() - progressed_at_;
+    // Clients that give up and try again leave their jobs behind.
+    const bool piles_up = waited > 1s && waiting_.bytes() > context_.TailBytes();
+    if ((waited >= kWaitForNodes || piles_up) && context_.LacksNodes()) {
+      stall_ = Error(Fault::kUnavailable, "too few nodes are up to write a stripe");
+    } else if (waited >= kLongestStall) {
+      stall_ = Error(Fault::kUnavailable, "the log cannot commit; see 'harbor status'");
+    }
+    if (!stall_) continue;
+    if (!executing_) {
+      waiting_.FailAll(*stall_);
+      if (!large_batch_) large_turn_.Drop();
+      next_heartbeat_ = Now();  // It tells when the stall is over.
+      work_.Notify();
+    }
+    if (waited < kWaitForNodes) continue;
+    for (Promise<Position>& job : started_ | std::views::join) {
+      job.Set(Error(Fault::kUnknownOutcome, stall_->what()));
+    }
+  }
+}
+
+Task<> Executor::WaitForWork() {
+  for (Instant start = NextBatchAt(); Now() < start; start = NextBatchAt()) {
+    co_await work_.Wait(start);
+  }
+  // Connections now read what they had left in their sockets.
+  for (size_t had = 0; input_held_ && waiting_.bytes() < CommitTick::kEnoughBytes &&
+                       std::exchange(had, waiting_.size()) != waiting_.size();) {
+    co_await NextTurn();
+  }
+  input_held_ = false;
+  // Jobs that have been through a commit are older than any that wait for one.
+  if (std::exchange(few_replies_due_, false)) co_await NextTurn();
+}
+
+Instant Executor::NextBatchAt() {
+  if (!HasJobToRun()) {
+    if (!uncommitted_.empty()) return kNever;
+    return NeedsHeartbeat() ? Instant{} : next_heartbeat_;
+  }
+  if (WhyNotWritable()) return {};
+  const Instant due = tick_.Due(waiting_.bytes());
+  if (uncommitted_.empty()) return due;
+  if (waiting_.bytes() >= std::max(kRunAheadBytes, committer_.last_commit_bytes() / 3)) return {};
+  return waiting_.AllBrief() ? kNever : due;
+}
+
+bool Executor::HasJobToRun() {
+  if (WhyNotWritable() || !waiting_.HasLarge()) return !waiting_.empty();
+  // Nobody passes once the turn has come, so a large job is not starved.
+  if (!large_turn_.held()) waiting_.PassLargeJobs();
+  large_turn_.Ask();
+  return large_turn_.held() || !waiting_.StartsLarge();
+}
+
+Task<> Executor::Run() {
+  while (true) {
+    co_await WaitForWork();
+    // The workspace remembers what is not applied yet, so this bounds it.
+    if (!WhyNotWritable()) {
+      co_await applier_.CatchUpTo(context_.TailBytes() / 2, [this] { large_turn_.Drop(); });
+    }
+    Committer::Place place = co_await committer_.Enter();
+    if (stall_ && uncommitted_.empty()) NoteProgress();
+    std::optional<Error> refusal = WhyNotWritable();
+    if (!refusal && !HasRoomForDeletes(context_.cluster)) {
+      refusal = Error(
+          Fault::kNoSpace,
+          "the cluster's disks are too full even for deletes; let peers catch up, or add space");
+      FailWaiting(*refusal);
+      // A read that is waiting for a heartbeat may use what is left.
+      if (NeedsHeartbeat()) refusal.reset();
+    }
+    if (!refusal) {
+      auto ran = co_await Try(RunBatch(place));
+      if (ran.Is(Fault::kUnavailable)) refusal = ran.error();
+      if (!refusal) *ran;
+    }
+    if (refusal) {
+      FailWaiting(*refusal);
+      needed_time_ms_ = 0;
+      next_heartbeat_ = Now() + std::min<Duration>(context_.options.heartbeat_interval, 100ms);
+      batch_ended_.Notify();
+    }
+    place.reset();
+    if (std::exchange(large_batch_, false)) co_await EndLargeTurn();
+  }
+}
+
+Task<> Executor::EndLargeTurn() {
+  co_await committer_.AwaitIdle();
+  const auto snapshot = co_await large_turn_.End();
+  if (snapshot && workspace_ && workspace_end_ == entries_.last()) {
+    // An empty batch makes the workspace let go of the entries too.
+    workspace_->Begin(snapshot, clock_.reached_ms());
+    workspace_->Finish(/*heartbeat=*/false);
+    seen_applied_ = workspace_end_;
+  }
+}
+
+// Throws kUnavailable only before it has started any job.
+Task<> Executor::RunBatch(Committer::Place place) {
+  ClusterClock& time = context_.cluster.clock();
+  if (!time.agreed()) co_await time.AwaitAgreed();
+  if (time.HasJustStepped() && clock_.DoubtedMs() > 0) co_await time.AwaitMachines();
+  if (!clock_.Aligned()) {
+    co_await committer_.AwaitIdle();
+    co_await clock_.Align();
+    next_heartbeat_ = Now();
+  }
+  auto snapshot = co_await PrepareWorkspace();
+  auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
+  uncommitted_.push_back(clock_.reached_ms());
+  executing_ = true;
+  if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
+    co_await BlockingOnTables([execution] { execution->RunOnThread(); });
+  }
+  workspace_end_ = workspace_->last();
+  fetcher_.may_have_hashes = !workspace_->SetsAreBlind();
+  started_.push_back(waiting_.TakeStarted(execution->outcomes.size()));
+  jobs_in_commits_ += started_.back().size();
+  executing_ = false;
+  RunPtr run = std::move(execution->run);
+  std::vector<Result<Position>> outcomes = std::move(execution->outcomes);
+  execution.reset();  // It has the fetched rows.
+  // A short command can write much too, such as RENAME of a large value.
+  if (run && run->entries.size() > kFullCommitBytes) {
+    large_batch_ = true;
+    co_await large_turn_.Take();
+  }
+  scope_.Spawn(CommitAndAnswer(std::move(place), std::move(run), std::move(outcomes)));
+}
+
+// Yields the snapshot for the next batch.
+Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
+  if (!workspace_ || workspace_end_ != committer_.end().position) {
+    HARBOR_CHECK(committer_.idle());
+    auto snapshot = co_await applier_.SnapshotFrom(entries_.last());
+    workspace_ = co_await BlockingOnTables([snapshot] { return Workspace::Create(*snapshot); });
+    workspace_end_ = entries_.last();
+    seen_applied_ = entries_.last();
+  }
+  // An engine that was opened again must first replay what the workspace has forgotten.
+  auto snapshot = co_await applier_.SnapshotFrom(seen_applied_);
+  seen_applied_ = snapshot->applied().position;
+  workspace_->SetDisksFull(!HasRoom(context_.cluster));
+  workspace_->SetDeletesWait(context_.MustDeletesWait());
+  co_return snapshot;
+}
+
+Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
+  const bool beat_due = Now() >= next_heartbeat_;
+  if (beat_due) next_heartbeat_ = NextHeartbeat(context_);
+  large_batch_ = large_turn_.held() && waiting_.StartsLarge();
+  if (!large_turn_.held()) waiting_.PassBacklog(context_.options.commit_bytes);
+  tick_.NoteBatch(waiting_.bytes());
+  const LogClock::Doubt doubt = clock_.OwnDoubt();
+  return {.jobs = waiting_.First(large_batch_),
+          .snapshot = std::move(snapshot),
+          .oldest_fetch = fetcher_.OldestFetch(),
+          .now_ms = clock_.Tick(),
+          .ahead_of_date_ms = clock_.AheadOfDate(),
+          .doubted_ms = doubt.CredibleMs(),
+          .guessed_ms = doubt.GuessedMs(),
+          .booted_ms = clock_.BootedMs(),
+          .log_time_ms = committer_.end().time_ms,
+          .byte_limit = committer_.room(),
+          .heartbeat = beat_due || NeedsHeartbeat()};
+}
+
+Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
+                                 std::vector<Result<Position>> outcomes) {
+  std::vector<Promise<Position>>& started = started_.back();
+  const auto on_start = [&started] {
+    std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
+  };
+  const Instant began = Now();
+  const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
+  const Result<> certain = co_await committed.Outcome();
+  tick_.NoteCommit(Now() - began);
+  uncommitted_.pop_front();
+  jobs_in_commits_ -= started.size();
+  few_replies_due_ = started.size() <= kFewReplies && !waiting_.empty();
+  for (size_t i = 0; i < started.size(); ++i) {
+    started[i].Set(certain.ok() ? std::move(outcomes[i]) : certain.error());
+  }
+  HARBOR_CHECK(&started == &started_.front());
+  started_.pop_front();
+  NoteProgress();
+  batch_ended_.Notify();
+  work_.Notify();
+}
+
+}  // namespace harbor

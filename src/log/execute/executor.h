@@ -1,0 +1,93 @@
+#pragma once
+
+#include "log/commit/commit_tick.h"
+#include "log/commit/committer.h"
+#include "log/commit/large_turn.h"
+#include "log/execute/fetcher.h"
+#include "log/execute/log_clock.h"
+
+namespace harbor {
+
+// Runs clients' jobs. Those that write go through a pipeline: their rows are fetched, they run a
+// batch at a time, and a batch is committed while the next one runs. Those that only read run
+// beside them, on snapshots.
+class Executor {
+ public:
+  // `turn` is held by whoever is adding to the log or changing who may.
+  Executor(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
+           OwnershipProof& proof, Mutex& turn);
+
+  Future<Position> Submit(std::shared_ptr<Job> job);
+  Task<Position> Read(std::shared_ptr<Job> job);
+  // Brings the next heartbeat forward to now. False if the log takes no writes.
+  bool Beat();
+
+  // Refuses writes in this era, since a peer has a later one.
+  void Depose() { deposed_era_ = directory_.state().settings.era; }
+  // Refuses all jobs that have not started, from now on.
+  void Stop();
+  bool stopped() const { return stopped_; }
+  LogClock& clock() { return clock_; }
+  const LogClock& clock() const { return clock_; }
+
+ private:
+  bool IsPrimary() const;
+  std::optional<Error> WhyNotWritable() const;
+
+  void NoteReadyJob();
+  Task<> Run();
+  Task<> WaitForWork();
+  Instant NextBatchAt();
+  bool HasJobToRun();
+  bool NeedsHeartbeat() const { return needed_time_ms_ > committer_.end().time_ms; }
+  Task<> RunBatch(Committer::Place place);
+  Task<std::shared_ptr<const Snapshot>> PrepareWorkspace();
+  Execution::Plan PlanBatch(std::shared_ptr<const Snapshot> snapshot);
+  Task<> CommitAndAnswer(Committer::Place place, RunPtr run,
+                         std::vector<Result<Position>> outcomes);
+  Task<> EndLargeTurn();
+  void FailWaiting(const Error& error);
+  void NoteProgress();
+  Task<> WatchForStalls();
+
+  // In executor_reads.cc.
+  // Yields nothing if the job stopped at a large row.
+  Task<std::optional<Position>> ReadIn(Credit& line, std::shared_ptr<Job> job);
+  Task<> ReachTime(WallMs time_ms);
+  WallMs TimeForRead();
+
+  LogContext& context_;
+  Directory& directory_;
+  LogEntries& entries_;
+  Applier& applier_;
+  OwnershipProof& proof_;
+  LogClock clock_{context_, directory_, entries_};
+  std::shared_ptr<Workspace> workspace_;
+  Position workspace_end_ = 0;
+  Position seen_applied_ = 0;       // By the last batch.
+  bool large_batch_ = false;        // The present batch has used `large_turn_`.
+  std::deque<WallMs> uncommitted_;  // The times of the batches that have begun, oldest first.
+  std::deque<std::vector<Promise<Position>>> started_;  // The jobs of those that have run.
+  size_t jobs_in_commits_ = 0;
+  bool executing_ = false;         // A batch is taking its jobs from `waiting_`.
+  Instant progressed_at_ = Now();  // Or when it last had nothing to do.
+  std::optional<Error> stall_;
+  WallMs needed_time_ms_ = 0;
+  Instant next_heartbeat_{};
+  CommitTick tick_{context_.options.commit_interval};
+  bool input_held_ = false;  // Connections may be waiting for the tick too.
+  bool few_replies_due_ = false;
+  std::optional<uint64_t> deposed_era_;
+  bool stopped_ = false;
+  Signal work_;
+  JobLine waiting_;
+  Fetcher fetcher_;
+  Committer committer_;
+  LargeTurn large_turn_;
+  Signal batch_ended_;
+  Credit small_reads_{0};
+  Credit other_reads_{0};
+  Scope scope_;
+};
+
+}  // namespace harbor

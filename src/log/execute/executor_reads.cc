@@ -1,0 +1,117 @@
+#include <algorithm>
+
+#include "log/execute/executor.h"
+#include "log/state/large_rows.h"
+#include "log/takeover/takeover.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kNodeReadsAtOnce = 64;
+constexpr size_t kLeastReadsAtOnce = 8;
+// Reads share the time of a commit in flight for this long.
+constexpr Duration kStuckCommit = 1s;
+constexpr Duration kLongestWaitForState = 30s;
+
+Error ExpiryIsNotCommitted() {
+  return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
+}
+
+bool RunUnlessStopped(Job& job, Transaction& transaction) try {
+  PrefetchFor(job, transaction);
+  job.Run(transaction);
+  return true;
+} catch (const NeedsThread&) {
+  return false;
+}
+
+}  // namespace
+
+// A standby has only its entries. A primary that cannot write still shows no key past its deadline.
+WallMs Executor::TimeForRead() {
+  if (!IsPrimary()) return 0;
+  if (WhyNotWritable()) return clock_.Now();
+  if (uncommitted_.empty()) return clock_.Tick();
+  const bool stuck = clock_.Now() > uncommitted_.front() + kStuckCommit / 1ms;
+  return stuck ? clock_.Now() : uncommitted_.front();
+}
+
+// Reads of large rows wait for memory on their threads, so they have a line of their own. So have
+// jobs that could not be stopped at such a row.
+Task<Position> Executor::Read(std::shared_ptr<Job> job) {
+  std::optional<Position> position;
+  if (job->brief()) position = co_await ReadIn(small_reads_, job);
+  if (!position) position = co_await ReadIn(other_reads_, job);
+  co_return position.value();
+}
+
+Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job> job) {
+  const auto check_whole = [this](Position position) {
+    // A copy with no entries is yet to be seeded, or was emptied for a new seed.
+    const bool awaits_source = position == 0 && directory_.state().settings.role != Role::kPrimary;
+    if (awaits_source || !IsWhole(directory_.state(), position)) {
+      Fail(Fault::kUnavailable, "the log is being seeded");
+    }
+    const Term* term = directory_.state().history.At(position);
+    if (term != nullptr && directory_.state().settings.followed.IsForeignTo({term->founder})) {
+      Fail(Fault::kUnavailable, "the log lacks this cluster's data; run `harbor rejoin --reseed`");
+    }
+  };
+  check_whole(entries_.last());
+  const Instant give_up = Now() + kLongestWaitForState;
+  ClusterClock& time = context_.cluster.clock();
+  if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
+  const Position last = entries_.last();
+  const WallMs clock_ms = TimeForRead();
+  const LogClock::Doubt doubt = clock_.OwnDoubt();
+  const WallMs booted_ms = clock_.BootedMs();
+  // Every entry after `last` will be at least as new as this.
+  const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
+  co_await proof_.Prove();
+  // Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
+  line.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
+  const Credit::Loan reading_now = co_await line.Take();
+  auto snapshot = context_.unsure.Guard(co_await applier_.SnapshotFrom(last, give_up));
+  const Applied at = snapshot->applied();
+  // A seed may have begun meanwhile.
+  check_whole(at.position);
+  const WallMs now_ms = std::max(clock_ms, at.time_ms);
+  const auto [done, expiry_ms, deletion] =
+      co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubt, booted_ms,
+                                 ahead_ms = clock_.AheadOfDate(), small = &line == &small_reads_] {
+        const LargeRowTurn turn(small);
+        const auto reading = Reading::Create(snapshot, now_ms);
+        reading->transaction().ahead_of_date_ms = ahead_ms;
+        reading->transaction().doubted_ms = doubt.CredibleMs();
+        reading->transaction().guessed_ms = doubt.GuessedMs();
+        reading->transaction().booted_ms = booted_ms;
+        const bool done = RunUnlessStopped(*job, reading->transaction());
+        return std::tuple(done, reading->latest_expiry_seen(), reading->TakeDeletion());
+      });
+  context_.unsure.RequireTimeReached(expiry_ms, at.position);
+  // A commit under way may yet renew the key.
+  if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
+  if (deletion) {
+    const Future<Position> deleted = Submit(deletion);
+    const Result<Position> outcome = co_await deleted.Outcome();
+    if (outcome.Is(Fault::kNotOwner)) throw outcome.error();
+    if (!outcome.ok()) throw ExpiryIsNotCommitted();
+  }
+  co_await ReachTime(expiry_ms);
+  co_return done ? std::optional(at.position) : std::nullopt;
+}
+
+Task<> Executor::ReachTime(WallMs time_ms) {
+  while (entries_.end().time_ms < time_ms) {
+    const std::optional<Error> refusal = WhyNotWritable();
+    if (refusal && refusal->fault() != Fault::kUnavailable)
+      Fail(Fault::kNotOwner, "{}", refusal->what());
+    needed_time_ms_ = std::max(needed_time_ms_, time_ms);
+    work_.Notify();
+    if (refusal || !co_await batch_ended_.WaitFor(5s)) {
+      throw ExpiryIsNotCommitted();
+    }
+  }
+}
+
+}  // namespace harbor

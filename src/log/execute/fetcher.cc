@@ -1,0 +1,204 @@
+#include "log/execute/fetcher.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+using Reach = Prefetched::Reach;
+
+// Of input: some hundreds of keys.
+constexpr size_t kGroupBytes = 64 * kKiB;
+constexpr size_t kLeastJobBytes = 128;
+// Each takes a thread.
+constexpr size_t kLooksAtOnce = 3;
+constexpr size_t kNodeReadsAtOnce = 32;
+constexpr size_t kLeastReadsAtOnce = 4;
+constexpr size_t kMostReadsAtOnce = 8;
+// Of rows that wait for their jobs to run.
+constexpr size_t kNodeHeldBytes = 32 * kMiB;
+constexpr size_t kMostHeldBytes = 8 * kMiB;
+constexpr Duration kRoomCheckInterval = 2ms;
+
+}  // namespace
+
+struct Fetcher::Fetched {
+  Prefetched rows;
+  std::vector<bool> lacking;  // For each job.
+  Prefetched copy;            // For the jobs that have more to fetch.
+};
+
+Fetcher::Fetcher(LogContext& context, LogEntries& entries, Applier& applier, JobLine& line,
+                 std::function<void()> on_ready)
+    : context_(context),
+      entries_(entries),
+      applier_(applier),
+      line_(line),
+      on_ready_(std::move(on_ready)),
+      looking_(context.CloseOnError()),
+      reading_(context.CloseOnError()) {}
+
+Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
+  const bool reads = may_have_hashes || !job->blind();
+  const void* sender = job->sender();
+  JobLine::Waiting waiting{{std::move(job), nullptr}, {}};
+  const Future<Position> done = waiting.done.future();
+  if (!reads && !senders_.contains(sender)) {
+    line_.Add(std::move(waiting));
+    on_ready_();
+    return done;
+  }
+  Held& held = senders_[sender].emplace_back(std::move(waiting), !reads);
+  if (reads) {
+    OpenGroup(arrived_).Add(held);
+    if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
+  }
+  return done;
+}
+
+Fetcher::Group& Fetcher::OpenGroup(std::deque<Group>& groups) {
+  const bool full = groups.empty() || groups.back().input_bytes >= kGroupBytes;
+  return full ? groups.emplace_back() : groups.back();
+}
+
+void Fetcher::Group::Add(Held& held) {
+  jobs.push_back(&held);
+  input_bytes += std::max(held.waiting.bytes(), kLeastJobBytes);
+}
+
+Task<> Fetcher::LookInCaches() {
+  co_await NextTurn();  // For the other requests that have arrived.
+  while (!arrived_.empty()) {
+    Group group = std::move(arrived_.front());
+    arrived_.pop_front();
+    if (senders_.size() == 1 && reading_.size() == 0) {
+      // No other sender could pass, so one trip to a thread will do.
+      cold_.push_back(std::move(group));
+      StartReading();
+      continue;
+    }
+    std::optional<Fetched> fetched = co_await Fetch(group, Reach::kCached);
+    std::vector<Held*> cold;
+    for (size_t i = 0; i < group.jobs.size(); ++i) {
+      if (fetched && fetched->lacking[i]) {
+        cold.push_back(group.jobs[i]);
+      } else {
+        Release(*group.jobs[i], group.lot);
+      }
+    }
+    if (cold.empty()) continue;
+    Group& next = OpenGroup(cold_);
+    for (Held* held : cold) {
+      next.Add(*held);
+    }
+    Lot& lot = LotOf(next, group.lot->oldest);
+    lot.rows.Merge(std::move(fetched->copy));
+    StartReading();
+  }
+}
+
+void Fetcher::StartReading() {
+  const size_t limit =
+      std::clamp(kNodeReadsAtOnce / context_.node->logs, kLeastReadsAtOnce, kMostReadsAtOnce);
+  if (reading_.size() < limit) reading_.Spawn(ReadCold());
+}
+
+// What cannot be fetched is left for the job to read, or to fail on.
+Task<> Fetcher::ReadCold() {
+  while (!cold_.empty()) {
+    Group group = std::move(cold_.front());
+    cold_.pop_front();
+    co_await Fetch(group, Reach::kAll);
+    for (Held* held : group.jobs) {
+      Release(*held, group.lot);
+    }
+  }
+}
+
+Fetcher::Lot& Fetcher::LotOf(Group& group, Mark mark) {
+  if (!group.lot) lots_.emplace_back(group.lot = std::make_shared<Lot>(mark));
+  if (mark.position < group.lot->oldest.position) group.lot->oldest = mark;
+  return *group.lot;
+}
+
+// Adds to the group's lot. If it cannot even try, the group is left with none.
+Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) {
+  const bool has_room = co_await AwaitRoom();
+  auto snapshot = co_await Try(applier_.SnapshotFrom(0));
+  if (!has_room || !snapshot.ok()) {
+    group.lot.reset();
+    co_return std::nullopt;
+  }
+  const Position applied = (*snapshot)->applied().position;
+  Lot& lot = LotOf(group, {applied, entries_.bytes_appended() - entries_.BytesAfter(applied)});
+  std::vector<std::shared_ptr<const Job>> jobs;
+  jobs.reserve(group.jobs.size());
+  for (const Held* held : group.jobs) {
+    jobs.push_back(held->waiting.ready.job);
+  }
+  auto fetch = [jobs = std::move(jobs), snapshot = std::move(*snapshot),
+                rows = std::exchange(lot.rows, {}), hashes = may_have_hashes, reach]() mutable {
+    std::vector<ReadHint> hints;
+    std::vector<size_t> job_of_hint;
+    for (size_t i = 0; i < jobs.size(); ++i) {
+      jobs[i]->Foresee(hints);
+      job_of_hint.resize(hints.size(), i);
+    }
+    const std::vector<bool> lacking = rows.Fetch(*snapshot, hints, hashes, reach);
+    Fetched fetched{.rows = std::move(rows), .lacking = std::vector<bool>(jobs.size())};
+    for (size_t i = 0; i < hints.size(); ++i) {
+      if (lacking[i]) fetched.lacking[job_of_hint[i]] = true;
+    }
+    if (reach == Reach::kCached && std::ranges::count(fetched.lacking, true) > 0) {
+      fetched.copy = fetched.rows;
+    }
+    return fetched;
+  };
+  Fetched fetched = co_await BlockingOnTables(std::move(fetch));
+  lot.rows = std::move(fetched.rows);
+  co_return fetched;
+}
+
+// False if no room will come of waiting: it is held by jobs that are behind a slow fetch.
+Task<bool> Fetcher::AwaitRoom() {
+  while (HeldBytes() > std::min(kMostHeldBytes, kNodeHeldBytes / context_.node->logs)) {
+    if (line_.empty()) co_return false;
+    co_await Sleep(kRoomCheckInterval);
+  }
+  co_return true;
+}
+
+size_t Fetcher::HeldBytes() {
+  std::erase_if(lots_, [](const auto& lot) { return lot.expired(); });
+  size_t bytes = 0;
+  for (const auto& lot : lots_) {
+    bytes += lot.lock()->rows.bytes();
+  }
+  return bytes;
+}
+
+Position Fetcher::OldestFetch() {
+  std::erase_if(lots_, [](const auto& lot) { return lot.expired(); });
+  Position oldest = entries_.last();
+  for (const auto& lot : lots_) {
+    const Mark mark = lot.lock()->oldest;
+    if (entries_.bytes_appended() - mark.bytes_before <= context_.TailBytes() / 2) {
+      oldest = std::min(oldest, mark.position);
+    }
+  }
+  return oldest;
+}
+
+void Fetcher::Release(Held& held, const std::shared_ptr<Lot>& lot) {
+  if (lot) held.waiting.ready.rows = {lot, &lot->rows};
+  held.ready = true;
+  const auto sender = senders_.find(held.waiting.ready.job->sender());
+  std::deque<Held>& jobs = sender->second;
+  for (; !jobs.empty() && jobs.front().ready; jobs.pop_front()) {
+    line_.Add(std::move(jobs.front().waiting));
+    on_ready_();
+  }
+  if (jobs.empty()) senders_.erase(sender);
+}
+
+}  // namespace harbor

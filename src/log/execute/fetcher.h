@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "log/commit/applier.h"
+#include "log/execute/job_line.h"
+
+namespace harbor {
+
+// Holds each job until its rows are in memory, so that the log's turn need not wait for a disk.
+// Jobs pass those of other senders meanwhile. Those that the caches can answer never share a wait
+// with those that they cannot.
+class Fetcher {
+ public:
+  // Jobs go on to `line`, and `on_ready` is called for each.
+  Fetcher(LogContext& context, LogEntries& entries, Applier& applier, JobLine& line,
+          std::function<void()> on_ready);
+
+  Future<Position> Add(std::shared_ptr<Job> job);
+  bool empty() const { return senders_.empty(); }
+  // The position after which changes must be remembered for the fetched rows to be of use. It
+  // gives up on those that would keep too much in memory.
+  Position OldestFetch();
+
+  bool may_have_hashes = true;  // Without, fewer rows are needed.
+
+ private:
+  struct Held {
+    JobLine::Waiting waiting;
+    bool ready = false;
+  };
+  // When a fetch began.
+  struct Mark {
+    Position position = 0;
+    uint64_t bytes_before = 0;  // Noted at once, since the log may let go of those entries.
+  };
+  struct Lot {
+    Mark oldest;  // Also while `rows` is on another thread.
+    Prefetched rows;
+  };
+  // Jobs whose rows are fetched together.
+  struct Group {
+    std::vector<Held*> jobs;
+    size_t input_bytes = 0;
+    std::shared_ptr<Lot> lot;
+
+    void Add(Held& held);
+  };
+  struct Fetched;
+
+  static Group& OpenGroup(std::deque<Group>& groups);
+  Lot& LotOf(Group& group, Mark mark);
+  Task<> LookInCaches();
+  void StartReading();
+  Task<> ReadCold();
+  Task<std::optional<Fetched>> Fetch(Group& group, Prefetched::Reach reach);
+  Task<bool> AwaitRoom();
+  size_t HeldBytes();
+  void Release(Held& held, const std::shared_ptr<Lot>& lot);
+
+  LogContext& context_;
+  LogEntries& entries_;
+  Applier& applier_;
+  JobLine& line_;
+  const std::function<void()> on_ready_;
+  std::unordered_map<const void*, std::deque<Held>> senders_;
+  std::deque<Group> arrived_;
+  std::deque<Group> cold_;
+  std::vector<std::weak_ptr<Lot>> lots_;
+  Scope looking_;
+  Scope reading_;
+};
+
+}  // namespace harbor

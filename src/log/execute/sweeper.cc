@@ -1,0 +1,95 @@
+#include "log/execute/sweeper.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "log/state/rows.h"
+#include "log/takeover/takeover.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kIdleInterval = 1ms * kDeadlineStepMs;
+// Sweeps that share a commit hold clients up together. So there is one more only for each stretch
+// of this length that the sweeper has fallen behind.
+constexpr WallMs kBehindPerSweepMs = 2000;
+constexpr WallMs kMostSweeps = 8;
+
+std::vector<Sweep> DueSweeps(const Snapshot& rows, BytesView from) {
+  const WallMs behind_ms = rows.applied().time_ms - ParseRow(from, {}).due_ms;
+  const size_t most = std::clamp<WallMs>(1 + behind_ms / kBehindPerSweepMs, 1, kMostSweeps);
+  std::vector<Sweep> sweeps{Sweep::OfDeadlines(rows, from)};
+  while (sweeps.size() < most && sweeps.back().more()) {
+    sweeps.push_back(Sweep::OfDeadlines(rows, sweeps.back().next_row()));
+  }
+  return sweeps;
+}
+
+}  // namespace
+
+Sweeper::Sweeper(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
+                 Executor& executor)
+    : directory_(directory),
+      entries_(entries),
+      applier_(applier),
+      executor_(executor),
+      all_filed_(entries.last() == 0),
+      next_row_(DeadlineRowKey(0, "")),
+      scope_(context.CloseOnError()) {
+  if (context.writable) scope_.Spawn(Run());
+}
+
+Task<> Sweeper::Run() {
+  for (Duration rest = kIdleInterval;;) {
+    co_await Sleep(std::exchange(rest, kIdleInterval));
+    const DirectoryState& state = directory_.state();
+    if (state.settings.role != Role::kPrimary || !IsWhole(state, entries_.last())) {
+      all_filed_ = false;  // It takes another cluster's rows.
+      continue;
+    }
+    // After a failure the same rows are found again.
+    auto due = co_await Try(SweepDue());
+    if (!due.ok()) continue;
+    if (*due) rest = {};
+    if (*due || all_filed_) continue;
+    // Nothing waits for this walk, so it takes a fifth of the time at most.
+    const Instant began = Now();
+    auto unfiled = co_await Try(FileOldHashes());
+    if (unfiled.ok() && *unfiled) rest = std::min<Duration>(rest, 4 * (Now() - began));
+  }
+}
+
+Task<bool> Sweeper::SweepDue() {
+  const Position change = entries_.last_change();
+  if (change == seen_change_ && entries_.end().time_ms < next_due_ms_) co_return false;
+  auto rows = co_await applier_.SnapshotFrom(entries_.last());
+  const std::vector<Sweep> sweeps = co_await BlockingOnTables(
+      [rows = std::move(rows), from = next_row_] { return DueSweeps(*rows, from); });
+  co_await Submit(sweeps);
+  const Sweep& sweep = sweeps.back();
+  next_row_ = sweep.next_row();
+  next_due_ms_ = sweep.next_due_ms();
+  seen_change_ = change;
+  co_return sweep.more();
+}
+
+Task<bool> Sweeper::FileOldHashes() {
+  auto rows = co_await applier_.SnapshotFrom(entries_.last());
+  const Sweep sweep =
+      co_await BlockingOnTables([rows = std::move(rows)] { return Sweep::OfUnfiled(*rows); });
+  co_await Submit(std::span(&sweep, 1));
+  all_filed_ = !sweep.more();
+  co_return sweep.more();
+}
+
+Task<> Sweeper::Submit(std::span<const Sweep> sweeps) {
+  std::vector<Future<Position>> outcomes;
+  for (const Sweep& sweep : sweeps) {
+    if (!sweep.empty()) outcomes.push_back(executor_.Submit(std::make_shared<Sweep>(sweep)));
+  }
+  for (const Future<Position>& outcome : outcomes) {
+    co_await outcome.Get();
+  }
+}
+
+}  // namespace harbor

@@ -1,0 +1,1 @@
+harbor_layer(format USES state stream zstd TEST_USES owner world)

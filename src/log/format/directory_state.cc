@@ -1,0 +1,260 @@
+#include "log/format/directory_state.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// The copies that an edit has let go of.
+using Loose = std::vector<Holder>;
+
+void Add(Loose& loose, const std::vector<Holder>& holders) {
+  loose.insert(loose.end(), holders.begin(), holders.end());
+}
+
+void Use(DirectoryState& state, const StoredFile& file) {
+  if (!file.extents.empty()) ++state.table_uses[file.extents.front()];
+}
+
+void LetGo(DirectoryState& state, const std::optional<StoredFile>& file, Loose& loose) {
+  if (!file || file->extents.empty() || --state.table_uses.at(file->extents.front()) > 0) return;
+  state.table_uses.erase(file->extents.front());
+  for (const CopyId& id : file->extents) {
+    Add(loose, state.extents.Take(id).holders);
+  }
+}
+
+void LetGo(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
+  for (const auto& [name, file] : checkpoint.differences) {
+    LetGo(state, file, loose);
+  }
+}
+
+std::optional<StoredFile> Exchange(StoredFiles& files, const std::string& name,
+                                   std::optional<StoredFile> file) {
+  auto before = files.extract(name);
+  if (file) files[name] = std::move(*file);
+  if (before.empty()) return std::nullopt;
+  return std::move(before.mapped());
+}
+
+// Tells the newest checkpoint what a file was before a change, unless it knows an earlier form.
+void Remember(DirectoryState& state, const std::string& name, std::optional<StoredFile> before,
+              Loose& loose) {
+  if (state.checkpoints.empty()) return LetGo(state, before, loose);
+  auto& differences = state.checkpoints.back().differences;
+  const auto [known, added] = differences.try_emplace(name);
+  if (added) std::swap(known->second, before);
+  LetGo(state, before, loose);
+  if (!known->second && !state.files.contains(name)) differences.erase(known);
+}
+
+void SetFile(DirectoryState& state, const std::string& name, std::optional<StoredFile> file,
+             Loose& loose) {
+  if (file) Use(state, *file);
+  Remember(state, name, Exchange(state.files, name, std::move(file)), loose);
+}
+
+void ApplyRoll(DirectoryState& state, const Edit::Roll& roll, Loose& loose) {
+  if (roll.sealed) {
+    state.PushSegment(*roll.sealed, roll.segment);
+    if (roll.segment.empty()) Add(loose, roll.sealed->holders);
+    const auto left_out = [&](const Holder& holder) {
+      return std::ranges::count(roll.sealed->holders, holder) == 0;
+    };
+    if (state.open) std::ranges::copy_if(state.open->holders, std::back_inserter(loose), left_out);
+  }
+  if (state.spare && state.spare->id != roll.open.id) Add(loose, state.spare->holders);
+  state.open = roll.open;
+  state.spare = roll.spare;
+}
+
+void ApplyWrite(DirectoryState& state, const Edit::WriteFile& write, Loose& loose) {
+  const auto found = state.files.find(write.name);
+  if (write.append && found != state.files.end()) {
+    StoredFile& file = found->second;
+    HARBOR_CHECK(file.extents.empty() && write.extents.empty());
+    if (!state.checkpoints.empty())
+      state.checkpoints.back().differences.try_emplace(write.name, file);
+    file.small += write.small;
+    file.size += write.small.size();
+    return;
+  }
+  StoredFile file{.small = write.small, .size = write.small.size()};
+  file.extents.reserve(write.extents.size());
+  for (const Extent& extent : write.extents) {
+    state.extents.Put(extent);
+    file.extents.push_back(extent.id);
+    file.size += extent.payload_bytes;
+  }
+  SetFile(state, write.name, std::move(file), loose);
+}
+
+void ApplyMove(DirectoryState& state, const Edit::MoveFile& move, Loose& loose) {
+  const auto found = state.files.find(move.from);
+  if (found == state.files.end() || move.to == move.from) return;
+  if (move.to) SetFile(state, *move.to, found->second, loose);
+  SetFile(state, move.from, std::nullopt, loose);
+}
+
+void ApplyReplace(DirectoryState& state, const Edit::ReplaceHolder& replace, Loose& loose) {
+  Holder unused = replace.holder;
+  if (std::optional<Extent> extent = state.extents.Find(replace.extent)) {
+    std::swap(extent->holders.at(replace.index), unused);
+    state.extents.Put(*extent);
+  }
+  loose.push_back(unused);
+}
+
+void ApplyNarrow(DirectoryState& state, const Edit::Narrow& narrow, Loose& loose) {
+  std::optional<Extent> extent = state.extents.Find(narrow.extent);
+  if (!extent || extent->extras() == 0) return;
+  Add(loose, extent->KeepOnly(narrow.kept));
+  state.extents.Put(*extent);
+}
+
+void ApplyCheckpoint(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
+  if (state.checkpoints.size() == DirectoryState::kMaxCheckpoints) {
+    Checkpoint dropped = std::move(state.checkpoints.back());
+    state.checkpoints.pop_back();
+    for (auto& [name, file] : dropped.differences) {
+      Remember(state, name, std::move(file), loose);
+    }
+  }
+  state.checkpoints.push_back(checkpoint);
+}
+
+void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
+  if (trim.settings_version != state.settings.version || state.rewind_to) return;
+  HARBOR_CHECK(trim.checkpoints < state.checkpoints.size());
+  for (uint32_t i = 0; i < trim.checkpoints; ++i) {
+    LetGo(state, state.checkpoints.front(), loose);
+    state.checkpoints.pop_front();
+  }
+  HARBOR_CHECK(trim.through <= state.checkpoints.front().low);
+  while (!state.segments.empty() && state.segments.front().last <= trim.through) {
+    const Segment& segment = state.segments.front();
+    const Extent extent = state.extents.Take(segment.extent);
+    state.trimmed = {segment.last, segment.last_time_ms};
+    state.log_bytes -= extent.payload_bytes;
+    Add(loose, extent.holders);
+    state.segments.pop_front();
+  }
+  state.history.ForgetBefore(state.trimmed.position);
+  for (const Peer& peer : state.settings.peers) {
+    if (peer.id == ClusterId{}) continue;
+    Position& trimmed = state.trimmed_for[peer.id];
+    trimmed = std::max(trimmed, std::min(trim.through, state.trimmed.position));
+  }
+}
+
+}  // namespace
+
+std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
+  // Each of these may make the sink refuse what a lander would confirm.
+  HARBOR_CHECK(!grant ||
+               !(edit.settings || edit.term || edit.origin || edit.seed || edit.rewind_to));
+  Loose loose;
+  if (edit.grant) grant = *edit.grant;
+  if (edit.settings) settings = *edit.settings;
+  if (edit.history) history = *edit.history;
+  if (edit.widening) widening = edit.widening;
+  if (edit.term) AddTerm(*edit.term);
+  if (edit.roll) ApplyRoll(*this, *edit.roll, loose);
+  if (edit.write_file) ApplyWrite(*this, *edit.write_file, loose);
+  if (edit.move_file) ApplyMove(*this, *edit.move_file, loose);
+  if (edit.replace_holder) ApplyReplace(*this, *edit.replace_holder, loose);
+  if (edit.narrow) ApplyNarrow(*this, *edit.narrow, loose);
+  if (edit.origin) origin = *edit.origin;
+  if (edit.sole_source) sole_source = *edit.sole_source;
+  if (edit.lead_ms) lead_ms = edit.lead_ms;
+  if (edit.behind_peer_ms) behind_peer_ms = *edit.behind_peer_ms;
+  if (edit.lead_base) lead_base = *edit.lead_base;
+  if (edit.compared) compared = *edit.compared;
+  if (edit.gap_is_guess) gap_is_guess = *edit.gap_is_guess;
+  if (edit.source_doubted_ms) source_doubted_ms = *edit.source_doubted_ms;
+  if (edit.witness) witness = edit.witness;
+  if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
+  if (edit.start_after) {
+    HARBOR_CHECK(SealedEnd().position == 0);
+    trimmed = *edit.start_after;
+    for (const Checkpoint& checkpoint : std::exchange(checkpoints, {})) {
+      LetGo(*this, checkpoint, loose);
+    }
+  }
+  if (edit.seed) seed = *edit.seed;
+  if (edit.checkpoint) ApplyCheckpoint(*this, *edit.checkpoint, loose);
+  if (edit.trim) ApplyTrim(*this, *edit.trim, loose);
+  if (edit.rewind_to) rewind_to = edit.rewind_to;
+  committed = std::max(committed, edit.committed);
+  return loose;
+}
+
+void DirectoryState::PushSegment(const Extent& extent, const Segment& segment) {
+  if (segment.empty()) return;
+  HARBOR_CHECK(segment.first == SealedEnd().position + 1);
+  extents.Put(extent);
+  segments.push_back(segment);
+  log_bytes += extent.payload_bytes;
+}
+
+Extent DirectoryState::PopSegment() {
+  Extent extent = extents.Take(segments.back().extent);
+  segments.pop_back();
+  log_bytes -= extent.payload_bytes;
+  return extent;
+}
+
+void DirectoryState::RestoreCheckpoint(Position last) {
+  Loose left_to_the_sweep;
+  while (true) {
+    HARBOR_CHECK(!checkpoints.empty());
+    for (auto& [name, file] : std::exchange(checkpoints.back().differences, {})) {
+      LetGo(*this, Exchange(files, name, std::move(file)), left_to_the_sweep);
+    }
+    if (checkpoints.back().high.position <= last) return;
+    checkpoints.pop_back();
+  }
+}
+
+void DirectoryState::Recount() {
+  log_bytes = 0;
+  for (const Segment& segment : segments) {
+    log_bytes += extents.at(segment.extent).payload_bytes;
+  }
+  table_uses.clear();
+  for (const auto& [name, file] : files) {
+    Use(*this, file);
+  }
+  for (const Checkpoint& checkpoint : checkpoints) {
+    for (const auto& [name, file] : checkpoint.differences) {
+      if (file) Use(*this, *file);
+    }
+  }
+}
+
+void DirectoryState::AddTerm(const Term& term) {
+  DropTermsAfter(term.first - 1);
+  history.Add(term);
+  const bool written_here = term.tags.empty();
+  if (written_here && !origin.filter.prefixes.empty()) {
+    Widening own{std::exchange(origin.filter, {}), term.first};
+    if (widening) own.earlier.push_back(*widening);
+    widening = std::move(own);
+  }
+}
+
+void DirectoryState::DropTermsAfter(Position last) {
+  history.DropAfter(last);
+  if (!widening || widening->at <= last) return;
+  const Widening undone = *std::exchange(widening, {});
+  origin.filter = undone.before;
+  if (!undone.earlier.empty()) widening = undone.earlier.front();
+}
+
+Applied DirectoryState::SealedEnd() const {
+  if (segments.empty()) return trimmed;
+  return {segments.back().last, segments.back().last_time_ms};
+}
+
+}  // namespace harbor

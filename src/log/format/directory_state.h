@@ -1,0 +1,81 @@
+#pragma once
+
+// What a log's directory holds. No I/O.
+
+#include <deque>
+#include <map>
+
+#include "log/format/edit.h"
+#include "log/format/lineage.h"
+#include "log/format/roll_call.h"
+
+namespace harbor {
+
+// An edit costs in proportion to what it changes, however many files and extents there are.
+struct DirectoryState {
+  static constexpr size_t kMaxCheckpoints = 3;
+
+  Settings settings;
+  History history;
+  Origin origin;
+  Seed seed;
+  ExtentTable extents;  // All sealed ones, of the log and of tables.
+  Applied trimmed;      // The entry before the first that is kept.
+  std::deque<Segment> segments;
+  std::optional<Extent> open;  // Goes on after the segments. Its length is a floor.
+  std::optional<Extent> spare;
+  StoredFiles files;
+  std::deque<Checkpoint> checkpoints = {Checkpoint{}};  // Oldest first.
+  std::optional<Position> rewind_to;  // Carried out by the next takeover. 0 empties the log.
+  std::optional<Widening> widening;
+  Position committed = 0;  // The log may never be found to end before this.
+  Grant grant;
+  Lineage ancestors;  // Ends with the beginning of the claim that wrote this.
+  std::map<ClusterId, Position> trimmed_for;  // How far it was trimmed on each peer's word.
+  std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
+  ClusterId sole_source{};  // The cluster that shipped all of the last term, or 0 if unknown.
+  WallMs scrubbed_through_ms = 0;  // See Catalog.
+  // The log's time less this cluster's steady time, as last measured against a source, or written
+  // here with what is doubted. Another cluster's term tells that only if the two dates agree.
+  std::optional<int64_t> lead_ms;
+  int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
+  TimeBase lead_base;          // Of the steady time in `lead_ms`.
+  ComparedDates compared;      // For `behind_peer_ms`.
+  bool gap_is_guess = false;   // Of what is doubted. See LogClock.
+  int64_t source_doubted_ms = 0;  // What a measured `lead_ms` lacks.
+  std::optional<WitnessedDate> witness;
+  RollCall roll_call;
+
+  // These follow from the rest, and are not stored.
+  uint64_t log_bytes = 0;  // Of the segments.
+  // For each table, by its first extent: how many files and checkpoints' differences name it.
+  std::map<CopyId, uint32_t> table_uses;
+
+  // Yields the copies that nothing needs any more.
+  std::vector<Holder> Apply(const Edit& edit);
+  void AddTerm(const Term& term);
+  // Forgets the terms that have no entries in a log that ends at `last`.
+  void DropTermsAfter(Position last);
+  // Does nothing for a segment with no entries.
+  void PushSegment(const Extent& extent, const Segment& segment);
+  Extent PopSegment();
+  // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
+  void RestoreCheckpoint(Position last);
+  // Sets the fields that are not stored.
+  void Recount();
+  // The last entry of the sealed extents.
+  Applied SealedEnd() const;
+
+  // The extents are stored apart, in a denser form.
+  HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
+                rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
+                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
+                gap_is_guess, source_doubted_ms, witness, roll_call);
+};
+
+// Whether a log with this directory, ending at `last`, has all of its seed.
+inline bool IsWhole(const DirectoryState& state, Position last) {
+  return !state.seed.copying && last >= state.seed.ready_at;
+}
+
+}  // namespace harbor

@@ -1,0 +1,81 @@
+#pragma once
+
+// The payloads of log stripes, and the pointer in etcd. See docs/formats.md.
+
+#include "log/format/chunk.h"
+#include "log/format/directory_state.h"
+#include "storage/stream/extent_reader.h"
+
+namespace harbor {
+
+// A stripe of a log extent. Stripe 0 is empty: it opens the extent on its holders.
+struct LogStripe {
+  // How the extent before this one ended. Overrides whatever its tail holds.
+  struct Predecessor {
+    Segment segment;
+    uint64_t length = 0;
+    uint64_t payload_bytes = 0;
+    uint64_t stripes = 0;
+    uint64_t whole = 0;  // The set of its holders that had synced all of that.
+    HARBOR_FIELDS(segment, length, payload_bytes, stripes, whole);
+  };
+
+  std::vector<Chunk> chunks;
+  std::optional<Predecessor> predecessor;
+  uint64_t whole = 0;  // The set of holders that had synced every stripe before this one.
+  HARBOR_FIELDS(chunks, predecessor, whole);
+};
+
+struct Pointer {
+  struct End {
+    uint64_t length = 0;
+    // The last stripe may be on only k holders, so a small one is kept here too.
+    uint64_t last_offset = 0;
+    std::optional<Bytes> last_payload;
+    bool may_lose_last = false;  // That stripe may be torn, and is too large to keep here.
+    HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last);
+  };
+  // Where a takeover below full width, or an owner that stopped, found the extents to end. Later
+  // takeovers obey it.
+  struct Ends {
+    End directory;
+    End open;
+    End spare;
+    HARBOR_FIELDS(directory, open, spare);
+  };
+  // Why the log may have come further than the directory shows. It stays closed until `harbor
+  // recover` finds the rest, or an operator gives that up.
+  struct Doubt {
+    std::string reason;
+    bool etcd_is_old = false;       // Then nothing is lost, and only `recover` will do.
+    std::optional<CopyId> witness;  // A copy of another history, which `recover` turns to.
+    bool has_turned = false;        // So that the witness is of the history that ran on meanwhile.
+    HARBOR_FIELDS(reason, etcd_is_old, witness, has_turned);
+  };
+
+  Extent directory;  // With a doubt, it has no holders if none is known.
+  std::optional<Ends> ends;
+  Position committed = 0;  // The log may never be found to end before this.
+  std::optional<Doubt> doubt;
+  HARBOR_FIELDS(directory, ends, committed, doubt);
+};
+
+constexpr uint8_t kStripeFormatVersion = 1;
+
+template <class T>
+Bytes PackStripe(const T& payload) {
+  return PackVersioned(kStripeFormatVersion, payload);
+}
+
+template <class T>
+T UnpackStripe(const Stripe& stripe) {
+  if (stripe.IsTrailer()) return {};
+  return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe", stripe.payload);
+}
+
+// Makes `segment` cover the next chunk too.
+void Extend(Segment& segment, const Chunk& chunk);
+// A segment with no entries yet, after `end`.
+Segment SegmentAfter(const CopyId& extent, Applied end);
+
+}  // namespace harbor

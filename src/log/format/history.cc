@@ -1,0 +1,76 @@
+#include "log/format/history.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// Enough to tell a peer that is far behind from one on another history.
+constexpr size_t kTermsRemembered = 256;
+
+}  // namespace
+
+const Term* History::At(Position position) const {
+  const auto after = std::ranges::upper_bound(terms, position, {}, &Term::first);
+  return after == terms.begin() ? nullptr : &*std::prev(after);
+}
+
+const Term& History::TimesAt(Position position) const {
+  static const Term kNone;
+  const Term* term = At(position);
+  return term != nullptr ? *term : kNone;
+}
+
+TermId History::IdAt(Position position) const {
+  const Term* term = At(position);
+  return term != nullptr ? term->id : TermId{};
+}
+
+bool History::Has(Position position, TermId id) const {
+  return position == 0 || (id != TermId{} && IdAt(position) == id);
+}
+
+Position History::EndOfTerm(Position position, Position last) const {
+  const auto after = std::ranges::upper_bound(terms, position, {}, &Term::first);
+  return after == terms.end() ? last : std::min(last, after->first - 1);
+}
+
+void History::Add(Term term) {
+  DropAfter(term.first - 1);
+  terms.push_back(std::move(term));
+}
+
+void History::DropAfter(Position last) {
+  std::erase_if(terms, [last](const Term& term) { return term.first > last; });
+}
+
+void History::ForgetBefore(Position position) {
+  ptrdiff_t count = 0;
+  while (terms.size() - count > kTermsRemembered && terms[count + 1].first <= position) {
+    ++count;
+  }
+  terms.erase(terms.begin(), terms.begin() + count);
+}
+
+Position CommonPrefix(const History& one, Position one_last, const History& other,
+                      Position other_last) {
+  Position common = 0;
+  for (const Term& term : one.terms) {
+    const bool in_both = term.first <= std::min(one_last, other_last);
+    if (!in_both || !other.Has(term.first, term.id)) continue;
+    common = std::min(one.EndOfTerm(term.first, one_last), other.EndOfTerm(term.first, other_last));
+  }
+  return common;
+}
+
+Position LatestFork(const History& one, Position one_last, const History& other,
+                    Position other_last) {
+  const Position common = CommonPrefix(one, one_last, other, other_last);
+  if (common > 0 || one.terms.empty() || other.terms.empty()) return common;
+  const Term& ours = one.terms.front();
+  const Term& theirs = other.terms.front();
+  if (ours.founder != theirs.founder) return 0;
+  return std::min({one_last, other_last, std::max(ours.first, theirs.first) - 1});
+}
+
+}  // namespace harbor

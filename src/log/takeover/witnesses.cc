@@ -1,0 +1,374 @@
+#include "log/takeover/witnesses.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "cluster/members/etcd_memory.h"
+#include "cluster/members/record_check.h"
+#include "core/runtime/promise.h"
+#include "log/takeover/census.h"
+#include "log/takeover/directory_remains.h"
+#include "log/takeover/later_copies.h"
+#include "storage/blocks/directory_listing.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kAncestorsKept = 64;
+constexpr Duration kHolderPatience = 200ms;
+constexpr Duration kNodePatience = 2s;
+constexpr Duration kLookAgainInterval = 2s;
+constexpr Duration kNewcomerInterval = 200ms;
+constexpr Duration kConsentInterval = 200ms;
+constexpr Duration kEtcdRetryPause = 100ms;
+constexpr std::string_view kRemedy =
+    "start every node that still has its disk and run `harbor recover --force`";
+
+Ancestor OwnDirectories(const CopyIds& ids) {
+  return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
+}
+
+// Only a claim with a directory writes tables, so this one's may be on a node that is down.
+bool HintsAtWitness(const CopyId& copy, const Lineage& ancestors) {
+  const Ancestor& own = ancestors.back();
+  const auto may_have_written = [&](const Ancestor& one) {
+    return copy.epoch == one.last.epoch && copy.serial >= one.first_serial &&
+           (&one != &own || own.Has(copy));
+  };
+  return copy.kind == StreamKind::kTable && copy.epoch > ancestors.front().last.epoch &&
+         std::ranges::none_of(ancestors, may_have_written);
+}
+
+bool AnyNodeIsDown(const View& view) {
+  return std::ranges::any_of(view.members, [](const auto& one) {
+    return !one.second.up && one.second.duty != Duty::kEvicted;
+  });
+}
+
+// An owner that moves on deletes its directory. So if more than m holders have run ever since, and
+// still have it, there is no later one, and the other nodes need not be asked.
+Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
+  if (GenerationOf(directory.id.epoch) != GenerationOf(context.claim.epoch())) co_return false;
+  Cluster& cluster = context.cluster;
+  Gather<CopyList> lists;
+  for (const Holder& holder : directory.holders) {
+    if (!cluster.StillRuns(holder.node, holder.incarnation)) continue;
+    lists.Add(0, cluster.Call(holder.node, ListDirectories{context.claim.log()}));
+  }
+  const Instant give_up = Now() + kHolderPatience;
+  size_t vouching = 0;
+  while (auto list = co_await lists.Next(give_up)) {
+    if (!list->result.ok() || list->result->copies.empty()) continue;
+    const CopyId& latest = list->result->copies.back().id;
+    if (latest > directory.id) break;
+    if (latest == directory.id && ++vouching > cluster.settings().code.m) co_return true;
+  }
+  co_return false;
+}
+
+// Throws if there is none, but a holder that may have one did not answer.
+Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Strangers strangers) {
+  Cluster& cluster = context.cluster;
+  std::optional<Error> silence;
+  for (const auto& [extent, nodes] : strangers) {
+    std::vector<Callee> holders;
+    std::vector<std::string> names;
+    for (const NodeId node : nodes) {
+      if (cluster.view().Find(node) == nullptr) continue;
+      holders.push_back(AnyProcessOf(cluster, node));
+      names.push_back(cluster.NameOf(node));
+    }
+    DirectoryRemains remains = co_await ReadDirectoryRemains(cluster.network(), std::move(holders),
+                                                             cluster.settings().code, extent);
+    for (const auto& [node, error] : remains.unread) {
+      if (error.fault() != Fault::kIo) silence = error;
+    }
+    if (!remains.established()) continue;
+    // This owner may have begun it since the nodes were asked.
+    if (OwnDirectories(context.ids).Has(extent)) continue;
+    if (remains.replay.directory().state.settings.id != cluster.settings().id) continue;
+    const bool etcd_is_old = GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
+    // `recover` rightly passes over a second record that was never committed. A third shows it was.
+    if (!etcd_is_old && remains.replay.records() < 3) continue;
+    co_return Pointer::Doubt{
+        fmt::format("{}: another history of it is on {}",
+                    etcd_is_old ? "etcd is older than the disks" : "`recover` missed some writes",
+                    fmt::join(names, ", ")),
+        etcd_is_old, extent};
+  }
+  if (silence) throw Error(*silence);
+  co_return std::nullopt;
+}
+
+// `recover` judged only the nodes that it heard. Throws if there is none, but `node` did not
+// answer.
+Task<std::optional<Pointer::Doubt>> FindLaterBlocks(Cluster& cluster, const Lineage& ancestors,
+                                                    NodeId node, const CopyList& list) {
+  for (size_t i = 0; i + 1 < ancestors.size(); ++i) {
+    const Ancestor& taken = ancestors[i];
+    if (taken.recovered_through == 0) continue;
+    const CopyId known{taken.last.log, taken.last.epoch, taken.recovered_through, StreamKind::kLog};
+    for (const StoredCopy& copy : list.copies | std::views::reverse) {
+      if (GenerationOf(copy.id.epoch) >= GenerationOf(ancestors[i + 1].last.epoch)) continue;
+      if (!IsBeyond(copy.id, known) || cluster.view().Find(node) == nullptr) continue;
+      auto shows = co_await Try(
+          ShowsLaterDirectory(cluster.network(), AnyProcessOf(cluster, node), copy.id, known));
+      if (shows.Is(Fault::kIo) || !*shows) continue;
+      co_return Pointer::Doubt{
+          .reason = fmt::format("`recover` missed some writes: {} has blocks that are later than "
+                                "the directory that it found",
+                                cluster.NameOf(node)),
+          .witness = copy.id};
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<> StopOpening(LogContext& context, Pointer::Doubt doubt) {
+  co_await StopLog(context, std::move(doubt));
+  throw Error(*context.closed);
+}
+
+// Repair vets the nodes that do not answer now.
+Task<> RequireNoLaterBlocks(LogContext& context, const Lineage& ancestors) {
+  Cluster& cluster = context.cluster;
+  Gather<CopyList> lists;
+  const Census census = co_await TakeCensus(context, ancestors);
+  for (const NodeId node : std::views::keys(census.lists)) {
+    if (cluster.view().Find(node) == nullptr) continue;
+    lists.Add(Raw(node),
+              cluster.network().Call(AnyProcessOf(cluster, node), ListCopies{context.claim.log()}));
+  }
+  while (auto list = co_await lists.Next()) {
+    if (!list->result.ok()) continue;
+    const auto node = static_cast<NodeId>(list->tag);
+    auto doubt = co_await Try(FindLaterBlocks(cluster, ancestors, node, *list->result));
+    if (doubt.ok() && *doubt) co_await StopOpening(context, std::move(**doubt));
+  }
+}
+
+// A log binds only what etcd has held, so later settings show a backup even if no log has moved.
+Task<> RequireSettingsAsLate(LogContext& context, uint64_t version) {
+  Cluster& cluster = context.cluster;
+  // The former owner may have bound them since the claim.
+  if (version > cluster.settings().version) co_await cluster.Commit({.get = {SettingsKey()}});
+  if (version <= cluster.settings().version) co_return;
+  co_await StopOpening(context, {"etcd is older than the disks: the log has later settings",
+                                 /*etcd_is_old=*/true});
+}
+
+// Hears the nodes that answered the census. The rest have had as long.
+Task<> HearMemories(LogContext& context, const Census& census, Gather<EtcdMemory>& asked) {
+  std::set<NodeId> awaited;
+  std::ranges::copy(std::views::keys(census.lists), std::inserter(awaited, awaited.end()));
+  std::map<NodeId, EtcdMemory> memories;
+  while (!awaited.empty() && asked.pending() > 0) {
+    auto answer = co_await asked.Next();
+    const auto node = static_cast<NodeId>(answer->tag);
+    awaited.erase(node);
+    if (answer->result.ok()) memories[node] = std::move(*answer->result);
+  }
+  Cluster& cluster = context.cluster;
+  while (true) {
+    auto mark =
+        co_await Try(MarkIfForgotten(cluster.meta(), cluster.view(), memories, cluster.self()));
+    if (mark.ok() && *mark) cluster.Learn(**mark);
+    if (mark.ok()) co_return;
+    co_await Sleep(kEtcdRetryPause);
+  }
+}
+
+Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
+  Gather<EtcdMemory> memories;
+  AskForMemories(context.cluster.network(), context.cluster.view(), kNodePatience, memories);
+  Census census = co_await TakeCensus(context, ancestors, patient);
+  if (auto doubt = co_await FindWitness(context, census.strangers)) {
+    co_await StopOpening(context, std::move(*doubt));
+  }
+  co_await HearMemories(context, census, memories);
+  co_return census;
+}
+
+// Returns once enough nodes have answered to rule a witness out. Yields whether that took a wait.
+Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const Extent& directory,
+                          const RollCall& roll_call) {
+  for (bool waited = false;; waited = true) {
+    const Census census = co_await RequireNoWitness(context, ancestors, /*patient=*/waited);
+    if (co_await AwaitSilentNodes(context, census, directory, roll_call)) continue;
+    context.awaited.clear();
+    co_return waited;
+  }
+}
+
+// It goes on looking for a witness, by which `recover` tells two histories apart.
+Task<> StayClosedIfMarked(LogContext& context, const Lineage& ancestors) {
+  if (!IsMarkedAsRestored(context.cluster.view())) co_return;
+  context.problem =
+      fmt::format("etcd is older than the disks: a node remembers more of it; {}", kRemedy);
+  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  while (true) {
+    co_await Sleep(kLookAgainInterval);
+    co_await RequireNoWitness(context, ancestors);
+  }
+}
+
+// A search that follows an old pointer may wait for ever, for blocks that were rightly deleted.
+Task<> WatchForWitness(LogContext& context, CopyId directory) {
+  while (true) {
+    co_await Sleep(kLookAgainInterval);
+    auto looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
+    if (context.closed) *looked;
+  }
+}
+
+Task<> InheritInto(Inheritance& found, LogContext& context, AskPeers ask_peers) {
+  found = co_await Inherit(context, std::move(ask_peers));
+}
+
+Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
+  const bool has_directory = !pointer.directory.holders.empty();
+  const AcceptedLoss needed = has_directory ? AcceptedLoss::kTail : AcceptedLoss::kWholeLog;
+  const Pointer::Doubt& doubt = *pointer.doubt;
+  const std::string accept = fmt::format("`harbor accept-loss{}`", has_directory ? "" : " --empty");
+  context.problem = fmt::format("{}; {}", doubt.reason, kRemedy);
+  if (!doubt.etcd_is_old) {
+    context.problem += doubt.witness ? " to turn to that history, or give it up with " + accept
+                                     : ", or give up what is lost with " + accept;
+  }
+  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  context.remedy = needed;
+  while (context.accepted_loss < needed) {
+    context.has_lost = !pointer.doubt->etcd_is_old;
+    co_await Sleep(kConsentInterval);
+  }
+  context.problem.clear();
+}
+
+}  // namespace
+
+Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) {
+  const Bytes& packed = context.claim.pointer();
+  const Pointer pointer = packed.empty() ? Pointer{} : UnpackMeta<Pointer>(packed);
+  if (pointer.doubt) {
+    co_await AwaitConsent(context, pointer);
+    if (pointer.directory.holders.empty()) co_return {};
+    Inheritance found = co_await Inherit(context, std::move(ask_peers));
+    // That gives up all earlier directories.
+    found.state.ancestors.clear();
+    co_return found;
+  }
+
+  Gather<bool> vouched;
+  vouched.Add(0, HoldersVouchFor(context, pointer.directory));
+  Inheritance found;
+  co_await FirstOf(InheritInto(found, context, ask_peers),
+                   WatchForWitness(context, pointer.directory.id));
+  Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
+  if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
+  // Only now, since the search may have waited for the nodes that know.
+  const bool is_vouched = *(co_await vouched.Next())->result;
+  if (!is_vouched &&
+      co_await RuleOutWitness(context, ancestors, pointer.directory, found.state.roll_call)) {
+    // The nodes that have come may know more of its end.
+    found = co_await Inherit(context, std::move(ask_peers));
+  }
+  co_await RequireSettingsAsLate(context, found.state.settings.version);
+  co_await StayClosedIfMarked(context, ancestors);
+  // An operator who accepts a loss gives up whatever went beyond.
+  const bool may_have_missed =
+      found.pointer && context.accepted_loss == AcceptedLoss::kNone &&
+      GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
+  if (may_have_missed) ancestors.back().recovered_through = found.last_extent.serial;
+  ancestors.push_back(OwnDirectories(context.ids));
+  if (may_have_missed) co_await RequireNoLaterBlocks(context, ancestors);
+  // A log that an operator has emptied has given up all earlier directories.
+  if (found.pointer || pointer.directory.holders.empty())
+    found.state.ancestors = std::move(ancestors);
+  co_return found;
+}
+
+Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
+                     const CopyList& list) {
+  if (IsMarkedAsRestored(context.cluster.view())) co_return false;
+  Lineage ancestors = state.ancestors;
+  ancestors.push_back(OwnDirectories(context.ids));
+  auto later = co_await Try(FindLaterBlocks(context.cluster, ancestors, node, list));
+  if (later.ok() && *later) co_await StopLog(context, **later);
+  if (!later.ok() || *later) co_return false;
+
+  std::vector<CopyId> strangers;
+  for (const StoredCopy& copy : list.copies) {
+    if (IsStranger(copy.id, ancestors)) strangers.push_back(copy.id);
+  }
+  const auto hints = [&](const StoredCopy& copy) { return HintsAtWitness(copy.id, ancestors); };
+  const bool has_hint = std::ranges::any_of(list.copies, hints);
+  if (strangers.empty() && !has_hint) co_return true;
+  // A later epoch's is most likely an heir's.
+  const bool is_later = !strangers.empty() && strangers.back().epoch > context.claim.epoch();
+  if (is_later && !(co_await Try(context.claim.Confirm())).ok()) co_return false;
+
+  Census census = co_await TakeCensus(context, ancestors);
+  for (const CopyId& copy : strangers) {
+    census.strangers[copy].insert(node);
+  }
+  auto doubt = co_await Try(FindWitness(context, std::move(census.strangers)));
+  if (!doubt.ok()) co_return false;
+  if (!*doubt) co_return !(has_hint && AnyNodeIsDown(context.cluster.view()));
+  co_await StopLog(context, std::move(**doubt));
+  co_return false;
+}
+
+Task<> VetNewcomers(LogContext& context, const DirectoryState& state) {
+  Cluster& cluster = context.cluster;
+  const LogId log = context.claim.log();
+  const MetaStore::Revision claimed_at = cluster.view().RevisionOf(OwnerKey(log));
+  std::map<NodeId, Incarnation> vetted;
+  for (const auto& [node, member] : cluster.view().members) {
+    if (cluster.view().RevisionOf(MemberKey(member.name)) < claimed_at)
+      vetted[node] = member.incarnation;
+  }
+  while (true) {
+    Gather<CopyList> lists;
+    for (const auto& [node, member] : cluster.view().members) {
+      if (!member.Alive() || vetted[node] == member.incarnation) continue;
+      lists.Add(Raw(node), cluster.Call(node, ListDirectories{log}, {.timeout = kNodePatience}));
+    }
+    if (lists.pending() == 0) co_await cluster.changed().Wait();
+    while (auto list = co_await lists.Next()) {
+      const auto node = static_cast<NodeId>(list->tag);
+      if (!list->result.ok() || !co_await VetCopies(context, state, node, *list->result)) continue;
+      vetted[node] = list->result->incarnation;
+    }
+    co_await Sleep(kNewcomerInterval);
+  }
+}
+
+Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt, std::optional<Epoch> epoch) {
+  MetaStore::Transaction record{.get = {OwnerKey(log), PointerKey(log)}};
+  while (true) {
+    const MetaStore::Outcome outcome = co_await cluster.Commit(record);
+    const MetaStore::Record& claim = outcome.got.at(0);
+    const MetaStore::Record& held = outcome.got.at(1);
+    if (held.check == MetaStore::Check::kFailed)
+      throw Error(Fault::kCorrupt, DescribeDamage(held.key));
+    Pointer pointer = held.value.empty() ? Pointer{} : UnpackMeta<Pointer>(held.value);
+    if (pointer.doubt) co_return;
+    const Owner owner = claim.revision == 0 ? Owner{} : UnpackMeta<Owner>(claim.value);
+    // What looks like a witness to a former owner is its heir's work.
+    if (epoch && owner.epoch != *epoch) Fail(Fault::kFenced, "log {} has a later owner", Raw(log));
+    pointer.doubt = doubt;
+    record.expect = {{OwnerKey(log), claim.revision}, {PointerKey(log), held.revision}};
+    // Ending the claim keeps the owner's next mark from wiping the doubt out.
+    record.put = {{OwnerKey(log), PackMeta(Owner{owner.node, Epoch{Raw(owner.epoch) + 1}})},
+                  {PointerKey(log), PackMeta(pointer)}};
+  }
+}
+
+Task<> StopLog(LogContext& context, Pointer::Doubt doubt) {
+  const Result<> recorded =
+      co_await Try(RecordDoubt(context.cluster, context.claim.log(), doubt, context.claim.epoch()));
+  context.Close(recorded.ok() ? Error(Fault::kNotOwner, doubt.reason) : recorded.error());
+}
+
+}  // namespace harbor

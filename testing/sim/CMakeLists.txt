@@ -1,1 +1,0 @@
-harbor_layer(sim USES members fakes)

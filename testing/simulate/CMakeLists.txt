@@ -1,7 +1,0 @@
-harbor_layer(simulate USES operate sim)
-add_executable(harbor_sim main.cc)
-target_link_libraries(harbor_sim PRIVATE simulate)
-if(NOT HARBOR_SANITIZE)
-  target_link_libraries(harbor_sim PRIVATE jemalloc)
-endif()
-add_test(NAME simulated_seeds COMMAND harbor_sim --seed 1 --count 1000 --jobs 2)

@@ -1,0 +1,128 @@
+#pragma once
+
+// For tests of expiry under boots and wrong clocks.
+
+#include <gtest/gtest.h>
+
+#include "testkit/simulator/operator.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+
+// Runs a function as a job. The ledgers do not follow its keys, so these tests never settle.
+class FunctionJob final : public Job {
+ public:
+  explicit FunctionJob(std::function<void(Transaction&)> run) : run_(std::move(run)) {}
+  void Run(Transaction& transaction) override {
+    run_(transaction);
+    transaction.EndEntry();
+  }
+
+ private:
+  std::function<void(Transaction&)> run_;
+};
+
+inline Task<Position> Perform(Node& node, std::shared_ptr<Job> job, bool writes) {
+  const auto log = node.Find(Scenario::kLog);
+  if (!log) Fail(Fault::kNotOwner, "the log has moved");
+  co_return co_await (writes ? log->Submit(job) : log->Read(job)).Get();
+}
+
+inline Plan TwoLogs(Topology topology = Topology::kPair) {
+  Plan plan = MakePlan(topology);
+  plan.logs = 2;
+  return plan;
+}
+
+class Clocks : public Scenario {
+ public:
+  explicit Clocks(Plan plan = TwoLogs(), uint64_t seed = 1) : Scenario(std::move(plan), seed) {
+    Write();
+    RunFor(3s);
+  }
+
+  Result<Position> Try(Site& site, bool writes, std::function<void(Transaction&)> run) {
+    Node& owner = Owner(site);
+    const auto job = std::make_shared<FunctionJob>(std::move(run));
+    return Attempt(owner.machine.Call(Perform(owner, job, writes)));
+  }
+  // A job that is sent next gets into the log's first batch.
+  void AwaitOpeningAsPrimary(Site& site) {
+    const auto is_open = [](const Node& node) {
+      const auto log = node.Find(kLog);
+      return log && log->settings().role == Role::kPrimary;
+    };
+    EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(site.nodes(), is_open); }, kPatience));
+  }
+  void Do(Site& site, bool writes, const std::function<void(Transaction&)>& run) {
+    Await("an answer", [&] { return Try(site, writes, run).ok(); });
+  }
+  void SetFor(Site& site, const Bytes& key, Duration life) {
+    Do(site, true, [&](Transaction& data) {
+      data.SetString(key, "", data.now_ms() + life / 1ms);
+      data.NoteLife(key, data.now_ms() + life / 1ms);
+    });
+  }
+  void SetUntil(Site& site, const Bytes& key, WallMs date) {
+    Do(site, true, [&](Transaction& data) {
+      data.SetString(key, "", date + data.ahead_of_date_ms);
+      data.NoteDate(key, date + data.ahead_of_date_ms);
+    });
+  }
+  bool Has(Site& site, const Bytes& key) {
+    bool found = false;
+    Do(site, false,
+       [&](Transaction& data) { found = data.Get(key).type != Transaction::Type::kNone; });
+    return found;
+  }
+
+  // Keys last as long as asked, by a span or by a date on clocks that are `skew` from the truth.
+  void ExpectKeysExpireOnTime(Site& site, Duration skew = {}) {
+    SetFor(site, "span", 3s);
+    SetUntil(site, "date", WallNow() + (skew + 3s) / 1ms);
+    RunFor(1s);
+    EXPECT_TRUE(Has(site, "span"));
+    EXPECT_TRUE(Has(site, "date"));
+    RunFor(3s);
+    EXPECT_FALSE(Has(site, "span"));
+    EXPECT_FALSE(Has(site, "date"));
+  }
+
+  void ExpectLagToShowACutLink() {
+    RunFor(3s);
+    EXPECT_LT(Status(dr()).staleness_ms.value(), 2000);
+    world().fabric().Cut("primary", "dr");
+    RunFor(20s);
+    EXPECT_NEAR(Status(primary()).peers["dr"].lag_ms.value(), 20'000, 2000);
+    EXPECT_NEAR(Status(dr()).staleness_ms.value(), 20'000, 2000);
+    world().fabric().Heal();
+  }
+
+  static void Skew(Site& site, Duration skew) {
+    for (Node& node : site.nodes()) {
+      node.machine.SetWallSkew(skew);
+    }
+  }
+
+  // After a new boot, the nodes have only their machines' clocks to go by.
+  static void Stop(Node& node, bool new_boot) {
+    if (new_boot) {
+      const auto entered = node.machine.Enter();
+      node.machine.disk()->Remove("clock");
+    }
+    node.machine.Crash();
+  }
+  static void Stop(Site& site, bool new_boot) {
+    for (Node& node : site.nodes()) {
+      Stop(node, new_boot);
+    }
+  }
+
+  void Restart(Site& site, bool new_boot) {
+    Stop(site, new_boot);
+    site.BootStopped();
+    RunFor(3s);
+  }
+};
+
+}  // namespace harbor::simulate

@@ -1,0 +1,240 @@
+#include "testkit/simulator/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "cluster/members/landing_streams.h"
+#include "log/format/formats.h"
+#include "mirror/lander.h"
+#include "node/log_messages.h"
+#include "node/status_messages.h"
+#include "storage/blocks/copy_files.h"
+#include "testkit/simulator/deployment.h"
+
+namespace harbor::simulate {
+namespace {
+
+NodeId NodeAt(Site& site, const std::string& host) {
+  for (const Node& twin : site.twins()) {
+    if (twin.machine.name() == host) return twin.id();
+  }
+  return NodeIdOf(host);
+}
+
+}  // namespace
+
+void Monitor::SawMessage(const sim::Fabric::Message& message) {
+  if (message.reply != nullptr && !message.reply->ok()) {
+    spdlog::trace("{} from {} fails: {}", message.method, message.to.name,
+                  message.reply->error().what());
+  }
+  if (message.method == RewindLog::kMethod && message.reply != nullptr && message.reply->ok()) {
+    const auto rewind = Unpack<RewindLog>(message.request);
+    Rewind(deployment_.site(message.from.site), rewind.log) = rewind.last;
+  }
+  if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
+    return;
+  }
+  const auto append = Unpack<AppendBlocks>(message.request);
+  const CopyId& copy = append.copy;
+  spdlog::trace("synced {} bytes at {} of {}/{}-{}.{}", append.bytes.size(), append.offset,
+                Raw(copy.log), Raw(copy.epoch), copy.serial, Raw(copy.kind));
+  if (copy.kind == StreamKind::kTable) return;
+
+  Site& site = deployment_.site(message.from.site);
+  SyncedBlocks& synced = Stored(site, copy.log).synced;
+  for (const Stripe& stripe :
+       synced.Add(site.plan().code, NodeAt(site, message.from.name), append)) {
+    SawStripe(site, copy.log, stripe, copy);
+  }
+}
+
+void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
+  if (IsLandingStream(log)) {
+    if (extent.kind != StreamKind::kLog) return;
+    for (const auto& [piece, record] : PiecesIn(stripe)) {
+      SawEntries(site, piece.log, piece.chunk);
+    }
+    return;
+  }
+  if (extent.kind == StreamKind::kLog) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      SawEntries(site, log, chunk);
+    }
+    return;
+  }
+  DirectoryReplay& replay = Stored(site, log).directories[extent];
+  if (stripe.offset != replay.offset()) return;  // A repeat.
+  const DirectoryState& state = replay.directory().state;
+  const Position trimmed = state.trimmed.position;
+  const std::vector<Peer> peers = state.settings.peers;
+  replay.Add(stripe);
+  CheckLastSeals(site, log, state);
+  CheckRebuiltTables(site, log, state);
+  if (site.SharesDomains()) CheckDomains(site, log, state);
+  if (replay.records() > 0 && state.settings.role != Role::kDeposed) {
+    Stored(site, log).history = state.history;
+  }
+  if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
+
+  // A peer binds the log just until its removal is stored, which may be between two polls.
+  const auto removed = [&state](const Peer& peer) {
+    return std::ranges::count(state.settings.peers, peer.name, &Peer::name) == 0;
+  };
+  for (const Peer& peer : peers) {
+    if (removed(peer)) {
+      std::erase_if(Stored(site, log).peers, removed);
+    } else if (state.trimmed.position > trimmed && !state.seed.copying && !excused_) {
+      RequireFullWidth(deployment_.site(peer.name), log, state.trimmed.position,
+                       "a stored trim at its source");
+    }
+  }
+}
+
+void Monitor::SawEntries(Site& site, LogId log, const Chunk& chunk) {
+  spdlog::trace("log {} has {}..{} at full width", Raw(log), chunk.first, chunk.last);
+  StoredLog& stored = Stored(site, log);
+  stored.ahead[chunk.first] = std::max(stored.ahead[chunk.first], chunk.last);
+  while (!stored.ahead.empty() && stored.ahead.begin()->first <= stored.through + 1) {
+    stored.through = std::max(stored.through, stored.ahead.extract(stored.ahead.begin()).mapped());
+  }
+}
+
+// A takeover may seal two extents at once.
+void Monitor::CheckLastSeals(Site& site, LogId log, const DirectoryState& state) {
+  const auto on_disk = [&site](const Holder& holder) -> uint64_t {
+    return site.node(holder.node).machine.drive().SyncedImage().files[PathOf(holder.copy)].size();
+  };
+  for (const Segment& segment : state.segments | std::views::reverse | std::views::take(2)) {
+    deployment_.verdict().Require(
+        Stored(site, log).synced.IsRightlySealed(state.extents.at(segment.extent), on_disk),
+        "{} log {}: the extent that ends at {} is not sealed with k+m whole copies", site.name(),
+        Raw(log), segment.last);
+  }
+}
+
+// A scrub would mend a wrong copy before the audit at the end could see it.
+void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& state) {
+  for (const Extent& extent : state.extents) {
+    if (extent.id.kind != StreamKind::kTable) continue;
+    for (size_t i = 0; i < extent.holders.size(); ++i) {
+      const Holder& holder = extent.holders[i];
+      // A loss of power may have torn the file, which its node mends from the journal at its start.
+      if (holder.copy == extent.id || !site.node(holder.node).machine.running()) continue;
+      if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
+      const sim::Drive& drive = site.node(holder.node).machine.drive();
+      const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
+      if (drive.rotted() || copy.size() != extent.length) continue;
+      const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
+      deployment_.verdict().Require(
+          layout.FormatOf(i).Intact(0, copy) && layout.CopyChecksum(copy) == extent.checksums.at(i),
+          "{} log {}: a rebuilt copy of a table is not what its writer stored", site.name(),
+          Raw(log));
+    }
+  }
+}
+
+// Not even between two steps of a repair may the loss of one domain leave fewer than k blocks.
+void Monitor::CheckDomains(Site& site, LogId log, const DirectoryState& state) {
+  const auto check = [&](const Extent& extent, size_t unneeded) {
+    std::multiset<std::string> domains;
+    for (const Holder& holder : extent.holders) {
+      const Node& node = site.node(holder.node);
+      if (!node.moved) domains.insert(site.DomainOf(node));
+    }
+    deployment_.verdict().Require(RoomIn(domains, site.plan().code) + unneeded >= domains.size(),
+                                  "{} log {}: an extent has its copies in {}", site.name(),
+                                  Raw(log), fmt::join(domains, " "));
+  };
+  for (const Extent& extent : state.extents) {
+    check(extent, extent.extras());
+  }
+  if (state.open) check(*state.open, 0);
+  if (state.spare) check(*state.spare, 0);
+}
+
+// A copy that began from a seed has the entries before it in tables.
+void Monitor::SawSeed(Site& site, LogId log, Position start) {
+  StoredLog& stored = Stored(site, log);
+  stored.through = std::max(stored.through, start);
+  stored.first = std::max(stored.first, start + 1);
+}
+
+void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
+                               std::string_view claim) {
+  const Position through = FullWidthThrough(site, log);
+  deployment_.verdict().Require(position <= through,
+                                "{} log {}: {} covers {}, but only {} is on k+m synced disks",
+                                site.name(), Raw(log), claim, position, through);
+}
+
+void Monitor::ExcuseWatermarks(bool excused) {
+  excused_ = excused;
+  ++excuses_;
+  for (auto& [log, highest] : watermarks_) {
+    highest.clear();
+  }
+}
+
+Task<> Monitor::WatchNode(Site& site, Node& node) {
+  std::map<LogId, std::shared_ptr<ServedLog>> watched;
+  Scope watchers;
+  while (true) {
+    for (const LogId log : deployment_.logs()) {
+      const std::shared_ptr<ServedLog> served = node.Find(log);
+      if (!served || std::exchange(watched[log], served) == served) continue;
+      const std::vector<LogStatus> held = node.core->Status().logs;
+      const Epoch epoch = std::ranges::find(held, log, &LogStatus::id)->epoch;
+      watchers.Spawn(WatchWatermarks(site, log, epoch, served));
+    }
+    CheckTrims(site, node);
+    co_await node.core->logs().changed().WaitFor(250ms);
+  }
+}
+
+Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
+                                std::shared_ptr<ServedLog> served) {
+  auto& highest = watermarks_[{site.name(), log}];
+  // A former owner may still be running, so only what came before this one binds it. A node that
+  // is paused as it opens the log gets here after its own heir has served.
+  std::map<std::string, Position> least;
+  for (const auto& [shown_by, position] : highest) {
+    const auto& [peer, owner] = shown_by;
+    if (owner <= epoch) least[peer] = std::max(least[peer], position);
+  }
+  size_t excuses = excuses_;
+  while (!served->closed()) {
+    if (std::exchange(excuses, excuses_) != excuses_) least.clear();
+    for (const Peer& peer : served->settings().peers) {
+      const std::optional<Position> watermark = served->Watermark(peer.name);
+      if (!watermark || excused_) continue;
+      deployment_.verdict().Require(*watermark >= least[peer.name],
+                                    "{} log {}: the watermark of {} fell from {} to {}",
+                                    site.name(), Raw(log), peer.name, least[peer.name], *watermark);
+      least[peer.name] = *watermark;
+      Position& own = highest[{peer.name, epoch}];
+      own = std::max(own, *watermark);
+      Site& sink = deployment_.site(peer.name);
+      RequireFullWidth(sink, log, *watermark, "a watermark");
+      sink.ledger(log).Promise(*watermark);
+    }
+    co_await served->watermark_moved().Wait();
+  }
+}
+
+void Monitor::CheckTrims(Site& site, Node& node) {
+  for (const LogStatus& status : node.core->Status().logs) {
+    const std::shared_ptr<ServedLog> served = node.Find(status.id);
+    StoredLog& stored = Stored(site, status.id);
+    if (!served || status.first < stored.first) continue;
+    const bool trimmed = std::exchange(stored.first, status.first) < status.first;
+    for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
+      if (!trimmed || excused_) break;
+      RequireFullWidth(deployment_.site(peer.name), status.id, status.first - 1,
+                       "a trim at its source");
+    }
+  }
+}
+
+}  // namespace harbor::simulate

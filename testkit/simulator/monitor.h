@@ -1,0 +1,64 @@
+#pragma once
+
+#include "log/format/directory_format.h"
+#include "testkit/simulator/site.h"
+#include "testkit/simulator/synced_blocks.h"
+
+namespace harbor::simulate {
+
+// Holds acknowledgements, watermarks and trims to what the disks have confirmed. It learns that
+// from the messages between nodes, and not from the writers.
+class Monitor {
+ public:
+  explicit Monitor(Deployment& deployment) : deployment_(deployment) {}
+
+  void SawMessage(const sim::Fabric::Message& message);
+  // Runs on a node for as long as it lives.
+  Task<> WatchNode(Site& site, Node& node);
+
+  // Every entry through this position has been in a stripe that k+m nodes synced.
+  Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
+  void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
+
+  // Watermarks may fall, and promise nothing, while an operator drops a peer or takes one back.
+  void ExcuseWatermarks(bool excused);
+  // The position that the log was last told to go back to, if it was.
+  std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
+  // How far the entry's time is ahead of its cluster's steady time, by the terms before going back.
+  int64_t LeadAt(const Site& site, LogId log, Position position) {
+    return Stored(site, log).history.TimesAt(position).lead_ms;
+  }
+
+ private:
+  struct StoredLog {
+    Position through = 0;
+    std::map<Position, Position> ahead;  // Ranges beyond a gap, which have landed.
+    std::optional<Position> rewind;
+    History history;
+    Position first = 1;
+    std::vector<Peer> peers;  // That bound it when `first` was noted.
+    SyncedBlocks synced;
+    std::map<CopyId, DirectoryReplay> directories;
+    std::set<CopyId> rebuilt;  // The copies of tables that have been checked.
+  };
+
+  StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
+  void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
+  void SawEntries(Site& site, LogId log, const Chunk& chunk);
+  void CheckDomains(Site& site, LogId log, const DirectoryState& state);
+  void CheckRebuiltTables(Site& site, LogId log, const DirectoryState& state);
+  void CheckLastSeals(Site& site, LogId log, const DirectoryState& state);
+  void SawSeed(Site& site, LogId log, Position start);
+  Task<> WatchWatermarks(Site& site, LogId log, Epoch epoch, std::shared_ptr<ServedLog> served);
+  void CheckTrims(Site& site, Node& node);
+
+  Deployment& deployment_;
+  bool excused_ = false;
+  size_t excuses_ = 0;
+  std::map<std::pair<std::string, LogId>, StoredLog> stored_;
+  // The highest watermark so far, by site and log, and then by peer and owner.
+  std::map<std::pair<std::string, LogId>, std::map<std::pair<std::string, Epoch>, Position>>
+      watermarks_;
+};
+
+}  // namespace harbor::simulate

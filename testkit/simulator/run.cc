@@ -1,0 +1,76 @@
+#include "testkit/simulator/run.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+#include "testkit/simulator/rivalry.h"
+#include "testkit/simulator/story.h"
+
+namespace harbor::simulate {
+namespace {
+
+class TimeAndNode final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
+              spdlog::memory_buf_t& out) override {
+    const std::chrono::duration<double> time = Now() - sim::Scheduler::kStart;
+    fmt::format_to(std::back_inserter(out), "{:10.6f} {:10}", time.count(),
+                   sim::SimLoop::Current().name());
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<TimeAndNode>();
+  }
+};
+
+void LogPlan(const Plan& plan) {
+  for (const SitePlan& site : plan.sites) {
+    spdlog::info("{}: {} nodes, rs({},{}), {} logs, ships to [{}], keeps [{}]", site.name,
+                 site.nodes, site.code.k, site.code.m, plan.logs, fmt::join(site.ships_to, " "),
+                 fmt::join(site.filter.prefixes, " "));
+    for (const auto& [node, domain] : site.domains) {
+      spdlog::info("{} is in {}", node, domain);
+    }
+  }
+}
+
+}  // namespace
+
+RunSummary RunSeed(uint64_t seed) {
+  sim::Rng rng(~seed);
+  Plan plan = DrawPlan(rng);
+  if (seed % 4 == 0) plan.first_compaction_delay = 5s;
+  const bool loses_too_many = rng.Chance(0.05);
+  std::optional<Rivalry::Kind> rivalry;
+  if (!loses_too_many && rng.Chance(0.06)) {
+    using enum Rivalry::Kind;
+    rivalry = rng.OneOf({kSecondPrimary, kPromotedBack, kTwoPromoted, kDeposedOneShips});
+    plan = Rivalry::PlanFor(*rivalry, std::move(plan));
+  }
+  if (rng.Chance(0.3)) {
+    for (SitePlan& site : plan.sites) {
+      DrawDomains(rng, site);
+    }
+  }
+  Deployment deployment(seed, std::move(plan));
+  LogPlan(deployment.plan());
+  if (rivalry) {
+    Rivalry(deployment, /*with_faults=*/true).Tell(*rivalry);
+  } else if (loses_too_many) {
+    Story(deployment).LoseTooManyDisks();
+  } else {
+    Story(deployment).Tell();
+  }
+  sim::World& world = deployment.world();
+  return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),
+          world.elapsed()};
+}
+
+void ShowLog(const std::string& level) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<TimeAndNode>('*').set_pattern("%* %v");
+  spdlog::set_formatter(std::move(formatter));
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+}  // namespace harbor::simulate

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "testkit/simulator/deployment.h"
+
+namespace harbor::simulate {
+
+// In-memory engines that enter all that they apply in the site's ledgers, and check that each entry
+// follows the last.
+std::unique_ptr<EngineFactory> WatchedEngines(Site& site, Deployment& deployment);
+
+}  // namespace harbor::simulate

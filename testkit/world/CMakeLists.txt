@@ -1,0 +1,1 @@
+harbor_layer(world USES members fakes)

@@ -1,9 +1,0 @@
-from testing.harness.shell import wait_for
-
-# It only ends a test that hangs.
-PATIENCE_SECONDS = 120
-
-
-def wait_until(condition, what="the condition", timeout=PATIENCE_SECONDS, interval=0.05):
-    """Returns the first true value of `condition()`."""
-    return wait_for(condition, what, interval, timeout)

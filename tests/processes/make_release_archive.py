@@ -1,0 +1,147 @@
+"""Stores data with a released build, and packs it for test_upgrade.py.
+
+    HARBOR=path/to/released/harbor python3 tests/processes/make_release_archive.py
+
+The archive has the nodes' folders, etcd's records, and what clients must read. It has no
+certificates, and no files of etcd's own, so neither time nor a new etcd spoils it.
+"""
+
+import json
+import random
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+
+from harness import ROOT, Site, harbor, wait_until
+from harness.etcd import Etcd
+
+# The codes give table layouts 1, 3 and 2.
+SHAPES = {"dr": ("standby", "rs(10,4)", 14), "narrow": ("standby", "rs(2,2)", 4),
+          "primary": ("primary", "3x", 4)}
+# The data keeps the addresses that it was made on. No test listens on these.
+HOST = "127.1.0.1"
+BASE_PORTS = {"dr": 2600, "narrow": 2700, "primary": 2750}
+FAR_DEADLINE_MS = 32_000_000_000_000
+
+
+def init_arguments(name, folder):
+    role, code, nodes = SHAPES[name]
+    peers = ["--peer", folder / "dr.toml", folder / "narrow.toml"] if role == "primary" else []
+    return ["--role", role, "--code", code, "--nodes", nodes, "--logs", 2, *peers]
+
+
+def etcd_of(site):
+    return Etcd(site.processes("etcd")[0], site.tls_dir)
+
+
+class Contents:
+    def __init__(self, client):
+        self._client = client
+        self._random = random.Random(1)
+        self.strings, self.hashes, self.deadlines = {}, {}, {}
+
+    def _text(self):
+        return self._random.randbytes(self._random.randrange(1, 50)).hex()
+
+    def change(self):
+        """Adds, overwrites and deletes, so that later rounds hide rows of earlier ones."""
+        commands = []
+        for number in self._random.sample(range(300), 150):
+            key = f"string:{number}"
+            self.deadlines.pop(key, None)
+            self.strings[key] = self._text() if number % 7 else None
+            commands.append(("SET", key, self._text()))
+            commands.append(("SET", key, self.strings[key]) if number % 7 else ("DEL", key))
+        for number in self._random.sample(range(20), 10):
+            fields = self.hashes.setdefault(f"hash:{number}", {})
+            for field in list(fields)[:2]:
+                del fields[field]
+                commands.append(("HDEL", f"hash:{number}", field))
+            for field in self._random.sample("abcdefghijklmnop", 6):
+                fields[field] = self._text()
+                commands.append(("HSET", f"hash:{number}", field, fields[field]))
+        live = [key for key, value in {**self.strings, **self.hashes}.items() if value]
+        for key in self._random.sample(live, 30):
+            self.deadlines[key] = FAR_DEADLINE_MS + self._random.randrange(10**6)
+            commands.append(("PEXPIREAT", key, self.deadlines[key]))
+        replies = self._client.pipeline(commands)
+        assert not any(isinstance(reply, Exception) for reply in replies), replies
+
+    def snapshot(self):
+        return json.loads(json.dumps(
+            {"strings": self.strings, "hashes": self.hashes, "deadlines": self.deadlines}))
+
+
+def kill_nodes(site):
+    for node in site.processes("node"):
+        if node["name"] in site.running:
+            site.kill(node["name"])
+
+
+def store(sites):
+    """Returns what each site holds."""
+    primary, dr, narrow = sites["primary"], sites["dr"], sites["narrow"]
+    contents = Contents(primary.client())
+    for into_tables in (True, True, False):
+        contents.change()
+        for standby in (dr, narrow):
+            primary.wait_mirrored(standby.name)
+        for site in sites.values() if into_tables else []:
+            site.run("checkpoint")
+    shipped = contents.snapshot()
+
+    # A takeover below full width leaves the log's end, and its last stripe, in etcd.
+    lost = narrow.status()["logs"][0]["owner"]
+    narrow.kill(lost)
+    wait_until(lambda: narrow.status()["logs"][0]["owner"] not in (None, lost), "an heir")
+    narrow.wait_serving()
+    kill_nodes(narrow)
+    kill_nodes(dr)
+    for node in dr.processes("node")[:3]:
+        shutil.rmtree(node["data_dir"])
+
+    contents.change()
+    primary.run("checkpoint")
+    contents.change()
+    kill_nodes(primary)
+    return {"primary": contents.snapshot(), "dr": shipped, "narrow": shipped}
+
+
+def anonymous(entry):
+    entry.uid = entry.gid = entry.mtime = 0
+    entry.uname = entry.gname = ""
+    return entry
+
+
+def pack(sites, held, folder):
+    version = harbor("--version").stdout.split()[-1]
+    path = ROOT / "tests/processes/releases" / f"{version}.tar.xz"
+    with tarfile.open(path, "w:xz", preset=9) as archive:
+        for name, site in sites.items():
+            records = {key: value.hex() for key, value in etcd_of(site).records().items()}
+            (folder / f"{name}.json").write_text(json.dumps({"etcd": records, **held[name]}))
+            archive.add(folder / f"{name}.json", f"{name}.json", filter=anonymous)
+            for node in site.processes("node"):
+                if Path(node["data_dir"]).exists():
+                    archive.add(node["data_dir"], node["name"], filter=anonymous)
+
+
+def main():
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch)
+        sites = {name: Site(folder, name) for name in SHAPES}
+        try:
+            for name, site in sites.items():
+                site.run("init", "--base-port", BASE_PORTS[name], "--hosts", HOST,
+                         "--domain-per-node", *init_arguments(name, folder))
+            for site in sites.values():
+                site.start_all()
+            pack(sites, store(sites), folder)
+        finally:
+            for site in sites.values():
+                site.close()
+
+
+if __name__ == "__main__":
+    main()

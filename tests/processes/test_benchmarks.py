@@ -1,0 +1,83 @@
+"""The benchmark scripts run, at their smallest. Nothing here asserts a speed."""
+
+import json
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import HARBOR
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAMS = ["--harbor", Path(HARBOR).resolve(), "--client", Path(HARBOR).resolve()]
+
+
+def python(*arguments):
+    return subprocess.Popen([sys.executable, "-B", *map(str, arguments)], cwd=ROOT, text=True,
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+
+def finish(process, expect=0):
+    output = process.communicate(timeout=600)[0]
+    assert process.returncode == expect, output
+    return output
+
+
+def figures_of(script, tmp_path, ports, *arguments):
+    finish(python(f"bench/{script}.py", *arguments, *PROGRAMS, "--seconds", 1, "--no-peers",
+                  "--dir", tmp_path, "--base-port", ports.base, "--json", tmp_path / "out.json"))
+    return json.loads((tmp_path / "out.json").read_text())
+
+
+def test_depth_pays_on_the_primary_and_on_the_promoted_dr(tmp_path, ports):
+    rows = figures_of("depth", tmp_path, ports, "ledger", "promoted", "--keys", 20_000,
+                      "--memory-mib", 64, "--times-cache", 0.1)
+    assert list(rows) == ["fill", "ledger", "promoted"]
+    assert rows["fill"]["keys and values, in times the memory"] == pytest.approx(0.1, rel=0.01)
+    assert "file reads for each, by the other holders" in rows["promoted"]
+
+
+def test_targets_gives_the_lag_and_names_stages(tmp_path, ports):
+    row = figures_of("targets", tmp_path, ports, "healthy", "--scale", 0.01, "--fill", 0)["healthy"]
+    assert row["worst log's lag, max ms"] >= 40
+    assert re.search(r"disk_sync \d+ on (primary|dr)-\d", row["stages"])
+
+
+@pytest.fixture
+def fleet(tmp_path, ports):
+    """A function that plays a phase on the servers, and on the client unless it is left out."""
+    plan = ["-m", "testkit.fleet", tmp_path / "plan"]
+    servers = [f"127.0.0.{number}" for number in range(2, 11)]
+    finish(python(*plan, "plan", *PROGRAMS, "--primary", *servers[:4], "--dr", *servers[4:],
+                  "--clients", "load", "--primary-nodes", 4, "--dr-nodes", 18, "--rate", 400,
+                  "--accounts", 2000, "--fill-writes", 100, "--seconds", 12, "--calm", 8,
+                  "--tail", 0, "--period", 4, "--listen=", "--base-port", ports.base))
+
+    def play(*phase, client=True):
+        return [python(*plan, *phase, "--me", place, "--data", tmp_path / f"data{place}",
+                       "--out", tmp_path / "out" / str(place))
+                for place in range(len(servers) + client)]
+
+    try:
+        list(map(finish, play("start")))
+        yield play
+    finally:
+        list(map(finish, play("stop")))
+
+
+def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
+    list(map(finish, fleet("fill")))
+    list(map(finish, fleet("run", "--at", time.time() + 8)))
+    list(map(finish, fleet("check")))
+    table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
+    assert "| Scheduled faults that took place | 2 of 2 |" in table
+    assert "| Records that passed | 2 of 2 |" in table
+
+
+def test_servers_stop_early_if_no_load_flows(fleet):
+    hosts = fleet("run", "--at", time.time() + 8, client=False)
+    outputs = [host.communicate(timeout=600)[0] for host in hosts]
+    assert any("the load is not flowing" in output for output in outputs)

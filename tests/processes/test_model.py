@@ -1,0 +1,67 @@
+"""The takeover rule holds in Spin's exhaustive search, and each weakening of it fails."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+CHECK = Path(__file__).resolve().parents[2] / "testkit" / "model" / "check.py"
+SMALL = "K=2 M=1"
+SPARE = "K=1 M=1 APPENDS=1 RECOVERERS=1 SPARE"
+ALL_WIPED = "K=1 M=1 WIPES_ONLY LOSSES=2"
+EXTRA = "K=1 M=1 S=1 RECOVERERS=1"
+EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
+TRAILERS = "K=2 M=1 TRAILERS"
+SHORT_CODE = "K=2 M=1 SHORT_CODE"
+WIDE = "K=1 M=1 W=1 S=1 RECOVERERS=1"
+READS_ONLY = "K=1 M=1 READS_ONLY"
+
+
+def check(defines):
+    command = [sys.executable, CHECK, "--quick", *defines.split()]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.mark.parametrize(
+    "defines",
+    [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE, WIDE,
+     READS_ONLY, f"{TRAILERS} READS_ONLY"],
+)
+def test_takeover_rule_holds(defines):
+    assert "no property fails" in check(defines)
+
+
+@pytest.mark.parametrize(
+    "defines, broken",
+    [
+        (f"{SMALL} QUORUM_COMMIT", "still_decodes"),
+        (f"{SMALL} QUORUM_READ", "no_stale_read"),
+        (f"{SMALL} NO_FENCE", "nothing_dropped"),
+        (f"{SMALL} NO_INCARNATION", "nothing_dropped"),
+        (f"{SMALL} UNKNOWN_IS_ABSENT", "nothing_dropped"),
+        (f"{SMALL} ROT_IS_ABSENT", "nothing_dropped"),
+        (f"{SMALL} ONLY_ABSENT", "not_stuck"),
+        (f"{SMALL} EVICT_SLOW", "nothing_dropped"),
+        (f"{SMALL} NO_REWRITE", "still_decodes"),
+        (f"{SMALL} SERVE_EARLY", "nothing_dropped"),
+        (f"{SPARE} IGNORE_SPARE", "nothing_dropped"),
+        (f"{SPARE} NO_OVERRIDE", "nothing_twice"),
+        (f"{ALL_WIPED} NO_WITNESS", "nothing_dropped"),
+        (f"{EXTRA} QUORUM_COMMIT", "still_decodes"),
+        (f"{EXTRA} QUORUM_READ", "no_stale_read"),
+        (f"{EXTRA} ONE_ABSENT", "no_stale_read"),
+        (f"{EXTRA} FEW_LACKING", "nothing_dropped"),
+        (f"{EXTRA} SEAL_BY_GUESS", "still_decodes"),
+        (f"{EXTRA_WIPED} ONE_WITNESS", "nothing_dropped"),
+        (f"{WIDE} NARROW_COMMIT", "nothing_dropped"),
+        (f"{WIDE} NARROW_READ", "no_stale_read"),
+        (f"{EXTRA} ONE_MORE_OFF", "not_stuck"),
+        (f"{TRAILERS} ACK_EARLY", "nothing_dropped"),
+        (f"{TRAILERS} TRAILER_UNUSED", "not_stuck"),
+        (f"{READS_ONLY} TELL_EARLY", "still_decodes"),
+        (f"{READS_ONLY} DEMAND_WITHHELD", "not_stuck"),
+    ],
+)
+def test_weakened_rule_fails(defines, broken):
+    assert f"{broken} fails" in check(defines)

@@ -1,0 +1,104 @@
+"""Data that a released build stored opens whole. make_release_archive.py says what it is."""
+
+import json
+import tarfile
+
+import pytest
+
+from harness import ROOT, ReplyError, wait_until
+from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes
+
+ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
+SEAL = b"\x02\xc1"
+
+
+def start_etcd_with(site, records):
+    for member in site.processes("etcd"):
+        site.start(member)
+    etcd = etcd_of(site)
+    wait_until(etcd.answers, f"the etcd of {site.name}")
+    for key, value in records.items():
+        etcd.put(key, bytes.fromhex(value))
+
+
+def start_nodes(site, held):
+    for node in site.processes("node"):
+        site.start(node)
+    site.wait_serving()
+    # A busy machine's last node may start late. Until then a read may be refused, but not wrong.
+    try:
+        assert_holds(site, held)
+    except ReplyError as error:
+        assert str(error).startswith("CLUSTERDOWN")
+    site.wait_all_up()
+
+
+def assert_holds(site, held):
+    client = site.client()
+    strings = client.pipeline([("GET", key) for key in held["strings"]])
+    assert [value and value.decode() for value in strings] == list(held["strings"].values())
+    for key, fields in held["hashes"].items():
+        words = [word.decode() for word in client.call("HGETALL", key)]
+        assert dict(zip(words[::2], words[1::2])) == fields
+    live = [key for key, value in {**held["strings"], **held["hashes"]}.items() if value]
+    deadlines = client.pipeline([("PEXPIRETIME", key) for key in live])
+    assert deadlines == [held["deadlines"].get(key, -1) for key in live]
+
+
+def is_sealed(site):
+    records = etcd_of(site).records()
+    return all(value.startswith(SEAL) for key, value in records.items() if "/lineage/" not in key)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
+    sites = {name: init_site(name, *init_arguments(name, tmp_path)) for name in SHAPES}
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path)
+    held = {name: json.loads((tmp_path / f"{name}.json").read_text()) for name in sites}
+    assert held["dr"]["strings"] != held["primary"]["strings"], "there is a backlog"
+    for name, site in sites.items():
+        start_etcd_with(site, held[name]["etcd"])
+        start_nodes(site, held[name])
+        assert_holds(site, held[name])
+
+    # The standbys have other ports now, which has kept the backlog waiting.
+    primary = sites["primary"]
+    for name in ("dr", "narrow"):
+        links = [word for node in sites[name].processes("node")
+                 for word in ("--address", node["link"])]
+        primary.run("peer", "set", name, *links)
+        primary.wait_mirrored(name)
+        assert_holds(sites[name], held["primary"])
+        primary.run("verify", "--peer", name)
+
+    dr = sites["dr"]
+    for site in sites.values():
+        wait_until(lambda: is_sealed(site), f"checksums on the records of {site.name}")
+        wait_until(lambda: site.status()["stripes"]["degraded"] == 0, f"{site.name} to be whole")
+        assert json.loads(site.run("scrub", "--json").stdout)["ok"]
+    kill_nodes(primary)
+    dr.run("promote", "--yes")
+    assert dr.client().call("SET", "after", "the upgrade") == "OK"
+
+    # The copies that were lost before the upgrade are needed now.
+    for node in dr.processes("node")[-4:]:
+        dr.kill(node["name"])
+    dr.wait_serving()
+    assert_holds(dr, held["primary"])
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive, init_site,
+                                                                         tmp_path):
+    site = init_site("dr", *init_arguments("dr", tmp_path))
+    with tarfile.open(archive) as packed:
+        records = json.load(packed.extractfile("dr.json"))["etcd"]
+    start_etcd_with(site, records)
+    before = etcd_of(site).records()
+    node = site.processes("node")[0]["name"]
+    for verb in (["nodes", "drain", node], ["nodes", "drain", node, "--cancel"],
+                 ["peer", "remove", "primary"]):
+        assert site.run(*verb, expect=1).stderr
+        assert etcd_of(site).records() == before
+    assert "earlier release" in site.run("peer", "pause", "primary", expect=1).stderr

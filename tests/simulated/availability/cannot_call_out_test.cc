@@ -1,0 +1,127 @@
+// A node that answers the others and reaches etcd, but whose own calls to them fail, or its large
+// ones.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+void ExpectItAloneToStayDown(size_t nodes, bool refused) {
+  Plan plan = QuietSite({1, 2}, nodes);
+  plan.logs = nodes;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(3s);
+  const std::string broken = scenario.Owner(site).name();
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool is_reply = message.reply != nullptr;
+    const std::string& caller = is_reply ? message.to.name : message.from.name;
+    if (caller != broken || message.from.name == message.to.name) return Scenario::Fate{};
+    if (refused && is_reply) *message.reply = Error(Fault::kUnreachable, "refused");
+    return Scenario::Fate{.lost = !refused};
+  };
+  scenario.RunFor(20s);
+  for (int looks = 0; looks < 100; ++looks) {
+    scenario.RunFor(300ms);
+    for (const View view = site.view(); const auto& [id, member] : view.members) {
+      ASSERT_EQ(member.up, member.name != broken) << member.name;
+    }
+  }
+  scenario.Write();
+  scenario.Finish();
+}
+
+TEST(CannotCallOut, ANodeWhoseCallsAreDroppedMarksItselfDown) {
+  ExpectItAloneToStayDown(4, /*refused=*/false);
+  ExpectItAloneToStayDown(6, /*refused=*/false);
+}
+
+TEST(CannotCallOut, SoDoesOneWhoseCallsAreRefused) { ExpectItAloneToStayDown(6, /*refused=*/true); }
+
+TEST(CannotCallOut, ANodeWhosePathDropsLargeMessagesDoesNotReturnOnSmallOnes) {
+  for (const bool inbound : {false, true}) {
+    Scenario scenario(QuietSite({1, 2}, 6));
+    Site& site = scenario.primary();
+    scenario.Write();
+    Node& node = scenario.Owner(site);
+    const auto is_up = [&] { return site.view().Find(node.id())->up; };
+    node.machine.Pause();
+    scenario.Await("it to be marked down", [&] { return !is_up(); });
+    scenario.intercept = [&](const Scenario::Message& message) {
+      Result<Bytes> body = message.reply ? *message.reply : Bytes(message.request);
+      const bool large = body.ok() && body->size() > 9000;
+      return Scenario::Fate{.lost =
+                                large && (inbound ? message.to : message.from).name == node.name()};
+    };
+    node.machine.Resume();
+    scenario.RunFor(30s);
+    EXPECT_FALSE(is_up());
+    scenario.intercept = {};
+    scenario.Await("it to return", is_up);
+    scenario.Finish();
+  }
+}
+
+TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  const std::set<std::string> few{site.nodes()[3].name(), site.nodes()[4].name()};
+  scenario.intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = few.contains(message.from.name) != few.contains(message.to.name)};
+  };
+  scenario.RunFor(40s);
+  bool is_accused = false;
+  for (int looks = 0; looks < 800; ++looks) {
+    scenario.RunFor(100ms);
+    for (const View view = site.view(); const auto& [id, member] : view.members) {
+      is_accused |= !member.up && !few.contains(member.name);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accused), "is_accused");
+  scenario.intercept = nullptr;
+  scenario.Finish();
+}
+
+TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(3s);
+  const Node& survivor = scenario.Owner(site);
+  for (Node& node : site.nodes()) {
+    if (&node != &survivor) node.machine.LosePower();
+  }
+  scenario.RunFor(20s);
+  for (const View view = site.view(); const auto& [id, member] : view.members) {
+    EXPECT_EQ(member.up, id == survivor.id()) << member.name;
+  }
+  scenario.Finish();
+}
+
+TEST(CannotCallOut, ALoneSurvivorServesThoughItWasMarkedDown) {
+  for (const bool silently : {false, true}) {
+    Scenario scenario(QuietSite({1, 2}, 3));
+    Site& site = scenario.primary();
+    const Position last = scenario.Write();
+    scenario.RunFor(3s);
+    Node& survivor = *scenario.Holders(site).back();
+    survivor.machine.Pause();
+    scenario.Await("it to be marked down", [&] { return !site.view().Find(survivor.id())->up; });
+    for (Node& node : site.nodes()) {
+      if (&node != &survivor) silently ? node.machine.LosePower() : node.machine.Crash();
+    }
+    survivor.machine.Resume();
+    scenario.RunFor(50s);
+    ASSERT_EQ(site.Owner(Scenario::kLog), &survivor) << scenario.Describe();
+    EXPECT_GE(scenario.ReadAll(site), last);
+    scenario.Finish();
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "node/log_messages.h"
+#include "testkit/simulator/scenario.h"
+#include "testkit/simulator/storage_audit.h"
+
+namespace harbor::simulate {
+namespace {
+
+// On `3x` the extra holder is sent nothing while the others are quick, but a commit may need it.
+TEST(StandingBy, AScrubFindsRotInTheExtraCopy) {
+  Plan plan = QuietSite({1, 2}, 5);
+  plan.options.open_log.hand_over_after = 100ms;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.RunFor(10s);
+  scenario.Write(3);
+  scenario.RunFor(2s);
+  const Extent open = *scenario.Attempt(ReadDirectory(site, Scenario::kLog))->state.open;
+  ASSERT_EQ(open.slack(), 1);
+  const std::string path = fmt::format("blocks/0/{}-{}.log", Raw(open.id.epoch), open.id.serial);
+  const auto drive_of = [&](const Holder& holder) {
+    return &site.node(holder.node).machine.drive();
+  };
+  const auto size_at = [&](const Holder& holder) { return drive_of(holder)->Files().at(path); };
+  const auto [shortest, longest] = std::ranges::minmax(open.holders, {}, size_at);
+  ASSERT_LT(size_at(shortest), size_at(longest));
+  drive_of(shortest)->FlipBit(path, 0);
+
+  const ScrubLog scrub{Scenario::kLog};
+  EXPECT_EQ(scenario.Attempt(site.CallOwner(Scenario::kLog, scrub))->copies_damaged, 1);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate

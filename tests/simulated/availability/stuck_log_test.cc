@@ -1,0 +1,147 @@
+// A log that cannot commit, or cannot apply, still ends every request.
+
+#include <gtest/gtest.h>
+
+#include "node/log_messages.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum Clients::Request;
+
+constexpr LogId kLog = Scenario::kLog;
+
+Node& AnyButTheOwner(Scenario& scenario, Site& site) {
+  return site.nodes()[&scenario.Owner(site) == &site.nodes().front() ? 1 : 0];
+}
+
+TEST(StuckLog, EndsTheWriteInDoubtAndRefusesTheOthers) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write();
+  Node& owner = scenario.Owner(site);
+  AnyButTheOwner(scenario, site).machine.LosePower();
+  const Future<Position> started = scenario.Begin(site, owner, kBlindWrite);
+  scenario.RunFor(2s);
+  const Future<Position> queued = scenario.Begin(site, owner, kBlindWrite);
+  scenario.RunFor(10s);
+  ASSERT_TRUE(started.ready() && queued.ready());
+  EXPECT_TRUE(scenario.Attempt(started.Get()).Is(Fault::kUnknownOutcome));
+  EXPECT_TRUE(scenario.Attempt(queued.Get()).Is(Fault::kUnavailable));
+
+  const Instant began = Now();
+  EXPECT_TRUE(scenario.TryOnce(site, kReadInTurn).Is(Fault::kUnavailable));
+  EXPECT_TRUE(scenario.Attempt(site.CallOwner(kLog, CheckpointLog{kLog})).Is(Fault::kUnavailable));
+  EXPECT_LT(Now() - began, 1s);
+  scenario.Finish();
+}
+
+TEST(StuckLog, IsOpenedForReadsIfItsEngineCannotGoOn) {
+  Plan plan = MakePlan(Topology::kPair, {2, 2});
+  plan.sites[1].nodes = 4;
+  plan.options.open_log.landing = false;
+  plan.engine.buffer_bytes = kKiB;
+  Scenario scenario(plan);
+  Site& dr = scenario.dr();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == AppendBlocks::kMethod && !message.reply &&
+                                  message.to.site == "dr" &&
+                                  Unpack<AppendBlocks>(message.request).copy.kind ==
+                                      StreamKind::kTable};
+  };
+  const Position covered = scenario.Write(100);
+  scenario.AwaitWatermark(covered);
+  ASSERT_LT(scenario.Status(dr).applied, covered);
+  AnyButTheOwner(scenario, dr).machine.LosePower();
+  scenario.intercept = nullptr;
+  const Instant began = Now();
+  EXPECT_GE(scenario.ReadAll(dr), covered);
+  EXPECT_LT(Now() - began, 15s);
+  scenario.Finish();
+}
+
+TEST(StuckLog, IsOpenedForReadsWhileOneDiskTakesNoWrites) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  sim::Drive& bad = AnyButTheOwner(scenario, site).machine.drive();
+  bad.read_only = true;
+  scenario.Owner(site).machine.Crash();
+  site.BootStopped();
+  scenario.RunFor(20s);
+  EXPECT_GE(*scenario.TryOnce(site, kConfirmLast), last);
+  bad.read_only = false;
+  scenario.Finish();
+}
+
+// Disks that fail at once look quicker than one that works.
+TEST(StuckLog, StaysWithAnOwnerThatSeemsSlow) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(10s);
+  Node& owner = scenario.Owner(site);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  holders[1]->machine.drive().read_only = holders[2]->machine.drive().read_only = true;
+  scenario.Begin(site, owner, kBlindWrite);
+  owner.machine.drive().sync_time = 100ms;
+  scenario.Await("a shunned owner", [&] { return site.view().Find(owner.id())->slow; });
+  scenario.RunFor(20s);
+  EXPECT_EQ(site.Owner(kLog), &owner);
+}
+
+TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
+  Scenario scenario(QuietSite({1, 2}, 4));
+  Site& site = scenario.primary();
+  scenario.RunFor(15s);
+  const Position last = scenario.Write();
+  scenario.RunFor(10s);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  Node& owner = scenario.Owner(site);
+  holders[1]->machine.Crash();
+  holders[2]->machine.Crash();
+  site.Boot(*holders[3]);
+  scenario.RunFor(20s);
+  ASSERT_EQ(site.Owner(kLog), &owner);
+  site.SetDuty(owner, Duty::kDraining);
+  scenario.RunFor(20s);
+  ASSERT_EQ(site.Owner(kLog), holders[3]) << scenario.Describe();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  site.SetDuty(owner, Duty::kServing);
+  scenario.Finish();
+}
+
+TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {
+  for (size_t cut = 0; cut < 5; ++cut) {
+    Scenario scenario(QuietSite({1, 2}, 5));
+    Site& site = scenario.primary();
+    scenario.Write();
+    scenario.RunFor(10s);
+    Node& owner = scenario.Owner(site);
+    if (&owner == &site.nodes()[cut]) continue;
+    site.etcd().cut_off = {site.nodes()[cut].name()};
+    owner.machine.LosePower();
+    scenario.Await("an heir", [&] { return site.Owner(kLog) != nullptr; }, 20s);
+    scenario.Write();
+  }
+}
+
+TEST(StuckLog, IsNotHandedToANodeThatCannotReachEtcd) {
+  for (size_t cut = 0; cut < 5; ++cut) {
+    Scenario scenario(QuietSite({1, 2}, 5));
+    Site& site = scenario.primary();
+    scenario.Write();
+    scenario.RunFor(10s);
+    Node& owner = scenario.Owner(site);
+    if (&owner == &site.nodes()[cut]) continue;
+    site.etcd().cut_off = {site.nodes()[cut].name()};
+    site.SetDuty(owner, Duty::kDraining);
+    scenario.Await("an heir", [&] { return site.Owner(kLog) && site.Owner(kLog) != &owner; }, 20s);
+    scenario.Write();
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,150 @@
+// More than m disks forget the end of a log.
+
+#include <gtest/gtest.h>
+
+#include "mirror/recollection.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+constexpr Code kWide{10, 4};
+constexpr LogId kLog = Scenario::kLog;
+
+// Takes the site's disks back to how they are now, when asked.
+class Backup {
+ public:
+  explicit Backup(Site& site) : site_(site) {
+    for (Node& node : site.nodes()) {
+      images_[&node] = node.machine.drive().SyncedImage();
+    }
+  }
+
+  // The `intact` nodes stay off.
+  void RestoreAllBut(std::span<Node* const> intact) {
+    for (Node& node : site_.nodes()) {
+      node.machine.LosePower();
+    }
+    for (Node& node : site_.nodes()) {
+      if (std::ranges::count(intact, &node) > 0) continue;
+      node.machine.drive().Restore(images_.at(&node));
+      site_.Boot(node);
+    }
+  }
+
+ private:
+  Site& site_;
+  std::map<Node*, sim::Drive::Image> images_;
+};
+
+void ExpectToWait(Scenario& scenario, Site& site, std::string_view reason) {
+  scenario.RunFor(20s);
+  EXPECT_EQ(site.Owner(kLog), nullptr);
+  EXPECT_NE(scenario.Describe().find(reason), std::string::npos) << scenario.Describe();
+}
+
+TEST(LostTail, AMarkInEtcdStopsTheLog) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  Backup backup(site);
+  const Position last = scenario.Write(3);
+  scenario.RunFor(1s);
+  backup.RestoreAllBut({});
+  ExpectToWait(scenario, site, fmt::format("etcd knows that {} was committed", last));
+}
+
+TEST(LostTail, HoldersThatAreUpAreHeardEvenIfTheyAnswerLast) {
+  Scenario scenario(QuietSite(kWide, 18));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(1s);
+  const std::vector<Node*> holders = scenario.Holders(site);
+  Backup backup(site);
+  site.etcd().down = true;
+  scenario.Write(3);
+  const std::span intact = std::span(holders).last(2);
+  backup.RestoreAllBut(intact);
+  site.etcd().down = false;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool late = std::ranges::count(intact, message.from.name, &Node::name) > 0;
+    return Scenario::Fate{.delay = late && message.method == "blocks.fence" ? 500ms : 0ms};
+  };
+  site.BootStopped();
+  ExpectToWait(scenario, site, "more blocks of a committed stripe are lost");
+}
+
+Plan QuietPair() {
+  Plan plan = MakePlan();
+  plan.options.open_log.heartbeat_interval = 24h;
+  return plan;
+}
+
+// Restarts the site without some entries of which only its peer knows. Yields the last.
+Position LoseMirroredEntries(Scenario& scenario, Site& site) {
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.RunFor(2s);
+  Backup backup(site);
+  site.etcd().down = true;
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  backup.RestoreAllBut({});
+  site.etcd().down = false;
+  return last;
+}
+
+TEST(LostTail, APeerIsHeardThoughItsOwnerDiesAsItIsAsked) {
+  for (const bool is_silent : {false, true}) {
+    Scenario scenario(QuietPair());
+    const Position last = LoseMirroredEntries(scenario, scenario.primary());
+    Node& owner = scenario.Owner(scenario.dr());
+    bool is_asked = false;
+    scenario.intercept = [&](const Scenario::Message& message) {
+      is_asked |= message.method == Recall::kMethod;
+      return Scenario::Fate{.lost = message.method == Probe::kMethod};
+    };
+    for (const Instant give_up = Now() + 20s; !is_asked; scenario.RunFor(1ms)) {
+      ASSERT_LT(Now(), give_up);
+    }
+    is_silent ? owner.machine.LosePower() : owner.machine.Crash();
+    ExpectToWait(scenario, scenario.primary(), fmt::format("knows that {} was committed", last));
+  }
+}
+
+TEST(LostTail, APeerIsHeardThoughMostOfItsAddressesAreDead) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario scenario(QuietPair(), seed);
+    Site& site = scenario.primary();
+    const Position last = LoseMirroredEntries(scenario, site);
+    const Address live = site.view().settings.peers[0].addresses.back();
+    scenario.intercept = [live](const Scenario::Message& message) {
+      const bool is_dead = message.to.site == "dr" && !live.starts_with(message.to.name + ":");
+      // A probe would find the loss a moment after the log had opened.
+      return Scenario::Fate{.lost = message.method == Probe::kMethod ||
+                                    (message.method == Locate::kMethod && is_dead)};
+    };
+    ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
+  }
+}
+
+class PeersRemember : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Sites, PeersRemember, testing::Values("primary", "dr"));
+
+TEST_P(PeersRemember, WhatEtcdNeverHeardOf) {
+  Scenario scenario(QuietPair());
+  Site& site = scenario.site(GetParam());
+  const Position last = LoseMirroredEntries(scenario, site);
+  ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
+
+  // The loss stays known without that peer, and to the next owner.
+  for (Site& each : scenario.sites()) {
+    for (Node& node : each.nodes()) {
+      node.machine.Crash();
+    }
+  }
+  site.BootStopped();
+  ExpectToWait(scenario, site, fmt::format("knows that {} was committed", last));
+}
+
+}  // namespace
+}  // namespace harbor::simulate

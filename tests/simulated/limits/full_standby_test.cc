@@ -1,0 +1,285 @@
+// A standby whose disks have only their reserve left, and the deletes that free it or a primary.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "testkit/simulator/operator.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+// Leaves each disk a little less than its reserve.
+void FillDisks(Scenario& scenario, Site& site) {
+  for (Node& node : site.nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    drive.capacity = drive.UsedBytes() + scenario.plan().options.blocks.disk_reserve * 3 / 4;
+  }
+  scenario.Await("full disks", [&] {
+    const View view = site.view();
+    return std::ranges::all_of(view.members, [](const auto& node) { return node.second.Full(); });
+  });
+}
+
+void AddSpace(Site& site) {
+  for (Node& node : site.nodes()) {
+    node.machine.drive().capacity = sim::Drive::kCapacity;
+  }
+}
+
+// Heartbeats stand for deletes, which the ledgers' clients do not send alone.
+TEST(FullStandby, TakesEntriesThatStoreNoValueUpToTheFirstThatDoes) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, scenario.dr());
+  scenario.RunFor(5s);
+  scenario.AwaitWatermark(scenario.Status(scenario.primary()).last);
+
+  // These all come in one batch.
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(5s);
+  const Position value = scenario.Write();
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.Watermark(), value - 1);
+  EXPECT_EQ(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
+  AddSpace(scenario.dr());
+  scenario.Finish();
+}
+
+// After the first, each takes as much log as a delete, and full disks treat it as one.
+class TouchLongKey final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    Bytes key(8 * kKiB, 'a');
+    std::generate(key.begin() + 1, key.end(), std::mt19937(key.size()));
+    if (!transaction.SetExpiry(key, transaction.now_ms() + 24h / 1ms)) {
+      transaction.SetField(key, "f", "v");
+    }
+    transaction.EndEntry();
+  }
+};
+
+class TouchShortString final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    if (!transaction.SetExpiry("a", transaction.now_ms() + 24h / 1ms)) {
+      transaction.SetString("a", "v", 0);
+    }
+    transaction.EndEntry();
+  }
+};
+
+class ReplaceShortString final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    transaction.SetString("a", "w", transaction.now_ms() + 24h / 1ms);
+    transaction.EndEntry();
+  }
+};
+
+Task<Position> Submit(Node& owner, std::shared_ptr<Job> job) {
+  co_return co_await owner.Find(Scenario::kLog)->Submit(std::move(job)).Get();
+}
+
+template <typename Kind = TouchLongKey>
+Result<Position> Touch(Scenario& scenario) {
+  scenario.RunFor(10ms);
+  Node& owner = scenario.Owner(scenario.primary());
+  return scenario.Attempt(owner.machine.Call(Submit(owner, std::make_shared<Kind>())));
+}
+
+TEST(DeleteRation, LeavesAPrimaryRoomToCompactAndIsRenewedAfterwards) {
+  Scenario scenario;
+  Site& primary = scenario.primary();
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch(scenario));
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(10s);
+  FillDisks(scenario, primary);
+  ASSERT_TRUE(Touch(scenario).ok());
+  while (Touch(scenario).ok()) {
+  }
+  EXPECT_TRUE(Touch(scenario).Is(Fault::kNoSpace));
+  for (Node& node : primary.nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    ASSERT_GT(drive.capacity - drive.UsedBytes(), scenario.plan().options.blocks.disk_reserve / 2);
+  }
+  EXPECT_TRUE(scenario.TryOnce(primary, Scenario::Request::kReadInTurn).ok());
+  const Position last = scenario.Status(primary).last;
+  scenario.Await("a heartbeat", [&] { return scenario.Status(primary).last > last; });
+
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_TRUE(Touch(scenario).ok());
+}
+
+TEST(DeleteRation, LetsAStandbyTakeAllDeletesInRounds) {
+  Scenario scenario;
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch(scenario));
+  FillDisks(scenario, scenario.dr());
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.drive().capacity -= scenario.plan().options.blocks.disk_reserve / 4;
+  }
+  scenario.RunFor(1s);
+  Position last = 0;
+  for (int i = 0; i < 160; ++i) {
+    last = *Touch(scenario);
+  }
+  scenario.RunFor(1s);
+  EXPECT_LT(scenario.Watermark(), last - 60);
+  scenario.RunFor(60s);
+  EXPECT_GE(scenario.Watermark(), last);
+}
+
+TEST(FullStandby, TakesTheExpiryOfAShortStringButNoNewValueOfIt) {
+  Scenario scenario;
+  scenario.Write();
+  scenario.AwaitWatermark(*Touch<TouchShortString>(scenario));
+  FillDisks(scenario, scenario.dr());
+  const Position expiry = *Touch<TouchShortString>(scenario);
+  scenario.RunFor(30s);
+  EXPECT_GE(scenario.Watermark(), expiry);
+
+  // These all come in one batch.
+  scenario.world().fabric().Cut("primary", "dr");
+  ASSERT_TRUE(Touch<TouchShortString>(scenario).ok());
+  const Position value = *Touch<ReplaceShortString>(scenario);
+  const Position last = *Touch<TouchShortString>(scenario);
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.Watermark(), value - 1);
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
+}
+
+// Log 1 is stuck ten seconds behind log 0 when the disks fill.
+Result<> PromoteConsistentlyAfterFullDisks(bool source_waits) {
+  Plan plan = MakePlan();
+  plan.logs = 2;
+  plan.sites[1].ships_to.clear();
+  plan.options.open_log.landing = false;
+  plan.options.open_log.retention = 24h;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& dr = scenario.dr();
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == Batch::kMethod && !message.reply &&
+                                  Unpack<Batch>(message.request).route.log == LogId{1}};
+  };
+  scenario.RunFor(10s);
+  const Position last = scenario.Write(50);
+  scenario.AwaitWatermark(last);
+  if (!source_waits) scenario.world().fabric().Cut("primary", "dr");
+  FillDisks(scenario, dr);
+  scenario.Write();
+  scenario.RunFor(90s);
+  EXPECT_EQ(scenario.Status(dr).first > last, source_waits);
+  scenario.world().fabric().Cut("primary", "dr");
+  AddSpace(dr);
+  scenario.RunFor(10s);
+  return scenario.Attempt(user.Promote(dr, true));
+}
+
+TEST(FullStandby, KeepsWhatAConsistentPromotionNeedsWhileNoSourceWaits) {
+  const Result<> promoted = PromoteConsistentlyAfterFullDisks(/*source_waits=*/false);
+  EXPECT_TRUE(promoted.ok()) << promoted.error().what();
+}
+
+TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits) {
+  const Result<> promoted = PromoteConsistentlyAfterFullDisks(/*source_waits=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted.ok()) << promoted.error().what(), "trimmed past");
+}
+
+// A replay of the log would bring every deleted value too, and fill the disks again.
+bool ReseedCopiesRows(bool trim_first) {
+  Plan plan = MakePlan();
+  plan.options.open_log.retention = 24h;
+  Scenario scenario(plan);
+  Operator user(scenario);
+  scenario.AwaitWatermark(scenario.Write(20));
+  FillDisks(scenario, scenario.dr());
+  const Position last = scenario.Write(20);
+  if (trim_first) {
+    user.Complete("peer remove", [&] { return user.RemovePeer(scenario.primary(), "dr"); });
+    scenario.Checkpoint(scenario.primary());
+  }
+  bool copied = false;
+  scenario.intercept = [&copied](const Scenario::Message& message) {
+    copied |= message.method == SeedRows::kMethod;
+    return Scenario::Fate{};
+  };
+  user.Complete("rejoin", [&] { return user.Rejoin(scenario.dr(), scenario.primary(), true); });
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
+  scenario.Finish();
+  return copied;
+}
+
+TEST(FullStandby, IsReseededFromRowsAfterARemovalAndACheckpoint) {
+  EXPECT_TRUE(ReseedCopiesRows(/*trim_first=*/true));
+}
+
+TEST(FullStandby, IsReseededFromRowsThoughThePrimaryHasTheWholeLog) {
+  EXPECT_TRUE(ReseedCopiesRows(/*trim_first=*/false));
+}
+
+void ExpectNoDataUntilThereIsRoom(Scenario& scenario) {
+  const Position last = scenario.Write(20);
+  scenario.RunFor(5s);
+  size_t sent = 0;
+  scenario.intercept = [&sent](const Scenario::Message& message) {
+    sent += CrossesLink(message) && (IsOfBatch(message) || message.method == SeedRows::kMethod);
+    return Scenario::Fate{};
+  };
+  scenario.RunFor(30s);
+  EXPECT_EQ(sent, 0);
+  EXPECT_EQ(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
+  AddSpace(scenario.dr());
+  scenario.AwaitWatermark(last);
+  scenario.Finish();
+}
+
+TEST(FullStandby, IsNotSentTheEntriesThatItRefusedAgain) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, scenario.dr());
+  ExpectNoDataUntilThereIsRoom(scenario);
+}
+
+TEST(FullStandby, IsNotSentTheRowsThatItRefusedAgain) {
+  Plan plan = MakePlan();
+  plan.sites[0].ships_to.clear();
+  Scenario scenario(plan);
+  Operator user(scenario);
+  Site& primary = scenario.primary();
+  scenario.Write(20);
+  AwaitTrimmed(scenario, primary);
+  FillDisks(scenario, scenario.dr());
+  user.Complete("peer add", [&] { return user.AddPeer(primary, primary.PeerFor("dr")); });
+  ExpectNoDataUntilThereIsRoom(scenario);
+}
+
+TEST(FullStandby, IsNotPromotedBesideAHealthyPrimary) {
+  Scenario scenario;
+  Site& dr = scenario.dr();
+  scenario.AwaitWatermark(scenario.Write());
+  FillDisks(scenario, dr);
+  scenario.Write();
+  scenario.RunFor(5s);
+  harbor::Site console(dr.name(), dr.admin().network(), dr.admin().meta());
+  for (int run = 0; run < 10; ++run) {
+    EXPECT_EQ(scenario.Attempt(Promote(console, {.dry_run = true}))->live_primary, "primary");
+    scenario.RunFor(70ms);
+  }
+  ASSERT_TRUE(scenario.Attempt(Promote(console, {})).Is(Fault::kRefused));
+  scenario.world().fabric().Cut("primary", "dr");
+  EXPECT_EQ(scenario.Attempt(Promote(console, {.dry_run = true}))->live_primary, "");
+}
+
+}  // namespace
+}  // namespace harbor::simulate

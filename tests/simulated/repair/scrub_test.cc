@@ -1,0 +1,79 @@
+// The background scrub of whole clusters.
+
+#include <gtest/gtest.h>
+
+#include "storage/blocks/copy_files.h"
+#include "storage/repair/messages.h"
+#include "testkit/simulator/scenario.h"
+#include "testkit/simulator/storage_audit.h"
+
+namespace harbor::simulate {
+namespace {
+
+constexpr LogId kLog = Scenario::kLog;
+constexpr Duration kPeriod = 10min;
+
+// It keeps its log, in many extents.
+Plan KeepingSite() {
+  Plan plan = QuietSite({1, 2}, 3);
+  plan.options.repair.scrub_period = kPeriod;
+  plan.options.open_log.retention = 24h;
+  plan.options.open_log.extent_bytes = 4 * kKiB;
+  plan.every_value_bytes = 4 * kKiB;
+  return plan;
+}
+
+class ScrubOfASite : public testing::TestWithParam<Duration> {};
+INSTANTIATE_TEST_SUITE_P(OffAfter, ScrubOfASite, testing::Values(15s, 3min));
+
+TEST_P(ScrubOfASite, MakesUpTheTurnsThatFellDueWhileItWasOff) {
+  Scenario scenario(KeepingSite());
+  Site& site = scenario.primary();
+  scenario.Write(40);
+  std::set<CopyId> unchecked;
+  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+  for (const Segment& segment : directory->state.segments) {
+    unchecked.insert(segment.extent);
+  }
+  ASSERT_GE(unchecked.size(), 15);
+  const Instant due = Now() + kPeriod;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    if (message.method == CheckCopy::kMethod && message.reply == nullptr) {
+      unchecked.erase(Unpack<CheckCopy>(message.request).extent.id);
+    }
+    return Scenario::Fate{};
+  };
+  scenario.RunFor(GetParam());
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  scenario.RunFor(kPeriod / 2);
+  site.BootStopped();
+  scenario.RunFor(due + 30s - Now());
+  EXPECT_EQ(unchecked.size(), 0);
+  scenario.Finish();
+}
+
+// A takeover seals an extent before its last stripe, which stays in the copies. Nothing reads it.
+TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
+  Plan plan = KeepingSite();
+  plan.options.open_log.extent_bytes = kMiB;
+  plan.every_value_bytes = 20 * kKiB;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.Owner(site).machine.Crash();
+  site.BootStopped();
+  scenario.Write();
+  scenario.RunFor(5s);
+  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+  const Extent extent = directory->state.extents.at(directory->state.segments.front().extent);
+  sim::Drive& drive = site.node(extent.holders[0].node).machine.drive();
+  const std::string path = PathOf(extent.holders[0].copy);
+  ASSERT_GT(drive.Files().at(path), extent.length + 4 * kKiB);
+  drive.BreakSector(path, drive.Files().at(path) - 1);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate

@@ -1,0 +1,326 @@
+#include <gtest/gtest.h>
+
+#include "log/takeover/takeover.h"
+#include "testkit/simulator/operator.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+class NoExport final : public Export {
+ public:
+  void Add(LogId /*log*/, Position /*position*/, const Entry& /*entry*/) override {}
+  void AddRow(LogId /*log*/, Applied /*end*/, const Effect& /*effect*/, bool /*certain*/) override {
+  }
+  void Sync() override {}
+};
+
+// Writes go to two logs in turn, so a moment keeps some first ones of them all.
+struct WritesInTurn {
+  static Plan TwoLogs() {
+    Plan plan = MakePlan(Topology::kFanOut);
+    plan.logs = 2;
+    plan.options.open_log.retention = 1h;
+    return plan;
+  }
+
+  void WriteInTurn(Site& site, int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      for (const LogId log : scenario.logs()) {
+        writes.emplace_back(log, AwaitAnswer(scenario, site, log, Clients::Request::kBlindWrite));
+        scenario.RunFor(100ms);
+      }
+    }
+  }
+
+  void HoldBackLog1FromFar() {
+    scenario.RunFor(500ms);
+    all_held = writes.size();
+    scenario.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = message.to.site == "far" && LogShippedBy(message) == LogId{1}};
+    };
+  }
+
+  void BootWithSkew(Site& site, Duration skew, Duration outage = {}) {
+    for (Node& node : site.nodes()) {
+      node.machine.SetWallSkew(skew);
+      {
+        const auto entered = node.machine.Enter();
+        node.machine.disk()->Remove("clock");
+      }
+      node.machine.Crash();
+    }
+    if (outage > 0s) scenario.RunFor(outage);
+    site.BootStopped();
+    scenario.RunFor(3s);
+  }
+
+  // As machines do whose clocks have no battery.
+  void BootToTheSameDate() { BootWithSkew(scenario.primary(), began - Now() - 1h); }
+
+  // The outage is doubted until the links heal.
+  void BootWithLinksDown(Duration outage) {
+    scenario.world().fabric().Cut("primary", "dr");
+    scenario.world().fabric().Cut("primary", "far");
+    BootWithSkew(scenario.primary(), 0s, outage);
+  }
+
+  void HealLinks() {
+    scenario.world().fabric().Heal();
+    scenario.RunFor(10s);
+  }
+
+  void TrimLog0OfFar() { scenario.Checkpoint(scenario.site("far")); }
+
+  // A batch ends with its term, so new owners give shipping a place to stop.
+  void WriteInNewTerms() {
+    Site& site = scenario.primary();
+    for (Node& node : site.nodes()) {
+      node.machine.Crash();
+      site.Boot(node);
+      scenario.RunFor(2s);
+    }
+    WriteInTurn(scenario.primary(), 10);
+  }
+
+  void ShipToFarOnlyTermsBegunBy(Position in_log0, Position in_log1) {
+    scenario.intercept = [=](const Scenario::Message& message) {
+      if (message.to.site != "far" || !LogShippedBy(message)) return Scenario::Fate{};
+      const auto batch = Unpack<Batch>(message.request);
+      return Scenario::Fate{.lost = batch.term.first >
+                                    (batch.route.log == LogId{0} ? in_log0 : in_log1)};
+    };
+  }
+
+  // Log 0 gets a checkpoint later in the stretch, and then the end of the doubt.
+  void LeaveLog1OfFarInADoubtedStretch() {
+    WriteInTurn(scenario.primary(), 5);
+    BootWithLinksDown(60s);
+    WriteInTurn(scenario.primary(), 10);
+    all_held = writes.size();
+    const Position in_log1 = writes.back().second;
+    WriteInNewTerms();
+    ShipToFarOnlyTermsBegunBy(writes[writes.size() - 2].second, in_log1);
+    HealLinks();
+    TrimLog0OfFar();
+    ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
+    WriteInTurn(scenario.primary(), 1);
+    scenario.AwaitWatermark(writes[writes.size() - 2].second, "far");
+  }
+
+  Result<Promotion> PlanForFar() {
+    scenario.RunFor(2s);
+    Site& far = scenario.site("far");
+    harbor::Site console(far.name(), far.admin().network(), far.admin().meta());
+    NoExport out;
+    return scenario.Attempt(Promote(console, {.dry_run = true, .consistent = &out}));
+  }
+
+  void ExpectFarToKeepJustWhatBothLogsHold() {
+    Result<Promotion> plan = PlanForFar();
+    ASSERT_TRUE(plan.ok()) << plan.error().what();
+    ASSERT_GE(plan->logs[0].end.position, writes[writes.size() - 2].second);
+    std::vector<bool> kept;
+    for (const auto& [log, position] : writes) {
+      kept.push_back(position <= plan->logs[Raw(log)].kept);
+    }
+    EXPECT_TRUE(std::ranges::is_sorted(kept, std::greater())) << testing::PrintToString(kept);
+    EXPECT_GE(std::ranges::count(kept, true), all_held - 1);
+  }
+
+  Scenario scenario{TwoLogs()};
+  std::vector<std::pair<LogId, Position>> writes;
+  size_t all_held = 0;
+  const Instant began = Now();
+};
+
+class OneMoment : public testing::Test, public WritesInTurn {};
+
+TEST_F(OneMoment, LiesBeforeABootThatOnlyOneLogHasPassed) {
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesAfterABootThatEveryLogHasPassed) {
+  WriteInTurn(scenario.primary(), 150);
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesBetweenTwoBootsWithSlowClocks) {
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -60s);
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), -80s);
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesBetweenTwoBootsToTheSameDate) {
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 100);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesBeforeARightBootBetweenTwoToTheSameDate) {
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 100);
+  HoldBackLog1FromFar();
+  BootWithSkew(scenario.primary(), 0s);
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, IsRefusedOnlyWhileALogLacksAThirdBootToTheSameDate) {
+  for (int boot = 0; boot < 3; ++boot) {
+    WriteInTurn(scenario.primary(), 150);
+    if (boot == 2) HoldBackLog1FromFar();
+    BootToTheSameDate();
+  }
+  WriteInTurn(scenario.primary(), 5);
+  EXPECT_TRUE(PlanForFar().Is(Fault::kRefused));
+  scenario.intercept = nullptr;
+  scenario.RunFor(15s);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesInADoubtedStretchThatOnlyOneLogHasLeft) {
+  LeaveLog1OfFarInADoubtedStretch();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, InADoubtedStretchIsNotTrimmedAway) {
+  LeaveLog1OfFarInADoubtedStretch();
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, IsFoundThoughOneLogIsTrimmedPastTheEndOfADoubt) {
+  WriteInTurn(scenario.primary(), 5);
+  BootWithLinksDown(90s);
+  WriteInTurn(scenario.primary(), 5);
+  HealLinks();
+  WriteInTurn(scenario.primary(), 5);
+  TrimLog0OfFar();
+  WriteInTurn(scenario.primary(), 5);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesBeforeABootWithFastClocks) {
+  WriteInTurn(scenario.primary(), 20);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 5);
+  BootWithSkew(scenario.primary(), 1h);
+  WriteInTurn(scenario.primary(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LiesInTheEarliestReignThatALogEndsIn) {
+  scenario.RunFor(2s);
+  BootWithSkew(scenario.dr(), 8s);
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.SetWallSkew(0s);
+  }
+  WriteInTurn(scenario.primary(), 80);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 50);
+  Operator user(scenario);
+  user.Complete("switchover", [&] { return user.Switchover(scenario.primary(), scenario.dr()); });
+  WriteInTurn(scenario.dr(), 5);
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+// A boot is ordered by a revision of etcd, which means nothing at another site.
+TEST_F(OneMoment, FirstTermOfAReignInheritsNoBoot) {
+  const History history{{Term{.first = 1, .era = 1, .base = {.revision = 500}}}};
+  Settings settings;
+  settings.era = 1;
+  EXPECT_EQ(NewTerm(settings, history, 1).base.revision, 500);
+  settings.era = 2;
+  EXPECT_TRUE(NewTerm(settings, history, 1).base.IsBefore({.revision = 1}));
+}
+
+TEST_F(OneMoment, BeforeASlowBootThatALogLacksIsNotTrimmedAway) {
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 5);
+  ASSERT_TRUE(PlanForFar().ok());
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, IsNotTrimmedAwayForACheckpointBetweenItAndASlowBoot) {
+  WriteInTurn(scenario.primary(), 150);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 10);
+  TrimLog0OfFar();
+  BootWithSkew(scenario.primary(), -25s);
+  WriteInTurn(scenario.primary(), 60);
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+TEST_F(OneMoment, LetsLogsTrimWhileOneCatchesUpWithABootAndAfterwards) {
+  Site& far = scenario.site("far");
+  WriteInTurn(scenario.primary(), 5);
+  HoldBackLog1FromFar();
+  WriteInTurn(scenario.primary(), 10);
+  const Position before_boot = writes[writes.size() - 2].second;
+  TrimLog0OfFar();
+  WriteInTurn(scenario.primary(), 10);
+  const Position in_log1 = writes.back().second;
+  BootWithSkew(scenario.primary(), -1h);
+  WriteInTurn(scenario.primary(), 5);
+  const Position after_boot = writes[writes.size() - 2].second;
+  const auto first_after_a_trim = [&] {
+    scenario.RunFor(30s);
+    TrimLog0OfFar();
+    return scenario.Status(far).first;
+  };
+  EXPECT_LT(first_after_a_trim(), before_boot);
+
+  ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
+  EXPECT_GT(first_after_a_trim(), before_boot);
+  ExpectFarToKeepJustWhatBothLogsHold();
+
+  scenario.intercept = nullptr;
+  EXPECT_GT(first_after_a_trim(), after_boot);
+}
+
+TEST_F(OneMoment, BetweenTwoBootsToTheSameDateIsNotTrimmedAway) {
+  WriteInTurn(scenario.primary(), 5);
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 200);
+  HoldBackLog1FromFar();
+  BootToTheSameDate();
+  WriteInTurn(scenario.primary(), 5);
+  TrimLog0OfFar();
+  scenario.RunFor(15s);
+  TrimLog0OfFar();
+  ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+}  // namespace
+}  // namespace harbor::simulate

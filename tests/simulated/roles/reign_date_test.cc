@@ -1,0 +1,27 @@
+#include <gtest/gtest.h>
+
+#include "cli/operate/promote.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+Task<Promotion> PlanPromotion(Site& site, sim::Machine& machine) {
+  harbor::Site console(site.name(), machine.network(), machine.meta());
+  co_return co_await Promote(console, {.dry_run = true, .force = true});
+}
+
+TEST(Promote, IsDatedByItsClusterAndNotByTheOperatorsMachine) {
+  Scenario scenario(MakePlan(Topology::kFanOut));
+  AwaitMirrored(scenario, scenario.primary());
+  const auto reign_of = [&scenario](Site& site, Duration skew) {
+    site.admin().SetWallSkew(skew);
+    return scenario.Attempt(site.admin().Call(PlanPromotion(site, site.admin())))->reign;
+  };
+  const Reign earlier = reign_of(scenario.dr(), 10min);
+  scenario.RunFor(5s);
+  EXPECT_TRUE(reign_of(scenario.site("far"), 0s).Supersedes(earlier));
+}
+
+}  // namespace
+}  // namespace harbor::simulate
