@@ -6,7 +6,7 @@ namespace harbor {
 
 Reign ReignOf(const Settings& settings, const History& history, Position last) {
   const Term* term = history.At(last);
-  if (settings.role == Role::kPrimary) {
+  if (settings.TakesWrites()) {
     return {term != nullptr ? term->founder : settings.founder(), settings.era,
             settings.followed.stamp};
   }
@@ -34,7 +34,7 @@ std::string_view RefusalFor(Standing standing) {
 
 void CheckSource(const DirectoryState& state, Position end, const Reign& source) {
   const Settings& settings = state.settings;
-  if (settings.role != Role::kStandby) Fail(Fault::kRefused, "the peer is not a standby");
+  if (!settings.TakesEntries()) Fail(Fault::kRefused, "the peer is not a standby");
   const Standing standing =
       StandingOf(source, settings.followed, ReignOf(settings, state.history, end));
   if (standing != Standing::kFollowed) Fail(Fault::kRefused, "{}", RefusalFor(standing));
@@ -84,7 +84,7 @@ Predecessor PredecessorAt(const std::string& peer, const SinkState& sink, const 
 
 bool Replaces(const Settings& own, const Predecessor& predecessor) {
   // Only a primary that founded its history is in the first era.
-  const bool founder = own.role == Role::kPrimary && own.era == 1;
+  const bool founder = own.TakesWrites() && own.era == 1;
   return founder && predecessor.name == own.name && predecessor.reign.IsForeignTo({own.id});
 }
 

@@ -58,7 +58,7 @@ Reign ReignOf(const OpenLog& open_log) {
 Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> primaries) {
   Cluster& cluster = open_log.context.cluster;
   const auto may_join = [source, own = ReignOf(open_log)](const Settings& settings) {
-    return settings.role == Role::kStandby &&
+    return settings.TakesEntries() &&
            StandingOf(source, settings.followed, own) == Standing::kToBeJoined;
   };
   if (may_join(cluster.settings())) {
@@ -76,7 +76,7 @@ Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> prima
 Task<> YieldIfOutranked(OpenLog& open_log, Reign later) {
   const Settings& bound = open_log.state().settings;
   if (!later.Supersedes(LatestKnown(bound.followed, ReignOf(open_log)))) co_return;
-  if (bound.role != Role::kStandby) open_log.YieldTo(later);
+  if (!bound.TakesEntries()) open_log.YieldTo(later);
   co_await NoteReign(open_log.context.cluster, later);
 }
 
@@ -92,7 +92,7 @@ Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink) {
 
 Task<> FoundingCheck::Pass(LogId log) {
   const bool exists = cluster_.view().OwnerOf(log).epoch != Epoch{};
-  if (exists || cluster_.settings().role != Role::kPrimary) co_return;
+  if (exists || !cluster_.settings().TakesWrites()) co_return;
   if (!give_up_) give_up_ = Now() + kFoundingWait;
   Gather<> peers;
   for (const Peer& peer : cluster_.settings().peers) {

@@ -68,7 +68,7 @@ Task<> LogMirror::RecordWhatIsKept() {
     const auto is_news = [held = state.origin.filter,
                           demotions = state.settings.demotions](const Settings& settings) {
       // A `rejoin` since this log last looked has set it anew.
-      if (settings.role != Role::kStandby || settings.demotions != demotions) return false;
+      if (!settings.TakesEntries() || settings.demotions != demotions) return false;
       return !settings.kept || (held.Covers(*settings.kept) && !settings.kept->Covers(held));
     };
     if (state.history.terms.empty() || !is_news(cluster.settings())) {

@@ -55,7 +55,7 @@ Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) 
   if (fresh == peer.addresses) co_return;
   co_await UpdateSettings(cluster.meta(), [own, peer, fresh](Settings& settings) {
     // A deposed cluster may be going back, which needs its settings to stay as they are.
-    if (settings.id != own || settings.role == Role::kDeposed) return;
+    if (settings.id != own || settings.IsFrozen()) return;
     for (Peer& entry : settings.peers) {
       if (entry.name == peer.name && entry.addresses == peer.addresses) entry.addresses = fresh;
     }
@@ -88,7 +88,7 @@ Task<> KeepTellingWhereabouts(OpenLog& open_log) {
       calls.Add(0, cluster.network().Call(addresses[round % addresses.size()],
                                           Whereabouts{OriginFrom(cluster)}, kAskOptions));
     };
-    if (cluster.settings().role == Role::kStandby) tell_one_of(open_log.state().origin.addresses);
+    if (cluster.settings().TakesEntries()) tell_one_of(open_log.state().origin.addresses);
     for (const Peer& peer : cluster.settings().peers) {
       tell_one_of(peer.addresses);
     }
@@ -111,7 +111,7 @@ Task<> KeepPeerAddresses(Cluster& cluster) {
   while (true) {
     co_await Sleep(kCheckInterval);
     const View& view = cluster.view();
-    if (view.OwnerOf(LogId{}).node != cluster.self() || view.settings.role == Role::kDeposed) {
+    if (view.OwnerOf(LogId{}).node != cluster.self() || view.settings.IsFrozen()) {
       continue;
     }
     Gather<> peers;

@@ -41,7 +41,7 @@ Task<Recalled> KeepAsking(Cluster& cluster, Peer peer, Recall request) {
 }
 
 bool IsSource(const DirectoryState& state, const std::string& name) {
-  return state.settings.role == Role::kStandby && name == state.origin.name;
+  return state.settings.TakesEntries() && name == state.origin.name;
 }
 
 Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, Position last) {
@@ -49,7 +49,7 @@ Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, P
       {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
   std::vector<Peer> peers = state.settings.peers;
   std::erase_if(peers, [&](const Peer& peer) { return IsSource(state, peer.name); });
-  if (state.settings.role == Role::kStandby && !state.origin.name.empty()) {
+  if (state.settings.TakesEntries() && !state.origin.name.empty()) {
     peers.push_back({state.origin.name, state.origin.addresses});
   }
   Gather<Recalled> calls;
@@ -70,14 +70,12 @@ class Scales {
  public:
   Scales(const DirectoryState& state, Position last)
       : state_(state), last_(last), reign_(ReignOf(state.history.terms.back())) {
-    if (state.settings.role != Role::kDeposed)
-      reign_ = LatestKnown(state.settings.followed, reign_);
+    if (!state.settings.IsFrozen()) reign_ = LatestKnown(state.settings.followed, reign_);
   }
 
   // Whether it may be catching up on entries that it once passed on.
   bool MayRetrace() const {
-    return state_.settings.role == Role::kStandby &&
-           (state_.settings.demotions > 0 || state_.accepted_end);
+    return state_.settings.TakesEntries() && (state_.settings.demotions > 0 || state_.accepted_end);
   }
 
   Position FromSource(const Recalled& source, Position claimed) const {
@@ -88,7 +86,7 @@ class Scales {
   // of the first entries of terms, unless it is taken to be the peer's `only_source`.
   Position FromPeer(const Recalled& peer, bool only_source) const {
     // A deposed cluster may be going back, which only a peer of a later reign has done already.
-    if (state_.settings.role == Role::kDeposed && !peer.reign.Supersedes(reign_)) return 0;
+    if (state_.settings.IsFrozen() && !peer.reign.Supersedes(reign_)) return 0;
     const Position fork = LatestFork(state_.history, last_, peer.history, peer.last);
     if (fork >= peer.last || IsGivenUp(fork)) return 0;
     Position known = 0;
@@ -98,7 +96,7 @@ class Scales {
       const Reign reign = ReignOf(term);
       if (reign_.Supersedes(reign) || reign_.IsForeignTo(reign)) break;
       if (std::ranges::count(term.tags, state_.settings.id) == 0) break;
-      const bool has_all = only_source || state_.settings.role != Role::kStandby;
+      const bool has_all = only_source || !state_.settings.TakesEntries();
       known = has_all ? end : term.first > fork ? term.first : known;
     }
     return known;
@@ -117,7 +115,7 @@ class Scales {
 bool CanBeWeighed(const DirectoryState& state, Position last) {
   if (state.history.terms.empty() || !IsWhole(state, last) || state.rewind_to) return false;
   // A standby is deposed only in order to go back.
-  return state.settings.role != Role::kDeposed ||
+  return !state.settings.IsFrozen() ||
          (state.history.terms.back().tags.empty() && state.settings.cut_ms == 0);
 }
 

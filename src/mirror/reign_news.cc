@@ -38,7 +38,7 @@ ReignNews NewsOf(const Settings& settings) {
 }
 
 void AddPrimaries(Settings& settings, const std::vector<std::string>& names) {
-  if (settings.role == Role::kDeposed) return;
+  if (settings.IsFrozen()) return;
   for (const std::string& name : names) {
     const bool known = name == settings.name || std::ranges::count(settings.primaries, name) > 0;
     if (!known && settings.primaries.size() < kMostPrimaries) settings.primaries.push_back(name);
@@ -50,12 +50,12 @@ Task<> NoteReign(Cluster& cluster, Reign later) {
     return later.Supersedes(LatestOf(settings, later.founder));
   };
   if (!is_news(cluster.settings())) co_return;
-  if (cluster.settings().role == Role::kPrimary) {
+  if (cluster.settings().TakesWrites()) {
     spdlog::warn("a peer has seen a later promotion; this cluster stops taking writes");
   }
   co_await ChangeOwnSettings(cluster, [later, is_news](Settings& settings) {
     if (!is_news(settings)) return;
-    if (settings.role == Role::kPrimary) settings.role = Role::kDeposed;
+    if (settings.TakesWrites()) settings.role = Role::kDeposed;
     settings.followed = later;
   });
 }

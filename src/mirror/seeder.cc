@@ -68,7 +68,7 @@ bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink) {
   if (!seed.copying && sink.last >= seed.ready_at) return true;
   const Settings& own = open_log.state().settings;
   if (open_log.entries.last() < seed.ready_at) {
-    if (own.role != Role::kStandby) return false;
+    if (!own.TakesEntries()) return false;
     Fail(Fault::kUnavailable, "the peer's seed is newer than this copy");
   }
   return seed.EndsIn(open_log.state().history.IdAt(seed.ready_at), own.id, open_log.era());

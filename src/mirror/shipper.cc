@@ -102,7 +102,7 @@ Task<> Shipper::Converse(Locate locate) {
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
   // The answer is linearizable, so if it is lower than before, the peer really has less.
-  const bool is_rival = open_log_.state().settings.role == Role::kPrimary && !sink.takes_entries;
+  const bool is_rival = open_log_.state().settings.TakesWrites() && !sink.takes_entries;
   const bool claims = !seeding_ && !sink.may_go_back && !is_rival;
   open_log_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
   open_log_.SetWatermark(peer_.name,
@@ -179,7 +179,7 @@ Task<bool> Shipper::GetFollowed(SinkState sink) {
   if (standing == Standing::kFollowed) co_return true;
   if (standing == Standing::kForeign) Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
   // A relay that is catching up will have entries of the later reign soon.
-  if (open_log_.state().settings.role != Role::kStandby) {
+  if (!open_log_.state().settings.TakesEntries()) {
     problem_ = {std::string(RefusalFor(standing))};
   }
   co_return false;
@@ -196,12 +196,12 @@ bool Shipper::IsKnownPeer() {
     Refuse(Obstacle::kStranger, "another cluster than before answers under the peer's name");
   }
   // A deposed cluster confirms nothing, and may be going back, which needs its settings to stay.
-  return peer.id != ClusterId{} || latest.role == Role::kDeposed;
+  return peer.id != ClusterId{} || latest.IsFrozen();
 }
 
 Task<> Shipper::RecordPeer() {
   return ChangeOwnSettings(cluster_, [name = peer_.name, id = sink_->id](Settings& settings) {
-    if (settings.role == Role::kDeposed) return;
+    if (settings.IsFrozen()) return;
     for (Peer& peer : settings.peers) {
       if (peer.name == name && peer.id == ClusterId{}) peer.id = id;
     }

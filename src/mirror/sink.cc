@@ -59,7 +59,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
   const bool lacks_room = probe.awaits_room && LacksRoomAfter(last);
   if (lacks_room) open_log_.trimmer.NoteBatch();
   co_return SinkState{
-      .takes_entries = state.settings.role == Role::kStandby,
+      .takes_entries = state.settings.TakesEntries(),
       .last = last,
       .last_term = term != nullptr ? *term : Term{},
       .has_source_last = probe.last <= last && state.history.Has(probe.last, probe.last_term),
@@ -68,7 +68,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .origin_name = state.origin.name,
       .filter = state.origin.filter,
       .seed = std::move(seed),
-      .may_go_back = state.settings.role == Role::kDeposed,
+      .may_go_back = state.settings.IsFrozen(),
       .progress = ProgressOfSeed(),
       .primaries = state.settings.primaries,
       .damage = std::move(damage),
@@ -242,7 +242,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   }
   // Decompressing and the term's edit let other tasks run.
   const DirectoryState& state = open_log_.state();
-  HARBOR_CHECK(state.settings.role == Role::kStandby && !state.seed.copying);
+  HARBOR_CHECK(state.settings.TakesEntries() && !state.seed.copying);
   HARBOR_CHECK(run->first == end + 1 && state.history.IdAt(run->last) == batch.term.id);
   co_return Committer::Part{.run = std::move(run), .chunk = std::move(batch.chunk)};
 }

@@ -298,7 +298,7 @@ Task<> ClockKeeper::ConsiderStep() {
   const View& view = cluster_.view();
   if (const SiteTime own = clock_.Read(); ClocksAgree(own.machines_ms, own.civil_ms)) co_return;
   // Going back needs the settings to stand still.
-  if (view.OwnerOf(LogId{0}).node != cluster_.self() || view.settings.role == Role::kDeposed) {
+  if (view.OwnerOf(LogId{0}).node != cluster_.self() || view.settings.IsFrozen()) {
     co_return;
   }
   const std::vector<int64_t> votes = MachineVotes(co_await AskOthers(view.members.size()));

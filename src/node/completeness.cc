@@ -84,7 +84,7 @@ Task<> PublishCompleteness(Cluster& cluster, Duration interval) {
     co_await Sleep(interval);
     const bool mine = cluster.view().OwnerOf(LogId{0}).node == cluster.self();
     // After a failure the old time stands, and logs merely keep more.
-    if (mine && cluster.settings().role == Role::kStandby) {
+    if (mine && cluster.settings().TakesEntries()) {
       const auto published = co_await Try(PublishCompletenessOnce(cluster));
     }
   }

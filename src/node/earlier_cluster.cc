@@ -58,7 +58,7 @@ Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed) {
   }
   // A cluster whose history comes from a peer gives no false nil, and may be the only copy.
   const Settings& settings = cluster.settings();
-  if (veteran && (settings.role == Role::kStandby || settings.founder() != settings.id)) {
+  if (veteran && (settings.TakesEntries() || settings.founder() != settings.id)) {
     spdlog::warn("{} has the disk of an earlier cluster, and stays down until that is emptied",
                  veteran->member.name);
     veteran.reset();

@@ -81,7 +81,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   }
   status.unreadable = !open_log.applier.problem().empty();
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
-  if (state.settings.role == Role::kStandby && end.position > 0) {
+  if (state.settings.TakesEntries() && end.position > 0) {
     status.staleness_ms = open_log.executor.clock().StalenessMs();
   }
   return status;
@@ -213,7 +213,7 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   // The heir may be about to stop too, or hear too few holders to find the ends.
   if (stopped_ || view().Find(self())->stopping || context.LacksNodes()) co_await RecordEnds(held);
   if (stopped_) co_return;
-  if (!held.open || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
+  if (!held.open || !held.open->open_log.state().settings.TakesWrites()) held.Close();
   co_await context.claim.HandTo(held.heir);
   spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
   if (!held.open) co_return;
@@ -229,7 +229,7 @@ Task<> LogHost::Serve(Held& held) {
   if (IsLandingStream(log)) {
     held.lander = co_await Lander::Open(context, repairer_);
   } else {
-    if (view().settings.role == Role::kPrimary) {
+    if (view().settings.TakesWrites()) {
       for (const Peer& peer : view().settings.peers) {
         links_.To(peer).ProbeEarly(log);
       }
@@ -295,7 +295,7 @@ Task<> LogHost::HandOver(Held& held) {
   OpenLog& open_log = held.open->open_log;
   co_await WarmHeir(cluster_, open_log.id(), *open_log.directory, held.heir);
   const Member* heir = view().Find(held.heir);
-  const bool has_source = heir != nullptr && open_log.state().settings.role == Role::kStandby;
+  const bool has_source = heir != nullptr && open_log.state().settings.TakesEntries();
   if (has_source) held.open->mirror.sink().NameHeir(heir->link_address);
   const Instant source_ready = Now() + (has_source ? kSourceNotice : Duration{});
   // With little left to replay, the heir serves sooner.
@@ -331,7 +331,7 @@ Task<> LogHost::RecordEnds(Held& held) {
   const std::optional<Pointer> pointer =
       store != nullptr ? store->Freeze() : EndsOfUnfinishedTakeover(*held.context);
   // A standby stores landed entries without the turn.
-  if (!held.quiet || held.open->open_log.state().settings.role != Role::kPrimary) held.Close();
+  if (!held.quiet || !held.open->open_log.state().settings.TakesWrites()) held.Close();
   if (!pointer) co_return;
   held.recording_ends = true;
   co_await FirstOf(held.context->claim.MovePointer(PackMeta(*pointer)), Pause(kLongestStop));

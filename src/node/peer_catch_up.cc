@@ -29,7 +29,7 @@ struct AwaitWatermark {
 // A rejoin takes a log back to what the peer holds, or empties it, before it counts a demotion.
 void RequireNotRejoining(const ServedLog& log) {
   log.RequireNotOutranked();
-  if (log.settings().role == Role::kDeposed && log.committed() == 0) {
+  if (log.settings().IsFrozen() && log.committed() == 0) {
     Fail(Fault::kUnavailable, "the log may have been emptied for a new seed");
   }
 }

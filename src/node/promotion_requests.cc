@@ -43,7 +43,7 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
   }
   // Its successor may never call it.
   for (const Peer& peer : own.peers) {
-    if (own.role == Role::kDeposed) answers.Add(0, AskPeer(cluster, peer, question));
+    if (own.IsFrozen()) answers.Add(0, AskPeer(cluster, peer, question));
   }
   while (auto answer = co_await answers.Next()) {
     if (answer->result.ok() && *answer->result) co_return true;
@@ -60,7 +60,7 @@ Task<bool> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
   if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
     co_return false;
   }
-  if (open_log.state().settings.role == Role::kPrimary) co_return true;
+  if (open_log.state().settings.TakesWrites()) co_return true;
   co_return co_await AskSources(cluster, host, request.log, std::move(request.askers));
 }
 

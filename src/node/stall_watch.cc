@@ -23,7 +23,7 @@ Task<> StallWatch::Run() {
     const Instant heartbeat_by = Now() + open_log_.context.options.heartbeat_interval;
     heartbeat_due = grew ? heartbeat_by : std::min(heartbeat_due, heartbeat_by);
     // A standby owes a commit only when it has a batch, and a seed commits no entries.
-    if (open_log_.state().settings.role != Role::kPrimary) heartbeat_due = kNever;
+    if (!open_log_.state().settings.TakesWrites()) heartbeat_due = kNever;
     const bool due = Now() >= heartbeat_due || !open_log_.context.writable ||
                      (open_log_.turn.locked() && open_log_.whole());
     if (grew || !due) due_since_ = kNever;

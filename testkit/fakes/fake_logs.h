@@ -140,7 +140,7 @@ class FakeLog final : public ServedLog {
   }
 
   bool Beat() override {
-    if (closed_ || settings_.role != Role::kPrimary) return false;
+    if (closed_ || !settings_.TakesWrites()) return false;
     workspace_->Begin(store_.rows, WallNow());
     Finish(/*heartbeat=*/true);
     return true;

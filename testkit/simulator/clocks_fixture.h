@@ -50,7 +50,7 @@ class Clocks : public Scenario {
   void AwaitOpeningAsPrimary(Site& site) {
     const auto is_open = [](const Node& node) {
       const auto log = node.Find(kLog);
-      return log && log->settings().role == Role::kPrimary;
+      return log && log->settings().TakesWrites();
     };
     EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(site.nodes(), is_open); }, kPatience));
   }

@@ -73,7 +73,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   CheckLastSeals(site, log, state);
   CheckRebuiltTables(site, log, state);
   if (site.SharesDomains()) CheckDomains(site, log, state);
-  if (replay.records() > 0 && state.settings.role != Role::kDeposed) {
+  if (replay.records() > 0 && !state.settings.IsFrozen()) {
     Stored(site, log).history = state.history;
   }
   if (state.seed.copying) SawSeed(site, log, state.trimmed.position);

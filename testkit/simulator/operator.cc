@@ -56,7 +56,7 @@ Operator::~Operator() {
 }
 
 Task<> Operator::Promote(Site& site, bool consistent) {
-  if (site.view().settings.role != Role::kPrimary) {
+  if (!site.view().settings.TakesWrites()) {
     changes_[site.name()].promoting = true;
     if (consistent) AllowGoingBack(site);
   }
@@ -81,9 +81,9 @@ void Operator::RequireAllAwaited(Site& site, const Promotion& promotion, Duratio
                                     site.name(), took / 1ms);
     } else if (const Node* owner = site.Owner(log)) {
       const Settings& bound = owner->Find(log)->settings();
-      deployment_.verdict().Require(
-          bound.role != Role::kStandby && bound.era >= promotion.reign.era,
-          "promote ended before log {} of {} had its role", Raw(log), site.name());
+      deployment_.verdict().Require(!bound.TakesEntries() && bound.era >= promotion.reign.era,
+                                    "promote ended before log {} of {} had its role", Raw(log),
+                                    site.name());
     }
   }
 }

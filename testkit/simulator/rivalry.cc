@@ -174,7 +174,7 @@ void Rivalry::Promote(Site& site) {
 void Rivalry::AwaitDeposed(Site& site) {
   deployment_.world().fabric().Heal();
   deployment_.Await(site.name() + "'s stepping down",
-                    [&] { return site.view().settings.role == Role::kDeposed; });
+                    [&] { return site.view().settings.IsFrozen(); });
 }
 
 // With three clusters, a fork may be older than what either of two has kept for the other.

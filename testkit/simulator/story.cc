@@ -200,7 +200,7 @@ void Story::PromoteAndRejoin(Site& standby) {
   if (!given_up && rng_.Chance(0.5)) {
     deployment_.world().fabric().Heal();
     deployment_.Await("the old primary's stepping down",
-                      [&] { return old.view().settings.role == Role::kDeposed; });
+                      [&] { return old.view().settings.IsFrozen(); });
   }
   // Going back below a watermark may go back past all of the old primary's checkpoints.
   Rejoin(old, faults, /*may_need_seed=*/consistent || given_up);

@@ -14,8 +14,7 @@ Bytes NoteOf(const Settings& settings, bool whole_while_deposed) {
 
 Task<> NoteGivenUp(Site& site, LogId log, AcceptedLoss loss) {
   const Settings& settings = site.settings();
-  const Bytes note =
-      NoteOf(settings, loss == AcceptedLoss::kWholeLog && settings.role == Role::kDeposed);
+  const Bytes note = NoteOf(settings, loss == AcceptedLoss::kWholeLog && settings.IsFrozen());
   co_await site.meta().Commit({.put = {{GivenUpKey(log), note}}});
 }
 

@@ -50,7 +50,7 @@ Task<std::string> ObstacleAt(Site& site, const Peer& peer, LogId log, const LogD
   if (sink.last == 0 || sink.has_source_last || !own.whole) co_return "";
   if (sink.last + 1 < own.first) co_return fmt::format("log {} is trimmed past its end", Raw(log));
   // A relay may be behind its own peer, and know too little to tell.
-  const bool can_tell = sink.last <= own.end.position || own.settings.role == Role::kPrimary;
+  const bool can_tell = sink.last <= own.end.position || own.settings.TakesWrites();
   const bool follows =
       sink.last <= own.end.position && own.history.Has(sink.last, sink.last_term.id);
   co_return can_tell && !follows ? fmt::format("its log {} is a fork", Raw(log)) : "";

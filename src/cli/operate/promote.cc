@@ -155,9 +155,7 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool ma
 }
 
 // The time to which an interrupted consistent promotion was going back, or 0.
-WallMs ChosenCut(const Settings& settings) {
-  return settings.role == Role::kDeposed ? settings.cut_ms : 0;
-}
+WallMs ChosenCut(const Settings& settings) { return settings.IsFrozen() ? settings.cut_ms : 0; }
 
 // Why a log cannot end exactly at `kept`, or nothing. One that is empty has no part in the moment.
 std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
@@ -280,7 +278,7 @@ Task<> RehearseCut(Site& site, const Promotion& plan) {
 class PrimaryGuard {
  public:
   PrimaryGuard(RoleChange& change, bool force)
-      : change_(change), force_(force), was_standby_(change.settings().role == Role::kStandby) {}
+      : change_(change), force_(force), was_standby_(change.settings().TakesEntries()) {}
 
   // Yields the name of a healthy primary, or nothing.
   Task<std::string> Look(const Logs& logs) {
@@ -303,7 +301,7 @@ class PrimaryGuard {
            "rejoin`. To depose it anyway, and leave its writes behind, add --force",
            primary);
     }
-    if (change_.settings().role == Role::kDeposed) {
+    if (change_.settings().IsFrozen()) {
       co_await change_.Commit(
           [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
     }
@@ -358,7 +356,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     logs.ids.push_back(LogId{log});
   }
   co_await Describe(site, logs, needs_all);
-  if (change.settings().role == Role::kPrimary) {
+  if (change.settings().TakesWrites()) {
     Promotion done = co_await Plan(change, logs, false);
     done.was_primary = true;
     done.reign = LatestReign(logs.open);

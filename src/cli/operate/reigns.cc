@@ -41,7 +41,7 @@ Reign NextReign(std::span<const LogDescription> logs) {
 }
 
 void BeginReign(Settings& settings, Reign reign) {
-  if (settings.role == Role::kPrimary) return;
+  if (settings.TakesWrites()) return;
   if (!reign.IsForeignTo(settings.followed)) reign = Outranking(settings.followed, reign);
   reign.era = std::max(reign.era, settings.era + 1);
   settings.role = Role::kPrimary;

@@ -21,7 +21,7 @@ void CheckPair(const Site& site, const Site& primary) {
   if (site.settings().id == primary.settings().id) {
     Fail(Fault::kRefused, "these are the same cluster");
   }
-  if (primary.settings().role != Role::kPrimary) {
+  if (!primary.settings().TakesWrites()) {
     Fail(Fault::kRefused, "{} is not a primary", primary.name());
   }
   if (site.settings().logs != primary.settings().logs) {

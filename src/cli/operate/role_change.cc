@@ -68,7 +68,7 @@ void RoleChange::Accept(const MetaStore::Outcome& read) {
   Settings allowed = known_.settings;
   if (now.settings.followed != allowed.followed && now.settings.followed == expected_) {
     allowed.followed = *expected_;
-    if (allowed.role == Role::kPrimary) allowed.role = Role::kDeposed;
+    if (allowed.TakesWrites()) allowed.role = Role::kDeposed;
   }
   RequireSameStanding(allowed, now.settings);
   known_ = std::move(now);
@@ -78,11 +78,11 @@ RoleChange::State RoleChange::After(const Step& step) const {
   State next = known_;
   ChangeSettings(next.settings, [&](Settings& settings) {
     // Earlier releases left it behind on a standby.
-    if (settings.role != Role::kDeposed) settings.cut_ms = 0;
+    if (!settings.IsFrozen()) settings.cut_ms = 0;
     step(settings, next.record.unfinished);
     ++settings.version;
   });
-  if (next.settings.role != Role::kDeposed) {
+  if (!next.settings.IsFrozen()) {
     next.settings.cut_ms = 0;
     next.record.unfinished = {};
   }
@@ -102,7 +102,7 @@ Task<> RoleChange::Commit(Step step) {
     MetaStore::Transaction transaction{
         .expect = {{SettingsKey(), read.got[0].revision}, {RecordKey(), read.got[1].revision}},
         .put = {{SettingsKey(), PackMeta(next.settings)}, {RecordKey(), PackMeta(next.record)}}};
-    if (known_.settings.role != Role::kStandby && next.settings.role == Role::kStandby) {
+    if (!known_.settings.TakesEntries() && next.settings.TakesEntries()) {
       // Its logs may now end before the time through which they were once complete.
       transaction.put.emplace_back(CompleteKey(), PackMeta(WallMs{0}));
     }

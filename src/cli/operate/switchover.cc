@@ -44,7 +44,7 @@ Task<std::vector<LogDescription>> CatchUp(Site& from, Site& to, Duration limit) 
 // will be in the pause.
 Task<> RehearsePause(Site& from) {
   co_await from.Update([](Settings& settings) {
-    if (settings.role == Role::kPrimary) ++settings.version;
+    if (settings.TakesWrites()) ++settings.version;
   });
 }
 
@@ -72,8 +72,8 @@ Task<> AwaitSmallLag(Site& from, Site& to) {
 // Whether a switchover has paused the cluster's writes, and nothing has happened to it since.
 bool IsPaused(const RoleChange& from) {
   const Unfinished& unfinished = from.unfinished();
-  return from.settings().role == Role::kDeposed && !unfinished.heir.empty() &&
-         !unfinished.going_back && unfinished.paused == from.settings().followed;
+  return from.settings().IsFrozen() && !unfinished.heir.empty() && !unfinished.going_back &&
+         unfinished.paused == from.settings().followed;
 }
 
 void CheckMayHandOver(const RoleChange& from, const Site& to) {
@@ -82,13 +82,13 @@ void CheckMayHandOver(const RoleChange& from, const Site& to) {
     Fail(Fault::kRefused, "a switchover to {0} was begun; finish it with --to {0}",
          from.unfinished().heir);
   }
-  if (!IsPaused(from) && from.settings().role != Role::kPrimary) {
+  if (!IsPaused(from) && !from.settings().TakesWrites()) {
     Fail(Fault::kRefused, "{} is not the primary", name);
   }
   const Peer* peer = from.settings().FindPeer(to.settings().name);
   if (peer == nullptr) Fail(Fault::kRefused, "{} does not ship to {}", name, to.name());
   if (peer->paused) Fail(Fault::kRefused, "shipping to {} is paused", to.name());
-  if (to.settings().role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", to.name());
+  if (!to.settings().TakesEntries()) Fail(Fault::kRefused, "{} is no standby", to.name());
 }
 
 // From here on no earlier run can promote `to`. Yields the reign that this one may.
@@ -96,7 +96,7 @@ Task<Reign> Reserve(RoleChange& to, Site& from) {
   const std::vector<LogDescription> logs = co_await from.DescribeLogs();
   to.Expect(LatestReign(logs));
   co_await to.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
-    if (settings.role != Role::kStandby) Fail(Fault::kRefused, "{} is no standby", settings.name);
+    if (!settings.TakesEntries()) Fail(Fault::kRefused, "{} is no standby", settings.name);
     if (settings.followed.Supersedes(LatestReign(logs))) {
       Fail(Fault::kRefused, "{} follows a later promotion than {}", settings.name, from.name());
     }
@@ -175,8 +175,8 @@ Task<Duration> Swap(RoleChange& from, Site& to_site) {
 // Only a cluster that holds nothing of its own may become a standby without going back.
 Task<> Follow(RoleChange& from, Site& to) {
   const Settings leader = to.settings();
-  const bool is_standby = from.settings().role == Role::kStandby;
-  if (from.settings().role == Role::kPrimary) {
+  const bool is_standby = from.settings().TakesEntries();
+  if (from.settings().TakesWrites()) {
     Fail(Fault::kRefused, "both clusters are primaries; use rejoin on the one that should yield");
   }
   if (is_standby && leader.FindPeer(from.settings().name) == nullptr) {
@@ -210,13 +210,12 @@ Task<Duration> Switchover(Site& from, Site& to) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
   RoleChange change(from);
-  if (to.settings().role == Role::kPrimary) {
+  if (to.settings().TakesWrites()) {
     co_await Follow(change, to);
     co_return Duration{};
   }
   Result<Duration> pause = co_await Try(Swap(change, to));
-  const bool stays_paused =
-      (IsPaused(change) && from.settings().role == Role::kDeposed) || change.in_doubt();
+  const bool stays_paused = (IsPaused(change) && from.settings().IsFrozen()) || change.in_doubt();
   if (pause.ok() || !stays_paused) co_return *pause;
   Fail(pause.error().fault(),
        "{}\n{} may take no writes until a switchover finishes. If none can, use `harbor promote`",

@@ -18,7 +18,7 @@ Task<> KeepPublishingCompleteness(Admin& admin) {
   while (true) {
     co_await Sleep(kPublishInterval);
     const bool refreshed = (co_await Try(admin.Refresh())).ok();
-    if (!refreshed || admin.view().settings.role != Role::kStandby) continue;
+    if (!refreshed || !admin.view().settings.TakesEntries()) continue;
     Cluster cluster(admin.network(), admin.meta(), {}, admin.view());
     // After a failure logs merely keep more.
     std::ignore = co_await Try(PublishCompletenessOnce(cluster));
@@ -28,7 +28,7 @@ Task<> KeepPublishingCompleteness(Admin& admin) {
 Task<std::vector<Result<Empty>>> CheckpointLogs(Admin& admin) {
   co_await admin.Refresh();
   Scope publisher;
-  if (admin.view().settings.role == Role::kStandby) {
+  if (admin.view().settings.TakesEntries()) {
     publisher.Spawn(KeepPublishingCompleteness(admin));
   }
   co_return co_await admin.CallLogs("checkpoint", CheckpointLog{}, kLongCall);

@@ -180,7 +180,7 @@ class Set : public PeerVerb {
       filter_changed |= peer.filter != before;
     }));
     fmt::print("Changed peer {}.\n", name_);
-    if (filter_changed && admin.view().settings.role != Role::kPrimary) {
+    if (filter_changed && !admin.view().settings.TakesWrites()) {
       fmt::print(
           "Its copy is still shipped with the filter that it was made with. To apply this one, "
           "empty its nodes and etcd, and start it again.\n");

@@ -55,7 +55,7 @@ std::string MissingForMirroring(const Settings& settings, const LogStatus& log) 
     const PeerStatus status = found != log.peers.end() ? found->second : PeerStatus{};
     // A standby that has answered but holds no entry yet could not be promoted.
     const bool reached = status.watermark.value_or(0) > 0;
-    if (settings.role != Role::kPrimary || peer.paused || reached) continue;
+    if (!settings.TakesWrites() || peer.paused || reached) continue;
     return fmt::format("log {} to reach {} {}", Raw(log.id), peer.name, status.problem);
   }
   return "";
@@ -75,7 +75,7 @@ Task<Missing> Survey(Admin& admin) {
     if (IsLandingStream(log.id)) continue;  // It is not among `settings.logs`, and ships nothing.
     if (!log.open || admin.view().OwnerOf(log.id).epoch != log.epoch) continue;
     open.insert(log.id);
-    if (settings.role == Role::kPrimary && !log.writable) {
+    if (settings.TakesWrites() && !log.writable) {
       missing.for_mirroring = fmt::format("log {} to take writes{}", Raw(log.id), problem);
     }
     if (missing.for_mirroring.empty()) missing.for_mirroring = MissingForMirroring(settings, log);

@@ -60,7 +60,7 @@ std::vector<Move> PlanStreamMoves(const View& view, bool create) {
     ++in_domain[member.domain];
   };
   for (const LogId stream : PossibleStreams(view.settings.logs)) {
-    if (!Exists(view, stream) && !(create && view.settings.role == Role::kStandby)) continue;
+    if (!Exists(view, stream) && !(create && view.settings.TakesEntries())) continue;
     const Member* owner = view.Find(view.OwnerOf(stream).node);
     if (owner != nullptr && fit.MayKeep(*owner)) {
       count(*owner);

@@ -16,7 +16,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
   HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
   HARBOR_CHECK(settings.version >= before.version);
-  if (before.role != Role::kStandby && settings.role == Role::kStandby) ++settings.demotions;
+  if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);
 }

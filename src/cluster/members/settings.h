@@ -33,6 +33,10 @@ struct Settings {
   std::vector<LogId> unseen;
   uint64_t losses = 0;  // Grows before a log goes on without data that clients may have written.
 
+  // Exactly one of these holds. Ask them, and do not compare roles.
+  bool TakesWrites() const { return role == Role::kPrimary; }   // From clients.
+  bool TakesEntries() const { return role == Role::kStandby; }  // From a source.
+  bool IsFrozen() const { return role == Role::kDeposed; }      // Neither, but it still ships.
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;

@@ -38,7 +38,7 @@ std::string PeerArg(const Node& node, BytesView name) {
 
 // The last two arguments of WAIT and WAITAOF.
 std::pair<int64_t, Instant> ParseWait(const Node& node, Args args) {
-  if (node.view().settings.role == Role::kStandby) {
+  if (node.view().settings.TakesEntries()) {
     Reject("ERR {} cannot be used with replica instances.", args.size() == 3 ? "WAIT" : "WAITAOF");
   }
   const int64_t wanted = IntegerArg(args[args.size() - 2]);

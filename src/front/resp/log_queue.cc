@@ -115,7 +115,7 @@ void LogQueue::Accept(Flight& flight) {
   }
   // As in Redis, reads count too: a client may find that a write in doubt took effect, and WAIT.
   const Settings& settings = served_->settings();
-  if (answers.writes > 0 || settings.role != Role::kStandby) {
+  if (answers.writes > 0 || !settings.TakesEntries()) {
     seen_ = **flight.outcome;
     if (!first_reign_) first_reign_.emplace(settings);
   }
@@ -191,9 +191,8 @@ bool LogQueue::LaunchFirst() {
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
   const Settings& settings = served_->settings();
-  const bool notes_keys =
-      settings.role == Role::kPrimary &&
-      (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(node_.view().settings));
+  const bool notes_keys = settings.TakesWrites() && (RecentKeys::AreNeeded(settings) ||
+                                                     RecentKeys::AreNeeded(node_.view().settings));
   auto job = std::make_shared<RequestJob>(
       RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys},
       node_.jobs, halt_);

@@ -179,7 +179,7 @@ void QueueOnKeys(Client& client, const Command& command, Args args) {
   // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.
   const bool guarded = client.watching.failed || client.Watches(log);
   if (route.elsewhere && !guarded) throw Rejection(client.node.Moved(slot, *route.elsewhere));
-  if (command.writes() && route.here && route.here->settings().role != Role::kPrimary) {
+  if (command.writes() && route.here && !route.here->settings().TakesWrites()) {
     throw Rejection(ErrorText(Error(Fault::kReadOnly, "")));
   }
   OpenMulti& multi = *client.multi;

@@ -27,7 +27,7 @@ class Reign {
   explicit Reign(const Settings& settings) : era_(settings.era), drops_(DropsOf(settings)) {}
 
   bool EndedBy(const Settings& now) const {
-    return now.role == Role::kStandby || now.era != era_ || DropsOf(now) != drops_;
+    return now.TakesEntries() || now.era != era_ || DropsOf(now) != drops_;
   }
 
  private:

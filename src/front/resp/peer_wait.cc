@@ -67,7 +67,7 @@ class PeerCount {
     LeaveMovedLogsToRounds();
     CheckRole();
     // A deposed cluster's logs may have gone back to before the write that the caller means.
-    if (!has_seen && node_.view().settings.role != Role::kPrimary) co_return co_await CountNobody();
+    if (!has_seen && !node_.view().settings.TakesWrites()) co_return co_await CountNobody();
     // Watermarks from before the call say nothing of a peer that has since been cut off.
     const bool is_stale = goal_.empty() || CountHolding(goal_) > 0;
     if (is_stale && !AddNewEntryToGoal() && !has_seen) co_return co_await CountNobody();
@@ -171,7 +171,7 @@ class PeerCount {
     const Settings& settings = node_.view().settings;
     if (IsFromBeforeADrop(client_) || reign_.EndedBy(settings)) RejectAfterDrop(client_);
     // Once deposed, a new owner may have gone back to before what was committed here.
-    if (settings.role != Role::kPrimary) goal_.merge(left_to_rounds_);
+    if (!settings.TakesWrites()) goal_.merge(left_to_rounds_);
   }
 
   // False at the deadline.
@@ -224,13 +224,13 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
       (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
       (!known_in || known_in->EndedBy(settings));
   const auto lookup = std::make_shared<KeyExists>(key);
-  const bool was_primary = log->settings().role == Role::kPrimary;
+  const bool was_primary = log->settings().TakesWrites();
   const bool looks = may_be_dropped && was_primary;
   if (looks) co_await log->Read(lookup).Get();
   const Position last = co_await log->ConfirmLast();
   if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   // Such a log may have gone back to before the write that the caller means.
-  if (!was_primary || log->settings().role != Role::kPrimary) {
+  if (!was_primary || !log->settings().TakesWrites()) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
   }
   if (behind_refusal) RejectBehindRefusal();
@@ -257,7 +257,7 @@ Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earli
                          uint64_t expected) {
   if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   const Route route = client.node.RouteOf(log);
-  if (route.here && route.here->settings().role != Role::kPrimary) co_return;
+  if (route.here && !route.here->settings().TakesWrites()) co_return;
   // A library may send the write and the wait again in either order.
   if (route.elsewhere == nullptr || earlier.worst != Fate::kRedirected) RejectBehindRefusal();
   // This client has had the write's MOVED, and may never renew its map of slots if it gets no

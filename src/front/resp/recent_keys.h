@@ -25,7 +25,7 @@ class RecentKeys {
 
   // `request` is its place among the connection's requests for the key's log.
   void Note(const Settings& settings, uint64_t user, size_t key_hash, uint64_t request = 0) {
-    if (!AreNeeded(settings) || settings.role != Role::kPrimary) return;
+    if (!AreNeeded(settings) || !settings.TakesWrites()) return;
     if (newer_.size() == kLeastKept) older_ = std::exchange(newer_, {});
     newer_.try_emplace(Fingerprint(settings, user, key_hash), request);
   }

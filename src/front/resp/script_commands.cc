@@ -54,7 +54,7 @@ const Command& ChooseForm(Client& client, Args args) {
   if (!has_keys) return Form<kNoKeys>();
   const Route route = node.RouteOf(node.LogOf(*SlotOfKeys(Form<kNoBar>(), args)));
   const Settings& settings = route.here ? route.here->settings() : node.view().settings;
-  return settings.role == Role::kPrimary ? Form<kNoBar>() : Form<kStandby>();
+  return settings.TakesWrites() ? Form<kNoBar>() : Form<kStandby>();
 }
 
 void Load(Client& client, Args args, Reply& reply) {

@@ -371,7 +371,7 @@ Report BuildReport(const Survey& survey) {
     (IsLandingStream(logs[i]) ? report.streams : report.logs)
         .push_back(ReportLog(survey, logs[i], claims[i]));
   }
-  if (settings.role != Role::kPrimary) PassOnStreamProblems(settings, claims, report);
+  if (!settings.TakesWrites()) PassOnStreamProblems(settings, claims, report);
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }

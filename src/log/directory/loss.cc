@@ -46,7 +46,7 @@ Task<> AnnounceAcceptedLoss(LogContext& context) {
     co_return;
   co_await UpdateSettings(context.cluster.meta(), [](Settings& settings) {
     // A standby's clients have written nothing since it became one.
-    if (settings.role != Role::kStandby) ++settings.losses;
+    if (!settings.TakesEntries()) ++settings.losses;
   });
   co_await context.cluster.Commit({.get = {SettingsKey()}});
 }

@@ -50,7 +50,7 @@ Executor::Executor(LogContext& context, Directory& directory, LogEntries& entrie
 
 bool Executor::IsPrimary() const {
   const Settings& bound = directory_.state().settings;
-  return bound.role == Role::kPrimary && deposed_era_ != bound.era;
+  return bound.TakesWrites() && deposed_era_ != bound.era;
 }
 
 std::optional<Error> Executor::WhyNotWritable() const {

@@ -48,7 +48,7 @@ Task<Position> Executor::Read(std::shared_ptr<Job> job) {
 Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job> job) {
   const auto check_whole = [this](Position position) {
     // A copy with no entries is yet to be seeded, or was emptied for a new seed.
-    const bool awaits_source = position == 0 && directory_.state().settings.role != Role::kPrimary;
+    const bool awaits_source = position == 0 && !directory_.state().settings.TakesWrites();
     if (awaits_source || !IsWhole(directory_.state(), position)) {
       Fail(Fault::kUnavailable, "the log is being seeded");
     }

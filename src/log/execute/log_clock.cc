@@ -22,7 +22,7 @@ LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entrie
 
 bool LogClock::IsOwn(const Term& term) const {
   const Settings& bound = directory_.state().settings;
-  return bound.role == Role::kPrimary && term.era == bound.era;
+  return bound.TakesWrites() && term.era == bound.era;
 }
 
 TimeBase LogClock::BaseAsOfNow() const {
@@ -43,7 +43,7 @@ void LogClock::HearLead(int64_t lead_ms, Doubt doubt) {
                        state.gap_is_guess != doubt.is_guess ||
                        !ClocksAgree(behind_ms, state.behind_peer_ms) ||
                        compared.own_steps_ms != state.compared.own_steps_ms;
-  if (!is_news || state.settings.role != Role::kStandby) return;
+  if (!is_news || !state.settings.TakesEntries()) return;
   Store({.lead_ms = lead_ms,
          .behind_peer_ms = behind_ms,
          .lead_base = BaseAsOfNow(),
@@ -67,7 +67,7 @@ LogClock::Doubt LogClock::SourceDoubt() const {
 }
 
 LogClock::Doubt LogClock::DoubtOfLead() const {
-  return directory_.state().settings.role == Role::kPrimary ? OwnDoubt() : SourceDoubt();
+  return directory_.state().settings.TakesWrites() ? OwnDoubt() : SourceDoubt();
 }
 
 LogClock::Doubt LogClock::OwnDoubt() const {
@@ -278,7 +278,7 @@ LogClock::Times LogClock::ByEvidence() const {
   if (AwaitsFirstEntry())
     return {NextTerm().lead_ms, NextTerm().doubted_ms, NextTerm().date_slack_ms};
   const Times of_term{TermLead(), NextTerm().doubted_ms};
-  if (directory_.state().settings.role != Role::kPrimary) return {of_term.lead_ms};
+  if (!directory_.state().settings.TakesWrites()) return {of_term.lead_ms};
   const bool inherits_doubt = LastTerm().doubted_ms > 0 || SourceDoubt().ms > 0;
   if (HeardLead() && !inherits_doubt) return {of_term.lead_ms};
   const bool doubted = of_term.doubted_ms > 0 || inherits_doubt;
@@ -357,7 +357,7 @@ LogClock::Times LogClock::AfterBoot(bool idle_since_boot) const {
 }
 
 bool LogClock::IsGuess() const {
-  if (directory_.state().settings.role == Role::kPrimary || HeardLead()) return false;
+  if (directory_.state().settings.TakesWrites() || HeardLead()) return false;
   const ClusterClock& clock = context_.cluster.clock();
   return entries_.end().time_ms - Lead() < clock.booted_ms() ||
          !clock.base().IsSameAs(BaseOfLead());
@@ -368,7 +368,7 @@ WallMs LogClock::BootedMs() const {
 }
 
 int64_t LogClock::AheadOfDate() const {
-  if (directory_.state().settings.role == Role::kPrimary) {
+  if (directory_.state().settings.TakesWrites()) {
     return Lead() + OwnDoubt().CredibleMs() - StepsMs();
   }
   const Term& term = NextTerm();

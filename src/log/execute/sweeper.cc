@@ -43,7 +43,7 @@ Task<> Sweeper::Run() {
   for (Duration rest = kIdleInterval;;) {
     co_await Sleep(std::exchange(rest, kIdleInterval));
     const DirectoryState& state = directory_.state();
-    if (state.settings.role != Role::kPrimary || !IsWhole(state, entries_.last())) {
+    if (!state.settings.TakesWrites() || !IsWhole(state, entries_.last())) {
       all_filed_ = false;  // It takes another cluster's rows.
       continue;
     }

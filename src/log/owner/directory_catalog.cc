@@ -56,7 +56,7 @@ bool DirectoryCatalog::Fading(const CopyId& extent) const {
 std::set<CopyId> DirectoryCatalog::FindFading() const {
   const DirectoryState& state = directory_.state();
   // A deposed log trims nothing, and its export or its going back may need any extent.
-  if (state.settings.role == Role::kDeposed && !IsLandingStream(context_.claim.log())) return {};
+  if (state.settings.IsFrozen() && !IsLandingStream(context_.claim.log())) return {};
   std::set<CopyId> fading;
   for (const Segment& segment : state.segments) {
     if (segment.last > trim_expected_) break;

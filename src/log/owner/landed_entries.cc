@@ -146,7 +146,7 @@ Task<> LandedEntries::Run() {
 bool LandedEntries::MayGrant() const {
   const DirectoryState& state = directory_.state();
   // A takeover forgets a term that has no entries in the log's own extents.
-  return context_.writable && MayLand() && state.settings.role == Role::kStandby &&
+  return context_.writable && MayLand() && state.settings.TakesEntries() &&
          IsWhole(state, entries_.last()) && entries_.stored() > state.trimmed.position &&
          state.history.terms.back().first <= entries_.stored();
 }

@@ -138,7 +138,7 @@ std::shared_ptr<ServedLog> OpenLog::served() const { return served_; }
 
 uint64_t OpenLog::era() const {
   const Term* term = state().history.At(entries.last());
-  const uint64_t own = state().settings.role == Role::kPrimary ? state().settings.era : 0;
+  const uint64_t own = state().settings.TakesWrites() ? state().settings.era : 0;
   return std::max(own, term != nullptr ? term->era : 0);
 }
 
@@ -149,7 +149,7 @@ void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> posi
     HARBOR_CHECK(*position <= entries.last());
     watermarks[peer] = *position;
     // A primary's entry reaches a peer only once it is committed.
-    if (state().settings.role == Role::kPrimary && !context.unsure.has_keys()) {
+    if (state().settings.TakesWrites() && !context.unsure.has_keys()) {
       context.unsure.NoteStored(*position);
     }
   } else {
@@ -178,20 +178,19 @@ void OpenLog::ForgetWatermarks() {
 }
 
 void OpenLog::YieldTo(const Reign& later) {
-  if (state().settings.role == Role::kPrimary) executor.Depose();
+  if (state().settings.TakesWrites()) executor.Depose();
   if (!yielded_to_.Supersedes(later)) yielded_to_ = later;
 }
 
 bool OpenLog::IsOutranked() const {
   const Settings& bound = state().settings;
-  if (bound.role == Role::kStandby || state().history.terms.empty()) return false;
+  if (bound.TakesEntries() || state().history.terms.empty()) return false;
   const Term& term = state().history.terms.back();
-  const Reign own = bound.role == Role::kPrimary
-                        ? Reign{term.founder, bound.era, bound.followed.stamp}
-                        : Reign{term.founder, term.era, term.stamp};
+  const Reign own = bound.TakesWrites() ? Reign{term.founder, bound.era, bound.followed.stamp}
+                                        : Reign{term.founder, term.era, term.stamp};
   // Below full width a log binds no settings.
   const auto outranks = [&own](const Settings& settings) {
-    return settings.role == Role::kDeposed && settings.followed.Supersedes(own);
+    return settings.IsFrozen() && settings.followed.Supersedes(own);
   };
   return yielded_to_.Supersedes(own) || outranks(bound) || outranks(context.cluster.settings());
 }
@@ -221,8 +220,8 @@ Task<> OpenLog::BindSettings() {
     }
     Edit edit{.settings = context.cluster.settings()};
     const Settings& bound = state().settings;
-    const bool promoted = bound.role != Role::kPrimary || bound.era != edit.settings->era;
-    if (edit.settings->role == Role::kPrimary && promoted && whole()) {
+    const bool promoted = !bound.TakesWrites() || bound.era != edit.settings->era;
+    if (edit.settings->TakesWrites() && promoted && whole()) {
       edit.term = NewTerm(*edit.settings, state().history, entries.last());
     }
     co_await directory->Commit(std::move(edit)).Get();
@@ -238,7 +237,7 @@ void OpenLog::RequireCheckpointAt(Position last) const {
 Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
   const auto in_turn = co_await turn.Lock();
   // The version keeps a delayed request from dropping entries that came later.
-  if (state().settings.role != Role::kDeposed || state().settings.version != settings_version) {
+  if (!state().settings.IsFrozen() || state().settings.version != settings_version) {
     Fail(Fault::kRefused, "the cluster's settings changed while log {} was to go back", Raw(id()));
   }
   if (last >= entries.last() && (last > 0 || !state().seed.copying)) {

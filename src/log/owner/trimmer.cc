@@ -151,7 +151,7 @@ Task<> Trimmer::TakeCheckpoint() {
 
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
   const DirectoryState& state = directory_.state();
-  if (state.settings.role != Role::kStandby) return true;
+  if (!state.settings.TakesEntries()) return true;
   const View& view = context_.cluster.view();
   const Position position = checkpoint.high.position;
   if (const size_t log = Raw(context_.claim.log()); log < view.complete_spans.size()) {
@@ -166,7 +166,7 @@ bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
 Task<> Trimmer::Trim(Keep keep) {
   const DirectoryState& state = directory_.state();
   // It takes no entries, and an operator may be about to take it back to what it holds now.
-  if (state.settings.role == Role::kDeposed) co_return;
+  if (state.settings.IsFrozen()) co_return;
   const auto may_be_oldest = [&](const Checkpoint& checkpoint) {
     if (checkpoint.high.position > LowestWatermark()) return false;
     if (keep >= Keep::kForPromotion && !PrecedesCut(checkpoint)) return false;

@@ -195,8 +195,8 @@ std::optional<Pointer> EndsOfUnfinishedTakeover(const LogContext& context) {
 
 bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {
   const Settings& latest = context.cluster.settings();
-  const bool is_bound = state.settings.role == Role::kPrimary && state.settings.era >= latest.era;
-  return latest.role == Role::kPrimary && !is_bound &&
+  const bool is_bound = state.settings.TakesWrites() && state.settings.era >= latest.era;
+  return latest.TakesWrites() && !is_bound &&
          std::ranges::count(latest.unseen, context.claim.log()) > 0 &&
          (last == 0 || !IsWhole(state, last));
 }
@@ -286,7 +286,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
                         !IsPromotedUnfilled(context, state, segment.last);
   // With a grant, the open log binds them, after revoking it.
   if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
-  if (state.settings.role == Role::kPrimary && IsWhole(state, segment.last)) {
+  if (state.settings.TakesWrites() && IsWhole(state, segment.last)) {
     state.AddTerm(NewTerm(state.settings, state.history, segment.last));
   }
 
