@@ -27,6 +27,8 @@ class Executor {
   // Refuses all jobs that have not started, from now on.
   void Stop();
   bool stopped() const { return stopped_; }
+  // Whether a client's write has begun, and may still get a certain answer.
+  bool HasWritesUnderWay() const { return (executing_ || jobs_in_commits_ > 0) && !stall_; }
   LogClock& clock() { return clock_; }
   const LogClock& clock() const { return clock_; }
 

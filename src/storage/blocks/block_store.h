@@ -44,6 +44,8 @@ class BlockStore {
   virtual std::string write_problem() const = 0;
   // As CommitWaits::TakeLongest.
   virtual std::optional<Duration> TakeLongestCommitWait() = 0;
+  // Since the node started.
+  virtual uint64_t bytes_appended() const = 0;
   // What the handlers do, for callers on this node.
   virtual Task<Empty> Append(AppendBlocks request) = 0;
   virtual Task<Bytes> Read(ReadBlocks request) = 0;

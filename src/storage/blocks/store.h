@@ -24,6 +24,7 @@ class Store final : public BlockStore {
   Usage usage() const override;
   std::string write_problem() const override;
   std::optional<Duration> TakeLongestCommitWait() override { return commit_waits_.TakeLongest(); }
+  uint64_t bytes_appended() const override { return bytes_appended_; }
   void RequireGeneration(uint32_t generation) override {
     generation_ = std::max(generation_, generation);
   }
@@ -84,6 +85,7 @@ class Store final : public BlockStore {
   std::array<size_t, 2> unsynced_{};
   CommitWaits commit_waits_;
   uint64_t bytes_read_for_repair_ = 0;
+  uint64_t bytes_appended_ = 0;
   bool loaded_ = false;
   std::string load_problem_;
   bool warned_of_loss_ = false;

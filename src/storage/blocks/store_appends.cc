@@ -107,6 +107,7 @@ Task<> Store::Write(KnownLog& log, KnownCopy& copy, JournalRecord record, Priori
   if (result.ok() && !copy.appendable) result = Error(Fault::kIo, "the copy has lost bytes");
 
   if (result.ok()) {
+    bytes_appended_ += size;
     copy.stored += size;
     copy.exists = true;
   } else {
