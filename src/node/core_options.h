@@ -14,6 +14,7 @@ struct CoreOptions {
   Settings initial;
   std::vector<Callee> listed_nodes;  // In the config file, as of any cluster.
   std::string boot;                  // Differs after each start of the machine.
+  bool moved = false;                // The operator says that the node's address has changed.
 
   BlockStoreOptions blocks;
   DetectorOptions detector;

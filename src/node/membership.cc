@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "node/earlier_cluster.h"
-#include "node/earlier_release.h"
 
 namespace harbor {
 namespace {
@@ -92,7 +91,9 @@ Task<> Membership::TryToJoin() {
          "this node has data, but etcd does not know it; run `harbor recover`");
   }
   co_await RequireNoEarlierRelease(cluster_.network(), view);
-  if (was_superseded_ || MissedTheUpgrade(view)) co_await YieldToSuccessor(view);
+  const bool in_doubt = MayBeAnotherFolderOfItsName(view, self_, DescribeFolder());
+  if (in_doubt && !moved_) RefuseAtAnotherAddress(*view.Find(self_.id()));
+  if (in_doubt || was_superseded_) co_await YieldToSuccessor(view);
   const bool disk_is_new = !identity_ || identity_->cluster != view.settings.id;
   {
     // Once it has registered, others may call it before it has heard back.
@@ -110,14 +111,9 @@ Task<> Membership::TryToJoin() {
   cluster_.Reset(std::move(view));
 }
 
-// Whether this release has run under this name elsewhere, but never from this folder. Earlier ones
-// kept no roster, and no trace of an eviction once the name was taken again. The folder that last
-// ran one has missed nothing: a retired disk may have started before it.
-bool Membership::MissedTheUpgrade(const View& view) const {
-  const Member* known = view.Find(self_.id());
-  return known != nullptr && known->release >= kRelease && known->address != self_.address &&
-         known->left_at_upgrade != self_.address && identity_ && !identity_->blank &&
-         roster_.Latest().members.empty();
+Folder Membership::DescribeFolder() const {
+  if (!identity_ || identity_->blank) return Folder::kEmpty;
+  return roster_.Latest().members.empty() ? Folder::kFromBeforeRosters : Folder::kWithRoster;
 }
 
 // Otherwise two twins whose supervisors restart them would displace each other for ever.
@@ -240,8 +236,6 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     record.duty = known->duty;
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.Readmit();
-    const Address& left = known->release < kRelease ? known->address : known->left_at_upgrade;
-    if (left != self_.address && !disk_is_new) record.left_at_upgrade = left;
   }
   const std::string key = MemberKey(self_.name);
   const auto outcome = co_await cluster_.meta().Commit(

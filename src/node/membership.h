@@ -2,6 +2,7 @@
 
 #include "cluster/members/cluster.h"
 #include "node/core_options.h"
+#include "node/earlier_release.h"
 #include "node/etcd_witness.h"
 #include "node/identity.h"
 #include "node/identity_messages.h"
@@ -22,7 +23,8 @@ class Membership {
         witness_(witness),
         self_(options.self),
         initial_(options.initial),
-        listed_(options.listed_nodes) {}
+        listed_(options.listed_nodes),
+        moved_(options.moved) {}
 
   // Finds out whose the disk is, and tells the server. Throws if it is another node's.
   Task<> Load();
@@ -47,7 +49,7 @@ class Membership {
   Task<> HeedLabels();
   Task<> KeepLabel();
   Task<> TryToJoin();
-  bool MissedTheUpgrade(const View& view) const;
+  Folder DescribeFolder() const;
   Task<> YieldToSuccessor(const View& view);
   Task<> AnswerFor(ClusterId cluster);
   Task<> Create();
@@ -66,6 +68,7 @@ class Membership {
   Member self_;
   Settings initial_;
   std::vector<Callee> listed_;
+  bool moved_;
   bool is_founder_ = false;  // It joined with a new disk, before there were any logs.
   std::optional<Identity> identity_;
   bool was_superseded_ = false;

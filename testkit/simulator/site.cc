@@ -192,6 +192,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
   options.self.release = kRelease;
+  options.moved = node.starts_with_moved;
   for (size_t number = 0; number < plan_.nodes; ++number) {
     const std::string listed = plan_.NodeName(number);
     options.listed_nodes.push_back({listed + ":1", {.node = NodeIdOf(listed)}});

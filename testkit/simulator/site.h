@@ -17,6 +17,7 @@ struct Node {
   const Node* original = nullptr;  // Of a twin.
   // To another failure domain, ever: a table that was placed before may be finished much later.
   bool moved = false;
+  bool starts_with_moved = false;  // As `harbor node --moved`.
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }

@@ -23,7 +23,7 @@ def start_etcd_with(site, records):
 
 def start_nodes(site, held):
     for node in site.processes("node"):
-        site.start(node)
+        site.start(node, options=["--moved"])  # The archive was made on other ports.
     site.wait_serving()
     # A busy machine's last node may start late. Until then a read may be refused, but not wrong.
     try:

@@ -18,6 +18,7 @@ class NodeVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("name,--name", name_, "One of the file's [[nodes]]")->required();
+    app.add_flag("--moved", moved_, "Its address has changed since it ran 0.1.0 or 0.2.0");
     app.add_option("--clock-skew-file", skew_file_,
                    "For fault tests: see the clock as wrong by the milliseconds in this file");
   }
@@ -27,6 +28,7 @@ class NodeVerb : public Verb {
     spdlog::cfg::load_env_levels();
     Config config = LoadConfig(path_);
     config.core.boot = BootId();
+    config.core.moved = moved_;
     AsioLoop& loop = MainLoop();
     std::optional<ClockSkew> skew;
     if (!skew_file_.empty()) skew.emplace(loop, skew_file_);
@@ -38,6 +40,7 @@ class NodeVerb : public Verb {
   std::string path_;
   std::string name_;
   std::string skew_file_;
+  bool moved_ = false;
 };
 
 class EtcdVerb : public Verb {

@@ -13,7 +13,7 @@ enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
 enum class Symptom : uint8_t { kDisk = 1, kCpu = 2, kNetwork = 3 };
 
 // Nodes of different ones refuse each other, and the earlier cannot read the later's records.
-constexpr uint8_t kRelease = 3;
+constexpr uint8_t kRelease = 4;
 
 struct Member {
   std::string name;
@@ -35,7 +35,8 @@ struct Member {
   uint32_t duty_changes = 0;  // Tells the later of two duties, even once etcd has been restored.
   uint32_t readmitted = 0;    // `duty_changes` when an empty disk last ended an eviction.
   bool left_no_directory = false;  // None that was in use when it was last evicted.
-  Address left_at_upgrade;  // Where it last ran an earlier release, until it runs this one there.
+  Address dropped;                 // Keeps the place of a field that only 0.3.0 used.
+  Empty bars_earlier_releases;     // 0.3.0 ignores a later `release`, but refuses one field more.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -51,7 +52,7 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted, left_no_directory, left_at_upgrade);
+                readmitted, left_no_directory, dropped, bars_earlier_releases);
 };
 
 NodeId NodeIdOf(std::string_view name);

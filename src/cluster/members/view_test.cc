@@ -48,10 +48,11 @@ TEST(EtcdRecords, GoldenBytes) {
                       false,
                       Fullness::kExhausted,
                       Duty::kDraining};
-  EXPECT_EQ(Hex(PackMeta(member)), "01dc0014a16ea172a161a16ca163a16809c305c20302c201c2000000c2a0");
-  // As an earlier release wrote it, without the last seven fields.
+  EXPECT_EQ(Hex(PackMeta(member)),
+            "01dc0015a16ea172a161a16ca163a16809c305c20302c201c2000000c2a090");
+  // As an earlier release wrote it, without the last eight fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 7);
+  earlier.resize(earlier.size() - 8);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));

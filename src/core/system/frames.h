@@ -20,7 +20,7 @@ struct WireVersions {
   uint8_t newest;
   uint8_t oldest;
 };
-constexpr WireVersions kWireVersions{.newest = 3, .oldest = 3};
+constexpr WireVersions kWireVersions{.newest = 4, .oldest = 4};
 
 constexpr size_t kPriorities = Raw(Priority::kScrub) + 1;
 constexpr size_t kMaxMethodBytes = 255;

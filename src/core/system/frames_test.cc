@@ -68,7 +68,7 @@ TEST(Frames, MessagesSurviveAnyInterleavingAndAnyCuts) {
 // Other nodes depend on these bytes. If they must change, so must the version and docs/formats.md.
 TEST(Frames, GoldenBytes) {
   FrameWriter writer;
-  EXPECT_EQ(Drain(writer), "HRBR\3\3");
+  EXPECT_EQ(Drain(writer), "HRBR\4\4");
 
   writer.Push(Request(0x12, Priority::kRepair, "ab"));
   EXPECT_EQ(Hex(Drain(writer)),
@@ -108,13 +108,13 @@ TEST(Frames, GoldenFaults) {
 
 TEST(Frames, TheSidesNeedOneVersionInCommon) {
   const auto greet = [](BytesView preface) { return Attempt([&] { CallsIn(preface); }); };
-  EXPECT_TRUE(greet("HRBR\3\3").ok());
+  EXPECT_TRUE(greet("HRBR\4\4").ok());
   EXPECT_TRUE(greet("HRBR\7\2").ok());
-  EXPECT_TRUE(FailedWith(greet("HRBR\7\4"), Fault::kRefused,
-                         "speaks wire versions 4 to 7; this build speaks version 3; upgrade this"));
-  EXPECT_TRUE(FailedWith(greet("HRBR\2\2"), Fault::kRefused, "speaks wire version 2; this build"));
+  EXPECT_TRUE(FailedWith(greet("HRBR\7\5"), Fault::kRefused,
+                         "speaks wire versions 5 to 7; this build speaks version 4; upgrade this"));
+  EXPECT_TRUE(FailedWith(greet("HRBR\3\3"), Fault::kRefused, "speaks wire version 3; this build"));
   EXPECT_TRUE(FailedWith(greet("HRBR\1"), Fault::kRefused,
-                         "speaks wire version 1; this build speaks version 3; upgrade the other"));
+                         "speaks wire version 1; this build speaks version 4; upgrade the other"));
 }
 
 TEST(Frames, AnUrgentMessagePassesOneThatIsHalfSent) {

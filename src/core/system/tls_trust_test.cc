@@ -142,8 +142,8 @@ TEST_F(TlsTrustTest, GarbageEndsOnlyItsOwnConnection) {
   loop_.Run(Blocking([&] { return Exchange(plain, "GET / HTTP/1.1\r\n\r\n"); }));
   EXPECT_EQ(node_.network.connections(), 1);  // So it was not left to time out with the silent one.
   const auto trusted = sibling_.credentials.MutualContext();
-  for (const Bytes& text : {Bytes("hello"), "HRBR\3\3" + Bytes(100, '\xff'), Bytes("HRBR\1")}) {
-    EXPECT_TRUE(ExchangeOverTls(*trusted, text).starts_with("HRBR\3\3"));
+  for (const Bytes& text : {Bytes("hello"), "HRBR\4\4" + Bytes(100, '\xff'), Bytes("HRBR\1")}) {
+    EXPECT_TRUE(ExchangeOverTls(*trusted, text).starts_with("HRBR\4\4"));
   }
   EXPECT_EQ(*Call(sibling_, node_, Echo{"fine"}), "fine");
 }
@@ -172,7 +172,7 @@ TEST_F(TlsTrustTest, AServerOfAnotherVersionIsRefusedByNumber) {
     return Exchange(stream, "HRBR\x09\x09");
   });
   EXPECT_TRUE(FailedWith(loop_.Run(Try(sibling_.network.Call(AnyoneAt(address), Echo{}, kPatient))),
-                         Fault::kRefused, "speaks wire version 9; this build speaks version 3"));
+                         Fault::kRefused, "speaks wire version 9; this build speaks version 4"));
   loop_.Run(std::move(served));
 }
 

@@ -1,6 +1,5 @@
 #include "cli/operate/duties.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
@@ -80,71 +79,80 @@ TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseDisplacesNothing) {
   EXPECT_EQ(retired.core, nullptr);
 }
 
-TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseYieldsThoughItIsUpgradedFirst) {
-  Scenario scenario(QuietSite({1, 2}, 5));
-  Site& site = scenario.primary();
-  scenario.Write();
-  Node& replacement = site.nodes()[0];
-  replacement.machine.disk()->Remove("roster");
-  replacement.machine.Crash();
-  scenario.RunFor(20s);
-  Node& other = site.nodes()[1];
-  const auto downgrade = [](Member& member) { member.release = 0; };
-  *scenario.Attempt(other.machine.Call(
-      UpdateMember(other.core->cluster().meta(), replacement.name(), downgrade)));
-  Node& retired = site.BootTwin(replacement);
-  scenario.Await("the retired disk",
-                 [&] { return site.view().Find(replacement.id())->release == kRelease; });
-  site.Boot(replacement);
-  for (int starts = 0; starts < 2; ++starts) {
-    scenario.RunFor(5s);
-    EXPECT_NE(replacement.core, nullptr);
-    ASSERT_EQ(retired.core, nullptr);
-    site.Boot(retired);
-  }
-}
-
-// Other folders with the names of all three nodes run this release first, and take a write.
-Result<Position> ReadAfterADisplacementAtTheUpgrade(size_t displaced) {
-  Scenario scenario(QuietSite({1, 2}, 3));
-  Site& site = scenario.primary();
-  scenario.Write();
-  for (Node& node : site.nodes()) {
-    node.machine.disk()->Remove("roster");
-    node.machine.Crash();
-  }
-  scenario.RunFor(20s);
-  const auto downgrade = [](Member& member) { member.release = 0; };
-  for (Node& node : site.nodes()) {
-    *scenario.Attempt(site.admin().Call(UpdateMember(site.admin().meta(), node.name(), downgrade)));
-    site.BootTwin(node);
-  }
-  const auto ask = [&](Scenario::Request request) {
-    scenario.RunFor(60s);
-    Result<Position> answer = Error(Fault::kUnavailable, "no node serves the log");
-    for (auto* nodes : {&site.nodes(), &site.twins()}) {
-      for (Node& node : *nodes) {
-        if (!node.Find(Scenario::kLog)) continue;
-        answer = scenario.Attempt(scenario.Begin(site, node, request).Get());
-      }
+// A stopped site of three nodes that last ran 0.2.0. Each has a second folder at another address.
+class TwoOldFolders : public testing::Test {
+ protected:
+  TwoOldFolders() {
+    scenario_.Write();
+    for (Node& node : site_.nodes()) {
+      node.machine.disk()->Remove("roster");
+      node.machine.disk()->SyncFolder(".");
+      node.machine.Crash();
     }
-    return answer;
-  };
-  *ask(Scenario::Request::kReadThenWrite);
-  for (size_t i = 0; i < displaced; ++i) {
-    site.Boot(site.nodes()[i]);
+    scenario_.RunFor(20s);
+    const auto downgrade = [](Member& member) { member.release = 0; };
+    for (Node& node : site_.nodes()) {
+      sim::Machine& admin = site_.admin();
+      *scenario_.Attempt(admin.Call(UpdateMember(admin.meta(), node.name(), downgrade)));
+      site_.BootTwin(node).machine.Crash();
+    }
   }
-  return ask(Scenario::Request::kReadAll);
+
+  // Returns how many of them join.
+  size_t Start(std::deque<Node>& nodes, bool moved = false) {
+    for (Node& node : nodes) {
+      node.starts_with_moved = moved;
+      site_.Boot(node);
+    }
+    scenario_.RunFor(60s);
+    return std::ranges::count_if(nodes, [](const Node& node) { return node.core != nullptr; });
+  }
+
+  Result<Position> Ask(std::deque<Node>& nodes, Scenario::Request request) {
+    for (Node& node : nodes) {
+      if (!node.Find(Scenario::kLog)) continue;
+      return scenario_.Attempt(scenario_.Begin(site_, node, request).Get());
+    }
+    return Error(Fault::kUnavailable, "no node serves the log");
+  }
+
+  void ExpectAWriteToOutlive(std::deque<Node>& joined, std::deque<Node>& others, bool moved) {
+    const Position written = *Ask(joined, Scenario::Request::kReadThenWrite);
+    EXPECT_EQ(Start(others, moved), 0);
+    EXPECT_GE(*Ask(joined, Scenario::Request::kReadAll), written);
+  }
+
+  Scenario scenario_{QuietSite({1, 2}, 3)};
+  Site& site_ = scenario_.primary();
+};
+
+TEST_F(TwoOldFolders, RetiredOnesTakeNoWritesThoughTheyStartFirst) {
+  EXPECT_EQ(Start(site_.twins()), 0);
+  EXPECT_EQ(Start(site_.nodes()), 3);
+  ExpectAWriteToOutlive(site_.nodes(), site_.twins(), /*moved=*/false);
 }
 
-TEST(Duties, WritesOutliveOneFolderThatIsDisplacedAtTheUpgrade) {
-  const Result<Position> read = ReadAfterADisplacementAtTheUpgrade(1);
-  EXPECT_TRUE(read.ok()) << read.error().what();
+TEST_F(TwoOldFolders, NorDoRetiredOnesThatWereEmptied) {
+  for (Node& retired : site_.twins()) {
+    retired.machine.drive().Wipe();
+  }
+  EXPECT_EQ(Start(site_.twins()), 0);
+  EXPECT_EQ(Start(site_.nodes()), 3);
 }
 
-TEST(OpenBug, WritesStayOnFoldersThatAreDisplacedAtTheUpgrade) {
-  const Result<Position> read = ReadAfterADisplacementAtTheUpgrade(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.ok()) << read.error().what(), "no node serves");
+TEST_F(TwoOldFolders, OriginalsDoNotDisplaceCopiesThatMoved) {
+  EXPECT_EQ(Start(site_.twins(), /*moved=*/true), 3);
+  ExpectAWriteToOutlive(site_.twins(), site_.nodes(), /*moved=*/false);
+  for (Node& copy : site_.twins()) {
+    copy.machine.Crash();
+  }
+  EXPECT_EQ(Start(site_.nodes()), 0) << "nor stand in for them";
+  EXPECT_EQ(Start(site_.twins()), 3);
+}
+
+TEST_F(TwoOldFolders, CopiesThatMoveTooLateDisplaceNoRunningOriginals) {
+  EXPECT_EQ(Start(site_.nodes()), 3);
+  ExpectAWriteToOutlive(site_.nodes(), site_.twins(), /*moved=*/true);
 }
 
 }  // namespace
