@@ -21,11 +21,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A restart just after a correction drops the doubted outage (open)](restart-after-a-correction-drops-the-doubted-outage.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
-- [A stale original displaces a node that moved at the upgrade (open)](stale-original-displaces-a-moved-node.md)
 - [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
-- [At the upgrade, writes stay on retired disks (open)](writes-stay-on-retired-disks.md)
 - [A standby that is ahead ends the doubt before a right one answers (open)](wrong-standby-ends-the-doubt-first.md)
 - [A standby that is ahead overwrites the stored date of a right one (open)](wrong-standby-overwrites-the-stored-date.md)
 
@@ -350,6 +348,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd overwrote the nodes' rosters](restored-etcd-undoes-a-drain.md)
 - [A restored etcd with older settings went unnoticed](restored-etcd-with-older-settings-goes-unnoticed.md)
 - [At the upgrade, a retired disk locked out its replacement](retired-disk-locks-out-its-replacement.md)
+- [A stale original displaces a node that moved at the upgrade](stale-original-displaces-a-moved-node.md)
+- [At the upgrade, writes stay on retired disks](writes-stay-on-retired-disks.md)
 - [After a right boot beside a peer that was behind, new keys lived an hour too long](right-boot-beside-a-slow-peer-lengthens-keys.md)
 - [SCAN missed keys when a whole move fell between two calls](scan-misses-keys-across-a-move.md)
 - [Scattered lookups let `HARBOR.LOG` go on across a fork](scattered-lookups-hide-a-fork.md)

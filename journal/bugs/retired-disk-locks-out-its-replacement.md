@@ -6,7 +6,7 @@
 
 **Cause** Of two folders from 0.2.0 with one name, whichever came second yielded.
 
-**Fix** When a used folder first runs this release at another address than its record has, the record keeps that address. The folder there does not yield, so it displaces the other.
+**Fix** When a used folder first runs this release at another address than its record has, the record keeps that address. The folder there does not yield, so it displaces the other. 0.4.0 [replaced this rule](writes-stay-on-retired-disks.md).
 
 **Test** `Duties.ADiskThatWasReplacedUnderAnEarlierReleaseYieldsThoughItIsUpgradedFirst`, which failed before.
 

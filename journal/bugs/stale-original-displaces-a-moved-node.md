@@ -1,4 +1,4 @@
-# A stale original displaces a node that moved at the upgrade (open)
+# A stale original displaces a node that moved at the upgrade
 
 **Found by** a model testing [the fix for retired disks that start first](retired-disk-locks-out-its-replacement.md), which brought it.
 
@@ -6,9 +6,9 @@
 
 **Cause** The folder at the address that last ran 0.2.0 wins, however late it starts. 0.2.0 kept nothing that tells it from the replacement of a retired disk.
 
-**Fix** None. [Upgrading](../../docs/upgrading.md) now says to empty the originals first. Stopping the old machines and starting the new ones brought all back.
+**Fix** The copy joins only with `--moved`, and its address is then the record's. The original is refused from then on, whether or not the copy runs. See [writes on retired disks](writes-stay-on-retired-disks.md).
 
-**Test** `OpenBug.WritesStayOnFoldersThatAreDisplacedAtTheUpgrade` is expected to fail. It also stands for [writes on retired disks](writes-stay-on-retired-disks.md), which have the same cause.
+**Test** `TwoOldFolders.OriginalsDoNotDisplaceCopiesThatMoved`. It replaces a test that was expected to fail.
 
 **Wrong guesses** Letting the first folder win. A retired disk then locked out its replacement.
 

@@ -1,4 +1,4 @@
-# At the upgrade, writes stay on retired disks (open)
+# At the upgrade, writes stay on retired disks
 
 **Found by** a model testing [the fix for retired disks that start first](retired-disk-locks-out-its-replacement.md).
 
@@ -6,11 +6,12 @@
 
 **Cause** 0.2.0 kept nothing that tells two folders of one name apart. The retired ones join and take stripes, and their replacements displace them all at once, before any repair.
 
-**Fix** None. [Upgrading](../../docs/upgrading.md) now says to empty such folders first. Once they have taken writes, emptying them loses those.
-In two of two runs, all keys came back after one replacement was stopped, its retired disk ran for 20 s, and the two were swapped back.
+**Fix** A name leaves 0.1.0 or 0.2.0 only at the address in its record, unless the operator passes `--moved`. After that no folder of those releases joins from another address.
+The rule covers empty folders too. An emptied retired disk would otherwise take the name, and lock out the folder with the data.
 
-**Test** `OpenBug.WritesStayOnFoldersThatAreDisplacedAtTheUpgrade` is expected to fail. `Duties.WritesOutliveOneFolderThatIsDisplacedAtTheUpgrade` is its control.
+**Test** `TwoOldFolders.RetiredOnesTakeNoWritesThoughTheyStartFirst` and `TwoOldFolders.NorDoRetiredOnesThatWereEmptied`. They replace a test that was expected to fail.
 
 **Wrong guesses** That a rule could pick the right folder. Three fixes in a row each traded one case for [another](stale-original-displaces-a-moved-node.md).
+That the first folder to join needs a random id. The record's address already names it, and two folders that take turns at one address are a disk that goes back, which takeover and repair cover.
 
-**Cost** None.
+**Cost** A node that moves at the upgrade is started once with a flag. So is one that both moves and loses its `roster` file, since that file is what tells a later folder from an old one.
