@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kWatchPeriod = 1s;
 constexpr Duration kCountPatience = 200ms;
 
+Task<CopyList> Ready(CopyList list) { co_return list; }
+
 }  // namespace
 
 Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
@@ -50,7 +52,7 @@ void Store::Serve(RpcServer& server) {
   server.Handle<VouchForOwner>([this](auto request) { return Vouch(request); });
   server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
   server.Handle<ListCopies>([this](auto request) { return List(request.log); });
-  server.Handle<ListDirectories>([this](auto request) { return Directories(request.log); });
+  server.Handle<ListDirectories>([this](auto request) { return Ready(Directories(request.log)); });
 }
 
 BlockStore::Usage Store::usage() const {

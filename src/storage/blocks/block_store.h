@@ -50,6 +50,9 @@ class BlockStore {
   virtual Task<Empty> Append(AppendBlocks request) = 0;
   virtual Task<Bytes> Read(ReadBlocks request) = 0;
   virtual Task<CopyList> List(LogId log) = 0;
+  virtual CopyList Directories(LogId log) const = 0;
+  // The logs of which it may have a copy, in order. Uses no disk.
+  virtual std::vector<LogId> Logs() = 0;
   // From now on, refuses appends, fences, vouching and deletes by epochs of earlier generations.
   virtual void RequireGeneration(uint32_t generation) = 0;
 };

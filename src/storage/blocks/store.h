@@ -31,6 +31,8 @@ class Store final : public BlockStore {
   Task<Empty> Append(AppendBlocks request) override;
   Task<Bytes> Read(ReadBlocks request) override;
   Task<CopyList> List(LogId id) override;
+  CopyList Directories(LogId log) const override;
+  std::vector<LogId> Logs() override;
 
  private:
   KnownCopy* Find(const CopyId& id) { return FindCopy(logs_, id); }
@@ -71,7 +73,6 @@ class Store final : public BlockStore {
   Task<> RemoveAll(std::vector<CopyId> ids, Future<> done);
   Task<> Remove(std::vector<CopyId> ids);
   Task<Mutex::Guard> AwaitTurnToList(LogId log);
-  Task<CopyList> Directories(LogId log);
   void Adopt(KnownLog& log, const CopyFiles::Lengths& found);
 
   std::shared_ptr<CopyFiles> files_;

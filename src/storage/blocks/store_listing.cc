@@ -115,13 +115,22 @@ Task<CopyList> Store::List(LogId id) {
   co_return list;
 }
 
-Task<CopyList> Store::Directories(LogId log) {
+CopyList Store::Directories(LogId log) const {
   CopyList list{.incarnation = incarnation_};
-  for (const auto& [id, copy] : logs_[log].copies) {
+  const auto known = logs_.find(log);
+  if (known == logs_.end()) return list;
+  for (const auto& [id, copy] : known->second.copies) {
     if (id.kind == StreamKind::kDirectory && copy.exists) list.copies.push_back({id, copy.stored});
   }
-  std::ranges::sort(list.copies, {}, &StoredCopy::id);
-  co_return list;
+  return list;
+}
+
+std::vector<LogId> Store::Logs() {
+  std::vector<LogId> logs;
+  for (const auto& [id, log] : logs_) {
+    if (!log.copies.empty() || resting_.MayHaveAny(id)) logs.push_back(id);
+  }
+  return logs;
 }
 
 // Takes in log and directory files that this incarnation did not write. Even a deleted one may
