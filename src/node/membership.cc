@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/first_settings.h"
 #include "node/earlier_cluster.h"
 
 namespace harbor {
@@ -161,10 +162,7 @@ Task<> Membership::Create() {
     Fail(Fault::kUnavailable,
          "etcd is empty, but this node has been in a cluster; run `harbor recover`");
   }
-  Settings settings = initial_;
-  settings.version = 1;
-  settings.id = ClusterId{Random() | 1};
-  settings.era = settings.role == Role::kPrimary ? 1 : 0;
+  const Settings settings = FirstSettings(initial_);
   co_await cluster_.meta().Commit(
       {.expect = {{SettingsKey(), 0}},
        .put = {{SettingsKey(), PackMeta(settings)}, {LineageKey(settings), ""}}});
