@@ -55,17 +55,17 @@ Reign ReignOf(const OpenLog& open_log) {
   return ReignOf(open_log.state().settings, open_log.state().history, open_log.entries.last());
 }
 
-Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> primaries) {
+Task<> JoinReign(OpenLog& open_log, Reign source, ReignNews news) {
   Cluster& cluster = open_log.context.cluster;
   const auto may_join = [source, own = ReignOf(open_log)](const Settings& settings) {
     return settings.TakesEntries() &&
            StandingOf(source, settings.followed, own) == Standing::kToBeJoined;
   };
   if (may_join(cluster.settings())) {
-    co_await ChangeOwnSettings(cluster, [source, primaries, may_join](Settings& settings) {
+    co_await ChangeOwnSettings(cluster, [source, news, may_join](Settings& settings) {
       if (!may_join(settings)) return;
       settings.followed = source;
-      AddPrimaries(settings, primaries);
+      AddPrimaries(settings, news.primaries);
     });
   }
   while (open_log.state().settings.version < cluster.settings().version) {
@@ -73,7 +73,8 @@ Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> prima
   }
 }
 
-Task<> YieldIfOutranked(OpenLog& open_log, Reign later) {
+Task<> YieldIfOutranked(OpenLog& open_log, ReignNews news) {
+  const Reign& later = news.latest;
   const Settings& bound = open_log.state().settings;
   if (!later.Supersedes(LatestKnown(bound.followed, ReignOf(open_log)))) co_return;
   if (!bound.TakesEntries()) open_log.YieldTo(later);
@@ -87,7 +88,7 @@ Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink) {
     co_await GiveWayIfReplacing(open_log.context.cluster, earlier);
     co_return;
   }
-  co_await YieldIfOutranked(open_log, LatestKnown(sink.followed, sink.reign));
+  co_await YieldIfOutranked(open_log, {LatestKnown(sink.followed, sink.reign)});
 }
 
 Task<> FoundingCheck::Pass(LogId log) {

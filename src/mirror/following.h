@@ -11,11 +11,11 @@ Reign ReignOf(const OpenLog& open_log);
 
 // Has a standby follow `source`, unless it follows another history or a later reign. Returns once
 // the log has bound the outcome, so that it survives a loss of etcd.
-Task<> JoinReign(OpenLog& open_log, Reign source, std::vector<std::string> primaries);
+Task<> JoinReign(OpenLog& open_log, Reign source, ReignNews news);
 
 // Has the cluster note a promotion that is later than any which the log knows. A primary is
 // deposed, and this log stops at once.
-Task<> YieldIfOutranked(OpenLog& open_log, Reign later);
+Task<> YieldIfOutranked(OpenLog& open_log, ReignNews news);
 // The same for what a sink knows. It may also hold the history of a cluster that this one replaced.
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink);
 

@@ -38,7 +38,7 @@ Sink::Sink(OpenLog& open_log)
 Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std::move(probe))); }
 
 Task<SinkState> Sink::Describe(Probe probe) {
-  co_await YieldIfOutranked(open_log_, probe.news.latest);
+  co_await YieldIfOutranked(open_log_, probe.news);
   NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
   std::string damage(open_log_.landed.WhyUnsound());
   if (damage.empty()) {
@@ -47,7 +47,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
     if (!open_log_.context.problem.empty() && open_log_.turn.locked()) {
       Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
     }
-    if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news.primaries);
+    if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
     co_await SettleEnd();
     damage = open_log_.landed.WhyUnsound();
   }
