@@ -58,6 +58,7 @@ class LogHost final : public LogRouter {
   Task<> ConnectToSinks(LogId log);
 
   EngineFactory& engines() { return engines_; }
+  NodeShare& share() { return *share_; }
   size_t log_count() const { return held_.size(); }
   std::vector<LogStatus> Status() const { return StatusWhere(false); }
   std::vector<LogStatus> StreamStatus() const { return StatusWhere(true); }

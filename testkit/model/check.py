@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
+MODELS = sorted(path.stem for path in FOLDER.glob("*.pml"))
 
 
 @dataclass
@@ -39,7 +40,7 @@ def check(model: str, defines: list[str], optimise: str) -> Outcome:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="compile fast, for a small search")
-    parser.add_argument("--model", choices=["takeover", "landing"], default="takeover")
+    parser.add_argument("--model", choices=MODELS, default="takeover")
     parser.add_argument("defines", nargs="*", help="the model's macros")
     arguments = parser.parse_args()
     outcome = check(arguments.model, arguments.defines, "-O0" if arguments.quick else "-O2")
