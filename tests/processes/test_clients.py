@@ -194,10 +194,13 @@ def test_go_redis_logs_in_and_rides_through_the_end_of_an_owner(start_pair, tmp_
                      env=os.environ | {"REDIS_PASSWORD": password_file.read_text().strip()})
 
 
-def test_the_example_pays_once_and_only_confirms_what_dr_holds(site):
+def test_the_example_pays_once_and_only_confirms_what_dr_holds(start_pair):
+    site = start_pair(primary=5, dr=14, link_rtt_ms=2)
+    login = ["--user", "default", "--password-file", site.add_confirming_user()]
+
     def pay(key, *options):
         return subprocess.Popen([sys.executable, ROOT / "examples/pay_once.py", address, "alice",
-                                 key, "2500", *options], stdout=subprocess.PIPE, text=True)
+                                 key, "2500", *login, *options], stdout=subprocess.PIPE, text=True)
 
     def receipt(process):
         output = process.communicate(timeout=120)[0]

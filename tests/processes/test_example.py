@@ -16,7 +16,8 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
     password.write_text("secret\n")
     authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in (dr, east)))
     for site in (dr, east):
-        site.run("user", "add", "pay", "--access", "read-write", "--password-file", password)
+        for user in (["pay", "--confirm"], ["look"]):
+            site.run("user", "add", *user, "--access", "read-write", "--password-file", password)
         site.start_all()
     servers = ",".join(site.processes("node")[0]["client"] for site in (dr, east))
 
@@ -32,7 +33,7 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
 
     def read(site, key):
         tls = ssl.create_default_context(cafile=authorities)
-        return site.client(tls=tls, auth=("pay", "secret")).call("GET", "{alice}:" + key)
+        return site.client(tls=tls, auth=("look", "secret")).call("GET", "{alice}:" + key)
 
     assert balance_after(pay("confirmed")) == -100
     east.run("peer", "pause", "dr")
@@ -56,3 +57,11 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
     keys = ("confirmed", "alone", "later")
     assert [balance_after(pay(key)) for key in keys] == [-100, -300, -400]
     assert read(east, "balance") == read(dr, "balance") == b"-400"
+
+    # The operator may decide to go on with one site.
+    for name in list(east.running):
+        east.kill(name)
+    dr.run("peer", "remove", "east", "--yes")
+    assert balance_after(pay("refused", timeout=1)) is None
+    dr.run("user", "set", "pay", "--no-confirm")
+    assert balance_after(pay("one site")) == -500

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import itertools
+import os
 import random
 import subprocess
 import sys
@@ -24,9 +25,19 @@ def addresses(pair, cluster):
     return ",".join(node["client"] for node in pair.processes(cluster, "node"))
 
 
-@pytest.fixture(scope="module")
-def quiet_pair(start_module_pair):
-    return start_module_pair(dr=14, link_rtt_ms=2)
+def set_up_login(pair, user):
+    """Gives the variables that tell a client how to log in."""
+    if user == "plain":
+        return {}
+    return {"REDIS_PASSWORD": pair.add_confirming_user().read_text().strip()}
+
+
+@pytest.fixture(scope="module", params=["plain", "confirming"])
+def quiet_pair(start_module_pair, request):
+    pair = start_module_pair(dr=14, link_rtt_ms=2)
+    pair.login = set_up_login(pair, request.param)
+    yield pair
+    pair.down()
 
 
 @pytest.mark.parametrize("check, client", [
@@ -34,13 +45,14 @@ def quiet_pair(start_module_pair):
 def test_a_library_of_scripts_runs_unchanged(quiet_pair, check, client):
     done = subprocess.run(["node", CLIENTS / "libraries.js", check, client,
                            addresses(quiet_pair, "primary"), f"{check}-{client}"],
-                          capture_output=True, text=True, timeout=120)
+                          capture_output=True, text=True, timeout=120,
+                          env=os.environ | quiet_pair.login)
     assert done.stdout == "passed\n", done.stderr
 
 
 def test_redis_py_lock_runs_unchanged(quiet_pair):
     host, port = quiet_pair.processes("primary", "node")[0]["client"].split(":")
-    client = RedisCluster(host=host, port=int(port))
+    client = RedisCluster(host=host, port=int(port), password=quiet_pair.login.get("REDIS_PASSWORD"))
 
     def count(_):
         with client.lock("lock", timeout=600, sleep=0.01):
@@ -62,7 +74,7 @@ def test_redis_py_lock_runs_unchanged(quiet_pair):
 class Teller:
     """Keeps a program of tests/processes/clients busy with seeded transfers, a few at a time."""
 
-    def __init__(self, library, pair):
+    def __init__(self, library, pair, login):
         program = ([sys.executable, CLIENTS / "transfers.py"] if library == "redis-py"
                    else ["node", CLIENTS / "transfers.js", library])
         self.library = library
@@ -73,7 +85,7 @@ class Teller:
         self._numbers = itertools.count()
         with open(pair.dir / f"{library}.log", "w") as errors:
             self._process = subprocess.Popen(
-                [*program, addresses(pair, "primary")], text=True, bufsize=1,
+                [*program, addresses(pair, "primary")], text=True, bufsize=1, env=os.environ | login,
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
         for bank in BANKS:
             self._ask(bank)
@@ -114,13 +126,16 @@ def await_progress(tellers):
                    f"{teller.library} to go on")
 
 
+@pytest.mark.parametrize("user", ["plain", "confirming"])
 def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_promotion(
-        start_pair):
+        start_pair, user):
+    """A plain user follows each transfer with a wait."""
     pair = start_pair(primary=5, dr=14, link_rtt_ms=10)
+    login = set_up_login(pair, user)
     pair.client("primary").pipeline([("SET", *account) for account in OPENING.items()])
     nodes = pair.names("primary")
     with contextlib.ExitStack() as stack:
-        tellers = [stack.enter_context(contextlib.closing(Teller(library, pair)))
+        tellers = [stack.enter_context(contextlib.closing(Teller(library, pair, login)))
                    for library in ("ioredis", "node-redis", "glide", "redis-py")]
         await_progress(tellers)
         for name in nodes:
@@ -131,6 +146,12 @@ def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_p
             pair.kill(name)
             await_progress(tellers)
             pair.start(name)
+        pair.link("--cut")
+        wait_until(lambda: user == "plain" or all(
+            "UNCONFIRMED" in (pair.dir / f"{teller.library}.log").read_text()
+            for teller in tellers), "each library to pass the error on")
+        pair.link("--heal")
+        await_progress(tellers)
 
         # What the primary takes after the cut is lost, and must not have been confirmed.
         pair.link("--cut")

@@ -19,6 +19,16 @@ CLI::Option* AddPasswordOption(CLI::App& app, std::string& file) {
       ->type_name("FILE");
 }
 
+void AddConfirmOption(CLI::App& app, std::optional<bool>& confirms) {
+  CLI::Option* on = app.add_flag_callback(
+      "--confirm", [&confirms] { confirms = true; },
+      "Hold each of the user's replies until a peer has confirmed it");
+  app.add_flag_callback(
+         "--no-confirm", [&confirms] { confirms = false; },
+         "Answer once this cluster has committed, as for a new user")
+      ->excludes(on);
+}
+
 std::string HashOfPasswordIn(const std::string& file) {
   if (!std::filesystem::exists(file)) {
     WriteWholeFile(std::filesystem::absolute(file), NewPassword() + "\n", 0600);
@@ -61,10 +71,13 @@ class UserAdd : public UserVerb {
     UserVerb::Declare(app);
     AddAccessOption(app, access_)->required();
     AddPasswordOption(app, password_file_)->required();
+    AddConfirmOption(app, confirms_);
   }
 
   int Run() override {
-    User user{.name = ParseName(name_), .access = ParseAccess(access_)};
+    User user{.name = ParseName(name_),
+              .access = ParseAccess(access_),
+              .confirms = confirms_.value_or(false)};
     return Edit("Added", [&](const std::vector<User>& users, const std::string& text) {
       if (FindUser(users, name_) != nullptr) {
         Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
@@ -77,6 +90,7 @@ class UserAdd : public UserVerb {
  private:
   std::string access_;
   std::string password_file_;
+  std::optional<bool> confirms_;
 };
 
 class UserSet : public UserVerb {
@@ -85,16 +99,19 @@ class UserSet : public UserVerb {
     UserVerb::Declare(app);
     AddAccessOption(app, access_);
     AddPasswordOption(app, password_file_);
+    AddConfirmOption(app, confirms_);
   }
 
   int Run() override {
-    if (access_.empty() && password_file_.empty()) {
-      Fail(Fault::kInvalid, "give --access, --password-file or both");
+    if (access_.empty() && password_file_.empty() && !confirms_) {
+      Fail(Fault::kInvalid,
+           "give at least one of --access, --password-file, --confirm and --no-confirm");
     }
     return Edit("Changed", [&](const std::vector<User>& users, const std::string& text) {
       User user = Existing(users);
       if (!access_.empty()) user.access = ParseAccess(access_);
       if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
+      if (confirms_) user.confirms = *confirms_;
       return ReplaceEntry(text, "users", name_, UserText(user));
     });
   }
@@ -102,6 +119,7 @@ class UserSet : public UserVerb {
  private:
   std::string access_;
   std::string password_file_;
+  std::optional<bool> confirms_;
 };
 
 class UserRemove : public UserVerb {
@@ -127,7 +145,7 @@ const RegisterVerb<UserAdd> kAdd(
 
 const RegisterVerb<UserSet> kSet(
     {.name = "user set",
-     .summary = "Change a user's password or access; nodes close its connections",
+     .summary = "Change a user's password, access or confirmation; nodes close its connections",
      .example = "harbor user set -c primary.toml payments --password-file new-pw"});
 
 const RegisterVerb<UserRemove> kRemove({.name = "user remove",

@@ -104,7 +104,7 @@ class Parser {
     for (const auto& table : root.Tables("peers", {"name", "addresses", "prefixes", "rate"})) {
       ReadPeer(table);
     }
-    for (const auto& table : root.Tables("users", {"name", "access", "password_hash"})) {
+    for (const auto& table : root.Tables("users", {"name", "access", "password_hash", "confirm"})) {
       ReadUser(table);
     }
     for (const auto& table :
@@ -131,7 +131,8 @@ class Parser {
   void ReadUser(const TableReader& table) {
     User user{.name = table.Required("name", ParseName),
               .password_hash = table.Required("password_hash", ParsePasswordHash),
-              .access = table.Required("access", ParseAccess)};
+              .access = table.Required("access", ParseAccess),
+              .confirms = table.Optional("confirm", ParseFlag).value_or(false)};
     Claim(table, "name", "the user " + user.name);
     config_.clients.users.push_back(std::move(user));
   }

@@ -141,8 +141,9 @@ std::string NodesText(const Config& config, std::span<const NodeConfig> nodes) {
 }
 
 std::string UserText(const User& user) {
-  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\npassword_hash = \"{}\"\n",
-                     user.name, AccessText(user.access), user.password_hash);
+  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\npassword_hash = \"{}\"\n{}",
+                     user.name, AccessText(user.access), user.password_hash,
+                     user.confirms ? "confirm = true\n" : "");
 }
 
 std::string ReplaceEntry(std::string_view text, std::string_view list, std::string_view name,

@@ -157,6 +157,8 @@ void AddClients(Rows& rows, RespOptions& clients) {
             "Closes a connection with a request half sent, or replies unread.");
   rows.Time("handoff_hold", clients.handoff_hold, 0s, 1h,
             "How long a request waits for its log to find an owner.");
+  rows.Time("confirm_timeout", clients.confirm_timeout, 10ms, 1min,
+            "How long a confirming user's reply waits for a peer.");
   rows.Time("script_timeout", clients.script_timeout, 10ms, 1min,
             "How long a script may run, while other writes to its log wait.");
 }

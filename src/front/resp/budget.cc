@@ -23,9 +23,21 @@ void Budget::WakeWaiting() {
   }
 }
 
-Budget::Account::~Account() {
-  if (place_in_line_) budget_.waiting_.erase(*place_in_line_);
+Budget::Account::~Account() { Leave(); }
+
+void Budget::Account::Leave() {
+  if (const auto place = std::exchange(place_in_line_, std::nullopt)) {
+    budget_->waiting_.erase(*place);
+  }
   Hold(0);
+}
+
+void Budget::Account::MoveTo(Budget& budget) {
+  if (&budget == budget_) return;
+  const size_t held = held_;
+  Leave();
+  budget_ = &budget;
+  Hold(held);
 }
 
 size_t Budget::Account::ModestPart(size_t held) {
@@ -33,36 +45,36 @@ size_t Budget::Account::ModestPart(size_t held) {
 }
 
 void Budget::Account::Hold(size_t bytes) {
-  if (bytes == held_ && budget_.overdrawn_ != this) return;
+  if (bytes == held_ && budget_->overdrawn_ != this) return;
   const bool shrank = bytes < held_;
   const bool frees_reserve = ModestPart(bytes) < ModestPart(held_);
-  budget_.modest_ += ModestPart(bytes) - ModestPart(held_);
-  budget_.used_ += bytes - std::exchange(held_, bytes);
-  const bool has_room = budget_.used_ < budget_.limit_;
-  const bool repaid = budget_.overdrawn_ == this && (has_room || held_ <= kAllowanceBytes);
-  if (repaid) budget_.overdrawn_ = nullptr;
-  if (repaid || frees_reserve || (shrank && has_room)) budget_.WakeWaiting();
+  budget_->modest_ += ModestPart(bytes) - ModestPart(held_);
+  budget_->used_ += bytes - std::exchange(held_, bytes);
+  const bool has_room = budget_->used_ < budget_->limit_;
+  const bool repaid = budget_->overdrawn_ == this && (has_room || held_ <= kAllowanceBytes);
+  if (repaid) budget_->overdrawn_ = nullptr;
+  if (repaid || frees_reserve || (shrank && has_room)) budget_->WakeWaiting();
 }
 
 bool Budget::Account::MayGrow(size_t by_bytes) {
   if (held_ + by_bytes <= kAllowanceBytes) return true;
-  if (budget_.used_ + by_bytes < budget_.limit_) return true;
+  if (budget_->used_ + by_bytes < budget_->limit_) return true;
   const bool modest = by_bytes > 0 && held_ + by_bytes <= kLargeValueBytes;
-  if (modest && budget_.modest_ + by_bytes <= budget_.reserve_) return true;
-  if (budget_.overdrawn_ == nullptr) budget_.overdrawn_ = this;
-  if (budget_.overdrawn_ == this) return true;
+  if (modest && budget_->modest_ + by_bytes <= budget_->reserve_) return true;
+  if (budget_->overdrawn_ == nullptr) budget_->overdrawn_ = this;
+  if (budget_->overdrawn_ == this) return true;
   JoinLine();
   return false;
 }
 
 bool Budget::Account::MayReceive(size_t bytes) {
-  if (bytes <= kLargeValueBytes || budget_.takes_large_values_) return MayGrow(bytes);
+  if (bytes <= kLargeValueBytes || budget_->takes_large_values_) return MayGrow(bytes);
   JoinLine();
   return false;
 }
 
 void Budget::Account::JoinLine() {
-  if (!place_in_line_) place_in_line_ = budget_.waiting_.insert(budget_.waiting_.end(), this);
+  if (!place_in_line_) place_in_line_ = budget_->waiting_.insert(budget_->waiting_.end(), this);
 }
 
 }  // namespace harbor::resp

@@ -47,7 +47,7 @@ class Budget::Account {
   static constexpr size_t kLargeValueBytes = 1 * kMiB;
 
   // `wake` is called when a refused MayGrow is worth asking again. It must only schedule work.
-  Account(Budget& budget, std::function<void()> wake) : budget_(budget), wake_(std::move(wake)) {}
+  Account(Budget& budget, std::function<void()> wake) : budget_(&budget), wake_(std::move(wake)) {}
   Account(const Account&) = delete;
   ~Account();
 
@@ -58,6 +58,8 @@ class Budget::Account {
     return request_bytes + 2 * (std::clamp(request_bytes, kHalf, kMaxValueBytes) - kHalf);
   }
 
+  // Takes what it holds to another budget. Follow this with what `wake` would do.
+  void MoveTo(Budget& budget);
   // States all that the connection holds now.
   void Hold(size_t bytes);
   bool MayGrow(size_t by_bytes);
@@ -66,9 +68,9 @@ class Budget::Account {
   // Whether it may take on more that it may not give back soon. That gets half of the limit at
   // most, so that a silent peer cannot starve other clients. A refusal leads to no `wake`.
   bool MayHoldForLong() const { return held_ <= kAllowanceBytes || HasRoomForLong(); }
-  bool HasRoomForLong() const { return budget_.used_ < budget_.limit_ / 2; }
+  bool HasRoomForLong() const { return budget_->used_ < budget_->limit_ / 2; }
   // Whether others are waiting for room while this one holds more than its allowance.
-  bool in_the_way() const { return held_ > kAllowanceBytes && !budget_.waiting_.empty(); }
+  bool in_the_way() const { return held_ > kAllowanceBytes && !budget_->waiting_.empty(); }
 
   // Past this many bytes of unanswered requests, more stay in the socket.
   size_t window() const { return window_.width(); }
@@ -90,8 +92,9 @@ class Budget::Account {
 
   static size_t ModestPart(size_t held);
   void JoinLine();
+  void Leave();
 
-  Budget& budget_;
+  Budget* budget_;
   std::function<void()> wake_;
   size_t held_ = 0;
   FlowWindow window_{kIntake};

@@ -3,11 +3,29 @@
 #include "core/base/slots.h"
 
 namespace harbor::resp {
+namespace {
+
+using LogWork = std::function<Task<>(std::shared_ptr<ServedLog>)>;
+
+Task<> RunToBeConfirmed(Client& client, std::shared_ptr<ServedLog> log, const LogWork& work) {
+  if (const std::string why = WhyNothingIsConfirmed(*log); !why.empty()) throw Rejection(why);
+  Confirmation confirmation(log);
+  const Keepers::Set keepers = confirmation.keepers()->OfEveryKey();
+  if (keepers.none()) {
+    Reject("NOREPLICAS every peer has a filter, so none could confirm a reply about a whole log");
+  }
+  co_await work(log);
+  confirmation.Request(client.node.options.confirm_timeout);
+  client.shown.push_back({std::move(confirmation), keepers});
+}
+
+}  // namespace
 
 void Client::Reset() {
   protocol = Protocol::kResp2;
   user = "default";
   access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
+  confirms = false;
   name.clear();
   multi.reset();
   watching = {};
@@ -44,7 +62,12 @@ std::string Client::Redirect(uint16_t slot, const Member& owner) {
   return "ERR a watched key has moved to another node; start the transaction again from WATCH";
 }
 
-Task<> Client::WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work) {
+Task<> Client::ShowLog(uint16_t slot, LogWork work) {
+  if (!confirms) co_return co_await WithLog(slot, std::move(work));
+  co_await WithLog(slot, [&](auto log) { return RunToBeConfirmed(*this, log, work); });
+}
+
+Task<> Client::WithLog(uint16_t slot, LogWork work) {
   const LogId log = node.LogOf(slot);
   Instant give_up = kNever;
   while (true) {

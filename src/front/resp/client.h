@@ -32,6 +32,12 @@ struct Watching {
   size_t held_bytes() const { return bytes + 256 * watches.size(); }
 };
 
+// A log that a command which runs by itself has shown to a confirming user.
+struct Shown {
+  Confirmation confirmation;
+  Keepers::Set keepers;  // Those that may confirm it.
+};
+
 // What commands know of a connection.
 struct Client {
   Node& node;
@@ -47,6 +53,9 @@ struct Client {
   Protocol protocol = Protocol::kResp2;
   std::string user;
   Access access = Access::kNone;
+  bool confirms = false;
+  // By the command that runs by itself now, whose reply is held for them.
+  std::vector<Shown> shown;
   std::string name;
   std::string library;
   std::string library_version;
@@ -74,6 +83,8 @@ struct Client {
   // Runs `work`, which must be safe to repeat, on the slot's log, holding it through a handoff.
   // Throws a Rejection if the log is elsewhere.
   Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
+  // The same, for work whose reply shows the log and may name any of its keys.
+  Task<> ShowLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);
 };
 
 // The slot of a request's keys, if it has any. Throws a Rejection if they are in several, or one is

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <unordered_map>
 
+#include "front/resp/keepers.h"
 #include "front/resp/recent_keys.h"
 
 namespace harbor::resp {
@@ -93,6 +94,8 @@ const Command& ResolveCommand(Args args) {
 }
 
 void Call::Run(const Command& command) const {
+  if (keepers != nullptr)
+    command.ForEachKey(args, [this](BytesView key) { keepers->NoteKey(key); });
   command.on_keys(*this);
   // A script's own commands speak for it. MSETNX does not say which key stopped it.
   if (used_keys == nullptr || command.keys.counted || command.name == "msetnx") return;

@@ -13,6 +13,7 @@ namespace harbor::resp {
 struct Client;
 struct Command;
 class Cursors;
+class KeeperTally;
 class Scripts;
 
 // A command on one log's keys. It may run on any thread.
@@ -26,6 +27,8 @@ struct Call {
   Duration& script_time;
   // If set, gathers the hashes of the keys that the request has shown to exist or be missing.
   std::vector<size_t>* used_keys;
+  // For a confirming user, is told each key before it is used.
+  KeeperTally* keepers;
   // Within a script, the cursor that it was last answered with.
   uint64_t* last_cursor = nullptr;
 

@@ -52,6 +52,7 @@ Task<> LogIn(Client& client, BytesView name, BytesView password) {
   }
   client.user = user->name;
   client.access = user->access;
+  client.confirms = user->confirms;
 }
 
 Task<> Auth(Client& client, Args args, Reply& reply) {

@@ -17,6 +17,7 @@ struct RespCounters {
   uint64_t redirects = 0;  // MOVED replies.
   uint64_t failed_logins = 0;
   uint64_t unknown_outcomes = 0;  // Connections closed on a write that may or may not be done.
+  uint64_t unconfirmed = 0;       // UNCONFIRMED replies.
   uint64_t connections_accepted = 0;
   uint64_t connections_refused = 0;    // Past max_clients.
   uint64_t connections_timed_out = 0;  // Login, idle or stalled.

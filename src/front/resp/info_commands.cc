@@ -21,7 +21,8 @@ std::string_view RoleName(Role role) {
   return role == Role::kPrimary ? "primary" : role == Role::kStandby ? "standby" : "deposed";
 }
 
-std::vector<std::pair<std::string_view, std::string>> InfoSections(const Node& node) {
+std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client& client) {
+  const Node& node = client.node;
   const RespCounters& counters = node.counters;
   const Settings& settings = node.view().settings;
   return {
@@ -30,7 +31,7 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Node& n
                              kRedisVersion, HARBOR_VERSION, (Now() - node.started) / 1s)},
       {"Clients",
        fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nclient_buffer_bytes:{}\r\n",
-                   node.clients.size(), node.options.max_clients, node.jobs->budget.used())},
+                   node.clients.size(), node.options.max_clients, node.jobs->used_bytes())},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
                             "total_net_input_bytes:{}\r\ntotal_net_output_bytes:{}\r\n"
@@ -39,15 +40,17 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Node& n
                             counters.bytes_out, counters.connections_refused, counters.errors)},
       {"Replication", "role:master\r\nconnected_slaves:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Harbor", fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n",
-                             settings.name, RoleName(settings.role), settings.logs)},
+      {"Harbor",
+       fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
+                   "harbor_user_confirms:{:d}\r\n",
+                   settings.name, RoleName(settings.role), settings.logs, client.confirms)},
   };
 }
 
 void Info(Client& client, Args args, Reply& reply) {
   const Args names = NamesFrom(args, 1);
   std::string text;
-  for (const auto& [title, body] : InfoSections(client.node)) {
+  for (const auto& [title, body] : InfoSections(client)) {
     const auto selects = [section = Lower(title)](BytesView name) {
       return Is(name, section) || Is(name, "all") || Is(name, "default") || Is(name, "everything");
     };

@@ -78,7 +78,7 @@ Task<> ReplyPosition(Log log, LogId id, Reply& reply) {
 Task<> HarborPosition(Client& client, Args args, Reply& reply) {
   const uint16_t slot = SlotOf(args[1]);
   const LogId id = client.node.LogOf(slot);
-  co_await client.WithLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
+  co_await client.ShowLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
 }
 
 Task<> HarborWait(Client& client, Args args, Reply& reply) {
@@ -129,7 +129,7 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
   }
-  co_await client.WithLog(FirstSlot(id, logs), [&](Log log) {
+  co_await client.ShowLog(FirstSlot(id, logs), [&](Log log) {
     return ReplyLogPage(log, page, client.listed[id], reply);
   });
 }

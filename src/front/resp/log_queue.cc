@@ -26,11 +26,11 @@ bool LogQueue::Flight::may_have_written() const {
   return outcome_unknown() || (succeeded() && job->answers().writes > 0);
 }
 
-RequestList& LogQueue::OpenList() {
+RequestList& LogQueue::OpenList(bool confirms) {
   ++added_;
-  if (waiting_.empty() || !waiting_.back().open ||
+  if (waiting_.empty() || !waiting_.back().open || waiting_.back().confirms != confirms ||
       waiting_.back().list->bytes() >= kFullListBytes) {
-    waiting_.push_back({std::make_shared<RequestList>(), Now()});
+    waiting_.push_back({std::make_shared<RequestList>(), Now(), confirms});
   }
   return *waiting_.back().list;
 }
@@ -56,6 +56,16 @@ void LogQueue::Recover() {
   std::vector<Work> again;
   for (size_t i = 0; i < flying_.size(); ++i) {
     Flight& flight = flying_[i];
+    if (flight.outcome_unknown() && flight.work.confirms) {
+      // Those that were to run again may not, now that a later one may have written.
+      for (; i < flying_.size(); ++i) {
+        again.push_back(flying_[i].work);
+      }
+      for (const Work& work : std::exchange(again, {})) {
+        AnswerUnconfirmed(work);
+      }
+      break;
+    }
     if (flight.outcome_unknown()) {
       ++node_.counters.unknown_outcomes;
       broken_ = true;
@@ -123,7 +133,8 @@ void LogQueue::Accept(Flight& flight) {
     node_.recent_keys.Note(settings, RecentKeys::kWriter, key);
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
-  Keep(std::move(answers));
+  if (flight.confirmation) flight.confirmation->Request(node_.options.confirm_timeout);
+  Keep(std::move(answers), std::move(flight.confirmation));
   EndHolds();
 }
 
@@ -144,17 +155,24 @@ void LogQueue::AnswerAll(const Work& work, const std::function<std::string(uint1
     const std::string text = error(request.slot);
     request.Refuse(text, reply);
     answers.errors += reply.errors();
-    refused_writes_.Note(log_, *work.list, request, RefusedWrites::FateOf(text));
+    // A write in doubt may be lost, so no wait may pass for its confirmation.
+    const Fate fate = text == kUnconfirmed ? Fate::kRefused : RefusedWrites::FateOf(text);
+    refused_writes_.Note(log_, *work.list, request, fate);
     answers.ends.push_back(answers.text.size());
   }
   Keep(std::move(answers));
 }
 
-void LogQueue::Keep(Answers answers) {
+void LogQueue::AnswerUnconfirmed(const Work& work) {
+  node_.counters.unconfirmed += work.list->requests().size() - work.first;
+  AnswerAll(work, [](uint16_t) { return std::string(kUnconfirmed); });
+}
+
+void LogQueue::Keep(Answers answers, std::optional<Confirmation> confirmation) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
   answered_ += answers.ends.size();
-  answers_.push_back(std::move(answers));
+  replies_.Add(std::move(answers), std::move(confirmation));
   answered_more_.Notify();
 }
 
@@ -166,8 +184,7 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
 
 void LogQueue::Launch(bool may_pile_up) {
   while (!waiting_.empty() && !recovering_ && !holding_ &&
-         (may_pile_up || answers_.empty() || reply_bytes() < RequestJob::kFullBytes) &&
-         LaunchFirst()) {
+         (may_pile_up || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
     waiting_.pop_front();
   }
 }
@@ -186,19 +203,33 @@ bool LogQueue::LaunchFirst() {
              !work.refusal.empty()) {
     return false;
   }
+  if (const std::string why = work.confirms ? WhyNothingIsConfirmed(*served_) : ""; !why.empty()) {
+    if (!flying_.empty()) return false;
+    AnswerAll(work, [&](uint16_t) { return why; });
+    return true;
+  }
   if (work.prepaid_bytes > 0 && !account_.MayGrow(work.prepaid_bytes)) return false;
+  Send(work);
+  return true;
+}
 
+void LogQueue::Send(Work& work) {
   work.open = false;
   const bool reading = flying_.empty() && !work.submits();
   const Settings& settings = served_->settings();
   const bool notes_keys = settings.TakesWrites() && (RecentKeys::AreNeeded(settings) ||
                                                      RecentKeys::AreNeeded(node_.view().settings));
-  auto job = std::make_shared<RequestJob>(
-      RequestJob::Plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys},
-      node_.jobs, halt_);
-  Flight& flight = flying_.emplace_back(Flight{std::move(work), job, reading});
+  RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
+  std::optional<Confirmation> confirmation;
+  if (work.confirms) {
+    plan.keepers = confirmation.emplace(served_).keepers();
+    // The entry that a read needs is committed while it runs.
+    if (reading) served_->Beat();
+  }
+  auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
+  Flight& flight =
+      flying_.emplace_back(Flight{std::move(work), job, reading, std::move(confirmation)});
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
-  return true;
 }
 
 // Finds the log for the first waiting list. Failing that, answers the list or starts to hold.
@@ -237,23 +268,6 @@ Task<> LogQueue::AwaitOutcome(Flight& flight, Future<Position> future) {
   wake_();
 }
 
-size_t LogQueue::TakeReplies(size_t count, Bytes& out) {
-  size_t taken = 0;
-  while (taken < count && !answers_.empty()) {
-    const Answers& answers = answers_.front();
-    const size_t begin = answers_taken_ == 0 ? 0 : answers.ends[answers_taken_ - 1];
-    const size_t now = std::min(count - taken, answers.ends.size() - answers_taken_);
-    answers_taken_ += now;
-    taken += now;
-    out.append(answers.text, begin, answers.ends[answers_taken_ - 1] - begin);
-    if (answers_taken_ == answers.ends.size()) {
-      answers_.pop_front();
-      answers_taken_ = 0;
-    }
-  }
-  return taken;
-}
-
 bool LogQueue::UsedInFormerRole() const {
   return first_reign_ && first_reign_->EndedBy(node_.view().settings);
 }
@@ -265,14 +279,6 @@ size_t LogQueue::request_bytes() const {
   }
   for (const Flight& flight : flying_) {
     bytes += Budget::Account::ChargeFor(flight.work.list->bytes()) + flight.work.prepaid_bytes;
-  }
-  return bytes;
-}
-
-size_t LogQueue::reply_bytes() const {
-  size_t bytes = 0;
-  for (const Answers& answers : answers_) {
-    bytes += answers.text.size();
   }
   return bytes;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "front/resp/due_replies.h"
 #include "front/resp/node.h"
 #include "front/resp/refused_writes.h"
 
@@ -30,13 +31,13 @@ class LogQueue {
         refused_writes_(refused_writes) {}
 
   // The list to which the next request must be added.
-  RequestList& OpenList();
+  RequestList& OpenList(bool confirms);
   // Takes in the jobs that have finished.
   void Land();
   // Sends what may be sent. Unless its replies `may_pile_up`, a few that are not taken stop it.
   void Launch(bool may_pile_up);
   // Appends the next replies, at most `count`, and returns how many.
-  size_t TakeReplies(size_t count, Bytes& out);
+  size_t TakeReplies(size_t count, Bytes& out) { return replies_.Take(count, out); }
 
   // How many requests have been added so far.
   uint64_t added() const { return added_; }
@@ -46,20 +47,24 @@ class LogQueue {
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
   Instant held_until() const { return flying_.empty() ? Instant{} : flying_.back().job->starts_at; }
-  // A write's outcome is unknown. It, and all behind it, will never be answered.
+  // A write's outcome is unknown. It, and all behind it, will never be answered. That never befalls
+  // a confirming user.
   bool broken() const { return broken_; }
   // The log's position after the last command that was not answered as a standby, or 0.
   Position seen() const { return seen_; }
   // Whether the cluster has been a standby, or been promoted, since the first such command.
   bool UsedInFormerRole() const;
   size_t request_bytes() const;
-  size_t reply_bytes() const;
+  size_t reply_bytes() const { return replies_.bytes(); }
+  // Its next reply awaits confirmation.
+  bool awaits_peer() const { return replies_.awaits_peer(); }
 
  private:
   // What is left of a list.
   struct Work {
     std::shared_ptr<RequestList> list;
     Instant received;
+    bool confirms;
     size_t first = 0;
     std::string refusal;  // The error for its writes, once the log has refused them.
     bool open = true;
@@ -73,6 +78,7 @@ class LogQueue {
     Work work;
     std::shared_ptr<RequestJob> job;
     bool reading = false;
+    std::optional<Confirmation> confirmation;
     std::optional<Result<Position>> outcome;
 
     bool succeeded() const { return outcome && outcome->ok(); }
@@ -82,6 +88,7 @@ class LogQueue {
 
   bool LaunchFirst();
   bool FindLog();
+  void Send(Work& work);
   void Hold();
   void EndHolds();
   Task<> AwaitChange();
@@ -89,7 +96,8 @@ class LogQueue {
   void Recover();
   bool SettleFailure(Flight& flight, bool may_retry);
   void Accept(Flight& flight);
-  void Keep(Answers answers);
+  void Keep(Answers answers, std::optional<Confirmation> confirmation = {});
+  void AnswerUnconfirmed(const Work& work);
   void AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error);
 
   Node& node_;
@@ -104,8 +112,7 @@ class LogQueue {
   std::deque<Flight> flying_;
   std::shared_ptr<ServedLog> served_;        // While anything is in flight.
   std::shared_ptr<std::atomic<bool>> halt_;  // Shared by the jobs in flight.
-  std::deque<Answers> answers_;
-  size_t answers_taken_ = 0;  // From the first Answers.
+  DueReplies replies_{node_.counters, wake_};
   uint64_t added_ = 0;
   uint64_t answered_ = 0;
   Signal answered_more_;

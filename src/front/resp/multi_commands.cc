@@ -164,7 +164,7 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   try {
-    client.pipeline.Extend(*slot).Add(multi, *slot, client.protocol);
+    client.pipeline.Extend(*slot, client.confirms).Add(multi, *slot, client.protocol);
   } catch (const Rejection& rejection) {
     client.pipeline.refused_writes().Note(client.node.LogOf(*slot), multi->commands,
                                           RefusedWrites::FateOf(rejection.what()));

@@ -12,7 +12,8 @@ Node::Node(LogRouter& logs, RespOptions resp_options)
     : router(logs),
       options(std::move(resp_options)),
       jobs(new JobContext{options.max_reply_bytes, Budget(options.node_buffer_bytes),
-                          Cursors(Random()), Scripts(options.script_timeout)}),
+                          Budget(options.confirming_buffer_bytes()), Cursors(Random()),
+                          Scripts(options.script_timeout)}),
       authenticator(options.users) {
   scope_.Spawn(FollowChanges());
 }

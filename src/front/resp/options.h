@@ -24,6 +24,8 @@ struct RespOptions {
   // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections
   // take no new work until some is released.
   size_t node_buffer_bytes = 256 * kMiB;
+  // Confirming users have so much besides, so that a silent peer takes no room from the others.
+  size_t confirming_buffer_bytes() const { return node_buffer_bytes / 4; }
   // Of one connection's replies. Large, since many clients send a whole pipeline before they read.
   size_t max_unread_bytes = 64 * kMiB;
   // The largest reply to one command or transaction.
@@ -37,6 +39,9 @@ struct RespOptions {
   Duration stall_timeout = 30s;
   // How long a request waits for its log to find an owner.
   Duration handoff_hold = 10s;
+  // How long a confirming user's reply waits for a peer. Below the usual timeouts of libraries,
+  // which would send the command again.
+  Duration confirm_timeout = 1500ms;
   // How long the scripts of one command or transaction may run. Their log waits meanwhile.
   Duration script_timeout = 1s;
 };

@@ -4,7 +4,7 @@
 
 namespace harbor::resp {
 
-RequestList& Pipeline::Extend(uint16_t slot) {
+RequestList& Pipeline::Extend(uint16_t slot, bool confirms) {
   const LogId log = node_.LogOf(slot);
   auto found = queues_.find(log);
   if (found == queues_.end()) {
@@ -17,7 +17,7 @@ RequestList& Pipeline::Extend(uint16_t slot) {
             .first;
   }
   Expect(&found->second, 1);
-  return found->second.OpenList();
+  return found->second.OpenList(confirms);
 }
 
 void Pipeline::AddReply(BytesView reply) {
@@ -70,9 +70,12 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
   Emit(out);
   for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
     before = out.size();
-    // Replies behind another queue's will soon be taken. Those behind a wait may stay for ever.
+    // Replies behind another queue's will soon be taken. Those behind a peer may stay long.
+    const bool behind_peer = !late_.empty() || std::ranges::any_of(queues_, [](const auto& entry) {
+      return entry.second.awaits_peer();
+    });
     const bool may_pile_up =
-        !late_.empty() && out.size() + reply_bytes() < out_limit && account_.MayHoldForLong();
+        behind_peer && out.size() + reply_bytes() < out_limit && account_.MayHoldForLong();
     for (auto& [log, queue] : queues_) {
       queue.Launch(may_pile_up);
     }

@@ -49,6 +49,7 @@ bool RequestJob::complete() const {
 void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
   const bool writes = request.writes();
   used_keys_.clear();
+  if (plan_.keepers) tally_.emplace(*plan_.keepers);
   reply_start_ = answers_.text.size();
   Reply reply(answers_.text, request.protocol, this);
   const auto undo = [&] {
@@ -87,6 +88,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   for (const size_t key : used_keys_) {
     answers_.used_keys.emplace_back(answers_.ends.size(), key);
   }
+  if (tally_) answers_.keepers.push_back(tally_->left());
   answers_.ends.push_back(answers_.text.size());
 }
 
@@ -116,9 +118,10 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
   std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
+  KeeperTally* tally = tally_ ? &*tally_ : nullptr;
   try {
-    Call{transaction, args, reply, context_->cursors, context_->scripts, script_time_, used}.Run(
-        *request.command);
+    Call{transaction, args, reply, context_->cursors, context_->scripts, script_time_, used, tally}
+        .Run(*request.command);
   } catch (const Abort&) {
     throw;
   } catch (const Rejection& rejection) {
@@ -143,7 +146,7 @@ void RequestJob::Allow(size_t buffer_bytes) {
   const size_t paid = plan_.prepaid_bytes + borrowed_bytes_;
   if (plan_.prepaid_bytes >= context_->max_reply_bytes || buffer_bytes <= kFreeBytes + paid) return;
   const size_t more = buffer_bytes - paid;
-  if (!context_->budget.TryTake(more)) throw Starved{buffer_bytes};
+  if (!budget().TryTake(more)) throw Starved{buffer_bytes};
   borrowed_bytes_ += more;
 }
 

@@ -2,6 +2,7 @@
 
 #include "front/resp/budget.h"
 #include "front/resp/cursors.h"
+#include "front/resp/keepers.h"
 #include "front/resp/refused_writes.h"
 #include "front/resp/request_list.h"
 #include "front/resp/scripts.h"
@@ -13,8 +14,12 @@ namespace harbor::resp {
 struct JobContext {
   const size_t max_reply_bytes;
   Budget budget;
+  Budget confirming_budget;
   Cursors cursors;
   Scripts scripts;
+
+  Budget& BudgetFor(bool confirms) { return confirms ? confirming_budget : budget; }
+  size_t used_bytes() const { return budget.used() + confirming_budget.used(); }
 };
 
 // The replies to consecutive requests.
@@ -28,6 +33,8 @@ struct Answers {
   std::vector<std::pair<size_t, size_t>> used_keys;
   // Up to the last that a library may send again.
   std::vector<RefusedWrites::Fate> fates;
+  // If the plan has keepers: for each reply, those that may confirm it.
+  std::vector<Keepers::Set> keepers;
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit
@@ -44,12 +51,13 @@ class RequestJob final : public Job, private Reply::Bound {
     std::string refusal;       // If set, the error that answers each write.
     size_t prepaid_bytes = 0;  // The room that the caller has set aside for replies.
     bool notes_keys = false;
+    std::shared_ptr<const Keepers> keepers;  // For a confirming user.
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
              std::shared_ptr<std::atomic<bool>> halt)
       : plan_(std::move(plan)), context_(std::move(context)), halt_(std::move(halt)) {}
-  ~RequestJob() override { context_->budget.Give(borrowed_bytes_); }
+  ~RequestJob() override { budget().Give(borrowed_bytes_); }
 
   void Run(Transaction& transaction) override;
   bool blind() const override { return plan_.list->blind(); }
@@ -70,6 +78,7 @@ class RequestJob final : public Job, private Reply::Bound {
     size_t buffer_bytes;
   };
 
+  Budget& budget() const { return context_->BudgetFor(plan_.keepers != nullptr); }
   void Answer(const RequestList::Request& request, Transaction& transaction);
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
@@ -86,8 +95,9 @@ class RequestJob final : public Job, private Reply::Bound {
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
   Duration time_in_scripts_{};
-  Duration script_time_{};         // Of the present request.
-  std::vector<size_t> used_keys_;  // Likewise.
+  Duration script_time_{};            // Of the present request.
+  std::vector<size_t> used_keys_;     // Likewise.
+  std::optional<KeeperTally> tally_;  // Likewise.
   size_t args_run_ = 0;
   size_t room_wanted_ = 0;
 };

@@ -151,7 +151,7 @@ Task<> RunPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
 Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
                                         const Bytes& from) {
   std::shared_ptr<KeyPage> page;
-  co_await client.WithLog(slot, [&](auto served) {
+  co_await client.ShowLog(slot, [&](auto served) {
     page = std::make_shared<KeyPage>(options, from);
     return RunPage(served, page);
   });

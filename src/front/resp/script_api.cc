@@ -85,8 +85,8 @@ void RunCommand(Run& run, Args args, Reply& reply) {
   if (SlotOfKeys(*command, args) != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
-  Call{call.data,        args,           reply,           call.cursors, call.scripts,
-       call.script_time, call.used_keys, &run.last_cursor}
+  Call{call.data,        args,           reply,        call.cursors,    call.scripts,
+       call.script_time, call.used_keys, call.keepers, &run.last_cursor}
       .Run(*command);
   call.data.CheckEntry();
 }

@@ -12,6 +12,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
+using resp::Budget;
 using resp::Connection;
 
 constexpr Duration kSweepPeriod = 250ms;
@@ -39,8 +40,11 @@ class Server final : public RespServer {
   void SetUsers(const std::vector<User>& users) override { node_.SetUsers(users); }
 
   void ScaleBuffers(double share, bool takes_large_values) override {
-    const auto whole = static_cast<double>(node_.options.node_buffer_bytes);
-    node_.jobs->budget.SetLimit(static_cast<size_t>(whole * share), takes_large_values);
+    const auto scale = [&](Budget& budget, size_t whole) {
+      budget.SetLimit(static_cast<size_t>(static_cast<double>(whole) * share), takes_large_values);
+    };
+    scale(node_.jobs->budget, node_.options.node_buffer_bytes);
+    scale(node_.jobs->confirming_budget, node_.options.confirming_buffer_bytes());
   }
 
   Task<> Drain(Duration limit) override {
@@ -115,7 +119,7 @@ class Server final : public RespServer {
         connection->CheckTimeouts(now);
       }
       refusals_.CloseOlderThan(now - kLongestRefusal);
-      node_.counters.buffered_bytes = node_.jobs->budget.used();
+      node_.counters.buffered_bytes = node_.jobs->used_bytes();
       co_await Sleep(kSweepPeriod);
     }
   }

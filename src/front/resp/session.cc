@@ -51,6 +51,7 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
                 wake_();
               }} {
   client_.Reset();
+  last_wait_.Set(Done{});
   node_.clients[client_.id] = &client_;
 }
 
@@ -198,7 +199,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       reply.Status("QUEUED");
     } else if (command.on_keys) {
       const uint16_t slot = client_.SlotFor(command, args);
-      pipeline_.Extend(slot).Add(&command, args, slot, client_.protocol);
+      pipeline_.Extend(slot, client_.confirms).Add(&command, args, slot, client_.protocol);
     } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {
@@ -229,8 +230,29 @@ void Session::StartLone() {
 }
 
 Task<> Session::RunLone() {
-  pipeline_.AddReply(co_await Answer(*lone_->command, lone_->args));
+  Bytes text = co_await Answer(*lone_->command, lone_->args);
+  if (client_.shown.empty()) {
+    pipeline_.AddReply(text);
+  } else {
+    auto& late_reply = pipeline_.AddLateReply(text.size() + client_.shown.size() * kBytesPerWait);
+    scope_.Spawn(HoldReply(std::move(text), std::exchange(client_.shown, {}), late_reply));
+  }
+  // It may have logged in.
+  account_.MoveTo(node_.jobs->BudgetFor(client_.confirms));
   lone_.reset();
+  wake_();
+}
+
+Task<> Session::HoldReply(Bytes text, std::vector<Shown> shown, std::optional<Bytes>& late_reply) {
+  for (const auto& [confirmation, keepers] : shown) {
+    if ((co_await confirmation.Await({&keepers, 1}) & keepers).any()) continue;
+    text.clear();
+    Reply(text, client_.protocol).Error(kUnconfirmed);
+    ++node_.counters.unconfirmed;
+    ++node_.counters.errors;
+    break;
+  }
+  late_reply = std::move(text);
   wake_();
 }
 
@@ -239,7 +261,6 @@ void Session::StartWait(const Command& command, Args args) {
   for (const BytesView arg : args) {
     bytes += sizeof(Bytes) + arg.size();
   }
-  if (!awaits_peer()) last_wait_.Set(Done{});
   client_.earlier_wait = std::exchange(last_wait_, {});
   scope_.Spawn(RunWait(command, {args.begin(), args.end()}, pipeline_.AddLateReply(bytes)));
 }

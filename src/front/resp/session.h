@@ -61,6 +61,7 @@ class Session {
   size_t PrepaidBytes() const;
   void StartLone();
   Task<> RunLone();
+  Task<> HoldReply(Bytes text, std::vector<Shown> shown, std::optional<Bytes>& late_reply);
   Task<> QuitSoon();
   void StartWait(const Command& command, Args args);
   Task<> RunWait(const Command& command, std::vector<Bytes> args, std::optional<Bytes>& late_reply);

@@ -13,6 +13,8 @@ struct User {
   std::string name;
   std::string password_hash;  // From HashPassword.
   Access access = Access::kReadOnly;
+  // Each reply on a key is held until a peer has confirmed it.
+  bool confirms = false;
 
   bool operator==(const User&) const = default;
 };

@@ -187,6 +187,7 @@ void AddClients(const Series& node, const RespCounters& clients) {
   node.Counter("harbor_client_failed_logins_total", clients.failed_logins, "Refused passwords.");
   node.Counter("harbor_client_unknown_outcomes_total", clients.unknown_outcomes,
                "Connections closed on a write that may or may not be done.");
+  node.Counter("harbor_client_unconfirmed_total", clients.unconfirmed, "UNCONFIRMED replies.");
   node.Counter("harbor_client_connections_accepted_total", clients.connections_accepted,
                "Connections accepted.");
   node.Counter("harbor_client_connections_refused_total", clients.connections_refused,

@@ -4,9 +4,13 @@ const glide = require("@valkey/valkey-glide");
 const ioredis = require("ioredis-6");
 const nodeRedis = require("redis-6");
 
+// If set, of the user "default".
+const password = process.env.REDIS_PASSWORD;
+
 const connectors = {
   async ioredis(addresses, source) {
-    const client = new ioredis.Cluster(addresses.map((address) => `redis://${address}`));
+    const client = new ioredis.Cluster(addresses.map((address) => `redis://${address}`),
+                                       { redisOptions: { password } });
     client.defineCommand("script1", { lua: source });
     client.on("error", () => {});
     return {
@@ -26,7 +30,8 @@ const connectors = {
       transformReply: (reply) => reply,
     });
     const rootNodes = addresses.map((address) => ({ url: `redis://${address}` }));
-    const client = nodeRedis.createCluster({ rootNodes, scripts: { script1 } });
+    const client = nodeRedis.createCluster(
+        { rootNodes, scripts: { script1 }, defaults: { password } });
     client.on("error", () => {});
     await client.connect();
     return {
@@ -40,6 +45,7 @@ const connectors = {
     const client = await glide.GlideClusterClient.createClient({
       addresses: addresses.map((address) => address.split(":"))
                      .map(([host, port]) => ({ host, port: Number(port) })),
+      credentials: password && { password },
     });
     const script = new glide.Script(source);
     return {

@@ -1,6 +1,7 @@
 // Usage: node transfers.js LIBRARY ADDRESSES
 // Each line of input is a transfer, "FROM TO RECEIPT CENTS", or "site ADDRESSES" to move to another
 // cluster. Tries each transfer until a peer holds it, and then prints "RECEIPT OUTCOME".
+// With REDIS_PASSWORD it logs in as a confirming user, and sends no wait.
 const fs = require("fs");
 const readline = require("readline");
 const { connect } = require("./stock");
@@ -14,6 +15,7 @@ async function transfer(from, to, receipt, cents) {
     try {
       const { run, send } = await site;
       const outcome = await run([from, to, receipt], [cents]);
+      if (process.env.REDIS_PASSWORD) return outcome;
       if (await send(receipt, ["HARBOR.WAIT", receipt, "200"]) == 1) return outcome;
     } catch (error) {
       console.error(error.message);

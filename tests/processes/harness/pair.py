@@ -3,13 +3,21 @@ import shutil
 from dataclasses import replace
 from pathlib import Path
 
-from harness.client import ClusterClient
+from harness.client import ClusterClient, Connection, ReplyError
 from harness.command import HARBOR, harbor
 from harness.ports import PortRange
-from harness.waiting import PATIENCE_SECONDS
+from harness.waiting import PATIENCE_SECONDS, wait_until
 from testkit.launcher.local_pair import LocalPair
 
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|broken invariant|terminate called).*", re.I)
+
+
+def _admits(address, login):
+    try:
+        with Connection(address) as connection:
+            return connection.call("AUTH", *login)
+    except (OSError, ReplyError):
+        return False
 
 
 class Pair(LocalPair):
@@ -19,6 +27,7 @@ class Pair(LocalPair):
         super().__init__(replace(harbor, path=binary), Path(folder))
         self.ports = PortRange()
         self._clients = []
+        self._login = None
 
     def up(self, settings=None, **flags):
         """`up(dr=14, link_rtt_ms=2, settings={"log.retention": "0", "dr:repair.delay": "1s"})`"""
@@ -37,8 +46,24 @@ class Pair(LocalPair):
 
     def client(self, cluster, **options):
         addresses = [p["client"] for p in self.processes(cluster, "node")]
-        self._clients.append(ClusterClient(addresses, **options))
+        self._clients.append(ClusterClient(addresses, **{"auth": self._login, **options}))
         return self._clients[-1]
+
+    def add_confirming_user(self):
+        """Gives both sites the confirming user "default", and yields the file of its password.
+
+        From then on `client` logs in as another user, who does not confirm.
+        """
+        file = self.dir / "confirming.password"
+        file.write_text("secret\n")
+        self._login = "tester", "secret"
+        for cluster in ("primary", "dr"):
+            for user in (["default", "--confirm"], ["tester"]):
+                self.run(cluster, "user", "add", *user, "--access", "read-write",
+                         "--password-file", file)
+        for node in self.processes(kind="node"):
+            wait_until(lambda: _admits(node["client"], self._login), "the users to be loaded")
+        return file
 
     def disk_bytes(self, cluster):
         """What the nodes' data folders take on disk."""

@@ -1,0 +1,42 @@
+#include "front/resp/confirmation.h"
+
+#include <algorithm>
+
+namespace harbor::resp {
+
+std::string WhyNothingIsConfirmed(const ServedLog& log) {
+  if (!log.settings().TakesWrites()) {
+    return "READONLY this user's replies must be confirmed, and only the primary can do that";
+  }
+  if (!log.settings().peers.empty()) return {};
+  return "NOREPLICAS this user's replies must be confirmed by a peer, and the cluster has none; "
+         "add one, or see 'harbor user set --no-confirm'";
+}
+
+Confirmation::Confirmation(std::shared_ptr<ServedLog> log)
+    : log_(std::move(log)),
+      keepers_(std::make_shared<const Keepers>(*log_)),
+      reign_(log_->settings()),
+      goal_(log_->committed() + 1) {}
+
+void Confirmation::Request(Duration timeout) {
+  // The end may be past the job's own position: a read commits the time of an expiry that it shows.
+  goal_ = std::max(goal_, log_->committed());
+  const bool has_entry = goal_ <= log_->committed() || log_->Beat();
+  deadline_ = has_entry ? Now() + timeout : Now();
+}
+
+Task<Keepers::Set> Confirmation::Await(std::span<const Keepers::Set> needs) const {
+  HARBOR_CHECK(deadline_.has_value());
+  Keepers::Set confirmed;
+  const auto is_met = [&confirmed](Keepers::Set need) { return (need & confirmed).any(); };
+  // Afterwards the goal could be another cluster's entry.
+  while (!reign_.EndedBy(log_->settings())) {
+    confirmed |= keepers_->Holding(*log_, goal_);
+    if (std::ranges::all_of(needs, is_met) || log_->closed() || Now() >= *deadline_) break;
+    co_await log_->watermark_moved().Wait(*deadline_);
+  }
+  co_return confirmed;
+}
+
+}  // namespace harbor::resp

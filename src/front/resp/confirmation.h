@@ -1,0 +1,48 @@
+#pragma once
+
+// What holds back the replies of a confirming user.
+//
+// Invariant: such a user gets a reply that shows anything of a log only once a peer which keeps the
+// reply's keys holds that log through an entry that
+//   - is at or after all that the reply shows or changed,
+//   - was committed after the command reached the log, and
+//   - was written by the same owner in the same reign, so its position names one entry.
+// The peer took that entry as this cluster's standby, after the command was sent. So it had not
+// been promoted before the command, and a later promotion of it starts from a state that has the
+// reply's. A watermark from before the command proves neither.
+
+#include "front/resp/keepers.h"
+#include "front/resp/node.h"
+
+namespace harbor::resp {
+
+// The one error after which a write may stand.
+constexpr std::string_view kUnconfirmed =
+    "UNCONFIRMED no peer has confirmed this command; it may or may not have taken effect";
+
+// The error for a confirming user if this log can confirm nothing, or else empty.
+std::string WhyNothingIsConfirmed(const ServedLog& log);
+
+// For the replies of one job.
+class Confirmation {
+ public:
+  // To be made before the log gets the job.
+  explicit Confirmation(std::shared_ptr<ServedLog> log);
+
+  const std::shared_ptr<const Keepers>& keepers() const { return keepers_; }
+
+  // To be called once the job has finished. Has the log commit an entry, if it has none since.
+  void Request(Duration timeout);
+  // Yields the peers that have confirmed, once each of `needs` has one of them, the timeout is
+  // over, or no more can.
+  Task<Keepers::Set> Await(std::span<const Keepers::Set> needs) const;
+
+ private:
+  std::shared_ptr<ServedLog> log_;
+  std::shared_ptr<const Keepers> keepers_;
+  Reign reign_;
+  Position goal_;
+  std::optional<Instant> deadline_;  // Once it is requested.
+};
+
+}  // namespace harbor::resp
