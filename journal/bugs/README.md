@@ -23,7 +23,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
-- [A wait in a later packet can confirm before its unawaited write (open)](wait-in-a-later-packet-misses-its-write.md)
+- [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 - [A standby that is ahead ends the doubt before a right one answers (open)](wrong-standby-ends-the-doubt-first.md)
 - [A standby that is ahead overwrites the stored date of a right one (open)](wrong-standby-overwrites-the-stored-date.md)
 

@@ -1,4 +1,4 @@
-# A wait in a later packet can confirm before its unawaited write (open)
+# A wait in a later packet can confirm before its unawaited write (no fix exists)
 
 **Found by** a model reading what [earlier](wait-confirms-behind-a-refused-write.md) [fixes](redirected-wait-overtakes-its-write.md) left.
 
@@ -17,7 +17,8 @@ Closing the writer's connection changes neither run.
 
 The second case could be made an error. But it has the bytes of a correct client's first use of a script on a node, or of its ride through a takeover, and those would fail too.
 
-A caller that awaits the write's reply is safe.
+A caller that awaits the write's reply is safe. So is a [confirming user](../confirming-users.md), which sends no wait: `ConfirmingTest.ALibrarysUnseenRetryCarriesItsOwnConfirmation` runs both cases.
+That is a way around the bug, and no fix of the waits. Only removing them would close it, and that would break programs which use them safely.
 
 **Test** `OpenBug.AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond` and `OpenBug.AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne`,
 expected to fail.

@@ -61,7 +61,7 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
     # The operator may decide to go on with one site.
     for name in list(east.running):
         east.kill(name)
-    dr.run("peer", "remove", "east", "--yes")
+    dr.run("peer", "remove", "east")
     assert balance_after(pay("refused", timeout=1)) is None
     dr.run("user", "set", "pay", "--no-confirm")
     assert balance_after(pay("one site")) == -500

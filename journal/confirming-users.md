@@ -1,0 +1,47 @@
+# The reply is the confirmation
+
+## The problem
+
+`WAIT` and `HARBOR.WAIT` name no write. A cluster library sends a write again, unseen, after `MOVED`, `NOSCRIPT` or a broken connection, and may route the wait elsewhere.
+[Several guards](waits.md) guess whether a retry is still to come, and [a proof](bugs/wait-in-a-later-packet-misses-its-write.md) shows that no guess can be right.
+Two more holes had the same root: a wait for a write that a promotion dropped, and a deposed primary that serves reads until it hears.
+
+## The options
+
+| Option | Why not |
+| --- | --- |
+| More guards | The proof: the safe and the unsafe run send the same bytes. |
+| A flag on the connection | It vanishes when the library reconnects, and nothing says so. |
+| A new command, or a token that names the write | Applications must change, lock libraries cannot, and some libraries route an unknown command anywhere. |
+| Every reply waits | The brief: primary writes never wait on DR. |
+| **A property of the user** | Chosen. Every library logs in again on each new connection. |
+
+These were reasoned, and only the last was built.
+
+## The invariant
+
+A confirming user gets a reply that shows anything of a log only once a peer which keeps the reply's keys holds that log through an entry that is at or after all that the reply shows,
+was committed after the command reached the log, and was written by the same owner in the same reign. `src/front/resp/confirmation.h` keeps it.
+
+## Decisions
+
+**An entry is the proof of freshness.** The receipt has to be requested after the command. A new message from source to sink would need its own path through landers, doors and relays, and its own place in the landing model.
+An entry that did not exist before the command cannot be in an earlier receipt, and a write is such an entry already. So commits, shipping and the models are unchanged. The price is an empty entry for reads, shared by all reads of that moment.
+
+**The goal is the log's end when the job finishes,** and not the job's own position. A read that shows a key as expired commits an entry of that time after its snapshot, and the peer must have that too.
+
+**Keys are noted as they are used.** A script may use keys that it has not declared. Counting only peers with no filter, as `WAIT` does, would have refused every lock library on a filtered pair.
+So each command narrows the set of peers that may confirm, and one that would empty it fails its whole request.
+
+**A second `Budget`, for the whole connection.** The first design moved only held replies to an account of their own. Then each move between the two frees one of them, and lets the next connection make a large reply, so neither bounds anything.
+A connection that logs in as a confirming user now moves all that it holds, and the existing rules for taking turns apply.
+
+**An unknown outcome is answered.** For other users it closes the connection, and the library sends the write again. Here it is `UNCONFIRMED`, as is every request that was in flight behind it.
+
+**A standby refuses such a user's reads too.** It could serve what two sites hold, but not what is current, and a payment that tries the sites in turn must pass it by.
+
+**The timeout is 1.5 s.** It has to end before a library's own, or the library resends. It is a setting.
+
+## What stays
+
+Bare waits can still be fooled, for users that do not confirm. They keep their meaning and their guards, and the known issue stays, with its two expected failures.
