@@ -13,7 +13,6 @@ using Changes = MetaStore::Changes;
 using Record = MetaStore::Record;
 
 constexpr Duration kAskAnotherAfter = 200ms;
-constexpr Duration kLongestBeforeAnother = 2s;
 // For a third member, once the second has contradicted the first.
 constexpr Duration kPatience = 1s;
 
@@ -80,7 +79,7 @@ Task<bool> EtcdCrossCheck::Refutes(size_t member, const Changes& answer, Read re
   Instant give_up = kNever;
   // If the first was slow too, asking a third would only add to their load.
   const Duration usual_wait =
-      std::clamp(4 * first_.delay(), kAskAnotherAfter, kLongestBeforeAnother);
+      std::clamp(4 * first_.delay(), kAskAnotherAfter, first_.patience() / 2);
   while (Now() < give_up && (!unasked.empty() || opinions.pending() > 0)) {
     if (!unasked.empty()) {
       opinions.Add(unasked.front(), BearsOut(unasked.front(), member, answer, read));

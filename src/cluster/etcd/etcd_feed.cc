@@ -3,16 +3,17 @@
 #include <algorithm>
 
 #include "cluster/etcd/etcd_json.h"
+#include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kWaitLimit = 5s;
-constexpr Duration kConnectLimit = 1s;
 // Harbor has etcd report progress every second. Without that, an idle watch just reconnects.
-constexpr Duration kLongestSilence = 3s;
+constexpr Duration kUsualSilence = 2s;
 constexpr Duration kRetryPause = 200ms;
+constexpr Duration kLongestRetryPause = 400ms;
 // In a longer gap etcd could have been wiped and filled again, to beyond the revision we know.
 constexpr Duration kLongestGap = 10s;
 
@@ -48,12 +49,13 @@ void EtcdFeed::End() {
 bool EtcdFeed::Abandoned() const { return Now() - last_asked_ > 2 * kWaitLimit; }
 
 Task<> EtcdFeed::Follow() {
+  Backoff backoff(kRetryPause, kLongestRetryPause);
   for (size_t failures = 1; !Abandoned(); ++failures) {
     const size_t member = member_ = gateway_.member();
     const Result<> result = co_await Try(FirstOf(Stream(member), FailIfLeftBehind()));
     if (result.ok()) break;
     problem_ = gateway_.GiveUpOn(member, result.error());
-    if (failures % gateway_.members() == 0) co_await Sleep(kRetryPause);
+    if (failures % gateway_.members() == 0) co_await backoff.Wait();
   }
   ended_ = true;
   changed_.Notify();
@@ -62,7 +64,7 @@ Task<> EtcdFeed::Follow() {
 Task<> EtcdFeed::FailIfLeftBehind() {
   const std::string request = etcd_json::TransactionRequest({});
   for (Revision due = 0;;) {
-    co_await Sleep(kLongestSilence);
+    co_await Sleep(kUsualSilence + gateway_.patience());
     if (through_ < due)
       Fail(Fault::kTimeout, "its watch stays at revision {} of {}", through_, due);
     auto reply = co_await Try(gateway_.Post(EtcdGateway::Kind::kRead, "/v3/kv/txn", request));
@@ -72,11 +74,12 @@ Task<> EtcdFeed::FailIfLeftBehind() {
 
 Task<> EtcdFeed::Stream(size_t member) {
   using Kind = etcd_json::WatchMessage::Kind;
-  const std::unique_ptr<HttpConnection> connection = gateway_.Connect(member);
-  co_await connection->AwaitSecured(Now() + kConnectLimit);
+  const std::unique_ptr<HttpConnection> connection = gateway_.ConnectForStream(member);
+  co_await connection->AwaitSecured(Now() + gateway_.patience());
   connection->Post("/v3/watch", etcd_json::WatchRequest(prefix_, through_));
   while (!Abandoned()) {
-    auto message = etcd_json::ParseWatchMessage(co_await connection->AwaitLine(kLongestSilence));
+    const Bytes line = co_await connection->AwaitLine(kUsualSilence + gateway_.patience());
+    auto message = etcd_json::ParseWatchMessage(line);
     if (message.kind == Kind::kCompacted) co_return;
     if (message.kind == Kind::kCreated) {
       if (message.revision < through_ || Now() - last_heard_ > kLongestGap) co_return;

@@ -1,32 +1,31 @@
 #include "cluster/etcd/etcd_gateway.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/etcd/etcd_json.h"
+#include "core/runtime/backoff.h"
+#include "core/runtime/future.h"
 
 namespace harbor {
 namespace {
 
 constexpr size_t kMaxInFlight = 8;
 constexpr Duration kLargeReadLimit = 15s;
-// For the first member tried. It doubles with each time-out, in case they are all just slow.
-constexpr Duration kFirstPatience = 1s;
-// It also grows with the time of the last answer, since a call that is repeated adds to the load.
-constexpr int kPatienceInDelays = 8;
-constexpr Duration kMostFirstPatience = 4s;
 constexpr int kCallLimitInPatiences = 4;
-// For each whole MiB of a request. Only those of a very large cluster have any.
-constexpr Duration kTimePerMiB = 3s;
 constexpr Duration kElectionPause = 100ms;
+constexpr Duration kLongestElectionPause = 400ms;
+
+// Only the requests of a very large cluster have a whole MiB.
+Duration TimeForSize(const std::string& json) {
+  return static_cast<int64_t>(json.size() / kMiB) * 3s;
+}
 
 }  // namespace
 
 EtcdGateway::EtcdGateway(AsioLoop& loop, TlsCredentials& credentials,
                          std::vector<std::string> endpoints)
-    : loop_(loop),
-      credentials_(credentials),
-      addresses_(std::move(endpoints)),
-      pools_(addresses_.size()) {
+    : addresses_(std::move(endpoints)) {
   if (addresses_.empty()) Fail(Fault::kInvalid, "no etcd endpoints are given");
   for (std::string& address : addresses_) {
     constexpr std::string_view kScheme = "https://";
@@ -35,16 +34,18 @@ EtcdGateway::EtcdGateway(AsioLoop& loop, TlsCredentials& credentials,
       Fail(Fault::kInvalid, "the etcd endpoint \"{}\" is not of the form host:port", address);
     }
     ParseHostPort(address);
+    lines_.push_back(std::make_shared<MemberLine>(loop, credentials, address));
   }
   member_ = loop.Random() % addresses_.size();  // Spreads the nodes over the members.
 }
 
+EtcdGateway::EtcdGateway(const EtcdGateway& all, size_t member)
+    : addresses_{all.addresses_.at(member)}, lines_{all.lines_.at(member)} {}
+
 Task<Bytes> EtcdGateway::Post(Kind kind, std::string path, std::string json, size_t* answered_by) {
-  const Duration for_size = static_cast<int64_t>(json.size() / kMiB) * kTimePerMiB;
-  Duration patience = std::clamp(kPatienceInDelays * delay_, kFirstPatience, kMostFirstPatience);
+  const Duration least = kind == Kind::kLargeRead ? kLargeReadLimit : Duration{};
   const Instant deadline =
-      Now() + (kind == Kind::kLargeRead ? kLargeReadLimit : kCallLimitInPatiences * patience) +
-      for_size;
+      Now() + std::max(least, kCallLimitInPatiences * patience()) + TimeForSize(json);
   while (in_flight_ == kMaxInFlight) {
     if (!co_await finished_.Wait(deadline)) Fail(Fault::kTimeout, "too many calls wait for etcd");
   }
@@ -56,50 +57,82 @@ Task<Bytes> EtcdGateway::Post(Kind kind, std::string path, std::string json, siz
       gateway.finished_.Notify();
     }
   } const leave{*this};
+  const Request request{kind, std::move(path), std::move(json), deadline};
+  co_return co_await TryMembers(request, answered_by);
+}
 
+// No member has the request twice at a time.
+Task<Bytes> EtcdGateway::TryMembers(const Request& request, size_t* answered_by) {
+  std::deque<Attempt> attempts;
+  std::set<size_t> asked;
+  Gather<Bytes> answers;
+  Backoff election(kElectionPause, kLongestElectionPause);
   size_t refusals = 0;
+  int factor = 1;  // Doubles with each time-out, in case the members are all just slow.
   while (true) {
-    const auto within = [&](Duration time) { return std::min(deadline, Now() + time); };
-    Attempt attempt{member_, within(patience), deadline};
-    if (kind == Kind::kRead) attempt.answer_by = attempt.connect_by;
-    if (kind == Kind::kWrite) attempt.answer_by = within(2 * patience + for_size);
-    const Instant began = Now();
-    Result<Bytes> response = co_await Try(TryOn(attempt, kind, path, json));
-    if (response.ok()) delay_ = Now() - began;
+    while (asked.contains(member_)) {
+      UseNextMember();
+    }
+    const size_t member = member_;
+    asked.insert(member);
+    Attempt& latest = attempts.emplace_back(PlanAttempt(request, member, factor));
+    answers.Add(attempts.size() - 1, TryOn(latest, request));
+    const bool may_ask_more = request.kind == Kind::kRead && asked.size() < members();
+    const Instant late = Now() + factor * lines_[member]->patience();
+    auto answer = co_await answers.Next(may_ask_more && late < request.deadline ? late : kNever);
+    if (!answer) {
+      if (member == member_) UseNextMember();
+      continue;
+    }
+    const Attempt& attempt = attempts[answer->tag];
     if (answered_by != nullptr) *answered_by = attempt.member;
-    if (response.ok() || response.Is(Fault::kInvalid)) co_return std::move(*response);
-
-    const Error error = GiveUpOn(attempt.member, response.error());
-    refusals = error.fault() == Fault::kUnreachable && !attempt.leaderless ? refusals + 1 : 0;
-    if (kind == Kind::kWrite && attempt.may_have_run) throw error;
-    if (refusals == members() || Now() + kElectionPause >= deadline) throw error;
-    if (error.fault() == Fault::kTimeout) patience *= 2;
-    if (attempt.leaderless) co_await Sleep(kElectionPause);
+    if (answer->result.ok() || answer->result.Is(Fault::kInvalid)) {
+      co_return std::move(*answer->result);
+    }
+    asked.erase(attempt.member);
+    const Error error = GiveUpOn(attempt.member, answer->result.error());
+    const bool refused = error.fault() == Fault::kUnreachable && !attempt.leaderless;
+    refusals = refused ? refusals + 1 : 0;
+    if (request.kind == Kind::kWrite && attempt.may_have_run) throw error;
+    if (refusals >= members() && asked.empty()) throw error;
+    if (Now() + kElectionPause >= request.deadline) throw error;
+    if (error.fault() == Fault::kTimeout) factor *= 2;
+    // The others that could be asked may refuse again at once.
+    if (attempt.leaderless || (refused && !asked.empty())) co_await election.Wait();
   }
 }
 
-Task<Bytes> EtcdGateway::TryOn(Attempt& attempt, Kind kind, const std::string& path,
-                               const std::string& json) {
-  // A large read waits long for its answer, so a handshake first shows that the member is awake, if
-  // another could be asked.
-  ConnectionPool& pool = pools_[attempt.member];
+EtcdGateway::Attempt EtcdGateway::PlanAttempt(const Request& request, size_t member,
+                                              int factor) const {
+  Attempt attempt{member, request.deadline, request.deadline};
+  if (request.kind == Kind::kRead) return attempt;
+  const Duration patience = factor * lines_[member]->patience();
+  attempt.connect_by = std::min(request.deadline, Now() + patience);
+  if (request.kind == Kind::kWrite) {
+    attempt.answer_by =
+        std::min(request.deadline, Now() + 2 * patience + TimeForSize(request.json));
+  }
+  return attempt;
+}
+
+Task<Bytes> EtcdGateway::TryOn(Attempt& attempt, const Request& request) {
+  MemberLine& line = *lines_[attempt.member];
   struct Lease {
-    ConnectionPool& pool;
+    MemberLine& line;
     std::unique_ptr<HttpConnection> connection;
-    bool is_writing = false;
-    ~Lease() {
-      // Closing the connection lets etcd drop a write that it has not begun.
-      if (connection && !is_writing) pool.Keep(std::move(connection));
-    }
-  } lease{pool, kind == Kind::kLargeRead && members() > 1 ? nullptr : pool.Take()};
-  if (!lease.connection) lease.connection = Connect(attempt.member);
+    ~Lease() { line.Keep(std::move(connection)); }
+  } lease{line, co_await line.Take(attempt.connect_by)};
   HttpConnection& connection = *lease.connection;
+  // A large read waits long for its answer, so the member first shows that it is awake, if another
+  // could be asked.
+  if (request.kind == Kind::kLargeRead && members() > 1 && connection.reusable()) {
+    connection.Get("/version");
+    co_await connection.AwaitBody(attempt.connect_by);
+  }
   co_await connection.AwaitSecured(attempt.connect_by);
   attempt.may_have_run = true;
-  lease.is_writing = kind == Kind::kWrite;
-  connection.Post(path, json);
+  connection.Post(request.path, request.json);
   Bytes body = co_await connection.AwaitBody(attempt.answer_by);
-  lease.is_writing = false;
 
   const unsigned status = connection.status();
   if (status == 200) co_return body;
@@ -111,8 +144,8 @@ Task<Bytes> EtcdGateway::TryOn(Attempt& attempt, Kind kind, const std::string& p
   Fail(Fault::kUnreachable, "{}", text);
 }
 
-std::unique_ptr<HttpConnection> EtcdGateway::Connect(size_t member) {
-  return std::make_unique<HttpConnection>(loop_, credentials_, addresses_[member]);
+std::unique_ptr<HttpConnection> EtcdGateway::ConnectForStream(size_t member) {
+  return lines_[member]->ConnectForStream();
 }
 
 void EtcdGateway::UseNextMember() { member_ = (member_ + 1) % members(); }
@@ -120,7 +153,7 @@ void EtcdGateway::UseNextMember() { member_ = (member_ + 1) % members(); }
 Error EtcdGateway::GiveUpOn(size_t member, const Error& error) {
   if (member == member_) UseNextMember();
   // What broke one connection has most likely broken the rest.
-  if (error.fault() != Fault::kTimeout) pools_[member].Clear();
+  if (error.fault() != Fault::kTimeout) lines_[member]->Clear();
   return Error(error.fault(), fmt::format("etcd at {}: {}", addresses_[member], error.what()));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/etcd/connection_pool.h"
+#include "cluster/etcd/member_line.h"
 
 namespace harbor {
 
@@ -9,11 +9,13 @@ class EtcdGateway {
  public:
   enum class Kind {
     kWrite,      // Never sent twice, since the second answer would hide that the first applied.
-    kRead,       // Soon tried on another member if the answer is late.
+    kRead,       // If it is late, other members are asked too, and the first answer counts.
     kLargeRead,  // Given long, since repeating it would add to the load that makes it late.
   };
 
   EtcdGateway(AsioLoop& loop, TlsCredentials& credentials, std::vector<std::string> endpoints);
+  // Talks to one member of `all`, over the same connections.
+  EtcdGateway(const EtcdGateway& all, size_t member);
 
   // Yields the response's body. Throws kUnreachable or kTimeout; kInvalid if etcd rejects it.
   // Notes in `answered_by` which member that is from.
@@ -23,14 +25,21 @@ class EtcdGateway {
   size_t member() const { return member_; }
   size_t members() const { return addresses_.size(); }
   const std::vector<std::string>& addresses() const { return addresses_; }
-  // How long the last answer took.
-  Duration delay() const { return delay_; }
+  // Of the member in use. See MemberLine.
+  Duration delay() const { return lines_[member_]->delay(); }
+  Duration patience() const { return lines_[member_]->patience(); }
   void UseNextMember();
-  std::unique_ptr<HttpConnection> Connect(size_t member);
+  std::unique_ptr<HttpConnection> ConnectForStream(size_t member);
   // Stops using `member`, and returns `error` with the member's address added.
   Error GiveUpOn(size_t member, const Error& error);
 
  private:
+  struct Request {
+    Kind kind;
+    std::string path;
+    std::string json;
+    Instant deadline;
+  };
   struct Attempt {
     size_t member;
     Instant connect_by;
@@ -39,14 +48,13 @@ class EtcdGateway {
     bool leaderless = false;
   };
 
-  Task<Bytes> TryOn(Attempt& attempt, Kind kind, const std::string& path, const std::string& json);
+  Task<Bytes> TryMembers(const Request& request, size_t* answered_by);
+  Attempt PlanAttempt(const Request& request, size_t member, int factor) const;
+  Task<Bytes> TryOn(Attempt& attempt, const Request& request);
 
-  AsioLoop& loop_;
-  TlsCredentials& credentials_;
   std::vector<std::string> addresses_;
   size_t member_ = 0;
-  std::vector<ConnectionPool> pools_;  // By member.
-  Duration delay_{};
+  std::vector<std::shared_ptr<MemberLine>> lines_;  // By member.
   size_t in_flight_ = 0;
   Signal finished_;
 };

@@ -78,5 +78,37 @@ TEST_F(BusyEtcd, AMemberThatWasSlowIsGivenLonger) {
   EXPECT_TRUE(loop_.Run(Try(ReadThroughPause(Kind::kRead, 4500ms))).ok());
 }
 
+TEST_F(BusyEtcd, ALateReadIsNotSentAgain) {
+  loop_.Run(Read(gateway_, Kind::kLargeRead));
+  const std::set<std::string> before = Sockets();
+  loop_.Run(ReadThroughPause(Kind::kRead, 1500ms));
+  EXPECT_EQ(Sockets(), before);
+}
+
+TEST_F(BusyEtcd, AnAnswerThatNobodyAwaitedStillLengthensThePatience) {
+  loop_.Run(Read(gateway_, Kind::kLargeRead));
+  const std::set<std::string> before = Sockets();
+  etcd_.Pause(0);
+  loop_.Run(FirstOf(Read(gateway_, Kind::kWrite), Pause(50ms)));
+  loop_.Run(ResumeAfter(2500ms));
+  for (const Instant end = Now() + 60s; gateway_.patience() < 5s && Now() < end;) {
+    loop_.Run(Pause(20ms));
+  }
+  EXPECT_GE(gateway_.patience(), 5s);
+  EXPECT_EQ(Sockets(), before);
+}
+
+TEST_F(BusyEtcd, CallsThatAreGivenUpDoNotPileUp) {
+  loop_.Run(Read(gateway_, Kind::kLargeRead));
+  std::set<std::string> all = Sockets();
+  const size_t before = all.size();
+  etcd_.Pause(0);
+  for (int call = 0; call < 20; ++call) {
+    loop_.Run(FirstOf(Read(gateway_, Kind::kRead), Pause(5ms)));
+    all.merge(Sockets());
+  }
+  EXPECT_LE(all.size(), before + 3);
+}
+
 }  // namespace
 }  // namespace harbor

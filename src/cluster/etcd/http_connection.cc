@@ -15,8 +15,9 @@ constexpr size_t kMaxUnreadBytes = 256 * kMiB;
 struct HttpConnection::Parser : http::response_parser<http::string_body> {};
 
 HttpConnection::HttpConnection(AsioLoop& loop, TlsCredentials& credentials,
-                               const std::string& address)
+                               const std::string& address, std::function<void(Duration)> on_answer)
     : address_(address),
+      on_answer_(std::move(on_answer)),
       channel_(std::make_shared<TlsChannel>(loop, credentials, static_cast<User&>(*this))) {
   channel_->Connect(ParseHostPort(address), /*check_host=*/true);
 }
@@ -24,6 +25,7 @@ HttpConnection::HttpConnection(AsioLoop& loop, TlsCredentials& credentials,
 HttpConnection::~HttpConnection() { channel_->Close(); }
 
 void HttpConnection::Send(std::string_view method, std::string_view path, std::string_view json) {
+  began_ = Now();
   parser_ = std::make_unique<Parser>();
   parser_->eager(true);
   parser_->body_limit(std::numeric_limits<uint64_t>::max());  // A watch never ends.
@@ -79,6 +81,7 @@ void HttpConnection::OnSecured() {
   if (channel_->trust() != TlsChannel::Trust::kOwnCluster) {
     Fail(Fault::kUnreachable, "its certificate is not of this cluster");
   }
+  on_answer_(Now() - began_);
   changed_.Notify();
 }
 
@@ -94,6 +97,7 @@ void HttpConnection::OnBytes(BytesView bytes) {
   if (unparsed_.size() + parser_->get().body().size() > kMaxUnreadBytes) {
     Fail(Fault::kUnreachable, "its response is too large");
   }
+  if (parser_->is_done()) on_answer_(Now() - began_);
   changed_.Notify();
 }
 

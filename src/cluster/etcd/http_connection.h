@@ -8,7 +8,10 @@ namespace harbor {
 // An HTTP/1.1 connection to one etcd member, for one request at a time.
 class HttpConnection final : private TlsChannel::User {
  public:
-  HttpConnection(AsioLoop& loop, TlsCredentials& credentials, const std::string& address);
+  // `on_answer` is told how long the handshake and each whole response took.
+  HttpConnection(
+      AsioLoop& loop, TlsCredentials& credentials, const std::string& address,
+      std::function<void(Duration)> on_answer = [](Duration) {});
   ~HttpConnection();
 
   void Get(std::string_view path) { Send("GET", path, ""); }
@@ -24,6 +27,9 @@ class HttpConnection final : private TlsChannel::User {
   // Of the last response.
   unsigned status() const;
   bool closed() const { return closed_.has_value(); }
+  bool connecting() const { return !closed_ && !channel_->secured(); }
+  // When its handshake or its last request began.
+  Instant began() const { return began_; }
   // Whether it is secured, and has no request under way.
   bool reusable() const;
 
@@ -38,6 +44,8 @@ class HttpConnection final : private TlsChannel::User {
   Task<> AwaitChange(Instant deadline);
 
   const std::string address_;
+  const std::function<void(Duration)> on_answer_;
+  Instant began_ = Now();
   const std::shared_ptr<TlsChannel> channel_;
   std::unique_ptr<Parser> parser_;
   Bytes request_;
