@@ -53,6 +53,15 @@ std::vector<NodeId> HoldersToRecover(const OpenLog& open_log) {
   return nodes;
 }
 
+// To close a log sooner would leave a slow commit's outcome unknown. The executor gives up a stuck
+// one.
+Task<> OutlastWrites(const Executor& executor) {
+  co_await Sleep(kHandOverWait);
+  while (executor.HasWritesUnderWay()) {
+    co_await Sleep(kLastCommitWait);
+  }
+}
+
 LogStatus StatusOf(LogHost::Hosted& open) {
   const OpenLog& open_log = open.open_log;
   const DirectoryState& state = open_log.state();
@@ -288,7 +297,7 @@ Task<> LogHost::AwaitHeir(Held& held) {
   }
 }
 
-// Returns once the log may be closed with no write left in doubt, or has had its time to get there.
+// Returns once the log may be closed with no write left in doubt that would otherwise be certain.
 Task<> LogHost::HandOver(Held& held) {
   co_await AwaitHeir(held);
   if (!held.open) co_return;
@@ -306,7 +315,7 @@ Task<> LogHost::HandOver(Held& held) {
   const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await SleepUntil(source_ready);
-  co_await FirstOf(Quiesce(held), Pause(kHandOverWait));
+  co_await FirstOf(Quiesce(held), OutlastWrites(open_log.executor));
 }
 
 Task<> LogHost::Quiesce(Held& held) {

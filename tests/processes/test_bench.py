@@ -1,9 +1,12 @@
 """The bench against Harbor, and against a Redis whose data the tests can spoil."""
 
+import contextlib
 import json
 import os
 import signal
+import socketserver
 import subprocess
+import threading
 import time
 
 import pytest
@@ -88,6 +91,43 @@ def test_load_follows_a_log_to_its_next_owner(start_pair, tmp_path, fault):
     run = finish(bench)
     assert run["covered"] == run["acknowledged"] == run["offered"] - run["unknown"] - run["refused"]
     assert harbor_json("bench", "-c", pair.config("dr"), "--check", record)["ok"]
+
+
+def test_load_awaits_a_former_owner_that_is_up():
+    """Two mock servers. The first hands its slots over, and is silent for a second meanwhile."""
+    class Server(socketserver.StreamRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                while header := self.rfile.readline():
+                    words = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                             for _ in range(int(header[1:]))]
+                    self.wfile.write(self.answer(words).encode() + b"\r\n")
+
+        def answer(self, words):
+            if words == [b"CLUSTER", b"SLOTS"]:
+                return f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{owners[-1]}"
+            if words == [b"CLUSTER", b"NODES"]:
+                text = "".join(f"id 127.0.0.1:{port}@0 master - 0\n" for port in (former, heir))
+                return f"${len(text)}\r\n{text}"
+            if words[0] != b"SET":
+                return "-ERR unknown command"
+            if self.server.server_address[1] == heir:
+                return "+OK"
+            if owners == [former]:
+                owners.append(heir)
+                time.sleep(1)
+            return f"-MOVED 0 127.0.0.1:{heir}"
+
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Server))
+                   for _ in range(2)]
+        former, heir = (server.server_address[1] for server in servers)
+        owners = [former]
+        for server in servers:
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+        run = harbor_json("bench", "--server", f"127.0.0.1:{former}", *SHORT, "--lag", "none")
+    assert (run["acknowledged"], run["unknown"]) == (600, 0)
 
 
 def test_check_finds_lost_and_changed_values(start_redis, tmp_path):

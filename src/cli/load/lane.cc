@@ -25,8 +25,11 @@ void OwnerLink::Tend(bool waiting) {
 
   place_.router.Doubt();
   const Duration limit = connection_->ready() ? place_.timeout : kConnectTimeout;
-  if (silence > limit || place_.router.Owner(slot_) != connection_->address()) {
-    Lose(Error(Fault::kTimeout, fmt::format("{}: silent", connection_->address())));
+  const std::string& server = connection_->address();
+  // A former owner that is up will answer. To hang up would leave all that is in flight unknown.
+  const bool will_answer = connection_->ready() && place_.router.IsUp(server);
+  if (silence > limit || (place_.router.Owner(slot_) != server && !will_answer)) {
+    Lose(Error(Fault::kTimeout, fmt::format("{}: silent", server)));
   }
 }
 

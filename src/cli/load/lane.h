@@ -20,7 +20,7 @@ struct Workplace {
 };
 
 // A connection to whichever server owns a slot. It reconnects, and leaves a silent server as soon
-// as the slot map names another.
+// as it is down and the slot map names another.
 class OwnerLink {
  public:
   struct Handlers {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 
 #include "core/base/slots.h"
 
@@ -90,6 +91,18 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
   return ranges;
 }
 
+// A line is "ID ADDRESS@PORT FLAGS ...".
+void Router::ReadWhoIsUp(Client& client, const std::string& server) {
+  const Reply nodes = client.Call(server, {"CLUSTER", "NODES"}, kRefreshPatience);
+  std::set<std::string> up;
+  std::istringstream lines(nodes.IsError() ? "" : nodes.text);
+  for (std::string id, address, flags, rest; getline(lines >> id >> address >> flags, rest);) {
+    if (flags.find("fail") == std::string::npos) up.insert(address.substr(0, address.find('@')));
+  }
+  const std::lock_guard lock(mutex_);
+  up_ = std::move(up);
+}
+
 // A slot map may join neighbouring logs of one owner, so Harbor is asked for its last log.
 void Router::FindLogs(Client& client, const std::string& server) {
   const Command ask = {"HARBOR.POSITION", KeyInSlot("bench:", kSlots - 1)};
@@ -114,6 +127,11 @@ size_t Router::IndexOf(const std::string& server) {
 std::string Router::Owner(uint32_t slot) const {
   const std::lock_guard lock(mutex_);
   return servers_[owners_[slot]];
+}
+
+bool Router::IsUp(const std::string& server) const {
+  const std::lock_guard lock(mutex_);
+  return !up_ || up_->contains(server);
 }
 
 bool Router::Follow(uint32_t slot, const Reply& reply) {
@@ -143,6 +161,7 @@ void Router::RefreshWhenDoubted(std::stop_token stop) {
     lock.unlock();
     try {
       ReadMap(client, server, kRefreshPatience);
+      ReadWhoIsUp(client, server);
     } catch (const Error&) {
       asks = (asks + kAsksPerServer - 1) / kAsksPerServer * kAsksPerServer;
     }

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "cli/load/client.h"
@@ -25,6 +26,8 @@ class Router {
   bool is_harbor() const { return is_harbor_; }
 
   std::string Owner(uint32_t slot) const;
+  // Whether the cluster counted the server as up when the map was last read again.
+  bool IsUp(const std::string& server) const;
   // Learns from `reply`, and returns true, if it is a redirection.
   bool Follow(uint32_t slot, const Reply& reply);
   // Has the map read again soon, in the background.
@@ -32,6 +35,7 @@ class Router {
 
  private:
   std::vector<SlotRange> ReadMap(Client& client, const std::string& server, Duration patience);
+  void ReadWhoIsUp(Client& client, const std::string& server);
   void FindLogs(Client& client, const std::string& server);
   void RefreshWhenDoubted(std::stop_token stop);
   // Needs the mutex.
@@ -42,8 +46,9 @@ class Router {
   bool is_harbor_ = false;
 
   mutable std::mutex mutex_;
-  std::vector<std::string> servers_;  // All that were ever named.
-  std::vector<uint32_t> owners_;      // By slot, an index into servers_.
+  std::vector<std::string> servers_;         // All that were ever named.
+  std::vector<uint32_t> owners_;             // By slot, an index into servers_.
+  std::optional<std::set<std::string>> up_;  // Empty until it has been read.
   bool doubted_ = false;
   std::condition_variable_any wake_;
   std::jthread refresher_;

@@ -1,0 +1,52 @@
+// A planned move leaves no outcome unknown.
+
+#include <gtest/gtest.h>
+
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
+  for (const Duration sync_time : {1s, 2s, 4s}) {
+    Scenario scenario(QuietSite({1, 2}, 5));
+    Site& site = scenario.primary();
+    scenario.Write(3);
+    scenario.RunFor(5s);
+    Node& former = scenario.Owner(site);
+    for (Node& node : site.nodes()) {
+      node.machine.drive().sync_time = sync_time;
+    }
+    const Future<Position> write = scenario.Begin(site, former, Clients::Request::kBlindWrite);
+    site.SetDuty(former, Duty::kDraining);
+    const Result<Position> outcome = scenario.Attempt(write.Get());
+    EXPECT_TRUE(outcome.ok()) << sync_time / 1s << " s: " << outcome.error().what();
+    for (Node& node : site.nodes()) {
+      node.machine.drive().sync_time = sim::Drive::kSyncTime;
+    }
+    EXPECT_NE(&scenario.Owner(site), &former);
+    site.SetDuty(former, Duty::kServing);
+    scenario.Finish();
+  }
+}
+
+TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(5s);
+  Node& former = scenario.Owner(site);
+  scenario.intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = AppendsEntries(message) && message.from.name == former.name()};
+  };
+  const Future<Position> write = scenario.Begin(site, former, Clients::Request::kBlindWrite);
+  site.SetDuty(former, Duty::kDraining);
+  scenario.Await(
+      "an heir", [&] { return site.view().OwnerOf(Scenario::kLog).node != former.id(); }, 70s);
+  EXPECT_TRUE(scenario.Attempt(write.Get()).Is(Fault::kUnknownOutcome));
+  site.SetDuty(former, Duty::kServing);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
