@@ -24,6 +24,7 @@ import re
 import signal
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -31,7 +32,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from statistics import mean
 
-from harness import Json, describe_worst, scrape, slowed, stages_between, stuttering
+from harness import Json, describe_worst, scrape, slowed, stages_between, stolen, stuttering
 from rig import Rig, require, wait_until
 from systems import KvrocksNoSync, Setup, System, Valkey, compaction_seconds, cpu_seconds, sockets
 from table import Figures, common_options, has_peer, tabulating
@@ -179,11 +180,21 @@ class Pair:
         else:
             os.kill(node["pid"], signal.SIGCONT)
 
-    def deaths(self) -> int:
-        return self.count_in_logs(r"mark\w* \S+ down")
+    def upsets(self) -> Counter[str]:
+        """How often each of these has happened so far."""
+        shunned = {f"nodes shunned for their {symptom}": f"this node is shunned: its {symptom}"
+                   for symptom in ("cpu", "disk", "network")}
+        patterns = {"false deaths": r"mark\w* \S+ down", **shunned, "logs moved": "handed to"}
+        return Counter({what: self.count_in_logs(pattern) for what, pattern in patterns.items()})
 
-    def shunnings(self) -> int:
-        return self.count_in_logs("this node is shunned")
+    @contextmanager
+    def robbed(self, share: float) -> Iterator[None]:
+        """Each node is stopped for this share of the time, in turns of its own."""
+        with ExitStack() as slowing:
+            for site in SITES if share else ():
+                for node in self.rig.nodes(site):
+                    slowing.enter_context(slowed([node["pid"]], stolen(node["name"], share)))
+            yield
 
     def count_in_logs(self, pattern: str) -> int:
         return sum(len(re.findall(pattern, log.read_text(errors="replace")))
@@ -281,8 +292,8 @@ class Rows:
 
     def overload(self) -> Figures:
         seconds = min(self.options.seconds, 20)
-        with self.pair(20, 40, 0, fill=False) as pair:
-            deaths, shunnings = pair.deaths(), pair.shunnings()
+        with self.pair(20, 40, 0, fill=False) as pair, pair.robbed(self.options.steal):
+            before = pair.upsets()
             peak = max(pair.load(seconds, "--pipeline", in_flight)["acknowledged_per_second"]
                        for in_flight in IN_FLIGHT)
             # The backlog must press on the servers, and not wait in the client.
@@ -290,9 +301,9 @@ class Rows:
                                                     "--pipeline", 1_000_000)
             yield "the peak, writes a second", peak
             yield "done at twice that, % of it", run["acknowledged_per_second"] / peak * 100
-            yield "false deaths", pair.deaths() - deaths
-            yield "nodes shunned", pair.shunnings() - shunnings
+            yield from ((what, count - before[what]) for what, count in pair.upsets().items())
             yield "unknown outcomes", run["unknown"]
+            yield "the clients' errors", json.dumps(run["error_examples"])
             yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
             yield "stages", describe_worst(run["stages"])
 
@@ -371,11 +382,15 @@ def main() -> None:
     add("--fill", type=float, default=1,
         help="millions of writes that each log takes first, so that it compacts (%(default)s)")
     add("--burst-ms", type=float, default=1, help="as for harbor bench (%(default)s)")
+    add("--steal", type=float, default=0,
+        help="the share of the time for which overload stops each node (%(default)s)")
     add("--victims", nargs="+", choices=victims, default=victims, help="of kill and pause")
     add("--repeats", type=int, default=1, help="victims of each kind (%(default)s)")
     options = parser.parse_args()
     if min(options.scale, options.seconds, options.repeats) <= 0:
         parser.error("--scale, --seconds and --repeats must be above 0")
+    if not 0 <= options.steal < 1:
+        parser.error("--steal must be at least 0, and below 1")
     with tabulating(options) as (table, setup):
         for row in options.rows:
             table.measure(row, getattr(Rows(setup, options), row))

@@ -17,6 +17,12 @@ def stuttering(seed: object) -> Turns:
     return lambda: (dice.uniform(0.02, 0.15), dice.uniform(0.02, 0.15))
 
 
+def stolen(seed: object, share: float) -> Turns:
+    """As on an overbooked host: this share of the time is lost, and now and then for long."""
+    dice = random.Random(str(seed))
+    return lambda: (share * dice.expovariate(20), (1 - share) * dice.expovariate(20))
+
+
 def capped(speed: float) -> Turns:
     """Turns so short that the process seems to run at this share of its speed."""
     return lambda: ((1 - speed) * CAP_PERIOD_SECONDS, speed * CAP_PERIOD_SECONDS)
