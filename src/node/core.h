@@ -21,6 +21,10 @@ struct Surroundings {
   std::function<Task<int>()> measure_speed;
   // How long the loop has waited for a core at each turn, on average since the last call.
   std::function<Duration()> take_core_wait = [] { return Duration{}; };
+  // How long it has waited in all.
+  std::function<Duration()> time_queued = [] { return Duration{}; };
+  // How many cores' worth of time the process may use, if that is limited.
+  std::function<std::optional<double>()> cpu_quota = [] { return std::nullopt; };
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

@@ -43,6 +43,8 @@ Duration TakeMeanCoreWait() {
   return before.turns > 0 && turns > 0 ? (last.time - before.time) / turns : Duration{};
 }
 
+Duration TimeQueued() { return ReadQueued().time; }
+
 Task<int> MeasureCpuSpeed() {
   return Blocking([] {
     constexpr Duration kWork = 20ms;

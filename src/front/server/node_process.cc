@@ -9,6 +9,7 @@
 #include "cluster/etcd/etcd_store.h"
 #include "core/runtime/promise.h"
 #include "core/system/asio_loop.h"
+#include "core/system/cpu_quota.h"
 #include "core/system/cpu_time.h"
 #include "core/system/posix_disk.h"
 #include "core/system/tls_network.h"
@@ -106,9 +107,10 @@ class NodeProcess {
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
     const auto backlog = [this] { return clients_ ? clients_->backlog_bytes() : 0; };
-    core_ = co_await Core::Start({network_, disk_, etcd_, engines_, ProcessCpuTime, backlog,
-                                  MeasureCpuSpeed, TakeMeanCoreWait},
-                                 OptionsFor(config_, node_, cache_));
+    core_ = co_await Core::Start(
+        {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
+         TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); }},
+        OptionsFor(config_, node_, cache_));
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
     client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));
