@@ -5,6 +5,7 @@ Each test runs again in a network and mounts of its own, where it is the name se
 
 import functools
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -83,6 +84,35 @@ def test_a_site_is_operated_while_its_first_name_server_is_silent(init_site, tmp
     log = site.dir / f"{node['name']}.log"
     wait_until(lambda: log.read_text().count("serves clients") == 2, "the node to join again")
     site.run("checkpoint")
+
+
+@in_namespaces
+def test_shipping_follows_nodes_that_restart_at_each_others_addresses(init_site, tmp_path):
+    start_name_servers(tmp_path)
+    dr = init_site("dr", "--role", "standby", "--code", "3x", "--logs", 6, "--hosts", *HOSTS,
+                   "--etcd-hosts", "127.0.0.1").start_all()
+    primary = init_site("primary", "--role", "primary", "--code", "3x", "--nodes", 3,
+                        "--peer", tmp_path / "dr.toml").start_all()
+    primary.wait_mirrored("dr")
+
+    # Paused, the primary next dials each name at the address that it had before.
+    shippers = [primary.running[node["name"]] for node in primary.processes("node")]
+    for shipper in shippers:
+        shipper.send_signal(signal.SIGSTOP)
+    for node in dr.processes("node"):
+        dr.kill(node["name"])
+    first, *others = HOSTS.values()
+    HOSTS.update(zip(HOSTS, [*others, first]))
+    for node in dr.processes("node"):
+        dr.start(node)
+    dr.wait_serving()
+    for shipper in shippers:
+        shipper.send_signal(signal.SIGCONT)
+
+    primary.wait_serving()
+    for number in range(30):
+        assert primary.client().call("SET", f"key:{number}", "after") == "OK"
+    primary.wait_mirrored("dr")
 
 
 @in_namespaces

@@ -7,6 +7,8 @@ namespace harbor {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
+constexpr Duration kShortestRest = 1s;
+
 HostNames& HostNames::Of(AsioLoop& loop) {
   auto& names = asio::use_service<HostNames>(static_cast<asio::execution_context&>(loop.context()));
   names.loop_ = &loop;
@@ -25,6 +27,17 @@ void HostNames::Find(const std::string& name, Found found) {
   loop_->Post([found = std::move(found), known = std::move(known)] { found(known); });
 }
 
+void HostNames::Doubt(const std::string& name) {
+  const auto found = hosts_.find(name);
+  if (found == hosts_.end() || loop_->Now() < found->second.answered_at + kShortestRest) return;
+  if (!std::exchange(found->second.looking, true)) LookUp(name, found->second);
+}
+
+bool HostNames::HasLeft(const std::string& name, const asio::ip::address& address) const {
+  const auto found = hosts_.find(name);
+  return found != hosts_.end() && std::ranges::count(found->second.addresses, address) == 0;
+}
+
 // Asio's asynchronous resolver has one thread, on which a slow name would hold up all others.
 void HostNames::LookUp(const std::string& name, Host& host) {
   struct Answer {
@@ -38,8 +51,9 @@ void HostNames::LookUp(const std::string& name, Host& host) {
       answer->addresses.push_back(entry.endpoint().address());
     }
   };
-  const auto tell = [&host, answer] {
+  const auto tell = [this, &host, answer] {
     host.looking = false;
+    host.answered_at = loop_->Now();
     Result<Addresses> result =
         Error(Fault::kUnreachable, "cannot resolve the name: " + answer->error.message());
     if (!answer->error) result = host.addresses = answer->addresses;

@@ -21,6 +21,10 @@ class HostNames final : public boost::asio::execution_context::service {
   // Calls `found` from the loop. A name that has resolved before yields its last addresses at once,
   // and is looked up again meanwhile. They may be stale, but nobody is trusted for an address.
   void Find(const std::string& name, Found found);
+  // Looks the name up again, unless that was done a moment ago.
+  void Doubt(const std::string& name);
+  // Whether the name's last answer lacks this address. Never so for a numeric one.
+  bool HasLeft(const std::string& name, const boost::asio::ip::address& address) const;
   // Returns once each has been looked up, whether or not it resolves.
   Task<> Learn(std::vector<std::string> hosts);
 
@@ -32,6 +36,7 @@ class HostNames final : public boost::asio::execution_context::service {
   struct Host {
     Addresses addresses;
     bool looking = false;
+    Instant answered_at{};
     std::vector<Found> waiting;
   };
 

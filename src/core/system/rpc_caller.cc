@@ -52,6 +52,8 @@ class RpcCaller::Connection final : public RpcConnection {
 
   bool busy() const { return !calls_.empty(); }
 
+  bool IsMisdirected() const { return channel_->IsMisdirected(); }
+
   bool IsIdle() const {
     const Duration limit = traffic_ == kBulk ? kBulkIdleLimit : kUrgentIdleLimit;
     return !busy() && loop_.Now() - std::max(last_used_, channel_->last_heard()) > limit;
@@ -119,6 +121,8 @@ class RpcCaller::Connection final : public RpcConnection {
   }
 
   void Finish(Calls::iterator call, Result<Bytes> result) {
+    // Another node at a name's former address can only refuse, so working calls need no lookups.
+    if (!result.ok()) channel_->DoubtAddress();
     loop_.Cancel(call->second.timer);
     call->second.reply.Set(std::move(result));
     calls_.erase(call);
@@ -178,8 +182,9 @@ void RpcCaller::Tidy(bool credentials_changed) {
   for (auto& traffic : by_traffic_) {
     for (auto next = traffic.begin(); next != traffic.end();) {
       const auto entry = next++;
-      if (credentials_changed) entry->second->ReviewTrust();
-      if (!entry->second->distrusted() && !entry->second->IsIdle()) continue;
+      Connection& connection = *entry->second;
+      if (credentials_changed) connection.ReviewTrust();
+      if (!connection.distrusted() && !connection.IsIdle() && !connection.IsMisdirected()) continue;
       retired_.push_back(std::move(entry->second));
       traffic.erase(entry);
     }

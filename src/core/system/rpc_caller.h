@@ -18,7 +18,8 @@ class RpcCaller {
   ~RpcCaller();
 
   void Send(const Address& to, WireMessage request, Duration timeout, Future<Bytes> reply);
-  // Closes connections that have long been idle, and those that are no longer trusted.
+  // Closes connections that have long been idle, are no longer trusted, or lead to an address that
+  // their name has left.
   void Tidy(bool credentials_changed);
   size_t connections() const;
 

@@ -62,7 +62,8 @@ TlsChannel::TlsChannel(AsioLoop& loop, TlsCredentials& credentials, User& user)
       last_heard_(loop.Now()) {}
 
 void TlsChannel::Connect(HostPort to, bool check_host) {
-  if (check_host) expected_host_ = to.host;
+  host_ = to.host;
+  checks_host_ = check_host;
   const auto dial = [this, self = shared_from_this(),
                      port = to.port](Result<HostNames::Addresses> found) {
     if (user_ == nullptr) return;
@@ -82,7 +83,7 @@ void TlsChannel::Dial(Endpoints endpoints) {
     std::ignore = socket_.close(ignored);
   });
   auto connected = [this, self = shared_from_this(), endpoints](const error_code& error,
-                                                                const tcp::endpoint&) mutable {
+                                                                const tcp::endpoint& at) mutable {
     if (user_ == nullptr) return;
     loop_.Cancel(redial_);
     if (error == asio::error::operation_aborted || (!error && !socket_.is_open())) {
@@ -90,10 +91,17 @@ void TlsChannel::Dial(Endpoints endpoints) {
       return Dial(std::move(endpoints));
     }
     if (error) return Break(Error(Fault::kUnreachable, error.message()));
+    reached_ = at.address();
     StartTls(/*as_server=*/false);
     Guarded(&TlsChannel::Handshake);
   };
   asio::async_connect(socket_, endpoints, std::move(connected));
+}
+
+void TlsChannel::DoubtAddress() { HostNames::Of(loop_).Doubt(host_); }
+
+bool TlsChannel::IsMisdirected() const {
+  return reached_ && HostNames::Of(loop_).HasLeft(host_, *reached_);
 }
 
 void TlsChannel::Accept(Socket socket) {
@@ -109,7 +117,7 @@ void TlsChannel::StartTls(bool as_server) {
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
   // This takes IP addresses too.
-  if (!expected_host_.empty()) HARBOR_CHECK(SSL_set1_host(ssl_.get(), expected_host_.c_str()));
+  if (checks_host_) HARBOR_CHECK(SSL_set1_host(ssl_.get(), host_.c_str()));
   if (as_server) {
     SSL_set_accept_state(ssl_.get());
   } else {

@@ -46,6 +46,11 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   // There are no calls to the user after this.
   void Close();
 
+  // Has the host's name looked up again, since whoever answers may not be who was meant.
+  void DoubtAddress();
+  // Whether the name that was dialled no longer leads to where this is connected.
+  bool IsMisdirected() const;
+
   bool secured() const { return secured_; }
   // Whether it closed because of an error in TLS, rather than by a hang-up.
   bool tls_failed() const { return tls_failed_; }
@@ -79,7 +84,9 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   User* user_;  // Null once closed.
   Socket socket_;
   SslPtr ssl_;
-  std::string expected_host_;
+  std::string host_;  // As dialled.
+  bool checks_host_ = false;
+  std::optional<boost::asio::ip::address> reached_;
   Loop::TimerId redial_{};
   Instant last_heard_;
   std::optional<Loop::TimerId> stall_watch_;  // While the socket may have bytes in flight.
