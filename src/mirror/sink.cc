@@ -252,7 +252,7 @@ Task<> Sink::Run() {
     while (waiting_.empty()) {
       co_await work_.Wait();
     }
-    co_await open_log_.applier.CatchUpTo(kMaxUnappliedBytes);
+    co_await open_log_.applier.AwaitSmallBacklog();
     if (waiting_.front().large_place) co_await large_turn_.Take();
     co_await TakeFirst();
     if (large_turn_.held()) {

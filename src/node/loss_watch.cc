@@ -11,7 +11,19 @@ constexpr Duration kLongestRescue = 10s;
 
 }  // namespace
 
-Task<> LossWatch::Run() {
+LossWatch::LossWatch(OpenLog& open_log) : open_log_(open_log) {
+  scope_.Spawn(WatchForSuspects());
+  scope_.Spawn(WatchForLosses());
+}
+
+Task<> LossWatch::WatchForSuspects() {
+  while (true) {
+    co_await open_log_.repair->endangered().Wait(NextTick(kCheckInterval));
+    open_log_.landed.SuspectLoss(!UnlessFading(open_log_.repair->SuspectExtents()).empty());
+  }
+}
+
+Task<> LossWatch::WatchForLosses() {
   LogContext& context = open_log_.context;
   while (true) {
     co_await SleepUntil(NextTick(kCheckInterval));
@@ -24,8 +36,7 @@ Task<> LossWatch::Run() {
 }
 
 // A log that works on will soon drop its fading extents.
-std::vector<CopyId> LossWatch::FindLost() const {
-  std::vector<CopyId> lost = open_log_.repair->LostExtents();
+std::vector<CopyId> LossWatch::UnlessFading(std::vector<CopyId> lost) const {
   const auto fades = [this](const CopyId& extent) { return open_log_.catalog.Fading(extent); };
   if (open_log_.applier.problem().empty() && std::ranges::all_of(lost, fades)) lost.clear();
   return lost;

@@ -4,14 +4,17 @@
 
 namespace harbor {
 
-// Keeps `context.has_lost` of an open log true to what repair knows of its sealed extents.
+// Keeps an open log true to what repair knows of its sealed extents. It confirms nothing from the
+// moment that one is suspect, and sets `context.has_lost` once one is beyond rescue.
 class LossWatch {
  public:
-  explicit LossWatch(OpenLog& open_log) : open_log_(open_log) { scope_.Spawn(Run()); }
+  explicit LossWatch(OpenLog& open_log);
 
  private:
-  Task<> Run();
-  std::vector<CopyId> FindLost() const;
+  Task<> WatchForSuspects();
+  Task<> WatchForLosses();
+  std::vector<CopyId> FindLost() const { return UnlessFading(open_log_.repair->LostExtents()); }
+  std::vector<CopyId> UnlessFading(std::vector<CopyId> lost) const;
 
   OpenLog& open_log_;
   Scope scope_;

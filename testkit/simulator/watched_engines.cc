@@ -20,6 +20,9 @@ class WatchedEngine final : public Engine {
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
     if (site_.engines_fail) Fail(Fault::kUnavailable, "a table is lost");
+    for (const Instant began = Now(); Now() < began + site_.time_to_apply;) {
+      co_await Sleep(100ms);
+    }
     Position before = applied().position;
     for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),

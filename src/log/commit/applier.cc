@@ -57,6 +57,7 @@ Task<> Applier::Run() {
 Task<> Applier::OpenAndFollow() {
   failure_ = {};
   engine_ = co_await engines_.Open(files_);
+  backlog_.NoteOpened(Now(), applied());
   progressed_.Notify();
   co_await FirstOf(Follow(), Await(failure_));
 }
@@ -64,6 +65,7 @@ Task<> Applier::OpenAndFollow() {
 Task<> Applier::MeasureRate() {
   while (true) {
     const uint64_t before = entries_.bytes_appended();
+    backlog_.Note(Now(), Next() - 1, entries_.last());
     co_await Sleep(1s);
     bytes_per_second_ = entries_.bytes_appended() - before;
   }
@@ -151,6 +153,14 @@ Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
   while (entries_.BytesAfter(applied()) > bytes) {
     if (!engine_ && if_closed) if_closed();
     hurry_.Notify();
+    co_await progressed_.Wait();
+  }
+}
+
+Task<> Applier::AwaitSmallBacklog() {
+  co_await CatchUpTo(kMaxUnappliedBytes);
+  // A state that cannot be read is a reason to refuse entries, and not to keep them waiting.
+  while (IsFarBehind() && problem_.empty()) {
     co_await progressed_.Wait();
   }
 }

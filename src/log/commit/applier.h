@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/runtime/pace.h"
+#include "log/commit/backlog.h"
 #include "log/commit/log_entries.h"
 #include "log/directory/directory_files.h"
 
@@ -8,6 +9,8 @@ namespace harbor {
 
 // A standby's watermark waits only for the log, as long as applying stays within this much.
 inline constexpr size_t kMaxUnappliedBytes = 64 * kMiB;
+// The same in time, since a promotion has to wait for it.
+inline constexpr Duration kLongestBacklog = 5s;
 
 // Keeps a log's engine open and following the committed entries. If the engine fails it is opened
 // again; the log goes on meanwhile.
@@ -22,6 +25,9 @@ class Applier {
   uint64_t failures() const { return failures_; }
   // Set from a failure until the engine has caught up again.
   const std::string& problem() const { return problem_; }
+  // About how long a read of the last entry would wait. 0 if that is under a second or so.
+  Duration backlog() const { return backlog_.Wait(Now(), Next() - 1, entries_.last()); }
+  bool IsFarBehind() const { return backlog() >= kLongestBacklog; }
 
   // A snapshot that covers `position`. Throws kUnavailable if the engine fails first, or at
   // `give_up`.
@@ -30,6 +36,8 @@ class Applier {
   // `if_closed` when that means waiting for the engine to open. Call it before each commit: it also
   // holds the log to the engine's intake limit.
   Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
+  // A standby calls this before it takes more entries.
+  Task<> AwaitSmallBacklog();
   // Waits a short while at most. Meanwhile this log's tables are not paced.
   Task<> AwaitRoomForLargeRun();
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
@@ -66,6 +74,7 @@ class Applier {
   Future<> failure_;  // Of the engine that is open.
   uint64_t failures_ = 0;
   uint64_t bytes_per_second_ = 0;
+  Backlog backlog_;
   // The time that a commit itself took counts towards its cost, and a large one does not stop the
   // log.
   Pace intake_{50ms, 250ms};

@@ -104,13 +104,24 @@ Task<> LandedEntries::DrainAndDropGrant() {
 
 std::string_view LandedEntries::WhyUnsound() const {
   if (context_.has_lost) return "it has lost committed data";
+  if (loss_is_suspected_) return "a stripe of it cannot be read";
   if (grant() && grant().id == voided_) return "entries that had landed may be lost";
   return applier_.problem();
 }
 
+void LandedEntries::SuspectLoss(bool suspected) {
+  loss_is_suspected_ = suspected;
+  if (suspected) suspicion_.Notify();
+}
+
+// Full landers are no bound on the backlog, since each read empties them.
+bool LandedEntries::MayLand() const {
+  return context_.options.landing && WhyUnsound().empty() && !applier_.IsFarBehind();
+}
+
 Task<> LandedEntries::RevokeWhenDue() {
   while (true) {
-    co_await SleepUntil(NextTick(kGrantRetryInterval));
+    co_await suspicion_.Wait(NextTick(kGrantRetryInterval));
     if (!grant() || MayLand()) continue;
     // This closes it where it can. A revocation would hold the turn until every lander answers.
     if (!co_await CollectAll(Round::kBackground)) continue;

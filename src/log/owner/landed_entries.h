@@ -29,6 +29,8 @@ class LandedEntries {
   Task<> Revoke();
   // Why nothing may be confirmed for this log just now, or empty.
   std::string_view WhyUnsound() const;
+  // Nothing is confirmed while a stripe seems unreadable, though it may yet be mended or dropped.
+  void SuspectLoss(bool suspected);
 
   // Whether the log ships on to another cluster, which then waits for each collection.
   std::function<bool()> is_relayed;
@@ -41,7 +43,7 @@ class LandedEntries {
   Task<> Run();
   Task<> MakeGrant();
   bool MayGrant() const;
-  bool MayLand() const { return context_.options.landing && WhyUnsound().empty(); }
+  bool MayLand() const;
   Task<> RevokeWhenDue();
   Task<> DrainAndDropGrant();
   [[noreturn]] void CloseLog(const Error& reason);
@@ -66,10 +68,12 @@ class LandedEntries {
   bool revoking_ = false;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
   GrantId voided_;   // The last that a lander has called void.
+  bool loss_is_suspected_ = false;
   bool reminded_ = false;
   bool wants_grant_ = false;
   uint64_t bytes_collected_ = 0;
   Signal work_;
+  Signal suspicion_;
   SharedRounds catching_up_;
   Scope scope_;
 };

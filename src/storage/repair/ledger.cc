@@ -291,6 +291,7 @@ void Ledger::Enter(const Extent& extent, Wound& wound) {
   const CopyId& id = extent.id;
   const size_t lost = wound.lost.count();
   health_.stripes_by_lost.at(lost) += wound.stripes;
+  if (lost > extent.code.m) endangered_.Notify();
   health_.bytes_to_rebuild += (wound.lost | wound.due).count() * wound.length;
   health_.bytes_waiting += (wound.lost & ~wound.due).count() * wound.length;
   if (wound.due.none() || wound.running) return;
@@ -352,11 +353,19 @@ size_t Ledger::LostBlocks(const CopyId& extent) const {
 }
 
 std::vector<CopyId> Ledger::LostExtents() const {
+  std::vector<CopyId> lost = SuspectExtents();
+  // Copies that are damaged in different places may still give every stripe.
+  std::erase_if(lost, [this](const CopyId& id) {
+    const Wound& wound = wounds_.at(id);
+    return wound.due.any() && wound.failures == 0;
+  });
+  return lost;
+}
+
+std::vector<CopyId> Ledger::SuspectExtents() const {
   std::vector<CopyId> lost;
   for (const auto& [id, wound] : wounds_) {
     if (wound.lost.count() <= cluster_.settings().code.m) continue;
-    // Copies that are damaged in different places may still give every stripe.
-    if (wound.due.any() && wound.failures == 0) continue;
     const std::optional<Extent> extent = catalog_.sealed().Find(id);
     if (!extent) continue;
     const auto damage = damage_.find(id);

@@ -62,7 +62,11 @@ class Ledger {
   bool StartNarrowing(const CopyId& extent);
   void EndNarrowing();
   // The sealed extents of which too many copies are damaged, missing or on evicted nodes.
+  std::vector<CopyId> SuspectExtents() const;
+  // Those of them that no rebuild is about to try.
   std::vector<CopyId> LostExtents() const;
+  // Notified when an extent is found to lack more than m blocks.
+  Signal& endangered() { return endangered_; }
 
   // Its copies count as those of a node that is down, until it is surveyed again.
   void NoteDiskFailure(NodeId node) { failing_since_.emplace(node, Now()); }
@@ -156,6 +160,7 @@ class Ledger {
   StripeHealth health_;
   uint64_t stripes_ = 0;
   Signal changed_;
+  Signal endangered_;
   Scope scope_;
 };
 

@@ -29,6 +29,8 @@ class OneLog final : public LogRepair {
 
   StripeHealth health() const override { return ledger_.health(); }
   std::vector<CopyId> LostExtents() const override { return ledger_.LostExtents(); }
+  std::vector<CopyId> SuspectExtents() const override { return ledger_.SuspectExtents(); }
+  Signal& endangered() override { return ledger_.endangered(); }
 
   void ReportDamage(const CopyId& extent, const Holder& holder) override {
     if (ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) surveyor_.Doubt(holder.node);

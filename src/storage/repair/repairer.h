@@ -48,6 +48,10 @@ class LogRepair {
   virtual StripeHealth health() const = 0;
   // The sealed extents that no node which is merely down could make readable again.
   virtual std::vector<CopyId> LostExtents() const = 0;
+  // Those, and the ones that may be, but whose rebuild has yet to be tried.
+  virtual std::vector<CopyId> SuspectExtents() const = 0;
+  // Notified when there may be a new one.
+  virtual Signal& endangered() = 0;
   virtual void ReportDamage(const CopyId& extent, const Holder& holder) = 0;
   // Says that the directory no longer has these copies, so they can go without a survey.
   virtual void Release(std::vector<Holder> holders) = 0;
