@@ -85,6 +85,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 4. A confirmation outlived its grounds
 
+- [A standby confirmed writes for 11 s after it knew of an unreadable stripe](standby-confirms-beside-a-known-loss.md)
+- [A standby confirmed writes for minutes while it could answer no read](standby-confirms-far-ahead-of-its-state.md)
 - [Landers confirm writes for a lost log, or beyond a lost stream](landers-confirm-writes-for-a-lost-log.md)
 - [`mirror.landing = off` is ignored after a restart](landing-off-is-ignored-after-a-restart.md)
 - [An unreadable standby confirms new writes](unreadable-standby-confirms-new-writes.md)
@@ -212,6 +214,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [Shipping stopped for good when restarted nodes took each other's addresses](reused-addresses-stop-shipping.md)
 - [Below full width, a 3x primary showed a write that was on too few disks](3x-primary-shows-a-write-on-too-few-disks.md)
 - [One damaged revision split etcd's members](a-damaged-revision-splits-etcd.md)
 - [A full standby is sent its refused batches again and again](a-full-standby-is-sent-refused-batches-again.md)
