@@ -8,15 +8,28 @@ TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src testkit tests/simulated bench cmake -name '*.cc' -o -name '*.h')
 
-.PHONY: all test demo lint format fuzz deb bundle clean build-packages test-packages lint-packages
+# The unit tests of code that parses, packs or holds buffers by hand.
+SANITIZED := base runtime erasure blocks stream state format commit execute sandbox resp
+
+.PHONY: all programs test sanitize demo lint format fuzz deb bundle clean
+.PHONY: build-packages test-packages lint-packages
 
 all: $(BUILD)/build.ninja | build-packages
 	ninja -C $(BUILD) harbor
 
-test: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
+programs: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
 	ninja -C $(BUILD)
+
+test: programs
 	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900
 	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
+
+sanitize: | test-packages
+	$(MAKE) BUILD=build-asan SANITIZE=address,undefined build-asan/build.ninja
+	ninja -C build-asan harbor_sim $(SANITIZED:%=%_test)
+	ctest --test-dir build-asan --parallel $(CORES) --output-on-failure --timeout 900 \
+	  --tests-regex "^($$(echo $(SANITIZED) | tr ' ' '|'))$$"
+	build-asan/harbor_sim --seed 1001 --count 100 --jobs $(CORES)
 
 demo: all
 	$(PYTHON) tools/demo.py $(BUILD)/harbor
