@@ -125,7 +125,7 @@ class RunningCore final : public Core {
     while (true) {
       const auto ended = co_await Try(
           FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(), health_->Run(),
-                  host_->Run(), witness_.Run(), PublishCompleteness(cluster_, interval)));
+                  HostLogs(), witness_.Run(), PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();
@@ -134,6 +134,12 @@ class RunningCore final : public Core {
         co_await Sleep(5s);
       }
     }
+  }
+
+  // A log that opens with too few nodes has only the runs from before its claim to go by.
+  Task<> HostLogs() {
+    std::ignore = co_await Try(cluster_.etcd_runs().Refresh());
+    co_await FirstOf(host_->Run(), cluster_.etcd_runs().Follow());
   }
 
   Task<> HandOverEverything() {

@@ -2,6 +2,12 @@
 
 namespace harbor::simulate {
 
+void Faults::RestartEtcd(Site& site, Node& /*node*/) {
+  for (size_t member = 0; member < sim::Etcd::kMembers; ++member) {
+    if (rng_.Chance(0.7)) site.etcd().Restart(member);
+  }
+}
+
 // One member keeps a sound copy of each record, since otherwise only `recover` helps.
 void Faults::RotEtcd(Site& site, Node& /*node*/) {
   sim::Etcd& etcd = site.etcd();

@@ -37,6 +37,7 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"slow path", &Faults::SlowPath},
             {"etcd outage", &Faults::StopEtcd},
             {"bad etcd", &Faults::DegradeEtcd},
+            {"restart of etcd", &Faults::RestartEtcd},
             {"bit rot in etcd", &Faults::RotEtcd},
             {"stale etcd", &Faults::AnswerFromThePast},
             {"slow disk", &Faults::SlowDisk},

@@ -82,6 +82,7 @@ class Faults {
   void Straggle(Site& site, Node& node);
   void StopEtcd(Site& site, Node& node);
   void DegradeEtcd(Site& site, Node& node);
+  void RestartEtcd(Site& site, Node& node);
   void RotEtcd(Site& site, Node& node);
   void AnswerFromThePast(Site& site, Node& node);
 

@@ -17,6 +17,16 @@ class Etcd::Client final : public CheckedStore {
 
   void SwitchMember() override { member_ = (member_ + 1) % kMembers; }
 
+  std::vector<Task<std::string>> AskEachForItsRun() override {
+    std::vector<Task<std::string>> questions;
+    questions.reserve(kMembers);
+    for (size_t member = 0; member < kMembers; ++member) {
+      const auto serve = [this, member](auto reply) { reply(std::to_string(etcd_.runs_[member])); };
+      questions.push_back(Ask<std::string>(0s, kCallTimeout, serve));
+    }
+    return questions;
+  }
+
  private:
   Task<Outcome> CommitStored(Transaction transaction) override {
     const bool late = !transaction.put.empty() && etcd_.rng_.Chance(etcd_.late_commit_chance);
@@ -92,6 +102,9 @@ std::unique_ptr<MetaStore> Etcd::Connect(const Host& host, const SimLoop& loop) 
 
 void Etcd::Wipe() {
   ++wipes_;
+  for (size_t member = 0; member < kMembers; ++member) {
+    Restart(member);
+  }
   revision_ = 1;
   records_.clear();
   versions_.clear();

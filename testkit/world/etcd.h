@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 
 #include "cluster/members/meta_store.h"
@@ -26,7 +27,9 @@ class Etcd {
   // Sees each transaction that was applied and put something.
   std::function<void(const MetaStore::Transaction&)> on_commit;
 
-  // Replaces it with an empty one.
+  // A member stops and starts in no time, and keeps its data.
+  void Restart(size_t member) { ++runs_.at(member); }
+  // Replaces it with an empty one, and so restarts all members.
   void Wipe();
   // Yields a function that puts the present contents back, as from a backup.
   std::function<void()> Backup();
@@ -73,6 +76,7 @@ class Etcd {
   Rng& rng_;
   SimLoop& loop_;
   size_t wipes_ = 0;
+  std::array<size_t, kMembers> runs_{};
   MetaStore::Revision revision_ = 1;
   std::map<std::string, MetaStore::Record> records_;
   std::map<std::string, std::vector<Version>> versions_;

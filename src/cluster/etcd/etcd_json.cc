@@ -165,6 +165,17 @@ std::set<std::string> ParseAlarms(BytesView response) {
   });
 }
 
+std::string ParseOwnClientUrls(BytesView response) {
+  return Parse(response, [](const json& parsed) {
+    for (const json& member : List(parsed, "members")) {
+      if (member.at("ID") == parsed.at("header").at("member_id")) {
+        return member.at("clientURLs").dump();
+      }
+    }
+    throw std::invalid_argument("it is not among its members");
+  });
+}
+
 std::string ParseErrorText(BytesView response) {
   const json parsed = json::parse(response, nullptr, /*allow_exceptions=*/false);
   for (const auto& place : {"/message"_json_pointer, "/error/message"_json_pointer}) {

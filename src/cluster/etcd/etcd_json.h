@@ -30,6 +30,9 @@ WatchMessage ParseWatchMessage(BytesView line);
 
 std::set<std::string> ParseAlarms(BytesView response);
 
+// Those of the member that sent this list of members, as one text.
+std::string ParseOwnClientUrls(BytesView response);
+
 // The text of an error response.
 std::string ParseErrorText(BytesView response);
 

@@ -38,6 +38,12 @@ Task<MetaStore::Changes> ReadChanges(EtcdGateway& etcd, std::string prefix,
       co_await etcd.Post(Kind::kRead, "/v3/kv/range", etcd_json::ChangesRequest(prefix, since)));
 }
 
+// A member publishes its client URLs before it serves, and `harbor etcd` marks them at each start.
+Task<std::string> AskForRun(EtcdGateway& member) {
+  co_return etcd_json::ParseOwnClientUrls(
+      co_await member.Post(Kind::kRead, "/v3/cluster/member/list", "{}"));
+}
+
 // One of the records that it puts shows whether another member has decided alike.
 void GetOnePut(MetaStore::Transaction& transaction) {
   const auto is_got = [&](const auto& put) {
@@ -117,6 +123,14 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
 }
 
 void EtcdStore::SwitchMember() { gateway_->UseNextMember(); }
+
+std::vector<Task<std::string>> EtcdStore::AskEachForItsRun() {
+  std::vector<Task<std::string>> questions;
+  for (const auto& member : members_) {
+    questions.push_back(AskForRun(*member));
+  }
+  return questions;
+}
 
 Task<StoreHealth> EtcdStore::AskEachMember(Instant deadline) {
   // The question goes through etcd's log, so a member whose disk hangs does not answer it.

@@ -23,6 +23,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   ~EtcdStore() override;
 
   void SwitchMember() override;
+  std::vector<Task<std::string>> AskEachForItsRun() override;
   Task<StoreHealth> AskEachMember(Instant deadline) override;
 
  private:

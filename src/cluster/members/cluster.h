@@ -4,6 +4,7 @@
 
 #include "cluster/members/callee.h"
 #include "cluster/members/clock.h"
+#include "cluster/members/etcd_runs.h"
 
 namespace harbor {
 
@@ -19,6 +20,7 @@ class Cluster {
   const View& view() const { return view_; }
   const Settings& settings() const { return view_.settings; }
   ClusterClock& clock() { return clock_; }
+  EtcdRuns& etcd_runs() { return etcd_runs_; }
   // Notified when the view changes, and when a call to a healthy node fails.
   Signal& changed() { return changed_; }
 
@@ -74,6 +76,7 @@ class Cluster {
   NodeId self_;
   View view_;
   ClusterClock clock_{view_.settings};
+  EtcdRuns etcd_runs_{meta_};
   Signal changed_;
   std::map<NodeId, Failure> failures_;
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.

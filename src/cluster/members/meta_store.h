@@ -64,6 +64,9 @@ class MetaStore {
   // Whether its past lacks this record. False once it no longer keeps that revision.
   virtual Task<bool> DeniesHavingHeld(Record /*record*/) { co_return false; }
 
+  // One question for each member. It yields a text that differs after each start of that member.
+  virtual std::vector<Task<std::string>> AskEachForItsRun() { return {}; }
+
   // What each member that answers has under `prefix`, damaged or not.
   virtual Task<std::vector<Changes>> ReadEachMember(std::string prefix) {
     co_return std::vector{co_await Watch(std::move(prefix), 0)};

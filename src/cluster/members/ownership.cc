@@ -29,6 +29,7 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
   const uint64_t generation_start = uint64_t{view.settings.generation} << kGenerationShift;
   Claim claim(cluster, log, Epoch{std::max(Raw(view.OwnerOf(log).epoch), generation_start) + 1});
   claim.is_seized_ = view.OwnerOf(log).node != cluster.self();
+  claim.etcd_runs_ = cluster.etcd_runs().known();
   const std::string key = OwnerKey(log);
   // Expecting the settings too means that a new owner never starts from stale ones.
   MetaStore::Transaction win{

@@ -15,6 +15,8 @@ class Claim {
   Epoch epoch() const { return epoch_; }
   // Whether etcd named another owner, or none, before.
   bool is_seized() const { return is_seized_; }
+  // Those that were known before it was won.
+  const EtcdRuns::Runs& etcd_runs() const { return etcd_runs_; }
   // Empty for a log that was never written. Throws kRefused if it is damaged or lost.
   const Bytes& pointer() const;
 
@@ -34,6 +36,7 @@ class Claim {
   LogId log_;
   Epoch epoch_;
   bool is_seized_ = false;
+  EtcdRuns::Runs etcd_runs_;
   MetaStore::Revision owner_revision_ = 0;
   MetaStore::Record pointer_;
 };

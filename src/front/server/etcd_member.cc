@@ -27,7 +27,8 @@ std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& sel
       "--name=" + entry.name,
       "--data-dir=" + self.data_dir.string(),
       "--listen-client-urls=" + EtcdUrl(JoinAddress(ip, self.port)),
-      "--advertise-client-urls=" + EtcdUrl(self.address()),
+      // The mark tells nodes that this member has restarted. See EtcdRuns.
+      fmt::format("--advertise-client-urls={}#run-{:016x}", EtcdUrl(self.address()), Random()),
       "--listen-peer-urls=" + EtcdUrl(JoinAddress(ip, self.peer_port)),
       "--initial-advertise-peer-urls=" + EtcdUrl(self.peer_address()),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),

@@ -3,16 +3,40 @@
 #include "storage/blocks/messages.h"
 
 namespace harbor {
+namespace {
+
+constexpr Duration kRetryPause = 10s;
+
+}  // namespace
 
 OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWriter& writer)
     : context_(context),
       directory_(directory),
       writer_(writer),
-      rounds_([this] { return ProveOnce(); }) {}
+      proved_under_(context.claim.etcd_runs()),
+      rounds_([this] { return ProveOnce(); }) {
+  scope_.Spawn(ProveAfterEtcdRestarts());
+}
+
+// While the holders can still vouch, so that etcd's word counts again by the time they cannot.
+Task<> OwnershipProof::ProveAfterEtcdRestarts() {
+  EtcdRuns& runs = context_.cluster.etcd_runs();
+  while (!context_.closed) {
+    if (proved_under_ == runs.known()) {
+      co_await runs.changed().Wait();
+    } else if (!(co_await Try(Prove())).ok()) {
+      co_await Sleep(kRetryPause);
+    }
+  }
+}
 
 Task<> OwnershipProof::ProveOnce() {
+  EtcdRuns::Runs runs = context_.cluster.etcd_runs().known();
   const Result<> proof = co_await Try(Round());
-  if (proof.ok()) co_return;
+  if (proof.ok()) {
+    proved_under_ = std::move(runs);
+    co_return;
+  }
   if (proof.Is(Fault::kFenced)) {
     context_.Close(proof.error());
     throw Error(Fault::kNotOwner, proof.error().what());
@@ -29,13 +53,17 @@ Task<> OwnershipProof::Round() {
     co_return;
   }
   // The holders come first, so that etcd has any mark that they had made by then.
-  const bool is_alone = !co_await HearHolders();
+  const bool rules_out_an_heir = co_await HearHolders();
   co_await context_.claim.Confirm();
-  if (is_alone) Fail(Fault::kUnavailable, "no other holder answers, and etcd may be from a backup");
+  // The runs come last, so that they show a restore from before etcd's answer.
+  if (rules_out_an_heir || co_await context_.cluster.etcd_runs().MostAreStill(proved_under_)) {
+    co_return;
+  }
+  Fail(Fault::kUnavailable, "too few nodes answer, and etcd has restarted, perhaps from a backup");
 }
 
-// A restored etcd may have forgotten an heir, of which any holder may know. Yields false if no
-// other node answers, and the silent holders are more than a stripe may lose. Throws kFenced.
+// Any holder may know of an heir. Yields whether the nodes that have not denied one are fewer than
+// a stripe needs. Throws kFenced.
 Task<bool> OwnershipProof::HearHolders() {
   const Extent extent = writer_.open() != nullptr ? *writer_.open() : directory_.extents().back();
   Cluster& cluster = context_.cluster;
@@ -47,15 +75,19 @@ Task<bool> OwnershipProof::HearHolders() {
     const VouchForOwner request{context_.claim.log(), context_.claim.epoch(), member->incarnation};
     answers.Add(Raw(holder.node), cluster.Call(holder.node, request, {Priority::kCommit}));
   }
-  const size_t own = std::ranges::count(extent.holders, cluster.self(), &Holder::node);
-  bool enough = extent.holders.size() - own <= cluster.settings().code.m;
+  size_t unheard = std::ranges::count_if(cluster.view().members, [&](const auto& entry) {
+    return entry.first != cluster.self() && entry.second.duty != Duty::kEvicted;
+  });
+  const size_t width = cluster.settings().code.width();
   const Instant late = Now() + context_.options.slow_holder;
-  while (auto answer = co_await answers.Next(enough ? late : kNever)) {
+  // A late holder is awaited only while it can decide the matter.
+  const auto is_awaited = [&] { return unheard >= width && unheard < width + answers.pending(); };
+  while (auto answer = co_await answers.Next(is_awaited() ? kNever : late)) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
     if (answer->tag == Raw(cluster.self())) continue;
-    enough |= answer->result.ok() || answer->result.Is(Fault::kIo);
+    if (answer->result.ok() || answer->result.Is(Fault::kIo)) --unheard;
   }
-  co_return enough;
+  co_return unheard < width;
 }
 
 }  // namespace harbor

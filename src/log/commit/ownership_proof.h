@@ -6,6 +6,10 @@
 namespace harbor {
 
 // Proves that no later owner was serving when a read arrived, in rounds shared by all who wait.
+//
+// A quorum of holders proves it. So does etcd, unless it has been restored and has forgotten an
+// heir. Its word therefore counts only if most of its members have run on since the last proof, or
+// if the nodes that were not heard are too few to have committed anything. See vouching.pml.
 class OwnershipProof {
  public:
   OwnershipProof(LogContext& context, Directory& directory, LogWriter& writer);
@@ -17,11 +21,14 @@ class OwnershipProof {
   Task<> ProveOnce();
   Task<> Round();
   Task<bool> HearHolders();
+  Task<> ProveAfterEtcdRestarts();
 
   LogContext& context_;
   Directory& directory_;
   LogWriter& writer_;
+  EtcdRuns::Runs proved_under_;  // All began before the claim or a proof that succeeded.
   SharedRounds rounds_;
+  Scope scope_;
 };
 
 }  // namespace harbor

@@ -568,7 +568,11 @@ TEST(ReadsOnly, TheLastNodeShowsAllThatASlowStreamConfirmed) {
 }
 
 TEST(OpenBug, TheLastNodeWithholdsWhatABusyStreamConfirmedLast) {
-  const int withheld = TriesThatWithholdAConfirmedWrite(25ms);
+  int withheld = 0;
+  // It shows only at some rhythms, and any change of timing shifts those.
+  for (const Duration pause : {2ms, 5ms, 20ms, 25ms}) {
+    withheld += TriesThatWithholdAConfirmedWrite(pause);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withheld, 0), "withheld");
 }
 

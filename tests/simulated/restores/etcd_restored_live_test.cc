@@ -1,7 +1,5 @@
 // etcd is restored from a backup while the nodes run on, so no takeover is there to notice.
 
-#include <gtest/gtest-spi.h>
-
 #include "cli/operate/duties.h"
 #include "cluster/members/old_etcd.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
@@ -287,10 +285,8 @@ TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerWhileOneHolderKnowsBetter) {
   EXPECT_FALSE(AskAFormerOwner(Fellow::kSawTheHeir).answer.ok());
 }
 
-TEST(OpenBug, ARestoredEtcdVouchesForAFormerOwnerBesideAHolderThatWasPausedToo) {
-  FormerOwner old = AskAFormerOwner(Fellow::kWasPausedToo);
-  const bool is_stale = old.answer.ok() && *old.answer < old.acknowledged;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerBesideAHolderThatWasPausedToo) {
+  EXPECT_FALSE(AskAFormerOwner(Fellow::kWasPausedToo).answer.ok());
 }
 
 // Two of four nodes are long cut off. Then the owner is paused, and all the others die. With
@@ -306,8 +302,8 @@ FormerOwner AskTheLastOfFour(bool has_heir) {
   others.at(1)->machine.Isolate();
   others.at(2)->machine.Isolate();
   scenario.RunFor(30s);
-  EXPECT_EQ(scenario.ReadAll(site), acknowledged);
   const std::shared_ptr<ServedLog> served = old.Find(Scenario::kLog);
+  EXPECT_EQ(*scenario.Attempt(old.machine.Call(served->ConfirmLast())), acknowledged);
   old.machine.Isolate();
   old.machine.Pause();
   if (has_heir) {
@@ -334,9 +330,72 @@ TEST_F(EtcdRestoredLive, VouchesForNoFormerOwnerWhoseHoldersWereLongDown) {
   EXPECT_FALSE(old.answer.ok()) << *old.answer << " after " << old.acknowledged;
 }
 
-TEST(OpenBug, TheLastOfFourHoldersAnswersNoReads) {
-  const bool answers = AskTheLastOfFour(/*has_heir=*/false).answer.ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+TEST(EtcdThatRanOn, VouchesForTheLastOfFourHolders) {
+  FormerOwner last = AskTheLastOfFour(/*has_heir=*/false);
+  EXPECT_EQ(*last.answer, last.acknowledged);
+}
+
+// A site of five nodes, whose log is idle.
+class EtcdThatRestarts : public testing::Test {
+ protected:
+  EtcdThatRestarts() { scenario_.RunFor(15s); }
+
+  void Restart(size_t members) {
+    for (size_t member = 0; member < members; ++member) {
+      site_.etcd().Restart(member);
+    }
+  }
+
+  void KillFellows(size_t count) {
+    for (Node* node : scenario_.Holders(site_)) {
+      if (node == &owner_ || count == 0) continue;
+      node->machine.Crash();
+      --count;
+    }
+  }
+
+  bool Answers() {
+    const auto served = owner_.Find(Scenario::kLog);
+    return served && scenario_.Attempt(owner_.machine.Call(served->ConfirmLast())).ok();
+  }
+
+  Scenario scenario_{QuietSite({1, 2}, 5)};
+  Site& site_ = scenario_.primary();
+  Position written_ = scenario_.Write(3);
+  Node& owner_ = scenario_.Owner(site_);
+};
+
+TEST_F(EtcdThatRestarts, VouchesWithinTheTolerance) {
+  KillFellows(2);
+  Restart(3);
+  EXPECT_TRUE(Answers());
+}
+
+TEST_F(EtcdThatRestarts, VouchesOnceTheHoldersHaveSince) {
+  Restart(3);
+  scenario_.RunFor(1min);
+  KillFellows(4);
+  EXPECT_TRUE(Answers());
+}
+
+TEST_F(EtcdThatRestarts, VouchesIfItsMembersTakeTurns) {
+  KillFellows(4);
+  for (size_t member = 0; member < sim::Etcd::kMembers; ++member) {
+    site_.etcd().Restart(member);
+    EXPECT_TRUE(Answers());
+    scenario_.RunFor(1s);
+  }
+}
+
+TEST_F(EtcdThatRestarts, DoesNotVouchBesideEnoughSilentNodesToWriteUntilOneReturns) {
+  KillFellows(3);
+  Restart(2);
+  EXPECT_FALSE(Answers());
+  scenario_.RunFor(2min);
+  EXPECT_FALSE(Answers());
+  site_.Boot(*std::ranges::find(site_.nodes(), nullptr, &Node::core));
+  scenario_.RunFor(10s);
+  EXPECT_GE(scenario_.ReadAll(site_), written_);
 }
 
 TEST_F(EtcdRestoredLive, IsRuledOutWithoutWaitingForANodeThatIsDown) {
