@@ -1,5 +1,6 @@
 #include "log/rocks/compactor.h"
 
+#include <rocksdb/version.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +11,11 @@
 
 namespace harbor {
 namespace {
+
+// CompactFiles answers Aborted if it meets another compaction's tables or output. Our merges never
+// share a level, and it waits for ingestions, so that would be a bug and is treated as a failure.
+static_assert(ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR < 10,
+              "from RocksDB 7.10 an ingestion aborts a merge, which must then be tried again");
 
 using Cleaning = MergePlan::Cleaning;
 
@@ -109,6 +115,14 @@ void Compactor::AfterFlush(Flushed flushed) {
                                    kProbedBytesFactor * flushed.table_bytes / shape_.table_bytes);
   probes_allowed_ = std::min(probes_allowed_ + probes, kMostProbesAllowed);
   may_clean_ = true;
+  StartWork();
+}
+
+void Compactor::NoteDeletedRows(KeyRange collection, uint64_t rows) {
+  const std::lock_guard lock(mutex_);
+  if (!scan_waste_.Add(collection, rows, tree_) || plan_.cleaning() != Cleaning::kNone) return;
+  scan_waste_.Forget(collection);
+  plan_.CleanRange(std::move(collection));
   StartWork();
 }
 

@@ -9,6 +9,7 @@
 #include "log/rocks/file_bridge.h"
 #include "log/rocks/merge_plan.h"
 #include "log/rocks/row_samples.h"
+#include "log/rocks/scan_waste.h"
 #include "log/rocks/table_cuts.h"
 
 namespace harbor {
@@ -45,6 +46,9 @@ class Compactor {
 
   void BeforeFlush();
   void AfterFlush(Flushed flushed);
+
+  // A scan within `collection` has passed so many deleted rows.
+  void NoteDeletedRows(KeyRange collection, uint64_t rows);
 
   // As Engine's.
   void Settle();
@@ -101,6 +105,7 @@ class Compactor {
   uint64_t probes_allowed_ = 0;
   bool probing_ = false;
   std::optional<uint64_t> probe_began_at_;  // In flushes, once it has a thread.
+  ScanWaste scan_waste_;
   bool may_clean_ = false;
   uint64_t snapshot_at_last_cleaning_ = 0;
   uint64_t flushed_since_cleaning_ = 0;

@@ -2,6 +2,7 @@
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/snapshot.h>
 
 #include "log/rocks/flushed_rows.h"
@@ -105,6 +106,25 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
     options.total_order_seek = !options.prefix_same_as_start;
     SkipTablesOfOtherKinds(from, to, options);
     if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
+    const uint64_t& deletes_passed = rocksdb::get_perf_context()->internal_delete_skipped_count;
+    const uint64_t before = deletes_passed;
+    Iterate(options, from, visit, gap);
+    const uint64_t passed = deletes_passed - before;
+    if (passed >= ScanWaste::kLeastRows && options.prefix_same_as_start && database_->compactor_) {
+      database_->compactor_->NoteDeletedRows({Bytes(*hash), PrefixEnd(*hash)}, passed);
+    }
+  }
+
+  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetMany(std::move(row_keys));
+  }
+  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetCached(std::move(row_keys));
+  }
+
+ private:
+  void Iterate(const rocksdb::ReadOptions& options, BytesView from, const RowVisitor& visit,
+               const GapVisitor& gap) const {
     uint64_t failures = failed_table_reads;
     std::unique_ptr<rocksdb::Iterator> row;
     ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
@@ -122,14 +142,6 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
     CheckRead(Distrusted(row->status(), failures));
   }
 
-  FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
-    return fetcher_.GetMany(std::move(row_keys));
-  }
-  FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
-    return fetcher_.GetCached(std::move(row_keys));
-  }
-
- private:
   std::shared_ptr<const TreeSearch> Tree() const override {
     const std::lock_guard lock(database_->readers_mutex_);
     return database_->tree_stores_ <= reader_->stores ? database_->tree_ : nullptr;

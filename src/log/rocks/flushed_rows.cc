@@ -4,6 +4,7 @@
 #include <future>
 
 #include "core/base/error.h"
+#include "log/rocks/needless_deletes.h"
 
 namespace harbor {
 namespace {
@@ -75,13 +76,19 @@ void InGroups(std::span<const Bytes> keys, Visit visit) {
 // The rows that the buffer itself puts and deletes, between which the others are visited.
 class OwnRows {
  public:
-  OwnRows(const RowLayer& changes, const FlushedRowVisitor& visit, bool may_stand_alone)
-      : cursor_(changes.Seek("", "")), visit_(visit), may_stand_alone_(may_stand_alone) {}
+  OwnRows(const RowLayer& changes, const Snapshot& tables, const FlushedRowVisitor& visit,
+          bool may_stand_alone)
+      : cursor_(changes.Seek("", "")),
+        needless_(changes, tables),
+        visit_(visit),
+        may_stand_alone_(may_stand_alone) {}
 
   // Visits those below `end`, or all if it is empty. Yields whether the next is `end` itself.
   bool VisitBelow(BytesView end) {
     for (; cursor_->valid() && (end.empty() || cursor_->key() < end); cursor_->Next()) {
-      visit_(cursor_->key(), cursor_->value(), may_stand_alone_);
+      const RowLayer::Value value = cursor_->value();
+      if (value || !needless_.Includes(cursor_->key()))
+        visit_(cursor_->key(), value, may_stand_alone_);
     }
     return cursor_->valid() && cursor_->key() == end;
   }
@@ -89,6 +96,7 @@ class OwnRows {
 
  private:
   const std::unique_ptr<RowLayer::Cursor> cursor_;
+  NeedlessDeletes needless_;
   const FlushedRowVisitor& visit_;
   const bool may_stand_alone_;
 };
@@ -99,7 +107,7 @@ std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,
                                     std::shared_ptr<const Snapshot> tables,
                                     const FlushedRowVisitor& visit, bool disks_are_full) {
   const std::vector<Bytes> prefixes = changes.DeletedPrefixes();
-  OwnRows own(changes, visit, prefixes.empty());
+  OwnRows own(changes, *tables, visit, prefixes.empty());
 
   std::vector<Bytes> unlisted;
   size_t room = kLeastListedBytes + prefixes.size() * WriteBuffer::kReadCostBytes;

@@ -16,6 +16,8 @@ using FlushedRowVisitor =
 // - A deleted prefix with few rows becomes their deletes, since RocksDB keeps every range delete
 //   of a table in memory. Not if the disks are full: those deletes can take twenty times the space
 //   of the entries, by which they are rationed.
+// - Of many deletes in one collection, those that hide no stored row are left out. A queue's rows
+//   mostly come and go within one buffer.
 //
 // Yields the other deleted prefixes, in order. Blocks, and throws kUnavailable.
 std::vector<Bytes> VisitFlushedRows(const WriteBuffer::View& changes,

@@ -116,6 +116,12 @@ void MergePlan::Clean(Cleaning cleaning) {
   DrainLevel0();
 }
 
+void MergePlan::CleanRange(KeyRange range) {
+  HARBOR_CHECK(cleaning() == Cleaning::kNone);
+  range_to_clean_ = std::move(range);
+  Clean(Cleaning::kOneRange);
+}
+
 MergePlan::Cleaning MergePlan::cleaning() const {
   Cleaning most = wanted_;
   for (const Sweep& sweep : sweeps_) {
@@ -310,6 +316,7 @@ std::optional<Level::const_iterator> MergePlan::Advance(const Tree& tree, Sweep&
     if (in_place && (sweep.cleaning == Cleaning::kNone || table.number > sweep.last_old_table)) {
       return false;
     }
+    if (sweep.cleaning == Cleaning::kOneRange) return range_to_clean_.Overlaps(table);
     return sweep.cleaning != Cleaning::kDeadSlices ||
            SliceSizes(tree, {&table, 1}, sweep.level, sweep.bottom).dead_share() >=
                (in_place ? kWastefulShare : kWastefulShare / 2);

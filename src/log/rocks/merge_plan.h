@@ -24,12 +24,13 @@ struct Merge {
 // disk. Nothing here is stored: the tree that a takeover finds is enough to go on from.
 class MergePlan {
  public:
-  enum class Cleaning { kNone, kDeadSlices, kEverySlice };
+  enum class Cleaning { kNone, kOneRange, kDeadSlices, kEverySlice };
 
   // Sweeps share `threads`. Level 0 has one of its own.
   MergePlan(TreeShape shape, size_t threads) : shape_(shape), threads_(threads) {}
 
   // A merge that can start beside those not yet finished. `tree` must show all that have finished.
+  // Merges under way never share a level.
   std::optional<Merge> Next(const Tree& tree);
   void Finished(const Merge& merge);
   // Instead of Finished, for one that changed nothing since the disks are full. Merges are smaller
@@ -40,6 +41,8 @@ class MergePlan {
 
   // Asks for a sweep of level 0 and all runs, which replaces the other sweeps.
   void Clean(Cleaning cleaning);
+  // The same, for the tables that overlap `range`. No other cleaning may be wanted or under way.
+  void CleanRange(KeyRange range);
   // The sweep of that kind that is wanted or under way.
   Cleaning cleaning() const;
   // Whether so much is dead that it should be asked for.
@@ -93,6 +96,7 @@ class MergePlan {
   std::list<Sweep> sweeps_;
   std::optional<int> level0_merges_to_;
   Cleaning wanted_ = Cleaning::kNone;
+  KeyRange range_to_clean_;
   bool drain_level0_ = false;
   bool draining_level0_ = false;
   size_t most_runs_ = kLevels;

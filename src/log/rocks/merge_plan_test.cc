@@ -63,6 +63,10 @@ class ModelTree {
 
   void StartMerges() {
     while (const std::optional<Merge> merge = plan_.Next(tree_)) {
+      for (const Running& other : running_) {
+        EXPECT_TRUE(other.merge.to_level < merge->from_level ||
+                    merge->to_level < other.merge.from_level);
+      }
       Running& running = running_.emplace_back(*merge);
       Bytes first = "9";
       Bytes last;

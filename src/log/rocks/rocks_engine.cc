@@ -5,6 +5,7 @@
 
 #include "core/runtime/future.h"
 #include "log/rocks/database.h"
+#include "log/rocks/empty_spans.h"
 #include "log/rocks/table_keeper.h"
 #include "log/rocks/tuning.h"
 #include "storage/stream/table_extent.h"
@@ -97,7 +98,8 @@ class RocksEngine final : public Engine {
         end = {run.last, run.last_time_ms};
         bytes += run.entries.size();
       }
-      co_await Write(bytes, end, [buffer = active_, group = std::move(group)] {
+      co_await Write(bytes, end, [buffer = active_, spans = spans_, group = std::move(group)] {
+        spans->NoteEntries(group);
         for (const auto& run : group) {
           buffer->Apply(run->entries);
         }
@@ -117,7 +119,8 @@ class RocksEngine final : public Engine {
     for (const auto& [key, value] : rows) {
       bytes += key.size() + value.size();
     }
-    co_await Write(bytes, at, [buffer = active_, rows = std::move(rows)] {
+    co_await Write(bytes, at, [buffer = active_, spans = spans_, rows = std::move(rows)] {
+      spans->NoteUnknownRows();
       for (const auto& [key, value] : rows) {
         ParseRow(key, value);
         buffer->Put(key, value);
@@ -163,7 +166,7 @@ class RocksEngine final : public Engine {
       for (const Frozen& frozen : frozen_) {
         below = Layered(std::move(below), frozen.view, frozen.applied);
       }
-      snapshot_ = Layered(std::move(below), active_view_, applied_);
+      snapshot_ = spans_->Skipping(Layered(std::move(below), active_view_, applied_), writes_);
     }
     return snapshot_;
   }
@@ -240,6 +243,7 @@ class RocksEngine final : public Engine {
     writing_ = false;
     dirty_ = true;
     applied_ = end;
+    ++writes_;
     active_bytes_ = active_->bytes();
     active_view_ = active_->TakeView();
     snapshot_.reset();
@@ -311,6 +315,8 @@ class RocksEngine final : public Engine {
   std::shared_ptr<const WriteBuffer::View> active_view_;  // At `applied_`.
   size_t active_bytes_ = 0;                               // Likewise.
   Applied applied_;
+  uint64_t writes_ = 0;
+  const std::shared_ptr<EmptySpans> spans_ = std::make_shared<EmptySpans>();
   bool writing_ = false;
   bool dirty_ = false;  // Whether `active_` has taken a write, even one with no rows.
   bool freeze_wanted_ = false;

@@ -26,6 +26,15 @@ struct TreeTable {
   uint64_t dead_bytes = 0;  // An estimate of those overwritten, deleted or expired.
 };
 
+struct KeyRange {
+  Bytes from;
+  Bytes to;  // Left out.
+
+  bool Overlaps(const TreeTable& table) const {
+    return table.first_key < to && table.last_key >= from;
+  }
+};
+
 using Level = std::vector<TreeTable>;  // A run is in the order of its keys.
 using Tree = std::vector<Level>;
 
