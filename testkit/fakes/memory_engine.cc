@@ -98,6 +98,7 @@ class MemoryEngine final : public Engine {
 
   Applied applied() const override { return layers_.back().snapshot->applied(); }
   Applied flushed() const override { return manifest_.applied; }
+  uint64_t intake_limit() const override { return options_.intake_limit; }
 
   Task<> Flush() override {
     if (flushed_writes_ < writes_ && !files_.writable()) {

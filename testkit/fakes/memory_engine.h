@@ -8,6 +8,7 @@ struct MemoryEngineOptions {
   size_t buffer_bytes = 64 * kKiB;  // Of changes, before it flushes unasked.
   size_t part_bytes = 16 * kKiB;    // Of a table file, in one extent.
   size_t max_tables = 4;            // Beyond this, all are merged into one.
+  uint64_t intake_limit = 0;        // As Engine's.
   // If set, says which lookups miss the caches. The reads of those call `wait` first.
   std::function<bool(BytesView row_key)> misses;
   std::function<void()> wait;

@@ -8,6 +8,8 @@ namespace {
 using Fate = RefusedWrites::Fate;
 
 constexpr size_t kFullListBytes = 512 * kKiB;
+// So many usual requests fit in a turn. A job that has to stop early stops those behind it too.
+constexpr size_t kFullListRequests = 1024;
 // Past this, requests gather in the open list.
 constexpr size_t kMaxFlights = 32;
 
@@ -29,7 +31,8 @@ bool LogQueue::Flight::may_have_written() const {
 RequestList& LogQueue::OpenList(bool confirms) {
   ++added_;
   if (waiting_.empty() || !waiting_.back().open || waiting_.back().confirms != confirms ||
-      waiting_.back().list->bytes() >= kFullListBytes) {
+      waiting_.back().list->bytes() >= kFullListBytes ||
+      waiting_.back().list->requests().size() >= kFullListRequests) {
     waiting_.push_back({std::make_shared<RequestList>(), Now(), confirms});
   }
   return *waiting_.back().list;
@@ -220,6 +223,7 @@ void LogQueue::Send(Work& work) {
   const bool notes_keys = settings.TakesWrites() && (RecentKeys::AreNeeded(settings) ||
                                                      RecentKeys::AreNeeded(node_.view().settings));
   RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
+  plan.account = Account{client_id_};
   std::optional<Confirmation> confirmation;
   if (work.confirms) {
     plan.keepers = confirmation.emplace(served_).keepers();

@@ -10,10 +10,6 @@ namespace {
 
 // Replies up to this size need nothing from the node's budget.
 constexpr size_t kFreeBytes = 16 * kKiB;
-// Once its scripts have taken so long, a job lets other clients have a turn.
-constexpr Duration kScriptTurn = 20ms;
-// So many keys take as long. They may write nothing, and then would never fill a commit.
-constexpr size_t kArgsPerTurn = 32768;
 
 }  // namespace
 
@@ -26,20 +22,21 @@ void RequestJob::Run(Transaction& transaction) {
   const auto requests =
       std::span(plan_.list->requests()).subspan(plan_.first + answers_.ends.size());
   answers_.ends.reserve(requests.size());
+  const auto began = std::chrono::steady_clock::now() - time_taken_;
   for (const RequestList::Request& request : requests) {
     Answer(request, transaction);
-    time_in_scripts_ += std::exchange(script_time_, {});
-    if (room_wanted_ > 0 || answers_.text.size() >= kFullBytes || time_in_scripts_ >= kScriptTurn ||
-        (transaction.CommitIsFull() && !complete())) {
+    script_time_ = {};
+    // Blind writes take time only by their size, which is bounded.
+    if (!blind() || complete()) {
+      time_taken_ = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
+    }
+    if (room_wanted_ > 0 || answers_.text.size() >= kFullBytes ||
+        ((time_taken_ >= kTurn || transaction.CommitIsFull()) && !complete())) {
       *halt_ = true;
       break;
     }
   }
   args_ = std::vector<BytesView>();
-}
-
-bool RequestJob::ran_long() const {
-  return time_in_scripts_ >= kScriptTurn || args_run_ >= kArgsPerTurn;
 }
 
 bool RequestJob::complete() const {
@@ -115,7 +112,6 @@ void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& r
 void RequestJob::RunCommand(const RequestList& list, const RequestList::Request& request,
                             Transaction& transaction, Reply& reply) {
   const Args args = list.ArgsOf(request, args_);
-  args_run_ += args.size();
   if (request.command == nullptr) return reply.Encoded(args[0]);
   std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
   KeeperTally* tally = tally_ ? &*tally_ : nullptr;

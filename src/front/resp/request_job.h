@@ -38,7 +38,7 @@ struct Answers {
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit
-// or keep the log for slow scripts, and then so do the jobs behind it, so that the rest can be
+// or keep the log beyond its turn, and then so do the jobs behind it, so that the rest can be
 // tried again in order.
 class RequestJob final : public Job, private Reply::Bound {
  public:
@@ -52,6 +52,7 @@ class RequestJob final : public Job, private Reply::Bound {
     size_t prepaid_bytes = 0;  // The room that the caller has set aside for replies.
     bool notes_keys = false;
     std::shared_ptr<const Keepers> keepers;  // For a confirming user.
+    Account account{};
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -62,9 +63,10 @@ class RequestJob final : public Job, private Reply::Bound {
   void Run(Transaction& transaction) override;
   bool blind() const override { return plan_.list->blind(); }
   bool brief() const override { return !plan_.list->has_script(); }
-  bool ran_long() const override;
+  Duration time_taken() const override { return time_taken_; }
   size_t input_bytes() const override { return plan_.list->bytes(); }
   const void* sender() const override { return halt_.get(); }
+  Account account() const override { return plan_.account; }
   void Foresee(std::vector<ReadHint>& hints) const override;
 
   // These may be used once its future has succeeded.
@@ -94,11 +96,10 @@ class RequestJob final : public Job, private Reply::Bound {
   std::vector<BytesView> args_;
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
-  Duration time_in_scripts_{};
+  Duration time_taken_{};
   Duration script_time_{};            // Of the present request.
   std::vector<size_t> used_keys_;     // Likewise.
   std::optional<KeeperTally> tally_;  // Likewise.
-  size_t args_run_ = 0;
   size_t room_wanted_ = 0;
 };
 

@@ -68,7 +68,9 @@ void LogEntries::Show(RunPtr run, Frames frames) {
     last_change_ = run->last;
     context_.deletes.Take(run->entries.size());
   }
-  recent_.push_back({std::move(run), std::move(frames), bytes_appended_});
+  const uint64_t patched_before =
+      std::exchange(bytes_patched_, bytes_patched_ + run->patched_bytes);
+  recent_.push_back({std::move(run), std::move(frames), bytes_appended_, patched_before});
   bytes_appended_ += bytes;
 }
 
@@ -155,6 +157,12 @@ uint64_t LogEntries::BytesAfter(Position position) const {
   if (position >= last()) return 0;
   const auto found = FindRecent(position + 1);
   return bytes_appended_ - (found == recent_.end() ? 0 : found->bytes_before);
+}
+
+uint64_t LogEntries::BytesPatchedAfter(Position position) const {
+  if (position >= last()) return 0;
+  const auto found = FindRecent(position + 1);
+  return bytes_patched_ - (found == recent_.end() ? 0 : found->patched_before);
 }
 
 LogExtent LogEntries::Locate(Position position) const {

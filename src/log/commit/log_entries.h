@@ -46,6 +46,9 @@ class LogEntries {
   uint64_t bytes_appended() const { return bytes_appended_; }
   // The bytes that this owner has committed after `position`.
   uint64_t BytesAfter(Position position) const;
+  // The same two, for the strings that those entries patch.
+  uint64_t bytes_patched() const { return bytes_patched_; }
+  uint64_t BytesPatchedAfter(Position position) const;
   // Lets go of the entries in memory through `position`.
   void Forget(Position position);
   // Keeps no more than the log's share in memory, even if that is less than its last commit.
@@ -59,6 +62,7 @@ class LogEntries {
     RunPtr run;
     Frames frames;
     uint64_t bytes_before;
+    uint64_t patched_before;
   };
   // Where a reader of old entries will go on.
   struct Bookmark {
@@ -84,6 +88,7 @@ class LogEntries {
   Position queued_ = 0;
   Mutex storing_;
   uint64_t bytes_appended_ = 0;
+  uint64_t bytes_patched_ = 0;
   Position last_change_ = 0;
   std::deque<Bookmark> bookmarks_;
   // How much the last stored entries grew when decompressed, so that a read fetches no excess.

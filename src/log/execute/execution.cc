@@ -6,6 +6,7 @@ Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
     : workspace_(std::move(workspace)),
       plan_(std::move(plan)),
       transaction_(workspace_->Begin(std::move(plan_.snapshot), plan_.now_ms, plan_.oldest_fetch)) {
+  costs.reserve(plan_.jobs.size());
   transaction_.ahead_of_date_ms = plan_.ahead_of_date_ms;
   transaction_.doubted_ms = plan_.doubted_ms;
   transaction_.guessed_ms = plan_.guessed_ms;
@@ -14,7 +15,7 @@ Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
 
 const ReadyJob* Execution::Next() const {
   if (outcomes.size() == plan_.jobs.size()) return nullptr;
-  const bool full = ran_long_ || workspace_->batch_bytes() >= plan_.byte_limit;
+  const bool full = spent_.time >= Job::kTurn || workspace_->batch_bytes() >= plan_.byte_limit;
   return full && !job_began_at_ ? nullptr : &plan_.jobs[outcomes.size()];
 }
 
@@ -58,7 +59,9 @@ void Execution::RunJob(Job& job) {
     outcomes.emplace_back(Error(wrote ? Fault::kUnknownOutcome : error.fault(), error.what()));
   }
   job_began_at_.reset();
-  ran_long_ = job.ran_long();
+  const Cost cost{job.time_taken(), workspace_->bytes_to_flush() - spent_.bytes};
+  costs.emplace_back(job.account(), cost);
+  spent_ = {spent_.time + cost.time, spent_.bytes + cost.bytes};
 }
 
 void Execution::Finish() {

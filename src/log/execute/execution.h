@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/execute/shares.h"
 #include "log/state/job.h"
 #include "log/state/workspace.h"
 
@@ -35,9 +36,12 @@ class Execution {
   bool RunOnLoop();
   // Does what is left, and may block.
   void RunOnThread();
+  // Whether it ended with jobs left over.
+  bool was_full() const { return outcomes.size() < plan_.jobs.size(); }
 
-  std::vector<Result<Position>> outcomes;  // Of the jobs that fitted.
-  std::shared_ptr<const Run> run;          // Null if there is no entry.
+  std::vector<Result<Position>> outcomes;       // Of the jobs that fitted.
+  std::vector<std::pair<Account, Cost>> costs;  // Of the same.
+  std::shared_ptr<const Run> run;               // Null if there is no entry.
 
  private:
   const ReadyJob* Next() const;
@@ -48,7 +52,7 @@ class Execution {
   Plan plan_;
   Transaction& transaction_;
   std::optional<Position> job_began_at_;  // While a job has started and not ended.
-  bool ran_long_ = false;
+  Cost spent_;                            // By the jobs that have ended.
 };
 
 }  // namespace harbor

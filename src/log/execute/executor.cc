@@ -17,6 +17,7 @@ constexpr size_t kFewReplies = 16;
 constexpr size_t kRunAheadBytes = 96 * kKiB;
 // More is worth a trip to another thread, since a busy log is bound by its loop.
 constexpr size_t kMostLoopBytes = 256 * kKiB;
+constexpr size_t kLightRoomsInTail = 16;
 // How long writes wait for a log that commits nothing: for want of nodes, or for any other reason.
 constexpr Duration kWaitForNodes = 10s;
 constexpr Duration kLongestStall = 60s;
@@ -81,6 +82,7 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
 void Executor::NoteReadyJob() {
   const bool many = waiting_.bytes() >= CommitTick::kEnoughBytes;
   if (waiting_.size() == 1 || many || !waiting_.AllBrief()) work_.Notify();
+  if (light_room_ && shares_.IsLight(waiting_.last().account())) light_work_.Notify();
 }
 
 bool Executor::Beat() {
@@ -166,13 +168,35 @@ bool Executor::HasJobToRun() {
   return large_turn_.held() || !waiting_.StartsLarge();
 }
 
+// Returns once the log may take more from all senders, or else from a light one that is waiting.
+Task<> Executor::AwaitIntake() {
+  light_room_ = light_room_.value_or(context_.TailBytes() / kLightRoomsInTail);
+  co_await FirstOf(CatchUp(), AwaitLightJob());
+}
+
+// The workspace remembers what is not applied yet, so this bounds it.
+Task<> Executor::CatchUp() {
+  co_await applier_.CatchUpTo(context_.TailBytes() / 2, [this] { large_turn_.Drop(); });
+  light_room_.reset();
+}
+
+Task<> Executor::AwaitLightJob() {
+  while (light_room_ && PassHeavySenders() == 0) {
+    co_await light_work_.Wait();
+  }
+}
+
+size_t Executor::PassHeavySenders() {
+  // Without a state they could only fail, where the others wait for it.
+  if (*light_room_ == 0 || applier_.applied() < seen_applied_ || !workspace_) return 0;
+  shares_.Fade(Now());
+  return waiting_.PassHeavySenders(shares_, std::min(*light_room_, kFullCommitBytes));
+}
+
 Task<> Executor::Run() {
   while (true) {
     co_await WaitForWork();
-    // The workspace remembers what is not applied yet, so this bounds it.
-    if (!WhyNotWritable()) {
-      co_await applier_.CatchUpTo(context_.TailBytes() / 2, [this] { large_turn_.Drop(); });
-    }
+    if (!WhyNotWritable()) co_await AwaitIntake();
     Committer::Place place = co_await committer_.Enter();
     if (stall_ && uncommitted_.empty()) NoteProgress();
     std::optional<Error> refusal = WhyNotWritable();
@@ -233,6 +257,11 @@ Task<> Executor::RunBatch(Committer::Place place) {
   started_.push_back(waiting_.TakeStarted(execution->outcomes.size()));
   jobs_in_commits_ += started_.back().size();
   executing_ = false;
+  batch_was_full_ = execution->was_full();
+  for (const auto& [account, cost] : execution->costs) {
+    shares_.Charge(account, cost);
+    if (light_room_) *light_room_ -= std::min(*light_room_, cost.bytes);
+  }
   RunPtr run = std::move(execution->run);
   std::vector<Result<Position>> outcomes = std::move(execution->outcomes);
   execution.reset();  // It has the fetched rows.
@@ -261,14 +290,29 @@ Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
   co_return snapshot;
 }
 
+std::vector<ReadyJob> Executor::ChooseJobs() {
+  if (light_room_) {
+    const size_t light = PassHeavySenders();
+    std::vector<ReadyJob> jobs = waiting_.First(/*with_large=*/false);
+    jobs.resize(light);
+    return jobs;
+  }
+  shares_.Fade(Now());
+  if (!large_turn_.held()) {
+    if (batch_was_full_) waiting_.OrderBy(shares_);
+    if (batch_was_full_ && waiting_.HasLarge()) waiting_.PassLargeJobs();
+    waiting_.PassBacklog(context_.options.commit_bytes);
+  }
+  large_batch_ = large_turn_.held() && waiting_.StartsLarge();
+  return waiting_.First(large_batch_);
+}
+
 Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
   const bool beat_due = Now() >= next_heartbeat_;
   if (beat_due) next_heartbeat_ = NextHeartbeat(context_);
-  large_batch_ = large_turn_.held() && waiting_.StartsLarge();
-  if (!large_turn_.held()) waiting_.PassBacklog(context_.options.commit_bytes);
   tick_.NoteBatch(waiting_.bytes());
   const LogClock::Doubt doubt = clock_.OwnDoubt();
-  return {.jobs = waiting_.First(large_batch_),
+  return {.jobs = ChooseJobs(),
           .snapshot = std::move(snapshot),
           .oldest_fetch = fetcher_.OldestFetch(),
           .now_ms = clock_.Tick(),

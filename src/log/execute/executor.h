@@ -42,6 +42,11 @@ class Executor {
   Instant NextBatchAt();
   bool HasJobToRun();
   bool NeedsHeartbeat() const { return needed_time_ms_ > committer_.end().time_ms; }
+  Task<> AwaitIntake();
+  Task<> CatchUp();
+  Task<> AwaitLightJob();
+  size_t PassHeavySenders();
+  std::vector<ReadyJob> ChooseJobs();
   Task<> RunBatch(Committer::Place place);
   Task<std::shared_ptr<const Snapshot>> PrepareWorkspace();
   Execution::Plan PlanBatch(std::shared_ptr<const Snapshot> snapshot);
@@ -82,7 +87,12 @@ class Executor {
   std::optional<uint64_t> deposed_era_;
   bool stopped_ = false;
   Signal work_;
+  Signal light_work_;
   JobLine waiting_;
+  Shares shares_;
+  bool batch_was_full_ = false;
+  // Set while the log waits for its flushes: what light senders may still write meanwhile.
+  std::optional<uint64_t> light_room_;
   Fetcher fetcher_;
   Committer committer_;
   LargeTurn large_turn_;

@@ -20,6 +20,8 @@ struct Increment final : Job {
   bool brief() const override { return true; }
   size_t input_bytes() const override { return padding; }
   const void* sender() const override { return from; }
+  Account account() const override { return Account{reinterpret_cast<uintptr_t>(from)}; }
+  Duration time_taken() const override { return takes; }
   void Foresee(std::vector<ReadHint>& hints) const override {
     if (foreseen) hints.push_back({key});
   }
@@ -27,6 +29,7 @@ struct Increment final : Job {
   Bytes key;
   const void* from = nullptr;
   size_t padding = 0;
+  Duration takes{};
   bool foreseen = true;
   int count = 0;
   bool ran = false;
@@ -158,6 +161,36 @@ TEST_F(Pipelining, ABatchThatNeverStartedToCommitIsKnownNotToHave) {
   log_.reset();
   EXPECT_TRUE(rig_.world.Attempt(first->done.Get()).Is(Fault::kUnknownOutcome));
   EXPECT_TRUE(rig_.world.Attempt(second->done.Get()).Is(Fault::kNotOwner));
+}
+
+TEST_F(Pipelining, AJobPassesThoseOfSendersThatHaveHadTheirTurns) {
+  Open();
+  std::vector<std::shared_ptr<Increment>> slow;
+  for (int i = 0; i < 60; ++i) {
+    slow.push_back(Send(i % 3, "warm"));
+    slow.back()->takes = Job::kTurn;
+  }
+  const auto quick = Send(3, "warm");
+  Await(quick);
+  EXPECT_LE(quick->count, 4);
+  Await(slow.back());
+}
+
+TEST_F(Pipelining, OnlyHeavySendersWaitForTheEngine) {
+  rig_.engine.intake_limit = kMiB;
+  Open();
+  std::shared_ptr<Increment> heavy;
+  for (int i = 0; i < 40; ++i) {
+    heavy = Send(1, "warm", kMiB);
+  }
+  for (int i = 0; i < 20; ++i) {
+    RunFor(70ms);
+    const Instant start = Now();
+    Await(Send(2, "other"));
+    EXPECT_LT(Now() - start, 100ms);
+  }
+  EXPECT_FALSE(heavy->ran);
+  Await(heavy);
 }
 
 TEST_F(Pipelining, ManySendersKeepTheirOrderAndLoseNoUpdate) {

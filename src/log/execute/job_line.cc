@@ -29,12 +29,35 @@ void JobLine::PassBacklog(size_t commit_bytes) {
   starts_owed_ = MoveAhead(commit_bytes / 4) + 1;
 }
 
-size_t JobLine::MoveAhead(size_t bytes) {
+void JobLine::OrderBy(const Shares& shares) {
+  upkeep_was_first_ = !upkeep_was_first_;
+  const Duration upkeep_rank = upkeep_was_first_ ? Duration::min() : Duration::max();
+  std::vector<std::pair<Duration, size_t>> ranks;
+  ranks.reserve(size());
+  for (const Waiting& waiting : waiting_) {
+    const Job& job = *waiting.ready.job;
+    ranks.emplace_back(job.upkeep() ? upkeep_rank : shares.UsedBy(job.account()), ranks.size());
+  }
+  std::ranges::sort(ranks);
+  std::deque<Waiting> unordered = std::exchange(waiting_, {});
+  for (const auto& [used, place] : ranks) {
+    waiting_.push_back(std::move(unordered[place]));
+  }
+}
+
+size_t JobLine::PassHeavySenders(const Shares& shares, size_t bytes) {
+  return MoveAhead(bytes,
+                   [&](const Job& job) { return !job.upkeep() && shares.IsLight(job.account()); });
+}
+
+size_t JobLine::MoveAhead(size_t bytes, const std::function<bool(const Job&)>& may_pass) {
   std::set<const void*> passed_senders;
   std::vector<Waiting> passed;
   for (Waiting& waiting : std::exchange(waiting_, {})) {
-    const void* sender = waiting.ready.job->sender();
-    if (waiting.bytes() > bytes || passed_senders.contains(sender)) {
+    const Job& job = *waiting.ready.job;
+    const void* sender = job.sender();
+    if (waiting.bytes() > bytes || passed_senders.contains(sender) ||
+        (may_pass && !may_pass(job))) {
       passed_senders.insert(sender);
       passed.push_back(std::move(waiting));
     } else {

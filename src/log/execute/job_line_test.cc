@@ -11,6 +11,8 @@ struct NamedJob final : Job {
   void Run(Transaction&) override {}
   size_t input_bytes() const override { return bytes; }
   const void* sender() const override { return from; }
+  Account account() const override { return Account(name[0]); }
+  bool upkeep() const override { return name[0] == 'd'; }
 
   std::string name;
   size_t bytes = 0;
@@ -64,6 +66,23 @@ TEST_F(JobLineTest, SmallJobsGetAQuarterOfACommitOnceThereIsABacklog) {
   Add("b2", 1);
   line_.PassBacklog(kCommit);
   EXPECT_EQ(Order(), "b1 d1 a1 a2 c1 b2");
+}
+
+TEST_F(JobLineTest, ThoseThatUsedLeastGoFirstAndUpkeepEveryOtherTime) {
+  for (const char* name : {"a1", "b1", "d1", "a2", "c1", "b2"}) {
+    Add(name, 1);
+  }
+  Shares shares;
+  shares.Charge(Account('a'), {.bytes = 2 * kMiB});
+  shares.Charge(Account('b'), {.time = 10ms});
+  line_.OrderBy(shares);
+  EXPECT_EQ(Order(), "d1 c1 b1 b2 a1 a2");
+  line_.OrderBy(shares);
+  EXPECT_EQ(Order(), "c1 b1 b2 a1 a2 d1");
+  EXPECT_EQ(line_.PassHeavySenders(shares, kMiB), 3);
+
+  shares.Fade(Instant(1min));
+  EXPECT_EQ(line_.PassHeavySenders(shares, kMiB), 5);
 }
 
 TEST_F(JobLineTest, SmallJobsThatEachFillACommitStarveNoOther) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "cluster/members/placement.h"
 #include "log/state/rows.h"
 #include "log/takeover/takeover.h"
 
@@ -10,16 +11,16 @@ namespace harbor {
 namespace {
 
 constexpr Duration kIdleInterval = 1ms * kDeadlineStepMs;
-// Sweeps that share a commit hold clients up together. So there is one more only for each stretch
-// of this length that the sweeper has fallen behind.
-constexpr WallMs kBehindPerSweepMs = 2000;
-constexpr WallMs kMostSweeps = 8;
+// A round waits its turn once, so it takes all that is due, up to this much.
+constexpr size_t kMostRoundBytes = 8 * kMiB;
+// A round that has begun does not stop for the ration of deletes.
+constexpr size_t kRoundBytesOnFullDisks = 32 * kKiB;
 
-std::vector<Sweep> DueSweeps(const Snapshot& rows, BytesView from) {
-  const WallMs behind_ms = rows.applied().time_ms - ParseRow(from, {}).due_ms;
-  const size_t most = std::clamp<WallMs>(1 + behind_ms / kBehindPerSweepMs, 1, kMostSweeps);
+std::vector<Sweep> DueSweeps(const Snapshot& rows, BytesView from, size_t most_bytes) {
   std::vector<Sweep> sweeps{Sweep::OfDeadlines(rows, from)};
-  while (sweeps.size() < most && sweeps.back().more()) {
+  size_t bytes = 0;
+  while (sweeps.back().more() && !sweeps.back().empty() &&
+         (bytes += sweeps.back().input_bytes()) < most_bytes) {
     sweeps.push_back(Sweep::OfDeadlines(rows, sweeps.back().next_row()));
   }
   return sweeps;
@@ -29,7 +30,8 @@ std::vector<Sweep> DueSweeps(const Snapshot& rows, BytesView from) {
 
 Sweeper::Sweeper(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
                  Executor& executor)
-    : directory_(directory),
+    : cluster_(context.cluster),
+      directory_(directory),
       entries_(entries),
       applier_(applier),
       executor_(executor),
@@ -63,8 +65,9 @@ Task<bool> Sweeper::SweepDue() {
   const Position change = entries_.last_change();
   if (change == seen_change_ && entries_.end().time_ms < next_due_ms_) co_return false;
   auto rows = co_await applier_.SnapshotFrom(entries_.last());
+  const size_t bytes = HasRoom(cluster_) ? kMostRoundBytes : kRoundBytesOnFullDisks;
   const std::vector<Sweep> sweeps = co_await BlockingOnTables(
-      [rows = std::move(rows), from = next_row_] { return DueSweeps(*rows, from); });
+      [rows = std::move(rows), from = next_row_, bytes] { return DueSweeps(*rows, from, bytes); });
   co_await Submit(sweeps);
   const Sweep& sweep = sweeps.back();
   next_row_ = sweep.next_row();

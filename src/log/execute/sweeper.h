@@ -20,6 +20,7 @@ class Sweeper {
   Task<bool> FileOldHashes();
   Task<> Submit(std::span<const Sweep> sweeps);
 
+  const Cluster& cluster_;
   Directory& directory_;
   LogEntries& entries_;
   Applier& applier_;

@@ -155,7 +155,7 @@ std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks) {
   std::vector<Unpacked> unpacked;
   unpacked.reserve(chunks.size());
   for (Chunk& chunk : chunks) {
-    RunPtr run = RunOf(chunk);
+    RunPtr run = CheckedRunOf(chunk);
     unpacked.push_back({std::move(chunk), std::move(run)});
   }
   return unpacked;
@@ -172,6 +172,7 @@ RunPtr Slice(const RunPtr& run, Position first, Position last) {
   if (first <= run->first && last >= run->last) return run;
   Run slice{.first = std::max(first, run->first), .last = std::min(last, run->last)};
   HARBOR_CHECK(slice.first <= slice.last);
+  slice.patched_bytes = run->patched_bytes;  // At most.
   BytesView rest = run->entries;
   for (Position position = run->first; position <= slice.last; ++position) {
     const std::optional<Entry> entry = TakeEntry(rest);

@@ -4,6 +4,7 @@
 
 #include "core/base/varint.h"
 #include "log/state/field_names.h"
+#include "log/state/patched_strings.h"
 
 namespace harbor {
 namespace {
@@ -100,6 +101,7 @@ std::optional<Effect> TakeEffect(BytesView& effects) {
 Run ParseRun(Position first, Bytes entries) {
   if (entries.empty()) Fail(Fault::kCorrupt, "a run has no entries");
   Run run{.first = first, .last = first - 1};
+  PatchedStrings patched;
   BytesView rest = entries;
   while (auto entry = TakeEntry(rest)) {
     if (entry->time_ms < run.last_time_ms) {
@@ -107,9 +109,11 @@ Run ParseRun(Position first, Bytes entries) {
     }
     if (++run.last == first) run.first_time_ms = entry->time_ms;
     run.last_time_ms = entry->time_ms;
-    while (TakeEffect(entry->effects)) {
+    while (const auto effect = TakeEffect(entry->effects)) {
+      patched.Note(*effect);
     }
   }
+  run.patched_bytes = patched.bytes();
   run.entries = std::move(entries);
   return run;
 }

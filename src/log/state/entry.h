@@ -94,6 +94,9 @@ struct Run {
   WallMs first_time_ms = 0;
   WallMs last_time_ms = 0;
   Bytes entries;
+  // What their flush writes besides: see log/state/patched_strings.h. It only paces work, and is 0
+  // in a run that was read back.
+  uint64_t patched_bytes = 0;
 };
 
 // Checks every entry and effect, that there is an entry, and that times never decrease. Throws

@@ -4,12 +4,19 @@
 
 namespace harbor {
 
+// Whom a log charges for a job: a client's connection. Numbers are not used again.
+enum class Account : uint64_t {};
+
 // Some commands for one log. It runs at most once, on any thread, so it owns all it touches. Its
 // replies may be shown only after its future succeeds.
 class Job {
  public:
   // Foresee may stop at this many.
   static constexpr size_t kMostHints = 8192;
+
+  // A batch takes no further job once it has run for this long, and a job of several commands
+  // should start no further one.
+  static constexpr Duration kTurn = 10ms;
 
   virtual ~Job() = default;
 
@@ -23,14 +30,20 @@ class Job {
   // then let NeedsThread pass, and when called again go on after the last entry that it ended.
   virtual bool brief() const { return blind(); }
 
-  // Whether Run kept the log for so long that its batch should end.
-  virtual bool ran_long() const { return false; }
+  // How long Run has kept the log.
+  virtual Duration time_taken() const { return 0s; }
+
+  // Whether it is the log's own work, which must keep pace with all clients together.
+  virtual bool upkeep() const { return false; }
 
   // The size of its arguments, which is about the most that it usually writes.
   virtual size_t input_bytes() const { return 0; }
 
   // Tells one client's jobs from another's. Only those of one client must run in order.
   virtual const void* sender() const { return this; }
+
+  // The same for all jobs of one sender.
+  virtual Account account() const { return {}; }
 
   // Adds the keys that Run is likely to use. Called on any thread, never beside Run.
   virtual void Foresee(std::vector<ReadHint>& /*hints*/) const {}

@@ -57,6 +57,7 @@ void PendingLog::Add(const Effect& effect) {
   if (spoiled_) return;
   last_effect_offset_ = effects_.size();
   AppendEffect(effects_, effect);
+  patched_.Note(effect);
   if (effects_.size() > kMaxEffectsBytes) {
     Spoil({Fault::kInvalid,
            fmt::format("the changes of one command or transaction are over the limit of {} MiB",
@@ -117,6 +118,7 @@ void PendingLog::ClearEntry() {
 std::shared_ptr<const Run> PendingLog::Finish() {
   HARBOR_CHECK(effects_.empty());
   base_.Reset(nullptr);
+  batch_.patched_bytes = std::exchange(patched_, {}).bytes();
   if (batch_.entries.empty()) return nullptr;
   if (index_.batch_bytes > 0) {
     Indexed();  // It counts whole runs only.

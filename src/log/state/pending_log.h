@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/base/error.h"
+#include "log/state/patched_strings.h"
 #include "log/state/read_ahead.h"
 #include "log/state/row_map.h"
 
@@ -41,6 +42,7 @@ class PendingLog final : public Snapshot {
   void EndEntry(WallMs time_ms);
   void AbandonEntry();
   size_t batch_bytes() const { return batch_.entries.size(); }
+  const PatchedStrings& patched() const { return patched_; }  // By this batch.
   // Null if the batch has no entry. Reads are not allowed until the next Begin.
   std::shared_ptr<const Run> Finish();
 
@@ -71,6 +73,7 @@ class PendingLog final : public Snapshot {
   std::deque<std::shared_ptr<const Run>> runs_;
   size_t runs_bytes_ = 0;
   Run batch_;
+  PatchedStrings patched_;
   size_t last_batch_bytes_ = 0;
   Bytes effects_;
   size_t last_effect_offset_ = 0;

@@ -83,6 +83,14 @@ Sweep Sweep::OfUnfiled(const Snapshot& rows) {
   return sweep;
 }
 
+size_t Sweep::input_bytes() const {
+  size_t bytes = 0;
+  for (const Bytes& key : keys_) {
+    bytes += sizeof(key) + key.size();
+  }
+  return bytes;
+}
+
 void Sweep::Foresee(std::vector<ReadHint>& hints) const {
   for (const Bytes& key : keys_) {
     hints.push_back({.key = key, .only_replaced = true});

@@ -25,6 +25,10 @@ class Sweep final : public Job {
 
   void Foresee(std::vector<ReadHint>& hints) const override;
   void Run(Transaction& transaction) override { transaction.TidyHashes(keys_, filed_below_); }
+  bool upkeep() const override { return true; }
+  size_t input_bytes() const override;
+  // Reckoned, so that a simulation replays exactly.
+  Duration time_taken() const override { return 3us * keys_.size(); }
 
  private:
   std::vector<Bytes> keys_;

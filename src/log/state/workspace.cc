@@ -56,7 +56,8 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void SetDeletesWait(bool wait) override { deletes_wait_ = wait; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
-  size_t batch_bytes() const override { return log_.batch_bytes(); }
+  size_t batch_bytes() const override { return bytes_to_flush() - log_.patched().longest(); }
+  uint64_t bytes_to_flush() const override { return log_.batch_bytes() + log_.patched().bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
 
   void DeleteOverdue() override {
@@ -84,7 +85,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   ReadAhead& base() override { return log_.base(); }
   bool MayHaveHashes() const override { return may_have_hashes_; }
   BytesView effects() const override { return log_.effects(); }
-  bool CommitIsFull() const override { return log_.batch_bytes() >= kFullCommitBytes; }
+  bool CommitIsFull() const override { return batch_bytes() >= kFullCommitBytes; }
 
   void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
     if (disks_full_) return log_.Spoil(DisksFull());
@@ -128,6 +129,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
       MoveDeadline(key, std::exchange(found.expires_ms, expires_ms), expires_ms);
       PutHeader(key, found);
     } else if (found.value.size() > kMaxWholeStringBytes) {
+      if (disks_full_) log_.Spoil(DisksFull());  // Its flush stores the string again.
       log_.Add({.kind = EffectKind::kPutExpiry,
                 .key = key,
                 .expires_ms = expires_ms,

@@ -42,15 +42,19 @@ class Workspace {
   virtual bool Use(std::shared_ptr<const Prefetched> rows) = 0;
   // While it is set, a read that could wait or take long throws NeedsThread.
   virtual void SetOnLoop(bool on_loop) = 0;
-  // While it is set, entries may only delete and change expiry times.
+  // While it is set, entries may only delete, and change the expiry of hashes and short strings.
   virtual void SetDisksFull(bool full) = 0;
   // While it is set, they may not even do that.
   virtual void SetDeletesWait(bool wait) = 0;
   // Whether SetString would now neither read nor block.
   virtual bool SetsAreBlind() const = 0;
-  // The last entry ended, and the bytes of this batch so far.
+  // The last entry ended.
   virtual Position last() const = 0;
+  // The bytes of this batch's entries so far, and of the strings that they patch. The longest of
+  // those is left out: many changes to one string cost a flush no more than one does.
   virtual size_t batch_bytes() const = 0;
+  // The same, with the longest.
+  virtual uint64_t bytes_to_flush() const = 0;
   // As Reading's, for this batch.
   virtual WallMs latest_expiry_seen() const = 0;
   // Deletes the keys that were hidden although their deadlines are in the doubted time, in entries
