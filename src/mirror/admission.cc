@@ -79,13 +79,12 @@ Error DamageAtPeer(std::string_view why) {
 
 Predecessor PredecessorAt(const std::string& peer, const SinkState& sink, const Settings& own) {
   const bool has_led = std::ranges::count(sink.primaries, own.name) > 0;
-  return {peer, has_led ? own.name : sink.origin_name, sink.reign};
+  return {peer, has_led ? own.name : sink.origin_name, LatestKnown(sink.followed, sink.reign)};
 }
 
 bool Replaces(const Settings& own, const Predecessor& predecessor) {
-  // Only a primary that founded its history is in the first era.
-  const bool founder = own.TakesWrites() && own.era == 1;
-  return founder && predecessor.name == own.name && predecessor.reign.IsForeignTo({own.id});
+  return own.LeadsFirstEra() && predecessor.name == own.name &&
+         predecessor.reign.IsForeignTo({own.id});
 }
 
 }  // namespace harbor

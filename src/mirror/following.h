@@ -3,7 +3,7 @@
 // Changes which reign a cluster follows. Its one record in etcd decides for all of its logs.
 
 #include "log/owner/open_log.h"
-#include "mirror/peer_link.h"
+#include "mirror/founding.h"
 
 namespace harbor {
 
@@ -19,29 +19,8 @@ Task<> YieldIfOutranked(OpenLog& open_log, ReignNews news);
 // The same for what a sink knows. It may also hold the history of a cluster that this one replaced.
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink);
 
-// A primary that has replaced that cluster becomes a standby, or is deposed if it has logs already.
-Task<Empty> GiveWayIfReplacing(Cluster& cluster, Predecessor predecessor);
-
 // If the log came from a cluster of that name, tells the peer so: one that was set up again on
 // empty disks may not know that this cluster exists.
 Task<> NamePredecessor(OpenLog& open_log, Location peer);
-
-// Keeps a primary that was set up again on empty disks from answering for data that it lacks.
-class FoundingCheck {
- public:
-  FoundingCheck(Cluster& cluster, PeerLinks& links) : cluster_(cluster), links_(links) {}
-
-  // To be awaited before a log is claimed. If it is a primary's and does not exist yet, asks the
-  // peers for it, and gives way if one has it from a cluster of this name.
-  // Silent peers cost each node a few seconds, once.
-  Task<> Pass(LogId log);
-
- private:
-  Task<> Ask(Peer peer, LogId log);
-
-  Cluster& cluster_;
-  PeerLinks& links_;
-  std::optional<Instant> give_up_;
-};
 
 }  // namespace harbor

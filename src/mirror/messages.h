@@ -47,7 +47,8 @@ struct ReignNews {
 
   Reign latest;
   std::vector<std::string> primaries;  // The names of the clusters that have led it.
-  HARBOR_FIELDS(latest, primaries);
+  std::string leader;                  // The one that began `latest`, if that is known.
+  HARBOR_FIELDS(latest, primaries, leader);
 };
 
 // Tells a cluster that may ship to the sender where that is now. Any node answers.

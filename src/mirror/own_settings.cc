@@ -13,4 +13,10 @@ Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change
   co_await cluster.Commit({.get = {SettingsKey()}});
 }
 
+Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event) {
+  if (!Changes(cluster.settings(), event)) co_return;
+  co_await ChangeOwnSettings(
+      cluster, [event](Settings& settings) { settings = Transition(settings, event); });
+}
+
 }  // namespace harbor

@@ -1,11 +1,14 @@
 #pragma once
 
 #include "cluster/members/cluster.h"
+#include "cluster/members/role_transition.h"
 
 namespace harbor {
 
 // Records in etcd what a node has learned from another cluster. Returns once its view has the
 // outcome. `change` is as for UpdateSettings.
 Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change);
+// The same for the role. Leaves etcd alone if the event changes nothing in this node's view.
+Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event);
 
 }  // namespace harbor

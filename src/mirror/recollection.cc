@@ -116,7 +116,7 @@ bool CanBeWeighed(const DirectoryState& state, Position last) {
   if (state.history.terms.empty() || !IsWhole(state, last) || state.rewind_to) return false;
   // A standby is deposed only in order to go back.
   return !state.settings.IsFrozen() ||
-         (state.history.terms.back().tags.empty() && state.settings.cut_ms == 0);
+         (state.history.terms.back().tags.empty() && state.settings.role.cut_ms() == 0);
 }
 
 void KeepFurthest(Recollection& best, const std::string& name, Position known) {
@@ -126,7 +126,7 @@ void KeepFurthest(Recollection& best, const std::string& name, Position known) {
 Task<> AskAgain(OpenLog& open_log) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
-  const Role role = state.settings.role;
+  const Role role = state.settings.role.shown();
   if (!CanBeWeighed(state, open_log.entries.last())) co_return;
   const Answers answers =
       co_await AskAll(context.cluster, open_log.id(), state, open_log.entries.last());
@@ -140,7 +140,7 @@ Task<> AskAgain(OpenLog& open_log) {
     // What the source still has, it ships again.
     if (IsSource(state, name)) {
       KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
-    } else if (role == Role::kPrimary ||
+    } else if (state.settings.TakesWrites() ||
                !(scales.MayRetrace() || answers.contains(state.origin.name))) {
       KeepFurthest(best, name, scales.FromPeer(answer, !answer.has_other_source));
     }
@@ -200,12 +200,12 @@ Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork) {
   Position seen = 0;
   Instant may_ask_at{};
   while (true) {
-    const Role role = open_log.state().settings.role;
-    if (role == Role::kStandby && seen != open_log.entries.last()) {
+    const Settings& settings = open_log.state().settings;
+    if (settings.TakesEntries() && seen != open_log.entries.last()) {
       seen = open_log.entries.last();
       may_ask_at = Now() + kAskAgainInterval;
     }
-    const bool is_due = role == Role::kPrimary ? has_fork() : role == Role::kStandby;
+    const bool is_due = settings.TakesWrites() ? has_fork() : settings.TakesEntries();
     if (is_due && Now() >= may_ask_at) {
       std::ignore = co_await Try(AskAgain(open_log));
       may_ask_at = Now() + kAskAgainInterval;

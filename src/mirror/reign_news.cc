@@ -12,11 +12,6 @@ namespace {
 constexpr Duration kSwapInterval = 2s;
 constexpr size_t kMostPrimaries = 64;
 
-// A cluster that follows nothing yet is in its own first era, or in none.
-Reign LatestOf(const Settings& settings, ClusterId founder) {
-  return settings.followed.empty() ? Reign{founder, settings.era} : settings.followed;
-}
-
 Task<> Swap(Cluster& cluster, Peer peer) {
   if (peer.addresses.empty()) co_return;
   Gather<ReignNews> answers;
@@ -32,7 +27,9 @@ Task<> Swap(Cluster& cluster, Peer peer) {
 }  // namespace
 
 ReignNews NewsOf(const Settings& settings) {
-  ReignNews news{LatestOf(settings, settings.id), settings.primaries};
+  // A cluster that follows nothing yet is in its own first era, or in none.
+  ReignNews news{settings.followed.empty() ? Reign{settings.id, settings.era} : settings.followed,
+                 settings.primaries, settings.TakesWrites() ? settings.name : settings.leader};
   if (settings.era > 0) news.primaries.push_back(settings.name);
   return news;
 }
@@ -45,25 +42,19 @@ void AddPrimaries(Settings& settings, const std::vector<std::string>& names) {
   }
 }
 
-Task<> NoteReign(Cluster& cluster, Reign later) {
-  const auto is_news = [later](const Settings& settings) {
-    return later.Supersedes(LatestOf(settings, later.founder));
-  };
-  if (!is_news(cluster.settings())) co_return;
-  if (cluster.settings().TakesWrites()) {
-    spdlog::warn("a peer has seen a later promotion; this cluster stops taking writes");
+Task<> NoteReign(Cluster& cluster, Reign later, std::string leader) {
+  const role_events::Hear event{later, leader};
+  if (cluster.settings().TakesWrites() && Changes(cluster.settings(), event)) {
+    spdlog::warn("{} has been promoted; this cluster stops taking writes",
+                 leader.empty() ? "another cluster" : leader);
   }
-  co_await ChangeOwnSettings(cluster, [later, is_news](Settings& settings) {
-    if (!is_news(settings)) return;
-    if (settings.TakesWrites()) settings.role = Role::kDeposed;
-    settings.followed = later;
-  });
+  return ChangeOwnRole(cluster, event);
 }
 
 Task<ReignNews> HearNews(Cluster& cluster, ReignNews news) {
   const ClusterId founder = news.latest.founder;
   if (founder == cluster.settings().founder()) {
-    co_await NoteReign(cluster, news.latest);
+    co_await NoteReign(cluster, news.latest, news.leader);
     const auto add_names = [founder, names = news.primaries](Settings& settings) {
       if (settings.founder() == founder) AddPrimaries(settings, names);
     };

@@ -15,7 +15,7 @@ void AddPrimaries(Settings& settings, const std::vector<std::string>& names);
 
 // Has the cluster follow a reign of its history, unless it knows of that one or a later one. A
 // primary is deposed by it.
-Task<> NoteReign(Cluster& cluster, Reign later);
+Task<> NoteReign(Cluster& cluster, Reign later, std::string leader);
 
 // Records what is new, and yields this cluster's news.
 Task<ReignNews> HearNews(Cluster& cluster, ReignNews news);

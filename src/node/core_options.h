@@ -12,9 +12,10 @@ struct CoreOptions {
   Member self;  // Its name, domain and addresses.
   // Name, code, logs, role and peers. Used only by the node that creates the cluster.
   Settings initial;
-  std::vector<Callee> listed_nodes;  // In the config file, as of any cluster.
-  std::string boot;                  // Differs after each start of the machine.
-  bool moved = false;                // The operator says that the node's address has changed.
+  std::vector<std::string> trusted_clusters;  // The peers that its TLS folder names.
+  std::vector<Callee> listed_nodes;           // In the config file, as of any cluster.
+  std::string boot;                           // Differs after each start of the machine.
+  bool moved = false;  // The operator says that the node's address has changed.
 
   BlockStoreOptions blocks;
   DetectorOptions detector;

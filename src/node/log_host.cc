@@ -70,7 +70,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   LogStatus status{.open = true,
                    .writable = open_log.context.writable,
                    .problem = open_log.applier.problem(),
-                   .role = state.settings.role,
+                   .role = state.settings.role.shown(),
                    .settings_version = state.settings.version,
                    .era = open_log.era(),
                    .first = open_log.entries.first(),
@@ -113,6 +113,7 @@ LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
 Task<> LogHost::Run() {
   Scope logs;
   logs.Spawn(ForwardViewChanges());
+  logs.Spawn(AskPeersWhileFounding(cluster_, links_));
   uint64_t members = 0;
   Instant settled_at{};
   while (true) {
@@ -153,7 +154,8 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   // A few empty nodes in an etcd that was lost must not pass for a new cluster.
   const size_t founders =
       std::max(view().settings.code.width(), options_.listed_nodes.size() / 2 + 1);
-  const bool can_create = balance && view().members.size() >= founders;
+  const bool can_create =
+      balance && view().members.size() >= founders && !view().settings.role.Is<roles::Founding>();
   std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   auto were_ownerless = std::exchange(ownerless_since_, {});
@@ -208,7 +210,6 @@ Task<> LogHost::Hold(LogId log) {
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
-  if (!IsLandingStream(log)) co_await founding_.Pass(log);
   Claim claim = co_await Claim::Win(cluster_, log);
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
   context.node = share_;

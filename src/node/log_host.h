@@ -110,7 +110,6 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
-  FoundingCheck founding_{cluster_, links_};
   std::map<LogId, Held> held_;
   std::map<LogId, Instant> ownerless_since_;
   std::map<LogId, Consent> consents_;

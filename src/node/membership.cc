@@ -162,7 +162,7 @@ Task<> Membership::Create() {
     Fail(Fault::kUnavailable,
          "etcd is empty, but this node has been in a cluster; run `harbor recover`");
   }
-  const Settings settings = FirstSettings(initial_);
+  const Settings settings = FirstSettings(initial_, trusted_clusters_);
   co_await cluster_.meta().Commit(
       {.expect = {{SettingsKey(), 0}},
        .put = {{SettingsKey(), PackMeta(settings)}, {LineageKey(settings), ""}}});

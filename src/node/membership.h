@@ -23,6 +23,7 @@ class Membership {
         witness_(witness),
         self_(options.self),
         initial_(options.initial),
+        trusted_clusters_(options.trusted_clusters),
         listed_(options.listed_nodes),
         moved_(options.moved) {}
 
@@ -67,6 +68,7 @@ class Membership {
   EtcdWitness& witness_;
   Member self_;
   Settings initial_;
+  std::vector<std::string> trusted_clusters_;
   std::vector<Callee> listed_;
   bool moved_;
   bool is_founder_ = false;  // It joined with a new disk, before there were any logs.

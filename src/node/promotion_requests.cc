@@ -11,29 +11,18 @@ namespace {
 
 constexpr int kStateTries = 3;
 
-// A sink's question to its source: is it a primary that can take writes? Whether it ships at the
-// moment does not matter. One that is no primary passes the question on.
-struct IsLeading {
-  static constexpr std::string_view kMethod = "mirror.is_leading";
-  using Reply = bool;
-
-  LogId log{};
-  Reign followed;
-  std::vector<ClusterId> askers;  // So that the question does not circle in a ring.
-  HARBOR_FIELDS(log, followed, askers);
-};
-
-Task<bool> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
+Task<LivePrimary> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
   const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), question.log);
-  if (found.owner.empty()) co_return false;
+  if (found.owner.empty()) co_return {};
   co_return co_await cluster.network().Call(found.owner, question);
 }
 
-Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<ClusterId> askers) {
+Task<LivePrimary> AskSources(Cluster& cluster, LogHost& host, LogId log,
+                             std::vector<ClusterId> askers) {
   const Settings& own = cluster.settings();
   askers.push_back(own.id);
   const IsLeading question{log, own.followed, askers};
-  Gather<bool> answers;
+  Gather<LivePrimary> answers;
   for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
     answers.Add(0, cluster.network().Call(source, question));
   }
@@ -46,21 +35,21 @@ Task<bool> AskSources(Cluster& cluster, LogHost& host, LogId log, std::vector<Cl
     if (own.IsFrozen()) answers.Add(0, AskPeer(cluster, peer, question));
   }
   while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok() && *answer->result) co_return true;
+    if (answer->result.ok() && !answer->result->name.empty()) co_return *answer->result;
   }
-  co_return false;
+  co_return {};
 }
 
-Task<bool> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
+Task<LivePrimary> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
   const OpenLog& open_log = host.Get(request.log).open_log;
   const Reign reign = ReignOf(open_log);
   // An asker to which nobody ships may have missed a change of roles.
   const bool serves_asker = reign == request.followed || reign.Supersedes(request.followed);
   const bool is_well = open_log.context.writable && open_log.context.problem.empty();
   if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
-    co_return false;
+    co_return {};
   }
-  if (open_log.state().settings.TakesWrites()) co_return true;
+  if (open_log.state().settings.TakesWrites()) co_return {cluster.settings().name};
   co_return co_await AskSources(cluster, host, request.log, std::move(request.askers));
 }
 
@@ -93,7 +82,7 @@ void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) 
   server.Handle<IsLeading>([&cluster, &host](IsLeading request) {
     return OnIsLeading(cluster, host, std::move(request));
   });
-  server.Handle<HasLivePrimary>([&cluster, &host](HasLivePrimary request) {
+  server.Handle<NameLivePrimary>([&cluster, &host](NameLivePrimary request) {
     return AskSources(cluster, host, request.log, {});
   });
   server.Handle<RehearseRewind>([&host](RehearseRewind request) {

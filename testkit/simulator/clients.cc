@@ -156,7 +156,7 @@ Task<> Clients::Generate(Duration mean_gap) {
       for (Node& node : site.nodes()) {
         const auto served = node.Find(log);
         if (!served) continue;
-        const Role role = served->settings().role;
+        const Role role = served->settings().role.shown();
         if (role != Role::kPrimary && rng.Chance(0.6)) continue;
         const size_t burst = rng.Chance(0.1) ? rng.Between(2, 6) : 1;
         for (size_t sent = 0; sent < burst && waiting() < kMostWaiting; ++sent) {

@@ -53,7 +53,7 @@ Task<> Discard(Task<T> task) {
   co_await task;
 }
 
-Role RoleOf(Site& site) { return site.view().settings.role; }
+Role RoleOf(Site& site) { return site.view().settings.role.shown(); }
 
 }  // namespace
 
@@ -233,7 +233,7 @@ bool Crowd::Mend() {
   }
   if (Leader() == nullptr) {
     Site& site = deployment_.rng().Pick(deployment_.sites());
-    std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.cut_ms != 0));
+    std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.role.cut_ms() != 0));
     return false;
   }
   Site& leader = *Leader();
@@ -244,10 +244,10 @@ bool Crowd::Mend() {
     all = false;
     // It may be empty, or know of a later promotion.
     std::ignore = Run([&](Command& command) {
-      return Discard(AddPeer(command.Open(leader), leader.PeerFor(site.name())));
+      return Discard(AddPeer(command.Open(leader), leader.PeerFor(site.name()), /*force=*/true));
     });
     if (site.view().settings.followed.Supersedes(leader.view().settings.followed)) {
-      std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.cut_ms != 0));
+      std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.role.cut_ms() != 0));
     }
   }
   return all && RoleOf(leader) == Role::kPrimary;

@@ -112,7 +112,7 @@ Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
 
 Task<> Operator::AddPeer(Site& site, Peer peer) {
   Console console(site);
-  std::ignore = co_await harbor::AddPeer(console, std::move(peer));
+  std::ignore = co_await harbor::AddPeer(console, std::move(peer), /*force=*/true);
 }
 
 Task<> Operator::RemovePeer(Site& site, std::string name) {
@@ -179,7 +179,7 @@ void Operator::SawCommit(Site& site, const MetaStore::Transaction& transaction) 
   for (const auto& [key, value] : transaction.put) {
     if (key != SettingsKey()) continue;
     Change& change = changes_[site.name()];
-    const Role role = UnpackMeta<Settings>(value).role;
+    const Role role = UnpackMeta<Settings>(value).role.shown();
     // A killed run's last commit may have come after this one began, and used up its consent.
     const std::shared_ptr<Site*> primary = rejoining_[site.name()].lock();
     if (primary && role == Role::kDeposed) ExpectRejoin(site, **primary);

@@ -214,7 +214,7 @@ void Story::Promote(Site& standby, Faults& faults, bool consistent) {
   faults.Heal();
   operator_.Complete("promote", [&] {
     // It may be unable to go back, but must find that out before it has dropped anything.
-    consistent = standby.view().settings.cut_ms != 0 || (consistent && rng_.Chance(0.8));
+    consistent = standby.view().settings.role.cut_ms() != 0 || (consistent && rng_.Chance(0.8));
     return promote();
   });
 }

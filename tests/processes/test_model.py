@@ -65,3 +65,24 @@ def test_takeover_rule_holds(defines):
 )
 def test_weakened_rule_fails(defines, broken):
     assert f"{broken} fails" in check(defines)
+
+
+@pytest.mark.parametrize("defines", ["COMMANDS=3", "FOUNDING"])
+def test_rules_of_roles_hold(defines):
+    assert "no property fails" in check(f"--model roles {defines}")
+
+
+@pytest.mark.parametrize(
+    "defines, broken",
+    [
+        ("NO_SIGNATURE", "writes_in_one_place"),
+        ("NO_RESERVE", "writes_in_one_place"),
+        ("NO_DRAIN", "only_promotion_forks"),
+        ("FORGET_RESERVED", "later_promotion_stands"),
+        ("EXPORT_EARLY", "writes_are_kept"),
+        ("NO_VERSION", "writes_are_kept"),
+        ("FOUNDING SILENCE", "earlier_data_is_heeded"),
+    ],
+)
+def test_weakened_rule_of_roles_fails(defines, broken):
+    assert f"{broken} fails" in check(f"--model roles {defines}")

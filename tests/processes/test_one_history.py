@@ -43,10 +43,7 @@ def test_a_rebuilt_primary_whose_file_names_no_peer_is_told_by_its_successor(pai
     pair = paid_pair
     lost = lose_primary(pair)
     pair.run("dr", "promote", "--yes")
-    file = pair.config("primary")
-    text, count = re.subn(r"^\[\[peers?\]\]\n(.+\n)*", "", file.read_text(), flags=re.M)
-    assert count == 1
-    file.write_text(text)
+    name_no_peer(pair)
     pair.start(*lost)
     wait_until(lambda: pair.status("primary")["role"] != "primary", "the new cluster to give way")
     pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "none.jsonl", "--reseed")
@@ -54,12 +51,44 @@ def test_a_rebuilt_primary_whose_file_names_no_peer_is_told_by_its_successor(pai
     pair.assert_holds("primary", pair.values)
 
 
-def test_a_rebuilt_primary_that_was_cut_off_stops_once_it_meets_its_peer(paid_pair):
+def name_no_peer(pair):
+    file = pair.config("primary")
+    text, count = re.subn(r"^\[\[peers?\]\]\n(.+\n)*", "", file.read_text(), flags=re.M)
+    assert count == 1
+    file.write_text(text)
+
+
+def expect_founding(pair):
+    with pytest.raises(ReplyError, match="CLUSTERDOWN .* until dr says"):
+        pair.client("primary").call("SET", "pay:7", "paid twice", "NX")
+    status = pair.status("primary")
+    assert status["role_state"] == "founding"
+    assert "promote --force" in status["advice"][0]["action"]
+
+
+@pytest.mark.parametrize("file_names_peer", [True, False])
+def test_a_rebuilt_primary_that_is_cut_off_serves_nothing(paid_pair, file_names_peer):
+    pair = paid_pair
+    lost = lose_primary(pair)
+    pair.run("dr", "promote", "--yes")
+    if not file_names_peer:
+        name_no_peer(pair)
+    pair.link("--cut")
+    pair.start(*lost)
+    expect_founding(pair)
+    pair.link("--heal")
+    wait_until(lambda: pair.status("primary")["role"] == "standby", "the new cluster to give way")
+
+
+def test_a_rebuilt_primary_that_was_forced_to_serve_stops_once_it_meets_its_peer(paid_pair):
     pair = paid_pair
     lost = lose_primary(pair)
     pair.run("dr", "promote", "--yes")
     pair.link("--cut")
     pair.start(*lost)
+    expect_founding(pair)
+    assert "Start dr" in pair.run("primary", "promote", "--yes", expect=1).stderr
+    pair.run("primary", "promote", "--yes", "--force")
     assert pair.client("primary").call("SET", "stray", "1") == "OK"
     pair.link("--heal")
     wait_until(lambda: {log["role"] for log in pair.status("primary")["logs"]} == {"deposed"})
@@ -83,5 +112,9 @@ def test_promotion_beside_a_healthy_primary_needs_force(paid_pair):
     assert "switchover" in refusal and "--force" in refusal
     assert pair.client("primary").call("SET", "still", "here") == "OK"
     pair.wait_mirrored()
-    pair.run("dr", "promote", "--yes", "--force")
-    wait_until(lambda: pair.status("primary")["role"] == "deposed", "the old primary to yield")
+    forced = pair.run("dr", "promote", "--yes", "--force").stdout
+    assert "This deposes primary, which is a healthy primary." in forced
+    wait_until(lambda: pair.status("primary")["leader"] == "dr", "the old primary to yield")
+    status = pair.status("primary")
+    assert status["role"] == "deposed"
+    assert any("dr was promoted" in advice["problem"] for advice in status["advice"])

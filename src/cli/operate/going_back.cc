@@ -130,7 +130,7 @@ Task<uint64_t> ExportWritesAfter(RoleChange& change, std::vector<Position> posit
 
 Task<> DropEntriesAfter(RoleChange& change, std::vector<Position> positions) {
   Site& site = change.site();
-  co_await change.Commit([](Settings&, Unfinished& unfinished) { unfinished.going_back = true; });
+  co_await change.Commit(role_events::GoBack{});
   while (true) {
     const uint64_t version = change.settings().version;
     auto dropped = co_await Try(site.ForEachLog<void>(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/operate/rivals.h"
 #include "cli/operate/role_change.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
@@ -13,10 +14,10 @@ namespace {
 // For a peer to hear from this cluster's nodes, which may have yet to get its authority.
 constexpr Duration kFollowWait = 3s;
 
-Task<Location> LocateAt(Site& site, const Peer& peer, LogId log) {
+Task<Location> LocateAt(Network& link, const Peer& peer, LogId log) {
   Gather<Location> answers;
   for (const Address& address : peer.addresses) {
-    answers.Add(0, site.network().Call(address, Locate{log}));
+    answers.Add(0, link.Call(address, Locate{log}));
   }
   std::string problem = "it has no addresses";
   while (auto answer = co_await answers.Next()) {
@@ -26,26 +27,26 @@ Task<Location> LocateAt(Site& site, const Peer& peer, LogId log) {
   Fail(Fault::kUnreachable, "cannot reach peer {}: {}", peer.name, problem);
 }
 
-Task<SinkState> ProbeOnce(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
-  const Location location = co_await LocateAt(site, peer, log);
-  CheckPeerIdentity(site.settings(), peer, location);
+Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
+  const Location location = co_await LocateAt(link, peer, log);
+  CheckPeerIdentity(own.settings, peer, location);
   if (location.owner.empty()) Fail(Fault::kNotOwner, "peer {} does not serve yet", peer.name);
-  Probe probe{.route = {log, site.settings().id, location.id}};
+  Probe probe{.route = {log, own.settings.id, location.id}};
   probe.last = own.end.position;
   probe.last_term = own.history.IdAt(probe.last);
-  co_return co_await site.network().Call(location.owner, probe);
+  co_return co_await link.Call(location.owner, probe);
 }
 
-Task<SinkState> ProbeSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
+Task<SinkState> ProbeSink(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
   for (const Instant give_up = Now() + Site::kPatience;; co_await Sleep(200ms)) {
-    Result<SinkState> sink = co_await Try(ProbeOnce(site, peer, log, own));
+    Result<SinkState> sink = co_await Try(ProbeOnce(link, peer, log, own));
     if (!sink.Is(Fault::kNotOwner) || Now() >= give_up) co_return std::move(*sink);
   }
 }
 
 // Why a sink cannot go on from what it holds, or nothing.
 Task<std::string> ObstacleAt(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
-  const SinkState sink = co_await ProbeSink(site, peer, log, own);
+  const SinkState sink = co_await ProbeSink(site.network(), peer, log, own);
   if (!sink.damage.empty()) co_return fmt::format("log {}: {}", Raw(log), sink.damage);
   if (sink.last == 0 || sink.has_source_last || !own.whole) co_return "";
   if (sink.last + 1 < own.first) co_return fmt::format("log {} is trimmed past its end", Raw(log));
@@ -60,8 +61,8 @@ Reign ReignOfLog(const LogDescription& log) {
   return ReignOf(log.settings, log.history, log.end.position);
 }
 
-Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& own) {
-  const SinkState sink = co_await ProbeSink(site, peer, log, own);
+Task<> CheckSink(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
+  const SinkState sink = co_await ProbeSink(link, peer, log, own);
   const Reign reign = ReignOfLog(own);
   if (reign.IsForeignTo(sink.reign) || reign.IsForeignTo(sink.followed)) {
     Fail(Fault::kRefused, "peer {} holds other data, which is never overwritten", peer.name);
@@ -70,6 +71,13 @@ Task<> CheckSink(Site& site, const Peer& peer, LogId log, const LogDescription& 
   if (sink.takes_entries && !peer.filter.Covers(sink.filter)) {
     Fail(Fault::kRefused, "peer {} holds keys that this filter leaves out", peer.name);
   }
+}
+
+// A founding cluster has no logs, and is taken for what it is about to be.
+Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {
+  if (!site.settings().role.Is<roles::Founding>()) co_return co_await site.DescribeLogs();
+  const LogDescription empty{.settings = Transition(site.settings(), role_events::Insist{})};
+  co_return std::vector(site.settings().logs, empty);
 }
 
 Peer& Named(Settings& settings, const std::string& name) {
@@ -82,19 +90,27 @@ Peer& Named(Settings& settings, const std::string& name) {
 
 }  // namespace
 
-Task<std::string> AddPeer(Site& site, Peer peer) {
+Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {
   co_await site.Refresh();
   if (peer.name == site.settings().name) Fail(Fault::kRefused, "a cluster cannot be its own peer");
-  std::vector<LogDescription> logs = co_await site.DescribeLogs();
-  peer.id = (co_await LocateAt(site, peer, LogId{})).id;
+  const std::vector<LogDescription> logs = co_await DescribeOwnLogs(site);
   co_await site.ForEachLog<void>(
-      [&](LogId log) { return CheckSink(site, peer, log, logs[Raw(log)]); });
+      [&](LogId log) { return CheckSink(link, peer, log, logs[Raw(log)]); });
+  const SinkState sink = co_await ProbeSink(link, peer, LogId{}, logs.front());
+  const Location found = co_await LocateAt(link, peer, LogId{});
+  co_await RequireNobodyDeposed(logs.front(), link, found, sink, force);
+  co_return found.id;
+}
+
+Task<std::string> AddPeer(Site& site, Peer peer, bool force) {
+  peer.id = co_await CheckPeer(site, site.network(), peer, force);
   co_await site.Update([&peer](Settings& settings) {
     if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
     Named(settings, peer.name) = peer;
   });
+  if (site.settings().role.Is<roles::Founding>()) co_return "";
   // Only from now on is the log kept for it.
-  logs = co_await site.DescribeLogs();
+  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
   for (std::string& obstacle : co_await site.ForEachLog<std::string>(
            [&](LogId log) { return ObstacleAt(site, peer, log, logs[Raw(log)]); })) {
     if (!obstacle.empty()) co_return std::move(obstacle);
@@ -105,7 +121,7 @@ Task<std::string> AddPeer(Site& site, Peer peer) {
 Task<bool> AwaitFollowing(Site& site, Peer peer) {
   for (const Instant give_up = Now() + kFollowWait;; co_await Sleep(50ms)) {
     const LogDescription own = co_await site.CallOwner(DescribeLog{LogId{}});
-    const SinkState sink = co_await ProbeSink(site, peer, LogId{}, own);
+    const SinkState sink = co_await ProbeSink(site.network(), peer, LogId{}, own);
     const Reign reign = ReignOfLog(own);
     if (reign.empty()) co_return false;
     if (reign.IsForeignTo(sink.followed)) {
@@ -126,12 +142,12 @@ Task<> RemovePeer(Site& site, std::string name) {
   co_await site.Update([&name](Settings& settings) {
     std::erase_if(settings.peers, [&name](const Peer& peer) { return peer.name == name; });
   });
-  co_await site.DescribeLogs();
+  co_await DescribeOwnLogs(site);
 }
 
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change) {
   co_await site.Update([&](Settings& settings) { change(Named(settings, name)); });
-  co_await site.DescribeLogs();
+  co_await DescribeOwnLogs(site);
 }
 
 void EndPause(Settings& settings, const std::string& name) {

@@ -6,7 +6,10 @@ namespace harbor {
 
 // Checks that `peer` is another cluster of this shape that holds no other data, and starts shipping
 // to it. An empty one is seeded. Yields why it must rejoin first, or nothing. Safe to run again.
-Task<std::string> AddPeer(Site& site, Peer peer);
+Task<std::string> AddPeer(Site& site, Peer peer, bool force = false);
+// All of AddPeer's refusals, which change nothing. Calls the peer through `link`, and yields its
+// id. `force` lets the two meet even if that deposes the peer's primary.
+Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force);
 // An empty peer follows the first primary that reaches it. Yields whether it soon follows this
 // cluster's history, and fails if another's.
 Task<bool> AwaitFollowing(Site& site, Peer peer);

@@ -14,8 +14,6 @@ namespace harbor {
 namespace {
 
 constexpr size_t kPeerAddresses = 12;
-// All that a disaster may lose to looking for a live primary.
-constexpr Duration kPrimaryWait = 1500ms;
 constexpr Duration kAskAgain = 100ms;
 // A primary that was silent this long ago may be back.
 constexpr Duration kSilenceLasts = 10s;
@@ -57,24 +55,31 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
 }
 
 // A log that is changing hands has no shipper for a moment, so it is asked again if others have.
-Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, bool& ships_every_log) {
+Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, std::string& primary) {
+  std::string name;
   const size_t count = unshipped.size();
   for (;; co_await Sleep(kAskAgain)) {
     const std::vector<LogId> asked = std::exchange(unshipped, {});
-    const auto ask = [&](size_t i) { return site.CallOwner(HasLivePrimary{asked[i]}); };
-    auto answers = co_await ForEach<bool>(asked.size(), asked.size(), ask);
+    const auto ask = [&](size_t i) { return site.CallOwner(NameLivePrimary{asked[i]}); };
+    auto answers = co_await ForEach<LivePrimary>(asked.size(), asked.size(), ask);
     for (size_t i = 0; i < asked.size(); ++i) {
-      if (!answers[i].ok() || !*answers[i]) unshipped.push_back(asked[i]);
+      if (answers[i].ok() && !answers[i]->name.empty()) {
+        name = answers[i]->name;
+      } else {
+        unshipped.push_back(asked[i]);
+      }
     }
-    ships_every_log = unshipped.empty();
-    if (ships_every_log || unshipped.size() == count) co_return;
+    if (unshipped.empty()) primary = name;
+    if (unshipped.empty() || unshipped.size() == count) co_return;
   }
 }
 
-Task<bool> PrimaryShipsEveryLog(Site& site, std::vector<LogId> logs) {
-  bool ships = false;
-  co_await FirstOf(AskForPrimary(site, std::move(logs), ships), Pause(kPrimaryWait));
-  co_return ships;
+// Yields nothing unless one answers for every log.
+Task<std::string> PrimaryOfEveryLog(Site& site, std::vector<LogId> logs) {
+  std::string primary;
+  co_await FirstOf(AskForPrimary(site, std::move(logs), primary),
+                   Pause(NameLivePrimary::kPatience));
+  co_return primary;
 }
 
 // Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
@@ -155,7 +160,9 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool ma
 }
 
 // The time to which an interrupted consistent promotion was going back, or 0.
-WallMs ChosenCut(const Settings& settings) { return settings.IsFrozen() ? settings.cut_ms : 0; }
+WallMs ChosenCut(const Settings& settings) { return settings.role.cut_ms(); }
+
+bool IsGoingBack(const RoleChange& change) { return change.settings().role.Is<roles::GoingBack>(); }
 
 // Why a log cannot end exactly at `kept`, or nothing. One that is empty has no part in the moment.
 std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
@@ -178,20 +185,19 @@ std::string WhyOutOfReach(const LogDescription& log, size_t id, Position kept) {
 // leaves no way to finish it. Without its note, which `recover` loses and earlier releases did not
 // make, neither can be told.
 void RequireCutGivenUp(const RoleChange& change, std::span<const LogDescription> logs, bool force) {
-  const Unfinished& unfinished = change.unfinished();
-  if (unfinished.moment.steady_ms != ChosenCut(change.settings())) {
+  if (change.moment().steady_ms != ChosenCut(change.settings())) {
     if (force) return;
     Fail(Fault::kRefused,
          "a consistent promotion was interrupted; run it again with --consistent, or add --force "
          "to go on from what is left. Keep the export: the logs may lack any write in it");
   }
   for (size_t log = 0; log < logs.size(); ++log) {
-    const std::string obstacle = WhyOutOfReach(logs[log], log, unfinished.moment.kept.at(log));
+    const std::string obstacle = WhyOutOfReach(logs[log], log, change.moment().kept.at(log));
     if (obstacle.empty()) continue;
     if (force) return;
     FailAsOutOfReach(change.settings(), obstacle);
   }
-  const bool is_intact = !unfinished.going_back;
+  const bool is_intact = !IsGoingBack(change);
   if (is_intact && force) return;
   Fail(Fault::kRefused, "a consistent promotion was interrupted; run it again with --consistent{}",
        is_intact ? ". To keep every entry instead, discard its export and add --force" : "");
@@ -199,7 +205,7 @@ void RequireCutGivenUp(const RoleChange& change, std::span<const LogDescription>
 
 // Half of a seed must never be served. Such a log closes itself, as any that was not seen does.
 Task<> LeaveOutGivenUpSeeds(RoleChange& change, Logs& logs, bool consistent) {
-  const bool going_back = change.unfinished().going_back;
+  const bool going_back = IsGoingBack(change);
   for (size_t i = logs.ids.size(); i-- > 0;) {
     const LogId log = logs.ids[i];
     if (logs.open[i].whole || !co_await WasGivenUp(change.site(), log, going_back)) continue;
@@ -223,8 +229,7 @@ Task<> CheckLogs(RoleChange& change, Logs& logs, bool consistent) {
     // A log may have had no entry before the cut.
     bool may_be_empty = ChosenCut(change.settings()) != 0;
     if (!may_be_empty && logs.open[i].end.position == 0) {
-      may_be_empty =
-          co_await WasGivenUp(change.site(), logs.ids[i], change.unfinished().going_back);
+      may_be_empty = co_await WasGivenUp(change.site(), logs.ids[i], IsGoingBack(change));
     }
     CheckLog(logs.open[i], Raw(logs.ids[i]), latest, may_be_empty);
   }
@@ -233,7 +238,7 @@ Task<> CheckLogs(RoleChange& change, Logs& logs, bool consistent) {
 // The moment that an interrupted run chose, if it can be told, or else the latest.
 Task<Moment> ChooseMoment(RoleChange& change, const std::vector<LogDescription>& logs) {
   const WallMs chosen_ms = ChosenCut(change.settings());
-  const Moment& noted = change.unfinished().moment;
+  const Moment& noted = change.moment();
   if (chosen_ms != 0 && noted.steady_ms == chosen_ms) co_return noted;
   co_return co_await FindOneMoment(change.site(), logs, chosen_ms);
 }
@@ -242,7 +247,7 @@ Task<Promotion> Plan(RoleChange& change, const Logs& all, bool consistent) {
   const std::vector<LogDescription>& logs = all.open;
   Promotion plan{.reign = NextReign(all.Described())};
   // The heir of a switchover may have been promoted, or still be, without this cluster's hearing.
-  plan.reign = Outranking(change.unfinished().heirs_reign, plan.reign);
+  plan.reign = Outranking(change.settings().role.reserved(), plan.reign);
   for (const LogDescription& log : logs) {
     const WallMs date_ms = log.history.TimesAt(log.end.position).DateOf(log.end.time_ms);
     plan.logs.push_back({{log.end.position, date_ms}, log.end.position});
@@ -287,26 +292,21 @@ class PrimaryGuard {
     std::vector<LogId> asked = logs.ids;
     if (asked.empty())
       std::ranges::copy(std::views::keys(logs.half_seeded), std::back_inserter(asked));
-    if (!co_await PrimaryShipsEveryLog(change_.site(), std::move(asked))) co_return "";
-    const std::string source = OriginOf(logs.Described()).name;
-    co_return was_standby_ && !source.empty() ? source : "another cluster";
+    co_return co_await PrimaryOfEveryLog(change_.site(), std::move(asked));
   }
 
   Task<> RefuseBesidePrimary(const Logs& logs) {
     const std::string primary = co_await Look(logs);
     if (primary.empty()) co_return;
-    if (!was_standby_ || change_.unfinished().going_back) {
+    if (!was_standby_ || IsGoingBack(change_)) {
       Fail(Fault::kRefused,
            "{} is a healthy primary, and answers for every log. To follow it, use `harbor "
            "rejoin`. To depose it anyway, and leave its writes behind, add --force",
            primary);
     }
-    if (change_.settings().IsFrozen()) {
-      co_await change_.Commit(
-          [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kStandby; });
-    }
+    if (change_.settings().IsFrozen()) co_await change_.Commit(role_events::Reopen{});
     Fail(Fault::kRefused,
-         "{0} is a healthy primary or relays one, and answers for every log. To swap the roles "
+         "{0} is a healthy primary, and answers for every log. To swap the roles "
          "and lose nothing, run `harbor switchover --to {1}` on the primary. To depose it anyway, "
          "and leave its newest writes behind, add --force",
          primary, change_.site().name());
@@ -325,14 +325,24 @@ Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Expo
   for (const Promotion::Log& log : plan.logs) {
     kept.push_back(log.kept);
   }
-  co_await change.Commit([&](Settings& settings, Unfinished& unfinished) {
-    settings.cut_ms = plan.cut_ms;
-    unfinished.moment = {plan.cut_ms, plan.complete_ms, kept};
-  });
+  co_await change.CommitCut({plan.cut_ms, plan.complete_ms, kept});
   co_await change.site().DescribeLogs();
   const uint64_t exported = co_await ExportWritesAfter(change, kept, out);
   co_await DropEntriesAfter(change, std::move(kept));
   co_return exported;
+}
+
+// A founding cluster has no logs, so there is nothing to plan.
+Task<Promotion> Found(RoleChange& change, PromoteOptions options) {
+  const roles::Founding founding = *change.settings().role.As<roles::Founding>();
+  if (!options.force) Fail(Fault::kRefused, "{}. {}", WaitOf(founding), RemedyFor(founding));
+  if (!options.dry_run) {
+    co_await change.Commit(role_events::Insist{});
+    co_await change.site().DescribeLogs();
+  }
+  const Settings& settings = change.settings();
+  co_return Promotion{.reign = {settings.id, settings.era},
+                      .logs = std::vector<Promotion::Log>(settings.logs)};
 }
 
 }  // namespace
@@ -347,10 +357,11 @@ void CheckPromotable(std::span<const LogDescription> logs) {
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await site.RefreshToChange();
   RoleChange change(site);
+  if (change.settings().role.Is<roles::Founding>()) co_return co_await Found(change, options);
   const bool consistent = options.consistent != nullptr;
   const bool was_cut = ChosenCut(change.settings()) != 0;
   // A log that does not answer may be about to drop its entries.
-  const bool needs_all = consistent || was_cut || change.unfinished().going_back;
+  const bool needs_all = consistent || was_cut || IsGoingBack(change);
   Logs logs;
   for (uint32_t log = 0; log < site.settings().logs; ++log) {
     logs.ids.push_back(LogId{log});
@@ -365,7 +376,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   if (was_cut && !consistent) RequireCutGivenUp(change, logs.open, options.force);
   co_await CheckLogs(change, logs, consistent);
   Promotion plan = co_await Plan(change, logs, consistent);
-  if (consistent && !change.unfinished().going_back) co_await RehearseCut(site, plan);
+  if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
   if (options.dry_run) {
     plan.live_primary = co_await guard.Look(logs);
@@ -374,10 +385,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await guard.RefuseBesidePrimary(logs);
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
-  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
-    settings.role = Role::kDeposed;
-    if (!consistent) settings.cut_ms = 0;
-  });
+  co_await change.Commit(role_events::Close{.keeps_cut = consistent});
   co_await Describe(site, logs, needs_all);
   co_await CheckLogs(change, logs, consistent);
   const std::vector<LogId> planned = logs.ids;
@@ -390,8 +398,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   const std::optional<Peer> source = FormerSource(logs.Described());
   if (source) plan.former_source = source->name;
   co_await guard.RefuseBesidePrimary(logs);
-  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
-    BeginReign(settings, plan.reign);
+  co_await change.Commit(role_events::Crown{plan.reign}, [&](Settings& settings) {
     std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);
   });

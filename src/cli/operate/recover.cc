@@ -7,6 +7,7 @@
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/record_upkeep.h"
+#include "cluster/members/role_transition.h"
 #include "node/identity_messages.h"
 #include "node/roster.h"
 
@@ -281,6 +282,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   if (settings.id != cluster || settings.logs != initial.logs) {
     Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", initial.logs);
   }
+  settings = Transition(settings, role_events::Recover{});
   ++settings.version;
   settings.generation = generation;
 

@@ -70,6 +70,25 @@ Task<> CheckCanSeed(Site& site, const std::vector<LogDescription>& ours, Site& p
       [&](LogId log) { return CheckCanReplace(ours[Raw(log)], primary, log); });
 }
 
+ForkedLog FindFork(size_t log, const LogDescription& ours, const LogDescription& theirs) {
+  const Position last = ours.end.position;
+  const Position shared = CommonPrefix(ours.history, last, theirs.history, theirs.end.position);
+  const Position fork = LatestFork(ours.history, last, theirs.history, theirs.end.position);
+  return {static_cast<LogId>(log), ours, theirs, fork, fork == shared};
+}
+
+void CheckCanGoBack(const ForkedLog& forked) {
+  const auto& [id, ours, theirs, fork, is_known] = forked;
+  if (!is_known) {
+    Fail(Fault::kRefused, "the clusters no longer know where log {} forked; add --reseed", Raw(id));
+  }
+  const bool goes_back = fork < ours.end.position;
+  if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
+    Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", Raw(id));
+  }
+  CheckKeepsEntriesAfter(theirs, id, fork);
+}
+
 // Checks all that can be known beforehand, and then stops the cluster's writes and batches.
 Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed) {
   Site& site = change.site();
@@ -84,28 +103,17 @@ Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool res
   }
   co_await CheckServes(primary, theirs);
   if (reseed) co_await CheckCanSeed(site, ours, primary);
+  for (size_t log = 0; log < ours.size() && !reseed; ++log) {
+    CheckCanGoBack(FindFork(log, ours[log], theirs[log]));
+  }
 
   change.Expect(reign);
   co_await change.Check();
+  // If this is refused, the primary must not have been changed.
+  std::ignore = Transition(change.settings(), role_events::Yield{reign, leader.name});
   co_await EnsurePeer(primary, leader, std::move(peer));
-  co_await change.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
-    settings.role = Role::kDeposed;
-    settings.followed = reign;
-    settings.cut_ms = 0;
-    EndPause(settings, leader.name);
-  });
-}
-
-void CheckCanGoBack(const ForkedLog& forked) {
-  const auto& [id, ours, theirs, fork, is_known] = forked;
-  if (!is_known) {
-    Fail(Fault::kRefused, "the clusters no longer know where log {} forked; add --reseed", Raw(id));
-  }
-  const bool goes_back = fork < ours.end.position;
-  if (goes_back && (fork < ours.earliest_rewind || fork + 1 < ours.first || !ours.whole)) {
-    Fail(Fault::kRefused, "log {} has no checkpoint from before the fork; add --reseed", Raw(id));
-  }
-  CheckKeepsEntriesAfter(theirs, id, fork);
+  co_await change.Commit(role_events::Yield{reign, leader.name},
+                         [&](Settings& settings) { EndPause(settings, leader.name); });
 }
 
 // Going back drops the present tables. If the log cannot build them again, that is as much as a
@@ -154,12 +162,11 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   std::vector<Position> kept;
   for (size_t log = 0; log < ours.size(); ++log) {
     RequireSameStanding(leader, theirs[log].settings);
+    forked.push_back(FindFork(log, ours[log], theirs[log]));
     const Position last = ours[log].end.position;
-    const Position their_last = theirs[log].end.position;
-    const Position shared = CommonPrefix(ours[log].history, last, theirs[log].history, their_last);
-    const Position fork = LatestFork(ours[log].history, last, theirs[log].history, their_last);
-    rejoined.logs.push_back({last, shared});
-    forked.push_back({static_cast<LogId>(log), ours[log], theirs[log], fork, fork == shared});
+    const Position fork = forked.back().fork;
+    rejoined.logs.push_back({last, CommonPrefix(ours[log].history, last, theirs[log].history,
+                                                theirs[log].end.position)});
     if (!reseed) CheckCanGoBack(forked.back());
     out.NoteFork(forked.back().id, forked.back().LastShared());
     exported_after.push_back(std::max(fork, ours[log].first - 1));
@@ -197,8 +204,7 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   }
   co_await CheckStillLeads(primary, leader, forked);
   co_await DropEntriesAfter(change, std::move(kept));
-  co_await change.Commit([&theirs](Settings& settings, Unfinished& /*unfinished*/) {
-    settings.role = Role::kStandby;
+  co_await change.Commit(role_events::Rejoin{}, [&theirs](Settings& settings) {
     const Peer* entry = theirs.front().settings.FindPeer(settings.name);
     if (entry != nullptr) settings.kept = entry->filter;
   });

@@ -23,7 +23,7 @@ std::string RecordKey() { return fmt::format("{}change", kViewPrefix); }
 
 void RequireSameStanding(const Settings& checked, const Settings& now) {
   const auto standing = [](const Settings& of) {
-    return std::tie(of.id, of.generation, of.role, of.era, of.demotions, of.followed);
+    return std::tuple(of.id, of.generation, of.role.shown(), of.era, of.demotions, of.followed);
   };
   if (standing(checked) != standing(now)) FailAsChanged(now);
 }
@@ -31,16 +31,25 @@ void RequireSameStanding(const Settings& checked, const Settings& now) {
 RoleChange::RoleChange(Site& site) : site_(site), known_{.settings = site.settings()} {
   const auto& records = site.view().records();
   if (const auto found = records.find(RecordKey()); found != records.end()) {
-    known_.record = RecordIn(found->second.value, site.settings());
+    known_ = StateOf(site.settings(), found->second.value);
   }
 }
 
-RoleChange::Record RoleChange::RecordIn(BytesView stored, const Settings& settings) {
-  if (stored.empty()) return {};
-  auto record = UnpackMeta<Record>(stored);
-  // It may be from a backup of etcd, and the pause that it tells of long over.
-  if (record.generation != settings.generation) record.unfinished.heir.clear();
-  return record;
+RoleChange::State RoleChange::StateOf(Settings settings, BytesView record) {
+  State state{std::move(settings), record.empty() ? Record{} : UnpackMeta<Record>(record)};
+  const Note& note = state.record.note;
+  RoleState& role = state.settings.role;
+  if (role != Role::kDeposed || (!note.going_back && note.heirs_reign.empty())) return state;
+
+  // An earlier release wrote it. After a `recover`, the pause that it tells of may be long over.
+  const bool is_paused = !note.heir.empty() && note.paused == state.settings.followed &&
+                         state.record.generation == state.settings.generation;
+  RoleState::State found = roles::Deposed{};
+  if (is_paused) found = roles::Pausing{note.heir};
+  if (role.cut_ms() != 0) found = roles::Cutting{role.cut_ms()};
+  if (note.going_back) found = roles::GoingBack{role.cut_ms()};
+  role = RoleState(std::move(found), note.heirs_reign);
+  return state;
 }
 
 // A transaction expects what it replaces, so it is safe to send again.
@@ -55,8 +64,7 @@ Task<MetaStore::Outcome> RoleChange::Exchange(MetaStore::Transaction transaction
 
 void RoleChange::Accept(const MetaStore::Outcome& read) {
   if (read.got[0].value.empty()) FailAsChanged(known_.settings);
-  State now{.settings = UnpackMeta<Settings>(read.got[0].value)};
-  now.record = RecordIn(read.got[1].value, now.settings);
+  State now = StateOf(UnpackMeta<Settings>(read.got[0].value), read.got[1].value);
   if (now.record.signature != known_.record.signature) {
     // All that was sent expects the record that is gone.
     const std::vector<State> sent = std::exchange(sent_, {});
@@ -67,25 +75,21 @@ void RoleChange::Accept(const MetaStore::Outcome& read) {
   }
   Settings allowed = known_.settings;
   if (now.settings.followed != allowed.followed && now.settings.followed == expected_) {
-    allowed.followed = *expected_;
-    if (allowed.TakesWrites()) allowed.role = Role::kDeposed;
+    allowed = Transition(allowed, role_events::Hear{*expected_});
+    allowed = Transition(allowed, role_events::Replace{.reign = *expected_});
+    allowed = Transition(allowed, role_events::Join{*expected_});
   }
   RequireSameStanding(allowed, now.settings);
   known_ = std::move(now);
 }
 
-RoleChange::State RoleChange::After(const Step& step) const {
+RoleChange::State RoleChange::After(const Step& step, const Moment& moment) const {
   State next = known_;
   ChangeSettings(next.settings, [&](Settings& settings) {
-    // Earlier releases left it behind on a standby.
-    if (!settings.IsFrozen()) settings.cut_ms = 0;
-    step(settings, next.record.unfinished);
+    step(settings);
     ++settings.version;
   });
-  if (!next.settings.IsFrozen()) {
-    next.settings.cut_ms = 0;
-    next.record.unfinished = {};
-  }
+  next.record.note = {.moment = next.settings.role.cut_ms() != 0 ? moment : Moment{}};
   next.record.signature = Random() | 1;
   next.record.generation = next.settings.generation;
   return next;
@@ -93,12 +97,27 @@ RoleChange::State RoleChange::After(const Step& step) const {
 
 Task<> RoleChange::Check() { Accept(co_await Exchange({})); }
 
-Task<> RoleChange::Commit(Step step) {
+Task<> RoleChange::Commit(RoleEvent event, Step also) {
+  return Sign([event = std::move(event), also = std::move(also)](Settings& settings) {
+    settings = Transition(settings, event);
+    if (also) also(settings);
+  });
+}
+
+Task<> RoleChange::CommitCut(Moment moment) {
+  const role_events::ChooseCut event{moment.steady_ms};
+  return Write([event](Settings& settings) { settings = Transition(settings, event); },
+               std::move(moment));
+}
+
+Task<> RoleChange::Sign(Step step) { return Write(std::move(step), moment()); }
+
+Task<> RoleChange::Write(Step step, Moment moment) {
   MetaStore::Outcome read = co_await Exchange({});
   RequireUpgraded(site_.view());
   Accept(read);
   for (const uint64_t before = known_.record.signature; known_.record.signature == before;) {
-    const State next = After(step);
+    const State next = After(step, moment);
     MetaStore::Transaction transaction{
         .expect = {{SettingsKey(), read.got[0].revision}, {RecordKey(), read.got[1].revision}},
         .put = {{SettingsKey(), PackMeta(next.settings)}, {RecordKey(), PackMeta(next.record)}}};

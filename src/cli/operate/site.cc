@@ -94,6 +94,9 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
   std::optional<Instant> give_up_at;
   while (true) {
     Result<Bytes> reply = Error(Fault::kUnavailable, "no node serves it");
+    if (const auto* founding = settings().role.As<roles::Founding>()) {
+      reply = Error(Fault::kUnavailable, WaitOf(*founding) + ". " + RemedyFor(*founding));
+    }
     const Instant sent_at = Now();
     const Owner owner = view_.OwnerOf(log);
     if (const Member* member = view_.Find(owner.node)) {

@@ -69,18 +69,13 @@ Task<> AwaitSmallLag(Site& from, Site& to) {
   }
 }
 
-// Whether a switchover has paused the cluster's writes, and nothing has happened to it since.
-bool IsPaused(const RoleChange& from) {
-  const Unfinished& unfinished = from.unfinished();
-  return from.settings().IsFrozen() && !unfinished.heir.empty() && !unfinished.going_back &&
-         unfinished.paused == from.settings().followed;
-}
+bool IsPaused(const RoleChange& from) { return from.settings().role.Is<roles::Pausing>(); }
 
 void CheckMayHandOver(const RoleChange& from, const Site& to) {
   const std::string& name = from.settings().name;
-  if (IsPaused(from) && from.unfinished().heir != to.settings().name) {
-    Fail(Fault::kRefused, "a switchover to {0} was begun; finish it with --to {0}",
-         from.unfinished().heir);
+  const auto* pausing = from.settings().role.As<roles::Pausing>();
+  if (pausing != nullptr && pausing->heir != to.settings().name) {
+    Fail(Fault::kRefused, "a switchover to {0} was begun; finish it with --to {0}", pausing->heir);
   }
   if (!IsPaused(from) && !from.settings().TakesWrites()) {
     Fail(Fault::kRefused, "{} is not the primary", name);
@@ -95,7 +90,7 @@ void CheckMayHandOver(const RoleChange& from, const Site& to) {
 Task<Reign> Reserve(RoleChange& to, Site& from) {
   const std::vector<LogDescription> logs = co_await from.DescribeLogs();
   to.Expect(LatestReign(logs));
-  co_await to.Commit([&](Settings& settings, Unfinished& /*unfinished*/) {
+  co_await to.Sign([&](Settings& settings) {
     if (!settings.TakesEntries()) Fail(Fault::kRefused, "{} is no standby", settings.name);
     if (settings.followed.Supersedes(LatestReign(logs))) {
       Fail(Fault::kRefused, "{} follows a later promotion than {}", settings.name, from.name());
@@ -104,24 +99,14 @@ Task<Reign> Reserve(RoleChange& to, Site& from) {
   });
   // So that it has no such settings left to bind in the pause.
   co_await to.site().DescribeLogs();
-  Settings promoted = to.settings();
-  BeginReign(promoted, NextReign(logs));
-  co_return promoted.followed;
-}
-
-Task<> Crown(RoleChange& to, Reign reign) {
-  return to.Commit(
-      [reign](Settings& settings, Unfinished& /*unfinished*/) { BeginReign(settings, reign); });
+  co_return Transition(to.settings(), role_events::Crown{NextReign(logs)}).followed;
 }
 
 Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, Reign reign) {
-  co_await from.Commit([&](Settings& settings, Unfinished& unfinished) {
-    settings.role = Role::kDeposed;
-    unfinished = {.heir = to.settings().name, .heirs_reign = reign, .paused = settings.followed};
-  });
+  co_await from.Commit(role_events::Pause{to.settings().name, reign});
   CheckIsHeir(to.site(), co_await CatchUp(from.site(), to.site(), kLongestPause));
   co_await from.Check();
-  co_await Crown(to, reign);
+  co_await to.Commit(role_events::Crown{reign});
 }
 
 Task<> FailAfter(Duration time) {
@@ -134,23 +119,19 @@ Task<> HandOver(RoleChange& from, RoleChange& to, Reign reign) {
   // A drain that is late says why, just before this.
   const Duration limit = kLongestPause + 500ms;
   Result<> done = co_await Try(FirstOf(PauseDrainAndCrown(from, to, reign), FailAfter(limit)));
-  if (!done.ok() && to.in_doubt()) done = co_await Try(Crown(to, reign));
+  if (!done.ok() && to.in_doubt()) done = co_await Try(to.Commit(role_events::Crown{reign}));
   if (done.ok()) co_return;
   const Settings& heir = to.site().settings();
   if (to.in_doubt() || heir.era >= reign.era || !reign.Supersedes(heir.followed)) *done;
   // This also voids a pause that is still on its way to etcd.
-  co_await from.Commit(
-      [](Settings& settings, Unfinished& /*unfinished*/) { settings.role = Role::kPrimary; });
+  co_await from.Commit(role_events::Resume{});
   Fail(done.error().fault(), "{}; {} takes writes as before", done.error().what(),
        from.site().name());
 }
 
 Task<> BecomeStandby(RoleChange& from, const Settings& leader) {
   from.Expect(leader.followed);
-  co_await from.Commit([&leader](Settings& settings, Unfinished& /*unfinished*/) {
-    settings.role = Role::kStandby;
-    settings.followed = LatestKnown(leader.followed, settings.followed);
-  });
+  co_await from.Commit(role_events::StepDown{leader.followed, leader.name});
   co_await from.site().DescribeLogs();
 }
 

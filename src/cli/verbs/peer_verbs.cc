@@ -87,19 +87,21 @@ class Add : public PeerVerb {
                    "Its file, for its addresses and authority (default: NAME.toml beside -c FILE)")
         ->type_name("FILE");
     app.add_flag("--no-wait", no_wait_, "Let the seed go on without this command");
+    app.add_flag(
+        "--force", force_,
+        "Add it even if that deposes its primary, which has not heard of a promotion here");
   }
 
   int Run() override {
     Peer peer{.name = ParseName(name_)};
     // Bad options are refused before anything changes.
     options_.ApplyTo(peer);
-    std::optional<TrustTrial> trust;
+    std::optional<Config> other;
     if (options_.addresses.empty()) {
       const Config own = LoadConfig(path_);
       if (name_ == own.name()) Fail(Fault::kRefused, "a cluster cannot be its own peer");
-      const Config other = LoadOtherConfig(own, name_, peer_path_);
-      trust.emplace(own, other);
-      peer = other.AsPeer();
+      other = LoadOtherConfig(own, name_, peer_path_);
+      peer = other->AsPeer();
     }
     Admin admin(path_);
     admin.Run(admin.Refresh());
@@ -110,9 +112,17 @@ class Add : public PeerVerb {
       peer.paused = known->paused;
     }
     options_.ApplyTo(peer);
+    std::optional<TrustTrial> trust;
+    if (other) {
+      // News travels as soon as the two trust each other. So the peer is first asked by its own
+      // operator.
+      Admin there(other->path);
+      admin.Run(CheckPeer(admin.site(), there.network(), peer, force_));
+      trust.emplace(admin.config(), *other);
+    }
     std::string obstacle;
     try {
-      obstacle = admin.Run(AddPeer(admin.site(), peer));
+      obstacle = admin.Run(AddPeer(admin.site(), peer, force_));
     } catch (const Error& error) {
       if (trust && error.fault() == Fault::kRefused) trust->Withdraw();
       throw;
@@ -123,6 +133,12 @@ class Add : public PeerVerb {
            "{0} is a peer now, and the log is kept for it, but nothing can be shipped: {1}. Run "
            "`harbor rejoin` on {0}, with --reseed if it asks for that",
            name_, obstacle);
+    }
+    const auto* founding = admin.view().settings.role.As<roles::Founding>();
+    if (founding != nullptr && founding->awaited != std::vector{name_}) {
+      fmt::print("{} is a peer now, but this cluster still awaits others; see `harbor status`.\n",
+                 name_);
+      return kExitSuccess;
     }
     if (peer.paused) {
       fmt::print("Shipping to {} stays paused until `harbor peer resume`.\n", name_);
@@ -141,6 +157,7 @@ class Add : public PeerVerb {
   PeerOptions options_;
   std::string peer_path_;
   bool no_wait_ = false;
+  bool force_ = false;
 };
 
 class Remove : public PeerVerb {

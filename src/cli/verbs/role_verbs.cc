@@ -5,6 +5,7 @@
 #include "cli/operate/feeding.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/rejoin.h"
+#include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
 #include "cli/verbs/export_file.h"
 #include "cli/verbs/other_cluster.h"
@@ -57,6 +58,7 @@ class PromoteVerb : public Verb {
     Export* out = nullptr;
     if (consistent_ && dry_run_) out = &nowhere;
     if (consistent_ && !dry_run_) out = &file.emplace(export_path_);
+    if (force_) NameRival(admin);
     Promotion promotion;
     {
       Progress progress("promote");
@@ -66,11 +68,34 @@ class PromoteVerb : public Verb {
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
+    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(config);
     FailForUnreadableLogs(promotion);
     return kExitSuccess;
   }
 
  private:
+  // Before anything changes, so that even a run that is interrupted has said it.
+  void NameRival(Admin& admin) {
+    rival_ = admin.Run(FindRival(admin.site()));
+    if (!rival_ || json_) return;
+    fmt::print("This {} {}, {}.\n", dry_run_ ? "would depose" : "deposes", rival_->name,
+               rival_->is_healthy ? "which is a healthy primary"
+                                  : "if that is still running, as soon as the news reaches it");
+    std::ignore = std::fflush(stdout);
+  }
+
+  void PrintConfirmingUsers(const Config& config) const {
+    std::vector<std::string> names;
+    for (const User& user : config.clients.users) {
+      if (user.confirms) names.push_back(user.name);
+    }
+    if (names.empty()) return;
+    fmt::print(
+        "These users get no reply confirmed until a peer is back: {}. To serve one from this site "
+        "alone, run:\n  harbor user set -c {} {} --no-confirm\n",
+        ListText(names), path_, names.size() == 1 ? names.front() : "NAME");
+  }
+
   void FailForUnreadableLogs(const Promotion& promotion) const {
     std::vector<std::string> problems;
     for (const Promotion::Log& log : promotion.logs) {
@@ -92,6 +117,7 @@ class PromoteVerb : public Verb {
                                   {"complete_through_ms", promotion.complete_ms},
                                   {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
+    if (rival_) report["deposes"] = rival_->name;
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
       report["logs"].push_back({{"id", id},
@@ -168,6 +194,7 @@ class PromoteVerb : public Verb {
   bool consistent_ = false;
   bool yes_ = false;
   bool force_ = false;
+  std::optional<Rival> rival_;
 };
 
 class SwitchoverVerb : public Verb {

@@ -11,6 +11,9 @@ struct Reign {
   // Set in each stamp that is above those of all reigns that its cluster knew of. Releases up to
   // 0.2.0 did not see to that, so their reigns are ordered by era.
   static constexpr uint64_t kOrderedStamp = uint64_t{1} << 63;
+  // Below a stamp's date, so that two promotions in one millisecond differ.
+  static constexpr int kRandomStampBits = 20;
+  static constexpr uint64_t kRandomStampMask = (uint64_t{1} << kRandomStampBits) - 1;
 
   ClusterId founder{};  // Names the history: the cluster that wrote its first entries. 0 for none.
   uint64_t era = 0;     // One more than any that its cluster knew of.

@@ -9,6 +9,15 @@ const Peer* Settings::FindPeer(std::string_view peer_name) const {
   return found == peers.end() ? nullptr : &*found;
 }
 
+void Settings::msgpack_unpack(const msgpack::object& packed) {
+  Role shown = Role::kStandby;
+  WallMs cut_ms = 0;
+  std::optional<RoleState> state;
+  WithFields(*this, shown, cut_ms, state,
+             [&](auto&... fields) { UnpackFields(packed, fields...); });
+  role = state ? *state : RoleState::OfEarlierRelease(shown, cut_ms);
+}
+
 void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& change) {
   const Settings before = settings;
   change(settings);

@@ -17,10 +17,9 @@ struct Settings {
   Code code;
   uint32_t logs = 0;
   uint32_t generation = 0;  // How often etcd's contents were rebuilt.
-  Role role = Role::kStandby;
-  uint64_t era = 0;  // Grows with each promotion. A later era supersedes an earlier one.
+  RoleState role;           // It, the era, `followed` and `leader` change only through Transition.
+  uint64_t era = 0;         // Grows with each promotion. A later era supersedes an earlier one.
   std::vector<Peer> peers;
-  WallMs cut_ms = 0;       // Set while a consistent promotion is going back to this time.
   uint64_t demotions = 0;  // How often it has become a standby, which does not change the era.
   // The history of all its logs, and the latest promotion in it that this cluster has joined, made
   // or yielded to. Empty until the first of those.
@@ -32,16 +31,34 @@ struct Settings {
   // The logs that did not answer its last promotion, which so cannot tell whether they are filled.
   std::vector<LogId> unseen;
   uint64_t losses = 0;  // Grows before a log goes on without data that clients may have written.
+  std::string leader;   // The cluster that began `followed`, or empty if that is not known.
 
   // Exactly one of these holds. Ask them, and do not compare roles.
-  bool TakesWrites() const { return role == Role::kPrimary; }   // From clients.
-  bool TakesEntries() const { return role == Role::kStandby; }  // From a source.
-  bool IsFrozen() const { return role == Role::kDeposed; }      // Neither, but it still ships.
+  bool TakesWrites() const { return role.Is<roles::Primary>(); }       // From clients.
+  bool TakesEntries() const { return role.Is<roles::Standby>(); }      // From a source.
+  bool IsFrozen() const { return !TakesWrites() && !TakesEntries(); }  // It still ships.
+  // Whether it is a primary that founds its history, or is about to.
+  bool LeadsFirstEra() const { return role == Role::kPrimary && era == 1; }
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
-  HARBOR_FIELDS(version, id, name, code, logs, generation, role, era, peers, cut_ms, demotions,
-                followed, clock_steps_ms, primaries, kept, unseen, losses);
+
+  template <class Packer>
+  void msgpack_pack(Packer& packer) const {
+    const Role shown = role.shown();
+    const WallMs cut_ms = role.cut_ms();
+    WithFields(*this, shown, cut_ms, role,
+               [&](const auto&... fields) { PackFields(packer, fields...); });
+  }
+  void msgpack_unpack(const msgpack::object& packed);
+
+ private:
+  // In their stored order. Releases up to 0.3.0 had only `shown` and `cut_ms` for the role.
+  static void WithFields(auto& self, auto& shown, auto& cut_ms, auto& state, auto use) {
+    use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
+        self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
+        self.kept, self.unseen, self.losses, state, self.leader);
+  }
 };
 
 // Applies `change`, and counts it in the version and the demotions.

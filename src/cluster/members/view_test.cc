@@ -6,6 +6,14 @@
 namespace harbor {
 namespace {
 
+Bytes FromHex(const std::string& text) {
+  Bytes bytes;
+  for (size_t at = 0; at < text.size(); at += 2) {
+    bytes += static_cast<char>(std::stoi(text.substr(at, 2), nullptr, 16));
+  }
+  return bytes;
+}
+
 // Running clusters depend on these. If one must change, so must the version and docs/formats.md.
 TEST(EtcdRecords, GoldenKeys) {
   EXPECT_EQ(SettingsKey(), "harbor/view/settings");
@@ -20,22 +28,24 @@ TEST(EtcdRecords, GoldenKeys) {
 
 TEST(EtcdRecords, GoldenBytes) {
   const Peer peer{"dr", {"h:1"}, {{"k"}}, 7, true};
-  const Settings settings{3, ClusterId{4},          "p", {10, 4}, 400,
-                          5, Role::kPrimary,        6,   {peer},  8,
-                          9, {ClusterId{10}, 6, 11}};
-  EXPECT_EQ(
-      Hex(PackMeta(settings)),
-      "01dc00110304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c09000");
-  // As earlier releases wrote it, without the peer's id and the last four fields.
-  Bytes without = PackMeta(settings);
-  without.resize(without.size() - 4);
-  without.erase(1, 2);
-  without.erase(31, 1);
-  without[1] = '\x9d';
-  without[16] = '\x95';
-  EXPECT_EQ(Hex(without),
-            "019d0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b00");
-  EXPECT_EQ(PackMeta(UnpackMeta<Settings>(without)), PackMeta(settings));
+  Settings settings{3, ClusterId{4}, "p", {10, 4}, 400, 5, Role::kPrimary, 6, {peer}, 9};
+  settings.followed = {ClusterId{10}, 6, 11};
+  // As 0.3.0 wrote it, and as earlier releases did, without the peer's id and the last four fields.
+  for (const char* earlier :
+       {"01dc00110304a170920a04cd01900502069196a2647291a3683a319191a16b07c3000809930a060b0090c0900"
+        "0",
+        "019d0304a170920a04cd01900502069195a2647291a3683a319191a16b07c30809930a060b00"}) {
+    EXPECT_EQ(PackMeta(UnpackMeta<Settings>(FromHex(earlier))), PackMeta(settings));
+  }
+  const auto cutting = UnpackMeta<Settings>(
+      FromHex("019d0304a170920a04cd01900503069195a2647291a3683a319191a16b07c30809930a060b00"));
+  EXPECT_EQ(cutting.role.name(), "cutting");
+  EXPECT_EQ(cutting.role.cut_ms(), 8);
+  settings.role = RoleState(roles::GoingBack{8}, {ClusterId{10}, 7, 12});
+  settings.leader = "l";
+  EXPECT_EQ(Hex(PackMeta(settings)),
+            "01dc00130304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
+            "900093089108930a070ca16c");
   const Member member{"n",
                       "r",
                       "a",

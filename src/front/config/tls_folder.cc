@@ -99,6 +99,17 @@ void TrustEachOther(const Config& one, const Config& other) {
   TrustPeer(other, one.name(), PairAt(one, "ca").certificate);
 }
 
+std::vector<std::string> TrustedClusters(const Config& config) {
+  const std::filesystem::path folder = AdminTlsFiles(config).peers_folder;
+  std::vector<std::string> names;
+  if (!std::filesystem::exists(folder)) return names;
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    if (file.path().extension() == ".crt") names.push_back(file.path().stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 void ExportForHost(const Config& config, const std::string& host, const fs::path& folder) {
   std::vector<std::string> names;
   for (const EtcdMember& member : config.etcd) {

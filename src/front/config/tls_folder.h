@@ -31,6 +31,8 @@ void IssueAllCertificates(const Config& config, int days = kCertificateDays);
 void TrustPeer(const Config& config, const std::string& peer,
                const std::filesystem::path& authority);
 void TrustEachOther(const Config& one, const Config& other);
+// The names in `peers/`, in order.
+std::vector<std::string> TrustedClusters(const Config& config);
 
 // Writes `folder`/cluster.toml, and a TLS folder with only what the processes on `host` need.
 void ExportForHost(const Config& config, const std::string& host,

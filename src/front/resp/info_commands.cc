@@ -43,7 +43,7 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client&
       {"Harbor",
        fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
                    "harbor_user_confirms:{:d}\r\n",
-                   settings.name, RoleName(settings.role), settings.logs, client.confirms)},
+                   settings.name, RoleName(settings.role.shown()), settings.logs, client.confirms)},
   };
 }
 

@@ -45,6 +45,9 @@ std::string Node::Moved(uint16_t slot, const Member& owner) {
 }
 
 std::string Node::NoOwner(LogId log) const {
+  if (const auto* founding = view().settings.role.As<roles::Founding>()) {
+    return fmt::format("CLUSTERDOWN {}; see 'harbor status'", WaitOf(*founding));
+  }
   return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
 }
 

@@ -48,6 +48,7 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node,
   CoreOptions options = config.core;
   options.blocks.cache = std::move(cache);
   options.blocks.flush_bytes = FlushBytes(config);
+  options.trusted_clusters = TrustedClusters(config);
   options.self = node.AsMember();
   options.self.release = kRelease;
   options.open_log.all_tails_bytes = config.memory_bytes / 16;

@@ -5,6 +5,7 @@
 
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
+#include "front/status/role_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -61,24 +62,20 @@ Severity SeverityOf(const Lag& lag) {
 }
 
 void AdviseOnRole(const Report& report, AdviceList& advice) {
-  if (report.role == Role::kDeposed) {
-    advice.push_back({Severity::kCritical, "deposed",
-                      "This cluster is no longer the primary, and takes no writes.",
-                      "Send clients to the new primary. Then run `harbor rejoin` here, or run an "
-                      "unfinished `harbor switchover` again."});
-  }
-  if (report.role == Role::kPrimary && report.peers.empty()) {
+  advice.splice(advice.end(), AdviseOnFrozenRole(report));
+  if (report.role.Is<roles::Primary>() && report.peers.empty()) {
     advice.push_back({Severity::kWarning, "no-peer", "No other cluster holds a copy of this one.",
                       "Add one with `harbor peer add`."});
   }
   LogGroup undecided;
   for (const LogReport& log : report.logs) {
-    if (log.open && log.role != report.role) undecided.Add(log, std::string(NameOf(*log.role)));
+    if (log.open && log.role != report.role.shown())
+      undecided.Add(log, std::string(NameOf(*log.role)));
   }
   if (undecided.empty()) return;
   advice.push_back({Severity::kWarning, "role",
                     fmt::format("The cluster's role is {}, but that of {} is {}.",
-                                NameOf(report.role), undecided.Names(), undecided.Reason()),
+                                NameOf(report.role.shown()), undecided.Names(), undecided.Reason()),
                     "If this lasts, run the verb that changed the role again."});
 }
 
@@ -153,6 +150,12 @@ void AdviseOnStalls(const Report& report, AdviceList& advice) {
                        "log; restarting it moves its logs to other nodes."});
 }
 
+// A standby keeps its peers, so after a switchover and back it also ships to where its entries come
+// from. That cluster lacks nothing, and whether it is alive is for AdviseOnSource to say.
+bool IsUpstream(const Report& report, const std::string& peer) {
+  return report.source && (report.source->name == peer || report.leader == peer);
+}
+
 void AdviseOnLaggingPeer(const Report& report, const std::string& name, const LogGroup& stuck,
                          AdviceList& advice) {
   const PeerReport& peer = report.peers.at(name);
@@ -206,6 +209,8 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
                       fmt::format("{} is being seeded, with {} to go.", name,
                                   CountText(peer.lag.logs_seeding, "log", "logs")),
                       "It cannot be promoted until that is done."});
+  } else if (IsUpstream(report, name)) {
+    return;
   } else if (peer.lag.logs_behind > 0 || (!peer.lag.current && !stuck.empty())) {
     AdviseOnLaggingPeer(report, name, stuck, advice);
   } else if (!stuck.empty()) {
@@ -313,7 +318,7 @@ void AdviseOnDisks(const Report& report, AdviceList& advice) {
                                           "while compactions still fit.",
                                           kAddSpace);
   for (const auto& [name, peer] : report.peers) {
-    if (peer.lag.current) continue;
+    if (peer.lag.current || IsUpstream(report, name)) continue;
     action = fmt::format(
         "The log is kept until {} has it. Let it catch up, add space, or as a last "
         "resort run `harbor peer remove`.",
@@ -399,7 +404,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnNodes(report, advice);
   if (report.etcd_answers) advice.splice(advice.end(), AdviseOnEtcd(report.etcd));
   AdviseOnUnwritableDisks(report, advice);
-  AdviseOnLogs(report, advice);
+  if (!report.role.Is<roles::Founding>()) AdviseOnLogs(report, advice);
   AdviseOnStalls(report, advice);
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);

@@ -135,7 +135,9 @@ Json ToJson(const StorageReport& storage) {
 std::string ReportJson(const Report& report) {
   const Json code = {{"name", NameOf(report.code)}, FIELD(report.code, k), FIELD(report.code, m)};
   const Json json = {FIELD(report, cluster),
-                     FIELD(report, role),
+                     {"role", NameOf(report.role.shown())},
+                     {"role_state", report.role.name()},
+                     FIELD(report, leader),
                      {"code", code},
                      FIELD(report, time_ms),
                      FIELD(report, etcd_answers),

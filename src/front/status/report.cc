@@ -360,6 +360,8 @@ Report BuildReport(const Survey& survey) {
                 .etcd_answers = survey.etcd_answers,
                 .etcd_is_old = survey.etcd_is_old,
                 .etcd = survey.etcd};
+  if (!settings.leader.empty()) report.leader = settings.leader;
+  if (settings.TakesWrites()) report.leader = settings.name;
 
   for (const auto& [id, member] : survey.view.members) {
     report.nodes.push_back(ReportNode(survey, id, member));

@@ -140,7 +140,8 @@ struct Advice {
 
 struct Report {
   std::string cluster;
-  Role role = Role::kStandby;
+  RoleState role;
+  std::optional<std::string> leader;  // The primary of the latest reign that it knows of.
   Code code;
   WallMs time_ms = 0;
   bool etcd_answers = false;

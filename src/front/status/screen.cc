@@ -208,8 +208,9 @@ void ShowAdvice(const std::vector<Advice>& advice, Screen& screen) {
 
 std::string ReportScreen(const Report& report, bool color) {
   Screen screen(color);
-  screen.Row("Cluster", fmt::format("{} ({}, {}) at {}", report.cluster, NameOf(report.role),
-                                    NameOf(report.code), TimeText(report.time_ms)));
+  screen.Row("Cluster",
+             fmt::format("{} ({}, {}) at {}", report.cluster, NameOf(report.role.shown()),
+                         NameOf(report.code), TimeText(report.time_ms)));
   ShowMirror(report, screen);
   screen.Gap();
   ShowNodes(report, screen);

@@ -71,7 +71,7 @@ void AddCluster(const Series& node, const View& view) {
   node.With("version", HARBOR_VERSION).Gauge("harbor_build_info", 1, "Always 1.");
   node.Gauge("harbor_cluster_primary", settings.TakesWrites(),
              "Whether the cluster is the primary.");
-  node.Gauge("harbor_cluster_deposed", settings.IsFrozen(),
+  node.Gauge("harbor_cluster_deposed", settings.role == Role::kDeposed,
              "Whether the cluster was the primary and has been replaced.");
   node.Gauge("harbor_cluster_logs", settings.logs, "Logs in the cluster.");
   node.Gauge("harbor_cluster_data_blocks", settings.code.k, "Blocks needed to read a stripe.");

@@ -237,7 +237,8 @@ void OpenLog::RequireCheckpointAt(Position last) const {
 Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
   const auto in_turn = co_await turn.Lock();
   // The version keeps a delayed request from dropping entries that came later.
-  if (!state().settings.IsFrozen() || state().settings.version != settings_version) {
+  const Settings& bound = state().settings;
+  if (!bound.role.Is<roles::GoingBack>() || bound.version != settings_version) {
     Fail(Fault::kRefused, "the cluster's settings changed while log {} was to go back", Raw(id()));
   }
   if (last >= entries.last() && (last > 0 || !state().seed.copying)) {

@@ -25,7 +25,7 @@ class SecondPrimary : public Scenario {
   Role RoleAfterAWhile() {
     RunFor(10s);
     AwaitWatermark(Write());
-    return second().view().settings.role;
+    return second().view().settings.role.shown();
   }
 
  private:

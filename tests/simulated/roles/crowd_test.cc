@@ -19,7 +19,7 @@ Plan TwoLogs(Topology topology) {
   return plan;
 }
 
-Role RoleOf(Site& site) { return site.view().settings.role; }
+Role RoleOf(Site& site) { return site.view().settings.role.shown(); }
 
 struct Sites {
   explicit Sites(Topology topology = Topology::kPair, uint64_t seed = 1)
@@ -207,7 +207,7 @@ TEST(HeldUpPromotion, LooksAgainForAPrimaryThatHasComeBack) {
 void AbandonConsistentPromotion(Sites& at) {
   at.Cut();
   Command& promote = at.crowd.Begin(at.crowd.Promote(at.dr, !kForce, kConsistent), 1);
-  while (at.dr.view().settings.cut_ms == 0) {
+  while (at.dr.view().settings.role.cut_ms() == 0) {
     promote.Resume(1);
     at.scenario.RunFor(50ms);
   }

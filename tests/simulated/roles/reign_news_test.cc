@@ -23,7 +23,7 @@ class ReignNewsTest : public testing::Test {
 
   Site& site(std::string_view name) { return scenario_->site(name); }
   sim::Fabric& fabric() { return scenario_->world().fabric(); }
-  Role RoleOf(std::string_view name) { return site(name).view().settings.role; }
+  Role RoleOf(std::string_view name) { return site(name).view().settings.role.shown(); }
 
   void Promote(std::string_view name) {
     user_->Complete("promote", [&] { return user_->Promote(site(name), false); });

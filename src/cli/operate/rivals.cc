@@ -1,0 +1,70 @@
+#include "cli/operate/rivals.h"
+
+#include <algorithm>
+
+#include "cli/operate/reigns.h"
+#include "core/runtime/promise.h"
+#include "mirror/admission.h"
+#include "node/promotion_requests.h"
+
+namespace harbor {
+namespace {
+
+// More than one, since a log may be changing hands.
+constexpr uint32_t kLogsAsked = 4;
+
+Task<> AskForLivePrimary(Site& site, std::string& name) {
+  Gather<LivePrimary> answers;
+  const uint32_t logs = site.settings().logs;
+  for (uint32_t log = 0; log < logs; log += std::max(logs / kLogsAsked, 1U)) {
+    answers.Add(0, site.CallOwner(NameLivePrimary{LogId{log}}));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok()) name = answer->result->name;
+    if (!name.empty()) co_return;
+  }
+}
+
+}  // namespace
+
+Task<std::optional<Rival>> FindRival(Site& site) {
+  co_await site.Refresh();
+  const Settings own = site.settings();
+  if (own.role == Role::kPrimary) co_return std::nullopt;
+  std::string live;
+  co_await FirstOf(AskForLivePrimary(site, live), Pause(NameLivePrimary::kPatience));
+  const auto* pausing = own.role.As<roles::Pausing>();
+  const std::string& known = pausing != nullptr ? pausing->heir : own.leader;
+  if (!live.empty()) co_return Rival{live, true};
+  if (known.empty() || known == own.name) co_return std::nullopt;
+  co_return Rival{known, false};
+}
+
+Task<> RequireNobodyDeposed(const LogDescription& own, Network& link, Location peer, SinkState sink,
+                            bool force) {
+  const Reign ours = LatestReign({&own, 1});
+  const Reign theirs = LatestKnown(sink.followed, sink.reign);
+  const std::string& name = own.settings.name;
+  if (theirs.Supersedes(ours)) {
+    Fail(
+        Fault::kRefused,
+        "nothing was changed, since {0} follows a later promotion than {1}, and the news would "
+        "depose the primary that {1} follows or is. If that promotion was a drill, empty the nodes "
+        "and etcd of {0}. If it was real, run `harbor rejoin` on {1}",
+        peer.name, name);
+  }
+  // With a peer entry, the news is on its way already.
+  if (force || !ours.Supersedes(theirs) || own.settings.FindPeer(peer.name) != nullptr) co_return;
+  const IsLeading question{LogId{}, theirs, {own.settings.id}};
+  auto primary =
+      co_await Try(link.Call(peer.owner, question, {.timeout = 2 * NameLivePrimary::kPatience}));
+  // A standby that gets no answer from its source gives none in time.
+  if (primary.Is(Fault::kTimeout) || primary->name.empty()) co_return;
+  Fail(Fault::kRefused,
+       "nothing was changed, since {0} follows a later promotion than {1}, and the news would "
+       "depose "
+       "{2}, which is a healthy primary. If that is meant, add --force",
+       name, peer.name, primary->name);
+}
+
+}  // namespace harbor
