@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "cluster/members/health.h"
+#include "cluster/members/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "core/runtime/ticks.h"
 #include "storage/blocks/disk_probe.h"
@@ -67,7 +69,11 @@ HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
       lag_(std::move(lag)),
       options_(options),
       speed_(cluster, server, surroundings.measure_speed) {
-  server.Handle<GetDelays>([this](GetDelays) { return Ready(delays_); });
+  server.Handle<GetDelays>([this](GetDelays) { return Ready(Report()); });
+  server.Handle<Precedent>([this](Precedent precedent) {
+    precedents_.Receive(precedent, Now());
+    return Ready(Empty{});
+  });
   server.Handle<Echo>([](Echo echo) { return Ready(std::move(echo.bytes)); });
   server.Handle<Rehearse>([this](Rehearse) { return RehearseHere(); });
   scope_.Spawn(TakeSamples());
@@ -81,12 +87,20 @@ Task<> HealthWatch::TakeSamples() {
   pulse_.Take();
   Duration late_before{};
   Duration used = surroundings_.cpu_time();
+  Duration queued = surroundings_.time_queued();
+  uint64_t appended = store_.bytes_appended();
   while (true) {
     co_await SleepUntil(NextTick(kSamplePeriod));
     const Pulse::Delays loop = pulse_.Take();
     delays_.Add(Symptom::kCpu, loop.starved);
     delays_.core_waits.Add(surroundings_.take_core_wait());
     const Duration used_before = std::exchange(used, surroundings_.cpu_time());
+    const Duration queued_before = std::exchange(queued, surroundings_.time_queued());
+    const uint64_t appended_before = std::exchange(appended, store_.bytes_appended());
+    delays_.work.cpu.Add(used - used_before);
+    delays_.work.turns.Add(loop.busy);
+    delays_.work.writes.Add(kFastStep * (appended - appended_before) / kRehearsalBytes);
+    delays_.work.queued.Add(queued - queued_before);
     may_be_slowed_ = loop.late >= kALittleLate && used - used_before >= kSamplePeriod / 10;
     delays_.AddBacklog(HasBacklog());
     // Answers wait for this node's loop too, and the latest may have come in the period before.
@@ -95,7 +109,30 @@ Task<> HealthWatch::TakeSamples() {
     if (const std::optional<Duration> wait = TakeDiskWait()) {
       delays_.Add(Symptom::kDisk, std::max(*wait - loop.late, Duration{}));
     }
+    precedents_.Review(Now());
+    TellHeirs();
     sampled_.Notify();
+  }
+}
+
+Delays HealthWatch::Report() const {
+  Delays delays = delays_;
+  delays.cpu_quota_us = std::llround(surroundings_.cpu_quota().value_or(0) * (kSamplePeriod / 1us));
+  return delays;
+}
+
+void HealthWatch::TellHeirs() {
+  const std::vector<LogId> owned_before = std::exchange(owned_, {});
+  const std::optional<Precedent> bequest = precedents_.Bequest();
+  if (!bequest) return;
+  const auto owner_of = [this](LogId log) { return cluster_.view().OwnerOf(log).node; };
+  for (const LogId log : owned_before) {
+    if (owner_of(log) == cluster_.self()) continue;
+    // A call is sent at once. If it is lost, the log may move once more.
+    std::ignore = cluster_.Call(owner_of(log), *bequest, {Priority::kCommit});
+  }
+  for (const LogId log : LogsAndStreams(cluster_.view())) {
+    if (owner_of(log) == cluster_.self()) owned_.push_back(log);
   }
 }
 
@@ -176,7 +213,7 @@ Task<std::optional<Symptom>> HealthWatch::Find(Test test) {
   std::optional<Fellows> fellows;
   for (const Symptom symptom : kSymptoms) {
     const Duration floor = FloorOf(symptom);
-    if (!test(symptom, floor, own, {})) continue;
+    if (!test(symptom, floor, own, {}) || precedents_.Excuses(symptom, Now())) continue;
     if (!fellows) fellows = co_await AskFellows();
     // The few nodes that this one pings may be the slow ones.
     if (symptom == Symptom::kNetwork && fellows->round_trip < floor) continue;
@@ -196,6 +233,7 @@ Task<> HealthWatch::Run() {
     co_await FirstOf(AwaitRecovery(rest), UntilOneTooMany());
     // What it was shunned for must not count again.
     delays_ = {};
+    precedents_.NoteRecovered();
     co_await Publish(std::nullopt);
     spdlog::info("this node is no longer shunned");
     on_trial_until = Now() + kRelapseWithin;
@@ -221,7 +259,12 @@ Task<> HealthWatch::AwaitLowSpeed() {
 
 Task<> HealthWatch::ShunIfThereIsRoom(Symptom symptom) {
   if (CountShunned(cluster_.view()) >= MostShunned(cluster_.view())) co_return;
-  spdlog::warn("this node is shunned: its {} is far slower than other nodes'", NameOf(symptom));
+  spdlog::warn(
+      "this node is shunned: its {} is far slower than other nodes', and keeps it {} ms late",
+      NameOf(symptom), LevelOf(symptom, delays_) / 1ms);
+  precedents_.NoteShunned(symptom);
+  // So that it notes its logs before they leave.
+  TellHeirs();
   co_await Publish(symptom);
 }
 
@@ -273,7 +316,7 @@ Task<> HealthWatch::UntilOneTooMany() {
 Task<bool> HealthWatch::PassesRehearsal() {
   // Once would let a node at half speed through now and then.
   for (int round = 0; round < kPassesInARow; ++round) {
-    if (co_await speed_.IsSlowNow(PickFellows())) co_return false;
+    if ((co_await speed_.MeasureRound(PickFellows())).IsSlow()) co_return false;
   }
   const Duration own = co_await RehearseHere() * 1us;
   const std::vector<NodeId> fellows = PickFellows();

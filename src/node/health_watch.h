@@ -2,8 +2,8 @@
 
 #include "cluster/members/detector.h"
 #include "node/core.h"
+#include "node/precedent.h"
 #include "node/speed_check.h"
-#include "node/symptoms.h"
 
 namespace harbor {
 
@@ -31,8 +31,8 @@ struct Rehearse {
 
 // Decides whether this node is slow, and when it is warm, and says so in its record. A slow CPU,
 // disk or network delays all that the node does, so it can judge itself, and nobody accuses
-// another. It is judged against its fellows, so that an overload of all is no fault. While it is
-// quick it sends no messages.
+// another. It is slow only if its fellows would do the same work better: see StandsOut and
+// Precedents. While it is quick it sends no messages.
 class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
@@ -55,6 +55,8 @@ class HealthWatch {
   Duration FloorOf(Symptom symptom) const;
 
   Task<> TakeSamples();
+  Delays Report() const;
+  void TellHeirs();
   bool HasBacklog() const;
   std::optional<Duration> TakeDiskWait();
   Task<> ProbeIdleDisk();
@@ -80,6 +82,8 @@ class HealthWatch {
   const std::function<Duration()> lag_;  // The worst of its logs.
   const CoreOptions& options_;
   Delays delays_;
+  Precedents precedents_{delays_};
+  std::vector<LogId> owned_;  // Kept only while there is something to tell their heirs.
   SpeedCheck speed_;
   bool may_be_slowed_ = false;  // In the last period.
   Signal sampled_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cluster/members/cluster.h"
 
 namespace harbor {
@@ -11,6 +13,21 @@ struct MeasureSpeed {
   HARBOR_FIELDS();
 };
 
+// What a node and a few fellows measured at one moment. A fellow that did not answer has 0.
+struct SpeedRound {
+  int own = 0;
+  std::vector<int> fellows;
+
+  // Whether the node was far slower than the median fellow.
+  bool IsSlow() const;
+};
+
+enum class SpeedVerdict : uint8_t { kUndecided, kSlow, kNotSlow };
+
+// A node is slow if it is in most of several rounds. Where fellows lose time too, chance gives one
+// of many nodes such a run, so it takes three times as many.
+SpeedVerdict JudgeSpeed(std::span<const SpeedRound> rounds);
+
 // Finds a CPU that is often taken away for a few milliseconds. No delay then stands out, until the
 // node inherits a log and cannot carry it.
 class SpeedCheck {
@@ -19,10 +36,10 @@ class SpeedCheck {
 
   SpeedCheck(Cluster& cluster, RpcServer& server, Measure measure);
 
-  // Whether this node is far slower than the median of a few of `fellows`, measured at one moment.
-  Task<bool> IsSlowNow(std::vector<NodeId> fellows);
+  // Against a few of `fellows`.
+  Task<SpeedRound> MeasureRound(std::vector<NodeId> fellows);
   // To be called in each period in which the node is at work and its timers are a little late.
-  // Yields true if it is slow in most of several rounds. It seldom measures a quick node.
+  // Yields whether JudgeSpeed finds it slow. It seldom measures a quick node.
   Task<bool> KeepsBeingSlow(std::function<std::vector<NodeId>()> fellows);
 
  private:

@@ -16,6 +16,8 @@ constexpr Duration kBacklogDelay = 100ms;
 constexpr int kTurnsOfWork = 32;
 // A fellow that waits this long has none to spare, and with this node's work would wait as it does.
 constexpr Duration kNoSpareCore = 500us;
+// A sync or a call is timed on the loop, and ends after so many of its turns at most.
+constexpr int kTurnsOfACall = 6;
 
 struct Rule {
   size_t latest;
@@ -36,30 +38,51 @@ bool HasTurnedNoisy(const Delays& delays, Duration late, size_t latest) {
          delays.Reached(Symptom::kDisk, 2, kSamples) < late;
 }
 
+// The part of a node's delay that would move to the fellow along with its work.
+Duration DueToWork(const Rule& rule, Symptom symptom, const Delays& own, const Delays& fellow) {
+  const auto usual = [&](const Samples& of) { return of.Reached(rule.own_count, rule.latest); };
+  const auto excess = [&](Samples Work::* part) {
+    return std::max(usual(own.work.*part) - usual(fellow.work.*part), Duration{});
+  };
+  Duration due{};
+  // Pulse has left the node's own turns out of the CPU's delay already.
+  if (symptom != Symptom::kCpu) due += kTurnsOfACall * excess(&Work::turns);
+  if (symptom == Symptom::kDisk) due += excess(&Work::writes);
+  // A quota is renewed several times in a period, so a burst can use it up below the period's sum.
+  const Duration needed = 3 * own.work.cpu.Reached(1, rule.latest) / 2 + usual(fellow.work.cpu);
+  if (fellow.cpu_quota_us > 0 && needed > fellow.cpu_quota_us * 1us) {
+    due += own.work.queued.Reached(1, rule.latest);
+  }
+  return due;
+}
+
+// How late a fellow is, or would soon be if it had more to do.
+Duration LatenessOf(const Delays& fellow, const Rule& rule, Symptom symptom, const Delays& own) {
+  const auto usual = [&](Symptom of) { return fellow.Reached(of, rule.fellow_count, rule.latest); };
+  Duration core_wait = fellow.core_waits.Reached(rule.fellow_count, rule.latest);
+  if (core_wait >= kNoSpareCore) {
+    core_wait = std::max(core_wait, own.core_waits.Reached(rule.own_count, rule.latest));
+  }
+  return std::max({usual(symptom),
+                   // Over twice as long too, since noisy fellows may all have a lull at once.
+                   fellow.Reached(symptom, 2 * rule.fellow_count, 2 * rule.latest),
+                   // Where all are starved, what is left of their other delays is noise.
+                   usual(Symptom::kCpu), kTurnsOfWork * core_wait,
+                   fellow.Saturated(rule.fellow_count, rule.latest) ? kBacklogDelay : 0s});
+}
+
 bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
            std::span<const FellowDelays> fellows) {
   const Duration delay = own.Reached(symptom, rule.own_count, rule.latest);
-  const size_t quicker = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
+  const size_t better = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
     if (!fellow) return false;
-    const bool saturated = fellow->Saturated(rule.fellow_count, rule.latest);
-    if (saturated && delay / rule.factor <= kBacklogDelay) return false;
+    const Duration fault = delay - DueToWork(rule, symptom, own, *fellow);
+    const Duration bar = fault / rule.factor;
     // When noise sets in on all disks, their quiet past says nothing.
-    if (symptom == Symptom::kDisk &&
-        HasTurnedNoisy(*fellow, delay / rule.factor, kFarSlower.latest))
-      return false;
-    Duration core_wait = fellow->core_waits.Reached(rule.fellow_count, rule.latest);
-    if (core_wait >= kNoSpareCore) {
-      core_wait = std::max(core_wait, own.core_waits.Reached(rule.own_count, rule.latest));
-    }
-    // Over twice as long too, since noisy fellows may all have a lull at once.
-    const Duration late =
-        std::max(fellow->Reached(symptom, rule.fellow_count, rule.latest),
-                 fellow->Reached(symptom, 2 * rule.fellow_count, 2 * rule.latest));
-    // Where all are starved, what is left of their other delays is noise.
-    return std::max({late, fellow->Reached(Symptom::kCpu, rule.fellow_count, rule.latest),
-                     kTurnsOfWork * core_wait}) < delay / rule.factor;
+    if (symptom == Symptom::kDisk && HasTurnedNoisy(*fellow, bar, kFarSlower.latest)) return false;
+    return fault >= floor && LatenessOf(*fellow, rule, symptom, own) < bar;
   });
-  return delay >= floor && 2 * quicker >= fellows.size();
+  return delay >= floor && 2 * better >= fellows.size();
 }
 
 }  // namespace
@@ -84,6 +107,11 @@ bool Delays::Saturated(size_t count, size_t latest) const {
 Duration Delays::Reached(Symptom symptom, size_t count, size_t latest) const {
   const auto found = longest.find(symptom);
   return found == longest.end() ? Duration{} : found->second.Reached(count, latest);
+}
+
+Duration LevelOf(Symptom symptom, const Delays& own) {
+  return std::max(own.Reached(symptom, kFarSlower.own_count, kFarSlower.latest),
+                  own.Reached(symptom, kFitfullySlower.own_count, kFitfullySlower.latest));
 }
 
 bool StandsOut(Symptom symptom, Duration floor, const Delays& own,

@@ -1,6 +1,6 @@
 #pragma once
 
-// A node's latest delays, and whether they stand out among its fellows'.
+// A node's latest delays, and whether another node would do its work better.
 
 #include <span>
 
@@ -18,23 +18,38 @@ struct Samples {
   HARBOR_FIELDS(newest_first_us);
 };
 
+// What a node did in each period, as far as that can delay it.
+struct Work {
+  Samples cpu;     // The time that the process used.
+  Samples turns;   // The longest that the loop kept a timer waiting while the process was at work.
+  Samples writes;  // The time that a sound disk needs for the bytes that were appended.
+  Samples queued;  // How long the loop waited for a core, or for its quota to be renewed.
+  HARBOR_FIELDS(cpu, turns, writes, queued);
+};
+
 struct Delays {
   std::map<Symptom, Samples> longest;
   Samples core_waits;     // The loop's mean wait for a core.
   uint64_t backlogs = 0;  // A bit for each period in which work was piled up for its logs.
+  Work work;
+  int64_t cpu_quota_us = 0;  // For each period. 0 if there is no limit.
 
   void Add(Symptom symptom, Duration delay) { longest[symptom].Add(delay); }
   void AddBacklog(bool had_one) { backlogs = backlogs << 1 | (had_one ? 1 : 0); }
   // Whether `count` of the `latest` periods had one.
   bool Saturated(size_t count, size_t latest) const;
   Duration Reached(Symptom symptom, size_t count, size_t latest) const;
-  HARBOR_FIELDS(longest, core_waits, backlogs);
+  HARBOR_FIELDS(longest, core_waits, backlogs, work, cpu_quota_us);
 };
 
 // A fellow's delays. Empty if it did not answer, which counts as slow.
 using FellowDelays = std::optional<Delays>;
 
-// Whether a node keeps having this delay, of at least `floor`, and the median fellow has far less.
+// The delay that a node keeps having.
+Duration LevelOf(Symptom symptom, const Delays& own);
+
+// Whether a node keeps having this delay, of at least `floor`, and the median fellow would have far
+// less with the same work.
 // With no fellows, whether it is worth asking them.
 bool StandsOut(Symptom symptom, Duration floor, const Delays& own,
                std::span<const FellowDelays> fellows = {});

@@ -49,5 +49,60 @@ TEST(Symptoms, NoiseThatHasJustBegunOnFellowsTooMakesNoDiskStandOut) {
   EXPECT_FALSE(stands_out(100));
 }
 
+// What a node has in every period.
+struct Steady {
+  Duration delay = 1ms;
+  Duration cpu{};
+  Duration turn{};
+  Duration writes{};
+  Duration queued{};
+  Duration quota{};
+
+  Delays Of(Symptom symptom) const {
+    Delays delays{.cpu_quota_us = quota / 1us};
+    for (int period = 0; period < 50; ++period) {
+      delays.Add(symptom, delay);
+      delays.work.cpu.Add(cpu);
+      delays.work.turns.Add(turn);
+      delays.work.writes.Add(writes);
+      delays.work.queued.Add(queued);
+    }
+    return delays;
+  }
+};
+
+bool IsSlow(Symptom symptom, const Steady& own, const Steady& fellows) {
+  return StandsOut(symptom, symptom == Symptom::kDisk ? 40ms : 15ms, own.Of(symptom),
+                   std::vector<FellowDelays>(7, fellows.Of(symptom)));
+}
+
+TEST(Symptoms, TheLongTurnsOfABusyLoopAreNoFaultOfItsDiskOrNetwork) {
+  for (const Symptom symptom : {Symptom::kDisk, Symptom::kNetwork}) {
+    EXPECT_FALSE(IsSlow(symptom, {.delay = 120ms, .turn = 30ms}, {}));
+    EXPECT_TRUE(IsSlow(symptom, {.delay = 400ms, .turn = 30ms}, {}));
+    EXPECT_TRUE(IsSlow(symptom, {.delay = 120ms, .turn = 30ms}, {.turn = 30ms}));
+  }
+}
+
+TEST(Symptoms, ABurstOfWritesIsNoFaultUnlessFellowsTakeAsManyQuickly) {
+  EXPECT_FALSE(IsSlow(Symptom::kDisk, {.delay = 150ms, .writes = 140ms}, {.writes = 10ms}));
+  EXPECT_TRUE(IsSlow(Symptom::kDisk, {.delay = 150ms, .writes = 140ms}, {.writes = 140ms}));
+  EXPECT_TRUE(IsSlow(Symptom::kDisk, {.delay = 150ms, .writes = 20ms}, {}));
+}
+
+TEST(Symptoms, AQuotaIsNoFaultUnlessFellowsHaveRoomUnderTheirs) {
+  const Steady throttled{.delay = 60ms, .cpu = 60ms, .queued = 150ms};
+  for (const Symptom symptom : {Symptom::kCpu, Symptom::kDisk, Symptom::kNetwork}) {
+    EXPECT_FALSE(IsSlow(symptom, throttled, {.cpu = 45ms, .quota = 60ms}));
+    EXPECT_TRUE(IsSlow(symptom, throttled, {.cpu = 45ms, .quota = 250ms}));
+    EXPECT_TRUE(IsSlow(symptom, throttled, {.cpu = 45ms}));
+  }
+}
+
+TEST(Symptoms, AQuotaThatAllShareDoesNotExcuseBeingStopped) {
+  EXPECT_TRUE(IsSlow(Symptom::kCpu, {.delay = 100ms, .cpu = 45ms, .queued = 2ms},
+                     {.cpu = 45ms, .quota = 60ms}));
+}
+
 }  // namespace
 }  // namespace harbor

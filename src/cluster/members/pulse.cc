@@ -43,6 +43,7 @@ Task<> Pulse::Run() {
     longest_.late = std::max(longest_.late, late);
     // A node that is only busy must not be shunned, since its load would follow its logs.
     longest_.starved = std::max(longest_.starved, late - (used - used_before));
+    longest_.busy = std::max(longest_.busy, std::min(late, used - used_before));
     peak_.Note(late);
   }
 }

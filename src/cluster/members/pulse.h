@@ -25,6 +25,7 @@ class Pulse {
   struct Delays {
     Duration late{};
     Duration starved{};  // What the node's own work does not explain.
+    Duration busy{};     // What it does.
   };
 
   // `cpu_time` yields how much CPU the process has used.

@@ -189,6 +189,36 @@ TEST(Health, ASlowDiskIsFoundThoughNothingIsSentToIt) {
                           [&] { fleet.node(5).machine.drive().sync_time = sim::Drive::kSyncTime; });
 }
 
+TEST(Health, ALogThatSlowsWhoeverOwnsItIsNotChased) {
+  Fleet fleet(8);
+  fleet.clients().Start(100ms);
+  std::set<size_t> ever_shunned;
+  for (const Instant end = Now() + 100s; Now() < end; fleet.RunFor(50ms)) {
+    const NodeId owner = fleet.primary().view().OwnerOf(Scenario::kLog).node;
+    for (Node& node : fleet.primary().nodes()) {
+      node.machine.drive().sync_time = node.id() == owner ? 60ms : sim::Drive::kSyncTime;
+    }
+    for (const auto& [index, symptom] : fleet.Shunned()) {
+      ever_shunned.insert(index);
+    }
+  }
+  EXPECT_EQ(ever_shunned.size(), 1);
+  fleet.Finish();
+}
+
+TEST(Health, AnHeirThatWasSlowBeforeIsShunnedToo) {
+  for (size_t second = 1; second < 8; ++second) {
+    Fleet fleet(8);
+    fleet.clients().Start(100ms);
+    fleet.Stutter(0);
+    fleet.RunFor(500ms);
+    fleet.Stutter(second);
+    fleet.RunFor(4s);
+    EXPECT_EQ(fleet.Shunned(), (Symptoms{{0, Symptom::kCpu}, {second, Symptom::kCpu}}));
+    fleet.Finish();
+  }
+}
+
 TEST(Health, NobodyIsShunnedOrDownWhenAllStutterOrAllPathsAreSlow) {
   Fleet fleet(12);
   for (size_t index = 0; index < 12; ++index) {
