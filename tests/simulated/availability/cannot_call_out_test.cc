@@ -66,8 +66,8 @@ TEST(CannotCallOut, ANodeWhosePathDropsLargeMessagesDoesNotReturnOnSmallOnes) {
   }
 }
 
-TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
-  Scenario scenario(QuietSite({1, 2}, 5));
+bool TwoCutOffNodesAccuseTheOtherThree(uint64_t seed) {
+  Scenario scenario(QuietSite({1, 2}, 5), seed);
   Site& site = scenario.primary();
   scenario.Write();
   const std::set<std::string> few{site.nodes()[3].name(), site.nodes()[4].name()};
@@ -82,9 +82,18 @@ TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
       is_accused |= !member.up && !few.contains(member.name);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accused), "is_accused");
   scenario.intercept = nullptr;
   scenario.Finish();
+  return is_accused;
+}
+
+// Which side marks the other first is a race.
+TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
+  bool is_accused = false;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    is_accused |= TwoCutOffNodesAccuseTheOtherThree(seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accused), "is_accused");
 }
 
 TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {

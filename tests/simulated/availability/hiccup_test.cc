@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "node/log_host.h"
+#include "storage/blocks/complete_copy.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/storage_audit.h"
 
@@ -107,7 +108,13 @@ TEST_P(Hiccup, LeavesASealedExtentThatIsRebuiltWithItsExtraBlocks) {
   Delay(scenario_, Some(), 1h);
   const Position last = scenario_.Write(3);
   holders_[0]->machine.Crash();
-  scenario_.intercept = nullptr;
+  // Their copies stay short, whichever node inherits the log.
+  scenario_.intercept = [this](const Message& message) {
+    const bool writes =
+        message.method == AppendBlocks::kMethod || message.method == CompleteCopy::kMethod;
+    return Fate{.lost = writes && message.reply == nullptr &&
+                        std::ranges::count(Some(), message.to.name, &Node::name) > 0};
+  };
   site_.BootStopped();
   EXPECT_GE(scenario_.ReadAll(site_), last);
   const CopyId id = StateOf(scenario_).segments.back().extent;
@@ -117,6 +124,7 @@ TEST_P(Hiccup, LeavesASealedExtentThatIsRebuiltWithItsExtraBlocks) {
     return sealed.extras() == 0;
   });
   ASSERT_EQ(sealed.BlockAt(code_.width() - 1), holders_.size() - 1);
+  scenario_.intercept = nullptr;
   site_.Destroy(*holders_.back());
   site_.ReplaceGoneNodes();
   scenario_.Finish();

@@ -97,6 +97,9 @@ TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
   Site& site = scenario.primary();
   scenario.RunFor(15s);
   const Position last = scenario.Write();
+  // One write in five gives its keys a short life, and the first read after that commits their end.
+  scenario.RunFor(2s);
+  scenario.ReadAll(site);
   scenario.RunFor(10s);
   const std::vector<Node*> holders = scenario.Holders(site);
   Node& owner = scenario.Owner(site);
