@@ -80,6 +80,12 @@ class StoreRig {
     Publish(MemberKey(node.member.name), PackMeta(node.member));
   }
 
+  void SetLogCount(uint32_t logs) {
+    Settings settings = cluster.settings();
+    settings.logs = logs;
+    Publish(SettingsKey(), PackMeta(settings));
+  }
+
   Node& HolderOf(const Extent& extent, size_t index) {
     return nodes.at(extent.holders[index].node);
   }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/blocks/directory_listing.h"
+#include "core/runtime/ready.h"
 #include "storage/blocks/local_cache.h"
 #include "storage/blocks/store.h"
 
@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kWatchPeriod = 1s;
 constexpr Duration kCountPatience = 200ms;
-
-Task<CopyList> Ready(CopyList list) { co_return list; }
 
 }  // namespace
 
@@ -53,6 +51,9 @@ void Store::Serve(RpcServer& server) {
   server.Handle<DeleteCopies>([this](auto request) { return Delete(std::move(request)); });
   server.Handle<ListCopies>([this](auto request) { return List(request.log); });
   server.Handle<ListDirectories>([this](auto request) { return Ready(Directories(request.log)); });
+  server.Handle<ListCopiesOfLogs>([this](auto request) { return ListSome(request.logs); });
+  server.Handle<ListLogs>([this](ListLogs) { return Ready(Logs()); });
+  server.Handle<SummarizeCopies>([this](auto request) { return Summarize(request); });
 }
 
 BlockStore::Usage Store::usage() const {

@@ -4,6 +4,7 @@
 #include "storage/blocks/cached_reads.h"
 #include "storage/blocks/commit_waits.h"
 #include "storage/blocks/complete_copy.h"
+#include "storage/blocks/directory_listing.h"
 #include "storage/blocks/disk_scheduler.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal.h"
@@ -73,6 +74,9 @@ class Store final : public BlockStore {
   Task<> RemoveAll(std::vector<CopyId> ids, Future<> done);
   Task<> Remove(std::vector<CopyId> ids);
   Task<Mutex::Guard> AwaitTurnToList(LogId log);
+  Task<std::vector<CopyList>> ListSome(std::vector<LogId> logs);
+  Task<CopySummary> Summarize(SummarizeCopies request);
+  Task<> AllAppendsFinished(LogId log);
   void Adopt(KnownLog& log, const CopyFiles::Lengths& found);
 
   std::shared_ptr<CopyFiles> files_;

@@ -1,5 +1,7 @@
 // Listing and removing copies, which must agree.
 
+#include <ranges>
+
 #include "storage/blocks/store.h"
 
 namespace harbor {
@@ -8,6 +10,9 @@ namespace {
 constexpr size_t kMaxTombstones = 16384;
 constexpr size_t kRemovalsPerTurn = 16;
 constexpr Duration kLongestListingWait = 5s;
+// A reply for many logs takes no more of them after this long, or with this many copies.
+constexpr Duration kPageTime = 2s;
+constexpr size_t kPageCopies = 100'000;
 
 }  // namespace
 
@@ -131,6 +136,59 @@ std::vector<LogId> Store::Logs() {
     if (!log.copies.empty() || resting_.MayHaveAny(id)) logs.push_back(id);
   }
   return logs;
+}
+
+Task<std::vector<CopyList>> Store::ListSome(std::vector<LogId> logs) {
+  const Instant end = Now() + kPageTime;
+  std::vector<CopyList> lists;
+  size_t copies = 0;
+  for (const LogId log : logs) {
+    auto list = co_await Try(List(log));
+    if (!list.ok() && !lists.empty()) break;
+    copies += lists.emplace_back(std::move(*list)).copies.size();
+    if (Now() >= end || copies >= kPageCopies) break;
+  }
+  co_return lists;
+}
+
+Task<CopySummary> Store::Summarize(SummarizeCopies request) {
+  CheckEpoch(request.first, request.epoch);
+  for (const auto& [id, log] : logs_) {
+    CheckEpoch(id, request.epoch);
+  }
+  RequireGeneration(GenerationOf(request.epoch));
+  if (!loaded_ || reads_.failing()) Fail(Fault::kIo, "this disk cannot be listed");
+  const Instant end = Now() + kPageTime;
+  CopySummary summary;
+  for (const LogId log : Logs()) {
+    if (log < request.first) continue;
+    if (Now() >= end) {
+      summary.next = log;
+      break;
+    }
+    co_await AllAppendsFinished(log);
+    auto list = co_await Try(List(log));
+    if (!list.ok()) {
+      summary.unlisted.push_back(log);
+      continue;
+    }
+    std::set<StreamKind> kinds;
+    for (const auto& [id, length] : list->copies | std::views::reverse) {
+      const bool is_latest = kinds.insert(id.kind).second;
+      if (is_latest || id.kind == StreamKind::kDirectory) summary.copies.push_back(id);
+    }
+  }
+  co_return summary;
+}
+
+Task<> Store::AllAppendsFinished(LogId log) {
+  std::vector<CopyId> busy;
+  for (const auto& [id, copy] : logs_[log].copies) {
+    if (copy.finished < copy.turns) busy.push_back(id);
+  }
+  for (const CopyId& id : busy) {
+    co_await AppendsFinished(id);
+  }
 }
 
 // Takes in log and directory files that this incarnation did not write. Even a deleted one may

@@ -91,16 +91,12 @@ Balancer::Balancer(Cluster& cluster, Catalog& catalog, Ledger& ledger, Surveyor&
 }
 
 Task<> Balancer::Run(Duration interval) {
-  const auto settled = [](const auto& member) {
-    return member.second.TakesWork() || member.second.duty == Duty::kEvicted;
-  };
   for (size_t moved = 0;;) {
     co_await Sleep(moved > 0 ? 1s : interval);
     while (moved > 0 && !ledger_.idle()) {
       co_await ledger_.changed().WaitFor(1s);
     }
-    const bool calm = catalog_.writable() && ledger_.idle() &&
-                      std::ranges::all_of(cluster_.view().members, settled);
+    const bool calm = catalog_.writable() && ledger_.idle();
     moved = calm ? co_await ProposeMoves() : 0;
   }
 }

@@ -8,7 +8,8 @@ namespace harbor {
 // owner gives such a node its own log's part of the lack, so owners need not agree on anything.
 class Balancer {
  public:
-  // It looks once in `interval`, and only while every node is up and nothing needs repair.
+  // It looks once in `interval`, and only while no rebuild is due. It leaves alone the extents that
+  // have a holder down.
   Balancer(Cluster& cluster, Catalog& catalog, Ledger& ledger, Surveyor& surveyor,
            Duration interval);
 

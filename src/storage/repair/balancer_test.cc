@@ -152,14 +152,26 @@ TEST(Balance, DisksThatHaveAllShrunkDoNotLookEmpty) {
   RecordProperty("moved", CopiesMoved(logs) - before);
 }
 
-TEST(Balance, NothingMovesWhileANodeIsDown) {
+TEST(Balance, GoesOnWhileANodeIsDownButLeavesItsExtentsAlone) {
   RepairRig rig({3, 2}, 8, {.delay = 100s});
   rig.SetDuty(rig.First(), Duty::kDraining);
   rig.Fill(80, 3000, 0);
-  rig.Kill(rig.nodes.rbegin()->second);
+  RepairRig::Node& down = rig.nodes.rbegin()->second;
+  const size_t held = rig.CopiesOn(down);
+  rig.Kill(down);
   rig.SetDuty(rig.First(), Duty::kServing);
   rig.world.RunFor(60s);
-  EXPECT_TRUE(rig.catalog.replaced.empty());
+  EXPECT_GT(rig.CopiesOn(rig.First()), 10);
+  for (const CopyId& moved : rig.catalog.replaced) {
+    const Extent extent = rig.catalog.extents.at(moved);
+    EXPECT_EQ(std::ranges::count(extent.holders, down.member.id(), &Holder::node), 0);
+  }
+  EXPECT_EQ(rig.CopiesOn(down), held);
+
+  rig.Start(down);
+  rig.world.RunFor(60s);
+  EXPECT_GE(rig.CopiesOn(rig.First()), 80 * 5 / 8 * 3 / 4);
+  EXPECT_TRUE(rig.Whole());
 }
 
 }  // namespace

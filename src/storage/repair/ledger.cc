@@ -11,6 +11,8 @@ namespace harbor {
 namespace {
 
 constexpr Duration kTick = 500ms;
+// The view changes in bursts, and each look goes through all members.
+constexpr Duration kPausePerMember = 50us;
 constexpr size_t kExtentsPerSlice = 512;
 constexpr Duration kReviewPausePerExtent = 500us;
 // With no margin left, a node gets this fraction of the delay to come back.
@@ -52,6 +54,7 @@ Task<> Ledger::Watch() {
   co_await Sleep(0s);  // The catalog's owner may still be under construction.
   Instant next_review{};
   while (true) {
+    const Instant next_look = Now() + std::ssize(members_) * kPausePerMember;
     if (Members members = ReadMembers(); members != members_) {
       members_ = std::move(members);
       ++members_version_;
@@ -70,6 +73,7 @@ Task<> Ledger::Watch() {
       Reassess(CopyId(deferred_.begin()->second));
     }
     co_await cluster_.changed().Wait(NextTick(kTick));
+    co_await SleepUntil(next_look);
   }
 }
 

@@ -74,7 +74,8 @@ class Ledger {
   // A holder does not answer. Until it does, or is marked down, the health is unknown.
   void NoteSilence(NodeId node);
 
-  bool idle() const { return wounds_.empty(); }
+  // Nothing is due. Copies may be out of reach, on nodes that may yet return.
+  bool idle() const { return health_.bytes_to_rebuild == health_.bytes_waiting; }
   // Asks for one try at moving a block, after all repairs. Ignored, giving false, if the extent
   // needs anything else; and forgotten if it comes to.
   bool ProposeMove(const CopyId& extent, size_t index, NodeId target);

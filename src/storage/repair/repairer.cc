@@ -12,12 +12,12 @@ namespace {
 
 class OneLog final : public LogRepair {
  public:
-  OneLog(Cluster& cluster, Catalog& catalog, LoadGauge& gauge, Pacer& pacer,
+  OneLog(Cluster& cluster, Catalog& catalog, LoadGauge& gauge, Pacer& pacer, Listings& listings,
          const RepairOptions& options)
       : gauge_(gauge),
         ledger_(cluster, catalog, options.delay),
         collector_(cluster, catalog),
-        surveyor_(cluster, catalog, ledger_, collector_),
+        surveyor_(cluster, catalog, ledger_, collector_, listings),
         narrower_(cluster, catalog, ledger_),
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
         scrubber_(cluster, catalog, ledger_),
@@ -76,7 +76,7 @@ class NodeRepairer final : public Repairer {
         worker_(cluster, server, store, gauge_) {}
 
   std::unique_ptr<LogRepair> Adopt(Catalog& catalog) override {
-    return std::make_unique<OneLog>(cluster_, catalog, gauge_, pacer_, options_);
+    return std::make_unique<OneLog>(cluster_, catalog, gauge_, pacer_, listings_, options_);
   }
 
   RepairCounters counters() const override {
@@ -89,6 +89,7 @@ class NodeRepairer final : public Repairer {
   RepairOptions options_;
   LoadGauge gauge_;
   Pacer pacer_;
+  Listings listings_{cluster_};
   RepairWorker worker_;
 };
 

@@ -14,11 +14,18 @@ constexpr Duration kPausePerExtent = 100us;
 constexpr int kSweepSlowdown = 10;
 // Of the sweep, which may have passed between the last owner's last step and this one's first.
 constexpr size_t kStepsOfATakeover = 4;
+// So many logs may sweep at full pace, however few the nodes are.
+constexpr size_t kFewLogs = 64;
 
 }  // namespace
 
-Surveyor::Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector)
-    : cluster_(cluster), catalog_(catalog), ledger_(ledger), collector_(collector) {
+Surveyor::Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector,
+                   Listings& listings)
+    : cluster_(cluster),
+      catalog_(catalog),
+      ledger_(ledger),
+      collector_(collector),
+      listings_(listings) {
   scope_.Spawn(SurveyNewcomers());
   scope_.Spawn(Sweep());
 }
@@ -38,12 +45,19 @@ Task<> Surveyor::SurveyNewcomers() {
   }
 }
 
+// A node sweeps at about one pace, however many logs it owns.
+size_t Surveyor::RoundsPerStep() const {
+  return std::max<size_t>(
+      cluster_.settings().logs / std::max(cluster_.view().members.size(), kFewLogs), 1);
+}
+
 // The node before those whose turn it is by the cluster's time. So a new owner goes on about where
 // the last one stopped, and short-lived owners still get round all nodes.
 NodeId Surveyor::SweptBeforeTakeover() const {
   const std::map<NodeId, Member>& members = cluster_.view().members;
   if (members.empty()) return {};
-  const uint64_t steps = cluster_.clock().Steady() / (kSweepPause / 1ms) - kStepsOfATakeover;
+  const uint64_t rounds = cluster_.clock().Steady() / (kSweepPause / 1ms);
+  const uint64_t steps = rounds / RoundsPerStep() - kStepsOfATakeover;
   const uint64_t place = (steps + (Mix(Raw(catalog_.ids().log())) >> 32)) % members.size();
   return std::next(members.begin(), static_cast<ptrdiff_t>(place))->first;
 }
@@ -53,8 +67,9 @@ NodeId Surveyor::SweptBeforeTakeover() const {
 Task<> Surveyor::Sweep() {
   co_await Sleep(kSweepPause);
   NodeId last = SweptBeforeTakeover();
-  for (size_t steps = kStepsOfATakeover;; steps = 1) {
+  for (size_t round = 0;; ++round) {
     const std::map<NodeId, Member>& members = cluster_.view().members;
+    size_t steps = round == 0 ? kStepsOfATakeover : round % RoundsPerStep() == 0 ? 1 : 0;
     for (; steps > 0 && !members.empty(); --steps) {
       const auto next = members.upper_bound(last);
       last = (next == members.end() ? members.begin() : next)->first;
@@ -102,8 +117,7 @@ Task<> Surveyor::SurveyBatch(std::span<const NodeId> nodes) {
 
   Gather<CopyList> lists;
   for (size_t i = 0; i < nodes.size(); ++i) {
-    lists.Add(i,
-              cluster_.Call(nodes[i], ListCopies{catalog_.ids().log()}, {Priority::kFlush, 10s}));
+    lists.Add(i, listings_.List(nodes[i], catalog_.ids().log()));
   }
   while (auto list = co_await lists.Next()) {
     const NodeId node = nodes[list->tag];
@@ -135,7 +149,6 @@ void Surveyor::Compare(NodeId node, std::span<const Expected> expected, const Co
       serials.push_back(holder.copy.serial);
     }
   }
-  table_bytes_[node] = list.table_bytes;
   ledger_.NoteSurvey(node, list.incarnation, std::move(serials));
   for (size_t i = 0; i < wanted.size(); ++i) {
     if (!wanted[i]) collector_.Discard(node, list.copies[i].id);

@@ -3,6 +3,7 @@
 #include "storage/blocks/messages.h"
 #include "storage/repair/collector.h"
 #include "storage/repair/ledger.h"
+#include "storage/repair/listings.h"
 
 namespace harbor {
 
@@ -10,14 +11,14 @@ namespace harbor {
 // what they have besides is garbage.
 class Surveyor {
  public:
-  Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector);
+  Surveyor(Cluster& cluster, Catalog& catalog, Ledger& ledger, Collector& collector,
+           Listings& listings);
 
   Task<> Survey(std::vector<NodeId> nodes);
   Task<> SurveyAll();
   // Puts the node in the next round of the sweep, since a lost copy is seldom lost alone.
   void Doubt(NodeId node) { doubted_.insert(node); }
-  // The tables of all logs on each node, when it was last asked.
-  const std::map<NodeId, uint64_t>& table_bytes() const { return table_bytes_; }
+  const std::map<NodeId, uint64_t>& table_bytes() const { return listings_.table_bytes(); }
 
  private:
   struct Expected {
@@ -27,6 +28,7 @@ class Surveyor {
   };
 
   Task<> SurveyNewcomers();
+  size_t RoundsPerStep() const;
   NodeId SweptBeforeTakeover() const;
   Task<> Sweep();
   Task<> SurveyBatch(std::span<const NodeId> nodes);
@@ -37,8 +39,8 @@ class Surveyor {
   Catalog& catalog_;
   Ledger& ledger_;
   Collector& collector_;
+  Listings& listings_;
   std::set<NodeId> doubted_;
-  std::map<NodeId, uint64_t> table_bytes_;
   Scope scope_;
 };
 

@@ -161,5 +161,45 @@ TEST(Sweep, ItsMessagesDoNotGrowWithTheCluster) {
   }
 }
 
+size_t CountListings(RepairRig& rig, const std::function<void()>& run) {
+  size_t listings = 0;
+  rig.world.fabric().intercept = [&](const sim::Fabric::Message& message) {
+    listings += message.reply == nullptr && message.method.starts_with("blocks.list") ? 1 : 0;
+    return sim::Fabric::Fate{};
+  };
+  run();
+  rig.world.fabric().intercept = nullptr;
+  return listings;
+}
+
+TEST(Sweep, ItsMessagesDoNotGrowWithTheLogsOfANode) {
+  RepairRig rig({1, 2}, 64);
+  rig.SetLogCount(640);
+  for (int i = 0; i < 10; ++i) {
+    rig.AddLog(rig.First(), 0, 0);
+  }
+  rig.world.RunFor(10s);
+  // The rig's own log is an eleventh.
+  EXPECT_LE(CountListings(rig, [&] { rig.world.RunFor(60s); }), 33);
+}
+
+TEST(Survey, AnOwnerAsksARestartedNodeAboutAllItsLogsAtOnce) {
+  RepairRig rig({1, 2}, 4);
+  std::vector<RepairRig::OwnedLog*> logs;
+  for (int i = 0; i < 20; ++i) {
+    logs.push_back(&rig.AddLog(rig.First(), 20, 100));
+  }
+  rig.world.RunFor(2500ms);
+  const size_t listings = CountListings(rig, [&] {
+    rig.Start(rig.nodes.rbegin()->second);
+    rig.world.RunFor(500ms);
+  });
+  EXPECT_GE(listings, 1);
+  EXPECT_LE(listings, 6);
+  for (const RepairRig::OwnedLog* log : logs) {
+    EXPECT_TRUE(log->repair->health().surveyed);
+  }
+}
+
 }  // namespace
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/blocks/directory_listing.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
@@ -31,7 +32,7 @@ TEST(PartialFailure, AnOldAppendThatReachesAnUnfencedHolderIsNeverAcknowledged) 
       }
       if (message.from.name == old.name()) {
         // Its sweep could tell it of the heir before the append arrives.
-        return Fate{.lost = message.method == ListCopies::kMethod,
+        return Fate{.lost = message.method == ListCopiesOfLogs::kMethod,
                     .delay = AppendsEntries(message) ? 4s : 0s};
       }
       // The heir's deletion of the copy would stop the append too.
