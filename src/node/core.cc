@@ -8,6 +8,10 @@
 #include "cluster/members/news.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/view_follower.h"
+#include "core/runtime/ready.h"
+#include "log/takeover/census_answers.h"
+#include "log/takeover/census_tree.h"
+#include "log/takeover/newcomers.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
 #include "node/etcd_witness.h"
@@ -22,11 +26,6 @@ namespace {
 constexpr Duration kLeaveTimeout = 10s;
 // For other owners to see that this node is leaving, and move their open extents off it.
 constexpr Duration kLeaveNotice = 500ms;
-
-template <class T>
-Task<T> Ready(T value) {
-  co_return value;
-}
 
 class RunningCore final : public Core {
  public:
@@ -56,6 +55,9 @@ class RunningCore final : public Core {
     co_await roster_.Load();
     co_await witness_.Load();
     server_.Handle<GetEtcdMemory>([this](GetEtcdMemory) { return Ready(witness_.Recall()); });
+    const auto recall = [this] { return witness_.Recall(); };
+    ServeCensusAnswers(server_, *store_, recall);
+    census_.emplace(cluster_, server_, options_.open_log.census_fanout, recall);
     server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
@@ -75,6 +77,8 @@ class RunningCore final : public Core {
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, *store_, options_);
+    host_->share().census = &*census_;
+    host_->share().newcomers = &newcomers_;
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
     server_.Handle<IsAheadOfEtcd>(
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });
@@ -123,9 +127,10 @@ class RunningCore final : public Core {
   Task<> Run() {
     const Duration interval = std::clamp<Duration>(options_.open_log.retention / 4, 1s, 10s);
     while (true) {
-      const auto ended = co_await Try(
-          FirstOf(follower_.Run(), detector_.Run(), membership_->KeepRecord(), health_->Run(),
-                  HostLogs(), witness_.Run(), PublishCompleteness(cluster_, interval)));
+      const auto ended = co_await Try(FirstOf(follower_.Run(), detector_.Run(),
+                                              membership_->KeepRecord(), health_->Run(), HostLogs(),
+                                              witness_.Run(), ReportToOwners(cluster_, *store_),
+                                              PublishCompleteness(cluster_, interval)));
       spdlog::warn("joining again: {}",
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();
@@ -162,6 +167,8 @@ class RunningCore final : public Core {
   Pulse pulse_;
   Detector detector_;
   std::unique_ptr<BlockStore> store_;
+  std::optional<CensusTree> census_;
+  NewcomerDesk newcomers_{cluster_, server_};
   std::optional<Membership> membership_;
   std::optional<ClockKeeper> clock_keeper_;
   std::optional<HealthWatch> health_;

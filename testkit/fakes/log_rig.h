@@ -3,6 +3,9 @@
 // For tests and measurements: one log on simulated nodes, owned by the test itself.
 
 #include "log/owner/open_log.h"
+#include "log/takeover/census_answers.h"
+#include "log/takeover/census_tree.h"
+#include "log/takeover/newcomers.h"
 #include "testkit/fakes/memory_engine.h"
 #include "testkit/fakes/store_rig.h"
 
@@ -11,6 +14,10 @@ namespace harbor {
 class LogRig : public StoreRig {
  public:
   LogRig(Code code, size_t count, Role role = Role::kStandby) : StoreRig(code, count) {
+    on_start = [](Node& node) { ServeCensusAnswers(*node.server, *node.store, NoMemory); };
+    for (auto& [id, node] : nodes) {
+      on_start(node);
+    }
     Settings settings = cluster.settings();
     settings.role = role;
     // Until etcd's revision passes that of the dictated view.
@@ -23,7 +30,11 @@ class LogRig : public StoreRig {
 
   // Wins the log's next epoch.
   std::unique_ptr<LogContext> Win() {
-    return std::make_unique<LogContext>(cluster, options, world.Run(Claim::Win(cluster, kLog)));
+    auto context =
+        std::make_unique<LogContext>(cluster, options, world.Run(Claim::Win(cluster, kLog)));
+    context->node->census = &census_;
+    context->node->newcomers = &newcomers_;
+    return context;
   }
 
   std::unique_ptr<OpenLog> Open(LogContext& context) {
@@ -35,8 +46,12 @@ class LogRig : public StoreRig {
   MemoryEngineOptions engine;
 
  private:
+  static EtcdMemory NoMemory() { return {}; }
+
   MemoryEngineFactory engines_;
   RpcServer unserved_;
+  CensusTree census_{cluster, unserved_, /*fanout=*/nodes.size(), NoMemory};
+  NewcomerDesk newcomers_{cluster, unserved_};
   std::unique_ptr<Repairer> repairer_ = Repairer::Create(
       cluster, unserved_, *nodes.begin()->second.store, [] { return Duration{}; }, {});
 };

@@ -33,6 +33,8 @@ void ShrinkLimits(sim::Rng& rng, Plan& plan) {
   open_log.extent_bytes = rng.OneOf<size_t>({500, 4 * kKiB, 4 * kKiB, 64 * kKiB});
   open_log.directory_bytes = rng.OneOf<size_t>({2 * kKiB, 8 * kKiB, kMiB});
   open_log.tail_bytes = rng.OneOf<size_t>({1, 4 * kKiB, kMiB});
+  // So that even a small site's census has relays.
+  if (open_log.retention == 0s) open_log.census_fanout = 2;
 
   MirrorOptions& mirror = plan.options.mirror;
   mirror.batch_interval = rng.OneOf<Duration>({1ms, 5ms, 50ms});

@@ -1,6 +1,7 @@
 #include "cluster/members/etcd_memory.h"
 
-#include <ranges>
+#include <algorithm>
+#include <set>
 
 namespace harbor {
 namespace {
@@ -9,6 +10,8 @@ using Record = MetaStore::Record;
 
 // Each takes a read of etcd's past. The oldest are of the nodes that have been out of touch.
 constexpr size_t kMostReplacedRecords = 8;
+// So few cost less to pass on than to look up once more.
+constexpr size_t kFewRecords = 16;
 
 std::optional<Settings> SettingsIn(const Record& record) {
   if (record.check == MetaStore::Check::kFailed || record.value.empty()) return std::nullopt;
@@ -41,33 +44,91 @@ Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory) {
   co_return false;
 }
 
-// One memory with all that has to be looked up.
-EtcdMemory Unconfirmed(const View& view, const std::map<NodeId, EtcdMemory>& memories,
-                       NodeId viewer) {
-  EtcdMemory all{view.settings.id, view.settings.generation};
-  std::map<std::tuple<MetaStore::Revision, std::string, Bytes>, Record> distinct;
-  for (const auto& [node, memory] : memories) {
-    if (memory.IsLaterThan(view.settings)) return {memory.cluster, memory.generation};
-    if (!memory.IsOf(view.settings)) continue;
-    all.through = std::max(all.through, memory.through);
-    for (const Record& record : memory.records) {
-      const bool is_in_view = view.RevisionOf(record.key) == record.revision &&
-                              view.records().at(record.key).value == record.value;
-      if (!is_in_view || node == viewer) {
-        distinct[{record.revision, record.key, record.value}] = record;
-      }
-    }
-  }
+// Oldest first.
+void KeepDistinct(std::vector<Record>& records) {
+  const auto fields = [](const Record& one) { return std::tie(one.revision, one.key, one.value); };
+  std::ranges::sort(records, {}, fields);
+  records.erase(std::ranges::unique(records, {}, fields).begin(), records.end());
+}
+
+void DropBorneOut(const View& view, std::vector<Record>& records) {
+  std::erase_if(records, [&](const Record& record) {
+    const auto found = view.records().find(record.key);
+    return found != view.records().end() && found->second.revision == record.revision &&
+           found->second.value == record.value;
+  });
+}
+
+void DropMostReplaced(const View& view, std::vector<Record>& records) {
+  KeepDistinct(records);
+  std::vector<Record> kept;
   size_t replaced = 0;
-  for (Record& record : std::views::values(distinct)) {
+  for (Record& record : records) {
     const bool is_replaced = view.RevisionOf(record.key) > record.revision;
-    if (!is_replaced || ++replaced <= kMostReplacedRecords)
-      all.records.push_back(std::move(record));
+    if (!is_replaced || ++replaced <= kMostReplacedRecords) kept.push_back(std::move(record));
+  }
+  records = std::move(kept);
+}
+
+// One memory with all that has to be looked up.
+EtcdMemory Unconfirmed(const View& view, PooledMemories pool, const EtcdMemory& own) {
+  for (EtcdMemory& memory : pool.memories) {
+    DropBorneOut(view, memory.records);
+  }
+  pool.Add({{own}});
+  EtcdMemory all{view.settings.id, view.settings.generation};
+  for (EtcdMemory& memory : pool.memories) {
+    if (memory.IsLaterThan(view.settings)) return {memory.cluster, memory.generation};
+    if (memory.IsOf(view.settings)) all = std::move(memory);
+  }
+  DropMostReplaced(view, all.records);
+  for (const EtcdMemory& proxy : pool.proxies) {
+    if (!proxy.IsOf(view.settings)) continue;
+    std::ranges::copy(proxy.records, std::back_inserter(all.records));
   }
   return all;
 }
 
 }  // namespace
+
+void PooledMemories::Add(PooledMemories more) {
+  for (EtcdMemory& memory : more.memories) {
+    const auto same = std::ranges::find_if(memories, [&](const EtcdMemory& one) {
+      return one.cluster == memory.cluster && one.generation == memory.generation;
+    });
+    if (same == memories.end()) {
+      memories.push_back(std::move(memory));
+      continue;
+    }
+    same->through = std::max(same->through, memory.through);
+    std::ranges::move(memory.records, std::back_inserter(same->records));
+    KeepDistinct(same->records);
+  }
+  std::ranges::move(more.proxies, std::back_inserter(proxies));
+}
+
+// It reads etcd afresh, since a node's view may mix records from before and after a restore.
+Task<> PooledMemories::Condense(MetaStore& meta) {
+  std::set<std::string> keys{SettingsKey()};
+  size_t count = 0;
+  for (const EtcdMemory& memory : memories) {
+    count += memory.records.size();
+    std::ranges::transform(memory.records, std::inserter(keys, keys.end()), &Record::key);
+  }
+  if (count <= kFewRecords) co_return;
+  MetaStore::Transaction read{.get = {keys.begin(), keys.end()}};
+  const MetaStore::Outcome outcome = co_await meta.Commit(std::move(read));
+  View present;
+  for (const Record& record : outcome.got) {
+    present.Merge(record);
+  }
+  for (EtcdMemory& memory : memories) {
+    if (present.settings.version == 0 || !memory.IsOf(present.settings)) continue;
+    DropBorneOut(present, memory.records);
+    DropMostReplaced(present, memory.records);
+    proxies.push_back({memory.cluster, memory.generation, 0, {present.newest()}});
+  }
+}
 
 void AskForMemories(Network& network, const View& view, Duration timeout,
                     Gather<EtcdMemory>& answers) {
@@ -104,11 +165,10 @@ Task<Record> MarkAsRestored(MetaStore& meta, Settings settings) {
 }
 
 Task<std::optional<Record>> MarkIfForgotten(MetaStore& meta, const View& view,
-                                            const std::map<NodeId, EtcdMemory>& memories,
-                                            NodeId viewer) {
+                                            const PooledMemories& pool, const EtcdMemory& own) {
   const Settings settings = view.settings;
   if (IsMarkedAsRestored(view)) co_return view.records().at(RestoredKey(settings));
-  if (!co_await HasForgotten(meta, Unconfirmed(view, memories, viewer))) co_return std::nullopt;
+  if (!co_await HasForgotten(meta, Unconfirmed(view, pool, own))) co_return std::nullopt;
   co_return co_await MarkAsRestored(meta, settings);
 }
 

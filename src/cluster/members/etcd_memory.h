@@ -25,6 +25,18 @@ struct EtcdMemory {
   HARBOR_FIELDS(cluster, generation, through, records);
 };
 
+// The memories of many nodes, with each record once.
+struct PooledMemories {
+  std::vector<EtcdMemory> memories;  // One for each cluster and generation.
+  // Condense leaves out records that etcd held. Any etcd that has held these has held those.
+  std::vector<EtcdMemory> proxies;
+
+  void Add(PooledMemories more);
+  // If there are many records, leaves only those that still have to be looked up, and a proxy.
+  Task<> Condense(MetaStore& meta);
+  HARBOR_FIELDS(memories, proxies);
+};
+
 // Answered even by a node that cannot join.
 struct GetEtcdMemory {
   static constexpr std::string_view kMethod = "cluster.etcd_memory";
@@ -45,9 +57,9 @@ bool IsMarkedAsRestored(const View& view);
 Task<MetaStore::Record> MarkAsRestored(MetaStore& meta, Settings settings);
 
 // Marks an etcd that has forgotten any of these, and yields any mark. What `view` bears out is
-// not looked up, unless it is the memory of `viewer`, whose view that is.
+// not looked up, unless it is in `own`, the memory of the node whose view that is.
 Task<std::optional<MetaStore::Record>> MarkIfForgotten(MetaStore& meta, const View& view,
-                                                       const std::map<NodeId, EtcdMemory>& memories,
-                                                       NodeId viewer = {});
+                                                       const PooledMemories& pool,
+                                                       const EtcdMemory& own = {});
 
 }  // namespace harbor

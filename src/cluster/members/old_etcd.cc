@@ -19,12 +19,12 @@ Task<bool> AnyRemembersMore(Network& network, MetaStore& meta, View view) {
   for (const auto& [id, member] : view.members) {
     if (member.Alive()) awaited.insert(id);
   }
-  std::map<NodeId, EtcdMemory> memories;
+  PooledMemories memories;
   Instant deadline = kNever;
   while (auto answer = co_await answers.Next(deadline)) {
     const auto node = static_cast<NodeId>(answer->tag);
     if (awaited.erase(node) > 0 && awaited.empty()) deadline = Now() + kDownNodeGrace;
-    if (answer->result.ok()) memories[node] = std::move(*answer->result);
+    if (answer->result.ok()) memories.Add({{std::move(*answer->result)}});
   }
   co_return (co_await MarkIfForgotten(meta, view, memories)).has_value();
 }

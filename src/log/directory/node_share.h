@@ -7,10 +7,15 @@
 
 namespace harbor {
 
+class CensusTree;
+class NewcomerDesk;
+
 // What the logs of one node share, so that its memory does not grow with their number.
 struct NodeShare {
   size_t logs = 1;
   std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };
+  CensusTree* census = nullptr;
+  NewcomerDesk* newcomers = nullptr;
   FlushPace quiet_flushes;
   Credit large_commits{2, 4};  // See LargeTurn.
   Credit large_batches{8};     // From peers, while they wait for those turns.

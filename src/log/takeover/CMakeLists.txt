@@ -1,1 +1,1 @@
-harbor_layer(takeover USES commit)
+harbor_layer(takeover USES commit TEST_USES world)

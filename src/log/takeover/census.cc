@@ -1,27 +1,25 @@
 #include "log/takeover/census.h"
 
 #include "cluster/members/domains.h"
-#include "core/runtime/promise.h"
-#include "storage/blocks/directory_listing.h"
+#include "log/takeover/census_tree.h"
 
 namespace harbor {
 namespace {
 
-constexpr Duration kNodePatience = 2s;
-// A node that etcd has as down may be running, above all if etcd is from a backup.
-constexpr Duration kDownNodePatience = 50ms;
 constexpr Duration kAskAgainInterval = 2s;
+// The view changes in bursts, and each look goes through all the silent nodes.
+constexpr Duration kPausePerSilentNode = 100us;
 
 // How many nodes may have been given a later directory, without showing one that is in use.
 size_t CountUnaccounted(const View& view, const Census& census, const RollCall& roll_call) {
+  const std::set<Incarnation> running(roll_call.running.begin(), roll_call.running.end());
   return std::ranges::count_if(view.members, [&](const auto& one) {
     const auto& [node, member] = one;
     const auto has_it = [&](const auto& stranger) { return stranger.second.contains(node); };
     if (std::ranges::any_of(census.strangers, has_it)) return true;
     if (member.duty == Duty::kEvicted) return std::ranges::count(roll_call.evicted, node) == 0;
-    const auto list = census.lists.find(node);
-    return list == census.lists.end() ||
-           std::ranges::count(roll_call.running, list->second.incarnation) == 0;
+    const std::optional<Incarnation> heard = census.tally.IncarnationOf(node);
+    return !heard || !running.contains(*heard);
   });
 }
 
@@ -32,12 +30,14 @@ std::optional<size_t> BlocksToHide(const LogContext& context, const Census& cens
   bool one_ran_throughout = false;
   bool one_restarted = false;
   for (const Holder& holder : directory.holders) {
-    const auto list = census.lists.find(holder.node);
-    if (list == census.lists.end()) continue;
-    const auto& [node, answer] = *list;
-    if (answer.incarnation != holder.incarnation) {
+    const std::optional<Incarnation> heard = census.tally.IncarnationOf(holder.node);
+    if (!heard) continue;
+    const auto is_its_copy = [&](const Tally::Copy& copy) {
+      return copy.node == holder.node && copy.id == directory.id;
+    };
+    if (*heard != holder.incarnation) {
       one_restarted = true;
-    } else if (std::ranges::count(answer.copies, directory.id, &StoredCopy::id) > 0) {
+    } else if (std::ranges::any_of(census.tally.copies, is_its_copy)) {
       one_ran_throughout = true;
     }
   }
@@ -68,35 +68,13 @@ Callee AnyProcessOf(const Cluster& cluster, NodeId node) {
 }
 
 Task<Census> TakeCensus(LogContext& context, const Lineage& ancestors, bool patient) {
-  Cluster& cluster = context.cluster;
-  const ListDirectories request{context.claim.log()};
-  Gather<CopyList> lists;
-  std::set<NodeId> unheard;
-  for (const auto& [node, member] : cluster.view().members) {
-    unheard.insert(node);
-    lists.Add(Raw(node), cluster.network().Call(AnyProcessOf(cluster, node), request,
-                                                {.timeout = kNodePatience}));
-  }
-  const auto is_awaited = [&](NodeId node) {
-    const Member* member = cluster.view().Find(node);
-    return patient ? member != nullptr && member->Alive()
-                   : cluster.Healthy(node) && !cluster.Slow(node);
-  };
+  Questions questions{.directories_of = {context.claim.log()}, .patient = patient};
   Census census;
-  while (true) {
-    auto list = co_await lists.Next(Now() + kDownNodePatience);
-    if (!list) {
-      if (std::ranges::none_of(unheard, is_awaited)) co_return census;
-      continue;
-    }
-    const auto node = static_cast<NodeId>(list->tag);
-    unheard.erase(node);
-    if (!list->result.ok()) continue;
-    for (const StoredCopy& copy : list->result->copies) {
-      if (IsStranger(copy.id, ancestors)) census.strangers[copy.id].insert(node);
-    }
-    census.lists[node] = std::move(*list->result);
+  census.tally = co_await context.node->census->Ask(std::move(questions));
+  for (const auto& [node, copy] : census.tally.copies) {
+    if (IsStranger(copy, ancestors)) census.strangers[copy].insert(node);
   }
+  co_return census;
 }
 
 Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Extent& directory,
@@ -106,7 +84,8 @@ Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Ext
   Cluster& cluster = context.cluster;
   std::vector<Member> silent;
   for (const auto& [node, member] : cluster.view().members) {
-    if (member.duty != Duty::kEvicted && !census.lists.contains(node)) silent.push_back(member);
+    if (member.duty != Duty::kEvicted && !census.tally.IncarnationOf(node))
+      silent.push_back(member);
   }
   const auto may_hide = [&] { return MostBlocksOn(silent, cluster.settings().code) >= *enough; };
   if (!may_hide()) co_return false;
@@ -123,6 +102,7 @@ Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Ext
   };
   for (const Instant again = Now() + kAskAgainInterval; Now() < again && may_hide();) {
     co_await cluster.changed().Wait(again);
+    co_await Sleep(std::ssize(silent) * kPausePerSilentNode);
     std::erase_if(silent, has_changed);
   }
   co_return true;

@@ -7,6 +7,7 @@
 #include "log/directory/log_context.h"
 #include "log/format/lineage.h"
 #include "log/format/roll_call.h"
+#include "log/takeover/census_messages.h"
 
 namespace harbor {
 
@@ -18,7 +19,7 @@ struct Census {
   using Strangers = std::map<CopyId, std::set<NodeId>, std::greater<>>;
 
   Strangers strangers;
-  std::map<NodeId, CopyList> lists;  // Of the nodes that answered.
+  Tally tally;
 };
 
 // Gives the nodes that are down only a moment, and the slow ones too unless `patient`.

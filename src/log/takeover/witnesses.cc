@@ -6,10 +6,13 @@
 
 #include "cluster/members/etcd_memory.h"
 #include "cluster/members/record_check.h"
+#include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
 #include "log/takeover/census.h"
+#include "log/takeover/census_tree.h"
 #include "log/takeover/directory_remains.h"
 #include "log/takeover/later_copies.h"
+#include "log/takeover/newcomers.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
@@ -17,11 +20,10 @@ namespace {
 
 constexpr size_t kAncestorsKept = 64;
 constexpr Duration kHolderPatience = 200ms;
-constexpr Duration kNodePatience = 2s;
 constexpr Duration kLookAgainInterval = 2s;
-constexpr Duration kNewcomerInterval = 200ms;
 constexpr Duration kConsentInterval = 200ms;
 constexpr Duration kEtcdRetryPause = 100ms;
+constexpr Duration kLongestEtcdRetryPause = 2s;
 constexpr std::string_view kRemedy =
     "start every node that still has its disk and run `harbor recover --force`";
 
@@ -101,16 +103,25 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Str
   co_return std::nullopt;
 }
 
+// What the directories that `recover` took from the disks can account for.
+std::vector<CopiesBeyond> RecoveredEnds(const Lineage& ancestors) {
+  std::vector<CopiesBeyond> ends;
+  for (size_t i = 0; i + 1 < ancestors.size(); ++i) {
+    const Ancestor& taken = ancestors[i];
+    if (taken.recovered_through == 0) continue;
+    ends.push_back({{taken.last.log, taken.last.epoch, taken.recovered_through, StreamKind::kLog},
+                    GenerationOf(ancestors[i + 1].last.epoch)});
+  }
+  return ends;
+}
+
 // `recover` judged only the nodes that it heard. Throws if there is none, but `node` did not
 // answer.
 Task<std::optional<Pointer::Doubt>> FindLaterBlocks(Cluster& cluster, const Lineage& ancestors,
                                                     NodeId node, const CopyList& list) {
-  for (size_t i = 0; i + 1 < ancestors.size(); ++i) {
-    const Ancestor& taken = ancestors[i];
-    if (taken.recovered_through == 0) continue;
-    const CopyId known{taken.last.log, taken.last.epoch, taken.recovered_through, StreamKind::kLog};
+  for (const auto& [known, before_generation] : RecoveredEnds(ancestors)) {
     for (const StoredCopy& copy : list.copies | std::views::reverse) {
-      if (GenerationOf(copy.id.epoch) >= GenerationOf(ancestors[i + 1].last.epoch)) continue;
+      if (GenerationOf(copy.id.epoch) >= before_generation) continue;
       if (!IsBeyond(copy.id, known) || cluster.view().Find(node) == nullptr) continue;
       auto shows = co_await Try(
           ShowsLaterDirectory(cluster.network(), AnyProcessOf(cluster, node), copy.id, known));
@@ -132,18 +143,16 @@ Task<> StopOpening(LogContext& context, Pointer::Doubt doubt) {
 
 // Repair vets the nodes that do not answer now.
 Task<> RequireNoLaterBlocks(LogContext& context, const Lineage& ancestors) {
-  Cluster& cluster = context.cluster;
-  Gather<CopyList> lists;
-  const Census census = co_await TakeCensus(context, ancestors);
-  for (const NodeId node : std::views::keys(census.lists)) {
-    if (cluster.view().Find(node) == nullptr) continue;
-    lists.Add(Raw(node),
-              cluster.network().Call(AnyProcessOf(cluster, node), ListCopies{context.claim.log()}));
+  Questions questions{.beyond = RecoveredEnds(ancestors)};
+  std::ranges::sort(questions.beyond);
+  Tally tally = co_await context.node->census->Ask(std::move(questions));
+  std::ranges::sort(tally.copies, {}, &Tally::Copy::id);
+  std::map<NodeId, CopyList> lists;
+  for (const auto& [node, copy] : tally.copies) {
+    lists[node].copies.push_back({copy});
   }
-  while (auto list = co_await lists.Next()) {
-    if (!list->result.ok()) continue;
-    const auto node = static_cast<NodeId>(list->tag);
-    auto doubt = co_await Try(FindLaterBlocks(cluster, ancestors, node, *list->result));
+  for (const auto& [node, list] : lists) {
+    auto doubt = co_await Try(FindLaterBlocks(context.cluster, ancestors, node, list));
     if (doubt.ok() && *doubt) co_await StopOpening(context, std::move(**doubt));
   }
 }
@@ -158,35 +167,22 @@ Task<> RequireSettingsAsLate(LogContext& context, uint64_t version) {
                                  /*etcd_is_old=*/true});
 }
 
-// Hears the nodes that answered the census. The rest have had as long.
-Task<> HearMemories(LogContext& context, const Census& census, Gather<EtcdMemory>& asked) {
-  std::set<NodeId> awaited;
-  std::ranges::copy(std::views::keys(census.lists), std::inserter(awaited, awaited.end()));
-  std::map<NodeId, EtcdMemory> memories;
-  while (!awaited.empty() && asked.pending() > 0) {
-    auto answer = co_await asked.Next();
-    const auto node = static_cast<NodeId>(answer->tag);
-    awaited.erase(node);
-    if (answer->result.ok()) memories[node] = std::move(*answer->result);
-  }
+Task<> LookUpMemories(LogContext& context, const PooledMemories& memories) {
   Cluster& cluster = context.cluster;
-  while (true) {
-    auto mark =
-        co_await Try(MarkIfForgotten(cluster.meta(), cluster.view(), memories, cluster.self()));
+  const EtcdMemory own = context.node->census->Recall();
+  for (Backoff backoff(kEtcdRetryPause, kLongestEtcdRetryPause);; co_await backoff.Wait()) {
+    auto mark = co_await Try(MarkIfForgotten(cluster.meta(), cluster.view(), memories, own));
     if (mark.ok() && *mark) cluster.Learn(**mark);
     if (mark.ok()) co_return;
-    co_await Sleep(kEtcdRetryPause);
   }
 }
 
 Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
-  Gather<EtcdMemory> memories;
-  AskForMemories(context.cluster.network(), context.cluster.view(), kNodePatience, memories);
   Census census = co_await TakeCensus(context, ancestors, patient);
   if (auto doubt = co_await FindWitness(context, census.strangers)) {
     co_await StopOpening(context, std::move(*doubt));
   }
-  co_await HearMemories(context, census, memories);
+  co_await LookUpMemories(context, census.tally.memories);
   co_return census;
 }
 
@@ -320,27 +316,13 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
 }
 
 Task<> VetNewcomers(LogContext& context, const DirectoryState& state) {
-  Cluster& cluster = context.cluster;
-  const LogId log = context.claim.log();
-  const MetaStore::Revision claimed_at = cluster.view().RevisionOf(OwnerKey(log));
-  std::map<NodeId, Incarnation> vetted;
-  for (const auto& [node, member] : cluster.view().members) {
-    if (cluster.view().RevisionOf(MemberKey(member.name)) < claimed_at)
-      vetted[node] = member.incarnation;
-  }
   while (true) {
-    Gather<CopyList> lists;
-    for (const auto& [node, member] : cluster.view().members) {
-      if (!member.Alive() || vetted[node] == member.incarnation) continue;
-      lists.Add(Raw(node), cluster.Call(node, ListDirectories{log}, {.timeout = kNodePatience}));
+    NewcomerDesk::Report report = co_await context.node->newcomers->Next(context.claim.log());
+    if (co_await VetCopies(context, state, report.request.node, report.request.list)) {
+      report.answer.Set(Empty{});
+    } else {
+      report.answer.Set(Error(Fault::kUnavailable, "its copies cannot be judged yet"));
     }
-    if (lists.pending() == 0) co_await cluster.changed().Wait();
-    while (auto list = co_await lists.Next()) {
-      const auto node = static_cast<NodeId>(list->tag);
-      if (!list->result.ok() || !co_await VetCopies(context, state, node, *list->result)) continue;
-      vetted[node] = list->result->incarnation;
-    }
-    co_await Sleep(kNewcomerInterval);
   }
 }
 

@@ -18,7 +18,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
 Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId node,
                      const CopyList& list);
 
-// Vets each node that joins while the log is open, which repair might not do for minutes.
+// Vets what the nodes that join report. See log/takeover/newcomers.h.
 Task<> VetNewcomers(LogContext& context, const DirectoryState& state);
 
 // Notes the doubt in a log's pointer, where every later owner finds it, and ends its owner's claim.
