@@ -1,6 +1,7 @@
 #include "mirror/clock_comparison.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "log/owner/open_log.h"
 
@@ -18,66 +19,67 @@ bool Plausible(const SiteTime& time) {
          Plausible(time.base.taken_ms);
 }
 
-}  // namespace
-
-std::optional<SiteTime> ClockComparison::Measure(const SiteTime& sink, Duration round_trip) {
-  const ClusterClock& clock = open_log_.context.cluster.clock();
-  if (!clock.agreed() || !Plausible(sink)) return std::nullopt;
-  const SiteTime own = clock.Read();
-  const int64_t most = own.steady_ms - sink.steady_ms;
-  const int64_t if_dates_agree = most - (own.civil_ms - sink.civil_ms);
-  if (!std::exchange(sink_base_, sink.base).IsSameAs(sink.base)) ahead_ms_.reset();
-  // Each round trip bounds the difference, so a slow one leaves a good estimate as it is.
-  ahead_ms_ = std::clamp(ahead_ms_.value_or(if_dates_agree), most - round_trip / 1ms, most);
-  return sink.Plus(most - *ahead_ms_);
+bool Plausible(const std::vector<Lead>& leads) {
+  return leads.size() <= Leads::kMost + 1 &&
+         std::ranges::all_of(leads, [](const Lead& lead) { return Plausible(lead.ms); });
 }
 
-void ClockComparison::HearSink(const SiteTime& sink, Duration round_trip) {
-  const std::optional<SiteTime> now = Measure(sink, round_trip);
-  if (!now) return;
-  open_log_.context.cluster.clock().HearPeer(*now);
-  open_log_.executor.clock().NotePeersDate();
+// For whole milliseconds, and the nodes' own errors. A lead must never gain by being passed on.
+constexpr int64_t kMarginMs = 2;
+
+}  // namespace
+
+void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
+  ClusterClock& clock = open_log_.context.cluster.clock();
+  if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads)) return;
+  const int64_t on_arrival_ms = clock.Steady() - sink.site.steady_ms;
+  const int64_t least_ms = on_arrival_ms - round_trip / 1ms - kMarginMs;
+  const int64_t most_ms = on_arrival_ms + kMarginMs;
+  if (!ahead_ || !ahead_->own_base.IsSameAs(clock.base()) ||
+      !ahead_->sink_base.IsSameAs(sink.site.base)) {
+    ahead_ = {clock.base(), sink.site.base, least_ms, most_ms};
+  }
+  // Each round trip bounds the difference, so a slow one leaves good bounds as they are.
+  ahead_->least_ms = std::clamp(ahead_->least_ms, least_ms, most_ms);
+  ahead_->most_ms = std::clamp(ahead_->most_ms, least_ms, most_ms);
+  // A gap is measured only once, so it waits for a quick trip.
+  if (!ClocksAgree(ahead_->least_ms, ahead_->most_ms)) return;
+
+  clock.HearPeer(sink.site.Plus(on_arrival_ms - std::midpoint(ahead_->least_ms, ahead_->most_ms)));
+  LogClock& log = open_log_.executor.clock();
+  for (const Lead& lead : sink.leads) {
+    log.Hear({lead.spell, lead.ms - ahead_->most_ms}, std::nullopt);
+  }
+  if (log.HasMeasured()) open_log_.executor.Beat();
 }
 
 std::optional<SourceTime> ClockComparison::ForSink() const {
-  if (!ahead_ms_) return std::nullopt;
   const SiteTime own = open_log_.context.cluster.clock().Read();
-  const LogClock& log = open_log_.executor.clock();
-  const LogClock::Doubt doubt = log.DoubtOfLead();
-  return SourceTime{log.Lead() + *ahead_ms_,
-                    own.Plus(*ahead_ms_ - own.steady_ms),
-                    log.IsGuess(),
-                    sink_base_,
-                    doubt.ms,
-                    doubt.is_guess};
+  if (!ahead_ || !ahead_->own_base.IsSameAs(own.base) ||
+      !ClocksAgree(ahead_->least_ms, ahead_->most_ms)) {
+    return std::nullopt;
+  }
+  SourceTime time{ahead_->sink_base, own.Plus(ahead_->least_ms - own.steady_ms),
+                  open_log_.executor.clock().KnownLeads(), ahead_->most_ms - ahead_->least_ms};
+  for (Lead& lead : time.leads) {
+    lead.ms += ahead_->least_ms;
+  }
+  return time;
 }
 
-std::optional<SiteTime> TimeToTell(const ClusterClock& clock) {
-  return clock.agreed() ? std::optional(clock.Read()) : std::nullopt;
-}
-
-void HearFirstAnswer(ClusterClock& clock, const std::optional<SiteTime>& time,
-                     Duration round_trip) {
-  if (!time || !Plausible(*time)) return;
-  if (!clock.Peer() && round_trip < 1ms * kClockToleranceMs) clock.HearPeer(*time);
-}
-
-std::optional<SiteTime> TimeForReceipt(OpenLog& open_log) {
-  return TimeToTell(open_log.context.cluster.clock());
+std::optional<SinkTime> TimeForReceipt(OpenLog& open_log) {
+  const ClusterClock& clock = open_log.context.cluster.clock();
+  if (!clock.agreed()) return std::nullopt;
+  return SinkTime{clock.Read(), open_log.executor.clock().KnownLeads()};
 }
 
 void HearSource(OpenLog& open_log, const SourceTime& source) {
   ClusterClock& clock = open_log.context.cluster.clock();
-  const SiteTime& site = source.site;
-  if (!Plausible(source.log_ms) || !Plausible(source.doubted_ms) || !Plausible(site)) return;
+  if (!Plausible(source.site) || !Plausible(source.leads) || !Plausible(source.slack_ms)) return;
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
-  clock.HearPeer(site.Plus(clock.Steady()));
-  LogClock& log = open_log.executor.clock();
-  const LogClock::Doubt doubt{source.doubted_ms, source.gap_is_guess};
-  if (source.is_guess) {
-    log.HearGuess(source.log_ms, doubt);
-  } else {
-    log.HearLead(source.log_ms, doubt);
+  clock.HearPeer(source.site.Plus(clock.Steady() + source.slack_ms / 2));
+  for (const Lead& lead : source.leads) {
+    open_log.executor.clock().Hear(lead, source.slack_ms);
   }
 }
 

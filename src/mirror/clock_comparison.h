@@ -1,24 +1,28 @@
 #pragma once
 
-// How two sites learn of each other's time, from the round trips of batches. So a standby knows the
-// age of its entries, and either site has a witness, without trusting that their clocks agree.
+// How two sites tell each other a log's leads, by the round trips of batches. So a standby knows
+// the log's time, and either site can measure the other's outage, without trusting any wall clock.
 
 #include "cluster/members/clock.h"
+#include "log/format/leads.h"
 
 namespace harbor {
 
 class OpenLog;
 
-// Each less the sink's steady time.
-struct SourceTime {
-  int64_t log_ms = 0;
+struct SinkTime {
   SiteTime site;
-  bool is_guess = false;  // Of `log_ms`; see LogClock::IsGuess.
-  TimeBase sink_base;     // When that was measured.
-  // What `log_ms` lacks; see LogClock::Doubt.
-  int64_t doubted_ms = 0;
-  bool gap_is_guess = false;
-  HARBOR_FIELDS(log_ms, site, is_guess, sink_base, doubted_ms, gap_is_guess);
+  std::vector<Lead> leads;
+  HARBOR_FIELDS(site, leads);
+};
+
+// Each time is less the sink's steady time.
+struct SourceTime {
+  TimeBase sink_base;  // Of that steady time.
+  SiteTime site;
+  std::vector<Lead> leads;
+  int64_t slack_ms = 0;  // By how much all of these may be too low.
+  HARBOR_FIELDS(sink_base, site, leads, slack_ms);
 };
 
 // The source's half.
@@ -26,24 +30,24 @@ class ClockComparison {
  public:
   explicit ClockComparison(OpenLog& open_log) : open_log_(open_log) {}
 
-  // Yields the sink's times as of now, unless they cannot be compared.
-  std::optional<SiteTime> Measure(const SiteTime& sink, Duration round_trip);
-  // It also takes the sink for a witness.
-  void HearSink(const SiteTime& sink, Duration round_trip);
+  void HearSink(const SinkTime& sink, Duration round_trip);
   std::optional<SourceTime> ForSink() const;
 
  private:
+  // Bounds on this site's steady time less the sink's.
+  struct Ahead {
+    TimeBase own_base;
+    TimeBase sink_base;
+    int64_t least_ms = 0;
+    int64_t most_ms = 0;
+  };
+
   OpenLog& open_log_;
-  std::optional<int64_t> ahead_ms_;  // This site's steady time less the sink's.
-  TimeBase sink_base_;
+  std::optional<Ahead> ahead_;
 };
 
-// For any answer to another site, and for its asker, whose logs may wait for that after a boot.
-std::optional<SiteTime> TimeToTell(const ClusterClock& clock);
-void HearFirstAnswer(ClusterClock& clock, const std::optional<SiteTime>& time, Duration round_trip);
-
 // The sink's half.
-std::optional<SiteTime> TimeForReceipt(OpenLog& open_log);
+std::optional<SinkTime> TimeForReceipt(OpenLog& open_log);
 void HearSource(OpenLog& open_log, const SourceTime& source);
 
 }  // namespace harbor

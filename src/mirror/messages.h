@@ -16,8 +16,7 @@ struct Location {
   Address owner;  // Empty if the log has no live owner.
   Epoch epoch{};
   std::vector<Address> others;  // More nodes to ask next time.
-  std::optional<SiteTime> time;
-  HARBOR_FIELDS(name, id, logs, owner, epoch, others, time);
+  HARBOR_FIELDS(name, id, logs, owner, epoch, others);
 };
 
 // Any node answers.
@@ -85,7 +84,7 @@ struct SinkState {
   std::string damage;
   bool wants_rows = false;  // It has been emptied, perhaps because the whole log does not fit.
   bool lacks_room = false;  // It would refuse again what the source is waiting to send.
-  std::optional<SiteTime> time;
+  std::optional<SinkTime> time;
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
                 filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
                 time);
@@ -124,7 +123,7 @@ struct BatchReceipt {
   TermId last_term{};
   int64_t pace_us = 0;           // How far apart the sink would like batches to be.
   Address heir;                  // Where the log is about to move, if it is.
-  std::optional<SiteTime> time;  // The sink's, when it answered.
+  std::optional<SinkTime> time;  // The sink's, when it answered.
   // Under which later batches may land. What landed under any other counts no longer, since it was
   // beyond a gap when that grant was revoked.
   Grant grant;
@@ -175,7 +174,7 @@ struct Land {
 // While its batches land, a source tells the sink now and then what they would have.
 struct CheckIn {
   static constexpr std::string_view kMethod = "mirror.check_in";
-  using Reply = std::optional<SiteTime>;
+  using Reply = std::optional<SinkTime>;
 
   Route route;
   Origin source;

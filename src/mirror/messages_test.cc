@@ -18,7 +18,7 @@ const Term kTerm{.first = 10,
                  .tags = {ClusterId{14}},
                  .stamp = 15,
                  .lead_ms = 16,
-                 .clock_steps_ms = -17};
+                 .date_lead_ms = -17};
 const Chunk kChunk{.first = 20,
                    .last = 21,
                    .first_time_ms = 22,
@@ -26,7 +26,9 @@ const Chunk kChunk{.first = 20,
                    .compressed = true,
                    .bytes = "z"};
 const SiteTime kSiteTime{.steady_ms = 30, .civil_ms = 31, .machines_ms = 32};
-const SourceTime kSourceTime{.log_ms = 33, .site = kSiteTime, .is_guess = true};
+const SinkTime kSinkTime{.site = kSiteTime, .leads = {{SpellId{33}, 34}}};
+const SourceTime kSourceTime{
+    .sink_base = {.id = 35}, .site = kSiteTime, .leads = {{SpellId{33}, 34}}, .slack_ms = 36};
 const GrantId kGrant{.epoch = Epoch{40}, .serial = 41};
 
 TEST(GoldenMessages, FindingTheSink) {
@@ -79,14 +81,14 @@ TEST(GoldenMessages, Shipping) {
                      .reign = kReign,
                      .time = kSourceTime},
                R"([[1,2,3,true], 50, [10,11,12,13,[14],15,16,-17], [["k"]], 51,
-                   [20,21,22,23,true,"z"], [4,5,6], [33,[30,31,32],true]])");
+                   [20,21,22,23,true,"z"], [4,5,6], [[0,0,0,35],[30,31,32],[[33,34]],36]])");
   ExpectPinned(BatchReceipt{.last = 50,
                             .last_term = TermId{51},
                             .pace_us = 52,
                             .heir = "a:1",
-                            .time = kSiteTime,
+                            .time = kSinkTime,
                             .grant = {.id = kGrant, .term = TermId{53}, .streams = {LogId{20000}}}},
-               R"([50, 51, 52, "a:1", [30,31,32], [[40,41], 53, [20000]]])");
+               R"([50, 51, 52, "a:1", [[30,31,32],[[33,34]]], [[40,41], 53, [20000]]])");
 }
 
 TEST(GoldenMessages, Landing) {
@@ -99,13 +101,14 @@ TEST(GoldenMessages, Landing) {
                     .chunk = kChunk},
                R"([[1,2,3,true], 20000, [40,41], 50, 51, [20,21,22,23,true,"z"]])");
   ExpectPinned(Landed{.held_us = 50}, "[50]");
-  ExpectPinned("mirror.check_in",
-               CheckIn{.route = kRoute,
-                       .source = {.name = "p", .addresses = {"a:1"}, .filter = kFilter},
-                       .lag_ms = 50,
-                       .time = kSourceTime,
-                       .confirmed = 51},
-               R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [33,[30,31,32],true], 51])");
+  ExpectPinned(
+      "mirror.check_in",
+      CheckIn{.route = kRoute,
+              .source = {.name = "p", .addresses = {"a:1"}, .filter = kFilter},
+              .lag_ms = 50,
+              .time = kSourceTime,
+              .confirmed = 51},
+      R"([[1,2,3,true], ["p", ["a:1"], [["k"]]], 50, [[0,0,0,35],[30,31,32],[[33,34]],36], 51])");
 }
 
 TEST(GoldenMessages, SeedingAndRecalling) {

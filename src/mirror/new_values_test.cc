@@ -20,7 +20,7 @@ Bytes EntryOf(const std::vector<Effect>& effects) {
 }
 
 Effect Put(BytesView key, BytesView value, WallMs expires_ms = 0) {
-  return {.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms};
+  return {.kind = EffectKind::kPutString, .key = key, .value = value, .deadline = {expires_ms, 0}};
 }
 
 std::shared_ptr<const Snapshot> RowsAfter(Bytes entries) {

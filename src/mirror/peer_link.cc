@@ -43,7 +43,6 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
   known.insert(known.end(), learned_.begin(), learned_.end());
   if (known.empty()) Fail(Fault::kRefused, "peer {} has no addresses", peer.name);
 
-  const Instant began = Now();
   std::vector<Address> asked;
   Gather<Location> answers;
   const Duration wait = 1ms * request.wait_ms;
@@ -71,7 +70,6 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
       if (!IsStranger(peer, *answer->result)) {
         last_to_answer_ = asked[answer->tag];
         learned_ = answer->result->others;
-        HearFirstAnswer(cluster_.clock(), answer->result->time, Now() - began);
         co_return std::move(*answer->result);
       }
       stranger = std::move(*answer->result);

@@ -101,7 +101,7 @@ Task<> Sink::SettleEnd() {
   co_await open_log_.entries.Store();
 }
 
-std::optional<SiteTime> Sink::Answer(const CheckIn& check_in) {
+std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
   NoteSource(check_in.route.from, check_in.source);
   NoteLag(check_in.lag_ms);
   if (check_in.time && open_log_.state().grant) HearSource(open_log_, *check_in.time);

@@ -15,7 +15,7 @@ class Sink {
 
   Future<SinkState> Answer(Probe probe);
   Future<BatchReceipt> Take(Batch batch);
-  std::optional<SiteTime> Answer(const CheckIn& check_in);
+  std::optional<SinkTime> Answer(const CheckIn& check_in);
   // Later receipts name it, so that the source connects to it while this sink still serves.
   void NameHeir(Address link_address) { heir_ = std::move(link_address); }
   Future<Empty> Take(SeedRows rows);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/tree_shape.h"
 #include "core/base/checksum.h"
 #include "core/runtime/ticks.h"
 
@@ -13,7 +14,6 @@ namespace {
 using Basis = ClockReading::Basis;
 
 constexpr Duration kRound = 1s;
-constexpr int64_t kSlewPerRoundMs = 10;
 constexpr Duration kRetry = 50ms;
 // A slower answer says too little about the time.
 constexpr Duration kAnswerLimit = 800ms;
@@ -26,6 +26,27 @@ constexpr Duration kBootRetry = 200ms;
 constexpr Duration kWitnessedStepWait = 2s;
 constexpr Duration kStepWait = 30s;
 
+// Each level adds a round trip to the error, so the tree is flat.
+constexpr TreeShape kTree{.roots = 1, .fanout = 64};
+// If its parent is silent, a node tries those after it.
+constexpr size_t kParentsTried = 8;
+// A node whose error is larger asks again at once, since its writes would wait.
+constexpr Duration kSmallError = 2ms;
+constexpr int kTriesPerRound = 3;
+// For so long after a node has begun to lead, others may still rest on the last one's time.
+constexpr Duration kHandover = 5s;
+
+constexpr const char* kFoundingKey = "harbor/clock";
+
+// The latest steady clock that the site began. Nodes that start together would otherwise each begin
+// one. That would be safe, but every change of clock leaves a gap in the logs.
+struct Founding {
+  TimeBase base;
+  NodeId node{};
+  Incarnation incarnation{};
+  HARBOR_FIELDS(base, node, incarnation);
+};
+
 constexpr const char* kFile = "clock";
 constexpr uint8_t kAnchorVersion = 1;
 constexpr int64_t kAnchorSlackMs = 100;
@@ -35,70 +56,32 @@ struct Anchor {
   ClusterId cluster{};
   int64_t over_monotonic_ms = 0;
   uint32_t checksum = 0;
-  WallMs booted_ms = 0;
+  WallMs booted_ms = 0;  // Only 0.3.0 wrote it.
   TimeBase base;
 
-  // A file that ends before `booted_ms` or `base` has the same sum as one with 0 there.
+  // A file of an earlier release, which ends sooner, has the same sum as one with 0 there.
   uint32_t Checksum() const {
     uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
     if (booted_ms != 0) sum ^= Crc32c(Pack(booted_ms));
-    if (base.taken_ms != 0) sum ^= Crc32c(Pack(base));
+    if (base.taken_ms != 0) {
+      sum ^= Crc32c(Pack(std::tuple(base.taken_ms, base.generation, base.revision)));
+    }
+    if (base.id != 0) sum ^= Crc32c(Pack(base.id));
     return sum;
   }
   HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base);
 };
 
-// Of two in the middle, the nearer to `present`: half of the votes move nothing.
-int64_t Median(std::vector<int64_t> votes, int64_t present) {
-  std::ranges::sort(votes);
-  return std::clamp(present, votes[(votes.size() - 1) / 2], votes[votes.size() / 2]);
+uint64_t NewClockId() { return Random() | 1; }
+
+// The steady time that makes the date this far ahead of the present steady time.
+SteadyFix FixByMachines(const ClusterClock& clock, int64_t machines_ms, int64_t steps_ms) {
+  const Duration steady = 1ms * (clock.Steady() + machines_ms - steps_ms);
+  return {.over_monotonic = steady - Now().time_since_epoch(), .at = Now()};
 }
 
-std::vector<int64_t> SteadyVotes(const std::vector<ClockReading>& poll, Basis basis) {
-  std::vector<int64_t> votes;
-  for (const ClockReading& reading : poll) {
-    if (reading.basis == basis) votes.push_back(reading.steady_ms);
-  }
-  return votes;
-}
-
-WallMs LatestBoot(const std::vector<ClockReading>& poll, Basis basis) {
-  WallMs booted_ms = 0;
-  for (const ClockReading& reading : poll) {
-    if (reading.basis == basis) booted_ms = std::max(booted_ms, reading.booted_ms);
-  }
-  return booted_ms;
-}
-
-// Of the nodes that have this time, one with the latest base.
-const ClockReading& LatestAt(const std::vector<ClockReading>& poll, int64_t steady_ms) {
-  const auto rank = [steady_ms](const ClockReading& reading) {
-    return std::tuple(ClocksAgree(reading.steady_ms, steady_ms), reading.base.generation,
-                      reading.base.revision);
-  };
-  return *std::ranges::max_element(poll, {}, rank);
-}
-
-std::vector<int64_t> MachineVotes(const std::vector<ClockReading>& poll) {
-  std::vector<int64_t> votes;
-  std::ranges::transform(poll, std::back_inserter(votes), &ClockReading::machine_ms);
-  return votes;
-}
-
-bool HasOnlyMachines(const std::vector<ClockReading>& poll) {
-  return std::ranges::all_of(poll, [](auto& reading) { return reading.basis == Basis::kMachine; });
-}
-
-// Most members have booted, and written by their new time, while a few were out of reach and kept
-// the old one. Logs can bear that step only in this direction, as the boot that it was.
-void DropSuperseded(std::vector<ClockReading>& poll) {
-  const auto rank = [](const ClockReading& reading) {
-    return std::tuple(reading.basis, reading.base.generation, reading.base.revision);
-  };
-  std::erase_if(poll, [latest = std::ranges::max(poll, {}, rank)](const ClockReading& other) {
-    return other.basis == latest.basis && other.base.IsBefore(latest.base) &&
-           !other.base.IsSameAs(latest.base);
-  });
+bool AreClose(const SteadyFix& one, const SteadyFix& other) {
+  return ClocksAgree((one.over_monotonic - other.over_monotonic) / 1ms, 0);
 }
 
 }  // namespace
@@ -106,13 +89,42 @@ void DropSuperseded(std::vector<ClockReading>& poll) {
 ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk,
                          std::string boot)
     : cluster_(cluster), clock_(cluster.clock()), disk_(std::move(disk)), boot_(std::move(boot)) {
-  Move(0, Basis::kMachine);
+  // No lead is valid under this base.
+  Take({.base = {.id = NewClockId()}, .fix = FixByMachines(clock_, 0, 0)}, Basis::kMachine);
   scope_.Spawn(Run(server));
 }
 
-void ClockKeeper::Move(int64_t ms, Basis basis) {
+void ClockKeeper::Take(const Sample& sample, Basis basis) {
+  if (!clock_.base().IsSameAs(sample.base)) remembered_ms_.reset();
   basis_ = basis;
-  clock_.Set(clock_.Steady() + ms, basis == Basis::kAgreement);
+  clock_.Set(sample.base, sample.fix, basis == Basis::kAgreement);
+}
+
+// Nodes that were out of reach while the others booted have an earlier clock, which gives way.
+void ClockKeeper::KeepBestClock(Poll& poll) {
+  const Sample best = std::ranges::max(poll, {}, [](const Sample& sample) {
+    return std::tuple(sample.basis, sample.base.generation, sample.base.revision, sample.base.id);
+  });
+  std::erase_if(poll, [&best](const Sample& other) {
+    return other.basis != best.basis || !other.base.IsSameAs(best.base);
+  });
+}
+
+// Of two in the middle, the nearer to `in_a_tie`: half of the votes move nothing.
+int64_t ClockKeeper::MostMachines(const Poll& poll, int64_t in_a_tie) {
+  std::vector<int64_t> votes;
+  std::ranges::transform(poll, std::back_inserter(votes), &Sample::machine_ms);
+  std::ranges::sort(votes);
+  return std::clamp(in_a_tie, votes[(votes.size() - 1) / 2], votes[votes.size() / 2]);
+}
+
+// By steady time. Of two in the middle, the nearer to this node's.
+ClockKeeper::Sample ClockKeeper::Middle(Poll poll) const {
+  std::ranges::sort(poll, {}, [](const Sample& sample) { return sample.fix.over_monotonic; });
+  return std::ranges::min(poll[(poll.size() - 1) / 2], poll[poll.size() / 2], {},
+                          [own = clock_.fix().over_monotonic](const Sample& sample) {
+                            return std::chrono::abs(sample.fix.over_monotonic - own);
+                          });
 }
 
 Task<> ClockKeeper::Run(RpcServer& server) {
@@ -120,30 +132,77 @@ Task<> ClockKeeper::Run(RpcServer& server) {
   std::ignore = co_await Try(Recall());
   server.Handle<ReadClock>([this](ReadClock) { return Answer(); });
   co_await Agree();
+  scope_.Spawn(KeepInStep());
   while (true) {
-    // A restart must not end the trial.
-    if (!clock_.OnTrial()) scope_.Spawn(Remember());
+    scope_.Spawn(Remember());
     co_await SleepUntil(NextTick(kRound));
-    const int64_t machine_ms = WallNow() - clock_.Steady();
-    Poll poll = co_await AskOthers(kVotes - 1);
-    // The others may have answered just before a step of all clocks.
-    if (!ClocksAgree(machine_ms, poll.back().machine_ms)) poll = co_await AskOthers(kVotes - 1);
-    Slew(std::move(poll));
+    CheckAgainst(co_await AskOthers(kVotes - 1));
     std::ignore = co_await Try(ConsiderStep());
   }
 }
 
 Task<> ClockKeeper::Agree() {
+  const auto has_only_machines = [](const Poll& poll) {
+    return std::ranges::all_of(poll, [](auto& sample) { return sample.basis == Basis::kMachine; });
+  };
   while (true) {
     Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
     // A cluster that is being founded has no past to misjudge.
-    const bool seems_booted = has_past_ && IsEnough(poll) && HasOnlyMachines(poll);
+    const bool seems_booted = has_past_ && IsEnough(poll) && has_only_machines(poll);
     if (seems_booted && poll.size() < Voters()) poll = co_await AskOthers(kAskedAtBoot);
-    const bool may_boot = !has_past_ || (seems_booted && IsMajority(poll));
-    Adopt(std::move(poll), may_boot);
+    const bool enough = IsEnough(poll);
+    if (has_only_machines(poll)) {
+      const int64_t machines_ms = MostMachines(poll, std::numeric_limits<int64_t>::min());
+      Take({.base = clock_.base(),
+            .fix = FixByMachines(clock_, machines_ms, cluster_.settings().clock_steps_ms)},
+           Basis::kMachine);
+      if (enough && (!has_past_ || (seems_booted && IsMajority(poll)))) {
+        std::ignore = co_await Try(Found());
+      }
+    } else {
+      KeepBestClock(poll);
+      const Sample best = Middle(std::move(poll));
+      Take(best, enough ? Basis::kAgreement : best.basis);
+    }
     if (clock_.agreed()) co_return;
     co_await Sleep(seems_booted ? kBootRetry : kRetry);
   }
+}
+
+Task<> ClockKeeper::Found() {
+  MetaStore::Outcome outcome = co_await cluster_.Commit({.get = {kFoundingKey}});
+  if (co_await HeedFounder(outcome.got[0])) co_return;
+  const View& view = cluster_.view();
+  const Member* self = view.Find(cluster_.self());
+  if (self == nullptr) co_return;
+  const Founding founding{
+      {clock_.Steady(), view.settings.generation, view.LastRevision(), NewClockId()},
+      cluster_.self(),
+      self->incarnation};
+  outcome = co_await cluster_.Commit({.expect = {{kFoundingKey, outcome.got[0].revision}},
+                                      .put = {{kFoundingKey, PackMeta(founding)}},
+                                      .get = {kFoundingKey}});
+  if (!outcome.applied) {
+    co_await HeedFounder(outcome.got[0]);
+    co_return;
+  }
+  Take({.base = founding.base, .fix = {clock_.fix().over_monotonic, {}, Now()}}, Basis::kAgreement);
+}
+
+// Takes the time from the node that began the latest clock. Yields false if that one is gone.
+Task<bool> ClockKeeper::HeedFounder(MetaStore::Record record) {
+  if (record.revision == 0 || record.check == MetaStore::Check::kFailed) co_return false;
+  const auto last = UnpackMeta<Founding>(record.value);
+  const View& view = cluster_.view();
+  if (last.node == cluster_.self() || last.base.generation != view.settings.generation) {
+    co_return false;
+  }
+  const bool may_run =
+      cluster_.StillRuns(last.node, last.incarnation) || view.LastRevision() < last.base.revision;
+  if (!may_run) co_return false;
+  const Sample sample = co_await Ask(last.node);
+  if (sample.basis == Basis::kAgreement) Take(sample, Basis::kAgreement);
+  co_return true;
 }
 
 size_t ClockKeeper::Voters() const {
@@ -171,20 +230,18 @@ Task<> ClockKeeper::Recall() {
       anchor.cluster != cluster_.settings().id) {
     co_return;
   }
+  const SteadyFix fix{1ms * anchor.over_monotonic_ms, 1ms * (kAnchorSlackMs + 1), Now()};
+  Take({.base = anchor.base, .fix = fix}, Basis::kEarlierRun);
   remembered_ms_ = anchor.over_monotonic_ms;
-  clock_.SetBooted(anchor.booted_ms);
-  clock_.SetBase(anchor.base);
-  Move(MonotonicMs() + anchor.over_monotonic_ms - clock_.Steady(), Basis::kEarlierRun);
 }
 
 // The file is of no use after a loss of power, so it is not synced.
 Task<> ClockKeeper::Remember() {
-  Anchor anchor{boot_, cluster_.settings().id, clock_.Steady() - MonotonicMs()};
+  Anchor anchor{boot_, cluster_.settings().id, clock_.fix().over_monotonic / 1ms};
   if (remembered_ms_ && std::abs(*remembered_ms_ - anchor.over_monotonic_ms) < kAnchorSlackMs) {
     co_return;
   }
   remembered_ms_ = anchor.over_monotonic_ms;
-  anchor.booted_ms = clock_.booted_ms();
   anchor.base = clock_.base();
   anchor.checksum = anchor.Checksum();
   const auto written =
@@ -196,32 +253,29 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{basis_,           clock_.Steady(), WallNow(), clock_.booted_ms(),
-                         clock_.OnTrial(), clock_.base()};
+  co_return ClockReading{basis_, clock_.base(), clock_.FineSteady() / 1us, clock_.Error() / 1us,
+                         WallNow()};
 }
 
-// The other node read its clocks at some moment of the call. If that allows them to be the same as
-// this node's, they are taken to be.
-Task<ClockReading> ClockKeeper::Ask(NodeId node) {
-  const WallMs sent = clock_.Steady();
+// The other node read its clocks at some moment of the call. If that allows its machine's clock to
+// be the same as this one's, it is taken to be.
+Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
+  const Instant sent = Now();
   const ClockReading read =
       co_await cluster_.Call(node, ReadClock{}, {Priority::kCommit, kAnswerLimit});
-  const WallMs now = clock_.Steady();
-  if (now - sent > kAnswerLimit / 1ms) Fail(Fault::kTimeout, "this node was paused");
-  const auto nearest = [&](int64_t own, WallMs other) {
-    return std::clamp(own, other - std::max(now, sent), other - sent);
-  };
-  co_return ClockReading{read.basis,
-                         nearest(0, read.steady_ms),
-                         nearest(WallNow() - now, read.machine_ms),
-                         read.booted_ms,
-                         read.on_trial,
-                         read.base};
+  const Duration trip = Now() - sent;
+  if (trip > kAnswerLimit) Fail(Fault::kTimeout, "this node was paused");
+  const SteadyFix fix{.over_monotonic = 1us * read.steady_us - (sent + trip / 2).time_since_epoch(),
+                      .error = 1us * read.error_us + trip / 2,
+                      .at = sent};
+  const WallMs machine_ms =
+      std::clamp(WallNow(), read.machine_ms, read.machine_ms + trip / 1ms + 1);
+  co_return Sample{read.basis, read.base, fix, machine_ms - clock_.Steady()};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
 Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
-  Gather<ClockReading> asking;
+  Gather<Sample> asking;
   const auto& members = cluster_.view().members;
   auto next = members.upper_bound(cluster_.self());
   for (size_t i = 0; i < members.size() && asking.pending() < count; ++i, ++next) {
@@ -236,60 +290,67 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back({basis_, 0, WallNow() - clock_.Steady(), clock_.booted_ms(), clock_.OnTrial(),
-                  clock_.base()});
+  poll.push_back({basis_, clock_.base(), clock_.fix(), WallNow() - clock_.Steady()});
   co_return poll;
 }
 
-void ClockKeeper::Adopt(Poll poll, bool may_boot) {
-  const bool enough = IsEnough(poll);
-  DropSuperseded(poll);
-  if (const auto running = SteadyVotes(poll, Basis::kAgreement); !running.empty()) {
-    Move(Median(running, 0), Basis::kAgreement);
-    clock_.SetBooted(LatestBoot(poll, Basis::kAgreement));
-    TakeBase(LatestAt(poll, Median(running, 0)).base);
-  } else if (const auto earlier = SteadyVotes(poll, Basis::kEarlierRun); !earlier.empty()) {
-    Move(Median(earlier, 0), enough ? Basis::kAgreement : Basis::kEarlierRun);
-    clock_.SetBooted(LatestBoot(poll, Basis::kEarlierRun));
-    TakeBase(LatestAt(poll, Median(earlier, 0)).base);
-  } else {
-    // In a tie, the earlier: a time that is too late would expire keys.
-    const int64_t machines = Median(MachineVotes(poll), std::numeric_limits<int64_t>::min());
-    Move(machines - cluster_.settings().clock_steps_ms,
-         enough && may_boot ? Basis::kAgreement : Basis::kMachine);
-    if (!clock_.agreed() || !has_past_) return;
-    const View& view = cluster_.view();
-    clock_.SetBooted(clock_.Steady());
-    TakeBase({clock_.Steady(), view.settings.generation, view.LastRevision()});
+void ClockKeeper::CheckAgainst(Poll poll) {
+  const int64_t machines_ms = MostMachines(poll, clock_.DateLeadMs());
+  KeepBestClock(poll);
+  const Sample others = Middle(std::move(poll));
+  if (others.base.IsSameAs(clock_.base()) && AreClose(others.fix, clock_.fix())) {
+    return clock_.SetMachinesAhead(machines_ms);
+  }
+  // As after the machine was suspended, or out of reach while the others booted.
+  spdlog::warn("this node's time is {} ms from the cluster's, and jumps to it",
+               (others.fix.over_monotonic - clock_.fix().over_monotonic) / 1ms);
+  Take(others, Basis::kAgreement);
+}
+
+Task<> ClockKeeper::KeepInStep() {
+  for (Instant followed_at = Now();;) {
+    if (!co_await FollowParent()) {
+      followed_at = Now();
+    } else if (Now() >= followed_at + kHandover || clock_.Error() > kSmallError) {
+      // Its time is the site's, so it has no error while it goes on leading.
+      const SteadyFix exact{clock_.fix().over_monotonic, {}, Now() + 2 * kRound};
+      Take({.base = clock_.base(), .fix = exact}, Basis::kAgreement);
+    }
+    // Children that asked together would wait for each other, and that counts as error.
+    co_await Sleep(kRound / 2 + Duration(Random() % kRound.count()));
   }
 }
 
-void ClockKeeper::TakeBase(TimeBase base) {
-  if (!clock_.base().IsSameAs(base)) remembered_ms_.reset();
-  clock_.SetBase(base);
+Task<bool> ClockKeeper::FollowParent() {
+  // A slow node answers late, which would make its children's writes wait.
+  const bool is_slow = cluster_.Slow(cluster_.self());
+  std::vector<NodeId> before;
+  for (const auto& [id, member] : cluster_.view().members) {
+    if (id == cluster_.self() && member.Alive() && !is_slow) break;
+    if (id != cluster_.self() && member.Alive() && !cluster_.Slow(id)) before.push_back(id);
+  }
+  const size_t parent = kTree.Parent(before.size()).value_or(0);
+  for (size_t i = parent; i < std::min(before.size(), parent + kParentsTried); ++i) {
+    if (co_await Follow(before[i])) co_return false;
+  }
+  co_return before.size() <= kParentsTried;
 }
 
-void ClockKeeper::Slew(Poll poll) {
-  const int64_t steps = cluster_.settings().clock_steps_ms;
-  const int64_t machines = Median(MachineVotes(poll), steps);
-  DropSuperseded(poll);
-  const int64_t others = Median(SteadyVotes(poll, Basis::kAgreement), 0);
-  int64_t move = std::clamp(ClocksAgree(machines, steps) ? machines - steps : others,
-                            -kSlewPerRoundMs, kSlewPerRoundMs);
-  if (!ClocksAgree(others, 0)) {
-    // As after the machine was suspended.
-    spdlog::warn("this node's time is {} ms from the cluster's, and jumps to it", others);
-    move = others;
-    // Nothing has confirmed that time yet, so this node's logs must doubt the gap too.
-    const auto is_unconfirmed = [others](const ClockReading& reading) {
-      return reading.on_trial && ClocksAgree(reading.steady_ms, others);
-    };
-    clock_.SetBooted(std::ranges::any_of(poll, is_unconfirmed) ? clock_.Steady() + move
-                                                               : LatestAt(poll, others).booted_ms);
+// Yields whether that node has the site's time.
+Task<bool> ClockKeeper::Follow(NodeId node) {
+  for (int tries = 0; tries < kTriesPerRound; ++tries) {
+    Result<Sample> sample = co_await Try(Ask(node));
+    const bool has_time = sample.ok() && sample->basis == Basis::kAgreement &&
+                          sample->base.IsSameAs(clock_.base()) &&
+                          AreClose(sample->fix, clock_.fix());
+    if (!has_time) co_return tries > 0;
+    const Duration apart =
+        std::chrono::abs(sample->fix.over_monotonic - clock_.fix().over_monotonic);
+    const Duration error = sample->fix.ErrorNow();
+    if (error <= clock_.Error() || apart > error + clock_.Error()) Take(*sample, Basis::kAgreement);
+    if (clock_.Error() <= kSmallError) break;
   }
-  TakeBase(LatestAt(poll, others).base);
-  if (move != 0) Move(move, Basis::kAgreement);
-  clock_.SetMachinesAhead(machines - move);
+  co_return true;
 }
 
 // One node decides for all, and tells them through the settings.
@@ -301,9 +362,10 @@ Task<> ClockKeeper::ConsiderStep() {
   if (view.OwnerOf(LogId{0}).node != cluster_.self() || view.settings.IsFrozen()) {
     co_return;
   }
-  const std::vector<int64_t> votes = MachineVotes(co_await AskOthers(view.members.size()));
-  const int64_t steps = Median(votes, view.settings.clock_steps_ms);
-  const size_t in_favour = std::ranges::count_if(votes, std::bind_front(ClocksAgree, steps));
+  const Poll poll = co_await AskOthers(view.members.size());
+  const int64_t steps = MostMachines(poll, view.settings.clock_steps_ms);
+  const size_t in_favour =
+      std::ranges::count_if(poll, std::bind_front(ClocksAgree, steps), &Sample::machine_ms);
   if (2 * in_favour <= Voters() || ClocksAgree(steps, view.settings.clock_steps_ms)) co_return;
 
   const bool goes_on = last_seen && ClocksAgree(last_seen->first, steps);

@@ -11,12 +11,11 @@ struct ClockReading {
   enum class Basis : uint8_t { kMachine, kEarlierRun, kAgreement };
 
   Basis basis = Basis::kMachine;
-  WallMs steady_ms = 0;
-  WallMs machine_ms = 0;
-  WallMs booted_ms = 0;  // As ClusterClock's. It is never made relative.
-  bool on_trial = false;
   TimeBase base;
-  HARBOR_FIELDS(basis, steady_ms, machine_ms, booted_ms, on_trial, base);
+  int64_t steady_us = 0;
+  int64_t error_us = 0;
+  WallMs machine_ms = 0;
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms);
 };
 
 struct ReadClock {
@@ -26,35 +25,51 @@ struct ReadClock {
 };
 
 // Keeps the cluster's clock. A node that starts takes the time from those that run; if none does,
-// from its last run since the machine booted; and only failing that from most machines' clocks.
-// That makes the site one that has booted, so most members must take part: silent ones may be
-// running. From then on it slews. A step of most machines' clocks changes the date, and never
-// steady time.
+// from its last run since the machine booted. Failing that, one node begins a new steady clock, and
+// records it in etcd. Most members must answer for that, since silent ones may be running.
+//
+// From then on the site's time is that of its first member, and reaches the others down a tree.
+// Machines' wall clocks change the date, and never steady time.
 class ClockKeeper {
  public:
   // `boot` names this run of the machine's monotonic clock.
   ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, std::string boot);
 
  private:
-  // In readings, with each time less this node's steady time. This node's own is among them.
-  using Poll = std::vector<ClockReading>;
+  // A node's clocks, as this one has read them.
+  struct Sample {
+    ClockReading::Basis basis{};
+    TimeBase base;
+    SteadyFix fix;
+    int64_t machine_ms = 0;  // Less this node's steady time.
+  };
+  // This node's own comes last.
+  using Poll = std::vector<Sample>;
+
+  static void KeepBestClock(Poll& poll);
+  static int64_t MostMachines(const Poll& poll, int64_t in_a_tie);
+  Sample Middle(Poll poll) const;
 
   Task<> Run(RpcServer& server);
   Task<> Recall();
   Task<> Remember();
   Task<ClockReading> Answer() const;
-  Task<ClockReading> Ask(NodeId node);
+  Task<Sample> Ask(NodeId node);
   // With `hurry`, two answers are enough.
   Task<Poll> AskOthers(size_t count, bool hurry = false);
   Task<> Agree();
   size_t Voters() const;
   bool IsEnough(const Poll& poll) const;
   bool IsMajority(const Poll& poll) const;
-  void Adopt(Poll poll, bool may_boot);
-  void TakeBase(TimeBase base);
-  void Slew(Poll poll);
+  Task<> Found();
+  Task<bool> HeedFounder(MetaStore::Record record);
+  void CheckAgainst(Poll poll);
+  Task<> KeepInStep();
+  // Yields whether this node leads.
+  Task<bool> FollowParent();
+  Task<bool> Follow(NodeId node);
   Task<> ConsiderStep();
-  void Move(int64_t ms, ClockReading::Basis basis);
+  void Take(const Sample& sample, ClockReading::Basis basis);
 
   Cluster& cluster_;
   ClusterClock& clock_;

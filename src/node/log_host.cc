@@ -88,6 +88,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
     status.last_break =
         LastBreakIn(state.history, state.checkpoints.front().high.position, end.position);
   }
+  if (state.settings.TakesWrites()) status.open_gaps = open_log.executor.clock().Unmeasured();
   status.unreadable = !open_log.applier.problem().empty();
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.TakesEntries() && end.position > 0) {

@@ -85,6 +85,18 @@ struct FindPositionBefore {
   HARBOR_FIELDS(log, time_ms);
 };
 
+// Records an operator's word for the length of the gaps that nothing has measured: their total, or
+// else what the dates show. kRefused if the log has had another gap since that spell.
+struct SettleGaps {
+  static constexpr std::string_view kMethod = "log.settle_gaps";
+  using Reply = Empty;
+
+  LogId log{};
+  SpellId spell{};
+  std::optional<int64_t> outage_ms;
+  HARBOR_FIELDS(log, spell, outage_ms);
+};
+
 // Drops the entries after `last`; 0 empties the log. Only while the log has bound exactly this
 // version of the settings, with the role kDeposed. Answers kNotOwner until it is done.
 struct RewindLog {

@@ -32,8 +32,7 @@ Task<Location> OnLocate(Cluster& cluster, Locate request) {
                      .logs = view.settings.logs,
                      .owner = member != nullptr && member->Alive() ? member->link_address : "",
                      .epoch = owner.epoch,
-                     .others = SomeLinkAddresses(view, cluster.self()),
-                     .time = TimeToTell(cluster.clock())};
+                     .others = SomeLinkAddresses(view, cluster.self())};
 }
 
 Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit request) {
@@ -93,7 +92,7 @@ Task<SinkState> OnProbe(LogHost& host, Probe request) {
   co_return co_await sink.Answer(std::move(request)).Get();
 }
 
-Task<std::optional<SiteTime>> OnCheckIn(LogHost& host, CheckIn request) {
+Task<std::optional<SinkTime>> OnCheckIn(LogHost& host, CheckIn request) {
   co_await host.WaitIfOpening(request.route.log);
   co_return SinkFor(host, request.route).Answer(request);
 }
@@ -251,6 +250,18 @@ Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
   co_return co_await open_log.entries.LastBefore(request.time_ms);
 }
 
+Task<Empty> Settle(OpenLog& open_log, SettleGaps request) {
+  if (!open_log.executor.Beat()) Fail(Fault::kRefused, "log {} takes no writes", Raw(request.log));
+  LogClock& clock = open_log.executor.clock();
+  clock.Settle(request.spell, request.outage_ms);
+  while (clock.Unmeasured()) {
+    if (!co_await open_log.entries.grew().WaitFor(5s)) {
+      Fail(Fault::kUnavailable, "the log cannot commit; see 'harbor status'");
+    }
+  }
+  co_return {};
+}
+
 Task<Empty> Rewind(OpenLog& open_log, RewindLog request) {
   co_await open_log.Rewind(request.last, request.settings_version);
   co_return {};
@@ -316,6 +327,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, ReadEntries);
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);
+  HandleInLog(server, host, Settle);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
   server.Handle<ReachPeer>(

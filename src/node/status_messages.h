@@ -4,6 +4,7 @@
 
 #include "cluster/members/settings.h"
 #include "log/directory/accepted_loss.h"
+#include "log/state/gaps.h"
 #include "mirror/peer_status.h"
 #include "storage/repair/repairer.h"
 
@@ -36,10 +37,11 @@ struct LogStatus {
   bool unreadable = false;      // It is open, but its state is not.
   AcceptedLoss remedy{};        // If it has lost data, the least that lets it go on.
   Position last_break = 0;      // Of its steady time, since its oldest checkpoint. 0 for none.
+  std::optional<OpenGaps> open_gaps;  // Only on a primary.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break);
+                last_break, open_gaps);
 };
 
 struct NodeStatus {

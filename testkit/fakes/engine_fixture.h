@@ -54,7 +54,8 @@ class EngineFixture : public testing::Test {
       effect.field = strings.emplace_back(random_() % 8, 'f');
       effect.value = strings.emplace_back(random_() % 50, 'a' + random_() % 26);
       effect.field_count = 1;
-      effect.expires_ms = random_() % 2 ? 0 : log_.size() + random_() % 10;
+      const WallMs at_ms = random_() % 2 ? 0 : log_.size() + random_() % 10;
+      effect.deadline = {at_ms, static_cast<uint32_t>(at_ms % 3)};
     }
     return Append(effects);
   }

@@ -20,8 +20,10 @@ class RocksTest : public EngineFixture {
 
   std::shared_ptr<const harbor::Run> Set(BytesView key, size_t bytes, WallMs expires_ms = 0) {
     const Bytes value = RandomBytes(bytes);
-    return Append(
-        {{.kind = EffectKind::kPutString, .key = key, .value = value, .expires_ms = expires_ms}});
+    return Append({{.kind = EffectKind::kPutString,
+                    .key = key,
+                    .value = value,
+                    .deadline = {expires_ms, 0}}});
   }
 
   std::shared_ptr<const harbor::Run> ChangeHashes(uint32_t hashes) {

@@ -81,8 +81,8 @@ class Source {
     Bytes effects;
     while (input_.ConsumeBool()) {
       const auto kind = static_cast<EffectKind>(input_.ConsumeIntegralInRange(1, 7));
-      const auto expires_ms = static_cast<WallMs>(Near(0) & INT64_MAX);
-      AppendEffect(effects, {kind, Text(), Text(), Bytes(Near(40) % 64, 'v'), Near(1), expires_ms});
+      const Deadline deadline(static_cast<WallMs>(Near(0) & INT64_MAX), Near(0) % 3);
+      AppendEffect(effects, {kind, Text(), Text(), Bytes(Near(40) % 64, 'v'), Near(1), deadline});
     }
     return effects;
   }

@@ -72,28 +72,29 @@ class RecordingJob final : public Job {
 
  private:
   void Act(Transaction& transaction) {
-    observation.now_ms = transaction.now_ms();
+    observation.time = transaction.time();
     if (!blind()) Look(transaction);
     if (!writes()) return;
     transaction.SetString(observation.receipt, value_, 0);
-    const WallMs expires_ms = lifetime_ms_ == 0 ? 0 : transaction.now_ms() + lifetime_ms_;
-    if (!blind()) ChangeInPart(transaction, expires_ms);
+    const Deadline deadline =
+        lifetime_ms_ == 0 ? Deadline() : transaction.time().After(lifetime_ms_);
+    if (!blind()) ChangeInPart(transaction, deadline);
     if (deletes_) {
       transaction.Delete(hot_key_);
     } else {
-      transaction.SetString(hot_key_, observation.receipt, expires_ms);
+      transaction.SetString(hot_key_, observation.receipt, deadline);
     }
     transaction.EndEntry();
   }
 
-  void ChangeInPart(Transaction& transaction, WallMs expires_ms) const {
+  void ChangeInPart(Transaction& transaction, Deadline deadline) const {
     const BytesView journal = kJournals[number_ % 3 == 0];
     const Transaction::Key old = transaction.Get(journal);
     if (number_ % 5 == 0) {
       transaction.SetField(kHash, std::to_string(number_ % 400), observation.receipt);
-      if (expires_ms != 0) transaction.SetExpiry(kHash, expires_ms);
+      if (!deadline.never()) transaction.SetExpiry(kHash, deadline);
     } else if (number_ % 5 == 1) {
-      transaction.SetExpiry(journal, expires_ms);
+      transaction.SetExpiry(journal, deadline);
     } else if (old.value.size() > 2 * kKiB) {
       transaction.Delete(journal);
     } else {
@@ -116,7 +117,7 @@ class RecordingJob final : public Job {
     for (const Bytes& name : keys_) {
       const Transaction::Key key = transaction.Get(name);
       std::optional<Cell>& seen = observation.seen[name];
-      if (key.type != Transaction::Type::kNone) seen = Cell{Crc32c(key.value), key.expires_ms};
+      if (key.type != Transaction::Type::kNone) seen = Cell{Crc32c(key.value), key.deadline};
     }
   }
 

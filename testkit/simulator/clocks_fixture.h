@@ -4,10 +4,18 @@
 
 #include <gtest/gtest.h>
 
+#include <source_location>
+
+#include "node/log_messages.h"
+#include "testkit/simulator/expiry_judge.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
+
+// Ample for NTP to correct a site's clocks, and for the site to believe that.
+constexpr Duration kNtpWait = 2min;
+constexpr Duration kLongNtpWait = 2 * kNtpWait;
 
 // Runs a function as a job. The ledgers do not follow its keys, so these tests never settle.
 class FunctionJob final : public Job {
@@ -58,23 +66,36 @@ class Clocks : public Scenario {
     Await("an answer", [&] { return Try(site, writes, run).ok(); });
   }
   void SetFor(Site& site, const Bytes& key, Duration life) {
-    Do(site, true, [&](Transaction& data) {
-      data.SetString(key, "", data.now_ms() + life / 1ms);
-      data.NoteLife(key, data.now_ms() + life / 1ms);
-    });
+    Do(site, true,
+       [&](Transaction& data) { data.SetString(key, "", data.time().After(life / 1ms)); });
   }
   void SetUntil(Site& site, const Bytes& key, WallMs date) {
     Do(site, true, [&](Transaction& data) {
-      data.SetString(key, "", date + data.ahead_of_date_ms);
-      data.NoteDate(key, date + data.ahead_of_date_ms);
+      data.SetString(key, "", data.time().At(date + data.time().ahead_of_date_ms));
     });
   }
-  bool Has(Site& site, const Bytes& key) {
-    bool found = false;
-    Do(site, false,
-       [&](Transaction& data) { found = data.Get(key).type != Transaction::Type::kNone; });
-    return found;
+  LogTime::Fate FateOf(Site& site, const Bytes& key) {
+    LogTime::Fate fate{};
+    Do(site, false, [&](Transaction& data) { fate = ExpiryJudge::Look(data, key).fate; });
+    return fate;
   }
+  // As `harbor settle-outage` does.
+  Result<Empty> SettleOutage(Site& site, std::optional<int64_t> outage_ms = {}) {
+    harbor::Site console(site.name(), site.admin().network(), site.admin().meta());
+    return Attempt(
+        console.CallOwner(SettleGaps{kLog, Status(site).open_gaps.value().spell, outage_ms}));
+  }
+  // The key must not be in doubt.
+  bool Has(Site& site, const Bytes& key,
+           std::source_location at = std::source_location::current()) {
+    const LogTime::Fate fate = FateOf(site, key);
+    if (fate == LogTime::Fate::kInDoubt)
+      ADD_FAILURE_AT(at.file_name(), at.line()) << key << " is in doubt";
+    return fate == LogTime::Fate::kLive;
+  }
+  // For a log with a gap that nothing can measure, where the error is a right answer too.
+  bool Keeps(Site& site, const Bytes& key) { return FateOf(site, key) != LogTime::Fate::kExpired; }
+  bool Serves(Site& site, const Bytes& key) { return FateOf(site, key) == LogTime::Fate::kLive; }
 
   // Keys last as long as asked, by a span or by a date on clocks that are `skew` from the truth.
   void ExpectKeysExpireOnTime(Site& site, Duration skew = {}) {

@@ -13,20 +13,24 @@ constexpr const char* kCount = "count";
 
 size_t CountIn(Transaction& data) { return std::stoul("0" + data.Get(kCount).value); }
 
-WallMs DeadlineOf(Transaction& data, size_t key) try {
-  return data.Get(std::to_string(key)).expires_ms;
-} catch (const Error& error) {
-  if (error.fault() != Fault::kUnavailable) throw;
-  return ExpiryJudge::Sight::kRefused;
-}
-
 }  // namespace
 
-ExpiryJudge::Sight ExpiryJudge::Sight::Of(Transaction& data) {
-  Sight sight{{}, data.now_ms(), data.doubted_ms, data.ahead_of_date_ms};
-  const size_t count = CountIn(data);
-  for (size_t key = 0; key < count; ++key) {
-    sight.deadlines.push_back(DeadlineOf(data, key));
+ExpiryJudge::Seen ExpiryJudge::Look(Transaction& data, BytesView key) try {
+  const Transaction::Key found = data.Get(key);
+  if (found.type == Transaction::Type::kNone) return {LogTime::Fate::kExpired};
+  const LogTime& time = data.time();
+  const WallMs end_ms = time.LikelyEnd(found.deadline);
+  return {LogTime::Fate::kLive, time.SureEnd(found.deadline) - time.now_ms, end_ms - time.now_ms,
+          end_ms - time.ahead_of_date_ms};
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnavailable) throw;
+  return {LogTime::Fate::kInDoubt};
+}
+
+ExpiryJudge::Sight ExpiryJudge::LookAtAll(Transaction& data) {
+  Sight sight(CountIn(data));
+  for (size_t key = 0; key < sight.size(); ++key) {
+    sight[key] = Look(data, std::to_string(key));
   }
   return sight;
 }
@@ -35,15 +39,8 @@ void ExpiryJudge::WriteNext(Transaction& data, int64_t life_ms) {
   keys_.resize(std::min(count(), CountIn(data)));
   std::erase_if(expired_, [this](const auto& key) { return key.first >= count(); });
   const Bytes name = std::to_string(count());
-  data.SetString(name, "", data.now_ms() + life_ms);
-  data.NoteLife(name, data.now_ms() + life_ms);
+  data.SetString(name, "", data.time().After(life_ms));
   data.SetString(kCount, std::to_string(count() + 1), 0);
-}
-
-void ExpiryJudge::ExcuseEarly(int64_t error_ms) {
-  for (Key& key : keys_) {
-    key.early_ms += error_ms;
-  }
 }
 
 int64_t ExpiryJudge::OutagesSince(size_t key) const {
@@ -56,44 +53,42 @@ int64_t ExpiryJudge::OutagesSince(size_t key) const {
 }
 
 void ExpiryJudge::Check(const Reader& reader, const Sight& sight) {
-  for (size_t key = 0; key < sight.deadlines.size(); ++key) {
-    CheckKey(key, reader, sight);
+  for (size_t key = 0; key < sight.size(); ++key) {
+    CheckKey(key, reader, sight[key]);
   }
   verdict_.ThrowIfBroken();
 }
 
 // A key that is still there is judged by what is left of its life, so it stands for all lives.
-void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Sight& sight) {
+void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Seen& seen) {
   const Key& key = keys_.at(number);
   const auto at_most = [&](int64_t ms, int64_t allowed_ms, std::string_view what) {
     verdict_.Require(ms <= allowed_ms + kSlackMs, "{} by {} ms, not {}: key {} on {}", what, ms,
                      allowed_ms, number, reader.site);
   };
-  const WallMs deadline = sight.deadlines[number];
   const WallMs earliest = key.asked_ms + key.life_ms;
   const WallMs latest = key.answered_ms + key.life_ms;
-  if (deadline == Sight::kRefused) {
-    at_most(reader.asked_ms - reader.started_ms, kLongestClockTrial / 1ms, "refused past the boot");
-    if (!were_wrong_) at_most(earliest - reader.answered_ms, 0, "refused early");
-    return;
-  }
-  if (deadline == Sight::kMissing) {
-    if (expired_.emplace(number, reader.site).second) {
-      at_most(earliest - reader.answered_ms, key.early_ms, "early");
-    }
+  if (seen.fate == LogTime::Fate::kExpired) {
+    if (expired_.emplace(number, reader.site).second)
+      at_most(earliest - reader.answered_ms, 0, "early");
     return;
   }
   verdict_.Require(!expired_.contains({number, reader.site}), "back: key {} on {}", number,
                    reader.site);
-  const int64_t left_ms = deadline - sight.now_ms;
-  at_most(earliest - (reader.answered_ms + left_ms + sight.doubted_ms), key.early_ms, "early");
-  if (reader.is_primary) {
-    const int64_t outages_ms = excuses_outages_ ? key.doubted_ms + OutagesSince(number) : 0;
-    at_most(reader.asked_ms + left_ms - latest, key.ahead_ms + outages_ms, "late");
+  if (seen.fate == LogTime::Fate::kInDoubt) {
+    verdict_.Require(reader.is_primary && had_power_loss_, "refused with no cause: key {} on {}",
+                     number, reader.site);
+    at_most(reader.asked_ms - std::max(reader.serves_since_ms, key.answered_ms), key.life_ms,
+            "refused past its life");
+    if (!were_wrong_) at_most(earliest - reader.answered_ms, 0, "refused early");
+    return;
   }
-  if (were_wrong_) return;
-  const WallMs date = deadline - sight.ahead_of_date_ms;
-  at_most(std::max(earliest - date, date - latest), 0, "moved");
+  at_most(earliest - (reader.answered_ms + seen.most_left_ms), 0, "early");
+  if (reader.is_primary) {
+    const int64_t outages_ms = excuses_outages_ ? OutagesSince(number) : 0;
+    at_most(reader.asked_ms + seen.left_ms - latest, outages_ms, "late");
+  }
+  if (!were_wrong_) at_most(std::max(earliest - seen.date_ms, seen.date_ms - latest), 0, "moved");
 }
 
 }  // namespace harbor::simulate

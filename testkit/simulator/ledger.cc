@@ -11,8 +11,8 @@ Bytes KeptEffects(BytesView effects, const Filter& filter) {
   return kept;
 }
 
-bool ExpiredBy(const std::optional<Cell>& cell, WallMs time_ms) {
-  return cell && cell->expires_ms != 0 && cell->expires_ms <= time_ms;
+bool ExpiredBy(const std::optional<Cell>& cell, const LogTime& time) {
+  return cell && time.Judge(cell->deadline) == LogTime::Fate::kExpired;
 }
 
 }  // namespace
@@ -86,13 +86,13 @@ void Ledger::CheckRead(const Timeline& timeline, Start start, Position position,
   // A key that one reply showed as expired must not come back, whatever the next owner's clock.
   const WallMs expired_before = start.expiries_seen == 0 ? 0 : expired_[start.expiries_seen - 1];
   for (const auto& [key, seen] : read.seen) {
-    verdict_.Require(!ExpiredBy(seen, expired_before), "{}: {} came back after expiring", name_,
-                     key);
+    const WallMs end_ms = seen ? read.time.SureEnd(seen->deadline) : 0;
+    verdict_.Require(end_ms == 0 || end_ms > expired_before, "{}: {} came back after expiring",
+                     name_, key);
     const std::optional<Cell> stored = timeline.VersionAt(key, position).cell;
-    if (seen || !filter_.Keeps(key) || !ExpiredBy(stored, read.now_ms)) continue;
-    if (expired_.empty() || expired_.back() < stored->expires_ms) {
-      expired_.push_back(stored->expires_ms);
-    }
+    if (seen || !filter_.Keeps(key) || !ExpiredBy(stored, read.time)) continue;
+    const WallMs ended_ms = read.time.SureEnd(stored->deadline);
+    if (expired_.empty() || expired_.back() < ended_ms) expired_.push_back(ended_ms);
   }
 }
 
@@ -101,7 +101,7 @@ std::optional<Bytes> Ledger::FindMismatch(const Timeline& timeline, Position pos
   const auto matches = [&](const Bytes& key, const std::optional<Cell>& seen) {
     if (!filter_.Keeps(key)) return !seen;
     const std::optional<Cell> stored = timeline.VersionAt(key, position).cell;
-    return seen == stored || (!seen && ExpiredBy(stored, observation.now_ms));
+    return seen == stored || (!seen && ExpiredBy(stored, observation.time));
   };
   for (const auto& [key, seen] : observation.seen) {
     if (!matches(key, seen)) return key;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/members/view.h"
+#include "log/state/log_time.h"
 #include "testkit/simulator/timeline.h"
 #include "testkit/simulator/verdict.h"
 
@@ -12,7 +13,7 @@ namespace harbor::simulate {
 struct Observation {
   std::map<Bytes, std::optional<Cell>> seen;
   bool saw_all = false;  // `seen` has every key that exists.
-  WallMs now_ms = 0;     // The time by which its keys expired.
+  LogTime time;          // The time by which its keys expired.
   Bytes receipt;         // If it wrote: a key that only this request ever sets.
   Cell written;
 };

@@ -41,10 +41,10 @@ void Timeline::Note(const Effect& effect) {
     Bytes& value = strings_.at(key);
     value.resize(effect.size);
     value.replace(effect.offset, effect.value.size(), effect.value);
-    versions.push_back({last(), Cell{Crc32c(value), effect.expires_ms}});
+    versions.push_back({last(), Cell{Crc32c(value), effect.deadline}});
   } else if (effect.kind == kPutString || effect.kind == kPutHash) {
     strings_[key] = effect.value;
-    versions.push_back({last(), Cell{Crc32c(effect.value), effect.expires_ms}});
+    versions.push_back({last(), Cell{Crc32c(effect.value), effect.deadline}});
   }
 }
 

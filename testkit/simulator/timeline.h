@@ -10,7 +10,7 @@ namespace harbor::simulate {
 // What a key holds.
 struct Cell {
   uint32_t checksum = 0;
-  WallMs expires_ms = 0;
+  Deadline deadline;
   bool operator==(const Cell&) const = default;
 };
 

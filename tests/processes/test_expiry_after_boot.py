@@ -38,7 +38,7 @@ def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
     # By clocks that are wrong, this date would be still to come.
     client.call("SET", "{a}dated", "v")
     for command in (("EXPIREAT", "{a}dated"), ("SET", "{a}dated", "new", "EXAT")):
-        with pytest.raises(ReplyError, match="may not have passed"):
+        with pytest.raises(ReplyError, match="nothing has confirmed its date"):
             client.call(*command, int(time.time()) + 400)
     assert client.call("GET", "{a}dated") == b"v"
     assert client.call("EXPIREAT", "{a}dated", 1) == 1
@@ -50,5 +50,32 @@ def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
     assert abs(site.status()["logs"][0]["last_time_ms"] - OUTAGE_MS - 1000 * time.time()) < 60_000
 
     # This also shows that the answers above did not wait for the doubt to end.
-    with pytest.raises(ReplyError, match="just booted"):
+    with pytest.raises(ReplyError, match="nothing has measured"):
         client.call("GET", "{a}old")
+
+
+def test_status_names_the_outage_and_the_operator_settles_it(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    for key in ("{a}token", "{a}set", "{a}deleted", "{a}counter"):
+        site.client().call("SET", key, 1, "EX", 900 if key == "{a}counter" else 500)
+    client = boot_later(site)
+    for command in (("GET",), ("SET", 2, "NX"), ("EXPIRE", 10)):
+        with pytest.raises(ReplyError, match="nothing has measured"):
+            client.call(command[0], "{a}token", *command[1:])
+    assert client.call("SET", "{a}set", 2) == "OK" and client.call("DEL", "{a}deleted") == 1
+    assert client.call("MGET", "{a}set", "{a}deleted") == [b"2", None]
+    assert client.call("INCR", "{a}counter") == 2
+
+    status = site.status()
+    assert OUTAGE_MS < status["logs"][0]["open_gaps"]["by_date_ms"] < OUTAGE_MS + 120_000
+    assert ["harbor settle-outage" in str(a) for a in status["advice"] if a["topic"] == "outage"] \
+        == [True]
+    assert "confirm that length with --yes" in site.run("settle-outage", expect=1).stderr
+    assert "is not a time" in site.run("settle-outage", "--outage", "soon", expect=2).stderr
+    assert site.status()["logs"][0]["open_gaps"]["count"] == 1
+
+    assert "Settled 1 of 1 log" in site.run("settle-outage", "--yes").stdout
+    assert client.call("GET", "{a}token") is None
+    assert 120 < client.call("TTL", "{a}counter") <= 300
+    assert site.status()["logs"][0]["open_gaps"] is None
+    assert "No log has an outage" in site.run("settle-outage", "--yes").stdout

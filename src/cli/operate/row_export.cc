@@ -114,7 +114,7 @@ Effect EffectThatPuts(const ListedRow& listed) {
   const EffectKind kind = row.kind == RowKind::kString ? EffectKind::kPutString
                           : row.kind == RowKind::kHash ? EffectKind::kPutHash
                                                        : EffectKind::kPutField;
-  return {kind, row.key, row.field, row.value, row.field_count, row.expires_ms};
+  return {kind, row.key, row.field, row.value, row.field_count, row.deadline};
 }
 
 Effect EffectThatDeletes(BytesView row_key) {
@@ -159,7 +159,7 @@ bool IsClientsWrite(const Entry& entry) {
   for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
     const EffectKind kind = effect->kind;
     if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
-        (kind == EffectKind::kPutLife && HasExpired(effect->expires_ms, entry.time_ms))) {
+        (kind == EffectKind::kPutLife && effect->deadline.IsReachedBy(entry.time_ms))) {
       expired.insert(effect->key);
     } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
                kind == EffectKind::kDeleteFields || kind == EffectKind::kDeleteString) {
@@ -238,7 +238,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     // Only a string vanishes without an entry. A hash's fields must not be applied without its
     // deadline.
     const bool may_have_vanished =
-        effect.kind == EffectKind::kPutString && HasExpired(effect.expires_ms, theirs.time_ms());
+        effect.kind == EffectKind::kPutString && effect.deadline.IsReachedBy(theirs.time_ms());
     const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
                          theirs.written().SurelyLacksKey(effect.key) && !may_have_vanished;
     out.AddRow(log.id, log.ours.end, effect, certain);

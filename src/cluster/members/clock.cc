@@ -5,7 +5,11 @@
 namespace harbor {
 namespace {
 
-constexpr int64_t kRoundingMs = 2;
+constexpr int64_t kMostDrift = 10'000;  // One part in so many.
+// Clocks that are further apart than twice this do not agree at all.
+constexpr Duration kMostError = 1ms * kClockToleranceMs / 2;
+// Machines' clocks are read to about this. Following less would make the date jitter.
+constexpr int64_t kDateNoiseMs = 5;
 constexpr Duration kAgreementWait = 2s;
 constexpr Duration kPeerMemory = 10min;
 
@@ -16,23 +20,27 @@ Duration AgeOfStamp(WallMs stamp_ms, WallMs now_ms, Instant first_seen) {
   return 1ms * std::max<int64_t>(now_ms - stamp_ms, 0);
 }
 
-WallMs ClusterClock::Steady() const {
-  const WallMs by_machine = WallNow() - settings_.clock_steps_ms;
-  if (!over_monotonic_ms_) return by_machine;
-  const WallMs steady = MonotonicMs() + *over_monotonic_ms_;
-  // Where the machines' clocks are right, rounding must not reorder the entries of two nodes.
-  return std::abs(by_machine - steady) <= kRoundingMs ? by_machine : steady;
+Duration SteadyFix::ErrorNow() const {
+  return std::min(error + std::max(Now() - at, Duration{}) / kMostDrift, kMostError);
+}
+
+Duration ClusterClock::FineSteady() const {
+  if (!fix_) return 1ms * (WallNow() - settings_.clock_steps_ms);
+  return Now().time_since_epoch() + fix_->over_monotonic;
+}
+
+int64_t ClusterClock::DateLeadMs() const {
+  const int64_t steps_ms = settings_.clock_steps_ms;
+  return date_lead_ms_ && ClocksAgree(*date_lead_ms_, steps_ms) ? *date_lead_ms_ : steps_ms;
 }
 
 SiteTime ClusterClock::Read() const {
   const WallMs steady = Steady();
-  const int64_t steps = settings_.clock_steps_ms;
-  SiteTime now{steady, steady + steps, steady + machines_ahead_ms_.value_or(steps), settings_.id,
-               base_};
-  const Duration trial =
-      ClocksAgree(now.machines_ms, now.civil_ms) ? kClockTrial : kLongestClockTrial;
-  now.on_trial = booted_ms_ != 0 && steady < booted_ms_ + trial / 1ms;
-  return now;
+  return {steady, steady + DateLeadMs(), steady + machines_ahead_ms_.value_or(DateLeadMs()), base_};
+}
+
+Instant ClusterClock::WhenPassed(WallMs steady_ms) const {
+  return Now() + 1ms * steady_ms - (FineSteady() - Error());
 }
 
 Task<> ClusterClock::AwaitAgreed() {
@@ -42,56 +50,28 @@ Task<> ClusterClock::AwaitAgreed() {
   }
 }
 
-bool ClusterClock::HasJustStepped() const {
-  return own_machine_ahead_ms_ && !ClocksAgree(WallNow() - Steady(), *own_machine_ahead_ms_);
+std::optional<SiteTime> ClusterClock::Peer() const {
+  if (!peer_ || Now() - peer_->second > kPeerMemory) return std::nullopt;
+  return peer_->first.Plus((Now() - peer_->second) / 1ms);
 }
 
-Task<> ClusterClock::AwaitMachines() {
-  for (const Instant give_up = Now() + kAgreementWait; HasJustStepped() && Now() < give_up;) {
-    co_await set_.Wait(give_up);
+void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {
+  if (!base.IsSameAs(base_)) {
+    machines_ahead_ms_.reset();
+    date_lead_ms_.reset();
   }
+  base_ = base;
+  fix_ = fix;
+  agreed_ = agreed;
+  set_.Notify();
 }
 
 void ClusterClock::SetMachinesAhead(int64_t of_steady_ms) {
   machines_ahead_ms_ = of_steady_ms;
-  own_machine_ahead_ms_ = WallNow() - Steady();
-  set_.Notify();
-}
-
-void ClusterClock::HearPeer(SiteTime time) {
-  std::erase_if(peers_, [&](const Heard& peer) {
-    return peer.time.cluster == time.cluster || !peer.AsOfNow();
-  });
-  peers_.push_back({time, Now()});
-}
-
-std::optional<SiteTime> ClusterClock::Heard::AsOfNow() const {
-  if (Now() - at > kPeerMemory) return std::nullopt;
-  return time.Plus((Now() - at) / 1ms);
-}
-
-std::optional<SiteTime> ClusterClock::Peer() const {
-  return peers_.empty() ? std::nullopt : peers_.back().AsOfNow();
-}
-
-std::optional<SiteTime> ClusterClock::EarliestPeer() const {
-  std::optional<SiteTime> earliest;
-  bool all_on_trial = true;
-  for (const Heard& peer : peers_) {
-    const std::optional<SiteTime> time = peer.AsOfNow();
-    if (!time) continue;
-    all_on_trial &= time->on_trial;
-    if (!earliest || time->EarliestDate() < earliest->EarliestDate()) earliest = time;
+  if (ClocksAgree(of_steady_ms, settings_.clock_steps_ms) &&
+      std::abs(of_steady_ms - DateLeadMs()) > kDateNoiseMs) {
+    date_lead_ms_ = of_steady_ms;
   }
-  if (earliest) earliest->on_trial = all_on_trial;
-  return earliest;
-}
-
-void ClusterClock::Set(WallMs steady_ms, bool agreed) {
-  over_monotonic_ms_ = steady_ms - MonotonicMs();
-  if (!agreed_) own_machine_ahead_ms_ = WallNow() - steady_ms;
-  agreed_ = agreed;
-  set_.Notify();
 }
 
 }  // namespace harbor

@@ -1,20 +1,13 @@
 #pragma once
 
-#include <vector>
-
 #include "cluster/members/time_base.h"
 #include "cluster/members/view.h"
 #include "core/runtime/signal.h"
 
 namespace harbor {
 
-// Clocks that are closer than this agree, and the gap is closed by slewing.
+// Clocks that are closer than this agree.
 constexpr int64_t kClockToleranceMs = 1000;
-
-// How long a site that has booted gives its machines to correct their clocks.
-constexpr Duration kClockTrial = 2min;
-// A correction takes a while to be believed.
-constexpr Duration kLongestClockTrial = 2 * kClockTrial;
 
 constexpr bool ClocksAgree(WallMs one, WallMs other) {
   return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;
@@ -25,16 +18,22 @@ struct SiteTime {
   WallMs steady_ms = 0;
   WallMs civil_ms = 0;
   WallMs machines_ms = 0;  // By most of its machines' own clocks.
-  ClusterId cluster{};
   TimeBase base;
-  bool on_trial = false;
 
-  // A correction of the machines' clocks takes a while to reach the date, and needs etcd.
-  WallMs EarliestDate() const { return std::min(civil_ms, machines_ms); }
   SiteTime Plus(int64_t ms) const {
-    return {steady_ms + ms, civil_ms + ms, machines_ms + ms, cluster, base, on_trial};
+    return {steady_ms + ms, civil_ms + ms, machines_ms + ms, base};
   }
-  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms, cluster, base, on_trial);
+  HARBOR_FIELDS(steady_ms, civil_ms, machines_ms, base);
+};
+
+// What a node knows of its site's steady time.
+struct SteadyFix {
+  Duration over_monotonic{};
+  Duration error{};  // The most that this was off, either way, at `at`.
+  Instant at{};
+
+  // It grows as fast as two monotonic clocks may drift apart.
+  Duration ErrorNow() const;
 };
 
 // The time that a cluster's nodes agree on. No one machine's clock moves it; ClockKeeper does.
@@ -42,65 +41,50 @@ class ClusterClock {
  public:
   explicit ClusterClock(const Settings& settings) : settings_(settings) {}
 
-  // Runs on monotonic time, and ignores every step of the machines' clocks. For ages and expiry.
-  WallMs Steady() const;
-  // The date: steady time, plus the steps that the cluster has come to believe.
-  WallMs Civil() const { return Steady() + settings_.clock_steps_ms; }
-  SiteTime Read() const;
+  // Runs on monotonic clocks alone. For ages and expiry.
+  WallMs Steady() const { return FineSteady() / 1ms; }
+  Duration FineSteady() const;
   const TimeBase& base() const { return base_; }
+  // The date less steady time: the steps that the cluster has come to believe, and what most
+  // machines' clocks add to that within the tolerance.
+  int64_t DateLeadMs() const;
+  WallMs Civil() const { return Steady() + DateLeadMs(); }
+  SiteTime Read() const;
+
+  // These two order events across nodes. An event that takes its time from Latest, and is shown no
+  // sooner than WhenPassed of that time, is no later than any that it causes on another node.
+  WallMs Latest() const { return (FineSteady() + Error()) / 1ms; }
+  Instant WhenPassed(WallMs steady_ms) const;
+  // How far this node's steady time may be from the site's.
+  Duration Error() const { return fix_ ? fix_->ErrorNow() : Duration{}; }
 
   // Until it is, the time is only this node's guess, and nothing may be written by it.
   bool agreed() const { return agreed_; }
   // Throws kUnavailable after some seconds.
   Task<> AwaitAgreed();
 
-  // Whether this machine's clock has stepped since the others' were read, as they may have too.
-  bool HasJustStepped() const;
-  // Returns once they have been read again, or after some seconds.
-  Task<> AwaitMachines();
-
-  // When the site last had to take the time from its machines' clocks, in steady time, or 0. How
-  // much time had passed before that is only their word.
-  WallMs booted_ms() const { return booted_ms_; }
-  // Whether that word may yet be taken back.
-  bool OnTrial() const { return Read().on_trial; }
-
-  // Notes another site's times as of now, as a witness for or against a step.
-  void HearPeer(SiteTime time);
+  // Notes another site's times as of now, as a witness for or against a step of the date.
+  void HearPeer(SiteTime time) { peer_ = {time, Now()}; }
   // The last of those as they would be now, if they were heard lately.
   std::optional<SiteTime> Peer() const;
-  // The earliest of the sites that were heard lately, whichever answered last. It is on trial only
-  // if they all are.
-  std::optional<SiteTime> EarliestPeer() const;
 
   // These are the keeper's.
-  void Set(WallMs steady_ms, bool agreed);
-  void SetBooted(WallMs steady_ms) { booted_ms_ = steady_ms; }
-  void SetBase(TimeBase base) { base_ = base; }
+  const SteadyFix& fix() const { return fix_.value(); }
+  void Set(TimeBase base, SteadyFix fix, bool agreed);
   void SetMachinesAhead(int64_t of_steady_ms);
 
  private:
-  struct Heard {
-    SiteTime time;
-    Instant at{};
-
-    std::optional<SiteTime> AsOfNow() const;
-  };
-
   const Settings& settings_;
-  std::optional<int64_t> over_monotonic_ms_;  // With no keeper, it follows the machine.
-  std::optional<int64_t> machines_ahead_ms_;
-  std::optional<int64_t> own_machine_ahead_ms_;  // When the others' were read.
-  bool agreed_ = true;
-  WallMs booted_ms_ = 0;
+  std::optional<SteadyFix> fix_;  // With no keeper, it follows the machine.
   TimeBase base_;
+  bool agreed_ = true;
+  std::optional<int64_t> machines_ahead_ms_;
+  std::optional<int64_t> date_lead_ms_;  // The last of those that agreed with the date.
+  std::optional<std::pair<SiteTime, Instant>> peer_;
   Signal set_;
-  std::vector<Heard> peers_;  // One for each site, the latest last.
 };
 
 // The age of a stored time. One that is still to come was wrong, and counts from `first_seen`.
 Duration AgeOfStamp(WallMs stamp_ms, WallMs now_ms, Instant first_seen);
-
-inline int64_t MonotonicMs() { return Now().time_since_epoch() / 1ms; }
 
 }  // namespace harbor

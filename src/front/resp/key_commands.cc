@@ -21,7 +21,7 @@ void Exists(const Call& call) {
 void Type(const Call& call) { call.reply.Status(TypeName(call.data.Get(call.args[1]).type)); }
 
 // An entry can be applied without reads, so it must hold every field again.
-void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms) {
+void CopyHash(const Call& call, BytesView from, BytesView to, Deadline deadline) {
   // As many as one request can set. Each takes memory until the entry is applied.
   constexpr size_t kMostFields = 512 * kKiB;
   std::vector<std::pair<Bytes, Bytes>> fields;
@@ -39,7 +39,7 @@ void CopyHash(const Call& call, BytesView from, BytesView to, WallMs expires_ms)
   for (const auto& [field, value] : fields) {
     call.data.SetField(to, field, value);
   }
-  if (expires_ms != 0) call.data.SetExpiry(to, expires_ms);
+  if (!deadline.never()) call.data.SetExpiry(to, deadline);
 }
 
 // Returns false, having changed nothing, if `only_new` and the new name is taken.
@@ -49,9 +49,8 @@ bool Move(const Call& call, bool only_new) {
   const Key key = call.data.Get(from);
   if (key.type == kNone) Reject("ERR no such key");
   if (from == to || (only_new && call.data.Get(to).type != kNone)) return false;
-  key.type == kHash ? CopyHash(call, from, to, key.expires_ms)
-                    : call.data.SetString(to, key.value, key.expires_ms);
-  if (key.expires_ms != 0) call.data.CarryLife(from, to);
+  key.type == kHash ? CopyHash(call, from, to, key.deadline)
+                    : call.data.SetString(to, key.value, key.deadline);
   return call.data.Delete(from);
 }
 
@@ -103,21 +102,20 @@ template <TimeUnit kUnit>
 void Expire(const Call& call) {
   const BytesView name = call.args[1];
   const ExpiryCondition condition = ParseCondition(call.args.subspan(3));
-  const Expiry when = ExpiryTime(call, IntegerArg(call.args[2]), kUnit);
+  const Deadline when = DeadlineOf(call, IntegerArg(call.args[2]), kUnit);
   const Key key = call.data.Get(name);
-  if (key.type == kNone || !condition.Holds(key.expires_ms, when.at_ms))
+  if (key.type == kNone || !condition.Holds(call.data.time().LikelyEnd(key.deadline), when.at_ms))
     return call.reply.Integer(0);
-  if (when.HasPassed(call)) {
+  if (HasPassed(call, when)) {
     call.data.Delete(name);
   } else {
-    call.data.SetExpiry(name, when.at_ms);
-    when.NoteLife(call, name);
+    call.data.SetExpiry(name, when);
   }
   call.reply.Integer(1);
 }
 
 void Persist(const Call& call) {
-  const bool expires = call.data.Get(call.args[1]).expires_ms != 0;
+  const bool expires = !call.data.Get(call.args[1]).deadline.never();
   if (expires) call.data.SetExpiry(call.args[1], 0);
   call.reply.Integer(expires);
 }
@@ -126,9 +124,11 @@ template <TimeUnit kUnit>
 void Ttl(const Call& call) {
   const Key key = call.data.Get(call.args[1]);
   if (key.type == kNone) return call.reply.Integer(-2);
-  if (key.expires_ms == 0) return call.reply.Integer(-1);
-  const WallMs origin = kUnit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms;
-  const uint64_t ms = key.expires_ms > origin ? static_cast<uint64_t>(key.expires_ms) - origin : 0;
+  if (key.deadline.never()) return call.reply.Integer(-1);
+  const LogTime& time = call.data.time();
+  const WallMs end_ms = time.LikelyEnd(key.deadline);
+  const WallMs origin = kUnit.from_now ? time.now_ms : time.ahead_of_date_ms;
+  const uint64_t ms = end_ms > origin ? static_cast<uint64_t>(end_ms) - origin : 0;
   call.reply.Integer((ms + kUnit.milliseconds / 2) / kUnit.milliseconds);
 }
 

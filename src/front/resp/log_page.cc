@@ -18,11 +18,11 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
   };
   switch (effect.kind) {
     case EffectKind::kPutString:
-      return list({"set", effect.key, effect.value}, {effect.expires_ms});
+      return list({"set", effect.key, effect.value}, {effect.deadline.at_ms});
     case EffectKind::kDeleteString:
       return list({"del", effect.key});
     case EffectKind::kPutHash:
-      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.expires_ms});
+      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.deadline.at_ms});
     case EffectKind::kDeleteHash:
       return list({"delhash", effect.key});
     case EffectKind::kPutField:
@@ -33,9 +33,9 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
       return list({"hclear", effect.key});
     case EffectKind::kPutRange:
       return list({"setrange", effect.key, effect.value},
-                  {int64_t(effect.offset), effect.expires_ms});
+                  {int64_t(effect.offset), effect.deadline.at_ms});
     case EffectKind::kPutExpiry:
-      return list({"expire", effect.key}, {effect.expires_ms});
+      return list({"expire", effect.key}, {effect.deadline.at_ms});
     case EffectKind::kPutDeadline:
     case EffectKind::kDeleteDeadline:
     case EffectKind::kPutFiledBelow:

@@ -75,8 +75,7 @@ void RunCommand(Run& run, Args args, Reply& reply) {
   if (!command->Takes(args.size())) {
     Reject("ERR Wrong number of args calling Redis command from script");
   }
-  if (command->name == "time")
-    return ReplyTime(call.data.now_ms() - call.data.ahead_of_date_ms, reply);
+  if (command->name == "time") return ReplyTime(call.data.time().Date(), reply);
   if (command->name == "ping") return ReplyPing(args, reply);
   if (command->on_keys == nullptr || command->keys.counted) {
     Reject("ERR This Redis command is not allowed from script");

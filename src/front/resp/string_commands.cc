@@ -13,10 +13,10 @@ void ReplyValue(Reply& reply, const Key& key) {
   key.type == kString ? reply.Bulk(key.value) : reply.Nil();
 }
 
-Expiry PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
+Deadline PositiveExpiry(const Call& call, BytesView text, TimeUnit unit) {
   const int64_t amount = IntegerArg(text);
   if (amount <= 0) RejectExpiry(call);
-  return ExpiryTime(call, amount, unit);
+  return DeadlineOf(call, amount, unit);
 }
 
 // The expiry among a command's options.
@@ -34,8 +34,8 @@ class ExpiryOption {
   }
 
   bool given() const { return unit_ != nullptr; }
-  Expiry Time(const Call& call) const {
-    return given() ? PositiveExpiry(call, amount_, unit_->second) : Expiry();
+  Deadline Time(const Call& call) const {
+    return given() ? PositiveExpiry(call, amount_, unit_->second) : Deadline();
   }
 
  private:
@@ -51,7 +51,7 @@ struct SetOptions {
   std::optional<BytesView> only_equal;
   bool get = false;
   bool keep_expiry = false;
-  Expiry expiry;
+  Deadline deadline;
 
   bool Allow(const Key& old) const {
     if (old.type == kNone) return !only_existing && !only_equal;
@@ -80,7 +80,7 @@ SetOptions ParseSetOptions(const Call& call) {
   }
   const int conditions = options.only_new + options.only_existing + options.only_equal.has_value();
   if (conditions > 1 || (options.keep_expiry && expiry.given())) RejectSyntax();
-  options.expiry = expiry.Time(call);
+  options.deadline = expiry.Time(call);
   return options;
 }
 
@@ -94,12 +94,10 @@ void Set(const Call& call) {
     old = call.data.Get(key);
   }
   const bool applies = options.Allow(old);
-  if (applies && options.expiry.HasPassed(call)) {
+  if (applies && HasPassed(call, options.deadline)) {
     call.data.Delete(key);
   } else if (applies) {
-    call.data.SetString(key, call.args[2],
-                        options.keep_expiry ? old.expires_ms : options.expiry.at_ms);
-    options.expiry.NoteLife(call, key);
+    call.data.SetString(key, call.args[2], options.keep_expiry ? old.deadline : options.deadline);
   }
   applies && !options.get ? call.reply.Ok() : ReplyValue(call.reply, options.get ? old : Key());
 }
@@ -111,9 +109,7 @@ bool SetIsBlind(Args args) {
 bool Always(Args /*args*/) { return true; }
 
 void SetExpiring(const Call& call, TimeUnit unit) {
-  const Expiry expiry = PositiveExpiry(call, call.args[2], unit);
-  call.data.SetString(call.args[1], call.args[3], expiry.at_ms);
-  expiry.NoteLife(call, call.args[1]);
+  call.data.SetString(call.args[1], call.args[3], PositiveExpiry(call, call.args[2], unit));
   call.reply.Ok();
 }
 
@@ -140,12 +136,11 @@ void GetEx(const Call& call) {
   if (persist && expiry.given()) RejectSyntax();
   const Key key = call.Get(call.args[1], kString);
   if (key.type == kNone) return call.reply.Nil();
-  const Expiry when = expiry.Time(call);
-  if (when.HasPassed(call)) {
+  const Deadline when = expiry.Time(call);
+  if (HasPassed(call, when)) {
     call.data.Delete(call.args[1]);
-  } else if (expiry.given() || (persist && key.expires_ms != 0)) {
-    call.data.SetExpiry(call.args[1], when.at_ms);
-    when.NoteLife(call, call.args[1]);
+  } else if (expiry.given() || (persist && !key.deadline.never())) {
+    call.data.SetExpiry(call.args[1], when);
   }
   call.reply.Bulk(key.value);
 }
@@ -228,7 +223,7 @@ void GetRange(const Call& call) {
 void Add(const Call& call, int64_t increment) {
   const Key key = call.Get(call.args[1], kString);
   const int64_t sum = AddOrReject(key.type == kNone ? 0 : IntegerArg(key.value), increment);
-  call.data.SetString(call.args[1], fmt::to_string(sum), key.expires_ms);
+  call.data.SetString(call.args[1], fmt::to_string(sum), key.deadline);
   call.reply.Integer(sum);
 }
 
@@ -245,7 +240,7 @@ void DecrBy(const Call& call) {
 void IncrByFloat(const Call& call) {
   const Key key = call.Get(call.args[1], kString);
   const Bytes sum = AddFloats(key.type == kNone ? 0 : FloatArg(key.value), FloatArg(call.args[2]));
-  call.data.SetString(call.args[1], sum, key.expires_ms);
+  call.data.SetString(call.args[1], sum, key.deadline);
   call.reply.Bulk(sum);
 }
 

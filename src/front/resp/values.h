@@ -44,35 +44,23 @@ constexpr TimeUnit kAtMillisecond = {1, false};
   Reject("ERR invalid expire time in '{}' command", Lower(call.args[0]));
 }
 
-// A deadline that a command has stated.
-struct Expiry {
-  WallMs at_ms = 0;  // 0 is never.
-  bool from_now = false;
-
-  // Throws kUnavailable if only clocks that are in doubt say so. Deleting the key could lose it,
-  // and storing the date would leave it unreadable.
-  bool HasPassed(const Call& call) const {
-    if (at_ms == 0 || at_ms > call.data.now_ms()) return false;
-    if (from_now || at_ms <= call.data.now_ms() - call.data.doubted_ms) return true;
-    Fail(Fault::kUnavailable,
-         "that date may not have passed: the site has just booted and no peer has confirmed its "
-         "clocks; use DEL, or try again in two minutes");
-  }
-  // Call it once the key has this deadline.
-  void NoteLife(const Call& call, BytesView key) const {
-    from_now ? call.data.NoteLife(key, at_ms) : call.data.NoteDate(key, at_ms);
-  }
-};
-
-inline Expiry ExpiryTime(const Call& call, int64_t amount, TimeUnit unit) {
-  WallMs when = 0;
-  if (__builtin_mul_overflow(amount, unit.milliseconds, &when) ||
-      __builtin_add_overflow(when, unit.from_now ? call.data.now_ms() : call.data.ahead_of_date_ms,
-                             &when)) {
+// The deadline that a command has stated. Throws kUnavailable for a date that cannot be placed yet.
+inline Deadline DeadlineOf(const Call& call, int64_t amount, TimeUnit unit) {
+  const LogTime& time = call.data.time();
+  WallMs stated_ms = 0;
+  WallMs at_ms = 0;
+  if (__builtin_mul_overflow(amount, unit.milliseconds, &stated_ms) ||
+      __builtin_add_overflow(stated_ms, unit.from_now ? time.now_ms : time.ahead_of_date_ms,
+                             &at_ms)) {
     RejectExpiry(call);
   }
+  if (!unit.from_now) time.RequireSureOfDate(stated_ms);
   // 0 would mean never.
-  return {std::max<WallMs>(when, 1), unit.from_now};
+  return time.At(std::max<WallMs>(at_ms, 1));
+}
+
+inline bool HasPassed(const Call& call, Deadline stated) {
+  return stated.IsReachedBy(call.data.time().now_ms);
 }
 
 }  // namespace harbor::resp

@@ -11,6 +11,7 @@ using Json = nlohmann::ordered_json;
 
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
+Json ToJson(const OpenGaps& gaps);
 Json ToJson(const LogReport& log);
 Json ToJson(const PeerReport& peer);
 Json ToJson(const SourceReport& source);
@@ -72,13 +73,17 @@ Json ToJson(const LogPeerReport& peer) {
   return {FIELD(peer, watermark), FIELD(peer, lag_ms), FIELD(peer, seeding), FIELD(peer, problem)};
 }
 
+Json ToJson(const OpenGaps& gaps) {
+  return {FIELD(gaps, count), FIELD(gaps, since_ms), FIELD(gaps, by_date_ms)};
+}
+
 Json ToJson(const LogReport& log) {
-  return {FIELD(log, id),           FIELD(log, owner),      FIELD(log, epoch),
-          FIELD(log, open),         FIELD(log, has_lost),   FIELD(log, problem),
-          FIELD(log, role),         FIELD(log, writable),   FIELD(log, seeding),
-          FIELD(log, first),        FIELD(log, last),       FIELD(log, applied),
-          FIELD(log, last_time_ms), FIELD(log, log_bytes),  FIELD(log, source),
-          FIELD(log, staleness_ms), FIELD(log, stalled_ms), FIELD(log, peers)};
+  return {
+      FIELD(log, id),           FIELD(log, owner),     FIELD(log, epoch),  FIELD(log, open),
+      FIELD(log, has_lost),     FIELD(log, problem),   FIELD(log, role),   FIELD(log, writable),
+      FIELD(log, seeding),      FIELD(log, first),     FIELD(log, last),   FIELD(log, applied),
+      FIELD(log, last_time_ms), FIELD(log, log_bytes), FIELD(log, source), FIELD(log, staleness_ms),
+      FIELD(log, stalled_ms),   FIELD(log, open_gaps), FIELD(log, peers)};
 }
 
 Json WithLag(const Lag& lag, const Json& rest) {

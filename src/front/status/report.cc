@@ -119,6 +119,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   report.last = log.last;
   report.applied = log.applied;
   if (log.last_time_ms != 0) report.last_time_ms = log.last_time_ms;
+  report.open_gaps = log.open_gaps;
   report.log_bytes = log.log_bytes;
   report.source = UnlessEmpty(log.source);
   if (report.open) report.staleness_ms = log.staleness_ms;

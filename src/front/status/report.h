@@ -68,6 +68,7 @@ struct LogReport {
   std::optional<uint64_t> log_bytes;
   std::optional<std::string> source;
   std::optional<int64_t> staleness_ms;
+  std::optional<OpenGaps> open_gaps;
   std::map<std::string, LogPeerReport> peers;
 };
 

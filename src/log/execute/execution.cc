@@ -5,12 +5,9 @@ namespace harbor {
 Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
     : workspace_(std::move(workspace)),
       plan_(std::move(plan)),
-      transaction_(workspace_->Begin(std::move(plan_.snapshot), plan_.now_ms, plan_.oldest_fetch)) {
+      transaction_(
+          workspace_->Begin(std::move(plan_.snapshot), std::move(plan_.time), plan_.oldest_fetch)) {
   costs.reserve(plan_.jobs.size());
-  transaction_.ahead_of_date_ms = plan_.ahead_of_date_ms;
-  transaction_.doubted_ms = plan_.doubted_ms;
-  transaction_.guessed_ms = plan_.guessed_ms;
-  transaction_.booted_ms = plan_.booted_ms;
 }
 
 const ReadyJob* Execution::Next() const {
@@ -51,7 +48,6 @@ void Execution::RunJob(Job& job) {
   if (!job_began_at_) job_began_at_ = workspace_->last();
   try {
     job.Run(transaction_);
-    workspace_->DeleteOverdue();
     outcomes.emplace_back(workspace_->last());
   } catch (const Error& error) {
     transaction_.AbandonEntry();

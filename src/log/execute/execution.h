@@ -20,11 +20,7 @@ class Execution {
     std::vector<ReadyJob> jobs;
     std::shared_ptr<const Snapshot> snapshot;
     Position oldest_fetch = 0;
-    WallMs now_ms = 0;
-    int64_t ahead_of_date_ms = 0;
-    int64_t doubted_ms = 0;
-    int64_t guessed_ms = 0;
-    WallMs booted_ms = 0;
+    LogTime time;
     WallMs log_time_ms = 0;  // Of the entry before the batch.
     size_t byte_limit = 0;
     bool heartbeat = false;

@@ -239,7 +239,6 @@ Task<> Executor::EndLargeTurn() {
 Task<> Executor::RunBatch(Committer::Place place) {
   ClusterClock& time = context_.cluster.clock();
   if (!time.agreed()) co_await time.AwaitAgreed();
-  if (time.HasJustStepped() && clock_.DoubtedMs() > 0) co_await time.AwaitMachines();
   if (!clock_.Aligned()) {
     co_await committer_.AwaitIdle();
     co_await clock_.Align();
@@ -311,15 +310,10 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
   const bool beat_due = Now() >= next_heartbeat_;
   if (beat_due) next_heartbeat_ = NextHeartbeat(context_);
   tick_.NoteBatch(waiting_.bytes());
-  const LogClock::Doubt doubt = clock_.OwnDoubt();
   return {.jobs = ChooseJobs(),
           .snapshot = std::move(snapshot),
           .oldest_fetch = fetcher_.OldestFetch(),
-          .now_ms = clock_.Tick(),
-          .ahead_of_date_ms = clock_.AheadOfDate(),
-          .doubted_ms = doubt.CredibleMs(),
-          .guessed_ms = doubt.GuessedMs(),
-          .booted_ms = clock_.BootedMs(),
+          .time = clock_.TimeForBatch(),
           .log_time_ms = committer_.end().time_ms,
           .byte_limit = committer_.room(),
           .heartbeat = beat_due || NeedsHeartbeat()};
@@ -332,16 +326,22 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
     std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
   };
   const Instant began = Now();
+  const Instant shown_at = clock_.WhenPassed(uncommitted_.back());
   const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
   const Result<> certain = co_await committed.Outcome();
   tick_.NoteCommit(Now() - began);
+  // Whatever a client does next, on any node, must get no earlier time. A commit usually takes
+  // longer than this.
+  if (Now() < shown_at) co_await SleepUntil(shown_at);
+  while (&started != &started_.front()) {
+    co_await batch_ended_.Wait();
+  }
   uncommitted_.pop_front();
   jobs_in_commits_ -= started.size();
   few_replies_due_ = started.size() <= kFewReplies && !waiting_.empty();
   for (size_t i = 0; i < started.size(); ++i) {
     started[i].Set(certain.ok() ? std::move(outcomes[i]) : certain.error());
   }
-  HARBOR_CHECK(&started == &started_.front());
   started_.pop_front();
   NoteProgress();
   batch_ended_.Notify();

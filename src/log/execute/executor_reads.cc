@@ -62,9 +62,8 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   ClusterClock& time = context_.cluster.clock();
   if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
   const Position last = entries_.last();
+  const bool is_primary = IsPrimary();
   const WallMs clock_ms = TimeForRead();
-  const LogClock::Doubt doubt = clock_.OwnDoubt();
-  const WallMs booted_ms = clock_.BootedMs();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
@@ -75,29 +74,22 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);
-  const WallMs now_ms = std::max(clock_ms, at.time_ms);
-  const auto [done, expiry_ms, deletion] =
-      co_await BlockingOnTables([job, snapshot = std::move(snapshot), now_ms, doubt, booted_ms,
-                                 ahead_ms = clock_.AheadOfDate(), small = &line == &small_reads_] {
+  const auto [done, expiry_ms] = co_await BlockingOnTables(
+      [job, snapshot = std::move(snapshot), small = &line == &small_reads_,
+       now = clock_.TimeForRead(at.position, clock_ms, is_primary)] {
         const LargeRowTurn turn(small);
-        const auto reading = Reading::Create(snapshot, now_ms);
-        reading->transaction().ahead_of_date_ms = ahead_ms;
-        reading->transaction().doubted_ms = doubt.CredibleMs();
-        reading->transaction().guessed_ms = doubt.GuessedMs();
-        reading->transaction().booted_ms = booted_ms;
+        const auto reading = Reading::Create(snapshot, now);
         const bool done = RunUnlessStopped(*job, reading->transaction());
-        return std::tuple(done, reading->latest_expiry_seen(), reading->TakeDeletion());
+        return std::pair(done, reading->latest_expiry_seen());
       });
   context_.unsure.RequireTimeReached(expiry_ms, at.position);
   // A commit under way may yet renew the key.
   if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
-  if (deletion) {
-    const Future<Position> deleted = Submit(deletion);
-    const Result<Position> outcome = co_await deleted.Outcome();
-    if (outcome.Is(Fault::kNotOwner)) throw outcome.error();
-    if (!outcome.ok()) throw ExpiryIsNotCommitted();
-  }
   co_await ReachTime(expiry_ms);
+  // As a write's reply does.
+  if (const Instant shown_at = clock_.WhenPassed(at.time_ms); is_primary && Now() < shown_at) {
+    co_await SleepUntil(shown_at);
+  }
   co_return done ? std::optional(at.position) : std::nullopt;
 }
 

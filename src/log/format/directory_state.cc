@@ -167,13 +167,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.narrow) ApplyNarrow(*this, *edit.narrow, loose);
   if (edit.origin) origin = *edit.origin;
   if (edit.sole_source) sole_source = *edit.sole_source;
-  if (edit.lead_ms) lead_ms = edit.lead_ms;
-  if (edit.behind_peer_ms) behind_peer_ms = *edit.behind_peer_ms;
-  if (edit.lead_base) lead_base = *edit.lead_base;
-  if (edit.compared) compared = *edit.compared;
-  if (edit.gap_is_guess) gap_is_guess = *edit.gap_is_guess;
-  if (edit.source_doubted_ms) source_doubted_ms = *edit.source_doubted_ms;
-  if (edit.witness) witness = edit.witness;
+  if (edit.leads) leads = *edit.leads;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

@@ -35,16 +35,9 @@ struct DirectoryState {
   std::optional<Position> accepted_end;  // Where it ended when an operator last accepted a loss.
   ClusterId sole_source{};  // The cluster that shipped all of the last term, or 0 if unknown.
   WallMs scrubbed_through_ms = 0;  // See Catalog.
-  // The log's time less this cluster's steady time, as last measured against a source, or written
-  // here with what is doubted. Another cluster's term tells that only if the two dates agree.
-  std::optional<int64_t> lead_ms;
-  int64_t behind_peer_ms = 0;  // How far this cluster's date was last seen to be behind a peer's.
-  TimeBase lead_base;          // Of the steady time in `lead_ms`.
-  ComparedDates compared;      // For `behind_peer_ms`.
-  bool gap_is_guess = false;   // Of what is doubted. See LogClock.
-  int64_t source_doubted_ms = 0;  // What a measured `lead_ms` lacks.
-  std::optional<WitnessedDate> witness;
+  Retired retired;
   RollCall roll_call;
+  Leads leads;  // As peers told them. An heir may be promoted without hearing from any.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -69,8 +62,8 @@ struct DirectoryState {
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
-                gap_is_guess, source_doubted_ms, witness, roll_call);
+                sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
+                retired, retired, roll_call, leads);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

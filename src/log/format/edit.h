@@ -5,9 +5,9 @@
 #include "cluster/members/settings.h"
 #include "log/format/grant.h"
 #include "log/format/history.h"
+#include "log/format/leads.h"
 #include "log/format/origin.h"
 #include "log/format/stored_data.h"
-#include "log/format/time_record.h"
 
 namespace harbor {
 
@@ -74,17 +74,12 @@ struct Edit {
   std::optional<Widening> widening;
   std::optional<ClusterId> sole_source;
   std::optional<WallMs> scrubbed_through_ms;
-  std::optional<int64_t> lead_ms;
-  std::optional<int64_t> behind_peer_ms;
-  std::optional<TimeBase> lead_base;
-  std::optional<ComparedDates> compared;
-  std::optional<bool> gap_is_guess;
-  std::optional<int64_t> source_doubted_ms;
-  std::optional<WitnessedDate> witness;
+  Retired retired;
+  std::optional<Leads> leads;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
-                sole_source, scrubbed_through_ms, lead_ms, behind_peer_ms, lead_base, compared,
-                gap_is_guess, source_doubted_ms, witness);
+                sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
+                retired, retired, leads);
 };
 
 }  // namespace harbor

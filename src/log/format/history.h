@@ -1,7 +1,8 @@
 #pragma once
 
 #include "cluster/members/time_base.h"
-#include "core/base/pack.h"
+#include "log/format/retired.h"
+#include "log/state/gaps.h"
 
 namespace harbor {
 
@@ -15,20 +16,21 @@ struct Term {
   uint64_t stamp = 0;           // Of its writer's Reign.
   // An entry's time less its cluster's steady time, and that cluster's date less the same.
   int64_t lead_ms = 0;
-  int64_t clock_steps_ms = 0;
-  // What the lead lacks of a jump that only the clocks of a site that had just booted spoke for.
+  int64_t date_lead_ms = 0;
+  // Only 0.3.0 wrote it: an outage that its deadlines counted and its entries did not.
   int64_t doubted_ms = 0;
-  TimeBase base;              // Of that steady time.
-  bool gap_is_guess = false;  // Whether what is doubted is never to be believed.
-  int64_t date_slack_ms = 0;  // How far the date can step back before it denies any of the doubt.
+  TimeBase base;  // Of that steady time.
+  Retired retired;
+  Gaps gaps;  // All before its entries, as far as they were measured when it began.
 
-  int64_t AheadOfDate() const { return lead_ms + doubted_ms - clock_steps_ms; }
-  // When an entry of this time was written. Unlike deadlines, entries leave out what is doubted.
-  WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + clock_steps_ms; }
-  // The lead over the steady time of another cluster, which has these steps and the same date.
-  int64_t LeadIn(int64_t steps_ms) const { return AheadOfDate() + steps_ms; }
-  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, clock_steps_ms, doubted_ms, base,
-                gap_is_guess, date_slack_ms);
+  // Earlier releases named no spell, and had one for a whole history.
+  SpellId spell() const { return gaps.spell != SpellId{} ? gaps.spell : SpellId{Raw(founder)}; }
+  // Of a deadline, in the log's time.
+  int64_t AheadOfDate() const { return lead_ms + doubted_ms - date_lead_ms; }
+  // When an entry of this time was written.
+  WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + date_lead_ms; }
+  HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, date_lead_ms, doubted_ms, base,
+                retired, retired, gaps);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

@@ -15,7 +15,7 @@ inline bool ShareSteadyTime(const Term& one, const Term& other) {
 }
 
 // How far steady time can have gone back between two terms in a row. A log's own time never does,
-// so the lead rose by as much. It also rises when a doubt ends, while steady time runs on.
+// so the lead rose by as much. In 0.3.0 it also rose when a doubt ended, while steady time ran on.
 inline int64_t LongestStepBackMs(const Term& before, const Term& term) {
   const bool ends_doubt =
       term.doubted_ms == 0 && term.era == before.era && term.base.IsSameAs(before.base);

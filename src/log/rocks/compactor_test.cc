@@ -29,7 +29,7 @@ class CompactorTest : public RocksTest {
       effects.push_back({.kind = EffectKind::kPutString,
                          .key = strings.emplace_back(fmt::format("{:010}", key)),
                          .value = strings.emplace_back(std::move(value)),
-                         .expires_ms = expires_ms});
+                         .deadline = {expires_ms, 0}});
     }
     loop_.Run(engine.Apply({Append(effects)}));
     loop_.Run(engine.Flush());

@@ -74,9 +74,9 @@ TEST_F(FlushedRowsTest, FewRowsThatAPatchPadsAreMadeWholeAtOnce) {
 }
 
 TEST_F(FlushedRowsTest, CompactionSparesAStringThatAPatchRenewed) {
-  Apply({{.kind = kPutString, .key = "k", .value = "v", .expires_ms = 3}});
+  Apply({{.kind = kPutString, .key = "k", .value = "v", .deadline = 3}});
   Flush();
-  Apply({{.kind = kPutExpiry, .key = "k", .expires_ms = 99, .size = 1}});
+  Apply({{.kind = kPutExpiry, .key = "k", .deadline = 99, .size = 1}});
   for (int round = 0; round < 2; ++round) {
     Apply({});
     Apply({});

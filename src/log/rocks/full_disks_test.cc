@@ -196,7 +196,7 @@ TEST_F(OpenBugOfFullDisks, NewExpiriesOfLongStringsTakeTheRoomForMerges) {
   std::vector<Effect> expiries;
   for (const Bytes& key : keys_) {
     expiries.push_back(
-        {.kind = EffectKind::kPutExpiry, .key = key, .expires_ms = kFarOffMs, .size = kValueBytes});
+        {.kind = EffectKind::kPutExpiry, .key = key, .deadline = kFarOffMs, .size = kValueBytes});
   }
   loop_.Run(engine_->Apply({Append(expiries)}));
   loop_.Run(engine_->Flush());

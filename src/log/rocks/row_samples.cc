@@ -61,7 +61,7 @@ class Sampler final : public rocksdb::TablePropertiesCollector {
   void Draw(BytesView key, BytesView value, rocksdb::EntryType type) {
     const bool expires = type == rocksdb::kEntryPut && IsDroppable(key, value, kEndOfTime);
     const Sample sample{Bytes(key), key.size() + value.size(),
-                        expires ? ParseRow(key, value).expires_ms : 0};
+                        expires ? ParseRow(key, value).deadline.at_ms : 0};
     for (size_t i = 0; i < kSamples; ++i) {
       if (bytes_ <= replaced_at_[i]) continue;
       samples_[i] = sample;

@@ -42,8 +42,7 @@ constexpr bool HasDueTime(EffectKind kind) {
 }  // namespace
 
 void AppendEffect(Bytes& effects, const Effect& effect) {
-  HARBOR_CHECK(effect.expires_ms >= 0);
-  const bool expires = MayExpire(effect.kind) && effect.expires_ms != 0;
+  const bool expires = MayExpire(effect.kind) && !effect.deadline.never();
   const bool named = effect.kind == EffectKind::kPutHash && !effect.names.empty();
   effects.push_back(static_cast<char>(Raw(effect.kind) | (expires ? kExpiresFlag : 0) |
                                       (named ? kNamesFlag : 0)));
@@ -55,7 +54,7 @@ void AppendEffect(Bytes& effects, const Effect& effect) {
   if (effect.kind == EffectKind::kPutRange) AppendVarint(effects, effect.offset);
   if (IsPatch(effect.kind)) AppendVarint(effects, effect.size);
   if (HasDueTime(effect.kind)) AppendVarint(effects, effect.due_ms);
-  if (expires) AppendVarint(effects, effect.expires_ms);
+  if (expires) AppendDeadline(effects, effect.deadline);
 }
 
 void AppendEntry(Bytes& run, WallMs time_ms, BytesView effects) {
@@ -93,7 +92,8 @@ std::optional<Effect> TakeEffect(BytesView& effects) {
   if (named) effect.names = TakeNames(rest, effect.field_count);
   if (IsPatch(effect.kind)) TakeRange(rest, effect);
   if (HasDueTime(effect.kind)) effect.due_ms = TakePositive(rest, "a deadline");
-  if (expires) effect.expires_ms = TakePositive(rest, "an expiry time");
+  if (expires) effect.deadline = TakeDeadline(rest);
+  if (expires && effect.deadline.never()) Fail(Fault::kCorrupt, "an expiry time is 0");
   effects = rest;
   return effect;
 }

@@ -7,7 +7,7 @@
 //
 //   entry   time_ms, length of the effects, the effects
 //   effect  kind (one byte, plus 0x80 if it expires, plus 0x40 if it has names), key, [field],
-//           [value], [field_count], [names], [offset], [size], [due_ms], [expires_ms]
+//           [value], [field_count], [names], [offset], [size], [due_ms], [deadline]
 //
 // Numbers are varints, and strings follow their lengths. Whatever carries entries has the version.
 
@@ -15,7 +15,7 @@
 #include <span>
 #include <vector>
 
-#include "core/base/types.h"
+#include "log/state/deadline.h"
 
 namespace harbor {
 
@@ -24,21 +24,21 @@ constexpr size_t kMaxFieldBytes = kMaxKeyBytes;
 constexpr size_t kMaxEffectsBytes = kMaxEntryBytes - 16;
 
 enum class EffectKind : uint8_t {
-  kPutString = 1,  // key, value, expires_ms
+  kPutString = 1,  // key, value, deadline
   kDeleteString = 2,
-  kPutHash = 3,     // key, field_count, names, expires_ms: the hash's header only
+  kPutHash = 3,     // key, field_count, names, deadline: the hash's header only
   kDeleteHash = 4,  // key: the header only; its fields are deleted by effects of their own
   kPutField = 5,    // key, field, value
   kDeleteField = 6,
   kDeleteFields = 7,  // key: every field
   // These two change a string that exists, and give its size afterwards. See log/state/patch.h.
-  kPutRange = 8,   // key, value, offset, size, expires_ms
-  kPutExpiry = 9,  // key, size, expires_ms
+  kPutRange = 8,   // key, value, offset, size, deadline
+  kPutExpiry = 9,  // key, size, deadline
   // These three keep the index of hashes that expire. See log/state/rows.h.
   kPutDeadline = 10,     // key, due_ms
   kDeleteDeadline = 11,  // key, due_ms
   kPutFiledBelow = 12,   // value; its key is empty
-  kPutLife = 13,         // key, value, expires_ms. See log/state/rows.h.
+  kPutLife = 13,         // key, value, deadline. Only 0.3.0 wrote it. See log/state/rows.h.
 };
 
 constexpr bool HasField(EffectKind kind) {
@@ -65,8 +65,8 @@ struct Effect {
   BytesView field;
   BytesView value;
   uint64_t field_count = 0;
-  WallMs expires_ms = 0;  // Absolute; 0 is never.
-  BytesView names;        // See log/state/field_names.h.
+  Deadline deadline;
+  BytesView names;  // See log/state/field_names.h.
   size_t offset = 0;
   size_t size = 0;
   WallMs due_ms = 0;

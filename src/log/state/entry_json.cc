@@ -74,7 +74,7 @@ nlohmann::ordered_json EntryToJson(Position position, const Entry& entry) {
     if (effect->kind == EffectKind::kPutRange) object["offset"] = effect->offset;
     if (HasValue(effect->kind)) SetBytesMember(object, "value", effect->value);
     if (effect->kind == EffectKind::kPutHash) object["field_count"] = effect->field_count;
-    if (effect->expires_ms != 0) object["expires_ms"] = effect->expires_ms;
+    if (!effect->deadline.never()) object["expires_ms"] = effect->deadline.at_ms;
   }
   return {{"position", position}, {"time_ms", entry.time_ms}, {"effects", std::move(effects)}};
 }

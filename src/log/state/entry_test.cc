@@ -25,7 +25,7 @@ Bytes EntryOf(WallMs time_ms, const std::vector<Effect>& list) {
 }
 
 Bytes EntryOfEveryKind() {
-  return EntryOf(300, {{.kind = kPutString, .key = "a", .value = "1", .expires_ms = 400},
+  return EntryOf(300, {{.kind = kPutString, .key = "a", .value = "1", .deadline = 400},
                        {.kind = kDeleteString, .key = "b"},
                        {.kind = kPutHash, .key = "c", .field_count = 2},
                        {.kind = kDeleteHash, .key = "d"},
@@ -58,7 +58,7 @@ TEST(Entry, HasAFixedEncoding) {
 TEST(Entry, PatchesAndDeadlinesHaveAFixedEncoding) {
   const Bytes entry =
       EntryOf(1, {{.kind = kPutRange, .key = "k", .value = "v", .offset = 2, .size = 5},
-                  {.kind = kPutExpiry, .key = "k", .expires_ms = 6, .size = 5},
+                  {.kind = kPutExpiry, .key = "k", .deadline = 6, .size = 5},
                   {.kind = kPutHash, .key = "h", .field_count = 1, .names = "\1n"},
                   {.kind = kPutDeadline, .key = "h", .due_ms = 7},
                   {.kind = kDeleteDeadline, .key = "h", .due_ms = 4},
@@ -134,7 +134,7 @@ TEST(Entry, WhateverIsAcceptedEncodesBackToTheSameBytes) {
 
 TEST(EntryJson, TextStaysTextAndTheRestIsBase64) {
   const Bytes bytes =
-      EntryOf(9, {{.kind = kPutString, .key = "é\n", .value = "\xff\xfe", .expires_ms = 12},
+      EntryOf(9, {{.kind = kPutString, .key = "é\n", .value = "\xff\xfe", .deadline = 12},
                   {.kind = kDeleteField, .key = "\xed\xa0\x80", .field = "\xc0\x80"}});
   BytesView rest = bytes;
   EXPECT_EQ(EntryToJson(3, *TakeEntry(rest)).dump(),
@@ -145,8 +145,8 @@ TEST(EntryJson, TextStaysTextAndTheRestIsBase64) {
 
 TEST(Rows, GiveBackTheirKeyAndExpiry) {
   const std::vector<Effect> effects = {
-      {.kind = kPutString, .key = "k", .value = "v", .expires_ms = 300},
-      {.kind = kPutHash, .key = "k", .field_count = 5, .expires_ms = 300},
+      {.kind = kPutString, .key = "k", .value = "v", .deadline = 300},
+      {.kind = kPutHash, .key = "k", .field_count = 5, .deadline = 300},
       {.kind = kPutField, .key = "k", .field = "f", .value = "v"}};
   const Rows expected = {{"sk", "\xac\2v"}, {"hk", "\xac\2\5"}, {"f\1kf", "v"}};
   for (size_t i = 0; i < effects.size(); ++i) {
@@ -157,8 +157,8 @@ TEST(Rows, GiveBackTheirKeyAndExpiry) {
     const Row row = ParseRow(change.key, value);
     const Effect& effect = effects[i];
     EXPECT_EQ(
-        std::tie(row.key, row.field, row.value, row.field_count, row.expires_ms),
-        std::tie(effect.key, effect.field, effect.value, effect.field_count, effect.expires_ms));
+        std::tie(row.key, row.field, row.value, row.field_count, row.deadline),
+        std::tie(effect.key, effect.field, effect.value, effect.field_count, effect.deadline));
     EXPECT_FALSE(IsDroppable(change.key, value, 299));
     EXPECT_EQ(IsDroppable(change.key, value, 300), effect.kind == kPutString);
   }

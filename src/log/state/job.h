@@ -23,7 +23,7 @@ class Job {
   // May throw kUnavailable from a read, if it has ended no entry yet.
   virtual void Run(Transaction& transaction) = 0;
 
-  // True if Run only calls SetString, NoteLife and EndEntry.
+  // True if Run only calls SetString and EndEntry.
   virtual bool blind() const { return false; }
 
   // True if Run does little besides reading and writing, so that it may start on the loop. It must

@@ -1,8 +1,5 @@
 #include "log/state/key_reader.h"
 
-#include <utility>
-
-#include "core/base/varint.h"
 #include "log/state/scan_page.h"
 
 namespace harbor {
@@ -13,36 +10,21 @@ constexpr size_t kMostRows = 10'000;
 
 }  // namespace
 
-bool KeyReader::Hides(BytesView key, WallMs expires_ms) {
-  if (!HasExpired(expires_ms, now_ms() + guessed_ms)) return false;
-  if (!HasExpired(expires_ms, now_ms_)) {
-    // Deleting the key takes further reads, once the job has run.
-    if (base().on_loop) throw NeedsThread();
-    const std::optional<Bytes> life = LifeOf(key, expires_ms);
-    if (guessed_ms > 0 && life && life->empty()) return false;
-    if (!life || !HasOutlived(*life)) {
-      Fail(Fault::kUnavailable,
-           "a key may have expired, but the site has just booted and no peer "
-           "has confirmed its clocks; try again in two minutes");
-    }
-    overdue_.insert_or_assign(Bytes(key), expires_ms);
-    expires_ms -= doubted_ms + guessed_ms;
+LogTime::Fate KeyReader::FateOf(Deadline deadline) {
+  const LogTime::Fate fate = time_.Judge(deadline);
+  if (fate == LogTime::Fate::kExpired) {
+    latest_expiry_seen_ = std::max(latest_expiry_seen_, time_.SureEnd(deadline));
   }
-  latest_expiry_seen_ = std::max(latest_expiry_seen_, expires_ms);
-  return true;
+  return fate;
 }
 
-std::optional<Bytes> KeyReader::LifeOf(BytesView key, WallMs expires_ms) {
-  const Bytes row_key = RowKey(RowKind::kLife, key);
-  const std::optional<Bytes> stored = rows().Get(row_key);
-  if (!stored) return std::nullopt;
-  const Row life = ParseRow(row_key, *stored);
-  return life.expires_ms == expires_ms ? std::optional(Bytes(life.value)) : std::nullopt;
-}
-
-bool KeyReader::HasOutlived(BytesView life) const {
-  const std::optional<uint64_t> life_ms = TryTakeVarint(life);
-  return life_ms && std::cmp_less_equal(*life_ms, now_ms() - booted_ms);
+bool KeyReader::Hides(Deadline deadline) {
+  const LogTime::Fate fate = FateOf(deadline);
+  if (fate == LogTime::Fate::kInDoubt) {
+    Fail(Fault::kUnavailable,
+         "a key may have expired during an outage that nothing has measured; see 'harbor status'");
+  }
+  return fate == LogTime::Fate::kExpired;
 }
 
 Transaction::Key KeyReader::StoredString(BytesView key) {
@@ -51,7 +33,7 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
   if (!stored) return {};
   const Row row = ParseRow(row_key, *stored);
   stored->erase(0, stored->size() - row.value.size());
-  return {.type = Type::kString, .expires_ms = row.expires_ms, .value = std::move(*stored)};
+  return {.type = Type::kString, .deadline = row.deadline, .value = std::move(*stored)};
 }
 
 Transaction::Key KeyReader::StoredHash(BytesView key) {
@@ -62,7 +44,7 @@ Transaction::Key KeyReader::StoredHash(BytesView key) {
   if (const std::optional<Bytes> stored = rows().Get(row_key)) {
     const Row row = ParseRow(row_key, *stored);
     hash = {.type = Type::kHash,
-            .expires_ms = row.expires_ms,
+            .deadline = row.deadline,
             .field_count = row.field_count,
             .field_names = Bytes(row.names)};
   }
@@ -71,8 +53,8 @@ Transaction::Key KeyReader::StoredHash(BytesView key) {
 }
 
 Transaction::Key KeyReader::Get(BytesView key) {
-  if (Key string = StoredString(key); IsLive(key, string)) return string;
-  if (Key hash = StoredHash(key); IsLive(key, hash)) return hash;
+  if (Key string = StoredString(key); IsLive(string)) return string;
+  if (Key hash = StoredHash(key); IsLive(hash)) return hash;
   return {};
 }
 
@@ -108,7 +90,7 @@ std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVis
     if (bytes >= kMostBytes) return false;
     bytes += row_key.size() + value.size();
     const Row row = ParseRow(row_key, value);
-    return Hides(row.key, row.expires_ms) || visit(row.key, type);
+    return FateOf(row.deadline) == LogTime::Fate::kExpired || visit(row.key, type);
   };
   const auto next =
       ScanPage(rows(), RowKey(kind, from), PrefixEnd(RowKey(kind, "")), kMostRows, look);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 #include <map>
 
 #include "core/base/varint.h"
@@ -10,12 +9,8 @@
 namespace harbor {
 namespace {
 
-WallMs TakeExpiry(BytesView& in) {
-  return TakeVarint(in, std::numeric_limits<WallMs>::max(), "an expiry time");
-}
-
 Effect TakeStep(BytesView& patch) {
-  Effect step{.expires_ms = TakeExpiry(patch)};
+  Effect step{.deadline = TakeDeadline(patch)};
   step.size = TakeVarint(patch, kMaxValueBytes, "a string's size");
   step.offset = TakeVarint(patch, step.size, "an offset");
   step.value = TakeSized(patch, step.size - step.offset, "a range's length");
@@ -25,7 +20,7 @@ Effect TakeStep(BytesView& patch) {
 }  // namespace
 
 void AppendStepHead(Bytes& patch, const Effect& effect) {
-  AppendVarint(patch, effect.expires_ms);
+  AppendDeadline(patch, effect.deadline);
   AppendVarint(patch, effect.size);
   AppendVarint(patch, effect.offset);
   AppendVarint(patch, effect.value.size());
@@ -43,7 +38,7 @@ Bytes Condensed(BytesView patch) {
   Effect total;
   while (!patch.empty()) {
     const Effect& step = steps.emplace_back(TakeStep(patch));
-    total.expires_ms = step.expires_ms;
+    total.deadline = step.deadline;
     total.size = std::max(total.size, step.size);
   }
 
@@ -83,16 +78,16 @@ size_t PatchedSize(BytesView patch) {
 
 void ApplyPatch(BytesView patch, Bytes& row_value) {
   BytesView string = row_value;
-  WallMs expires_ms = TakeExpiry(string);
+  Deadline deadline = TakeDeadline(string);
   const size_t start = row_value.size() - string.size();
   while (!patch.empty()) {
     const Effect step = TakeStep(patch);
     row_value.resize(std::max(row_value.size(), start + step.size));
     row_value.replace(start + step.offset, step.value.size(), step.value);
-    expires_ms = step.expires_ms;
+    deadline = step.deadline;
   }
   Bytes expiry;
-  AppendVarint(expiry, expires_ms);
+  AppendDeadline(expiry, deadline);
   row_value.replace(0, start, expiry);
 }
 

@@ -2,7 +2,7 @@
 
 // A patch changes a string's row without holding all of it. It is a run of steps:
 //
-//   step  expires_ms, size, offset, sized bytes
+//   step  deadline, size, offset, sized bytes
 //
 // A step pads the string with zeros up to `size`, writes the bytes at `offset` and sets the expiry.
 // None of that depends on what the string held, so steps may be replayed over a row that has them.

@@ -86,7 +86,7 @@ std::optional<Bytes> Prefetched::NextLacking(const ReadHint& hint, bool may_have
     const auto string = rows_.find(string_key);
     if (string == rows_.end()) return string_key;
     is_string = may_have_hashes && string->second &&
-                !HasExpired(ParseRow(string_key, *string->second).expires_ms, time_ms_);
+                !ParseRow(string_key, *string->second).deadline.IsReachedBy(time_ms_);
   }
   if (!may_have_hashes) return std::nullopt;
 

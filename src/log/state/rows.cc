@@ -44,9 +44,10 @@ WallMs TakeDueTime(BytesView& in) {
 
 }  // namespace
 
-WallMs DueTime(WallMs expires_ms) {
-  const WallMs short_by = (kDeadlineStepMs - expires_ms % kDeadlineStepMs) % kDeadlineStepMs;
-  return expires_ms + std::min<WallMs>(short_by, kMaxNumber - expires_ms);
+WallMs DueTime(Deadline deadline) {
+  const WallMs at_ms = deadline.at_ms;
+  const WallMs short_by = (kDeadlineStepMs - at_ms % kDeadlineStepMs) % kDeadlineStepMs;
+  return at_ms + std::min<WallMs>(short_by, kMaxNumber - at_ms);
 }
 
 Bytes DeadlineRowKey(WallMs due_ms, BytesView key) {
@@ -85,7 +86,7 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
       row.key = TakeSized(row.field, kMaxKeyBytes, "a key's length");
       break;
     case RowKind::kHash:
-      row.expires_ms = TakeVarint(row.value, kMaxNumber, "an expiry time");
+      row.deadline = TakeDeadline(row.value);
       row.field_count = TakeVarint(row.value, kMaxNumber, "a field count");
       row.names = std::exchange(row.value, {});
       if (row.field_count == 0 || row.names.size() > kMaxFieldNamesBytes) {
@@ -100,7 +101,7 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
       break;
     case RowKind::kLife:
     case RowKind::kString:
-      row.expires_ms = TakeVarint(row.value, kMaxNumber, "an expiry time");
+      row.deadline = TakeDeadline(row.value);
       break;
     default:
       Fail(Fault::kCorrupt, "a row has the unknown kind {}", static_cast<uint8_t>(row.kind));
@@ -114,7 +115,7 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
 
 bool IsDroppable(BytesView row_key, BytesView row_value, WallMs time_ms) {
   return (row_key.starts_with(Raw(RowKind::kString)) || row_key.starts_with(Raw(RowKind::kLife))) &&
-         HasExpired(ParseRow(row_key, row_value).expires_ms, time_ms);
+         ParseRow(row_key, row_value).deadline.IsReachedBy(time_ms);
 }
 
 void RowChange::Assign(const Effect& effect) {
@@ -128,7 +129,7 @@ void RowChange::Assign(const Effect& effect) {
     case EffectKind::kPutString:
       op = Op::kPut;
       kind = effect.kind == EffectKind::kPutLife ? RowKind::kLife : RowKind::kString;
-      AppendVarint(value_head, effect.expires_ms);
+      AppendDeadline(value_head, effect.deadline);
       break;
     case EffectKind::kDeleteString:
       kind = RowKind::kString;
@@ -136,7 +137,7 @@ void RowChange::Assign(const Effect& effect) {
     case EffectKind::kPutHash:
       op = Op::kPut;
       kind = RowKind::kHash;
-      AppendVarint(value_head, effect.expires_ms);
+      AppendDeadline(value_head, effect.deadline);
       AppendVarint(value_head, effect.field_count);
       value_tail = effect.names;
       break;

@@ -1,20 +1,18 @@
 #pragma once
 
-// A log's state is an ordered map of rows. Numbers are varints.
+// A log's state is an ordered map of rows. Numbers are varints; log/state/deadline.h has deadlines.
 //
 //   'e', due_ms in 8 bytes, key  ->  nothing
 //   'f', key length, key, field  ->  value
-//   'h', key                     ->  expires_ms, field_count, [field names]
+//   'h', key                     ->  deadline, field_count, [field names]
 //   'i'                          ->  a row key
-//   'l', key                     ->  expires_ms, life_ms
-//   's', key                     ->  expires_ms, value
+//   'l', key                     ->  deadline, life_ms
+//   's', key                     ->  deadline, value
 //
 // A hash that expires has a deadline row, 'e', by which it is found when its time has come. Harbor
 // 0.1.0 wrote none; 'i' says below which header they have all been filed since.
 //
-// While a log's time is doubted, a deadline that is counted from now gets a row 'l', which says how
-// long a life that was. It speaks only for a key with that very deadline, and expires with it.
-// If the doubt is a guess, a new deadline leaves it out, and a row with no life says so.
+// Only 0.3.0 wrote rows 'l'. Nothing reads them, and they are dropped when they expire.
 //
 // Each effect overwrites or deletes rows, or bytes of one, without reading any. So a copy whose
 // rows were taken at different positions becomes exact once the log is replayed from before the
@@ -41,15 +39,11 @@ constexpr bool IsBookkeeping(RowKind kind) {
   return kind == RowKind::kDeadline || kind == RowKind::kFiledBelow || kind == RowKind::kLife;
 }
 
-constexpr bool HasExpired(WallMs expires_ms, WallMs now_ms) {
-  return expires_ms != 0 && expires_ms <= now_ms;
-}
-
 // Deadlines are rounded up to this. A hash that is renewed often then seldom moves its row, and
 // those due together are read in order.
 constexpr WallMs kDeadlineStepMs = 1000;
 // The time in the deadline row of a hash with this expiry, or 0 if it has none.
-WallMs DueTime(WallMs expires_ms);
+WallMs DueTime(Deadline deadline);
 Bytes DeadlineRowKey(WallMs due_ms, BytesView key);
 
 // `field` counts only for kField.
@@ -66,7 +60,7 @@ struct Row {
   BytesView field;
   BytesView value;
   uint64_t field_count = 0;
-  WallMs expires_ms = 0;  // 0 for a field, which lasts as long as its hash's row.
+  Deadline deadline;  // Never for a field, which lasts as long as its hash's row.
   BytesView names;
   WallMs due_ms = 0;
 };

@@ -66,9 +66,9 @@ Sweep Sweep::OfUnfiled(const Snapshot& rows) {
   std::vector<Bytes> deadlines;
   const auto next = ScanPage(rows, from, end, kMostHashRows, [&](BytesView key, BytesView value) {
     const Row hash = ParseRow(key, value);
-    if (hash.expires_ms == 0) return true;
+    if (hash.deadline.never()) return true;
     if (!quota.Admit(hash.key)) return false;
-    deadlines.push_back(DeadlineRowKey(DueTime(hash.expires_ms), hash.key));
+    deadlines.push_back(DeadlineRowKey(DueTime(hash.deadline), hash.key));
     return true;
   });
   const FetchedRows fetched = rows.GetMany(deadlines);

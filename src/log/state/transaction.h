@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/state/engine.h"
+#include "log/state/log_time.h"
 
 namespace harbor {
 
@@ -19,15 +20,16 @@ struct ReadHint {
 struct NeedsThread {};
 
 // What commands see: strings and hashes with expiry, over a snapshot, the committed entries that it
-// lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable.
+// lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable, as they
+// do for a key whose expiry is in doubt. Such a key can be listed, replaced and deleted.
 class Transaction {
  public:
   enum class Type : uint8_t { kNone, kString, kHash };
 
   struct Key {
     Type type = Type::kNone;
-    WallMs expires_ms = 0;  // 0 is never.
-    Bytes value;            // Of a string.
+    Deadline deadline;
+    Bytes value;  // Of a string.
     uint64_t field_count = 0;
     Bytes field_names;  // See log/state/field_names.h.
   };
@@ -38,17 +40,8 @@ class Transaction {
 
   virtual ~Transaction() = default;
 
-  // Deadlines are in the log's time, as this is. Clients' dates are `ahead_of_date_ms` less.
-  virtual WallMs now_ms() const = 0;
-  int64_t ahead_of_date_ms = 0;
-  // How much of that time may not have passed after all. Entries are that much earlier, and reading
-  // a key that expires in between throws kUnavailable, unless its whole life is known to fit in the
-  // time since `booted_ms`, which is beyond doubt.
-  int64_t doubted_ms = 0;
-  WallMs booted_ms = 0;
-  // How much more may have passed, but will never be counted. Reading a key that expires in it
-  // throws kUnavailable too, unless it got its deadline since.
-  int64_t guessed_ms = 0;
+  // The moment at which the job runs. It makes deadlines, and tells what is left of them.
+  virtual const LogTime& time() const = 0;
 
   virtual Key Get(BytesView key) = 0;
   // `key` must be a hash, here and in ScanFields.
@@ -71,20 +64,12 @@ class Transaction {
   virtual BytesView effects() const { return {}; }
 
   // Replaces a key of any type.
-  virtual void SetString(BytesView key, BytesView value, WallMs expires_ms) = 0;
+  virtual void SetString(BytesView key, BytesView value, Deadline deadline) = 0;
   // Writes `part` at `offset`, padding with zeros. `old` is what Get gives, and is no hash.
   virtual void SetRange(BytesView key, Key old, size_t offset, BytesView part) = 0;
   // Each returns whether the key or field existed.
   virtual bool Delete(BytesView key) = 0;
-  virtual bool SetExpiry(BytesView key, WallMs expires_ms) = 0;
-  // Call it after setting a deadline that was counted from now.
-  virtual void NoteLife(BytesView key, WallMs expires_ms) = 0;
-  // The same for a deadline that was given as a date.
-  void NoteDate(BytesView key, WallMs expires_ms) {
-    if (guessed_ms > 0 && expires_ms != 0) NoteLife(key, expires_ms);
-  }
-  // Call it when a deadline moves to another key.
-  virtual void CarryLife(BytesView from, BytesView to) = 0;
+  virtual bool SetExpiry(BytesView key, Deadline deadline) = 0;
   // `key` must not be a string. A hash appears with its first field and goes with its last.
   virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
   virtual bool DeleteField(BytesView key, BytesView field) = 0;

@@ -2,12 +2,12 @@
 
 namespace harbor {
 
-std::shared_ptr<KeyWatch> WatchTable::Watch(BytesView key, WallMs expires_ms) {
+std::shared_ptr<KeyWatch> WatchTable::Watch(BytesView key, Deadline deadline) {
   Tidy();
   std::weak_ptr<uint64_t>& slot = changes_[Bytes(key)];
   std::shared_ptr<uint64_t> changes = slot.lock();
   if (!changes) slot = changes = std::make_shared<uint64_t>(0);
-  return std::make_shared<KeyWatch>(KeyWatch{Bytes(key), expires_ms, changes, *changes});
+  return std::make_shared<KeyWatch>(KeyWatch{Bytes(key), deadline, changes, *changes});
 }
 
 bool WatchTable::Changed(const KeyWatch& watch) const {

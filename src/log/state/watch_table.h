@@ -9,7 +9,7 @@ namespace harbor {
 // May be dropped on any thread.
 struct KeyWatch {
   Bytes key;
-  WallMs expires_ms = 0;  // Of the key, when the watch began.
+  Deadline deadline;  // Of the key, when the watch began.
   std::shared_ptr<const uint64_t> changes;
   uint64_t changes_at_start = 0;
 };
@@ -17,7 +17,7 @@ struct KeyWatch {
 // Counts the changes to the keys that are being watched.
 class WatchTable {
  public:
-  std::shared_ptr<KeyWatch> Watch(BytesView key, WallMs expires_ms);
+  std::shared_ptr<KeyWatch> Watch(BytesView key, Deadline deadline);
   // True also for a watch from another table.
   bool Changed(const KeyWatch& watch) const;
   void NoteEffects(BytesView effects);

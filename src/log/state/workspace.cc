@@ -1,7 +1,5 @@
 #include "log/state/workspace.h"
 
-#include "cluster/members/clock.h"
-#include "core/base/varint.h"
 #include "log/state/field_names.h"
 #include "log/state/key_reader.h"
 #include "log/state/patch.h"
@@ -40,12 +38,12 @@ class LogWorkspace final : public Workspace, private KeyReader {
         ScanPage(snapshot, hashes, PrefixEnd(hashes), kMostRowsToFirstHash, stop).has_value();
   }
 
-  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, LogTime time,
                      Position oldest_fetch) override {
     log_.Begin(std::move(snapshot), oldest_fetch);
-    now_ms_ = std::max(now_ms, log_.applied().time_ms);
+    time_ = std::move(time);
+    time_.now_ms = std::max(time_.now_ms, log_.applied().time_ms);
     latest_expiry_seen_ = 0;
-    overdue_.clear();
     watches_.Tidy();
     return *this;
   }
@@ -60,23 +58,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
   uint64_t bytes_to_flush() const override { return log_.batch_bytes() + log_.patched().bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
 
-  void DeleteOverdue() override {
-    if (overdue_.empty()) return;
-    for (const auto& [key, expires_ms] : std::exchange(overdue_, {})) {
-      if (StoredString(key).expires_ms == expires_ms) {
-        log_.Add({.kind = EffectKind::kDeleteString, .key = key});
-      }
-      if (const Key hash = StoredHash(key); hash.expires_ms == expires_ms) DropHash(key, hash);
-      if (log_.effects().empty()) continue;  // The job has written it again.
-      // A life that is over tells this from a client's delete.
-      log_.Add({.kind = EffectKind::kPutLife, .key = key, .expires_ms = 1});
-      EndEntryUnlessSpoiled();
-    }
-  }
-
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
     AbandonEntry();
-    if (heartbeat && log_.batch_bytes() == 0) log_.EndEntry(now_ms_);
+    if (heartbeat && log_.batch_bytes() == 0) log_.EndEntry(time_.now_ms);
     return log_.Finish();
   }
 
@@ -87,10 +71,10 @@ class LogWorkspace final : public Workspace, private KeyReader {
   BytesView effects() const override { return log_.effects(); }
   bool CommitIsFull() const override { return batch_bytes() >= kFullCommitBytes; }
 
-  void SetString(BytesView key, BytesView value, WallMs expires_ms) override {
+  void SetString(BytesView key, BytesView value, Deadline deadline) override {
     if (disks_full_) return log_.Spoil(DisksFull());
     if (may_have_hashes_) DropHash(key, StoredHash(key));
-    PutString(key, value, expires_ms);
+    PutString(key, value, deadline);
   }
 
   void SetRange(BytesView key, Key old, size_t offset, BytesView part) override {
@@ -98,7 +82,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     const size_t size = std::max(old.value.size(), offset + part.size());
     if (old.value.size() <= kMaxWholeStringBytes) {
       old.value.resize(size);
-      return SetString(key, old.value.replace(offset, part.size(), part), old.expires_ms);
+      return SetString(key, old.value.replace(offset, part.size(), part), old.deadline);
     }
     if (disks_full_) return log_.Spoil(DisksFull());
     // The entry carries the padding, since the limits on memory count the bytes of entries.
@@ -110,66 +94,51 @@ class LogWorkspace final : public Workspace, private KeyReader {
     log_.Add({.kind = EffectKind::kPutRange,
               .key = key,
               .value = part,
-              .expires_ms = old.expires_ms,
+              .deadline = old.deadline,
               .offset = offset,
               .size = size});
   }
 
+  // A key that is in doubt counts as one that existed, since nothing has shown it missing.
   bool Delete(BytesView key) override {
-    const Key found = Get(key);
-    if (found.type == Type::kString) log_.Add({.kind = EffectKind::kDeleteString, .key = key});
-    if (found.type == Type::kHash) DropHash(key, found);
-    return found.type != Type::kNone;
+    const auto may_exist = [this](const Key& stored) {
+      return stored.type != Type::kNone && FateOf(stored.deadline) != LogTime::Fate::kExpired;
+    };
+    if (may_exist(StoredString(key))) {
+      log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+      return true;
+    }
+    const Key hash = StoredHash(key);
+    if (!may_exist(hash)) return false;
+    DropHash(key, hash);
+    return true;
   }
 
-  bool SetExpiry(BytesView key, WallMs expires_ms) override {
+  bool SetExpiry(BytesView key, Deadline deadline) override {
     Key found = Get(key);
-    expires_ms = Storable(expires_ms);
     if (found.type == Type::kHash) {
-      MoveDeadline(key, std::exchange(found.expires_ms, expires_ms), expires_ms);
+      MoveDeadline(key, std::exchange(found.deadline, deadline), deadline);
       PutHeader(key, found);
     } else if (found.value.size() > kMaxWholeStringBytes) {
       if (disks_full_) log_.Spoil(DisksFull());  // Its flush stores the string again.
       log_.Add({.kind = EffectKind::kPutExpiry,
                 .key = key,
-                .expires_ms = expires_ms,
+                .deadline = deadline,
                 .size = found.value.size()});
     } else if (found.type == Type::kString) {
-      PutString(key, found.value, expires_ms);
+      PutString(key, found.value, deadline);
     }
     return found.type != Type::kNone;
-  }
-
-  void NoteLife(BytesView key, WallMs expires_ms) override {
-    const int64_t life_ms = expires_ms - now_ms();
-    if (doubted_ms + guessed_ms == 0 || life_ms > guessed_ms + kLongestClockTrial / 1ms) return;
-    Bytes life;
-    if (guessed_ms == 0) AppendVarint(life, life_ms);
-    log_.Add({.kind = EffectKind::kPutLife, .key = key, .value = life, .expires_ms = expires_ms});
-  }
-
-  void CarryLife(BytesView from, BytesView to) override {
-    if (doubted_ms + guessed_ms == 0) return;
-    const Bytes row_key = RowKey(RowKind::kLife, from);
-    const std::optional<Bytes> stored = log_.Get(row_key);
-    if (!stored) return;
-    const Row life = ParseRow(row_key, *stored);
-    log_.Add({.kind = EffectKind::kPutLife,
-              .key = to,
-              .value = life.value,
-              .expires_ms = life.expires_ms});
   }
 
   bool SetField(BytesView key, BytesView field, BytesView value) override {
     if (disks_full_) log_.Spoil(DisksFull());
     Key hash = StoredHash(key);
     bool existed = false;
-    if (IsLive(key, hash)) {
+    if (IsLive(hash)) {
       existed = HasField(key, hash, field);
     } else {
-      // An expired string may stay: no entry is older than this one, so it never shows again.
-      // That does not hold for one that is overdue.
-      if (overdue_.contains(key)) log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+      DropStringUnlessReached(key);
       DropHash(key, std::exchange(hash, {}));
     }
     if (!existed) log_.RetractHeader(key);
@@ -182,7 +151,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   bool DeleteField(BytesView key, BytesView field) override {
     Key hash = StoredHash(key);
-    if (!IsLive(key, hash) || !HasField(key, hash, field)) return false;
+    if (!IsLive(hash) || !HasField(key, hash, field)) return false;
     log_.RetractHeader(key);
     log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
     if (--hash.field_count > 0) {
@@ -199,11 +168,11 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (deletes_wait_) throw DeletesWait();
     for (const Bytes& key : keys) {
       const Key hash = StoredHash(key);
-      HasExpired(hash.expires_ms, now_ms_) ? DropHash(key, hash)
-                                           : MoveDeadline(key, 0, hash.expires_ms);
+      hash.deadline.IsReachedBy(time_.now_ms) ? DropHash(key, hash)
+                                              : MoveDeadline(key, 0, hash.deadline);
     }
     if (filed_below) log_.Add({.kind = EffectKind::kPutFiledBelow, .value = *filed_below});
-    if (!log_.effects().empty()) log_.EndEntry(now_ms_);
+    if (!log_.effects().empty()) log_.EndEntry(time_.now_ms);
   }
 
   void Attempt(const std::function<void()>& work) override {
@@ -233,21 +202,15 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   std::shared_ptr<KeyWatch> Watch(BytesView key) override {
-    return watches_.Watch(key, Get(key).expires_ms);
+    return watches_.Watch(key, Get(key).deadline);
   }
 
   bool Changed(const KeyWatch& watch) override {
-    return watches_.Changed(watch) || Hides(watch.key, watch.expires_ms);
+    return watches_.Changed(watch) || Hides(watch.deadline);
   }
 
-  // Entries hold no negative times; any time in the past does as well.
-  static WallMs Storable(WallMs expires_ms) { return expires_ms < 0 ? 1 : expires_ms; }
-
-  void PutString(BytesView key, BytesView value, WallMs expires_ms) {
-    log_.Add({.kind = EffectKind::kPutString,
-              .key = key,
-              .value = value,
-              .expires_ms = Storable(expires_ms)});
+  void PutString(BytesView key, BytesView value, Deadline deadline) {
+    log_.Add({.kind = EffectKind::kPutString, .key = key, .value = value, .deadline = deadline});
   }
 
   void PutHeader(BytesView key, const Key& hash) {
@@ -256,23 +219,31 @@ class LogWorkspace final : public Workspace, private KeyReader {
     log_.Add({.kind = EffectKind::kPutHash,
               .key = key,
               .field_count = hash.field_count,
-              .expires_ms = hash.expires_ms,
+              .deadline = hash.deadline,
               .names = hash.field_names});
   }
 
   void DeleteHeader(BytesView key, const Key& hash) {
-    MoveDeadline(key, hash.expires_ms, 0);
+    MoveDeadline(key, hash.deadline, 0);
     ForgetLastHash();
     log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
   }
 
-  // Takes the hash's expiry times before and after.
-  void MoveDeadline(BytesView key, WallMs from_ms, WallMs to_ms) {
-    const WallMs from = DueTime(from_ms);
-    const WallMs to = DueTime(to_ms);
+  void MoveDeadline(BytesView key, Deadline before, Deadline after) {
+    const WallMs from = DueTime(before);
+    const WallMs to = DueTime(after);
     if (from == to) return;
     if (from != 0) log_.Add({.kind = EffectKind::kDeleteDeadline, .key = key, .due_ms = from});
     if (to != 0) log_.Add({.kind = EffectKind::kPutDeadline, .key = key, .due_ms = to});
+  }
+
+  // An expired string may stay beside a hash if the log's time has reached its deadline: no later
+  // entry is older, so it never shows again. One that a gap has expired must go.
+  void DropStringUnlessReached(BytesView key) {
+    if (time_.gaps.count() == 0) return;
+    const Key string = StoredString(key);
+    if (string.type == Type::kNone || string.deadline.IsReachedBy(time_.now_ms)) return;
+    log_.Add({.kind = EffectKind::kDeleteString, .key = key});
   }
 
   bool HasField(BytesView key, const Key& hash, BytesView field) {
@@ -303,7 +274,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     }
     if (log_.effects().empty()) return;
     watches_.NoteEffects(log_.effects());
-    log_.EndEntry(now_ms_);
+    log_.EndEntry(time_.now_ms);
   }
 
   PendingLog log_;

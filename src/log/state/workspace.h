@@ -10,16 +10,13 @@ namespace harbor {
 // A Transaction that only reads.
 class Reading {
  public:
-  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms);
+  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, LogTime time);
   virtual ~Reading() = default;
 
   virtual Transaction& transaction() = 0;
-  // The latest expiry time that hid a key, or 0. The log must reach that time before a reply is
+  // The latest sure end of a deadline that hid a key, or 0. The log must reach it before a reply is
   // shown, or an owner with a slower clock could bring the key back.
   virtual WallMs latest_expiry_seen() const = 0;
-  // If it hid keys whose deadlines are in the doubted time, a job that makes sure that they are
-  // gone, or throws. It too must be committed before a reply is shown.
-  virtual std::shared_ptr<Job> TakeDeletion() = 0;
 };
 
 // Where a primary's writes become entries, one batch after another. Remembers entries until the
@@ -30,12 +27,12 @@ class Workspace {
   static std::unique_ptr<Workspace> Create(const Snapshot& snapshot);
   virtual ~Workspace() = default;
 
-  // Starts a batch after the last one. `now_ms` never decreases. Entries after `oldest_fetch`
+  // Starts a batch after the last one. Its time never goes back. Entries after `oldest_fetch`
   // stay remembered even if they are applied.
-  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms,
+  virtual Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, LogTime time,
                              Position oldest_fetch) = 0;
-  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, WallMs now_ms) {
-    return Begin(std::move(snapshot), now_ms, std::numeric_limits<Position>::max());
+  Transaction& Begin(std::shared_ptr<const Snapshot> snapshot, LogTime time) {
+    return Begin(std::move(snapshot), std::move(time), std::numeric_limits<Position>::max());
   }
   // Reads from `rows` where it can, until the next call or batch. False if they are null, or older
   // than what it remembers.
@@ -57,9 +54,6 @@ class Workspace {
   virtual uint64_t bytes_to_flush() const = 0;
   // As Reading's, for this batch.
   virtual WallMs latest_expiry_seen() const = 0;
-  // Deletes the keys that were hidden although their deadlines are in the doubted time, in entries
-  // of their own. Call it after each job. Blocks if there are any, and may throw as reads do.
-  virtual void DeleteOverdue() = 0;
   // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
   virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
 };

@@ -53,24 +53,24 @@ class Model {
   explicit Model(uint32_t seed) : random_(seed) {}
 
   void Change(Transaction& transaction) {
-    const WallMs now_ms = transaction.now_ms();
-    std::erase_if(keys,
-                  [&](const auto& item) { return HasExpired(item.second.expires_ms, now_ms); });
+    const WallMs now_ms = transaction.time().now_ms;
+    std::erase_if(keys, [&](const auto& item) { return item.second.deadline.IsReachedBy(now_ms); });
     const Bytes key = Pick({"", "a", "ab", "b", "\xff"});
     const Bytes field = Pick({"", "b", "c", "\xff"});
     const Bytes value = std::to_string(random_());
-    const WallMs expires_ms = random_() % 2 ? 0 : now_ms + random_() % 20 * kTickMs;
+    const Deadline deadline =
+        random_() % 2 ? Deadline() : transaction.time().After(random_() % 20 * kTickMs);
     const bool exists = keys.contains(key);
     const bool is_string = exists && keys[key].fields.empty();
     const uint32_t choice = random_() % 13;
     if (choice == 0) {
-      transaction.SetString(key, value, expires_ms);
-      keys[key] = {expires_ms, value};
+      transaction.SetString(key, value, deadline);
+      keys[key] = {deadline, value};
     } else if (choice == 1) {
       ASSERT_EQ(transaction.Delete(key), keys.erase(key) > 0);
     } else if (choice == 2) {
-      ASSERT_EQ(transaction.SetExpiry(key, expires_ms), exists);
-      if (exists) keys[key].expires_ms = expires_ms;
+      ASSERT_EQ(transaction.SetExpiry(key, deadline), exists);
+      if (exists) keys[key].deadline = deadline;
     } else if (choice >= 10 && (is_string || !exists)) {
       Bytes& text = keys[key].text;
       const size_t offset = random_() % (text.size() + 400);
@@ -95,7 +95,7 @@ class Model {
       transaction.ScanKeys(type, "", [&](BytesView key, Type) {
         const Transaction::Key got = transaction.Get(key);
         EXPECT_EQ(got.type, type);
-        Value& value = found[Bytes(key)] = {got.expires_ms, got.value};
+        Value& value = found[Bytes(key)] = {got.deadline, got.value};
         if (type == Type::kString) return true;
         transaction.ScanFields(key, "", [&](BytesView field, BytesView text) {
           EXPECT_EQ(transaction.GetField(key, field), text);
@@ -107,13 +107,13 @@ class Model {
     }
     auto live = keys;
     std::erase_if(live, [&](const auto& item) {
-      return HasExpired(item.second.expires_ms, transaction.now_ms());
+      return item.second.deadline.IsReachedBy(transaction.time().now_ms);
     });
     ASSERT_TRUE(found == live);
   }
 
   struct Value {
-    WallMs expires_ms = 0;
+    Deadline deadline;
     Bytes text;
     std::map<Bytes, Bytes> fields;
     bool operator==(const Value&) const = default;
@@ -346,7 +346,7 @@ TEST(Sweep, KeepsPaceWithExpiringHashes) {
     for (int i = 0; step <= 20 && i < kHashesInAStep; ++i) {
       const Bytes key = fmt::format("{}:{}", i, step);
       transaction.SetField(key, "f", "v");
-      transaction.SetExpiry(key, now_ms + 1);
+      transaction.SetExpiry(key, transaction.time().After(1));
       transaction.EndEntry();
     }
     primary.Finish();
@@ -384,7 +384,7 @@ TEST(Sweep, FindsTheHashesOfTheFirstReleaseOnce) {
     AppendEffect(effects, {.kind = EffectKind::kPutHash,
                            .key = key,
                            .field_count = 1,
-                           .expires_ms = i % 2 ? 5 : 5000});
+                           .deadline = {i % 2 ? 5 : 5000, 0}});
   }
   Bytes entry;
   AppendEntry(entry, 1, effects);
@@ -430,7 +430,7 @@ TEST(Workspace, NorDoesAHeaderThatItPutAndTookBack) {
       transaction.EndEntry();
     };
     EXPECT_THROW(in_attempt ? transaction.Attempt(change) : change(), Error);
-    EXPECT_EQ(transaction.Get("h").expires_ms, 100'900);
+    EXPECT_EQ(transaction.Get("h").deadline.at_ms, 100'900);
   }
 }
 

@@ -212,16 +212,17 @@ std::set<Incarnation> LiveProcesses(const View& view) {
 Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term* before = history.At(last);
   const Term& times = history.TimesAt(last);
-  return {
-      .first = last + 1,
-      .id = TermId{Random() | 1},
-      .founder = before != nullptr ? before->founder : settings.founder(),
-      .era = settings.era,
-      .stamp = settings.followed.stamp,
-      .lead_ms = times.era == settings.era ? times.lead_ms : times.LeadIn(settings.clock_steps_ms),
-      .clock_steps_ms = settings.clock_steps_ms,
-      // Another cluster's base is ordered by the revisions of another etcd.
-      .base = times.era == settings.era ? times.base : TimeBase{}};
+  return {.first = last + 1,
+          .id = TermId{Random() | 1},
+          .founder = before != nullptr ? before->founder : settings.founder(),
+          .era = settings.era,
+          .stamp = settings.followed.stamp,
+          // These spare LogClock a second term if the time simply runs on.
+          .lead_ms = times.lead_ms,
+          .date_lead_ms = times.date_lead_ms,
+          // Another cluster's base is ordered by the revisions of another etcd.
+          .base = times.era == settings.era ? times.base : TimeBase{},
+          .gaps = times.gaps};
 }
 
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {

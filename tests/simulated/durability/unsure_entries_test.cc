@@ -17,7 +17,7 @@ struct KeyJob final : Job {
 
   void Run(Transaction& data) override {
     if (value.empty()) data.Get(key);
-    if (!value.empty()) data.SetString(key, value, data.now_ms() + life / 1ms);
+    if (!value.empty()) data.SetString(key, value, data.time().After(life / 1ms));
     data.EndEntry();
   }
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
@@ -47,7 +46,7 @@ TEST_P(Jump, ThatLastsMovesTheDateAndExpiresNoKey) {
     clocks.ExpectKeysExpireOnTime(site, skew);
     clocks.Restart(site, /*new_boot=*/true);
     clocks.ExpectKeysExpireOnTime(site, skew);
-    EXPECT_TRUE(clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Keeps(site, "lease"));
   }
 }
 
@@ -80,7 +79,7 @@ TEST_P(Jump, OfTheStandbyExpiresNoKeyAtAPromotionThoughItsOwnerHasChanged) {
     if (before_the_disaster) {
       clocks.Skew(dr, GetParam());
       clocks.Restart(dr, /*new_boot=*/true);
-      clocks.RunFor(kLongestClockTrial);
+      clocks.RunFor(kLongNtpWait);
     }
     clocks.SetFor(clocks.primary(), "token", 30s);
     clocks.SetFor(clocks.primary(), "lease", 1h);
@@ -173,7 +172,7 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyIfTheyAreSoonCorrected) {
     site.BootStopped();
     EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
     clocks.Skew(site, {});
-    clocks.RunFor(kClockTrial);
+    clocks.RunFor(kNtpWait);
     EXPECT_TRUE(clocks.Has(site, "lease"));
     EXPECT_TRUE(clocks.Has(site, "meanwhile"));
     EXPECT_FALSE(clocks.Has(site, "token"));
@@ -200,8 +199,8 @@ TEST(BootWithRightClocks, ShowsNoKeyThatExpiredInTheOutageAndSparesNewOnes) {
   Site& site = clocks.primary();
   EXPECT_TRUE(clocks.IsInDoubt(site, "token"));
   EXPECT_TRUE(clocks.Has(site, "lease"));
-  clocks.SetFor(site, "meanwhile", kClockTrial + 20s);
-  clocks.RunFor(kClockTrial + 10s);
+  clocks.SetFor(site, "meanwhile", kNtpWait + 20s);
+  clocks.RunFor(kNtpWait + 10s);
   EXPECT_FALSE(clocks.Has(site, "token"));
   EXPECT_TRUE(clocks.Has(site, "meanwhile"));
   clocks.RunFor(11s);
@@ -216,7 +215,7 @@ TEST(BootWithRightClocks, GivesAKeyOfTheFirstBatchItsWholeLife) {
   site.BootStopped();
   clocks.AwaitOpeningAsPrimary(site);
   clocks.SetFor(site, "lease", 5min);
-  clocks.RunFor(kClockTrial + 5s);
+  clocks.RunFor(kNtpWait + 5s);
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 
@@ -230,15 +229,18 @@ TEST(BootWithClocksAhead, ExpiresKeysOnTimeThatAreSetOnceTheyAreCorrected) {
     clocks.SetFor(site, "at once", 5min);
     clocks.RunFor(5s);
     clocks.SetFor(site, "soon", 5min - 5s);
-    clocks.SetUntil(site, "date", WallNow() + (5min - 5s) / 1ms);
+    const auto by_date = [](Transaction& data) {
+      data.time().RequireSureOfDate(data.time().Date() - 1);
+    };
+    EXPECT_TRUE(clocks.Try(site, true, by_date).Is(Fault::kUnavailable));
     clocks.RunFor(5min - 8s);
     for (const bool lives : {true, false}) {
-      for (const char* key : {"at once", "soon", "date"}) {
+      for (const char* key : {"at once", "soon"}) {
         EXPECT_EQ(clocks.Has(site, key), lives) << key;
       }
       clocks.RunFor(6s);
     }
-    EXPECT_TRUE(clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Keeps(site, "lease"));
   }
 }
 
@@ -260,7 +262,7 @@ TEST(BootWithClocksAhead, ExpiresNewKeysOnTimeAndForGood) {
   EXPECT_TRUE(clocks.Try(site, true, delete_nothing).ok());
 
   clocks.Skew(site, {});
-  clocks.RunFor(kClockTrial);
+  clocks.RunFor(kNtpWait);
   EXPECT_TRUE(clocks.Has(site, "lease"));
   EXPECT_FALSE(clocks.Has(site, "read"));
   EXPECT_FALSE(clocks.Has(site, "written"));
@@ -278,7 +280,7 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyThatWasSetAfterAnEarlierBoot) {
   EXPECT_FALSE(clocks.IsInDoubt(site, "short"));
   EXPECT_TRUE(clocks.IsInDoubt(site, "long"));
   clocks.Skew(site, {});
-  clocks.RunFor(kClockTrial);
+  clocks.RunFor(kNtpWait);
   EXPECT_TRUE(clocks.Has(site, "long"));
   EXPECT_FALSE(clocks.Has(site, "short"));
 }
@@ -298,8 +300,8 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtTheNextBootWithRightOnes) {
     clocks.SetFor(site, "lease", 60s);
     clocks.Skew(site, {});
     clocks.Restart(site, /*new_boot=*/true);
-    ASSERT_TRUE(clocks.Try(site, false, [](Transaction& data) { data.Get("lease"); }).ok());
-    EXPECT_TRUE(clocks.Has(site, "lease"));
+    EXPECT_TRUE(clocks.Keeps(site, "lease"));
+    EXPECT_EQ(clocks.Serves(site, "lease"), topology == Topology::kPair);
     clocks.ExpectKeysExpireOnTime(site);
     clocks.RunFor(60s);
     EXPECT_FALSE(clocks.Has(site, "lease"));
@@ -316,9 +318,9 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtARightBootThoughThePeerHasGoneAh
   clocks.Restart(clocks.dr(), /*new_boot=*/true);
   clocks.Skew(site, {});
   site.BootStopped();
-  clocks.RunFor(kLongestClockTrial);
+  clocks.RunFor(kLongNtpWait);
   EXPECT_TRUE(clocks.Has(site, "lease"));
-  EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+  EXPECT_TRUE(clocks.Keeps(site, "meanwhile"));
 }
 
 // The two dates are as far apart after the boot as before it.
@@ -335,9 +337,11 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyIfTheNextCorrectsAPartWhileThePeer
     clocks.RunFor(40s);
     clocks.Skew(site, -3h);
     site.BootStopped();
-    clocks.RunFor(kLongestClockTrial);
-    EXPECT_TRUE(clocks.Has(site, "lease"));
-    EXPECT_TRUE(clocks.Has(site, "meanwhile"));
+    clocks.RunFor(kLongNtpWait);
+    for (const char* key : {"lease", "meanwhile"}) {
+      EXPECT_TRUE(clocks.Keeps(site, key));
+      EXPECT_EQ(clocks.Serves(site, key), !peer_boots);
+    }
   }
 }
 
@@ -398,15 +402,15 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
     CorrectedStandby clocks(GetParam());
     Site& dr = clocks.dr();
     if (restarts) {
-      clocks.RunFor(kLongestClockTrial);
+      clocks.RunFor(kLongNtpWait);
       clocks.Restart(dr, /*new_boot=*/false);
     }
     ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
     const auto read = [](Transaction& data) {
       EXPECT_EQ(data.Get("token").type, Transaction::Type::kNone);
     };
-    EXPECT_EQ(clocks.Try(dr, false, read).ok(), restarts);
-    clocks.RunFor(kClockTrial);
+    EXPECT_FALSE(clocks.Try(dr, false, read).ok());
+    clocks.RunFor(kNtpWait);
     EXPECT_TRUE(clocks.Has(dr, "lease"));
     EXPECT_FALSE(clocks.Has(dr, "token"));
   }
@@ -417,9 +421,9 @@ TEST(BootOfAStandby, AddsNoGuessedGapToTheLivesOfNewKeys) {
   Site& dr = clocks.dr();
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
   clocks.ExpectKeysExpireOnTime(dr);
-  clocks.SetFor(dr, "span", kClockTrial);
-  clocks.SetUntil(dr, "date", WallNow() + kClockTrial / 1ms);
-  clocks.RunFor(kClockTrial - 2s);
+  clocks.SetFor(dr, "span", kNtpWait);
+  clocks.SetUntil(dr, "date", WallNow() + kNtpWait / 1ms);
+  clocks.RunFor(kNtpWait - 2s);
   for (const bool lives : {true, false}) {
     EXPECT_EQ(clocks.Has(dr, "span"), lives);
     EXPECT_EQ(clocks.Has(dr, "date"), lives);
@@ -458,9 +462,12 @@ TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) { ExpectNoHarmBeyondARelay(
 
 TEST(BootWithClocksAhead, OfARelayIsNotPassedOn) { ExpectNoHarmBeyondARelay({}, 24h); }
 
+// If no site has watched throughout, the lease may be in doubt until the operator says otherwise.
 void ExpectTheLeaseToOutliveAPromotion(Clocks& clocks, Site& site) {
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(site, false)).ok());
-  clocks.RunFor(kLongestClockTrial);
+  clocks.RunFor(kLongNtpWait);
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
+  if (clocks.Status(site).open_gaps) ASSERT_TRUE(clocks.SettleOutage(site, 0).ok());
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 
@@ -515,7 +522,7 @@ TEST(BootOfAStandby, DoesNotCountTheCorrectionOfBothSitesDatesAsAnOutage) {
   clocks.Stop(clocks.primary(), /*new_boot=*/false);
   clocks.Skew(clocks.dr(), {});
   clocks.Restart(clocks.dr(), /*new_boot=*/true);
-  clocks.RunFor(kClockTrial);
+  clocks.RunFor(kNtpWait);
   ExpectTheLeaseToOutliveAPromotion(clocks, clocks.dr());
 }
 
@@ -531,7 +538,7 @@ TEST(BootWithClocksAhead, IsNotConfirmedByAPeerThatHasBootedLikewise) {
     }
     clocks.RunFor(10s);
   }
-  clocks.RunFor(kClockTrial);
+  clocks.RunFor(kNtpWait);
   EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
 }
 
@@ -540,8 +547,8 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyThoughEtcdCannotRecordTheCorrection
   Site& site = clocks.primary();
   clocks.Skew(site, {});
   site.etcd().down = true;
-  clocks.RunFor(kLongestClockTrial + 5s);
-  EXPECT_TRUE(clocks.Has(site, "lease"));
+  clocks.RunFor(kLongNtpWait + 5s);
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
   EXPECT_FALSE(clocks.Has(site, "token"));
 }
 
@@ -563,9 +570,9 @@ TEST(BootWithRightClocks, OfBothSitesCountsTheOutageThoughAPromotionComesInTheDo
     ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(dr, false)).ok());
     EXPECT_TRUE(clocks.Has(dr, "lease"));
     EXPECT_FALSE(clocks.Try(dr, false, [](Transaction& data) { data.Get("token"); }).ok());
-    clocks.RunFor(kClockTrial);
+    clocks.RunFor(kNtpWait);
     EXPECT_TRUE(clocks.Has(dr, "lease"));
-    EXPECT_FALSE(clocks.Has(dr, "token"));
+    EXPECT_FALSE(clocks.Serves(dr, "token"));
   }
 }
 
@@ -582,7 +589,7 @@ TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyCountsTheOutageAtAPromotion
   clocks.Stop(clocks.primary(), /*new_boot=*/false);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   clocks.RunFor(55s);
-  EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+  EXPECT_FALSE(clocks.Serves(clocks.dr(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
 }
 
@@ -629,8 +636,8 @@ TEST(BootWithRightClocks, OfBothSitesCountsTheOutageAtAPromotionWithABacklog) {
     clocks.LosePrimaryInTheBacklog();
     if (restarts) clocks.Restart(clocks.dr(), /*new_boot=*/false);
     ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-    clocks.RunFor(kClockTrial);
-    EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+    clocks.RunFor(kNtpWait);
+    EXPECT_FALSE(clocks.Serves(clocks.dr(), "token"));
     EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
   }
 }
@@ -655,7 +662,7 @@ TEST(BootWithRightClocks, OfARelayKeepsTheOutageThatItsLostSourceDoubted) {
   clocks.RunFor(80s);
   clocks.Stop(clocks.dr(), /*new_boot=*/false);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(far, false)).ok());
-  EXPECT_FALSE(clocks.Has(far, "token"));
+  EXPECT_FALSE(clocks.Serves(far, "token"));
   EXPECT_TRUE(clocks.Has(far, "lease"));
 }
 
@@ -667,7 +674,7 @@ TEST(BootOfAStandby, DoesNotCountADoubtThatItsSourceHasEndedTwice) {
   clocks.RunFor(10min);
   clocks.primary().BootStopped();
   clocks.WriteBacklog();
-  clocks.RunFor(kClockTrial + 5s);
+  clocks.RunFor(kNtpWait + 5s);
   clocks.Skew(clocks.dr(), 2h);
   clocks.dr().BootStopped();
   clocks.LosePrimaryInTheBacklog();
@@ -688,9 +695,9 @@ TEST(BootWithClocksAhead, RemembersThroughARestartWhatAPeerOnTrialTold) {
   clocks.RunFor(10s);
   clocks.world().fabric().Cut("primary", "dr");
   clocks.Restart(clocks.primary(), /*new_boot=*/false);
-  clocks.RunFor(kLongestClockTrial);
-  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
-  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
+  clocks.RunFor(kLongNtpWait);
+  EXPECT_TRUE(clocks.Keeps(clocks.primary(), "lease"));
+  EXPECT_FALSE(clocks.Serves(clocks.primary(), "token"));
 }
 
 TEST(BootOfAStandby, LeavesAGuessedGapUnbelievedByTheNextPrimaryToo) {
@@ -725,7 +732,7 @@ TEST(BootOfAStandby, CountsTheTimeSinceThoughBothSitesDatesOnceSteppedBack) {
   clocks.Stop(clocks.primary(), /*new_boot=*/false);
   clocks.RunFor(4s);
   clocks.Restart(clocks.dr(), /*new_boot=*/true);
-  clocks.RunFor(kClockTrial);
+  clocks.RunFor(kNtpWait);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
@@ -741,8 +748,9 @@ TEST(BootWithRightClocks, CountsAnOutageThatThePeerSawThoughBothDatesOnceStepped
   clocks.Stop(clocks.primary(), /*new_boot=*/true);
   clocks.RunFor(60s);
   clocks.primary().BootStopped();
-  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
+  EXPECT_FALSE(clocks.Serves(clocks.primary(), "token"));
   clocks.RunFor(3s);
+  EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
   clocks.Skew(clocks.primary(), {});
   clocks.Restart(clocks.primary(), /*new_boot=*/true);
   EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
@@ -751,11 +759,11 @@ TEST(BootWithRightClocks, CountsAnOutageThatThePeerSawThoughBothDatesOnceStepped
 TEST(BootWithRightClocks, CountsTheOutageThoughTheClocksGoAheadForAWhile) {
   AfterAnOutage clocks(Topology::kAlone, "primary", {});
   Site& site = clocks.primary();
-  clocks.SetFor(site, "meanwhile", kClockTrial);
+  clocks.SetFor(site, "meanwhile", kNtpWait);
   clocks.Skew(site, 2h);
   clocks.RunFor(40s);
   clocks.Skew(site, {});
-  clocks.RunFor(kClockTrial - 35s);
+  clocks.RunFor(kNtpWait - 35s);
   EXPECT_FALSE(clocks.Has(site, "meanwhile"));
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
@@ -775,8 +783,8 @@ TEST(BootOfAStandby, AheadKeepsItsSourcesOutageWhenItIsCorrectedAfterAPromotion)
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
   clocks.RunFor(2s);
   clocks.Skew(clocks.dr(), {});
-  clocks.RunFor(kClockTrial);
-  EXPECT_FALSE(clocks.Has(clocks.dr(), "token"));
+  clocks.RunFor(kNtpWait);
+  EXPECT_FALSE(clocks.Serves(clocks.dr(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
 }
 
@@ -819,8 +827,8 @@ TEST(BootWithClocksBehind, OfAStandbyExpiresNothingEarlyAtARightBootAfterItsProm
   clocks.SetFor(dr, "lease", 5min);
   clocks.Skew(dr, {});
   clocks.Restart(dr, /*new_boot=*/true);
-  clocks.RunFor(kClockTrial);
-  EXPECT_TRUE(clocks.Has(dr, "lease"));
+  clocks.RunFor(kNtpWait);
+  EXPECT_TRUE(clocks.Keeps(dr, "lease"));
 }
 
 TEST(BootWithClocksBehind, ExpiresNothingEarlyOnASiteThatCatchesUpInOneGo) {
@@ -861,8 +869,8 @@ TEST(BootWithClocksAhead, IsCorrectedByTheRightStandbyThoughTheWrongOneAnswersLa
   std::ranges::for_each(clocks.sites(), &Site::BootStopped);
   clocks.RunFor(20s);
   clocks.world().fabric().Cut("primary", "far");
-  clocks.RunFor(kClockTrial);
-  EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
+  clocks.RunFor(kNtpWait);
+  EXPECT_TRUE(clocks.Keeps(clocks.primary(), "lease"));
 }
 
 TEST(BootWithRightClocks, LengthensNoNewKeyBesideAPeerThatIsStillBehind) {
@@ -877,13 +885,13 @@ TEST(BootWithRightClocks, LengthensNoNewKeyBesideAPeerThatIsStillBehind) {
   clocks.Restart(clocks.primary(), /*new_boot=*/true);
   clocks.RunFor(3s);
   clocks.SetFor(clocks.primary(), "token", 10s);
-  clocks.SetFor(clocks.primary(), "lease", kClockTrial + 10s);
-  clocks.RunFor(kClockTrial);
+  clocks.SetFor(clocks.primary(), "lease", kNtpWait + 10s);
+  clocks.RunFor(kNtpWait);
   EXPECT_FALSE(clocks.Has(clocks.primary(), "token"));
   EXPECT_TRUE(clocks.Has(clocks.primary(), "lease"));
 }
 
-TEST(OpenBug, ABootDuringAGuessedDoubtDropsItsOutage) {
+TEST(BootOfAStandby, AgainAfterItsPromotionServesNoKeyLate) {
   Clocks clocks;
   Site& dr = clocks.dr();
   clocks.Skew(dr, 1h);
@@ -898,11 +906,11 @@ TEST(OpenBug, ABootDuringAGuessedDoubtDropsItsOutage) {
   clocks.Stop(dr, /*new_boot=*/true);
   clocks.RunFor(5min);
   dr.BootStopped();
-  clocks.RunFor(kClockTrial + 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(dr, "token")), "token");
+  clocks.RunFor(kNtpWait + 10s);
+  EXPECT_FALSE(clocks.Serves(dr, "token"));
 }
 
-TEST(OpenBug, ARestartJustAfterACorrectionDropsTheDoubtedOutage) {
+TEST(BootWithClocksAhead, ThenARestartJustAfterTheCorrectionServesNoKeyLate) {
   Clocks clocks;
   Site& site = clocks.primary();
   clocks.Stop(clocks.dr(), /*new_boot=*/false);
@@ -915,29 +923,29 @@ TEST(OpenBug, ARestartJustAfterACorrectionDropsTheDoubtedOutage) {
   clocks.RunFor(4s);
   clocks.SetFor(site, "token", 1min);
   clocks.Restart(site, /*new_boot=*/false);
-  clocks.RunFor(kClockTrial + 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(site, "token")), "token");
+  clocks.RunFor(kNtpWait + 10s);
+  EXPECT_FALSE(clocks.Has(site, "token"));
 }
 
-TEST(OpenBug, ARightBootExpiresKeysEarlyIfThePeerHadGoneAsFarBehind) {
+TEST(BootWithRightClocks, ExpiresNothingEarlyThoughThePeerHadGoneAsFarBehind) {
   Clocks clocks;
   Site& site = clocks.primary();
   clocks.Stop(site, /*new_boot=*/true);
   clocks.RunFor(110s);
   clocks.Skew(site, -100s);
   site.BootStopped();
-  clocks.SetFor(site, "lease", kClockTrial + 60s);
+  clocks.SetFor(site, "lease", kNtpWait + 60s);
   clocks.RunFor(5s);
   clocks.Skew(clocks.dr(), -100s);
   clocks.Restart(clocks.dr(), /*new_boot=*/true);
   clocks.Stop(clocks.dr(), /*new_boot=*/false);
   clocks.Skew(site, {});
   clocks.Restart(site, /*new_boot=*/true);
-  clocks.RunFor(kClockTrial);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clocks.Has(site, "lease")), "lease");
+  clocks.RunFor(kNtpWait);
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
 }
 
-TEST(OpenBug, AStandbyDropsItsOutageIfBothSitesDatesOnceSteppedBack) {
+TEST(BootOfAStandby, ServesNoKeyLateThoughBothSitesDatesOnceSteppedBack) {
   Clocks clocks;
   clocks.Skew(clocks.primary(), -1h);
   clocks.Skew(clocks.dr(), -1h);
@@ -948,9 +956,9 @@ TEST(OpenBug, AStandbyDropsItsOutageIfBothSitesDatesOnceSteppedBack) {
   clocks.Stop(clocks.dr(), /*new_boot=*/true);
   clocks.RunFor(5min);
   clocks.dr().BootStopped();
-  clocks.RunFor(kClockTrial + 10s);
+  clocks.RunFor(kNtpWait + 10s);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(clocks.Has(clocks.dr(), "token")), "token");
+  EXPECT_FALSE(clocks.Serves(clocks.dr(), "token"));
 }
 
 TEST(BootWithRightClocks, DatesNewEntriesAfterTheOutage) {
@@ -983,7 +991,7 @@ void ExpectNoHarmFromBooting(size_t count, Duration skew, uint64_t seed) {
   std::ranges::for_each(paused, [](Node* node) { node->machine.Resume(); });
   clocks.RunFor(20s);
   EXPECT_TRUE(clocks.Has(site, "lease"));
-  clocks.RunFor(kLongestClockTrial);
+  clocks.RunFor(kLongNtpWait);
   EXPECT_TRUE(clocks.Has(site, "lease"));
   EXPECT_TRUE(clocks.Has(clocks.dr(), "lease"));
 }
@@ -1011,7 +1019,7 @@ class TwoTimes : public Clocks {
     if (boot.skew_before != 0s) {
       Skew(site_, boot.skew_before);
       Restart(site_, /*new_boot=*/true);
-      RunFor(kLongestClockTrial);
+      RunFor(kLongNtpWait);
     }
     SetFor(primary(), "lease", 1h);
     for (const auto& [id, member] : site_.view().members) {
@@ -1043,9 +1051,11 @@ class TwoTimes : public Clocks {
     RunFor(30s);
   }
 
-  void ExpectOnlyTheTokenToExpire() {
-    EXPECT_TRUE(Has(site_, "lease"));
-    EXPECT_TRUE(Has(site_, "meanwhile"));
+  // `is_watched`: whether a peer that stayed up has measured every gap.
+  void ExpectOnlyTheTokenToExpire(bool is_watched) {
+    for (const char* key : {"lease", "meanwhile"}) {
+      EXPECT_TRUE(is_watched ? Has(site_, key) : Keeps(site_, key)) << key;
+    }
     RunFor(15s);
     EXPECT_FALSE(Has(site_, "token"));
   }
@@ -1073,10 +1083,10 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyWhenPausedNodesBringBackTheOldTime
         TwoTimes clocks(topology, "primary");
         if (corrected) Clocks::Skew(clocks.primary(), {});
         // After the trial, the old time can outvote the new.
-        clocks.RunFor(booted_die ? 40s : kClockTrial);
+        clocks.RunFor(booted_die ? 40s : kNtpWait);
         clocks.SetShortKeys();
         clocks.Resume(booted_die);
-        clocks.ExpectOnlyTheTokenToExpire();
+        clocks.ExpectOnlyTheTokenToExpire(topology == Topology::kPair);
       }
     }
   }
@@ -1088,20 +1098,20 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtAPromotionUnderTheOldTime) {
   Clocks::Stop(clocks.primary(), /*new_boot=*/false);
   clocks.Resume(/*booted_die=*/true);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-  clocks.ExpectOnlyTheTokenToExpire();
+  clocks.ExpectOnlyTheTokenToExpire(/*is_watched=*/false);
 }
 
 void ExpectNoHarmFromTheOldTime(Topology topology, const std::string& name, TwoTimes::Boot boot) {
   for (const bool booted_die : {false, true}) {
     SCOPED_TRACE(fmt::format("{}, booted die {}", name, booted_die));
     TwoTimes clocks(topology, name, boot);
-    clocks.RunFor(kLongestClockTrial);
+    clocks.RunFor(kLongNtpWait);
     clocks.SetShortKeys();
     if (topology == Topology::kPair) clocks.world().fabric().Cut("primary", "dr");
     clocks.Resume(booted_die);
     if (name == "dr")
       ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-    clocks.ExpectOnlyTheTokenToExpire();
+    clocks.ExpectOnlyTheTokenToExpire(/*is_watched=*/false);
   }
 }
 
@@ -1123,7 +1133,7 @@ TEST(TheOldTime, DoesNotPassForALaterBoot) {
 
 TEST(TheOldTime, GivesWayOnEveryNodeEvenAfterTheTrial) {
   TwoTimes clocks(Topology::kAlone, "primary");
-  clocks.RunFor(kLongestClockTrial);
+  clocks.RunFor(kLongNtpWait);
   clocks.Resume(/*booted_die=*/false);
   const WallMs booted_time_ms = WallNow() - 24h / 1ms;
   for (Node& node : clocks.primary().nodes()) {
@@ -1132,16 +1142,19 @@ TEST(TheOldTime, GivesWayOnEveryNodeEvenAfterTheTrial) {
   }
 }
 
-TEST(Clock, FollowsASmallStepBySlewing) {
+TEST(Clock, ASmallStepMovesTheDateAndNoDeadline) {
   Clocks clocks(TwoLogs(Topology::kAlone));
-  clocks.Skew(clocks.primary(), 800ms);
-  const auto ahead_ms = [&] { return clocks.Status(clocks.primary()).last_time_ms - WallNow(); };
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 95s);
+  const Instant deadline = Now() + 95s;
+  clocks.Skew(site, 800ms);
   clocks.RunFor(5s);
   clocks.Write();
-  EXPECT_LT(ahead_ms(), 100);
-  clocks.RunFor(90s);
-  clocks.Write();
-  EXPECT_NEAR(ahead_ms(), 800, 100);
+  EXPECT_NEAR(clocks.Status(site).last_time_ms - WallNow(), 800, 100);
+  clocks.RunFor(deadline - 100ms - Now());
+  EXPECT_TRUE(clocks.Has(site, "lease"));
+  clocks.RunFor(200ms);
+  EXPECT_FALSE(clocks.Has(site, "lease"));
 }
 
 TEST(Clock, APrimaryBelowFullWidthShowsNoExpiredKey) {

@@ -15,6 +15,7 @@ struct Errors {
   bool ahead = false;
   bool behind = false;
   bool while_running = false;
+  bool for_good = false;  // Clocks that are ahead may stay so, though no right peer has seen them.
 };
 
 constexpr Errors kAnyJumps{.ahead = true, .behind = true, .while_running = true};
@@ -92,7 +93,6 @@ class Story : public Clocks {
     size_t first_key = 0;
     size_t held = 0;
     bool met_right_peer = false;
-    int64_t behind_ms = 0;  // The most since it was right beside a right peer.
   };
 
   // Outages strike all sites but the last, and cut that off.
@@ -128,7 +128,7 @@ class Story : public Clocks {
   }
 
   Duration Pause() {
-    if (dice_.Chance(0.1)) return kClockTrial + dice_.Between(0s, 10s) - 5s;
+    if (dice_.Chance(0.1)) return kNtpWait + dice_.Between(0s, 10s) - 5s;
     return dice_.Between(100ms, dice_.OneOf<Duration>({2s, 10s, 20s, 50s}));
   }
 
@@ -169,16 +169,8 @@ class Story : public Clocks {
     Stop(*place.site, loses_power);
     place.is_up = false;
     place.lost_power |= loses_power;
-    if (IsPrimary(place)) EndRun();
-  }
-
-  void EndRun() {
-    ++run_;
-    const auto is_behind = [](const Place& place) { return place.behind_ms > 0; };
-    const Place& primary = places_.front();
-    if (!primary.met_right_peer || std::ranges::count_if(places_, is_behind) > 1) {
-      judge_.ExcuseEarly(primary.behind_ms);
-    }
+    if (loses_power) judge_.NotePowerLoss();
+    if (IsPrimary(place)) ++run_;
   }
 
   void Start(Place& place) {
@@ -213,8 +205,7 @@ class Story : public Clocks {
     Skew(*place.site, place.skew = skew);
     place.first_key = judge_.count();
     place.met_right_peer = false;
-    place.behind_ms = std::max<int64_t>(place.behind_ms, -skew / 1ms);
-    place.correct_at = skew == 0s ? kNever : Now() + dice_.Between(1s, kClockTrial - 20s);
+    place.correct_at = skew == 0s ? kNever : Now() + dice_.Between(1s, kNtpWait - 20s);
     were_wrong_ |= skew != 0s;
     if (were_wrong_) judge_.NoteWrongClocks();
     if (skew < 0s) judge_.ExcuseOutages();
@@ -223,7 +214,7 @@ class Story : public Clocks {
   void CorrectClocks(Place& place) {
     if (Now() < place.correct_at) return;
     place.correct_at = kNever;
-    const bool may_stay = place.skew < 0s || place.met_right_peer;
+    const bool may_stay = errors_.for_good || place.skew < 0s || place.met_right_peer;
     if (!may_stay || dice_.Chance(0.5)) SetClocks(place, {});
   }
 
@@ -239,8 +230,9 @@ class Story : public Clocks {
     Operator user(*this);
     user.Complete("switchover",
                   [&] { return user.Switchover(*places_[0].site, *places_[1].site); });
-    EndRun();
+    ++run_;
     std::swap(places_[0], places_[1]);
+    places_[0].started_ms = WallNow();
   }
 
   // Neither ships to the other, so only one can outlast the primary.
@@ -275,6 +267,7 @@ class Story : public Clocks {
     has_primary_ = true;
     WriteInFirstBatch(places_.front());
     *Attempt(promoted.Get());
+    places_.front().started_ms = WallNow();
     keys_at_promotion_ = judge_.count();
     Pass(Pause());
   }
@@ -298,7 +291,7 @@ class Story : public Clocks {
     const Place& place = places_.front();
     bool doubts = places_.size() == 3 && std::ranges::all_of(places_, IsReady);
     while (doubts && Now() < end) {
-      Do(*place.site, false, [&](Transaction& data) { doubts = data.doubted_ms > 0; });
+      Do(*place.site, false, [&](Transaction& data) { doubts = AwaitsPeer(data.time()); });
       RunFor(5ms);
     }
   }
@@ -310,18 +303,21 @@ class Story : public Clocks {
     return owner.core->cluster().clock().Civil() - true_ms;
   }
 
+  // Whether the log has a new gap, which a peer may yet measure.
+  static bool AwaitsPeer(const LogTime& time) {
+    return time.gaps.Unmeasured(0) &&
+           time.now_ms < time.gaps.remembered.back().at_ms + kNtpWait / 1ms;
+  }
+
   void WriteKey(const Place& place) {
     constexpr std::array<Duration, 4> kLives{24h, 10s, 24h, 90s};
-    ExpiryJudge::Key key{.life_ms = kLives[judge_.count() % kLives.size()] / 1ms,
-                         .run = run_,
-                         .ahead_ms = std::max<int64_t>(place.skew / 1ms, 0)};
+    ExpiryJudge::Key key{.life_ms = kLives[judge_.count() % kLives.size()] / 1ms, .run = run_};
     Bytes filler(kKiB, 0);
     std::ranges::generate(filler, [] { return static_cast<char>(Random()); });
     const auto write = [&](Transaction& data) {
       judge_.WriteNext(data, key.life_ms);
       data.SetString("filler", filler, 0);
-      key.doubted_ms = data.doubted_ms;
-      in_doubt_ = data.doubted_ms + data.guessed_ms > 0;
+      in_doubt_ = AwaitsPeer(data.time());
     };
     Await("a write", [&] {
       key.asked_ms = WallNow();
@@ -339,7 +335,7 @@ class Story : public Clocks {
 
   ExpiryJudge::Sight Read(Site& site) {
     ExpiryJudge::Sight sight;
-    Do(site, false, [&](Transaction& data) { sight = ExpiryJudge::Sight::Of(data); });
+    Do(site, false, [&](Transaction& data) { sight = ExpiryJudge::LookAtAll(data); });
     return sight;
   }
 
@@ -348,7 +344,7 @@ class Story : public Clocks {
     const ExpiryJudge::Sight sight = Read(*place.site);
     judge_.Check({place.site->name(), IsPrimary(place), place.started_ms, asked_ms, WallNow()},
                  sight);
-    const size_t before = std::exchange(place.held, sight.deadlines.size());
+    const size_t before = std::exchange(place.held, sight.size());
     if (!has_primary_ || IsPrimary(place)) return;
     if (shape_ == Shape::kLine && &place != &places_[1]) return;
     Place& primary = places_[0];
@@ -358,7 +354,6 @@ class Story : public Clocks {
     }
     place.met_right_peer |= IsRight(primary);
     primary.met_right_peer |= IsRight(place);
-    if (IsRight(place) && IsRight(primary)) place.behind_ms = primary.behind_ms = 0;
   }
 
   bool IsRight(const Place& place) {
@@ -397,6 +392,11 @@ TEST(ExpiryStories, WithRightClocks) { PlayStories({}, 60); }
 TEST(ExpiryStories, WithBootsAhead) { PlayStories({.ahead = true}); }
 TEST(ExpiryStories, WithBootsBehind) { PlayStories({.behind = true}); }
 TEST(ExpiryStories, WithAnyJumps) { PlayStories(kAnyJumps); }
+TEST(ExpiryStories, WithAnyJumpsThatMayNeverBeCorrected) {
+  constexpr Errors kForGood{.ahead = true, .behind = true, .while_running = true, .for_good = true};
+  PlayStories(kForGood);
+  PlayStories(kForGood, 10, Shape::kFork);
+}
 TEST(ExpiryStories, WithTwoStandbysAndRightClocks) { PlayStories({}, 20, Shape::kFork); }
 TEST(ExpiryStories, WithTwoStandbysAndBootsAhead) {
   PlayStories({.ahead = true}, 10, Shape::kFork);
@@ -407,6 +407,9 @@ TEST(ExpiryStories, APeersDateCorrectsALeadFromBeforeTheBoot) {
 }
 TEST(ExpiryStories, ACorrectionWhileTheClocksAreReadIsNoticed) {
   EXPECT_NO_THROW(Story(3093, {.ahead = true}).Play());
+}
+TEST(ExpiryStories, ABootAheadWithNoRightPeerExpiresNothing) {
+  EXPECT_NO_THROW(Story(3192, kAnyJumps).Play());
 }
 TEST(ExpiryStories, APromotedLogForgetsItsSourcesLead) {
   EXPECT_NO_THROW(Story(1158, kAnyJumps).Play());

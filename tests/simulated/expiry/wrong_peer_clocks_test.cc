@@ -1,6 +1,5 @@
 // A site boots beside a peer whose clocks are wrong.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
@@ -8,7 +7,7 @@
 namespace harbor::simulate {
 namespace {
 
-TEST(OpenBug, AStandbyThatIsAheadOverwritesTheStoredDateOfARightOne) {
+TEST(StandbyThatIsAhead, ExpiresNothingThoughTheRightOneHasStopped) {
   Clocks clocks(TwoLogs(Topology::kFanOut));
   Site& site = clocks.primary();
   clocks.SetFor(site, "lease", 1h);
@@ -25,17 +24,17 @@ TEST(OpenBug, AStandbyThatIsAheadOverwritesTheStoredDateOfARightOne) {
     site.Boot(node);
     clocks.RunFor(4s);
   }
-  clocks.RunFor(kClockTrial);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clocks.Has(site, "lease")), "lease");
+  clocks.RunFor(kNtpWait);
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
 }
 
-TEST(OpenBug, AStandbyThatIsAheadEndsTheDoubtBeforeARightOneAnswers) {
+TEST(StandbyThatIsAhead, MeasuresTheOutageRightlyBeforeARightOneAnswers) {
   Clocks clocks(TwoLogs(Topology::kFanOut));
   Site& site = clocks.primary();
   clocks.SetFor(site, "lease", 1h);
   clocks.Skew(clocks.dr(), 2h);
   clocks.Restart(clocks.dr(), /*new_boot=*/true);
-  clocks.RunFor(kClockTrial + 3s);
+  clocks.RunFor(kNtpWait + 3s);
   // Had the wrong standby answered last, the boot would count as a correction.
   clocks.world().fabric().Cut("primary", "dr");
   clocks.RunFor(3s);
@@ -46,8 +45,8 @@ TEST(OpenBug, AStandbyThatIsAheadEndsTheDoubtBeforeARightOneAnswers) {
   site.BootStopped();
   clocks.RunFor(15s);
   clocks.world().fabric().Heal();
-  clocks.RunFor(kClockTrial);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clocks.Has(site, "lease")), "lease");
+  clocks.RunFor(kNtpWait);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 
 }  // namespace

@@ -55,7 +55,7 @@ class TouchLongKey final : public Job {
   void Run(Transaction& transaction) override {
     Bytes key(8 * kKiB, 'a');
     std::generate(key.begin() + 1, key.end(), std::mt19937(key.size()));
-    if (!transaction.SetExpiry(key, transaction.now_ms() + 24h / 1ms)) {
+    if (!transaction.SetExpiry(key, transaction.time().After(24h / 1ms))) {
       transaction.SetField(key, "f", "v");
     }
     transaction.EndEntry();
@@ -65,7 +65,7 @@ class TouchLongKey final : public Job {
 class TouchShortString final : public Job {
  public:
   void Run(Transaction& transaction) override {
-    if (!transaction.SetExpiry("a", transaction.now_ms() + 24h / 1ms)) {
+    if (!transaction.SetExpiry("a", transaction.time().After(24h / 1ms))) {
       transaction.SetString("a", "v", 0);
     }
     transaction.EndEntry();
@@ -75,7 +75,7 @@ class TouchShortString final : public Job {
 class ReplaceShortString final : public Job {
  public:
   void Run(Transaction& transaction) override {
-    transaction.SetString("a", "w", transaction.now_ms() + 24h / 1ms);
+    transaction.SetString("a", "w", transaction.time().After(24h / 1ms));
     transaction.EndEntry();
   }
 };

@@ -188,14 +188,14 @@ TEST_F(OneMoment, LiesBeforeARightBootBetweenTwoToTheSameDate) {
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
-TEST_F(OneMoment, IsRefusedOnlyWhileALogLacksAThirdBootToTheSameDate) {
+TEST_F(OneMoment, LiesBeforeAThirdBootToTheSameDateThatALogLacks) {
   for (int boot = 0; boot < 3; ++boot) {
     WriteInTurn(scenario.primary(), 150);
     if (boot == 2) HoldBackLog1FromFar();
     BootToTheSameDate();
   }
   WriteInTurn(scenario.primary(), 5);
-  EXPECT_TRUE(PlanForFar().Is(Fault::kRefused));
+  ExpectFarToKeepJustWhatBothLogsHold();
   scenario.intercept = nullptr;
   scenario.RunFor(15s);
   HoldBackLog1FromFar();
@@ -302,6 +302,9 @@ TEST_F(OneMoment, LetsLogsTrimWhileOneCatchesUpWithABootAndAfterwards) {
   EXPECT_LT(first_after_a_trim(), before_boot);
 
   ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
+  // After so many lost batches, the shipper waits half a minute before it tries again.
+  scenario.Await("log 1 to catch up",
+                 [&] { return far.Owner(LogId{1})->Find(LogId{1})->committed() >= in_log1; });
   EXPECT_GT(first_after_a_trim(), before_boot);
   ExpectFarToKeepJustWhatBothLogsHold();
 

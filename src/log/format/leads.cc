@@ -1,0 +1,38 @@
+#include "log/format/leads.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// Smaller differences are noise. Two standbys that follow each other would pass them to and fro.
+constexpr int64_t kNoiseMs = 100;
+
+}  // namespace
+
+std::optional<int64_t> Leads::Of(SpellId spell, const TimeBase& present) const {
+  const auto found = std::ranges::find(known, spell, &Lead::spell);
+  if (found == known.end() || !base.IsSameAs(present)) return std::nullopt;
+  return found->ms;
+}
+
+void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms) {
+  if (!base.IsSameAs(present)) *this = {.base = present};
+  const auto found = std::ranges::find(known, least.spell, &Lead::spell);
+  if (found == known.end()) {
+    known.push_back(least);
+    // Each gap loses time, so the oldest spell has the greatest lead.
+    if (known.size() > kMost) known.erase(std::ranges::max_element(known, {}, &Lead::ms));
+  } else if (found->ms < least.ms || (slack_ms && found->ms > least.ms + *slack_ms + kNoiseMs)) {
+    found->ms = least.ms;
+  }
+}
+
+bool Leads::DifferFrom(const Leads& stored) const {
+  return std::ranges::any_of(known, [&](const Lead& lead) {
+    const std::optional<int64_t> stored_ms = stored.Of(lead.spell, base);
+    return !stored_ms || std::abs(*stored_ms - lead.ms) > kNoiseMs;
+  });
+}
+
+}  // namespace harbor

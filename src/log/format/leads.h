@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cluster/members/time_base.h"
+#include "log/state/gaps.h"
+
+namespace harbor {
+
+// A spell's time less some site's steady time.
+struct Lead {
+  SpellId spell{};
+  int64_t ms = 0;
+  HARBOR_FIELDS(spell, ms);
+};
+
+// What a site has heard of the times of a log's latest spells. No I/O, and no clock.
+//
+// Invariant: while the steady clock of `base` runs, it plus a lead is at most that spell's time.
+// Under any other steady clock the leads are void.
+struct Leads {
+  static constexpr size_t kMost = 8;
+
+  std::optional<int64_t> Of(SpellId spell, const TimeBase& present) const;
+  // Notes that a lead is at least this. With `slack_ms` it is also at most so much more, which lets
+  // a standby follow a source whose clocks run slower than its own.
+  void Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms = {});
+  // Whether these are worth storing in place of those.
+  bool DifferFrom(const Leads& stored) const;
+
+  TimeBase base;
+  std::vector<Lead> known;
+  HARBOR_FIELDS(base, known);
+};
+
+}  // namespace harbor

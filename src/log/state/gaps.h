@@ -1,0 +1,78 @@
+#pragma once
+
+// A log's time advances only by monotonic clocks. Where none that knew it kept running, as when a
+// site loses power, it goes on from the last entry, and the log has a *gap* of unknown length. The
+// stretches between gaps are *spells*. No I/O, and no clock.
+
+#include <optional>
+#include <vector>
+
+#include "core/base/pack.h"
+
+namespace harbor {
+
+// Random. A spell's time runs on after the log has left it, at any site that still follows it.
+enum class SpellId : uint64_t {};
+
+// Clocks that are closer than this agree.
+constexpr int64_t kDateSlackMs = 1000;
+
+struct Gap {
+  SpellId spell_before{};
+  WallMs at_ms = 0;              // The time of the last entry before it.
+  int64_t ahead_of_date_ms = 0;  // That time less that entry's date.
+  // Set once, by a peer's monotonic clock or by an operator. Never more than the truth.
+  std::optional<int64_t> length_ms;
+
+  bool operator==(const Gap&) const = default;
+  HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms);
+};
+
+// What a log's gaps may have taken, beyond the log's time.
+struct Lapse {
+  int64_t measured_ms = 0;
+  // How far the date has gained on the log's time. Empty if every gap is measured.
+  std::optional<int64_t> by_date_ms;
+};
+
+// The gaps that nothing has measured yet.
+struct OpenGaps {
+  uint32_t count = 0;
+  WallMs since_ms = 0;     // The date at which the first began.
+  int64_t by_date_ms = 0;  // How long they were, if the dates on both sides are right.
+  SpellId spell{};         // The log's present one.
+  HARBOR_FIELDS(count, since_ms, by_date_ms, spell);
+};
+
+// All of a log's gaps. Each `ahead_of_date_ms` that a method takes is the log's present one.
+struct Gaps {
+  // Every term stores the list, so it is bounded.
+  static constexpr size_t kMostRemembered = 32;
+
+  SpellId spell{};              // The present one. 0 in the terms of earlier releases.
+  std::vector<Gap> remembered;  // Oldest first.
+  uint32_t forgotten = 0;       // How many came before those.
+  int64_t forgotten_ms = 0;     // Their lengths, by the dates where nothing measured them.
+
+  uint32_t count() const { return forgotten + remembered.size(); }
+  SpellId SpellAfter(size_t index) const;
+  // Of the gaps after the first `passed`.
+  Lapse Since(uint32_t passed, int64_t ahead_of_date_ms) const;
+  // The lengths of the measured gaps after an entry of this time.
+  int64_t MeasuredAfter(WallMs time_ms) const;
+  std::optional<OpenGaps> Unmeasured(int64_t ahead_of_date_ms) const;
+
+  void Add(Gap gap, SpellId spell_after);
+  // Gives each open gap the length that the dates show. Throws kRefused if they ran backwards.
+  void SettleByDates(int64_t ahead_of_date_ms);
+  // The first open gap gets it all, so that a key which was set between two is not cut short.
+  void SettleAs(int64_t total_ms);
+
+  bool operator==(const Gaps&) const = default;
+  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms);
+
+ private:
+  int64_t ByDates(size_t index, int64_t ahead_of_date_ms) const;
+};
+
+}  // namespace harbor

@@ -1,0 +1,49 @@
+#include "log/state/log_time.h"
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+// 0 would mean never.
+WallMs EarlierBy(Deadline deadline, int64_t ms) {
+  return deadline.never() ? 0 : std::max<WallMs>(deadline.at_ms - ms, 1);
+}
+
+}  // namespace
+
+LogTime::Fate LogTime::Judge(Deadline deadline) const {
+  if (deadline.never()) return Fate::kLive;
+  const auto [measured_ms, by_date_ms] = gaps.Since(deadline.gaps, ahead_of_date_ms);
+  if (deadline.at_ms <= now_ms + measured_ms) return Fate::kExpired;
+  if (!by_date_ms || !doubts) return Fate::kLive;
+  // A date that shows less time than has surely passed is wrong, and shows nothing.
+  const bool date_is_possible = *by_date_ms >= measured_ms - kDateSlackMs;
+  return date_is_possible && now_ms + *by_date_ms < deadline.at_ms ? Fate::kLive : Fate::kInDoubt;
+}
+
+WallMs LogTime::SureEnd(Deadline deadline) const {
+  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).measured_ms);
+}
+
+WallMs LogTime::LikelyEnd(Deadline deadline) const {
+  const auto [measured_ms, by_date_ms] = gaps.Since(deadline.gaps, ahead_of_date_ms);
+  return EarlierBy(deadline, std::max(measured_ms, by_date_ms.value_or(0)));
+}
+
+// Machines may boot with wrong clocks, which NTP soon corrects. By a date that is ahead, the key
+// would be deleted early.
+void LogTime::RequireSureOfDate(WallMs date_ms) const {
+  if (gaps.remembered.empty()) return;
+  const Gap& gap = gaps.remembered.back();
+  if (now_ms >= gap.at_ms + kNewDateMs) return;
+  const int64_t gained_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
+  if (gap.length_ms && std::abs(gained_ms - *gap.length_ms) <= kDateSlackMs) return;
+  // That date has passed by the clocks from before the gap too.
+  if (date_ms <= Date() - std::max<int64_t>(gained_ms, 0)) return;
+  Fail(Fault::kUnavailable,
+       "the site has just booted, and nothing has confirmed its date; give the expiry as a "
+       "duration, or try again in two minutes");
+}
+
+}  // namespace harbor

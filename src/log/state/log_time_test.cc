@@ -1,0 +1,220 @@
+#include "log/state/log_time.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "log/state/workspace.h"
+
+namespace harbor {
+namespace {
+
+using enum LogTime::Fate;
+
+constexpr int64_t kMinute = 60'000;
+
+// A log's time beside the truth.
+struct Watched {
+  void Pass(int64_t ms) {
+    time.now_ms += ms;
+    true_ms += ms;
+  }
+  void StepDate(int64_t ms) { time.ahead_of_date_ms -= ms; }
+  void Outage(int64_t ms) {
+    lengths_ms.push_back(ms);
+    time.gaps.Add({time.gaps.spell, time.now_ms, time.ahead_of_date_ms},
+                  SpellId{lengths_ms.size()});
+    true_ms += ms;
+    StepDate(ms);
+  }
+  void Measure(size_t index) {
+    time.gaps.remembered.at(index).length_ms = lengths_ms.at(time.gaps.forgotten + index);
+  }
+
+  LogTime time{1'000'000};
+  WallMs true_ms = time.now_ms;
+  std::vector<int64_t> lengths_ms;
+};
+
+TEST(LogTime, WithNoGapTheDateChangesNothing) {
+  Watched log;
+  const Deadline deadline = log.time.After(10);
+  log.StepDate(1000 * kMinute);
+  log.Pass(9);
+  EXPECT_EQ(log.time.Judge(deadline), kLive);
+  log.Pass(1);
+  EXPECT_EQ(log.time.Judge(deadline), kExpired);
+  EXPECT_EQ(log.time.Judge({}), kLive);
+}
+
+TEST(LogTime, AnOlderKeyIsInDoubtFromItsDeadlineForTheLengthOfTheOutage) {
+  Watched log;
+  const Deadline older = log.time.After(15 * kMinute);
+  log.Outage(10 * kMinute);
+  const Deadline newer = log.time.After(6 * kMinute);
+  EXPECT_EQ(log.time.LikelyEnd(older) - log.time.now_ms, 5 * kMinute);
+  log.Pass(5 * kMinute - 1);
+  EXPECT_EQ(log.time.Judge(older), kLive);
+  log.Pass(1);
+  EXPECT_EQ(log.time.Judge(older), kInDoubt);
+  EXPECT_EQ(log.time.Judge(newer), kLive);
+  log.Pass(10 * kMinute - 1);
+  EXPECT_EQ(log.time.Judge(older), kInDoubt);
+  EXPECT_EQ(log.time.Judge(newer), kExpired);
+  log.Pass(1);
+  EXPECT_EQ(log.time.Judge(older), kExpired);
+}
+
+TEST(LogTime, WrongDatesOnlyDoubtAndAMeasureEndsThat) {
+  for (const int64_t error_ms : {120 * kMinute, -120 * kMinute}) {
+    Watched log;
+    const Deadline token = log.time.After(5 * kMinute);
+    const Deadline lease = log.time.After(60 * kMinute);
+    log.Outage(10 * kMinute);
+    log.StepDate(error_ms);
+    EXPECT_EQ(log.time.Judge(token), kInDoubt);
+    EXPECT_EQ(log.time.Judge(lease), kInDoubt);
+    LogTime standby = log.time;
+    standby.doubts = false;
+    EXPECT_EQ(standby.Judge(token), kLive);
+    log.Measure(0);
+    EXPECT_EQ(log.time.Judge(token), kExpired);
+    EXPECT_EQ(log.time.Judge(lease), kLive);
+    EXPECT_EQ(log.time.LikelyEnd(lease) - log.time.now_ms, 50 * kMinute);
+  }
+}
+
+TEST(LogTime, ADateIsRefusedUntilAMeasureOrTwoMinutesSupportIt) {
+  Watched log;
+  const WallMs before_ms = log.time.Date();
+  EXPECT_NO_THROW(log.time.RequireSureOfDate(before_ms + 1));
+  log.Outage(10 * kMinute);
+  EXPECT_NO_THROW(log.time.RequireSureOfDate(before_ms));
+  EXPECT_THROW(log.time.RequireSureOfDate(before_ms + 1), Error);
+  log.Measure(0);
+  EXPECT_NO_THROW(log.time.RequireSureOfDate(before_ms + 1));
+  log.StepDate(kMinute);
+  EXPECT_THROW(log.time.RequireSureOfDate(before_ms + 1), Error);
+  log.Pass(LogTime::kNewDateMs);
+  EXPECT_NO_THROW(log.time.RequireSureOfDate(log.time.Date()));
+}
+
+TEST(Gaps, AnOperatorSettlesThemByDatesOrByATotal) {
+  Watched log;
+  const Deadline first = log.time.After(100 * kMinute);
+  log.Outage(10 * kMinute);
+  const Deadline second = log.time.After(100 * kMinute);
+  log.Outage(20 * kMinute);
+  EXPECT_EQ(log.time.gaps.Unmeasured(log.time.ahead_of_date_ms).value().by_date_ms, 30 * kMinute);
+
+  LogTime by_dates = log.time;
+  EXPECT_THROW(by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms + 21 * kMinute), Error);
+  EXPECT_EQ(by_dates.gaps, log.time.gaps);
+  by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms);
+  EXPECT_EQ(by_dates.SureEnd(first) - by_dates.now_ms, 70 * kMinute);
+  EXPECT_EQ(by_dates.SureEnd(second) - by_dates.now_ms, 80 * kMinute);
+
+  EXPECT_THROW(log.time.gaps.SettleAs(-1), Error);
+  log.time.gaps.SettleAs(30 * kMinute);
+  EXPECT_FALSE(log.time.gaps.Unmeasured(0));
+  EXPECT_EQ(log.time.SureEnd(first) - log.time.now_ms, 70 * kMinute);
+  EXPECT_EQ(log.time.SureEnd(second) - log.time.now_ms, 100 * kMinute);
+}
+
+// Each story has more gaps than are remembered.
+TEST(LogTime, NoKeyExpiresEarlyByAnyDatesOrIsServedLateByRightOnes) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    const bool wrong_dates = seed % 2 == 1;
+    const auto span = [&] { return static_cast<int64_t>(1 + random() % (1 << random() % 24)); };
+    Watched log;
+    std::vector<std::pair<Deadline, WallMs>> keys;
+    while (log.time.gaps.forgotten < 8) {
+      const int64_t life_ms = 8 * span();
+      keys.emplace_back(log.time.After(life_ms), log.true_ms + life_ms);
+      random() % 2 ? log.Pass(span()) : log.Outage(span());
+      if (wrong_dates && random() % 3 == 0) log.StepDate(span() - span());
+      const size_t remembered = log.time.gaps.remembered.size();
+      if (remembered > 0 && random() % 2) log.Measure(random() % remembered);
+      for (const auto& [deadline, due_ms] : keys) {
+        const LogTime::Fate fate = log.time.Judge(deadline);
+        if (due_ms > log.true_ms) {
+          ASSERT_NE(fate, kExpired) << seed;
+          if (!wrong_dates && deadline.gaps >= log.time.gaps.forgotten) ASSERT_EQ(fate, kLive);
+        } else if (!wrong_dates) {
+          ASSERT_NE(fate, kLive) << seed;
+        }
+      }
+    }
+  }
+}
+
+TEST(Deadline, KeepsItsOldBytesUntilTheFirstGap) {
+  const std::pair<Deadline, BytesView> forms[] = {
+      {{0, 0}, {"\x00", 1}}, {{300, 0}, "\xac\x02"}, {{300, 7}, {"\x80\x00\x07\xac\x02", 5}}};
+  for (auto [deadline, bytes] : forms) {
+    Bytes out;
+    AppendDeadline(out, deadline);
+    EXPECT_EQ(out, bytes);
+    EXPECT_EQ(TakeDeadline(bytes), deadline);
+    EXPECT_TRUE(bytes.empty());
+  }
+  for (BytesView bad : {BytesView("\x80\x00", 2), BytesView("\x80\x00\x00\x01", 4),
+                        BytesView("\x80\x00\x01\x00", 4)}) {
+    EXPECT_THROW(TakeDeadline(bad), Error);
+  }
+}
+
+class KeysAcrossAGap : public testing::Test {
+ protected:
+  KeysAcrossAGap() {
+    Transaction& data = Begin();
+    data.SetString("string", "old", data.time().After(kMinute));
+    data.SetField("hash", "field", "old");
+    data.SetExpiry("hash", data.time().After(kMinute));
+    data.EndEntry();
+    workspace_->Finish(/*heartbeat=*/false);
+    log_.Outage(10 * kMinute);
+  }
+
+  Transaction& Begin() { return workspace_->Begin(EmptySnapshot(), log_.time); }
+
+  Watched log_;
+  std::unique_ptr<Workspace> workspace_ = Workspace::Create(*EmptySnapshot());
+};
+
+TEST_F(KeysAcrossAGap, InDoubtAreListedAndReplacedButNotRead) {
+  Transaction& data = Begin();
+  size_t listed = 0;
+  for (const auto type : {Transaction::Type::kString, Transaction::Type::kHash}) {
+    data.ScanKeys(type, "", [&](BytesView, Transaction::Type) { return ++listed > 0; });
+  }
+  EXPECT_EQ(listed, 2);
+  for (const char* key : {"string", "hash"}) {
+    EXPECT_THROW(data.Get(key), Error);
+    EXPECT_THROW(data.SetExpiry(key, 0), Error);
+    data.SetString(key, "new", 0);
+    EXPECT_EQ(data.Get(key).value, "new");
+  }
+}
+
+TEST_F(KeysAcrossAGap, InDoubtAreDeleted) {
+  Transaction& data = Begin();
+  for (const char* key : {"string", "hash"}) {
+    EXPECT_TRUE(data.Delete(key));
+    EXPECT_EQ(data.Get(key).type, Transaction::Type::kNone);
+  }
+  EXPECT_FALSE(data.GetField("hash", "field"));
+}
+
+// Prefetching takes a string that the log's time has not reached for proof that there is no hash.
+TEST_F(KeysAcrossAGap, AStringThatAGapExpiredDoesNotStayBesideAHash) {
+  log_.Measure(0);
+  Transaction& data = Begin();
+  EXPECT_FALSE(data.SetField("string", "field", "new"));
+  BytesView effects = data.effects();
+  EXPECT_EQ(TakeEffect(effects).value().kind, EffectKind::kDeleteString);
+}
+
+}  // namespace
+}  // namespace harbor

@@ -1,0 +1,122 @@
+// Outages that no clock of the site watched, and who measures them.
+
+#include <gtest/gtest.h>
+
+#include "testkit/simulator/clocks_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum LogTime::Fate;
+
+// The primary has two keys, and is then off for ten minutes, which only the lease outlives.
+class PowerCut : public Clocks {
+ public:
+  explicit PowerCut(Topology topology) : Clocks(TwoLogs(topology)) {
+    SetFor(primary(), "token", 5min);
+    SetFor(primary(), "lease", 20min);
+    lease_ends_ = Now() + 20min;
+    RunFor(1s);
+    Stop(primary(), /*new_boot=*/true);
+    RunFor(10min);
+  }
+
+  void BootPrimary(Duration skew) {
+    Skew(primary(), skew);
+    primary().BootStopped();
+    RunFor(3s);
+  }
+
+  void ExpectExactExpiry(Site& site) {
+    EXPECT_FALSE(Status(site).open_gaps);
+    EXPECT_EQ(FateOf(site, "token"), kExpired);
+    RunFor(lease_ends_ - 300ms - Now());
+    EXPECT_EQ(FateOf(site, "lease"), kLive);
+    RunFor(600ms);
+    EXPECT_EQ(FateOf(site, "lease"), kExpired);
+  }
+
+ private:
+  Instant lease_ends_;
+};
+
+TEST(Gap, IsMeasuredByAPeerThatStayedUpWhateverTheDates) {
+  PowerCut cut(Topology::kPair);
+  cut.Skew(cut.dr(), -3h);
+  cut.Restart(cut.dr(), /*new_boot=*/false);
+  cut.BootPrimary(2h);
+  EXPECT_EQ(cut.FateOf(cut.dr(), "token"), kExpired);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(Gap, IsMeasuredOnceThePeerIsBackInReachAndNoSooner) {
+  PowerCut cut(Topology::kPair);
+  cut.world().fabric().Cut("primary", "dr");
+  cut.BootPrimary(2h);
+  cut.SetFor(cut.primary(), "meanwhile", 8min);
+  cut.RunFor(3min);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kInDoubt);
+  cut.Restart(cut.primary(), /*new_boot=*/false);
+  cut.world().fabric().Heal();
+  cut.RunFor(10s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "meanwhile"), kLive);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(Gap, DoesNotOpenAtThePromotionOfAStandbyThatStayedUp) {
+  PowerCut cut(Topology::kPair);
+  cut.Skew(cut.dr(), 2h);
+  cut.RunFor(40s);
+  ASSERT_TRUE(cut.Attempt(Operator(cut).Promote(cut.dr(), false)).ok());
+  cut.Do(cut.dr(), true, [](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), 0); });
+  cut.ExpectExactExpiry(cut.dr());
+}
+
+TEST(Gap, IsSettledByTheOperatorByTheDatesAndThatLasts) {
+  PowerCut cut(Topology::kAlone);
+  cut.BootPrimary(0s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
+  EXPECT_NEAR(cut.Status(cut.primary()).open_gaps.value().by_date_ms, 600'000, 3000);
+  ASSERT_TRUE(cut.SettleOutage(cut.primary()).ok());
+  cut.Restart(cut.primary(), /*new_boot=*/false);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(Gap, ThatTheDatesDenyIsSettledOnlyByALength) {
+  PowerCut cut(Topology::kAlone);
+  Site& site = cut.primary();
+  cut.BootPrimary(-2h);
+  EXPECT_TRUE(cut.SettleOutage(site).Is(Fault::kRefused));
+  EXPECT_EQ(cut.FateOf(site, "lease"), kInDoubt);
+  ASSERT_TRUE(cut.SettleOutage(site, 10min / 1ms).ok());
+  EXPECT_EQ(cut.FateOf(site, "token"), kExpired);
+  EXPECT_EQ(cut.FateOf(site, "lease"), kLive);
+}
+
+TEST(Gap, ThatNobodyMeasuresExpiresNothingEarlyAndEverythingInTheEnd) {
+  PowerCut cut(Topology::kAlone);
+  cut.BootPrimary(2h);
+  cut.RunFor(19min);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kExpired);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kInDoubt);
+  cut.RunFor(1min);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kExpired);
+}
+
+// Each change of steady clock would leave a gap.
+TEST(SteadyClock, IsBegunOnceByNodesThatBootTogether) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Plan plan = TwoLogs(Topology::kAlone);
+    plan.sites[0].nodes = 40;
+    Clocks clocks(plan, seed);
+    for (uint32_t boots = 0; boots <= 1; ++boots) {
+      clocks.Do(clocks.primary(), true,
+                [&](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), boots); });
+      clocks.Restart(clocks.primary(), /*new_boot=*/true);
+      clocks.RunFor(5s);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
