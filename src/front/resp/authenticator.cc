@@ -8,6 +8,8 @@
 namespace harbor::resp {
 namespace {
 
+constexpr size_t kMostRefusals = 1024;
+
 Bytes QuickHash(const std::string& stored_hash, BytesView password) {
   const Bytes salted = stored_hash + Bytes(password);
   unsigned char digest[SHA256_DIGEST_LENGTH];
@@ -47,26 +49,43 @@ Task<std::optional<User>> Authenticator::Check(BytesView name, BytesView passwor
   co_return user;
 }
 
-Task<std::optional<User>> Authenticator::Prove(BytesView name, BytesView password) {
-  if (auto user = Recall(name, password)) co_return user;
-  Mutex::Guard turn = co_await hashing_.Lock();
-  if (auto user = Recall(name, password); user || users_.empty()) co_return user;
-
-  // An unknown user takes as long as a wrong password.
+// An unknown user is remembered too, or a quick refusal would show which names exist.
+Bytes Authenticator::FingerprintOf(BytesView name, BytesView password) const {
   const User* user = FindUser(users_, name);
-  const bool known = user != nullptr;
-  const std::string hash = (known ? *user : users_.front()).password_hash;
-  // The turn lasts until the hash is done, even if this client hangs up.
-  const Future<bool> matches;
-  scope_.Spawn(Hash(std::move(turn), Bytes(password), hash, matches));
-  if (co_await matches.Get() && known) proven_[hash] = QuickHash(hash, password);
+  const std::string stored = user != nullptr ? user->password_hash : "";
+  return QuickHash(fmt::format("{} {} {}", stored, name.size(), name), password);
+}
+
+bool Authenticator::IsDecided(BytesView name, BytesView password) const {
+  return users_.empty() || Recall(name, password) ||
+         std::ranges::count(refused_, FingerprintOf(name, password)) > 0;
+}
+
+Task<std::optional<User>> Authenticator::Prove(BytesView name, BytesView password) {
+  if (IsDecided(name, password)) co_return Recall(name, password);
+  Mutex::Guard turn = co_await hashing_.Lock();
+  if (IsDecided(name, password)) co_return Recall(name, password);
+  // It goes on if this client hangs up, which will most likely try again.
+  const Future<> decided;
+  scope_.Spawn(Decide(std::move(turn), Bytes(name), Bytes(password), decided));
+  co_await decided.Get();
   // The user may have changed meanwhile.
   co_return Recall(name, password);
 }
 
-Task<> Authenticator::Hash(Mutex::Guard /*turn*/, Bytes password, std::string hash,
-                           Future<bool> matches) {
-  matches.Set(co_await Blocking([password, hash] { return PasswordMatches(password, hash); }));
+Task<> Authenticator::Decide(Mutex::Guard /*turn*/, Bytes name, Bytes password, Future<> decided) {
+  // An unknown user takes as long as a wrong password.
+  const User* user = FindUser(users_, name);
+  const bool known = user != nullptr;
+  const std::string hash = (known ? *user : users_.front()).password_hash;
+  Bytes fingerprint = FingerprintOf(name, password);
+  if (co_await Blocking([password, hash] { return PasswordMatches(password, hash); }) && known) {
+    proven_[hash] = QuickHash(hash, password);
+  } else {
+    if (refused_.size() == kMostRefusals) refused_.pop_front();
+    refused_.push_back(std::move(fingerprint));
+  }
+  decided.Set(Done{});
 }
 
 }  // namespace harbor::resp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -11,7 +12,8 @@
 namespace harbor::resp {
 
 // Checks passwords. The slow hash runs off the loop, one at a time, and a password that has passed
-// once skips it. So guessing costs the node one core at most, and delays no returning user.
+// or lately failed skips it. So guessing costs the node one core at most and delays no returning
+// user, and clients that keep trying an old password delay nobody.
 class Authenticator {
  public:
   explicit Authenticator(std::vector<User> users) { SetUsers(std::move(users)); }
@@ -28,12 +30,16 @@ class Authenticator {
   Task<std::optional<User>> Prove(BytesView name, BytesView password);
   // The user, if it has passed with this password before.
   std::optional<User> Recall(BytesView name, BytesView password) const;
-  static Task<> Hash(Mutex::Guard turn, Bytes password, std::string hash, Future<bool> matches);
+  // What a login is remembered by, if it fails.
+  Bytes FingerprintOf(BytesView name, BytesView password) const;
+  bool IsDecided(BytesView name, BytesView password) const;
+  Task<> Decide(Mutex::Guard turn, Bytes name, Bytes password, Future<> decided);
 
   std::vector<User> users_;
   bool required_ = false;
   // For a stored hash, a quick hash of its password, once that has been seen.
   std::map<std::string, Bytes> proven_;
+  std::deque<Bytes> refused_;  // The latest fingerprints, oldest first.
   LoginLog log_;
   Mutex hashing_;
   Scope scope_;
