@@ -90,9 +90,9 @@ void AppendWords(Bytes& out, const Words& words) {
 }  // namespace
 
 bool Reply::IsRefusal() const {
-  static constexpr BytesView kRefusals[] = {"MOVED",     "TRYAGAIN",  "CLUSTERDOWN", "LOADING",
-                                            "READONLY",  "OOM",       "NOAUTH",      "NOPERM",
-                                            "EXECABORT", "MASTERDOWN"};
+  static constexpr BytesView kRefusals[] = {"MOVED",     "TRYAGAIN",   "CLUSTERDOWN", "LOADING",
+                                            "READONLY",  "OOM",        "NOAUTH",      "NOPERM",
+                                            "EXECABORT", "MASTERDOWN", "NOREPLICAS"};
   const BytesView word = BytesView(text).substr(0, text.find(' '));
   return IsError() && std::ranges::count(kRefusals, word) > 0;
 }

@@ -19,11 +19,15 @@ Confirmation::Confirmation(std::shared_ptr<ServedLog> log)
       reign_(log_->settings()),
       goal_(log_->committed() + 1) {}
 
+void Confirmation::AskForEntry() {
+  entry_comes_ = entry_comes_ || goal_ <= log_->committed() || log_->Beat();
+}
+
 void Confirmation::Request(Duration timeout) {
   // The end may be past the job's own position: a read commits the time of an expiry that it shows.
   goal_ = std::max(goal_, log_->committed());
-  const bool has_entry = goal_ <= log_->committed() || log_->Beat();
-  deadline_ = has_entry ? Now() + timeout : Now();
+  AskForEntry();
+  deadline_ = entry_comes_ ? Now() + timeout : Now();
 }
 
 Task<Keepers::Set> Confirmation::Await(std::span<const Keepers::Set> needs) const {

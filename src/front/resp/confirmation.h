@@ -31,7 +31,9 @@ class Confirmation {
 
   const std::shared_ptr<const Keepers>& keepers() const { return keepers_; }
 
-  // To be called once the job has finished. Has the log commit an entry, if it has none since.
+  // Has the log commit an entry, if it has none since. For a read that can be done while it runs.
+  void AskForEntry();
+  // To be called once the job has finished.
   void Request(Duration timeout);
   // Yields the peers that have confirmed, once each of `needs` has one of them, the timeout is
   // over, or no more can.
@@ -42,6 +44,7 @@ class Confirmation {
   std::shared_ptr<const Keepers> keepers_;
   Reign reign_;
   Position goal_;
+  bool entry_comes_ = false;
   std::optional<Instant> deadline_;  // Once it is requested.
 };
 

@@ -55,6 +55,20 @@ TEST_F(ConfirmingTest, AWriteCommitsAtOnceAndOnlyItsReplyWaits) {
   EXPECT_EQ(router.log(1).last(), 2) << "a write is its own proof, and needs no further entry";
 }
 
+TEST_F(ConfirmingTest, ANewEntryIsNotEnoughIfItIsAheadOfTheWrite) {
+  Caller& payer = LogIn();
+  Caller& other = LogIn("plain");
+  router.log(1).manual = true;
+  other.Send("SET a 1");
+  payer.Send("INCR a");
+  router.log(1).RunNext();
+  router.log(1).RunNext();
+  router.log(1).SetWatermark("dr", 1);
+  EXPECT_EQ(payer.Replies(), "");
+  router.log(1).SetWatermark("dr", 2);
+  EXPECT_EQ(payer.Replies(), ":2");
+}
+
 TEST_F(ConfirmingTest, NoReplyRestsOnAReceiptFromBeforeItsCommand) {
   Caller& payer = LogIn();
   LogIn("plain").Ask("SET a text");

@@ -227,8 +227,7 @@ void LogQueue::Send(Work& work) {
   std::optional<Confirmation> confirmation;
   if (work.confirms) {
     plan.keepers = confirmation.emplace(served_).keepers();
-    // The entry that a read needs is committed while it runs.
-    if (reading) served_->Beat();
+    if (reading) confirmation->AskForEntry();
   }
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
   Flight& flight =
