@@ -78,7 +78,8 @@ class Caller {
       Wake();
     }
     if (unsent_bytes() > 0 && session_.WantsInput()) {
-      const BytesView part = BytesView(unsent_).substr(sent_, 64 * kKiB);
+      const BytesView part =
+          BytesView(unsent_).substr(sent_, std::min(session_.InputRoom(), 64 * kKiB));
       session_.Feed(part);
       sent_ += part.size();
       Wake();
@@ -103,7 +104,9 @@ class SessionTest : public testing::Test {
   sim::World world;
   FakeRouter router;
   // The other node's logs are always caught up.
-  RespOptions options{.await_peer = [](LogId, std::string) -> Task<Filter> { co_return Filter{}; }};
+  RespOptions options{.await_peer = [](std::string) -> Task<std::vector<Filter>> {
+    co_return std::vector<Filter>(1);
+  }};
 
  private:
   std::optional<Node> node_;

@@ -4,6 +4,7 @@ import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,19 @@ def test_each_user_can_do_only_what_it_may(port):
     assert root.call("CLIENT", "KILL", "USER", "reader") == 1
     assert_closed(reader)
     assert "password of" not in port.pair.log_of(port.owner())
+
+
+def test_a_quiet_connection_is_probed_before_a_firewall_would_forget_it(port):
+    client = port.connect().socket
+    ends = [f"{address[1]:04X}" for address in (client.getpeername(), client.getsockname())]
+
+    def ticks_to_probe():
+        for line in Path("/proc/net/tcp").read_text().splitlines():
+            _, local, remote, _, _, timer, *_ = line.split()
+            if [local[-4:], remote[-4:]] == ends and timer.startswith("02:"):
+                return int(timer[3:], 16)
+
+    assert wait_until(ticks_to_probe, "the node's keepalive timer", timeout=5) <= 60 * 100
 
 
 def test_a_client_without_tls_runs_nothing(port):

@@ -52,7 +52,8 @@ def test_a_library_of_scripts_runs_unchanged(quiet_pair, check, client):
 
 def test_redis_py_lock_runs_unchanged(quiet_pair):
     host, port = quiet_pair.processes("primary", "node")[0]["client"].split(":")
-    client = RedisCluster(host=host, port=int(port), password=quiet_pair.login.get("REDIS_PASSWORD"))
+    client = RedisCluster(host=host, port=int(port),
+                          password=quiet_pair.login.get("REDIS_PASSWORD"))
 
     def count(_):
         with client.lock("lock", timeout=600, sleep=0.01):
@@ -85,8 +86,8 @@ class Teller:
         self._numbers = itertools.count()
         with open(pair.dir / f"{library}.log", "w") as errors:
             self._process = subprocess.Popen(
-                [*program, addresses(pair, "primary")], text=True, bufsize=1, env=os.environ | login,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+                [*program, addresses(pair, "primary")], text=True, bufsize=1,
+                env=os.environ | login, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
         for bank in BANKS:
             self._ask(bank)
         threading.Thread(target=self._follow, daemon=True).start()

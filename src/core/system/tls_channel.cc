@@ -10,6 +10,7 @@
 #include <boost/asio/ssl/context.hpp>
 
 #include "core/system/host_names.h"
+#include "core/system/keepalive.h"
 
 namespace harbor {
 namespace {
@@ -46,10 +47,7 @@ void SetOptions(int socket) {
   // Leaves the backlog with the user, who can still reorder it.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * kBurstBytes);
   // Frees the connections of machines that have vanished.
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set(IPPROTO_TCP, TCP_KEEPCNT, 2);
+  KeepAlive(socket, /*patience=*/20s);
 }
 
 }  // namespace

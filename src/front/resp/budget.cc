@@ -16,6 +16,10 @@ void Budget::SetLimit(size_t limit, bool takes_large_values) {
   if (grew || opened) WakeWaiting();
 }
 
+size_t Budget::Allowance() const {
+  return std::clamp<size_t>(limit_ / 2 / accounts_, 4 * kKiB, 64 * kKiB);
+}
+
 void Budget::WakeWaiting() {
   for (Account* account : std::exchange(waiting_, {})) {
     account->place_in_line_.reset();
@@ -30,6 +34,7 @@ void Budget::Account::Leave() {
     budget_->waiting_.erase(*place);
   }
   Hold(0);
+  --budget_->accounts_;
 }
 
 void Budget::Account::MoveTo(Budget& budget) {
@@ -37,27 +42,25 @@ void Budget::Account::MoveTo(Budget& budget) {
   const size_t held = held_;
   Leave();
   budget_ = &budget;
+  ++budget.accounts_;
   Hold(held);
-}
-
-size_t Budget::Account::ModestPart(size_t held) {
-  return held > kAllowanceBytes && held <= kLargeValueBytes ? held - kAllowanceBytes : 0;
 }
 
 void Budget::Account::Hold(size_t bytes) {
   if (bytes == held_ && budget_->overdrawn_ != this) return;
   const bool shrank = bytes < held_;
-  const bool frees_reserve = ModestPart(bytes) < ModestPart(held_);
-  budget_->modest_ += ModestPart(bytes) - ModestPart(held_);
+  const size_t modest = bytes <= kLargeValueBytes ? bytes - std::min(bytes, allowance()) : 0;
+  const bool frees_reserve = modest < modest_;
+  budget_->modest_ += modest - std::exchange(modest_, modest);
   budget_->used_ += bytes - std::exchange(held_, bytes);
   const bool has_room = budget_->used_ < budget_->limit_;
-  const bool repaid = budget_->overdrawn_ == this && (has_room || held_ <= kAllowanceBytes);
+  const bool repaid = budget_->overdrawn_ == this && (has_room || held_ <= allowance());
   if (repaid) budget_->overdrawn_ = nullptr;
   if (repaid || frees_reserve || (shrank && has_room)) budget_->WakeWaiting();
 }
 
 bool Budget::Account::MayGrow(size_t by_bytes) {
-  if (held_ + by_bytes <= kAllowanceBytes) return true;
+  if (held_ + by_bytes <= allowance()) return true;
   if (budget_->used_ + by_bytes < budget_->limit_) return true;
   const bool modest = by_bytes > 0 && held_ + by_bytes <= kLargeValueBytes;
   if (modest && budget_->modest_ + by_bytes <= budget_->reserve_) return true;

@@ -6,9 +6,6 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
-// The read buffer follows the traffic, so that thousands of quiet clients cost little.
-constexpr size_t kLeastReadBytes = 2 * kKiB;
-constexpr size_t kMostReadBytes = 64 * kKiB;
 constexpr size_t kRestingBytes = 16 * kKiB;  // May gather in the socket without waking the loop.
 constexpr size_t kLeastPaceBytes = 256 * kKiB;
 constexpr Duration kLinger = 500ms;
@@ -23,25 +20,16 @@ std::string RemoteAddress(const Connection::Socket& socket) {
 
 }  // namespace
 
-Connection::Connection(Node& node, Socket socket, TlsContext tls, std::function<void()> on_closed)
-    : node_(node),
-      socket_(std::move(socket)),
-      tls_context_(std::move(tls)),
-      on_closed_(std::move(on_closed)),
-      input_(kLeastReadBytes, '\0') {
-  error_code ignored;
-  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  socket_.set_option(asio::socket_base::keep_alive(true), ignored);
-  if (tls_context_) tls_.emplace(socket_, *tls_context_);
-}
+Connection::Connection(Node& node, Socket socket, const TlsContext& tls,
+                       std::function<void()> on_closed)
+    : node_(node), stream_(std::move(socket), tls), on_closed_(std::move(on_closed)) {}
 
 void Connection::Start() {
-  const auto begin = [this, self = shared_from_this()](const error_code& error) {
+  stream_.Handshake([this, self = shared_from_this()](const error_code& error, size_t /*size*/) {
     if (error || closed_) return Close();
     session_.emplace(node_, RemoteAddress(socket_), [this] { Wake(); });
     Turn();
-  };
-  tls_ ? tls_->async_handshake(asio::ssl::stream_base::server, begin) : begin({});
+  });
 }
 
 void Connection::Finish() {
@@ -108,16 +96,25 @@ void Connection::WakeFor(int bytes) {
 void Connection::Read() {
   reading_ = true;
   last_progress_ = Now();
-  const auto done = [this, self = shared_from_this()](const error_code& error, size_t size) {
-    OnRead(error, size);
-  };
-  const auto buffer = asio::buffer(input_);
-  tls_ ? tls_->async_read_some(buffer, done) : socket_.async_read_some(buffer, done);
+  // A client that awaits each reply has sent nothing yet, so trying would waste a system call.
+  if (!pipelines_) return AwaitInput();
+  asio::post(socket_.get_executor(), [this, self = shared_from_this()] { TakeInput(); });
 }
 
-void Connection::OnRead(const error_code& error, size_t size) {
-  reading_ = false;
+void Connection::AwaitInput() {
+  stream_.AwaitInput([this, self = shared_from_this()](const error_code& error) {
+    error ? Close() : TakeInput();
+  });
+}
+
+void Connection::TakeInput() {
   if (closed_) return;
+  constexpr size_t kMost = ClientStream::kMostReadBytes;
+  error_code error;
+  const BytesView input =
+      stream_.Read(session_ ? std::min(session_->InputRoom(), kMost) : kMost, error);
+  if (error == asio::error::would_block) return AwaitInput();
+  reading_ = false;
   if (lingering_since_) return error ? Close() : Read();
   if (error == asio::error::eof) {
     input_ended_ = Now();
@@ -125,13 +122,10 @@ void Connection::OnRead(const error_code& error, size_t size) {
     return Turn();
   }
   if (error) return Close();
-  node_.counters.bytes_in += size;
-  paced_bytes_ += size;
+  node_.counters.bytes_in += input.size();
+  paced_bytes_ += input.size();
   pipelines_ = !session_->idle();
-  session_->Feed(BytesView(input_.data(), size));
-  const size_t wanted =
-      std::clamp(2 * size, pipelines_ ? kRestingBytes : kLeastReadBytes, kMostReadBytes);
-  if (wanted > input_.size() || 8 * wanted < input_.size()) Bytes(wanted, '\0').swap(input_);
+  session_->Feed(input);
   Turn();
 }
 
@@ -139,8 +133,7 @@ void Connection::Write() {
   const auto done = [this, self = shared_from_this()](const error_code& error, size_t size) {
     OnWritten(error, size);
   };
-  const auto buffer = asio::buffer(output_) + output_sent_;
-  tls_ ? tls_->async_write_some(buffer, done) : socket_.async_write_some(buffer, done);
+  stream_.Write(BytesView(output_).substr(output_sent_), done);
 }
 
 void Connection::OnWritten(const error_code& error, size_t size) {

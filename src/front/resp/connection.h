@@ -1,12 +1,6 @@
 #pragma once
 
-// clang-format off
-#include "core/system/asio_loop.h"  // Before any other Asio header.
-// clang-format on
-
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
-
+#include "front/resp/client_stream.h"
 #include "front/resp/session.h"
 
 namespace harbor::resp {
@@ -15,11 +9,11 @@ namespace harbor::resp {
 // Close it touches nothing else.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  using Socket = boost::asio::ip::tcp::socket;
-  using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+  using Socket = ClientStream::Socket;
+  using TlsContext = ClientStream::TlsContext;
 
   // `tls` may be null. `on_closed` is called once, from Close.
-  Connection(Node& node, Socket socket, TlsContext tls, std::function<void()> on_closed);
+  Connection(Node& node, Socket socket, const TlsContext& tls, std::function<void()> on_closed);
 
   void Start();
   // Takes no more requests, and closes after the replies.
@@ -35,7 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void RestOrRead();
   void WakeFor(int bytes);
   void Read();
-  void OnRead(const boost::system::error_code& error, size_t size);
+  void AwaitInput();
+  void TakeInput();
   void Write();
   void OnWritten(const boost::system::error_code& error, size_t size);
   void Linger();
@@ -44,13 +39,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool Dawdles(Instant now);
 
   Node& node_;
-  Socket socket_;
-  const TlsContext tls_context_;
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  ClientStream stream_;
+  Socket& socket_ = stream_.socket();
   const std::function<void()> on_closed_;
   std::optional<Session> session_;  // From the handshake until the last reply is sent.
 
-  Bytes input_;
   Bytes output_;
   size_t output_sent_ = 0;
   bool woken_ = false;

@@ -9,8 +9,9 @@
 namespace harbor {
 
 struct Filter;
-// Returns once the peer holds all that a log of any node held at the call, and yields its filter.
-using AwaitPeer = std::function<Task<Filter>(LogId log, std::string peer)>;
+// Returns once the peer holds all that the logs of all nodes held at the call, and yields its
+// filters.
+using AwaitPeer = std::function<Task<std::vector<Filter>>(std::string peer)>;
 
 struct RespOptions {
   // At the start. With none, every connection is an admin. `AUTH password` means the user

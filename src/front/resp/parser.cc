@@ -20,7 +20,10 @@ constexpr int64_t kMaxLegalBulkBytes = 512 * kMiB;
 
 constexpr int64_t kMaxLoginArgs = 10;
 constexpr int64_t kMaxLoginBulkBytes = 4 * kKiB;
-constexpr size_t kKeptCapacityBytes = 128 * kKiB;
+// Nobody is charged for this, and there may be thousands of connections.
+constexpr size_t kKeptCapacityBytes = 2 * kKiB;
+// The read that ends a request may bring the start of the next ones.
+constexpr size_t kMostSpareBytes = 128 * kKiB;
 
 constexpr std::string_view kSpaces = " \t\r\n\v\f";
 
@@ -104,7 +107,8 @@ size_t Parser::awaited_bytes() const {
 void Parser::MakeRoom() {
   room_bytes_ = held_bytes() + awaited_bytes();
   // The last read may bring the start of the next request too.
-  buffer_.reserve(buffer_.size() + LikelyTextToCome() + kKeptCapacityBytes);
+  const size_t likely = LikelyTextToCome();
+  buffer_.reserve(buffer_.size() + likely + std::min(likely, kMostSpareBytes));
   places_.reserve(places_.size() + args_left_);
 }
 

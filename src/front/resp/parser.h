@@ -36,7 +36,9 @@ class Parser {
   size_t held_bytes() const { return std::max(TakenBytes(), room_bytes_); }
   // How much more it is likely to need, if its later arguments are like the earlier ones.
   size_t awaited_bytes() const;
-  // Makes room for that at once. It lasts until the request is whole, or outgrows it.
+  // What is missing of the argument that is arriving.
+  size_t BulkToCome() const;
+  // Makes room for awaited_bytes at once. It lasts until the request is whole, or outgrows it.
   void MakeRoom();
   bool has_room() const { return room_bytes_ >= TakenBytes() + BulkToCome() && room_bytes_ > 0; }
 
@@ -49,7 +51,6 @@ class Parser {
   static constexpr size_t kBytesPerArg = sizeof(Place) + sizeof(BytesView);
 
   size_t TakenBytes() const;
-  size_t BulkToCome() const;
   size_t LikelyTextToCome() const;
 
   // Each takes one step, and yields nothing if another should follow.

@@ -14,7 +14,7 @@ class PeerRounds {
   // It ends with its last user.
   struct Round {
     bool started = false;
-    // Once the peer holds all that the logs held when the round started: its filter in each.
+    // Once the peer holds all that the logs held when the round started: its filters.
     std::optional<std::vector<Filter>> held;
     Scope scope;
   };
@@ -24,7 +24,7 @@ class PeerRounds {
       : await_peer_(std::move(await_peer)), news_(news) {}
 
   // A round that starts now or later.
-  std::shared_ptr<const Round> Join(const std::string& peer, uint32_t logs);
+  std::shared_ptr<const Round> Join(const std::string& peer, const View& view);
 
  private:
   struct Line {
@@ -33,7 +33,7 @@ class PeerRounds {
     Credit running{8};
   };
 
-  Task<> Run(Round& round, Line& line, std::string peer, uint32_t logs);
+  Task<> Run(Round& round, Line& line, std::string peer, size_t owners);
 
   const AwaitPeer await_peer_;
   Signal& news_;

@@ -141,7 +141,7 @@ class PeerCount {
     const Settings& settings = node_.view().settings;
     for (const Peer& peer : settings.peers) {
       auto& round = rounds_[peer.name];
-      if (!round) round = node_.peer_rounds.Join(peer.name, settings.logs);
+      if (!round) round = node_.peer_rounds.Join(peer.name, node_.view());
     }
   }
 

@@ -7,6 +7,7 @@ namespace harbor::resp {
 namespace {
 
 using testing::StartsWith;
+using Filters = std::vector<Filter>;
 
 std::string Times(size_t count, std::string_view text) {
   return boost::replace_all_copy(Bytes(count, 'x'), "x", text);
@@ -131,7 +132,7 @@ TEST_F(WaitTest, CountsNoFilteredPeerSinceAnotherConnectionMayHaveMadeTheWrite) 
 }
 
 TEST_F(WaitTest, CountsNoPeerWhoseCopyOfAnotherNodesLogIsFiltered) {
-  options.await_peer = [](LogId, std::string) -> Task<Filter> { co_return Filter{{"pay:"}}; };
+  options.await_peer = [](std::string) -> Task<Filters> { co_return Filters{Filter{{"pay:"}}}; };
   EXPECT_EQ(AskWithPeer(Connect(), "SET pay:1 1;WAIT 1 50", "dr"), "+OK :0");
 }
 
@@ -296,7 +297,7 @@ TEST_F(WaitTest, ALongWaitIsHeldThroughEachHandoff) {
 }
 
 TEST_F(WaitTest, CountsNoPeerThatLacksAnotherNodesLogEvenOnceDeposed) {
-  options.await_peer = [](LogId, std::string) { return Future<Filter>().Get(); };
+  options.await_peer = [](std::string) { return Future<Filters>().Get(); };
   Caller& caller = Connect();
   EXPECT_EQ(AskWithPeer(caller, "SET b 1;WAIT 1 50", "dr"), "+OK :0");
   router.settings().role = Role::kDeposed;
@@ -307,7 +308,7 @@ TEST_F(WaitTest, CountsNoPeerThatLacksAnotherNodesLogEvenOnceDeposed) {
 class WaitAfterHandoff : public SessionTest {
  protected:
   void SetUp() override {
-    options.await_peer = [this](LogId, const std::string&) { return new_owner.Get(); };
+    options.await_peer = [this](const std::string&) { return new_owner.Get(); };
     caller = &Connect();
     caller->Ask("SET b 1");
     router.Close(0);
@@ -318,11 +319,11 @@ class WaitAfterHandoff : public SessionTest {
   }
 
   std::string OnceTheNewOwnerConfirms() {
-    new_owner.Set(Filter{});
+    new_owner.Set(Filters{Filter{}});
     return caller->Replies();
   }
 
-  Future<Filter> new_owner;
+  Future<Filters> new_owner;
   Caller* caller = nullptr;
 };
 

@@ -1,5 +1,6 @@
 #include "front/resp/refusals.h"
 
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
 
 namespace harbor::resp {

@@ -7,9 +7,8 @@ namespace {
 constexpr size_t kRequestsPerStep = 1024;
 constexpr size_t kReplyBytesPerStep = 256 * kKiB;
 
-// Past these, a connection's requests stay in its socket.
+// Past this, a connection's requests stay in its socket.
 constexpr size_t kPipelineBytes = 8 * kMiB;
-constexpr size_t kReadAheadBytes = 16 * kKiB;
 // Windows do not hold a node below this, so that commits which are slow at any size stay full.
 constexpr size_t kLeastBacklogBytes = 256 * kKiB;
 constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
@@ -127,12 +126,12 @@ bool Session::MayTakeRequests() {
 bool Session::WantsInput() {
   if (input_ended_) return false;
   // Reading on while a command waits is how a client that hangs up is noticed.
-  if (!out_of_input_ && parser_.buffered_bytes() >= kReadAheadBytes) return false;
+  if (!out_of_input_ && parser_.buffered_bytes() >= ReadAheadBytes()) return false;
   if (parser_.has_room()) return true;
   // A large request waits for room for all of it, or parts of many would fill the node and then
   // finish one at a time. Its header alone claims nothing.
-  const bool large = parser_.awaited_bytes() > Budget::Account::kAllowanceBytes &&
-                     parser_.buffered_bytes() >= kReadAheadBytes;
+  const bool large = parser_.awaited_bytes() > account_.allowance() &&
+                     parser_.buffered_bytes() >= ReadAheadBytes();
   if (!account_.MayReceive(large ? Budget::Account::ChargeFor(parser_.awaited_bytes()) : 0)) {
     pipeline_.refused_writes().SetListening(false);
     return false;
@@ -144,6 +143,16 @@ bool Session::WantsInput() {
   return true;
 }
 
+size_t Session::InputRoom() const {
+  const size_t intake = IntakeRoom() - std::min(IntakeRoom(), parser_.buffered_bytes());
+  const size_t rest = parser_.BulkToCome();
+  const bool is_paid_for = parser_.has_room() || rest <= account_.allowance();
+  const size_t room = std::max(intake, is_paid_for ? rest : 0);
+  // On a full node a wide window is no right to memory.
+  const bool may_fill = parser_.has_room() || account_.HasRoomForLong();
+  return (may_fill ? room : std::min(room, account_.allowance() / 2)) + ReadAheadBytes();
+}
+
 bool Session::finished() const {
   if (!output_.empty()) return false;
   if (pipeline_.stuck()) return true;
@@ -152,7 +161,7 @@ bool Session::finished() const {
 
 bool Session::expects_more() const {
   return parser_.within_request() ||
-         (client_.multi && client_.multi->commands.bytes() > Budget::Account::kAllowanceBytes);
+         (client_.multi && client_.multi->commands.bytes() > account_.allowance());
 }
 
 void Session::TakeRequests() {

@@ -26,6 +26,8 @@ class Session {
   Bytes TakeOutput();
   // If not, it will call `wake`, or it waits for its output to be taken.
   bool WantsInput();
+  // How much to feed it at most. The rest is better left in the socket. Never 0.
+  size_t InputRoom() const;
   // All that will ever be sent has been taken.
   bool finished() const;
   bool killed() const { return killed_; }
@@ -54,6 +56,7 @@ class Session {
 
   bool lone_running() const { return lone_ && lone_->started; }
   size_t IntakeRoom() const;
+  size_t ReadAheadBytes() const { return account_.allowance() / 4; }
   bool MayTakeRequests();
   void TakeRequests();
   void Dispatch(Args args, Reply& reply);

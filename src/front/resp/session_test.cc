@@ -92,6 +92,31 @@ TEST(Passwords, AreSaltedAndChecked) {
   EXPECT_THROW(CheckPasswordHash("secret"), Error);
 }
 
+TEST_F(SessionTest, ManyPipelinesStayWithinTheBudget) {
+  options.node_buffer_bytes = 16 * kMiB;
+  router.log(0).manual = true;
+  Bytes pipeline;
+  for (int i = 0; i < 200; ++i) {
+    pipeline += Encode({"SET", "b", Bytes(340, 'v')});
+  }
+  std::vector<Caller*> callers(1000);
+  std::ranges::generate(callers, [this] { return &Connect(); });
+  for (Caller* caller : callers) {
+    caller->SendBytes(pipeline);
+  }
+  EXPECT_LT(node().jobs->budget.used(), options.node_buffer_bytes * 3 / 2);
+  EXPECT_EQ(Connect().Ask("SET a 1"), "+OK");
+  while (!router.log(0).pending.empty()) {
+    while (!router.log(0).pending.empty()) {
+      router.log(0).RunNext();
+    }
+    world.RunFor(1ms);
+  }
+  for (Caller* caller : callers) {
+    ASSERT_EQ(caller->received.size(), 200 * BytesView("+OK\r\n").size());
+  }
+}
+
 TEST_F(SessionTest, OversizedRequestsNameTheLimitAndWriteNothing) {
   Caller& caller = Connect();
   const Bytes most(kMaxValueBytes, 'v');

@@ -8,6 +8,7 @@
 
 #include "core/runtime/promise.h"
 #include "node/log_messages.h"
+#include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
@@ -25,8 +26,7 @@ TEST(PeerCatchUp, IsNotBelievedByANodeThatHasYetToHearOfALoss) {
 
   site.ChangeSettings([](Settings& settings) { ++settings.losses; });
   scenario.Await("the owner to hear", [&] { return owner.core->cluster().settings().losses > 0; });
-  const Future<Filter> held =
-      Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
+  const auto held = Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, "dr")));
   scenario.RunFor(10s);
   EXPECT_FALSE(held.ready());
   asker.Reset(site.view());
@@ -55,12 +55,87 @@ TEST(PeerCatchUp, IsNotBelievedByANodeThatHasYetToHearOfARecovery) {
   Cluster asker(site.admin().network(), site.admin().meta(), NodeIdOf("asker"), stale);
   Scope scope;
 
-  const Future<Filter> held =
-      Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
+  const auto held = Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, "dr")));
   scenario.RunFor(10s);
   EXPECT_FALSE(held.ready());
   asker.Reset(site.view());
   EXPECT_TRUE(scenario.Attempt(held.Get()).ok());
+}
+
+// Many logs on few nodes, all of which answer for their peers.
+class PeerCatchUpOfManyLogs : public testing::Test {
+ protected:
+  static constexpr uint32_t kLogs = 40;
+
+  static Plan ManyLogs() {
+    Plan plan = MakePlan();
+    plan.logs = kLogs;
+    return plan;
+  }
+
+  PeerCatchUpOfManyLogs() {
+    AwaitMirrored(scenario, site);
+    for (Node& node : site.nodes()) {
+      const auto entered = node.machine.Enter();
+      ServePeerCatchUp(node.core->server(), node.core->logs());
+    }
+  }
+
+  Future<std::vector<Filter>> Ask(Node& node) {
+    return Start(scope, node.machine.Call(AwaitPeerCatchUp(node.core->cluster(), "dr")));
+  }
+
+  // The requests of each method, until the nodes have the answers to so many questions each.
+  std::map<std::string, size_t> CallsFor(size_t nodes, size_t questions) {
+    std::map<std::string, size_t> calls;
+    scenario.intercept = [&](const Scenario::Message& message) {
+      if (message.reply == nullptr) ++calls[std::string(message.method)];
+      return Scenario::Fate{};
+    };
+    std::vector<Future<std::vector<Filter>>> answers;
+    for (size_t i = 0; i < nodes * questions; ++i) {
+      answers.push_back(Ask(site.nodes().at(i % nodes)));
+      scenario.RunFor(100us);
+    }
+    scenario.Await("the answers", [&] {
+      return std::ranges::all_of(answers, [](const auto& answer) { return answer.ready(); });
+    });
+    scenario.intercept = nullptr;
+    return calls;
+  }
+
+  Scenario scenario{ManyLogs()};
+  Site& site = scenario.primary();
+  Scope scope;
+};
+
+TEST_F(PeerCatchUpOfManyLogs, CallsEachNodeOnceAndNotEachLog) {
+  const size_t calls = CallsFor(1, 1)["log.await_watermarks"];
+  EXPECT_GT(calls, 1);
+  EXPECT_LE(calls, site.nodes().size());
+}
+
+TEST_F(PeerCatchUpOfManyLogs, SharesItsProofsAmongThoseWhoAsk) {
+  const size_t alone = CallsFor(1, 1)[std::string(VouchForOwner::kMethod)];
+  const size_t together = CallsFor(site.nodes().size(), 8)[std::string(VouchForOwner::kMethod)];
+  EXPECT_GE(alone, kLogs);
+  EXPECT_LE(together, 3 * alone);
+}
+
+TEST_F(PeerCatchUpOfManyLogs, WaitsForTheSlowestLogThroughItsHandoff) {
+  const LogId log{kLogs - 1};
+  Node& owner = *site.Owner(log);
+  Node& asker = site.nodes().at(&owner == &site.nodes().front() ? 1 : 0);
+  scenario.world().fabric().Cut("primary", "dr");
+  const Position last = AwaitAnswer(scenario, site, log, Scenario::Request::kBlindWrite);
+  const auto held = Ask(asker);
+  scenario.RunFor(3s);
+  owner.machine.Crash();
+  scenario.RunFor(3s);
+  EXPECT_FALSE(held.ready());
+  scenario.world().fabric().Heal();
+  ASSERT_TRUE(scenario.RunUntil([&] { return held.ready(); }, 1min));
+  EXPECT_GE(site.Owner(log)->Find(log)->Watermark("dr"), last);
 }
 
 class PeerCatchUpDuringRejoin : public testing::TestWithParam<bool> {};
@@ -90,8 +165,7 @@ TEST_P(PeerCatchUpDuringRejoin, IsNotClaimedByALogThatHasDroppedWrites) {
   ServePeerCatchUp(owner.core->server(), owner.core->logs());
   Cluster asker(site.admin().network(), site.admin().meta(), NodeIdOf("asker"), site.view());
   Scope scope;
-  const Future<Filter> held =
-      Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, Scenario::kLog, "dr")));
+  const auto held = Start(scope, site.admin().Call(AwaitPeerCatchUp(asker, "dr")));
   scenario.RunFor(10s);
   EXPECT_FALSE(held.ready());
 }
