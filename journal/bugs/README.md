@@ -161,6 +161,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
 - [A landed backlog stopped a relay for good](landed-backlog-stops-a-relay.md)
 - [With long keys, memory grew with the data](long-keys-outgrow-the-memory.md)
+- [Many pipelining connections took a node far past `storage.memory`](many-pipelines-pass-the-memory.md)
 - [Scans of large hash fields held up small reads](scans-of-large-fields-hold-up-small-reads.md)
 - [A script ran 30 times as long as its limit](script-outruns-its-time-limit.md)
 - [60 KB of SETRANGE took 2.4 GiB, and the node](setrange-takes-gigabytes.md)
@@ -214,6 +215,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [A firewall forgot an idle client's connection](firewall-forgets-an-idle-client.md)
+- [Clients with an old password locked out everyone else](old-password-locks-out-the-new-one.md)
 - [Shipping stopped for good when restarted nodes took each other's addresses](reused-addresses-stop-shipping.md)
 - [Below full width, a 3x primary showed a write that was on too few disks](3x-primary-shows-a-write-on-too-few-disks.md)
 - [One damaged revision split etcd's members](a-damaged-revision-splits-etcd.md)
