@@ -120,7 +120,8 @@ def pack(sites, held, folder):
     with tarfile.open(path, "w:xz", preset=9) as archive:
         for name, site in sites.items():
             records = {key: value.hex() for key, value in etcd_of(site).records().items()}
-            (folder / f"{name}.json").write_text(json.dumps({"etcd": records, **held[name]}))
+            stored = {"etcd": records, "revisions": etcd_of(site).revisions(), **held[name]}
+            (folder / f"{name}.json").write_text(json.dumps(stored))
             archive.add(folder / f"{name}.json", f"{name}.json", filter=anonymous)
             for node in site.processes("node"):
                 if Path(node["data_dir"]).exists():

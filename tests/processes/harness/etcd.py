@@ -18,7 +18,7 @@ class Etcd:
         self._tls.load_cert_chain(tls_dir / "admin.crt", tls_dir / "admin.key")
 
     def _post(self, path, **request):
-        body = json.dumps({name: b64encode(word).decode() for name, word in request.items()})
+        body = json.dumps(request, default=lambda word: b64encode(word).decode())
         url = f"https://{self._process['client']}/v3/kv/{path}"
         with urlopen(url, body.encode(), 60, context=self._tls) as reply:
             return json.load(reply)
@@ -32,6 +32,21 @@ class Etcd:
     def records(self):
         found = self._post("range", key=b"harbor/", range_end=b"harbor0").get("kvs", [])
         return {b64decode(pair["key"]).decode(): b64decode(pair.get("value", "")) for pair in found}
+
+    def revisions(self):
+        """The revision at which each record last changed."""
+        found = self._post("range", key=b"harbor/", range_end=b"harbor0")["kvs"]
+        return {b64decode(pair["key"]).decode(): int(pair["mod_revision"]) for pair in found}
+
+    def load(self, records, revisions):
+        """Fills a new etcd as if it had compacted its past, with each record at its revision."""
+        for revision in range(2, max(revisions.values()) + 1):
+            puts = [{"key": key.encode(), "value": value} for key, value in records.items()
+                    if revisions[key] == revision] or [{"key": b"filler"}]
+            reply = self._post("txn", success=[{"request_put": put} for put in puts])
+            assert int(reply["header"]["revision"]) == revision
+        self._post("deleterange", key=b"filler")
+        self._post("compaction", revision=revision)
 
     def head_of(self, key):
         """How the database begins this record, and the offset of its revision in that."""
