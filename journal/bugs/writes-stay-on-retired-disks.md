@@ -13,5 +13,6 @@ The rule covers empty folders too. An emptied retired disk would otherwise take 
 
 **Wrong guesses** That a rule could pick the right folder. Three fixes in a row each traded one case for [another](stale-original-displaces-a-moved-node.md).
 That the first folder to join needs a random id. The record's address already names it, and two folders that take turns at one address are a disk that goes back, which takeover and repair cover.
+That a missing `roster` file shows an old folder. Three of 1,000 seeds killed a new node before it had one, and it was refused for good once a twin had run. Its identity must now be in the old form too: `Duties.ALaterFolderThatLacksItsRosterReturnsAfterItsTwin`.
 
-**Cost** A node that moves at the upgrade is started once with a flag. So is one that both moves and loses its `roster` file, since that file is what tells a later folder from an old one.
+**Cost** A node that moves at the upgrade is started once with a flag.

@@ -8,7 +8,7 @@ namespace harbor {
 // record that this one wrote.
 Task<> RequireNoEarlierRelease(Network& network, const View& view);
 
-enum class Folder { kEmpty, kFromBeforeRosters, kWithRoster };
+enum class Folder { kEmpty, kFromBeforeRosters, kLater };
 
 // 0.1.0 and 0.2.0 kept nothing that tells two folders of one name apart, such as a retired disk and
 // its replacement. So a name leaves those releases only at the address in its record, and after

@@ -46,6 +46,12 @@ Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk) {
   co_return (co_await Try(Read(disk))).Is(Fault::kCorrupt);
 }
 
+Task<bool> IdentityIsFromBeforeRosters(std::shared_ptr<Disk> disk) {
+  constexpr uint32_t kFieldsThen = 4;
+  const Bytes record = co_await ReadCheckedFile(std::move(disk), kFile);
+  co_return ParsePacked(BytesView(record).substr(1))->via.array.size <= kFieldsThen;
+}
+
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk) {
   auto identity = co_await Try(Read(disk));
   if (identity.Is(Fault::kNotFound)) co_return std::nullopt;

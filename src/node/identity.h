@@ -23,6 +23,8 @@ Bytes PackIdentity(const Identity& identity);
 // Empty for a new disk.
 Task<std::optional<Identity>> LoadIdentity(std::shared_ptr<Disk> disk);
 Task<bool> IdentityIsDamaged(std::shared_ptr<Disk> disk);
+// Whether 0.1.0 or 0.2.0 wrote the file, which must exist. They knew no `readmitted`.
+Task<bool> IdentityIsFromBeforeRosters(std::shared_ptr<Disk> disk);
 Task<> SaveIdentity(std::shared_ptr<Disk> disk, Identity identity);
 
 // Whose blocks these are. It is the name of an empty file among them, so it goes where they go,

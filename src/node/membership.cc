@@ -33,6 +33,7 @@ Task<> Membership::Load() {
     Fail(Fault::kRefused, "the data folder belongs to node {}, not {}", identity_->node,
          self_.name);
   }
+  has_old_identity_ = identity_ && co_await IdentityIsFromBeforeRosters(disk_);
   co_await HeedLabels();
   was_superseded_ = co_await WasSuperseded(disk_);
   const Identity identity = identity_.value_or(Identity{});
@@ -114,7 +115,9 @@ Task<> Membership::TryToJoin() {
 
 Folder Membership::DescribeFolder() const {
   if (!identity_ || identity_->blank) return Folder::kEmpty;
-  return roster_.Latest().members.empty() ? Folder::kFromBeforeRosters : Folder::kWithRoster;
+  // An upgrade leaves the identity as it is, and a later folder can lack its roster.
+  const bool is_old = has_old_identity_ && roster_.Latest().members.empty();
+  return is_old ? Folder::kFromBeforeRosters : Folder::kLater;
 }
 
 // Otherwise two twins whose supervisors restart them would displace each other for ever.

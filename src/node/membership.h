@@ -73,6 +73,7 @@ class Membership {
   bool moved_;
   bool is_founder_ = false;  // It joined with a new disk, before there were any logs.
   std::optional<Identity> identity_;
+  bool has_old_identity_ = false;
   bool was_superseded_ = false;
   Instant stop_yielding_at_ = kNever;
   Mutex saving_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
+#include "node/checked_file.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -67,13 +68,41 @@ TEST_F(ReplacedNode, DoesNotStandInWhileItsReplacementRestarts) {
   EXPECT_NE(node_.core, nullptr);
 }
 
+// Stops the node, and leaves its folder as 0.2.0 would have.
+void MakeOld(Scenario& scenario, Node& node) {
+  const std::shared_ptr<Disk> disk = node.machine.disk();
+  const Bytes identity = PackVersioned(
+      1, std::tuple(scenario.primary().view().settings.id, node.name(), uint32_t{0}, false));
+  *scenario.Attempt(node.machine.Call(WriteCheckedFile(disk, "identity", identity)));
+  disk->Remove("roster");
+  disk->SyncFolder(".");
+  node.machine.Crash();
+}
+
+TEST(Duties, ALaterFolderThatLacksItsRosterReturnsAfterItsTwin) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write();
+  Node& node = site.nodes()[0];
+  node.machine.disk()->Remove("roster");
+  node.machine.Crash();
+  Node& twin = site.BootTwin(node);
+  scenario.RunFor(5s);
+  twin.machine.Crash();
+  scenario.RunFor(20s);
+  site.Boot(node);
+  scenario.RunFor(20s);
+  EXPECT_NE(node.core, nullptr);
+}
+
 // Those kept no trace of an eviction that had ended, and no roster.
 TEST(Duties, ADiskThatWasReplacedUnderAnEarlierReleaseDisplacesNothing) {
   Scenario scenario(QuietSite({1, 2}, 5));
   Site& site = scenario.primary();
   scenario.Write();
+  MakeOld(scenario, site.nodes()[0]);
+  site.Boot(site.nodes()[0]);
   Node& retired = site.BootTwin(site.nodes()[0]);
-  retired.machine.disk()->Remove("roster");
   scenario.RunFor(5s);
   EXPECT_NE(site.nodes()[0].core, nullptr);
   EXPECT_EQ(retired.core, nullptr);
@@ -85,9 +114,7 @@ class TwoOldFolders : public testing::Test {
   TwoOldFolders() {
     scenario_.Write();
     for (Node& node : site_.nodes()) {
-      node.machine.disk()->Remove("roster");
-      node.machine.disk()->SyncFolder(".");
-      node.machine.Crash();
+      MakeOld(scenario_, node);
     }
     scenario_.RunFor(20s);
     const auto downgrade = [](Member& member) { member.release = 0; };
