@@ -12,13 +12,13 @@ ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
 SEAL = b"\x02\xc1"
 
 
-def start_etcd_with(site, records):
+def start_etcd_with(site, stored):
     for member in site.processes("etcd"):
         site.start(member)
     etcd = etcd_of(site)
     wait_until(etcd.answers, f"the etcd of {site.name}")
-    for key, value in records.items():
-        etcd.put(key, bytes.fromhex(value))
+    records = {key: bytes.fromhex(value) for key, value in stored["etcd"].items()}
+    etcd.load(records, stored.get("revisions", {key: n for n, key in enumerate(records, 2)}))
 
 
 def start_nodes(site, held):
@@ -58,7 +58,7 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
     held = {name: json.loads((tmp_path / f"{name}.json").read_text()) for name in sites}
     assert held["dr"]["strings"] != held["primary"]["strings"], "there is a backlog"
     for name, site in sites.items():
-        start_etcd_with(site, held[name]["etcd"])
+        start_etcd_with(site, held[name])
         start_nodes(site, held[name])
         assert_holds(site, held[name])
 
@@ -93,8 +93,7 @@ def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive
                                                                          tmp_path):
     site = init_site("dr", *init_arguments("dr", tmp_path))
     with tarfile.open(archive) as packed:
-        records = json.load(packed.extractfile("dr.json"))["etcd"]
-    start_etcd_with(site, records)
+        start_etcd_with(site, json.load(packed.extractfile("dr.json")))
     before = etcd_of(site).records()
     node = site.processes("node")[0]["name"]
     for verb in (["nodes", "drain", node], ["nodes", "drain", node, "--cancel"],
