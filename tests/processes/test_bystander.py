@@ -1,12 +1,11 @@
 """etcd and a log's first holders are put back, and only a node with no blocks knows better."""
 
-import shutil
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from harness.rollback import answer_to, take_snapshot
+from harness.rollback import answer_to, put_back, take_snapshot
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -30,8 +29,7 @@ def test_a_drained_node_keeps_a_rolled_back_log_closed(init_site, restarts):
     for process in (etcd, first, *new, *stopped):
         site.kill(process["name"])
     for process in (etcd, first):
-        shutil.rmtree(process["data_dir"])
-        shutil.move(site.dir / "snapshot" / process["name"], process["data_dir"])
+        put_back(site, process)
     for process in (etcd, *stopped, first, *old):
         site.start(process)
 

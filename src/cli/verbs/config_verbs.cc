@@ -4,6 +4,7 @@
 
 #include "cli/verbs/setup.h"
 #include "core/system/posix_disk.h"
+#include "front/config/etcd_key_pair.h"
 #include "front/config/print.h"
 #include "front/config/tls_folder.h"
 
@@ -21,6 +22,9 @@ class ConfigCheck : public Verb {
 
   int Run() override {
     const Config config = LoadConfig(path_);
+    for (const EtcdMember& member : config.etcd) {
+      CheckEtcdKeyPair(config, member.name);
+    }
     if (print_) {
       fmt::print("{}", ConfigText(config));
     } else {

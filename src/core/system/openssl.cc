@@ -31,6 +31,16 @@ std::vector<CertificatePtr> ReadCertificates(const std::filesystem::path& path) 
   return certificates;
 }
 
+std::string PemOf(const std::vector<CertificatePtr>& certificates) {
+  const BioPtr output(BIO_new(BIO_s_mem()));
+  for (const CertificatePtr& certificate : certificates) {
+    RequireOpenSsl(PEM_write_bio_X509(output.get(), certificate.get()), "write a certificate");
+  }
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &text);
+  return {text, size};
+}
+
 KeyPtr ReadKey(const std::filesystem::path& path) {
   const Bytes text = ReadWholeFile(path);
   const BioPtr input(BIO_new_mem_buf(text.data(), text.size()));

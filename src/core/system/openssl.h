@@ -30,4 +30,6 @@ void RequireOpenSsl(bool succeeded, std::string_view action);
 std::vector<CertificatePtr> ReadCertificates(const std::filesystem::path& path);
 KeyPtr ReadKey(const std::filesystem::path& path);
 
+std::string PemOf(const std::vector<CertificatePtr>& certificates);
+
 }  // namespace harbor

@@ -74,9 +74,8 @@ bool HasUnusedLog(const EtcdMember& member) {
 }
 
 void MarkLogUnused(const EtcdMember& member) {
+  MakeEtcdDataFolder(member);
   fs::create_directories(LogFolder(member));
-  // etcd warns of a folder that others may read.
-  fs::permissions(member.data_dir / "member", fs::perms::owner_all);
   WriteWholeFile(UnusedMark(member), "");
 }
 
@@ -93,10 +92,23 @@ std::optional<uint64_t> StoredEtcdId(const EtcdMember& member) {
   return files.empty() ? std::nullopt : ReadHead(files.front()).id;
 }
 
+void MakeEtcdDataFolder(const EtcdMember& member) {
+  fs::create_directories(member.data_dir / "member");
+  // etcd warns of a folder that others may read.
+  fs::permissions(member.data_dir / "member", fs::perms::owner_all);
+}
+
 void SetEtcdDataAside(const EtcdMember& member) {
-  if (!fs::exists(member.data_dir / "member")) return;
+  // A seal alone, from a start that failed, must not replace what was set aside before it.
+  if (!fs::exists(LogFolder(member)) && !fs::exists(member.data_dir / "member/snap")) return;
   fs::remove_all(member.data_dir / "member.old");
   fs::rename(member.data_dir / "member", member.data_dir / "member.old");
+}
+
+void SetCopiedEtcdDataAside(const EtcdMember& member) {
+  ForgetBacking(member);
+  fs::remove(TokenFile(member));
+  SetEtcdDataAside(member);
 }
 
 std::string StoredBacking(const EtcdMember& member) {

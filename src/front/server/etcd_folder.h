@@ -13,8 +13,13 @@ bool HasEtcdData(const EtcdMember& member);
 // The id under which the folder's data was written, if that can be read.
 std::optional<uint64_t> StoredEtcdId(const EtcdMember& member);
 
+// Makes the folder `member`, in which etcd keeps its data, unless it exists.
+void MakeEtcdDataFolder(const EtcdMember& member);
+
 // Leaves the folder without data. What it had replaces `member.old` in it.
 void SetEtcdDataAside(const EtcdMember& member);
+// The same, and forgets the backing and the first run, which prove nothing in a copy.
+void SetCopiedEtcdDataAside(const EtcdMember& member);
 
 // The founder that the member has backed since it last ran etcd, or an empty name.
 std::string StoredBacking(const EtcdMember& member);

@@ -31,7 +31,16 @@ def take_snapshot(site, processes, killing):
         site.running[process["name"]].send_signal(signal.SIGCONT)
 
 
-def write_and_roll_back(site, keep_etcd):
+def put_back(site, process, as_disk=True):
+    """Replaces its folder with the snapshot. etcd's seal does not show a disk that went back."""
+    folder = Path(process["data_dir"])
+    shutil.rmtree(folder)
+    shutil.move(site.dir / "snapshot" / process["name"], folder)
+    if as_disk:
+        (folder / "member/seal").unlink(missing_ok=True)
+
+
+def write_and_roll_back(site, keep_etcd, as_disk=True):
     """Of five nodes, the last two replace the second and third, and confirm `key` with the first.
 
     Then the first three return, the first with its disk from before, and the last two stay off.
@@ -49,10 +58,10 @@ def write_and_roll_back(site, keep_etcd):
 
     for name in list(site.running):
         site.kill(name)
-    for process in (etcd, first):
-        shutil.rmtree(process["data_dir"])
+    if not keep_etcd:
+        shutil.rmtree(etcd["data_dir"])
     for process in rolled_back:
-        shutil.move(site.dir / "snapshot" / process["name"], Path(process["data_dir"]))
+        put_back(site, process, as_disk)
     for process in (etcd, first, *old):
         site.start(process)
     return new
