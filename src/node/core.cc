@@ -59,6 +59,7 @@ class RunningCore final : public Core {
     ServeCensusAnswers(server_, *store_, recall);
     census_.emplace(cluster_, server_, options_.open_log.census_fanout, recall);
     server_.Handle<GetRoster>([this](GetRoster) { return Ready(roster_.Latest()); });
+    server_.Handle<GetRosterDigest>([this](auto) { return Ready(DigestOf(roster_.Latest())); });
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.

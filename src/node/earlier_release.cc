@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint8_t kFirstReleaseWithRosters = 3;
 
-// A record with no incarnation is from `recover`, which knows no release.
+// A record with no incarnation is from `recover`, which knows no silent node's release.
 bool LastRanBeforeRosters(const Member& known) {
   return known.release < kFirstReleaseWithRosters && known.incarnation != Incarnation{};
 }

@@ -13,14 +13,15 @@ constexpr const char* kFile = "roster";
 constexpr Duration kLookInterval = 250ms;
 constexpr Duration kRetryPause = 5s;
 
-// In what `recover` needs.
+// What `recover` needs.
+auto GistOf(const Member& member) {
+  return std::tie(member.name, member.domain, member.address, member.duty, member.duty_changes,
+                  member.left_no_directory);
+}
+
 bool AreAlike(const Roster& one, const Roster& other) {
-  const auto gist = [](const Member& member) {
-    return std::tie(member.name, member.domain, member.address, member.duty, member.duty_changes,
-                    member.left_no_directory);
-  };
   return one.cluster == other.cluster &&
-         std::ranges::equal(one.members, other.members, {}, gist, gist);
+         std::ranges::equal(one.members, other.members, {}, GistOf, GistOf);
 }
 
 Task<Roster> Read(std::shared_ptr<Disk> disk) {
@@ -37,6 +38,14 @@ Roster RosterOf(const View& view) {
     roster.members.push_back(member);
   }
   return roster;
+}
+
+RosterDigest DigestOf(const Roster& roster) {
+  Bytes gist;
+  for (const Member& member : roster.members) {
+    gist += Pack(GistOf(member));
+  }
+  return {roster.cluster, roster.generation, roster.revision, std::hash<Bytes>()(gist)};
 }
 
 Roster Merged(Roster one, Roster other) {

@@ -28,6 +28,24 @@ struct GetRoster {
   HARBOR_FIELDS();
 };
 
+// Most nodes have rosters that are alike, and `recover` reads only the latest of each kind.
+struct RosterDigest {
+  ClusterId cluster{};
+  uint32_t generation = 0;
+  MetaStore::Revision revision = 0;
+  uint64_t gist = 0;  // A hash of what `recover` needs.
+  HARBOR_FIELDS(cluster, generation, revision, gist);
+};
+
+RosterDigest DigestOf(const Roster& roster);
+
+// Answered even by a node that cannot join.
+struct GetRosterDigest {
+  static constexpr std::string_view kMethod = "node.roster_digest";
+  using Reply = RosterDigest;
+  HARBOR_FIELDS();
+};
+
 class RosterKeeper {
  public:
   RosterKeeper(Cluster& cluster, std::shared_ptr<Disk> disk)

@@ -1,20 +1,38 @@
 #include "cli/operate/find_directory.h"
 
+#include <ranges>
+
 #include "core/runtime/for_each.h"
-#include "log/takeover/directory_remains.h"
 #include "log/takeover/later_copies.h"
-#include "storage/blocks/messages.h"
+#include "storage/blocks/directory_listing.h"
 
 namespace harbor {
 namespace {
 
-constexpr size_t kParallel = 32;
+// Nodes take their time over their own disks, so many are asked at once.
+constexpr size_t kNodesAtOnce = 512;
+// A page of a summary ends with a log, whose listing may be long.
+constexpr Duration kListingPatience = 30s;
 
-Task<CopyList> FenceAndList(Network& network, Callee node, LogId log, Epoch epoch) {
-  // The fence also waits for appends that were accepted before the generation rose.
-  const CopyId none{log, epoch, 0, StreamKind::kDirectory};
-  co_await network.Call(node, FenceLog{epoch, none});
-  co_return co_await network.Call(node, ListCopies{log});
+void Add(LogCopies& copies, const Callee& node, const CopyId& copy) {
+  if (copy.kind == StreamKind::kDirectory) copies.directories[copy].push_back(node);
+  if (copy.kind == StreamKind::kLog) copies.latest_extents.emplace_back(copy, node);
+  if (copy.kind == StreamKind::kTable && copy > copies.latest_table) copies.latest_table = copy;
+}
+
+Task<> ListNode(Network& network, Callee node, Epoch epoch, std::map<LogId, LogCopies>& logs) {
+  for (std::optional<LogId> next = LogId{0}; next;) {
+    const CopySummary summary =
+        co_await network.Call(node, SummarizeCopies{epoch, *next}, {.timeout = kListingPatience});
+    for (const CopyId& copy : summary.copies) {
+      if (const auto log = logs.find(copy.log); log != logs.end()) Add(log->second, node, copy);
+    }
+    for (const LogId id : summary.unlisted) {
+      if (const auto log = logs.find(id); log != logs.end())
+        log->second.failed.insert(node.party.node);
+    }
+    next = summary.next;
+  }
 }
 
 // Whether `witness` belongs to the history that led to this directory.
@@ -27,29 +45,24 @@ bool AccountsFor(const DirectorySnapshot& directory, const CopyId& witness) {
 
 class Finder {
  public:
-  Finder(Network& network, const DirectorySearch& search, LogId log)
-      : network_(network), search_(search), log_(log) {}
+  Finder(Network& network, const DirectorySearch& search, const LogCopies& copies)
+      : network_(network), search_(search), copies_(copies), found_{.failed = copies.failed} {}
 
   Task<FoundDirectory> Run(std::optional<Pointer> old) {
-    co_await List();
     if (old && old->doubt && old->doubt->witness && co_await TurnToWitness(*old)) {
       co_return std::move(found_);
     }
     const bool old_leads_somewhere = old && !old->directory.holders.empty();
-    std::optional<DirectoryRemains> last;
-    for (const auto& [extent, holders] : copies_) {
-      if (extent.kind != StreamKind::kDirectory) continue;
-      DirectoryRemains remains = co_await Read(extent);
-      const bool is_named = old_leads_somewhere && old->directory.id == extent;
-      if (remains.established() || (is_named && remains.replay.records() > 0)) {
-        last = std::move(remains);
-        break;
-      }
+    const auto was_in_use = [&](const DirectoryRemains& remains) {
+      const bool is_named = old_leads_somewhere && old->directory.id == remains.extent;
+      if (remains.established() || (is_named && remains.replay.records() > 0)) return true;
       if (remains.broken_off) found_.trace = "too much of its last directory is lost";
       const DirectoryState& state = remains.replay.directory().state;
       found_.half_made =
           remains.replay.records() == 1 && state.segments.empty() && state.committed == 0;
-    }
+      return false;
+    };
+    const std::optional<DirectoryRemains> last = co_await FindLatest(was_in_use);
 
     const DirectorySnapshot none;
     const DirectorySnapshot& directory = last ? last->replay.directory() : none;
@@ -64,13 +77,14 @@ class Finder {
   }
 
  private:
-  Task<DirectoryRemains> Read(CopyId extent) {
-    auto remains =
-        co_await ReadDirectoryRemains(network_, copies_.at(extent), search_.code, extent);
-    for (const auto& [node, error] : remains.unread) {
+  Task<std::optional<DirectoryRemains>> FindLatest(
+      std::function<bool(const DirectoryRemains&)> is_wanted) {
+    LatestDirectory latest = co_await FindLatestDirectory(network_, copies_.directories,
+                                                          search_.code, std::move(is_wanted));
+    for (const auto& [node, error] : latest.unread) {
       found_.failed.insert(node);
     }
-    co_return remains;
+    co_return std::move(latest.remains);
   }
 
   void Take(const DirectorySnapshot& directory) {
@@ -82,54 +96,47 @@ class Finder {
   // If the log has run on beside the witness's history, the order of ids does not say which of the
   // two is wanted. So each run turns to the other, and the log stays closed until one is given up.
   Task<bool> TurnToWitness(const Pointer& old) {
-    for (const auto& [extent, holders] : copies_) {
-      if (extent.kind != StreamKind::kDirectory) continue;
-      DirectoryRemains remains = co_await Read(extent);
-      const DirectorySnapshot& directory = remains.replay.directory();
-      const Lineage lineage = LineageThrough(directory.state.ancestors, extent);
-      if (!remains.established() || !AccountsFor(directory, *old.doubt->witness)) continue;
-      if (!IsStranger(old.directory.id, lineage)) co_return false;
-      Take(directory);
-      const bool has_turned = !old.doubt->has_turned;
-      found_.pointer->doubt = {
-          has_turned ? "it is back at the writes that were missed, but ran on without them for a "
-                       "while, which made another history"
-                     : "it is as it ran on, and the writes that were missed are another history",
-          false, old.directory.id, has_turned};
-      co_return true;
-    }
-    co_return false;
-  }
-
-  Task<> List() {
-    const std::vector<Callee>& nodes = search_.nodes;
-    auto lists = co_await ForEach<CopyList>(nodes.size(), kParallel, [&](size_t i) {
-      return FenceAndList(network_, nodes[i], log_, search_.epoch);
-    });
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      // Another `recover` has come further.
-      if (lists[i].Is(Fault::kFenced)) *lists[i];
-      if (!lists[i].ok()) {
-        found_.failed.insert(nodes[i].party.node);
-        continue;
-      }
-      for (const StoredCopy& copy : lists[i]->copies) {
-        copies_[copy.id].push_back(nodes[i]);
-      }
-    }
+    const auto has_witness = [&](const DirectoryRemains& remains) {
+      return remains.established() && AccountsFor(remains.replay.directory(), *old.doubt->witness);
+    };
+    const std::optional<DirectoryRemains> other = co_await FindLatest(has_witness);
+    if (!other) co_return false;
+    const DirectorySnapshot& directory = other->replay.directory();
+    const Lineage lineage = LineageThrough(directory.state.ancestors, other->extent);
+    if (!IsStranger(old.directory.id, lineage)) co_return false;
+    Take(directory);
+    const bool has_turned = !old.doubt->has_turned;
+    found_.pointer->doubt = {
+        has_turned ? "it is back at the writes that were missed, but ran on without them for a "
+                     "while, which made another history"
+                   : "it is as it ran on, and the writes that were missed are another history",
+        false, old.directory.id, has_turned};
+    co_return true;
   }
 
   // Whether some copy can only have been written under a later directory than this one.
   Task<bool> WentBeyond(const DirectorySnapshot& directory) {
     const CopyId known = LastExtentOf(directory.state);
-    for (const auto& [copy, holders] : copies_) {
-      if (copy <= known) break;
-      for (const Callee& holder : holders) {
-        auto shows =
-            co_await Try(ShowsLaterDirectory(network_, holder, copy, known, search_.too_many_lost));
-        if (!shows.ok()) found_.failed.insert(holder.party.node);
-        if (shows.ok() && *shows) co_return true;
-      }
+    if (copies_.latest_table && IsBeyond(*copies_.latest_table, known)) co_return true;
+    for (const auto& [latest, holder] : copies_.latest_extents) {
+      if (IsBeyond(latest, known) && co_await WentBeyondOn(holder, latest.log, known))
+        co_return true;
+    }
+    co_return false;
+  }
+
+  Task<bool> WentBeyondOn(const Callee& holder, LogId log, CopyId known) {
+    auto list = co_await Try(network_.Call(holder, ListCopies{log}, {.timeout = kListingPatience}));
+    if (!list.ok()) {
+      found_.failed.insert(holder.party.node);
+      co_return false;
+    }
+    for (const StoredCopy& copy : list->copies | std::views::reverse) {
+      if (copy.id <= known) break;
+      auto shows = co_await Try(
+          ShowsLaterDirectory(network_, holder, copy.id, known, search_.too_many_lost));
+      if (!shows.ok()) found_.failed.insert(holder.party.node);
+      if (shows.ok() && *shows) co_return true;
     }
     co_return false;
   }
@@ -159,16 +166,34 @@ class Finder {
 
   Network& network_;
   const DirectorySearch& search_;
-  LogId log_;
-  std::map<CopyId, std::vector<Callee>, std::greater<>> copies_;
+  const LogCopies& copies_;
   FoundDirectory found_;
 };
 
 }  // namespace
 
-Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search, LogId log,
-                                   std::optional<Pointer> old) {
-  Finder finder(network, search, log);
+Task<std::map<LogId, LogCopies>> FenceAndList(Network& network, const DirectorySearch& search,
+                                              std::vector<LogId> logs) {
+  std::map<LogId, LogCopies> copies;
+  for (const LogId log : logs) {
+    copies[log] = {};
+  }
+  const std::vector<Callee>& nodes = search.nodes;
+  const auto list = [&](size_t i) { return ListNode(network, nodes[i], search.epoch, copies); };
+  auto listed = co_await ForEach<void>(nodes.size(), kNodesAtOnce, list);
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (listed[i].Is(Fault::kFenced)) *listed[i];
+    if (listed[i].ok()) continue;
+    for (auto& [log, of_log] : copies) {
+      of_log.failed.insert(nodes[i].party.node);
+    }
+  }
+  co_return copies;
+}
+
+Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search,
+                                   const LogCopies& copies, std::optional<Pointer> old) {
+  Finder finder(network, search, copies);
   co_return co_await finder.Run(std::move(old));
 }
 

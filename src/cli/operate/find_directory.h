@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/members/view.h"
-#include "log/format/directory_format.h"
+#include "log/takeover/directory_remains.h"
 
 namespace harbor {
 
@@ -13,6 +13,19 @@ struct DirectorySearch {
   Epoch epoch{};               // To fence with.
   bool too_many_lost = false;  // More than m disks are empty, so a directory may be gone whole.
 };
+
+// What all nodes together have of one log.
+struct LogCopies {
+  DirectoryHolders directories;
+  std::vector<std::pair<CopyId, Callee>> latest_extents;  // One for each node that has any.
+  std::optional<CopyId> latest_table;
+  std::set<NodeId> failed;  // The nodes that could not be asked.
+};
+
+// Fences these logs, and lists their copies, with one call to each node unless its disk is slow.
+// Throws kFenced if another `recover` has come further.
+Task<std::map<LogId, LogCopies>> FenceAndList(Network& network, const DirectorySearch& search,
+                                              std::vector<LogId> logs);
 
 // What is left of one log.
 struct FoundDirectory {
@@ -26,9 +39,9 @@ struct FoundDirectory {
   std::set<NodeId> failed;        // The nodes that could not be asked, or not be read.
 };
 
-// Fences a log, and finds its directory from the blocks and from `old`, the pointer that etcd still
-// has for it, if any.
-Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search, LogId log,
-                                   std::optional<Pointer> old);
+// Finds a log's directory from its copies and from `old`, the pointer that etcd still has for it,
+// if any.
+Task<FoundDirectory> FindDirectory(Network& network, const DirectorySearch& search,
+                                   const LogCopies& copies, std::optional<Pointer> old);
 
 }  // namespace harbor

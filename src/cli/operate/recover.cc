@@ -10,6 +10,7 @@
 #include "cluster/members/role_transition.h"
 #include "node/identity_messages.h"
 #include "node/roster.h"
+#include "storage/blocks/directory_listing.h"
 
 namespace harbor {
 namespace {
@@ -51,8 +52,19 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
 Task<Roster> LatestRoster(Site& site, const std::vector<Member>& nodes, ClusterId cluster,
                           const View& before) {
   Roster latest = before.settings.id == cluster ? RosterOf(before) : Roster{};
-  for (auto& roster : co_await site.CallEach(nodes, GetRoster{}, kAnyCluster)) {
-    if (roster.ok() && roster->cluster == cluster) latest = Merged(std::move(latest), *roster);
+  auto digests = co_await site.CallEach(nodes, GetRosterDigest{}, kAnyCluster);
+  std::multimap<std::pair<uint32_t, MetaStore::Revision>, size_t, std::greater<>> latest_first;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (!digests[i].ok() || digests[i]->cluster != cluster) continue;
+    latest_first.emplace(std::pair(digests[i]->generation, digests[i]->revision), i);
+  }
+  std::set<uint64_t> read;
+  for (const auto& [age, i] : latest_first) {
+    if (read.contains(digests[i]->gist)) continue;
+    auto roster = co_await Try(site.network().Call(CalleeFor(kAnyCluster, nodes[i]), GetRoster{}));
+    if (!roster.ok() || roster->cluster != cluster) continue;
+    read.insert(DigestOf(*roster).gist);
+    latest = Merged(std::move(latest), *roster);
   }
   co_return latest;
 }
@@ -90,6 +102,13 @@ void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
   }
 }
 
+// Or each node that joins would ask all these whether they run an earlier release.
+void NoteReleases(std::vector<Member>& nodes, std::vector<Result<NodeIdentity>>& identities) {
+  for (size_t i = 0; i < identities.size(); ++i) {
+    if (identities[i].ok()) nodes[i].release = identities[i]->member.release;
+  }
+}
+
 // Nothing if it is empty or damaged.
 Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
   const auto record = (co_await meta.Commit({.get = {PointerKey(log)}})).got.at(0);
@@ -110,10 +129,11 @@ Task<bool> IsKnownToBeOld(Site& site, const View& view) {
   co_return false;
 }
 
-Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log, bool ask_etcd) {
+Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log,
+                             const LogCopies& copies, bool ask_etcd) {
   std::optional<Pointer> old;
   if (ask_etcd) old = co_await ReadPointer(site.meta(), log);
-  co_return co_await FindDirectory(site.network(), search, log, std::move(old));
+  co_return co_await FindDirectory(site.network(), search, copies, std::move(old));
 }
 
 // Empty for a log that is known never to have been used.
@@ -138,8 +158,13 @@ Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uin
   for (auto& identity : identities) {
     if (identity.ok()) cluster_of[identity->member.id()] = identity->cluster;
   }
-  for (uint32_t log = 0; log < logs; ++log) {
-    auto copies = co_await site.CallEach(live, ListCopies{LogId{log}}, kAnyCluster);
+  std::set<LogId> held;
+  for (auto& listed : co_await site.CallEach(live, ListLogs{}, kAnyCluster)) {
+    if (listed.ok()) held.insert(listed->begin(), listed->end());
+  }
+  held.erase(held.lower_bound(LogId{logs}), held.end());
+  for (const LogId log : held) {
+    auto copies = co_await site.CallEach(live, ListCopies{log}, kAnyCluster);
     std::map<ClusterId, uint64_t> bytes;
     std::map<ClusterId, size_t> members;
     for (size_t i = 0; i < live.size(); ++i) {
@@ -208,6 +233,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   std::vector<Member> missing;
   auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
   KeepAnswering(live, identities, missing);
+  NoteReleases(nodes, identities);
   auto with_data = co_await Try(ClusterWithData(site, live, initial.logs, identities));
   if (!with_data.ok()) CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = *with_data;
@@ -253,15 +279,19 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   const std::vector<LogId> logs = LogsAndPossibleStreams(initial.logs);
   // With its settings damaged, etcd does not say whose it is.
   const bool ask_etcd = before.settings.id == cluster || (damaged && before.settings.version == 0);
-  const auto find = [&](size_t i) { return FindLog(site, search, logs[i], ask_etcd); };
+  const std::map<LogId, LogCopies> copies = co_await FenceAndList(site.network(), search, logs);
+  const auto find = [&](size_t i) {
+    return FindLog(site, search, logs[i], copies.at(logs[i]), ask_etcd);
+  };
   auto found = co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
   Recovery recovery{.generation = generation};
   Settings settings;
   std::set<LogId> granted;
   for (auto& log : found) {
     std::vector<Member> unread = missing;
-    std::ranges::copy_if(live, std::back_inserter(unread),
-                         [&](const Member& node) { return log->failed.contains(node.id()); });
+    for (const NodeId node : log->failed) {
+      unread.push_back(*std::ranges::find(live, node, &Member::id));
+    }
     CheckFewMissing(unread, emptied, initial.code);
     if (log->settings.version > settings.version) settings = log->settings;
     granted.insert(log->grant.streams.begin(), log->grant.streams.end());

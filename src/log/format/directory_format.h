@@ -36,6 +36,7 @@ class DirectoryReplay {
   size_t records() const { return records_; }
   // Its state is empty until there is a record.
   DirectorySnapshot& directory() { return directory_; }
+  const DirectorySnapshot& directory() const { return directory_; }
 
  private:
   uint64_t offset_ = 0;

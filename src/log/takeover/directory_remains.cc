@@ -26,7 +26,7 @@ bool IsFollowed(const std::vector<Bytes>& copies, Code code, const StripeId& str
 }
 
 DirectoryRemains Replay(const std::vector<Bytes>& copies, Code code, const CopyId& extent) {
-  DirectoryRemains remains;
+  DirectoryRemains remains{extent};
   try {
     while (true) {
       const StripeId stripe{extent, remains.replay.offset()};
@@ -45,14 +45,11 @@ DirectoryRemains Replay(const std::vector<Bytes>& copies, Code code, const CopyI
   }
 }
 
-}  // namespace
-
-Task<DirectoryRemains> ReadDirectoryRemains(Network& network, std::vector<Callee> holders,
-                                            Code code, CopyId extent) {
+Task<DirectoryRemains> Read(Network& network, const std::vector<Callee>& holders, Code code,
+                            CopyId extent, std::vector<std::pair<NodeId, Error>>& unread) {
   const auto read = [&](size_t i) { return SalvageWholeCopy(network, holders[i], extent); };
   auto answers = co_await ForEach<Salvaged>(holders.size(), kMaxWidth, read);
   std::vector<Bytes> copies;
-  std::vector<std::pair<NodeId, Error>> unread;
   for (size_t i = 0; i < answers.size(); ++i) {
     const NodeId node = holders[i].party.node;
     if (!answers[i].ok()) {
@@ -63,10 +60,23 @@ Task<DirectoryRemains> ReadDirectoryRemains(Network& network, std::vector<Callee
       unread.emplace_back(node, Error(Fault::kIo, "a bad sector"));
     copies.push_back(std::move(answers[i]->bytes));
   }
-  DirectoryRemains remains = co_await Blocking(
+  co_return co_await Blocking(
       [copies = std::move(copies), code, extent] { return Replay(copies, code, extent); });
-  remains.unread = std::move(unread);
-  co_return remains;
+}
+
+}  // namespace
+
+Task<LatestDirectory> FindLatestDirectory(Network& network, const DirectoryHolders& directories,
+                                          Code code,
+                                          std::function<bool(const DirectoryRemains&)> is_wanted) {
+  LatestDirectory latest;
+  for (const auto& [extent, holders] : directories) {
+    DirectoryRemains remains = co_await Read(network, holders, code, extent, latest.unread);
+    if (!is_wanted(remains)) continue;
+    latest.remains = std::move(remains);
+    break;
+  }
+  co_return latest;
 }
 
 }  // namespace harbor

@@ -1,22 +1,32 @@
 #pragma once
 
-// Reading a directory extent that no pointer leads to.
+// Reading the directory extents that no pointer leads to.
 
 #include "log/format/directory_format.h"
 
 namespace harbor {
 
 struct DirectoryRemains {
-  DirectoryReplay replay;                        // Of the stripes that decode.
-  bool broken_off = false;                       // Blocks follow a stripe that does not.
-  std::vector<std::pair<NodeId, Error>> unread;  // The holders that failed.
+  CopyId extent;
+  DirectoryReplay replay;   // Of the stripes that decode.
+  bool broken_off = false;  // Blocks follow a stripe that does not.
 
   // Whether etcd once pointed to it. With no more than its snapshot, nothing has relied on it.
   bool established() const { return replay.records() >= (broken_off ? 1 : 2); }
 };
 
-// Fences nothing. Throws kRefused for another format version.
-Task<DirectoryRemains> ReadDirectoryRemains(Network& network, std::vector<Callee> holders,
-                                            Code code, CopyId extent);
+// Who has a copy of each of a log's directories, latest first.
+using DirectoryHolders = std::map<CopyId, std::vector<Callee>, std::greater<>>;
+
+struct LatestDirectory {
+  std::optional<DirectoryRemains> remains;
+  std::vector<std::pair<NodeId, Error>> unread;  // The holders that failed, of later ones too.
+};
+
+// Reads the directories in turn, until one is wanted. Fences nothing. Throws kRefused for another
+// format version.
+Task<LatestDirectory> FindLatestDirectory(Network& network, const DirectoryHolders& directories,
+                                          Code code,
+                                          std::function<bool(const DirectoryRemains&)> is_wanted);
 
 }  // namespace harbor

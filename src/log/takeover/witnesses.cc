@@ -72,35 +72,42 @@ Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
 // Throws if there is none, but a holder that may have one did not answer.
 Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Strangers strangers) {
   Cluster& cluster = context.cluster;
-  std::optional<Error> silence;
+  DirectoryHolders directories;
   for (const auto& [extent, nodes] : strangers) {
-    std::vector<Callee> holders;
-    std::vector<std::string> names;
     for (const NodeId node : nodes) {
       if (cluster.view().Find(node) == nullptr) continue;
-      holders.push_back(AnyProcessOf(cluster, node));
-      names.push_back(cluster.NameOf(node));
+      directories[extent].push_back(AnyProcessOf(cluster, node));
     }
-    DirectoryRemains remains = co_await ReadDirectoryRemains(cluster.network(), std::move(holders),
-                                                             cluster.settings().code, extent);
-    for (const auto& [node, error] : remains.unread) {
-      if (error.fault() != Fault::kIo) silence = error;
-    }
-    if (!remains.established()) continue;
-    // This owner may have begun it since the nodes were asked.
-    if (OwnDirectories(context.ids).Has(extent)) continue;
-    if (remains.replay.directory().state.settings.id != cluster.settings().id) continue;
-    const bool etcd_is_old = GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
-    // `recover` rightly passes over a second record that was never committed. A third shows it was.
-    if (!etcd_is_old && remains.replay.records() < 3) continue;
-    co_return Pointer::Doubt{
-        fmt::format("{}: another history of it is on {}",
-                    etcd_is_old ? "etcd is older than the disks" : "`recover` missed some writes",
-                    fmt::join(names, ", ")),
-        etcd_is_old, extent};
   }
-  if (silence) throw Error(*silence);
-  co_return std::nullopt;
+  const auto shows_old_etcd = [&](const CopyId& extent) {
+    return GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
+  };
+  const auto is_witness = [&](const DirectoryRemains& remains) {
+    // This owner may have begun it since the nodes were asked.
+    if (!remains.established() || OwnDirectories(context.ids).Has(remains.extent)) return false;
+    if (remains.replay.directory().state.settings.id != cluster.settings().id) return false;
+    // `recover` rightly passes over a second record that was never committed. A third shows it was.
+    return shows_old_etcd(remains.extent) || remains.replay.records() >= 3;
+  };
+  const LatestDirectory found = co_await FindLatestDirectory(cluster.network(), directories,
+                                                             cluster.settings().code, is_witness);
+  if (!found.remains) {
+    for (const auto& [node, error] : found.unread) {
+      if (error.fault() != Fault::kIo) throw Error(error);
+    }
+    co_return std::nullopt;
+  }
+  const CopyId& extent = found.remains->extent;
+  std::vector<std::string> names;
+  for (const Callee& holder : directories.at(extent)) {
+    names.push_back(cluster.NameOf(holder.party.node));
+  }
+  const bool etcd_is_old = shows_old_etcd(extent);
+  co_return Pointer::Doubt{
+      fmt::format("{}: another history of it is on {}",
+                  etcd_is_old ? "etcd is older than the disks" : "`recover` missed some writes",
+                  fmt::join(names, ", ")),
+      etcd_is_old, extent};
 }
 
 // What the directories that `recover` took from the disks can account for.

@@ -1,0 +1,94 @@
+// No event makes every log call every node. These tests count calls and bytes, not time.
+
+#include "testkit/simulator/lost_etcd_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+class CallsByNode : public LostEtcdTest {
+ protected:
+  static constexpr size_t kNodes = 60;
+  static constexpr uint32_t kLogs = 120;
+
+  struct Call {
+    std::string from;
+    std::string to;
+    std::string method;
+    size_t reply_bytes = 0;
+  };
+
+  CallsByNode() {
+    Plan plan = QuietSite({1, 2}, kNodes);
+    plan.logs = kLogs;
+    Start(plan);
+    AwaitAllLogs();
+    scenario_->RunFor(10s);
+    scenario_->intercept = [this](const Scenario::Message& message) {
+      if (message.reply == nullptr) return Scenario::Fate{};
+      calls_.push_back({message.to.name, message.from.name, std::string(message.method),
+                        message.reply->ok() ? (**message.reply).size() : 0});
+      return Scenario::Fate{};
+    };
+  }
+  ~CallsByNode() override { scenario_->intercept = nullptr; }
+
+  void AwaitAllLogs() {
+    for (const LogId log : scenario_->logs()) {
+      scenario_->Await("an owner", [&] { return site_->Owner(log) != nullptr; });
+    }
+  }
+
+  // Of the methods that ask a node what it has, knows or is.
+  size_t Inquiries(const std::function<bool(const Call&)>& counts) const {
+    return std::ranges::count_if(calls_, [&](const Call& call) {
+      const bool inquires = call.method.starts_with("census.") || call.method == "node.identity" ||
+                            call.method == "cluster.etcd_memory" || call.method == "blocks.list" ||
+                            call.method == "blocks.directories";
+      return inquires && counts(call);
+    });
+  }
+  size_t AllInquiries() const {
+    return Inquiries([](const Call&) { return true; });
+  }
+
+  std::vector<Call> calls_;
+};
+
+TEST_F(CallsByNode, AfterAPowerCut) {
+  CutPower(AllOf(*site_));
+  site_->BootStopped();
+  AwaitAllLogs();
+  EXPECT_LT(AllInquiries(), kNodes * kLogs / 3);
+}
+
+TEST_F(CallsByNode, ForANewcomer) {
+  const Node& node = site_->AddNode();
+  scenario_->RunFor(1s);
+  ASSERT_NE(node.core, nullptr);
+  EXPECT_EQ(Inquiries([&](const Call& call) { return call.to == node.name(); }), 0);
+}
+
+TEST_F(CallsByNode, InARecover) {
+  LoseEtcdAnd({});
+  scenario_->RunFor(3s);
+  std::vector<Member> listed = ListedNodes(*site_);
+  for (Member& node : listed) {
+    node.release = 0;  // As in a config file.
+  }
+  calls_.clear();
+  ASSERT_TRUE(scenario_->Attempt(user_->Recover(*site_, listed)).ok());
+  std::erase_if(calls_, [&](const Call& call) { return call.from != site_->admin().name(); });
+  size_t bytes = 0;
+  for (const Call& call : calls_) {
+    bytes += call.method.starts_with("node.") ? call.reply_bytes : 0;
+  }
+  EXPECT_LT(calls_.size(), 8 * (kNodes + kLogs));
+  EXPECT_LT(bytes, 500 * kNodes) << "rosters that are alike are read once";
+
+  calls_.clear();
+  AwaitAllLogs();
+  EXPECT_LT(AllInquiries(), kNodes * kLogs / 3);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
