@@ -10,6 +10,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "core/base/base64.h"
 #include "log/state/entry_json.h"
 
 namespace harbor {
@@ -35,13 +36,7 @@ nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) 
 
 Bytes KeyOf(const nlohmann::ordered_json& effect) {
   if (effect.contains("key")) return effect.at("key").get<Bytes>();
-  const auto text = effect.at("key_base64").get<std::string>();
-  Bytes key(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(key.data()),
-                                   reinterpret_cast<const uint8_t*>(text.data()), text.size());
-  const int padding = std::ranges::count(text, '=');
-  key.resize(std::max(size - padding, 0));
-  return key;
+  return FromBase64(effect.at("key_base64").get<std::string>()).value_or("");
 }
 
 // The term is text, since many readers of JSON round large numbers.

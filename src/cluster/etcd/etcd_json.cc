@@ -1,8 +1,8 @@
 #include "cluster/etcd/etcd_json.h"
 
-#include <openssl/evp.h>
-
 #include <nlohmann/json.hpp>
+
+#include "core/base/base64.h"
 
 namespace harbor::etcd_json {
 namespace {
@@ -10,20 +10,10 @@ namespace {
 using nlohmann::json;
 using Record = MetaStore::Record;
 
-std::string ToBase64(BytesView bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()),
-                  reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
-  return text;
-}
-
-Bytes FromBase64(std::string_view text) {
-  Bytes bytes(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()),
-                                   reinterpret_cast<const uint8_t*>(text.data()), text.size());
-  if (size < 0) throw std::invalid_argument("bad base64");
-  bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
-  return bytes;
+Bytes Decoded(std::string_view text) {
+  std::optional<Bytes> bytes = FromBase64(text);
+  if (!bytes) throw std::invalid_argument("bad base64");
+  return std::move(*bytes);
 }
 
 // The gateway leaves out fields that are zero or empty, and writes 64-bit numbers as strings.
@@ -39,7 +29,7 @@ MetaStore::Revision RevisionOf(const json& response) {
 }
 
 Record ToRecord(const json& pair) {
-  return {FromBase64(pair.value("key", "")), FromBase64(pair.value("value", "")),
+  return {Decoded(pair.value("key", "")), Decoded(pair.value("value", "")),
           Number(pair, "mod_revision")};
 }
 

@@ -1,1 +1,1 @@
-harbor_layer(base USES fmt::fmt spdlog::spdlog isal)
+harbor_layer(base USES fmt::fmt spdlog::spdlog isal OpenSSL::Crypto)

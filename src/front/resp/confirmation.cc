@@ -16,7 +16,7 @@ std::string WhyNothingIsConfirmed(const ServedLog& log) {
 Confirmation::Confirmation(std::shared_ptr<ServedLog> log)
     : log_(std::move(log)),
       keepers_(std::make_shared<const Keepers>(*log_)),
-      reign_(log_->settings()),
+      tenure_(log_->settings()),
       goal_(log_->committed() + 1) {}
 
 void Confirmation::AskForEntry() {
@@ -35,7 +35,7 @@ Task<Keepers::Set> Confirmation::Await(std::span<const Keepers::Set> needs) cons
   Keepers::Set confirmed;
   const auto is_met = [&confirmed](Keepers::Set need) { return (need & confirmed).any(); };
   // Afterwards the goal could be another cluster's entry.
-  while (!reign_.EndedBy(log_->settings())) {
+  while (!tenure_.EndedBy(log_->settings())) {
     confirmed |= keepers_->Holding(*log_, goal_);
     if (std::ranges::all_of(needs, is_met) || log_->closed() || Now() >= *deadline_) break;
     co_await log_->watermark_moved().Wait(*deadline_);

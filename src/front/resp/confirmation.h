@@ -6,7 +6,7 @@
 // reply's keys holds that log through an entry that
 //   - is at or after all that the reply shows or changed,
 //   - was committed after the command reached the log, and
-//   - was written by the same owner in the same reign, so its position names one entry.
+//   - was written by the same owner in the same tenure, so its position names one entry.
 // The peer took that entry as this cluster's standby, after the command was sent. So it had not
 // been promoted before the command, and a later promotion of it starts from a state that has the
 // reply's. A watermark from before the command proves neither.
@@ -42,7 +42,7 @@ class Confirmation {
  private:
   std::shared_ptr<ServedLog> log_;
   std::shared_ptr<const Keepers> keepers_;
-  Reign reign_;
+  Tenure tenure_;
   Position goal_;
   bool entry_comes_ = false;
   std::optional<Instant> deadline_;  // Once it is requested.

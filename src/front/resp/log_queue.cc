@@ -130,7 +130,7 @@ void LogQueue::Accept(Flight& flight) {
   const Settings& settings = served_->settings();
   if (answers.writes > 0 || !settings.TakesEntries()) {
     seen_ = **flight.outcome;
-    if (!first_reign_) first_reign_.emplace(settings);
+    if (!first_tenure_) first_tenure_.emplace(settings);
   }
   for (const size_t key : std::exchange(answers.changed_keys, {})) {
     node_.recent_keys.Note(settings, RecentKeys::kWriter, key);
@@ -272,7 +272,7 @@ Task<> LogQueue::AwaitOutcome(Flight& flight, Future<Position> future) {
 }
 
 bool LogQueue::UsedInFormerRole() const {
-  return first_reign_ && first_reign_->EndedBy(node_.view().settings);
+  return first_tenure_ && first_tenure_->EndedBy(node_.view().settings);
 }
 
 size_t LogQueue::request_bytes() const {

@@ -117,7 +117,7 @@ class LogQueue {
   uint64_t answered_ = 0;
   Signal answered_more_;
   Position seen_ = 0;
-  std::optional<Reign> first_reign_;
+  std::optional<Tenure> first_tenure_;
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

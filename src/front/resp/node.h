@@ -22,9 +22,9 @@ struct Route {
 inline uint64_t DropsOf(const Settings& settings) { return settings.demotions + settings.losses; }
 
 // While it lasts, no position of a log is used for a second entry.
-class Reign {
+class Tenure {
  public:
-  explicit Reign(const Settings& settings) : era_(settings.era), drops_(DropsOf(settings)) {}
+  explicit Tenure(const Settings& settings) : era_(settings.era), drops_(DropsOf(settings)) {}
 
   bool EndedBy(const Settings& now) const {
     return now.TakesEntries() || now.era != era_ || DropsOf(now) != drops_;

@@ -47,7 +47,7 @@ class PeerCount {
         node_(client.node),
         wanted_(wanted),
         deadline_(deadline),
-        reign_(node_.view().settings),
+        tenure_(node_.view().settings),
         earlier_wait_(client.earlier_wait) {}
 
   Task<int64_t> Run() {
@@ -169,7 +169,7 @@ class PeerCount {
 
   void CheckRole() {
     const Settings& settings = node_.view().settings;
-    if (IsFromBeforeADrop(client_) || reign_.EndedBy(settings)) RejectAfterDrop(client_);
+    if (IsFromBeforeADrop(client_) || tenure_.EndedBy(settings)) RejectAfterDrop(client_);
     // Once deposed, a new owner may have gone back to before what was committed here.
     if (!settings.TakesWrites()) goal_.merge(left_to_rounds_);
   }
@@ -185,7 +185,7 @@ class PeerCount {
   Node& node_;
   const int64_t wanted_;
   const Instant deadline_;
-  const Reign reign_;
+  const Tenure tenure_;
   const Future<> earlier_wait_;
   Goal goal_;
   Goal left_to_rounds_;
@@ -211,8 +211,8 @@ struct KeyWait {
   std::optional<std::string> name;
   Instant deadline;
   Future<> earlier_wait;
-  // The reign in which the key was known not to be a dropped write, should it not exist.
-  std::optional<Reign> known_in;
+  // The tenure in which the key was known not to be a dropped write, should it not exist.
+  std::optional<Tenure> known_in;
   bool behind_refusal = false;
   bool held = false;
 };
@@ -283,7 +283,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const RecentKeys& recent = client.node.recent_keys;
   const RefusedWrites& refused = client.pipeline.refused_writes();
   // As of now, since later commands run meanwhile.
-  const Reign reign(settings);
+  const Tenure tenure(settings);
   const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
   const Duration arrived = refused.listened();
   const uint64_t expected = client.pipeline.expected();
@@ -293,7 +293,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const uint64_t place = client.pipeline.AddedTo(id);
   co_await client.pipeline.AwaitEarlier(id);
   if (changed || recent.Has(client.node.view().settings, client.id, key, place)) {
-    wait.known_in = reign;
+    wait.known_in = tenure;
   }
   const RefusedWrites::Earlier earlier = refused.Before(arrived, id);
   wait.behind_refusal = earlier.worst != Fate::kRan;

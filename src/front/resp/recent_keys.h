@@ -7,7 +7,7 @@
 
 namespace harbor::resp {
 
-// The keys that were last used on a node, in the present reign. A promotion or an accepted loss
+// The keys that were last used on a node, in the present tenure. A promotion or an accepted loss
 // drops writes, so after one a missing key may be the very write that a wait asks about. These keys
 // are known not to be.
 class RecentKeys {

@@ -1,10 +1,9 @@
 #include "front/web/server.h"
 
-#include <openssl/evp.h>
-
 #include <boost/algorithm/string/predicate.hpp>
 #include <filesystem>
 
+#include "core/base/base64.h"
 #include "front/resp/authenticator.h"
 #include "front/status/reporter.h"
 #include "front/web/dashboard.h"
@@ -19,15 +18,7 @@ namespace {
 Bytes DecodeBasic(std::string_view header) {
   constexpr std::string_view kScheme = "Basic ";
   if (!boost::algorithm::istarts_with(header, kScheme)) return {};
-  const std::string_view text = header.substr(kScheme.size());
-  Bytes decoded(text.size(), '\0');
-  const int size =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(decoded.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
-  // OpenSSL decodes the padding too, as zeros.
-  const int padding = text.ends_with("==") ? 2 : text.ends_with('=');
-  decoded.resize(std::max(0, size - padding));
-  return decoded;
+  return FromBase64(header.substr(kScheme.size())).value_or("");
 }
 
 HttpReply ServeFile(std::string_view path) {

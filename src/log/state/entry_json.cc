@@ -1,8 +1,8 @@
 #include "log/state/entry_json.h"
 
-#include <openssl/evp.h>
-
 #include <boost/locale/utf.hpp>
+
+#include "core/base/base64.h"
 
 namespace harbor {
 namespace {
@@ -14,13 +14,6 @@ bool IsUtf8(BytesView bytes) {
     if (point == utf::illegal || point == utf::incomplete) return false;
   }
   return true;
-}
-
-std::string Base64(BytesView bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()),
-                              reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
-  return text;
 }
 
 const char* NameOf(EffectKind kind) {
@@ -58,7 +51,7 @@ void SetBytesMember(nlohmann::ordered_json& object, const std::string& name, Byt
   if (IsUtf8(bytes)) {
     object[name] = bytes;
   } else {
-    object[name + "_base64"] = Base64(bytes);
+    object[name + "_base64"] = ToBase64(bytes);
   }
 }
 
