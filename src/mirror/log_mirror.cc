@@ -13,7 +13,7 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
   if (open_log.id() == LogId{}) scope_.Spawn(KeepTellingWhereabouts(open_log));
-  scope_.Spawn(HeedLateWitnesses(open_log, [this] {
+  scope_.Spawn(HeedLateWitnesses(open_log, links, [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) {
       return one.second->status().obstacle == Obstacle::kFork;
     });

@@ -11,6 +11,7 @@ constexpr Duration kAskAnother = 250ms;
 constexpr Duration kLocateTimeout = 1500ms;
 constexpr Duration kDoorInterval = 3s;
 constexpr Duration kMoveWait = 400ms;
+constexpr Duration kSilenceWait = 200ms;
 
 }  // namespace
 
@@ -38,11 +39,51 @@ Probe ProbeFrom(const Cluster& cluster, const Route& route) {
           .news = NewsOf(cluster.settings())};
 }
 
-Task<Location> PeerLink::Find(Peer peer, Locate request) {
+std::vector<Address> PeerLink::AddressesOf(const Peer& peer) const {
   std::vector<Address> known = peer.addresses;
   known.insert(known.end(), learned_.begin(), learned_.end());
   if (known.empty()) Fail(Fault::kRefused, "peer {} has no addresses", peer.name);
+  return known;
+}
 
+Task<Location> PeerLink::Find(Peer peer, Locate request) {
+  if (silence_) co_await AwaitEndOfSilence(AddressesOf(peer));
+  co_return co_await Ask(std::move(peer), request);
+}
+
+Task<> PeerLink::AwaitEndOfSilence(std::vector<Address> known) {
+  for (const Instant give_up = Now() + kSilenceWait; silence_;) {
+    if (Now() >= give_up) throw Error(*silence_);
+    // It does not wait for the last knock, which across a cut link ends only with its timeout.
+    if (Now() >= next_knock_) {
+      next_knock_ = Now() + knocks_.Next();
+      scope_.Spawn(Knock(known[next_address_++ % known.size()]));
+      continue;
+    }
+    co_await silence_ended_.Wait(std::min(next_knock_, give_up));
+  }
+}
+
+Task<> PeerLink::Knock(Address node) {
+  auto answer = co_await Try(cluster_.network().Call(node, Locate{}, {.timeout = kLocateTimeout}));
+  if (!silence_) co_return;
+  if (!answer.ok()) {
+    silence_ = answer.error();
+    co_return;
+  }
+  last_to_answer_ = node;
+  EndSilence();
+}
+
+void PeerLink::EndSilence() {
+  silence_.reset();
+  knocks_.Reset();
+  next_knock_ = {};
+  silence_ended_.Notify();
+}
+
+Task<Location> PeerLink::Ask(Peer peer, Locate request) {
+  const std::vector<Address> known = AddressesOf(peer);
   std::vector<Address> asked;
   Gather<Location> answers;
   const Duration wait = 1ms * request.wait_ms;
@@ -66,6 +107,7 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
     }
     if (answer->result.ok()) {
       last_to_answer_.clear();
+      EndSilence();
       CheckPeerIdentity(cluster_.settings(), peer, *answer->result);
       if (!IsStranger(peer, *answer->result)) {
         last_to_answer_ = asked[answer->tag];
@@ -76,6 +118,7 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
     }
     if (answers.pending() > 0) continue;
     last_to_answer_.clear();
+    if (!stranger) silence_ = answer->result.error();
     co_return stranger ? std::move(*stranger) : std::move(*answer->result);
   }
 }
@@ -86,13 +129,13 @@ Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
     return found.ok() && !IsStranger(peer, *found);
   };
   Gather<Location> answers;
-  answers.Add(0, link.Find(peer, {log}));
+  answers.Add(0, link.Ask(peer, {log}));
   auto best = co_await answers.Next(Now() + kAskAnother);
   if (best && is_peer(best->result)) co_return std::move(*best->result);
   for (const Address& address : peer.addresses) {
     Peer at_one = peer;
     at_one.addresses = {address};
-    answers.Add(0, link.Find(std::move(at_one), {log}));
+    answers.Add(0, link.Ask(std::move(at_one), {log}));
   }
   while (auto answer = co_await answers.Next()) {
     if (is_peer(answer->result)) co_return std::move(*answer->result);

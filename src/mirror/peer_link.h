@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/cluster.h"
+#include "core/runtime/backoff.h"
 #include "core/runtime/credit.h"
 #include "core/runtime/pace.h"
 #include "core/runtime/promise.h"
@@ -46,8 +47,11 @@ class PeerLink {
   explicit PeerLink(Cluster& cluster) : cluster_(cluster) {}
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be. Yields
-  // a stranger only if no other answers.
+  // a stranger only if no other answers. Once the peer has been silent, all callers share one slow
+  // round of its addresses, and get that error until one answers.
   Task<Location> Find(Peer peer, Locate request);
+  // Find, even if the peer has been silent.
+  Task<Location> Ask(Peer peer, Locate request);
   struct Move {
     bool answered = false;
     std::optional<Location> heir;
@@ -74,7 +78,18 @@ class PeerLink {
   Task<Credit::Loan> AwaitLargeTurn() { return large_batches_.Take(); }
 
  private:
+  std::vector<Address> AddressesOf(const Peer& peer) const;
+  Task<> AwaitEndOfSilence(std::vector<Address> known);
+  Task<> Knock(Address node);
+  void EndSilence();
+
   Cluster& cluster_;
+  std::optional<Error> silence_;  // The last failure, until the peer answers again.
+  Signal silence_ended_;
+  // The longest pause bounds how much later than a cut's end shipping goes on.
+  Backoff knocks_{20ms, 500ms};
+  Instant next_knock_{};
+  size_t next_address_ = Random();
   std::vector<Address> learned_;
   Address last_to_answer_;
   std::optional<Location> door_;

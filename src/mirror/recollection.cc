@@ -40,11 +40,23 @@ Task<Recalled> KeepAsking(Cluster& cluster, Peer peer, Recall request) {
   }
 }
 
+// Every idle log of a standby asks, for as long as its source is gone. So these go by the link.
+Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
+  while (true) {
+    const auto found = co_await Try(link.Find(peer, {}));
+    if (found.ok() || found.Is(Fault::kRefused)) break;
+    co_await Sleep(kRetryAfterFailure);
+  }
+  co_return co_await KeepAsking(cluster, std::move(peer), std::move(request));
+}
+
 bool IsSource(const DirectoryState& state, const std::string& name) {
   return state.settings.TakesEntries() && name == state.origin.name;
 }
 
-Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, Position last) {
+using Asker = std::function<Task<Recalled>(Peer, Recall)>;
+
+Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position last) {
   const Recall request{
       {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
   std::vector<Peer> peers = state.settings.peers;
@@ -54,7 +66,7 @@ Task<Answers> AskAll(Cluster& cluster, LogId log, const DirectoryState& state, P
   }
   Gather<Recalled> calls;
   for (size_t i = 0; i < peers.size(); ++i) {
-    calls.Add(i, KeepAsking(cluster, peers[i], request));
+    calls.Add(i, ask(peers[i], request));
   }
   Answers answers;
   const Instant give_up = Now() + kPatience;
@@ -123,13 +135,15 @@ void KeepFurthest(Recollection& best, const std::string& name, Position known) {
   if (known > best.committed) best = {"cluster " + name, known};
 }
 
-Task<> AskAgain(OpenLog& open_log) {
+Task<> AskAgain(OpenLog& open_log, PeerLinks& links) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
   if (!CanBeWeighed(state, open_log.entries.last())) co_return;
-  const Answers answers =
-      co_await AskAll(context.cluster, open_log.id(), state, open_log.entries.last());
+  const auto ask = [&](const Peer& peer, const Recall& request) {
+    return AskUnlessSilent(context.cluster, links.To(peer), peer, request);
+  };
+  const Answers answers = co_await AskAll(ask, open_log.id(), state, open_log.entries.last());
   if (answers.empty()) co_return;
   // Only now, so that it covers all that the answers can rightly know of.
   const Position last = co_await open_log.ConfirmLast();
@@ -175,7 +189,8 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
 Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state) {
   const Position last = state.SealedEnd().position;
   if (!CanBeWeighed(state, last)) co_return {};
-  const Answers answers = co_await AskAll(cluster, log, state, last);
+  const Answers answers =
+      co_await AskAll(std::bind_front(KeepAsking, std::ref(cluster)), log, state, last);
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;
@@ -196,7 +211,7 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectorySta
   co_return best;
 }
 
-Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork) {
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork) {
   Position seen = 0;
   Instant may_ask_at{};
   while (true) {
@@ -207,7 +222,7 @@ Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork) {
     }
     const bool is_due = settings.TakesWrites() ? has_fork() : settings.TakesEntries();
     if (is_due && Now() >= may_ask_at) {
-      std::ignore = co_await Try(AskAgain(open_log));
+      std::ignore = co_await Try(AskAgain(open_log, links));
       may_ask_at = Now() + kAskAgainInterval;
     }
     co_await Sleep(kLookInterval);

@@ -39,6 +39,6 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectorySta
 
 // Stops the log if one that was not in reach then turns out to know of more. They are asked while
 // `has_fork` on a primary, and while nothing arrives on a standby. Never ends.
-Task<> HeedLateWitnesses(OpenLog& open_log, std::function<bool()> has_fork);
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork);
 
 }  // namespace harbor
