@@ -53,8 +53,7 @@ Task<> RequireNobodyDeposed(const LogDescription& own, Network& link, Location p
         "and etcd of {0}. If it was real, run `harbor rejoin` on {1}",
         peer.name, name);
   }
-  // With a peer entry, the news is on its way already.
-  if (force || !ours.Supersedes(theirs) || own.settings.FindPeer(peer.name) != nullptr) co_return;
+  if (force || !ours.Supersedes(theirs)) co_return;
   const IsLeading question{LogId{}, theirs, {own.settings.id}};
   auto primary =
       co_await Try(link.Call(peer.owner, question, {.timeout = 2 * NameLivePrimary::kPatience}));

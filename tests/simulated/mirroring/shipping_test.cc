@@ -303,6 +303,9 @@ TEST(Shipping, KeepsItsWholeWindowAfterManyErrors) {
 
 TEST(Shipping, LagGrowsWhenThePeerWasNeverReached) {
   Scenario scenario;
+  // The peer has to answer once, before the primary creates its log.
+  scenario.Await("founding", [&] { return scenario.primary().view().settings.TakesWrites(); });
+  ASSERT_EQ(scenario.primary().view().OwnerOf(Scenario::kLog).epoch, Epoch{});
   scenario.world().fabric().Cut("primary", "dr");
   scenario.Write();
   scenario.RunFor(20s);
