@@ -8,24 +8,18 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
-- [A boot during a guessed doubt drops its own outage (open)](boot-in-a-guessed-doubt-drops-its-outage.md)
 - [Two cut-off nodes keep marking the other three down (open)](cut-off-minority-marks-the-majority-down.md)
 - [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
-- [Keys expire late on a booted site whose date once stepped back (open)](keys-are-late-after-an-old-step-back.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [The last of four 3x holders answers no reads (open)](last-of-four-holders-answers-no-reads.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
-- [A right boot expires keys early if the peer had gone as far behind (open)](peer-that-goes-behind-hides-an-error.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
-- [A restart just after a correction drops the doubted outage (open)](restart-after-a-correction-drops-the-doubted-outage.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
-- [A standby that is ahead ends the doubt before a right one answers (open)](wrong-standby-ends-the-doubt-first.md)
-- [A standby that is ahead overwrites the stored date of a right one (open)](wrong-standby-overwrites-the-stored-date.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -212,6 +206,16 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`recover` started a wiped log or landing stream empty](recover-starts-a-wiped-log-empty.md)
 - [`recover` trusted a rolled-back disk, and the good copies were deleted](recover-trusts-a-rolled-back-disk.md)
 - [`recover` with an older copy of the file deleted logs](recover-with-an-older-file-deletes-logs.md)
+
+## Wall clocks measured outages
+
+- [A boot during a guessed doubt drops its own outage](boot-in-a-guessed-doubt-drops-its-outage.md)
+- [Keys expire late on a booted site whose date once stepped back](keys-are-late-after-an-old-step-back.md)
+- [A right boot expires keys early if the peer had gone as far behind](peer-that-goes-behind-hides-an-error.md)
+- [A restart just after a correction drops the doubted outage](restart-after-a-correction-drops-the-doubted-outage.md)
+- [A standby that is ahead ends the doubt before a right one answers](wrong-standby-ends-the-doubt-first.md)
+- [A standby that is ahead overwrites the stored date of a right one](wrong-standby-overwrites-the-stored-date.md)
+- [A lone site that booted ahead expired its keys](lone-site-booted-ahead-expires-keys.md)
 
 ## Others
 

@@ -1,4 +1,4 @@
-# A standby that is ahead ends the doubt before a right one answers (open)
+# A standby that is ahead ends the doubt before a right one answers
 
 **Found by** a model testing the clocks of three sites.
 
@@ -6,6 +6,8 @@
 
 **Cause** From reading the code: in `LogClock::AfterBoot`, one peer that has been up for two minutes ends the doubt, though others are unheard.
 
-**Fix** None was tried. One idea is to end the doubt early only once every configured peer has answered.
+**Fix** Dates no longer measure an outage. It is [a gap](../gaps.md), and a key that may have expired in it gives an error until a peer or an operator measures it.
 
-**Test** `OpenBug.AStandbyThatIsAheadEndsTheDoubtBeforeARightOneAnswers`, which is expected to fail.
+**What 0.3.0 thought of a fix** None was tried. One idea is to end the doubt early only once every configured peer has answered.
+
+**Test** `StandbyThatIsAhead.MeasuresTheOutageRightlyBeforeARightOneAnswers`, which 0.3.0 was expected to fail.
