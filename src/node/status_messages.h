@@ -38,10 +38,11 @@ struct LogStatus {
   AcceptedLoss remedy{};        // If it has lost data, the least that lets it go on.
   Position last_break = 0;      // Of its steady time, since its oldest checkpoint. 0 for none.
   std::optional<OpenGaps> open_gaps;  // Only on a primary.
+  int64_t backlog_ms = 0;             // See Applier::backlog.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps);
+                last_break, open_gaps, backlog_ms);
 };
 
 struct NodeStatus {

@@ -124,6 +124,22 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
   }
 }
 
+void AdviseOnBacklog(const Report& report, AdviceList& advice) {
+  LogGroup behind;
+  int64_t longest_ms = 0;
+  for (const LogReport& log : report.logs) {
+    if (log.backlog_ms <= kCurrentWithinMs) continue;
+    behind.Add(log, "");
+    longest_ms = std::max(longest_ms, *log.backlog_ms);
+  }
+  if (behind.empty()) return;
+  advice.push_back({Severity::kWarning, "backlog",
+                    fmt::format("Applying the entries of {} is about {} behind. Reads wait for "
+                                "that, and the mirror pauses if it grows.",
+                                behind.Names(), SpanText(longest_ms)),
+                    "If this lasts, give the owners more cores, memory or disk speed."});
+}
+
 void AdviseOnStalls(const Report& report, AdviceList& advice) {
   const bool disks_are_full = !NodesWhere(report, &NodeReport::full).empty();
   LogGroup stalled;
@@ -223,7 +239,8 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
 bool CannotStore(const AdviceList& advice) {
   return std::ranges::any_of(advice, [](const Advice& one) {
     return one.topic == "too-few-nodes" || one.topic == "disk-full" || one.topic == "log" ||
-           one.topic == "stalled";
+           one.topic == "stalled" || one.topic == "backlog" || one.topic == "unreadable" ||
+           one.topic == "lost";
   });
 }
 
@@ -406,6 +423,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnUnwritableDisks(report, advice);
   if (!report.role.Is<roles::Founding>()) AdviseOnLogs(report, advice);
   AdviseOnStalls(report, advice);
+  if (report.source) AdviseOnBacklog(report, advice);
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }

@@ -78,12 +78,13 @@ Json ToJson(const OpenGaps& gaps) {
 }
 
 Json ToJson(const LogReport& log) {
-  return {
-      FIELD(log, id),           FIELD(log, owner),     FIELD(log, epoch),  FIELD(log, open),
-      FIELD(log, has_lost),     FIELD(log, problem),   FIELD(log, role),   FIELD(log, writable),
-      FIELD(log, seeding),      FIELD(log, first),     FIELD(log, last),   FIELD(log, applied),
-      FIELD(log, last_time_ms), FIELD(log, log_bytes), FIELD(log, source), FIELD(log, staleness_ms),
-      FIELD(log, stalled_ms),   FIELD(log, open_gaps), FIELD(log, peers)};
+  return {FIELD(log, id),           FIELD(log, owner),      FIELD(log, epoch),
+          FIELD(log, open),         FIELD(log, has_lost),   FIELD(log, problem),
+          FIELD(log, role),         FIELD(log, writable),   FIELD(log, seeding),
+          FIELD(log, first),        FIELD(log, last),       FIELD(log, applied),
+          FIELD(log, last_time_ms), FIELD(log, log_bytes),  FIELD(log, source),
+          FIELD(log, staleness_ms), FIELD(log, backlog_ms), FIELD(log, stalled_ms),
+          FIELD(log, open_gaps),    FIELD(log, peers)};
 }
 
 Json WithLag(const Lag& lag, const Json& rest) {
@@ -107,7 +108,8 @@ Json ToJson(const PeerReport& peer) {
 }
 
 Json ToJson(const SourceReport& source) {
-  return WithLag(source.lag, {FIELD(source, name), FIELD(source, bytes_per_second)});
+  return WithLag(source.lag,
+                 {FIELD(source, name), FIELD(source, backlog_ms), FIELD(source, bytes_per_second)});
 }
 
 Json ToJson(const Advice& advice) {

@@ -123,6 +123,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   report.log_bytes = log.log_bytes;
   report.source = UnlessEmpty(log.source);
   if (report.open) report.staleness_ms = log.staleness_ms;
+  if (report.open) report.backlog_ms = log.backlog_ms;
   for (const auto& [name, peer] : log.peers) {
     report.peers[name] = {peer.watermark, peer.lag_ms, peer.seeding, UnlessEmpty(peer.problem),
                           peer.obstacle};
@@ -199,6 +200,11 @@ SourceReport ReportSource(const Survey& survey, const Report& report) {
   });
   for (const LogReport& log : report.logs) {
     if (log.source) source.name = log.source;
+  }
+  if (std::ranges::all_of(report.logs, &LogReport::open)) {
+    for (const LogReport& log : report.logs) {
+      source.backlog_ms = std::max(source.backlog_ms, log.backlog_ms);
+    }
   }
   source.bytes_per_second = SumRate(survey, &Rates::bytes_received);
   return source;
@@ -317,7 +323,9 @@ StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
 
 bool IsCurrent(const Report& report) {
   if (report.stripes.unreadable > 0u) return false;
-  if (report.source) return report.source->lag.current;
+  if (report.source) {
+    return report.source->lag.current && report.source->backlog_ms <= kCurrentWithinMs;
+  }
   const auto current = [](const auto& peer) { return peer.second.lag.current; };
   return report.role == Role::kPrimary && !report.peers.empty() &&
          std::ranges::all_of(report.peers, current);
@@ -384,6 +392,7 @@ Report BuildReport(const Survey& survey) {
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.stripes = ReportStripes(survey, claims);
   report.current = IsCurrent(report) && !report.etcd_is_old;
+  if (report.source) report.source->lag.current = report.current;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);

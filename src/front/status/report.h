@@ -68,6 +68,7 @@ struct LogReport {
   std::optional<uint64_t> log_bytes;
   std::optional<std::string> source;
   std::optional<int64_t> staleness_ms;
+  std::optional<int64_t> backlog_ms;
   std::optional<OpenGaps> open_gaps;
   std::map<std::string, LogPeerReport> peers;
 };
@@ -97,6 +98,8 @@ struct PeerReport {
 struct SourceReport {
   std::optional<std::string> name;
   Lag lag;
+  // How long a promotion would wait for entries to be applied. Empty if any log is not served.
+  std::optional<int64_t> backlog_ms;
   std::optional<double> bytes_per_second;
 };
 

@@ -57,6 +57,25 @@ TEST_F(ReportTest, HealthyPrimaryIsCurrentAndSaysWhatWouldBeLost) {
   EXPECT_EQ(status["nodes"][10]["name"], "n10");
 }
 
+TEST_F(ReportTest, AStandbyThatIsSlowToApplyIsNotCurrentAndDoesNotBlameItsSource) {
+  MakeStandby();
+  EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "Promotion   would serve at once");
+  Log(2).backlog_ms = 6000;
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_EQ(Status()["source"]["backlog_ms"], 6000);
+  EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "would serve after about 6");
+  EXPECT_HAS(AdviceOn("backlog"), "log 2");
+  Log(2).staleness_ms = 20'000;
+  EXPECT_EQ(AdviceOn("source"), "");
+}
+
+TEST_F(ReportTest, ACopyWithAnUnreadableStripeIsNowhereCalledCurrent) {
+  MakeStandby();
+  Log(2).health.stripes_by_lost = {10, 0, 0, 0, 0, 1};
+  EXPECT_EQ(Status()["source"]["current"], false);
+  EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "This copy   NOT CURRENT");
+}
+
 TEST_F(ReportTest, LogOfASilentOwnerIsUnknownAndNeverZero) {
   Silence(2, Fault::kTimeout);
   Json status = Status();

@@ -89,6 +89,14 @@ std::string LinkText(std::optional<double> bytes_per_second) {
   return bytes_per_second ? LinkRateText(*bytes_per_second) : "unknown";
 }
 
+std::string PromotionText(const SourceReport& source) {
+  if (source.lag.logs_seeding > 0) return "not possible until it is seeded";
+  if (!source.backlog_ms) return "would wait for the logs that are not served";
+  if (*source.backlog_ms < 1000) return "would serve at once";
+  return fmt::format("would serve after about {}, once all entries are applied",
+                     SpanText(*source.backlog_ms));
+}
+
 void ShowMirror(const Report& report, Screen& screen) {
   const std::string complete =
       report.complete_through_ms ? TimeText(*report.complete_through_ms) : "an unknown time";
@@ -97,6 +105,7 @@ void ShowMirror(const Report& report, Screen& screen) {
     screen.Row("This copy", LagText(source.lag), source.lag.current ? kGood : kBad);
     screen.Row("Would lose",
                fmt::format("writes after {}; all logs are complete through then", complete));
+    screen.Row("Promotion", PromotionText(source));
     screen.Row("Link", fmt::format("{} from {}", LinkText(source.bytes_per_second),
                                    source.name.value_or("no known source")));
   } else if (report.peers.empty()) {

@@ -133,6 +133,8 @@ void AddLog(const Series& series, const LogStatus& log) {
   series.Gauge("harbor_log_seeding", log.seeding, "Whether this copy is still being seeded.");
   series.Gauge("harbor_log_stalled_seconds", Seconds(std::optional(log.stalled_ms)),
                "For how long the log has been unable to commit, or 0 if that is under 10 s.");
+  series.Gauge("harbor_log_backlog_seconds", Seconds(log.backlog_ms),
+               "About how long the log needs to apply the entries that it has.");
   series.Gauge("harbor_log_staleness_seconds", Seconds(log.staleness_ms),
                "On a standby, the age of the last entry. Idle logs write heartbeats.");
   for (const auto& [name, peer] : log.peers) {

@@ -26,7 +26,7 @@ function verdictOf(report) {
   if (report.source) {
     return report.current
       ? ["good", "DR is current", `Following ${report.source.name ?? "its source"} on ${logs}.`]
-      : ["critical", "DR is not current", `${whyNotCurrent(report.source)}.`];
+      : ["critical", "DR is not current", whyNotCurrent(report.source) ? `${whyNotCurrent(report.source)}.` : report.advice[0]?.problem];
   }
   if (peers.length === 0) return ["warning", "No DR copy", "This cluster has no peer."];
   if (report.current) {
