@@ -13,11 +13,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
-- [The last of four 3x holders answers no reads (open)](last-of-four-holders-answers-no-reads.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
-- [A restored etcd vouched for a former owner until a node marked it (partly open)](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
@@ -130,6 +128,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
 - [A restored etcd vouched for a former owner](restored-etcd-vouches-for-a-former-owner.md)
+- [The last of four 3x holders answers no reads](last-of-four-holders-answers-no-reads.md)
+- [A restored etcd vouched for a former owner until a node marked it](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
 - [A large site that started at once swamped its etcd for good](starting-site-swamps-its-etcd.md)
 - [`status` missed an etcd that was restored from just before a drain](status-misses-an-etcd-restored-from-before-a-drain.md)
@@ -267,6 +267,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A standby showed what rested on an entry that it withheld](entry-behind-a-withheld-one-is-shown.md)
 - [A standby showed an entry that was later lost](entry-shown-below-full-width-vanishes.md)
 - [An etcd member could not move to another machine](etcd-member-cannot-move-to-another-machine.md)
+- [A byte-order mark in the authority's file locked etcd](a-byte-order-mark-locks-etcd.md)
+- [A proxy variable kept etcd from forming](a-proxy-variable-keeps-etcd-from-forming.md)
 - [etcd restored from before the nodes restarted went unnoticed](etcd-restored-from-before-a-restart-goes-unnoticed.md)
 - [etcd restored under running nodes went unnoticed](etcd-restored-under-running-nodes-goes-unnoticed.md)
 - [An evicted machine displaced the node that had taken its name](evicted-machine-displaces-its-replacement.md)

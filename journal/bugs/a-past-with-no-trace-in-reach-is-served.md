@@ -13,12 +13,12 @@
 | etcd is restored, the true holders are off, and an old holder was cut off throughout and never restarted | Three deaths in a large site, and a pause of etcd |
 | etcd is lost, and more than m disks are rolled back | The loss of etcd alone |
 
-**Fix** None. In the first row etcd, the disks and the answers can be byte for byte those of the harmless case, so a rule that refuses one refuses every start of every site.
+**Fix** An etcd that is restored from files [now counts as lost](../restored-etcd.md#the-seal), and an owner that stayed up [is no longer fooled](unmarked-restored-etcd-vouches-for-a-former-owner.md). None exists for a takeover after whole disks went back. In the first row etcd, the disks and the answers can be byte for byte those of the harmless case, so a rule that refuses one refuses every start of every site.
 The same holds for the others, where the price is the promise to go on without m nodes, or every takeover beside three dead ones.
 A node that loses power may not have saved its last second of etcd's changes, or 20 s in a cluster of 1,000.
 A peer that remembers more does stop the log. So does the first node that returns with the true directory, or with more of a restored etcd, before repair deletes anything there.
 After `recover`, so does [one with only later blocks](repair-deletes-later-blocks-that-recover-missed.md).
 
-**Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` and, for the third row, `OpenBug.ARestoredEtcdVouchesForAFormerOwnerBesideAHolderThatWasPausedToo`. Both are expected to fail.
+**Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` is expected to fail. It removes the seal, as a stand-in for a disk's snapshot. `test_etcd_seal.py` has the same steps with copied files, and passes.
 
 **Cost** A wrong answer until then, and two histories that cannot be merged. Start every node, and run `harbor recover --force` with the current file, after restoring anything.

@@ -6,7 +6,7 @@
 
 **Cause** A lander confirms a batch before its holders hear of the commit, and a busy one tells them only every 50 ms. The last holder cannot tell that stripe from a torn one.
 
-**Fix** None. Telling the holders before confirming would add a round trip to every batch.
+**Fix** None. Telling the holders before confirming would add a round trip to every batch. [The reader cannot tell](../no-fix-exists.md#the-last-confirmed-key-of-a-3x-standby).
 
 **Test** `OpenBug.TheLastNodeWithholdsWhatABusyStreamConfirmedLast` is expected to fail. `ReadsOnly.TheLastNodeShowsAllThatASlowStreamConfirmed` is its control.
 

@@ -1,4 +1,4 @@
-# The last of four 3x holders answers no reads (open)
+# The last of four 3x holders answers no reads
 
 **Found by** a model testing [the fix for a restored etcd](unmarked-restored-etcd-vouches-for-a-former-owner.md), which brought it.
 
@@ -7,12 +7,10 @@ The last of a standby's four nodes gave errors too, though the third had stopped
 
 **Cause** Two nodes cannot open a new extent, so the open one keeps four holders. An owner that hears from none of three fellow holders does not take etcd's word that it has no heir.
 
-**Fix** None. Let two nodes be cut off for long, and then the owner be paused. In one case the three others die. In the other they first meet again, take the log over and acknowledge a write, and etcd is restored from the start of the pause.
-The owner wakes to the same memory, disk and keys in etcd, and to the same silence. So a rule that goes by those and answers in the first case gives a stale answer in the second. The error was judged the lesser harm.
-A rule that goes by an unbroken connection to etcd was not tried. It would rest on what lies between the node and etcd.
+**Fix** etcd's word counts again [if most of its members have run on since the last proof](../restored-etcd.md#etcds-word-for-an-owner). An owner that wakes beside a restored etcd has the same memory, disk and keys, but that etcd has restarted.
 
-**Test** `OpenBug.TheLastOfFourHoldersAnswersNoReads` is the first case, and is expected to fail. `EtcdRestoredLive.VouchesForNoFormerOwnerWhoseHoldersWereLongDown` is the second.
+**Test** `EtcdThatRanOn.VouchesForTheLastOfFourHolders`, which failed before. `EtcdRestoredLive.VouchesForNoFormerOwnerWhoseHoldersWereLongDown` is the case that must still get an error.
 
 **Wrong guesses** Not counting the holders that were marked down at the owner's last good proof. That brought the reads back, but in the second case the owner confirmed position 4 after its heir had acknowledged 6. It was taken back.
 
-**Cost** No reads until another holder answers.
+**Cost** If most of etcd's members restart too, there are no reads until enough nodes return.

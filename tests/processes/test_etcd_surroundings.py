@@ -62,3 +62,10 @@ def test_each_start_of_a_member_shows_in_its_client_url(member):
         urls.update(listed["clientURLs"])
         member.kill()
     assert len(urls) == 2
+
+
+def test_the_own_authority_is_no_peers_however_it_was_saved(site):
+    copy = site.dir / "peer.crt"
+    copy.write_bytes((site.tls_dir / "ca.crt").read_bytes())
+    save_as_on_windows(copy)
+    assert "own authority" in site.run("certs", "trust", "west", copy, expect=2).stderr

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/system/certificates.h"
+#include "core/system/openssl.h"
 #include "core/system/posix_disk.h"
 
 namespace harbor {
@@ -31,6 +32,11 @@ bool HoldsCertificate(const Bytes& pem) {
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(
       PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
   return certificate != nullptr;
+}
+
+// Whatever their line ends, marks and comments.
+bool HaveSameCertificates(const fs::path& one, const fs::path& other) {
+  return PemOf(ReadCertificates(one)) == PemOf(ReadCertificates(other));
 }
 
 }  // namespace
@@ -87,7 +93,7 @@ void TrustPeer(const Config& config, const std::string& peer, const fs::path& au
     Fail(Fault::kInvalid, "{} is not a PEM certificate; give the peer's ca.crt",
          authority.string());
   }
-  if (pem == ReadWholeFile(PairAt(config, "ca").certificate)) {
+  if (HaveSameCertificates(authority, PairAt(config, "ca").certificate)) {
     Fail(Fault::kInvalid, "{} is this cluster's own authority", authority.string());
   }
   fs::create_directories(config.tls_dir / "peers");

@@ -1,0 +1,28 @@
+# The claims that no fix exists, challenged
+
+A model took each claim once, and looked for anything that differs between the harmful case and a harmless one. Where nothing differs, any rule must treat both alike.
+The first three rows were changed and tested. The rest is reasoning, and [the known issues](../docs/known-issues.md) say what to do about each.
+
+| Claim | What was looked for | Result |
+| --- | --- | --- |
+| A restored etcd looks like the real one | Births of files, and restarts of members | **Wrong** for copied files, and for an owner that stayed up. See [restored-etcd](restored-etcd.md). |
+| Two folders of 0.2.0 with one name look alike | The address in etcd's record | **Wrong.** [Only the folder at that address joins](bugs/writes-stay-on-retired-disks.md). |
+| A clone of a standby looks like the original | etcd's seal | **Narrowed.** A clone made by copying files has a lost etcd, and starts only after `recover` or with its seals removed. It then has the original's id, and every secret and byte that the original could show. |
+| Disk snapshots of etcd and of nodes, put back together | Births, boot ids, clocks | **Holds.** A snapshot keeps births. A new boot id and a later date are what any power cut leaves. Only a machine that was not put back knows, and to wait for all of them is to give up going on without m nodes. |
+| A lost tail leaves no trace | A mark elsewhere for each commit | **Holds.** Whatever is synced before the reply is one more copy, and the case is that all such copies are gone. Whatever is written after the reply can miss the last write. Marks in etcd and on peers only shorten that window. |
+| A deposed primary serves until it hears | A lease from the standby | **Holds.** To the primary, a promotion behind a cut link is a cut link. A lease would stop it in both cases, and writes must never wait on DR. A [confirming user](../docs/confirming.md) chooses to wait, and gets errors. |
+| A library sends a watched transaction elsewhere | Remembering watches by user or address | **Holds.** The new owner gets `MULTI` on a connection that watched nothing, which is also what a correct client sends. Other clients share the user and the address, so their transactions would fail at random. |
+| A second scan, or an old slot map, misses a move | Failing every `SCAN 0` after a move | **Holds.** The scan that starts again sends the same `SCAN 0`, so no scan could ever run. `HARBOR.SCAN` carries its place in its cursor. |
+| A resent command counts twice | Dropping a repeat of the same bytes | **Holds.** Two meant `INCR`s are the same bytes as one that was resent. The id has to come from the application, as a key that a script checks. |
+| `HARBOR.LOG` goes on past a dropped entry after a reconnect | Refusing positions near a fork | **Holds** for this request, which names only a position: a reader of the new history sends the same. A reader can compare its last entry, as `harbor log read` does. |
+| Files of 0.1.0 from another cluster are served | Checksums that name the cluster | **Holds.** 0.1.0 wrote none, and its files must open. A folder is labelled when a later release first opens it, so only a mix from before then, or of single files, passes. |
+| `--new` on a member that has run | Asking the other members | **Holds** in the one case left. A member that remembers it is already heeded. If none that does answers, an emptied member and a new one look alike, which is why the flag exists. |
+| A lone etcd's damaged revision | A checksum over the revision | **Holds** for Harbor's records: etcd assigns the revision after the value is sealed, and a lone member has nobody to be compared with. Three members catch it. |
+
+## The last confirmed key of a `3x` standby
+
+[The last of three nodes](bugs/last-confirmed-key-is-withheld.md) has a stripe and no word that it committed. Either it did and was confirmed, or this node has the only copy.
+To show it in the second case breaks the promise that a promotion keeps what a reader saw, as soon as this one disk is lost. So it gives an error in both.
+
+A fix exists, but not at the reader. The lander would have to tell its holders of each commit before confirming it, which adds a round trip to every batch of a `3x` standby.
+That was not built: the fault gives errors for one batch's keys, loses nothing, and ends when either other node starts.
