@@ -45,3 +45,4 @@ Each node asks the members at its start and once a minute. When a run has change
 On a large site that lasts until the log has a new extent. On a small one it is past the tolerance, and lasts until a node returns. 0.3.0 answered those reads.
 
 **Wrong guess.** That the evidence would also close the takeover's side. A node that starts has no earlier runs to compare, so [a past on restored disks](bugs/a-past-with-no-trace-in-reach-is-served.md) stays.
+Nor does the evidence guard a move of the pointer. A former owner can still go on in new extents if k+m nodes missed the lost time with it, and none that saw that time is in reach.
