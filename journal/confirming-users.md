@@ -42,6 +42,34 @@ A connection that logs in as a confirming user now moves all that it holds, and 
 
 **The timeout is 1.5 s.** It has to end before a library's own, or the library resends. It is a setting.
 
+## What it costs
+
+One client, on 5 + 14 nodes with a round trip of 40 ms, on a busy machine; 60 calls each.
+
+| Call | Median, ms | Worst, ms |
+| --- | ---: | ---: |
+| `SET` of a plain user | 2 | 7 |
+| The same, and then `HARBOR.WAIT` | 47 | 57 |
+| `SET` of a confirming user | 47 | 114 |
+| Its `GET` | 48 | 58 |
+| Its pipeline of 1,000 reads and writes | 51 | 66 |
+
+While each of the five nodes was stopped and started in turn, 32 confirming clients got 8,798 replies and no `UNCONFIRMED`, since a former owner ships its last entries. Four calls met a connection that the stopping node had closed.
+
+## How it was checked
+
+The real `Session` runs on the simulator's nodes, and payers judge each reply through faults, promotions, rejoins and switchovers. Three rules were broken on purpose:
+
+| Broken rule | Seeds that catch it, of 30 |
+| --- | ---: |
+| Any watermark will do | 17 |
+| No new entry is needed | 1 |
+| The goal is any new entry, and not the log's end | 0 |
+
+A batch usually carries both entries, so the last has a directed test: `ConfirmingTest.ANewEntryIsNotEnoughIfItIsAheadOfTheWrite`.
+
+**Wrong guesses.** That every library would show `UNCONFIRMED`: Glide's own timeout ends first. And a read asked for its entry both when it began and when it ended, which could commit two.
+
 ## What stays
 
 Bare waits can still be fooled, for users that do not confirm. They keep their meaning and their guards, and the known issue stays, with its two expected failures.

@@ -26,13 +26,20 @@ On a machine that was busy with other work. The four changes were measured only 
 
 | What | Before | After |
 | --- | ---: | ---: |
-| Peak with 9,900 pipelining connections, MiB; one run each | 1,666 | 499 |
-| Writes in those 15 s, millions | 3.4 | 2.8 |
+| Peak with 9,900 pipelining connections, MiB; two runs and ten | 1,609 and 1,666 | 490 to 698 |
+| Writes in those 15 s, millions | 3.4 and 5.3 | 2.8 to 5.9 |
+| Runs in which a healthy node was marked down | 1 of 2 | 3 of 10 |
 | A TLS connection, of 3,000, in KiB: after its login; idle after one pipeline | 75; 163 | 19; 19 |
 | The loop's CPU for an `ECHO` of 170 bytes, in µs, from 50 connections; three runs in turns | 9.2 to 9.6 | 8.9 to 10.5 |
 | The same in pipelines of 200 | 0.23 to 0.30 | 0.23 to 0.29 |
 | With TLS | 14.4 to 15.1 | 14.1 to 15.5 |
 | With TLS, in pipelines of 200 | 0.65 to 0.69 | 0.59 to 0.70 |
+
+## What failed
+
+The guess was that a node is marked down because its pings wait behind thousands of ready connections. So connections got a slice of 5 ms in each turn of the loop, and the rest waited in a line.
+In three runs each, in turns, a health check beside that load took a median of 11 to 13 ms with the slices and 20 to 23 ms without, but at worst 123 to 311 ms against 136 to 221.
+The loop was never stalled for long, and no node was marked down in those runs, so the change was dropped. Why one was in the three earlier runs is not known; the machine had about twice as much work as cores.
 
 ## What is left
 

@@ -6,7 +6,7 @@
 
 **Cause** Cause 11. Each connection had an allowance of 64 KiB whatever their number, and buffers that nobody was charged for.
 
-**Fix** [One account for what connections hold](../connections-memory.md). The peak is now 499 MiB.
+**Fix** [One account for what connections hold](../connections-memory.md). The peak is now 490 to 698 MiB, in ten runs.
 
 **Test** `SessionTest.ManyPipelinesStayWithinTheBudget`, which held 63 MiB of a budget of 16 before.
 

@@ -87,7 +87,8 @@ class Teller:
         with open(pair.dir / f"{library}.log", "w") as errors:
             self._process = subprocess.Popen(
                 [*program, addresses(pair, "primary")], text=True, bufsize=1,
-                env=os.environ | login, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors,
+                env=os.environ | login)
         for bank in BANKS:
             self._ask(bank)
         threading.Thread(target=self._follow, daemon=True).start()
