@@ -142,7 +142,7 @@ bool HealthWatch::saturated() const {
 
 // A standby's backlog waits at its source.
 bool HealthWatch::HasBacklog() const {
-  const bool lags = cluster_.settings().role == Role::kStandby && lag_() >= kBacklogLag;
+  const bool lags = cluster_.settings().TakesEntries() && lag_() >= kBacklogLag;
   return lags || surroundings_.backlog() >= kBacklogBytes;
 }
 
