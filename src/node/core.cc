@@ -33,9 +33,11 @@ class RunningCore final : public Core {
       : surroundings_(std::move(surroundings)),
         options_(std::move(options)),
         cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
-        follower_(cluster_),
+        uplink_(cluster_, options_.listed_nodes, options_.relays),
+        relay_(cluster_, uplink_, server_),
+        follower_(cluster_, uplink_),
         roster_(cluster_, surroundings_.disk),
-        witness_(cluster_, follower_, roster_, surroundings_.disk),
+        witness_(cluster_, follower_, relay_, roster_, surroundings_.disk),
         pulse_(surroundings_.cpu_time),
         detector_(cluster_, pulse_, options_.detector) {
     options_.self.incarnation = Incarnation{Random() | 1};
@@ -49,7 +51,7 @@ class RunningCore final : public Core {
   Task<> Open() {
     store_ = co_await BlockStore::Open(surroundings_.disk, server_, options_.self.incarnation,
                                        options_.blocks);
-    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, roster_, witness_,
+    membership_.emplace(cluster_, server_, surroundings_.disk, *store_, roster_, relay_, witness_,
                         options_);
     co_await membership_->Load();
     co_await roster_.Load();
@@ -162,6 +164,8 @@ class RunningCore final : public Core {
   CoreOptions options_;
   RpcServer server_;
   Cluster cluster_;
+  Uplink uplink_;
+  EtcdRelay relay_;
   ViewFollower follower_;
   RosterKeeper roster_;
   EtcdWitness witness_;

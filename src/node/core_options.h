@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/detector_options.h"
+#include "cluster/members/tree_shape.h"
 #include "log/directory/options.h"
 #include "mirror/options.h"
 #include "storage/blocks/block_store.h"
@@ -17,6 +18,7 @@ struct CoreOptions {
   std::string boot;                           // Differs after each start of the machine.
   bool moved = false;  // The operator says that the node's address has changed.
 
+  TreeShape relays{.roots = 24, .fanout = 16};  // See Uplink.
   BlockStoreOptions blocks;
   DetectorOptions detector;
   LogOptions open_log;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "log/takeover/witnesses.h"
 #include "node/identity_messages.h"
@@ -12,18 +13,22 @@ namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kLookInterval = 2s;
-// Any one will do, and a large cluster's nodes all ask at once.
-constexpr size_t kMostAsked = 32;
+// In a larger cluster each node asks a few, and all together still ask everyone.
+constexpr size_t kAllAskedUpTo = 32;
+constexpr size_t kFewAsked = 8;
 
+// Asks those that have not joined, in id order from `first`.
 Task<std::optional<NodeIdentity>> FindVeteran(Network& network, const View& view,
-                                              std::vector<Callee> listed) {
+                                              std::vector<Callee> listed, NodeId first) {
+  const size_t most = listed.size() <= kAllAskedUpTo ? kAllAskedUpTo : kFewAsked;
   std::erase_if(listed, [&](const Callee& node) { return view.Find(node.party.node) != nullptr; });
+  std::ranges::sort(listed, {},
+                    [&](const Callee& node) { return Raw(node.party.node) - Raw(first); });
   const ClusterId own = view.settings.id;
-  const size_t first = listed.size() > kMostAsked ? Random() : 0;
   Gather<NodeIdentity> answers;
-  for (size_t i = 0; i < std::min(listed.size(), kMostAsked); ++i) {
-    const Callee& node = listed[(first + i) % listed.size()];
-    answers.Add(0, network.Call(node, GetIdentity{}, {.timeout = kPatience}));
+  for (const Callee& node : listed | std::views::take(most)) {
+    // The priority of pings and clocks, whose connections go to the next nodes too.
+    answers.Add(0, network.Call(node, GetIdentity{}, {Priority::kCommit, kPatience}));
   }
   while (auto answer = co_await answers.Next()) {
     if (!answer->result.ok()) continue;
@@ -37,7 +42,9 @@ Task<std::optional<NodeIdentity>> FindVeteran(Network& network, const View& view
 
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed) {
   std::erase_if(listed, [&](const Callee& node) { return node.party.node == cluster.self(); });
-  const auto veteran = co_await FindVeteran(cluster.network(), view, std::move(listed));
+  // The same ones at each try, so that a node cannot get past a veteran by trying often.
+  const auto veteran =
+      co_await FindVeteran(cluster.network(), view, std::move(listed), cluster.self());
   // It may have founded the cluster just now.
   if (!veteran || (co_await ReadView(cluster.meta())).settings.id == veteran->cluster) co_return;
   Fail(Fault::kUnavailable,
@@ -53,8 +60,12 @@ Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed) {
   std::optional<NodeIdentity> veteran;
   while (!veteran && cluster.settings().generation == 0 &&
          !std::ranges::all_of(listed, has_joined)) {
-    co_await Sleep(kLookInterval);
-    veteran = co_await FindVeteran(cluster.network(), cluster.view(), listed);
+    // A large cluster's nodes take turns, since any one of them can stop the logs.
+    const bool is_large = listed.size() > kAllAskedUpTo;
+    const size_t turns = cluster.view().members.size() / kAllAskedUpTo + 1;
+    co_await Sleep(kLookInterval * static_cast<int64_t>(is_large ? 1 + Random() % turns : 1));
+    const NodeId first = is_large ? static_cast<NodeId>(Random()) : cluster.self();
+    veteran = co_await FindVeteran(cluster.network(), cluster.view(), listed, first);
   }
   // A cluster whose history comes from a peer gives no false nil, and may be the only copy.
   const Settings& settings = cluster.settings();

@@ -16,9 +16,10 @@ using Record = MetaStore::Record;
 constexpr uint8_t kFileVersion = 1;
 constexpr const char* kFile = "seen";
 constexpr size_t kMostRecords = 8;
-// Checks keep out of a takeover's way, and a large cluster's are spread out.
+// Checks keep out of a takeover's way.
 constexpr Duration kLeastDelay = 500ms;
-constexpr Duration kSpreadPerNode = 20ms;
+constexpr Duration kSpreadPerRoot = 20ms;
+constexpr Duration kDelayPerNode = 5ms;
 // A watch that is resumed on a restored etcd, as after a pause, may show no sign of that.
 constexpr Duration kLongestUnchecked = 10s;
 
@@ -75,7 +76,7 @@ bool EtcdWitness::Exceeds(const Known& known, const Roster& roster, const View& 
   return known.counts.changes > now.changes || known.counts.epochs > now.epochs;
 }
 
-Task<> EtcdWitness::Check(const View& view, bool whole) {
+Task<> EtcdWitness::Check(const View& view, Occasion occasion) {
   MetaStore& meta = cluster_.meta();
   const Settings settings = view.settings;
   Known next = KnownFrom(view);
@@ -85,11 +86,13 @@ Task<> EtcdWitness::Check(const View& view, bool whole) {
     next.memory.through = std::max(next.memory.through, known_.memory.through);
   }
   if (known_.memory.IsOf(settings) || known_.memory.IsLaterThan(settings)) {
-    knows_more = co_await HasForgotten(meta, known_.memory);
+    knows_more = co_await (occasion == Occasion::kJoining ? HasForgotten(meta, known_.memory)
+                                                          : relay_.HasForgotten(known_.memory));
   }
   const Roster roster = roster_.Latest();
+  const bool whole = occasion == Occasion::kAfterAbsence;
   if (!knows_more && (whole || Exceeds(known_, roster, view, cluster_.self()))) {
-    const View present = co_await ReadView(meta);
+    const View present = co_await relay_.ReadView();
     knows_more =
         next.memory.IsOf(present.settings) && Exceeds(known_, roster, present, cluster_.self());
   }
@@ -105,9 +108,20 @@ Task<> EtcdWitness::Check(const View& view, bool whole) {
   knows_more_ = knows_more;
 }
 
-Task<> EtcdWitness::CheckBeforeJoining(const View& view) { return Check(view, /*whole=*/false); }
+Task<> EtcdWitness::CheckBeforeJoining(const View& view) { return Check(view, Occasion::kJoining); }
 
 Task<> EtcdWitness::Run() { return FirstOf(KeepChecking(), KeepSaving()); }
+
+// The roots take turns at etcd. The others check together, so that their relays ask once.
+Duration EtcdWitness::DelayOfCheck() const {
+  const Uplink& uplink = relay_.uplink();
+  const size_t nodes = cluster_.view().members.size();
+  if (!uplink.IsRoot()) {
+    return kLeastDelay + std::min(kDelayPerNode * static_cast<int64_t>(nodes), kLongestUnchecked);
+  }
+  const size_t place = Raw(cluster_.self()) % std::min(nodes, uplink.roots());
+  return kLeastDelay + kSpreadPerRoot * static_cast<int64_t>(place);
+}
 
 Task<> EtcdWitness::KeepChecking() {
   const View& view = cluster_.view();
@@ -127,8 +141,7 @@ Task<> EtcdWitness::KeepChecking() {
       co_await cluster_.changed().Wait(due);
     }
     known_.memory = Recall();
-    const auto place = static_cast<int64_t>(Raw(cluster_.self()) % view.members.size());
-    const Instant at = Now() + kLeastDelay + place * kSpreadPerNode;
+    const Instant at = Now() + DelayOfCheck();
     while (!is_overruled() && co_await cluster_.changed().Wait(at)) {
     }
     if (!IsFollowing()) continue;
@@ -136,7 +149,8 @@ Task<> EtcdWitness::KeepChecking() {
     // A node that was marked down may have been away for longer than etcd keeps its past.
     const MetaStore::Revision revision = view.RevisionOf(own_key);
     const bool saw_mark = is_overruled();
-    checked = co_await Try(Check(view, /*whole=*/revision != own_revision));
+    const auto occasion = revision == own_revision ? Occasion::kRoutine : Occasion::kAfterAbsence;
+    checked = co_await Try(Check(view, occasion));
     if (saw_mark && !knows_more_)
       Fail(Fault::kUnavailable, "etcd is older than what another node has seen");
     if (checked.ok()) own_revision = revision;

@@ -2,6 +2,7 @@
 
 #include "cluster/members/etcd_memory.h"
 #include "cluster/members/view_follower.h"
+#include "node/etcd_relay.h"
 #include "node/roster.h"
 
 namespace harbor {
@@ -10,9 +11,13 @@ namespace harbor {
 // lets go of a record only once etcd has borne that out.
 class EtcdWitness {
  public:
-  EtcdWitness(Cluster& cluster, const ViewFollower& follower, const RosterKeeper& roster,
-              std::shared_ptr<Disk> disk)
-      : cluster_(cluster), follower_(follower), roster_(roster), disk_(std::move(disk)) {}
+  EtcdWitness(Cluster& cluster, const ViewFollower& follower, EtcdRelay& relay,
+              const RosterKeeper& roster, std::shared_ptr<Disk> disk)
+      : cluster_(cluster),
+        follower_(follower),
+        relay_(relay),
+        roster_(roster),
+        disk_(std::move(disk)) {}
 
   // A file that is missing or damaged counts as knowing nothing.
   Task<> Load();
@@ -36,17 +41,24 @@ class EtcdWitness {
     HARBOR_FIELDS(memory, counts);
   };
 
+  enum class Occasion : uint8_t {
+    kJoining,  // It asks etcd itself.
+    kRoutine,
+    kAfterAbsence,  // It also compares the counts and the roster with all of etcd's records.
+  };
+
   static Known KnownFrom(const View& view);
   static bool Exceeds(const Known& known, const Roster& roster, const View& view, NodeId self);
   bool IsFollowing() const;
-  // If etcd has forgotten nothing, what `view` has replaces the memory. With `whole`, also compares
-  // the counts and the roster with all of etcd's records.
-  Task<> Check(const View& view, bool whole);
+  // If etcd has forgotten nothing, what `view` has replaces the memory.
+  Task<> Check(const View& view, Occasion occasion);
+  Duration DelayOfCheck() const;
   Task<> KeepChecking();
   Task<> KeepSaving();
 
   Cluster& cluster_;
   const ViewFollower& follower_;
+  EtcdRelay& relay_;
   const RosterKeeper& roster_;
   const std::shared_ptr<Disk> disk_;
   Known known_;

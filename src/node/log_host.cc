@@ -20,8 +20,7 @@ constexpr Duration kSettleTime = 1s;
 // So that the first nodes of a site to start do not try to adopt everything.
 constexpr size_t kMaxOpening = 16;
 constexpr Duration kHandOverWait = 3s;
-// Each node in line gets this long to claim an ownerless log, before the next tries too.
-constexpr Duration kClaimTime = 5s;
+constexpr Duration kClaimPause = 300ms;
 constexpr Duration kHeirCheckTime = 2s;
 constexpr Duration kLongestStop = 2s;
 constexpr Duration kLastCommitWait = 200ms;
@@ -159,13 +158,15 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
       balance && view().members.size() >= founders && !view().settings.role.Is<roles::Founding>();
   std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
+  const FitOwners fit(view());
   auto were_ownerless = std::exchange(ownerless_since_, {});
   for (const Move& move : moves) {
     if (move.from == NodeId{}) {
       if (!can_create && view().OwnerOf(move.log).node == NodeId{}) continue;
       const Instant since = were_ownerless.try_emplace(move.log, Now()).first->second;
       ownerless_since_[move.log] = since;
-      if (move.to == self() || IsMyTurnToStandIn(move, since)) adopt(move.log);
+      // The heir may be cut off from etcd, and then it cannot even say so.
+      if (move.to == self() || StandIns(fit, move).IsTurnOf(self(), Now() - since)) adopt(move.log);
     } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
       // The plan shifts as other logs land, but the first heir may have begun to prepare.
       const Member* heir = view().Find(held->second.heir);
@@ -174,13 +175,6 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
       changed_.Notify();
     }
   }
-}
-
-// The heir may be cut off from etcd, and then it cannot even say so.
-bool LogHost::IsMyTurnToStandIn(const Move& move, Instant ownerless_since) const {
-  const auto turns = static_cast<size_t>((Now() - ownerless_since) / kClaimTime);
-  if (turns == 0) return false;
-  return std::ranges::count(StandIns(view(), move) | std::views::take(turns), self()) > 0;
 }
 
 Task<> LogHost::Hold(LogId log) {
@@ -207,7 +201,14 @@ Task<> LogHost::Hold(LogId log) {
     held.context->problem = ended.error().what();
   }
   const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.context);
-  co_await Sleep(refused ? 5s : lost_race ? 20ms : 300ms);
+  co_await Sleep(refused ? 5s : lost_race ? 20ms : PauseAfterFailing(log));
+}
+
+Duration LogHost::PauseAfterFailing(LogId log) {
+  // A log with an owner in name is claimed when that node starts, as all may be doing.
+  const size_t rivals =
+      ownerless_since_.contains(log) ? ownerless_since_.size() : view().settings.logs;
+  return retries_.try_emplace(log, BackoffAmong(rivals, kClaimPause)).first->second.Next();
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
@@ -249,6 +250,7 @@ Task<> LogHost::Serve(Held& held) {
     held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
   consents_.erase(log);
+  retries_.erase(log);
   spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
                held.open ? held.open->open_log.entries.last() : held.lander->writer->end().position,
                Raw(context.claim.epoch()), (Now() - start) / 1ms,
@@ -282,11 +284,11 @@ Task<> LogHost::AwaitHeir(Held& held) {
     NodeId heir = held.heir;
     bool found = (co_await can_claim(heir)).ok();
     // A move that only evens out the load is not worth making to another node.
-    if (!found && !FitOwners(view()).MayKeep(*view().Find(self()))) {
-      for (const NodeId node : StandIns(view(), {held.context->claim.log(), self(), heir})) {
-        heir = node;
+    if (const FitOwners fit(view()); !found && !fit.MayKeep(*view().Find(self()))) {
+      const StandIns line(fit, {held.context->claim.log(), self(), heir});
+      for (size_t place = 0; !found && place < line.size(); ++place) {
+        heir = line[place];
         found = (co_await can_claim(heir)).ok();
-        if (found) break;
       }
     }
     if (found) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/runtime/backoff.h"
 #include "mirror/following.h"
 #include "mirror/lander.h"
 #include "mirror/log_mirror.h"
@@ -93,7 +94,7 @@ class LogHost final : public LogRouter {
   [[noreturn]] void FailNotOpen(LogId log) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);
-  bool IsMyTurnToStandIn(const Move& move, Instant ownerless_since) const;
+  Duration PauseAfterFailing(LogId log);
   Task<> Hold(LogId log);
   Task<> ClaimAndServe(LogId log, Held& held);
   Task<> Serve(Held& held);
@@ -112,6 +113,7 @@ class LogHost final : public LogRouter {
   PeerLinks links_{cluster_};
   std::map<LogId, Held> held_;
   std::map<LogId, Instant> ownerless_since_;
+  std::map<LogId, Backoff> retries_;  // Of logs that have failed here since they were last open.
   std::map<LogId, Consent> consents_;
   bool stopped_ = false;
   Signal changed_;

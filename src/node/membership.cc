@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/members/first_settings.h"
+#include "core/runtime/backoff.h"
 #include "node/earlier_cluster.h"
 
 namespace harbor {
@@ -12,7 +13,7 @@ namespace {
 constexpr Duration kSiteSilence = 10s;
 // After a try that took so long, etcd may be swamped, so a large site's next tries are spread out.
 constexpr Duration kSlowJoin = 2s;
-constexpr Duration kSpreadPerNode = 100ms;
+constexpr Duration kSpreadPerNode = 50ms;
 
 Task<bool> AnyNodeAnswers(Network& network, const View& view) {
   Gather<NodeIdentity> answers;
@@ -58,6 +59,7 @@ Task<> Membership::HeedLabels() {
 
 Task<> Membership::Join() {
   std::string last_problem;
+  Backoff backoff = BackoffAmong(listed_.size(), 200ms);
   while (true) {
     const Instant began = Now();
     auto joined = co_await Try(TryToJoin());
@@ -69,19 +71,19 @@ Task<> Membership::Join() {
       spdlog::warn("waiting to join: {}", last_problem);
     }
     const auto place = static_cast<int64_t>(Raw(self_.id()) % (listed_.size() + 1));
-    co_await Sleep(200ms + (Now() - began >= kSlowJoin ? place * kSpreadPerNode : 0s));
+    co_await Sleep(backoff.Next() + (Now() - began >= kSlowJoin ? place * kSpreadPerNode : 0s));
   }
 }
 
 Task<> Membership::TryToJoin() {
-  View view = co_await ReadView(cluster_.meta());
+  View view = co_await relay_.ReadView();
   if (!identity_ && view.OwnerOf(LogId{0}).epoch == Epoch{}) {
     is_founder_ = true;
     co_await RequireNoEarlierCluster(cluster_, view, listed_);
   }
   if (view.settings.version == 0) {
     co_await Create();
-    view = co_await ReadView(cluster_.meta());
+    view = co_await relay_.ReadView();
   }
   // It cannot join an etcd from before a `recover`, but must warn the nodes that can.
   if (witness_.Recall().IsLaterThan(view.settings) && !IsMarkedAsRestored(view)) {
@@ -106,7 +108,7 @@ Task<> Membership::TryToJoin() {
   const Member record = co_await Register(view, disk_is_new);
   co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false, record.readmitted);
   const std::string lineage = LineageKey(view.settings);
-  view = co_await ReadView(cluster_.meta());
+  view = co_await relay_.ReadView();
   if (LineageKey(view.settings) != lineage || view.Find(self_.id()) == nullptr) {
     Fail(Fault::kUnavailable, "etcd lost this node's record");
   }

@@ -14,12 +14,14 @@ namespace harbor {
 class Membership {
  public:
   Membership(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, BlockStore& store,
-             const RosterKeeper& roster, EtcdWitness& witness, const CoreOptions& options)
+             const RosterKeeper& roster, EtcdRelay& relay, EtcdWitness& witness,
+             const CoreOptions& options)
       : cluster_(cluster),
         server_(server),
         disk_(std::move(disk)),
         store_(store),
         roster_(roster),
+        relay_(relay),
         witness_(witness),
         self_(options.self),
         initial_(options.initial),
@@ -65,6 +67,7 @@ class Membership {
   std::shared_ptr<Disk> disk_;
   BlockStore& store_;
   const RosterKeeper& roster_;
+  EtcdRelay& relay_;
   EtcdWitness& witness_;
   Member self_;
   Settings initial_;

@@ -102,6 +102,8 @@ Plan DrawPlan(sim::Rng& rng) {
   if (rng.Chance(0.1)) plan.ship_bytes_per_second = 64 * kKiB;
   ShrinkLimits(rng, plan);
   if (plan.options.open_log.slow_holder == 50ms) plan.options.open_log.hand_over_after = 0s;
+  // Most nodes then reach etcd through relays, some through two or three.
+  if (plan.options.open_log.flush_interval == 1s) plan.options.relays = {.roots = 1, .fanout = 2};
   // Enough nodes for whole copies to commit on five.
   for (SitePlan& site : plan.sites) {
     if (site.code.k == 1 && plan.options.mirror.batch_interval == 5ms) site.nodes += 3;

@@ -70,7 +70,9 @@ class Etcd::Client final : public CheckedStore {
   Task<T> Ask(Duration delay, Duration timeout, Serve serve) {
     Loop* caller = Loop::current;
     const Future<T> answer;
+    ++etcd_.counts_.calls;
     const auto reply = [this, caller, answer](T value) {
+      if constexpr (std::is_same_v<T, Changes>) etcd_.counts_.records += value.records.size();
       if (!Reachable() || etcd_.rng_.Chance(etcd_.lost_reply_chance)) return;
       caller->At(Now() + Latency(), [answer, value = std::move(value)] { answer.Set(value); });
     };

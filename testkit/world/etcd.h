@@ -13,6 +13,12 @@ class Etcd {
  public:
   static constexpr size_t kMembers = 3;
 
+  // What its clients have asked of it.
+  struct Counts {
+    size_t calls = 0;
+    size_t records = 0;  // In answers to watches and ranges.
+  };
+
   Etcd(Rng& rng, SimLoop& loop) : rng_(rng), loop_(loop) {}
 
   // The store as one process sees it.
@@ -41,6 +47,8 @@ class Etcd {
   void Unseal();
   // Makes a record vanish, as damage to its name would.
   void Lose(const std::string& key);
+
+  const Counts& counts() const { return counts_; }
 
   // These act at once, whatever the faults, and see values without their seals.
   MetaStore::Outcome Apply(const MetaStore::Transaction& transaction);
@@ -81,6 +89,7 @@ class Etcd {
   std::map<std::string, MetaStore::Record> records_;
   std::map<std::string, std::vector<Version>> versions_;
   size_t clients_ = 0;
+  Counts counts_;
   std::list<Watcher> watchers_;
 };
 

@@ -60,8 +60,8 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
                      std::vector<std::string> endpoints)
     : gateway_(std::make_unique<EtcdGateway>(loop, credentials, std::move(endpoints))),
       cross_check_(std::make_unique<EtcdCrossCheck>(*gateway_, members_)) {
-  for (const std::string& address : gateway_->addresses()) {
-    members_.push_back(std::make_unique<EtcdGateway>(loop, credentials, std::vector{address}));
+  for (size_t member = 0; member < gateway_->members(); ++member) {
+    members_.push_back(std::make_unique<EtcdGateway>(*gateway_, member));
   }
 }
 
@@ -114,12 +114,13 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
     if (current == feed) current.reset();
     co_return all;
   }
-  // The caller may be starting afresh, and a feed that nobody awaits may be of lost contents.
-  if (const auto idle = feeds_.find(prefix);
-      idle != feeds_.end() && idle->second.use_count() == 1) {
-    idle->second->End();
-  }
   co_return co_await ReadAll(prefix);
+}
+
+// A feed that nobody awaits may be of lost contents.
+void EtcdStore::StartAfresh(const std::string& prefix) {
+  const auto idle = feeds_.find(prefix);
+  if (idle != feeds_.end() && idle->second.use_count() == 1) idle->second->End();
 }
 
 void EtcdStore::SwitchMember() { gateway_->UseNextMember(); }

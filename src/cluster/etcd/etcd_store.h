@@ -22,6 +22,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   EtcdStore(AsioLoop& loop, TlsCredentials& credentials, std::vector<std::string> endpoints);
   ~EtcdStore() override;
 
+  void StartAfresh(const std::string& prefix) override;
   void SwitchMember() override;
   std::vector<Task<std::string>> AskEachForItsRun() override;
   Task<StoreHealth> AskEachMember(Instant deadline) override;

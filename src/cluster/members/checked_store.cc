@@ -65,9 +65,19 @@ Task<MetaStore::Outcome> CheckedStore::Commit(Transaction transaction) {
 }
 
 Task<MetaStore::Changes> CheckedStore::Watch(std::string prefix, Revision since) {
-  Changes changes;
-  if (since != 0) changes = co_await WatchStored(prefix, since);
-  if (since == 0 || changes.through < since) changes = co_await ReadPresent(prefix);
+  if (since != 0) {
+    Changes changes = co_await WatchStored(prefix, since);
+    if (changes.through >= since) co_return co_await Open(prefix, std::move(changes));
+  }
+  StartAfresh(prefix);
+  co_return co_await Read(prefix);
+}
+
+Task<MetaStore::Changes> CheckedStore::Read(std::string prefix) {
+  co_return co_await Open(prefix, co_await ReadPresent(prefix));
+}
+
+Task<MetaStore::Changes> CheckedStore::Open(std::string prefix, Changes changes) {
   if (OpenAll(changes.records, changes.through)) co_return changes;
 
   changes.records.clear();

@@ -11,6 +11,7 @@ class CheckedStore : public MetaStore {
   Task<Outcome> Commit(Transaction transaction) final;
   // If etcd has lost its contents, this yields all records, and `through` may be below `since`.
   Task<Changes> Watch(std::string prefix, Revision since) final;
+  Task<Changes> Read(std::string prefix) final;
   // Unless `prefix` ends in a slash, it stands for one key.
   Task<std::vector<Changes>> ReadEachMember(std::string prefix) final;
   // It takes most members to deny it.
@@ -27,6 +28,7 @@ class CheckedStore : public MetaStore {
 
  private:
   Task<Changes> ReadPresent(std::string prefix);
+  Task<Changes> Open(std::string prefix, Changes changes);
   Task<std::vector<Changes>> ReadEachMemberAt(std::string prefix, Revision at);
 };
 

@@ -1,7 +1,7 @@
 #include "cluster/members/landing_streams.h"
 
 #include <algorithm>
-#include <tuple>
+#include <ranges>
 
 #include "cluster/members/health.h"
 
@@ -55,32 +55,33 @@ std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   const FitOwners fit(view);
   std::map<NodeId, size_t> on_node;
   std::map<std::string_view, size_t> in_domain;
-  const auto count = [&](const Member& member) {
-    ++on_node[member.id()];
-    ++in_domain[member.domain];
-  };
   for (const LogId stream : PossibleStreams(view.settings.logs)) {
     if (!Exists(view, stream) && !(create && view.settings.TakesEntries())) continue;
     const Member* owner = view.Find(view.OwnerOf(stream).node);
     if (owner != nullptr && fit.MayKeep(*owner)) {
-      count(*owner);
+      ++on_node[owner->id()];
+      ++in_domain[owner->domain];
     } else {
       moves.push_back({stream, owner != nullptr && owner->Alive() ? owner->id() : NodeId{}});
     }
   }
+  if (moves.empty() || fit.nodes().empty()) return {};
+  struct Candidate {
+    NodeId node;
+    size_t* in_domain;
+    size_t on_node;
+  };
+  std::vector<Candidate> candidates;
+  // Logs go to the lowest ids first, so streams go to the highest.
+  for (const NodeId node : fit.nodes() | std::views::reverse) {
+    candidates.push_back({node, &in_domain[view.Find(node)->domain], on_node[node]});
+  }
+  const auto rank = [](const Candidate& one) { return std::pair(*one.in_domain, one.on_node); };
   for (Move& move : moves) {
-    // Logs go to the lowest ids first, so streams go to the highest.
-    const auto rank = [&](const Member& member) {
-      return std::tuple(in_domain[member.domain], on_node[member.id()], ~Raw(member.id()));
-    };
-    const Member* best = nullptr;
-    for (const NodeId node : fit.nodes()) {
-      const Member& member = *view.Find(node);
-      if (best == nullptr || rank(member) < rank(*best)) best = &member;
-    }
-    if (best == nullptr) return {};
-    move.to = best->id();
-    count(*best);
+    Candidate& best = *std::ranges::min_element(candidates, {}, rank);
+    move.to = best.node;
+    ++*best.in_domain;
+    ++best.on_node;
   }
   return moves;
 }

@@ -4,6 +4,7 @@
 // recent batches of many logs, until their owners have stored them.
 
 #include "cluster/members/ownership.h"
+#include "cluster/members/planning.h"
 
 namespace harbor {
 

@@ -58,6 +58,11 @@ class MetaStore {
   // of them, at once and linearizably. Otherwise waits some seconds for a change, then yields none.
   virtual Task<Changes> Watch(std::string prefix, Revision since) = 0;
 
+  // The two halves of a Watch with `since` 0, for a caller that reads for another or has another
+  // read for it: all the records, and an end to what earlier watches have left behind.
+  virtual Task<Changes> Read(std::string prefix) { return Watch(std::move(prefix), 0); }
+  virtual void StartAfresh(const std::string& /*prefix*/) {}
+
   // Turns to another of etcd's members, since this one's answer made no sense.
   virtual void SwitchMember() {}
 

@@ -2,13 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "cluster/members/etcd_memory.h"
-#include "cluster/members/health.h"
 #include "cluster/members/news.h"
-#include "cluster/members/placement.h"
 #include "cluster/members/record_check.h"
+#include "core/runtime/backoff.h"
 #include "core/runtime/future.h"
 
 namespace harbor {
@@ -73,6 +70,7 @@ void Claim::CheckOwner(const MetaStore::Record& owner) const {
 Task<> Claim::MovePointer(Bytes pointer) {
   // An empty pointer stands for a log that was never written.
   HARBOR_CHECK(!pointer.empty() && owner_revision_ != 0);
+  Backoff backoff = BackoffAmong(cluster_->settings().logs, 100ms);
   while (pointer_.value != pointer) {
     // Expecting the old pointer keeps a delayed earlier try from moving it back.
     auto outcome = co_await Try(cluster_->Commit(
@@ -80,7 +78,7 @@ Task<> Claim::MovePointer(Bytes pointer) {
          .put = {{PointerKey(log_), pointer}},
          .get = {OwnerKey(log_), PointerKey(log_)}}));
     if (!outcome.ok()) {
-      co_await Sleep(100ms);
+      co_await backoff.Wait();
       continue;
     }
     CheckOwner(outcome->got.at(0));
@@ -106,69 +104,6 @@ Task<> Claim::HandTo(NodeId node) {
                              .put = {{OwnerKey(log_), PackMeta(next)}},
                              .get = {OwnerKey(log_)}});
   if (cluster_->view().OwnerOf(log_).epoch >= next.epoch) co_await told.Next();
-}
-
-std::vector<Move> PlanMoves(const View& view, bool balance) {
-  const FitOwners fit(view);
-  std::map<NodeId, std::vector<LogId>> owned;
-  for (const NodeId node : fit.nodes()) {
-    owned[node];
-  }
-  if (owned.empty()) return {};
-
-  std::vector<Move> moves;
-  for (uint32_t number = 0; number < view.settings.logs; ++number) {
-    const LogId log{number};
-    const NodeId node = view.OwnerOf(log).node;
-    const Member* owner = view.Find(node);
-    if (owner == nullptr || !owner->Alive()) {
-      moves.push_back({.log = log});
-    } else if (!fit.MayKeep(*owner)) {
-      moves.push_back({.log = log, .from = node});
-    } else if (owned.contains(node)) {
-      owned[node].push_back(log);
-    }
-  }
-
-  std::set<std::pair<size_t, NodeId>> by_load;
-  for (const auto& [id, logs] : owned) {
-    by_load.emplace(logs.size(), id);
-  }
-  // Of the lightest, the one that follows the last owner on the ring holds the log's open extent,
-  // and has connections to its other holders. The choice also stays put while other nodes die.
-  const auto give_to_lightest = [&](LogId log) {
-    const NodeId last = view.OwnerOf(log).node;
-    const auto heavier = by_load.lower_bound({by_load.begin()->first + 1, NodeId{}});
-    const auto distance = [last](const auto& one) {
-      return RingPlace(one.second) - RingPlace(last);
-    };
-    const auto heir = last == NodeId{}
-                          ? by_load.begin()
-                          : std::ranges::min_element(by_load.begin(), heavier, {}, distance);
-    const auto [load, node] = by_load.extract(heir).value();
-    by_load.emplace(load + 1, node);
-    return node;
-  };
-  for (Move& move : moves) {
-    move.to = give_to_lightest(move.log);
-  }
-  if (!balance || !moves.empty()) return moves;
-
-  while (by_load.rbegin()->first >= by_load.begin()->first + 2) {
-    const auto [load, node] = by_load.extract(std::prev(by_load.end())).value();
-    const LogId log = owned[node].back();
-    moves.push_back({.log = log, .from = node, .to = give_to_lightest(log)});
-    owned[node].pop_back();
-    by_load.emplace(load - 1, node);
-  }
-  return moves;
-}
-
-std::vector<NodeId> StandIns(const View& view, const Move& move) {
-  std::vector<NodeId> nodes = FitOwners(view).nodes();
-  std::erase_if(nodes, [&move](NodeId node) { return node == move.to || node == move.from; });
-  std::ranges::sort(nodes, {}, [&move](NodeId node) { return RingPlace(node, Raw(move.log)); });
-  return nodes;
 }
 
 }  // namespace harbor

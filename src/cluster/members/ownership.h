@@ -41,19 +41,4 @@ class Claim {
   MetaStore::Record pointer_;
 };
 
-// A log that should change hands.
-struct Move {
-  LogId log{};
-  NodeId from{};  // Its live owner, who lets go first; 0 if it has none.
-  NodeId to{};
-};
-
-// Gives ownerless logs to the least loaded nodes, empties nodes that may not keep theirs, and then,
-// if `balance`, evens out the rest. Every node gets the same plan from the same view, and the rest
-// of a plan stays the same as its moves happen.
-std::vector<Move> PlanMoves(const View& view, bool balance);
-
-// The fit nodes that stand in, in this order, if a move's heir cannot claim the log.
-std::vector<NodeId> StandIns(const View& view, const Move& move);
-
 }  // namespace harbor

@@ -18,6 +18,7 @@ using Record = MetaStore::Record;
 constexpr Duration kScrubInterval = 30s;
 constexpr Duration kTurnInterval = 2s;
 constexpr size_t kPointersAtOnce = 8;
+constexpr uint32_t kPointersPerScrub = 64;
 
 bool IsKeeper(const Cluster& cluster) {
   const auto& members = cluster.view().members;
@@ -45,11 +46,14 @@ Task<> Mend(Cluster& cluster, std::string keys) {
   }
 }
 
-Task<> Scrub(Cluster& cluster) {
+// Goes on from the pointer of log `next`.
+Task<> Scrub(Cluster& cluster, uint32_t& next) {
   co_await Mend(cluster, std::string(kViewPrefix));
   // One at a time, since together they may exceed what etcd sends in one reply.
-  for (uint32_t log = 0; log < cluster.settings().logs; ++log) {
-    co_await Mend(cluster, PointerKey(LogId{log}));
+  const uint32_t logs = cluster.settings().logs;
+  for (uint32_t done = 0; done < std::min(logs, kPointersPerScrub); ++done) {
+    co_await Mend(cluster, PointerKey(LogId{next}));
+    next = (next + 1) % logs;
   }
 }
 
@@ -61,9 +65,13 @@ Task<bool> HasSoundPointer(MetaStore& meta, LogId log, bool owned) {
 }  // namespace
 
 Task<> KeepRecordsWhole(Cluster& cluster) {
+  // A keeper that is often restarted must not always begin with the same.
+  const uint32_t logs = cluster.settings().logs;
+  uint32_t next = logs > kPointersPerScrub ? Random() % logs : 0;
   while (true) {
     co_await Sleep(kTurnInterval);
-    if (IsKeeper(cluster) && (co_await Try(Scrub(cluster))).ok()) co_await Sleep(kScrubInterval);
+    if (!IsKeeper(cluster)) continue;
+    if ((co_await Try(Scrub(cluster, next))).ok()) co_await Sleep(kScrubInterval);
   }
 }
 

@@ -5,29 +5,24 @@
 #include <algorithm>
 
 #include "cluster/members/record_upkeep.h"
+#include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {
 namespace {
 
-constexpr size_t kRelays = 24;
-constexpr size_t kRelayTries = 4;
+// A time-out counts twice.
+constexpr size_t kRelayTries = 8;
 // Short, so that a silent relay is left before it is marked down and its logs need a new owner.
 constexpr Duration kRelayWait = 200ms;
 constexpr Duration kRelayLateness = 100ms;
+constexpr Duration kRetryPause = 300ms;
+// A batch of changes makes every node, and etcd, look at all records. So beyond a burst, batches
+// come only as often as keeps that to a small share of a core.
+constexpr Duration kBatchIntervalPerRecord = 100us;
+constexpr int kBurstOfBatches = 8;
 
 }  // namespace
-
-std::optional<NodeId> ViewFollower::PickRelay(size_t failures) const {
-  std::vector<NodeId> relays;
-  for (const auto& [id, member] : cluster_.view().members) {
-    if (member.Alive()) relays.push_back(id);
-    if (relays.size() == kRelays) break;
-  }
-  const bool is_relay = relays.size() < kRelays || cluster_.self() <= relays.back();
-  if (is_relay || failures >= kRelayTries) return std::nullopt;
-  return relays[(Raw(cluster_.self()) + failures) % kRelays];
-}
 
 Task<> ViewFollower::Run() { return FirstOf(Follow(), KeepRecordsWhole(cluster_)); }
 
@@ -41,52 +36,92 @@ Task<> ViewFollower::Follow() {
   // The view was read whole, so it has everything up to its newest record.
   through_ = cluster_.view().LastRevision();
   etcd_lacks_view_ = false;
-  watching_etcd_ = false;
+  is_fed_ = lost_etcd_ = false;
+  relay_lateness_ = kRelayLateness;
+  relayed_ = {};
   const uint32_t generation = cluster_.settings().generation;
-  size_t failures = 0;
-  bool lost_etcd = false;
-  // Grows while relays time out, since all may be overloaded.
-  Duration lateness = kRelayLateness;
+  Backoff backoff = BackoffAmong(uplink_.nodes(), kRetryPause);
+  Instant may_watch_at{};
   while (cluster_.settings().generation == generation) {
-    const std::optional<NodeId> relay = PickRelay(failures);
-    const CallOptions options{.timeout = kRelayWait + lateness};
-    watching_etcd_ = !relay;
-    auto changes =
-        co_await Try(relay ? cluster_.Call(*relay, GetViewChanges{generation, through_}, options)
-                           : cluster_.meta().Watch(std::string(kViewPrefix), through_));
-    if (!changes.ok()) {
-      watching_etcd_ = false;
-      lost_etcd |= !relay;
-      failures = relay ? failures + 1 : 0;
-      if (relay && changes.Is(Fault::kTimeout)) lateness = std::min<Duration>(4 * lateness, 2s);
-      // A relay that has died has logs waiting for their next owner to hear of it.
-      if (failures != 1) co_await Sleep(relay ? 20ms : 300ms);
+    co_await FollowRelays(generation);
+    if (cluster_.settings().generation != generation) break;
+    if (!uplink_.IsRoot() && Now() < may_watch_at) continue;
+    const Watched watched = co_await WatchEtcd();
+    if (watched == Watched::kRebuilt) break;
+    if (watched == Watched::kGoesOn) {
+      backoff.Reset();
       continue;
     }
-    if (!relay && changes->through < through_) {
-      if (co_await AwaitRebuildOrReturn()) co_return;
-      etcd_lacks_view_ = false;
+    may_watch_at = Now() + backoff.Next();
+    if (uplink_.IsRoot()) co_await Sleep(kRetryPause);
+  }
+}
+
+Task<> ViewFollower::FollowRelays(uint32_t generation) {
+  Backoff backoff(20ms, kRetryPause);
+  for (size_t failures = 0; cluster_.settings().generation == generation;) {
+    const std::optional<Callee> relay = uplink_.Relay();
+    if (!relay || failures >= kRelayTries) break;
+    auto changes = co_await Try(cluster_.network().Call(
+        *relay, GetViewChanges{generation, through_}, {.timeout = kRelayWait + relay_lateness_}));
+    if (changes.ok()) {
+      failures = 0;
+      backoff.Reset();
+      is_fed_ = true;
+      relay_lateness_ = std::max(kRelayLateness, relay_lateness_ - relay_lateness_ / 16);
+      Learn(*changes);
       continue;
     }
-    if (!relay) failures = 0;
-    lateness = std::max(kRelayLateness, lateness - lateness / 16);
-    for (const auto& record : changes->records) {
-      cluster_.Learn(record);
-    }
-    through_ = std::max(through_, changes->through);
-    advanced_.Notify();
-    if (std::exchange(lost_etcd, false)) {
-      ++reconnections_;
-      cluster_.changed().Notify();
-    }
+    uplink_.Leave(*relay);
+    const bool is_first = failures == 0;
+    failures += changes.Is(Fault::kTimeout) ? 2 : 1;
+    if (changes.Is(Fault::kTimeout)) relay_lateness_ = std::min<Duration>(4 * relay_lateness_, 2s);
+    // A relay that has died has logs waiting for their next owner to hear of it.
+    if (is_first) continue;
+    is_fed_ = false;
+    co_await backoff.Wait();
+  }
+}
+
+Task<ViewFollower::Watched> ViewFollower::WatchEtcd() {
+  is_fed_ = true;
+  if (Now() < next_batch_at_) co_await SleepUntil(next_batch_at_);
+  auto changes = co_await Try(cluster_.meta().Watch(std::string(kViewPrefix), through_));
+  if (!changes.ok()) {
+    is_fed_ = false;
+    lost_etcd_ = true;
+    co_return Watched::kFailed;
+  }
+  if (changes->through < through_) {
+    if (co_await AwaitRebuildOrReturn()) co_return Watched::kRebuilt;
+    etcd_lacks_view_ = false;
+    co_return Watched::kGoesOn;
+  }
+  const Duration interval = kBatchIntervalPerRecord * std::ssize(cluster_.view().records());
+  next_batch_at_ = std::max(next_batch_at_, Now() - kBurstOfBatches * interval) + interval;
+  Learn(*changes);
+  co_return Watched::kGoesOn;
+}
+
+void ViewFollower::Learn(const MetaStore::Changes& changes) {
+  for (const auto& record : changes.records) {
+    cluster_.Learn(record);
+  }
+  through_ = std::max(through_, changes.through);
+  advanced_.Notify();
+  if (std::exchange(lost_etcd_, false)) {
+    ++reconnections_;
+    cluster_.changed().Notify();
   }
 }
 
 Task<bool> ViewFollower::AwaitRebuildOrReturn() {
-  watching_etcd_ = false;
+  is_fed_ = false;
+  // Other nodes hear of a rebuild from their pings too.
+  Backoff backoff = BackoffAmong(uplink_.nodes(), 1s);
   while (true) {
     cluster_.meta().SwitchMember();
-    co_await Sleep(1s);
+    co_await Sleep(uplink_.IsRoot() ? 1s : backoff.Next());
     auto read = co_await Try(cluster_.meta().Commit({.get = {SettingsKey()}}));
     if (!read.ok()) continue;
     View found;
@@ -129,13 +164,15 @@ Task<bool> ViewFollower::Answer(IsAheadOfEtcd request, uint64_t bound_version) {
 
 Task<MetaStore::Changes> ViewFollower::Relay(GetViewChanges request) {
   if (through_ <= request.since) co_await advanced_.WaitFor(kRelayWait);
-  if (!watching_etcd_ || request.generation != cluster_.settings().generation) {
-    Fail(Fault::kUnavailable, "this node is not watching etcd");
+  if (!is_fed_ || request.generation != cluster_.settings().generation) {
+    Fail(Fault::kUnavailable, "this node is not following etcd");
   }
-  MetaStore::Changes changes{.through = through_};
-  if (through_ <= request.since) co_return changes;
+  if (through_ <= request.since) co_return MetaStore::Changes{.through = through_};
+  auto& [since, changes] = relayed_;
+  if (since == request.since && changes.through == through_) co_return changes;
+  relayed_ = {request.since, {.through = through_}};
   for (const auto& [key, record] : cluster_.view().records()) {
-    if (record.revision > request.since) changes.records.push_back(record);
+    if (record.revision > since) changes.records.push_back(record);
   }
   co_return changes;
 }

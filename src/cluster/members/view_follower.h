@@ -2,6 +2,7 @@
 
 #include "cluster/members/cluster.h"
 #include "cluster/members/old_etcd.h"
+#include "cluster/members/uplink.h"
 
 namespace harbor {
 
@@ -15,11 +16,11 @@ struct GetViewChanges {
   HARBOR_FIELDS(generation, since);
 };
 
-// Keeps the view current. A few nodes watch etcd and relay to the rest, so that etcd's work for a
-// change does not grow with the cluster.
+// Keeps the view current. The roots watch etcd, and changes pass down from them, so that neither
+// etcd's work for a change nor any node's grows with the cluster.
 class ViewFollower {
  public:
-  explicit ViewFollower(Cluster& cluster) : cluster_(cluster) {}
+  ViewFollower(Cluster& cluster, Uplink& uplink) : cluster_(cluster), uplink_(uplink) {}
 
   // Also takes its turn at mending etcd's records.
   // Ends when etcd's contents have been rebuilt, which makes the view meaningless.
@@ -34,16 +35,28 @@ class ViewFollower {
   uint64_t reconnections() const { return reconnections_; }
 
  private:
-  std::optional<NodeId> PickRelay(size_t failures) const;
+  enum class Watched : uint8_t { kGoesOn, kFailed, kRebuilt };
+
   Task<> Follow();
+  // Ends once several relays in a row have failed, this node is a root, or the generation is over.
+  Task<> FollowRelays(uint32_t generation);
+  // Learns of one batch of changes.
+  Task<Watched> WatchEtcd();
+  void Learn(const MetaStore::Changes& changes);
   // Waits while etcd lacks what the view has. Yields whether it was rebuilt, or has it after all.
   Task<bool> AwaitRebuildOrReturn();
   bool IsContinuedBy(const MetaStore::Changes& all) const;
 
   Cluster& cluster_;
+  Uplink& uplink_;
   std::string lineage_;
   MetaStore::Revision through_ = 0;
-  bool watching_etcd_ = false;
+  bool is_fed_ = false;  // Changes reach it, as far as it knows.
+  bool lost_etcd_ = false;
+  Duration relay_lateness_{};  // Grows while relays time out, since all may be overloaded.
+  Instant next_batch_at_{};
+  // The last answer to a child, and the revision that it was asked for. The others want the same.
+  std::pair<MetaStore::Revision, MetaStore::Changes> relayed_;
   bool etcd_lacks_view_ = false;
   uint64_t reconnections_ = 0;
   Signal advanced_;

@@ -26,4 +26,10 @@ class Backoff {
   Duration limit_;
 };
 
+// For tries that so many may be making at one server. Together they slow down to about a hundred a
+// second, and a few never pause for longer than `first`.
+inline Backoff BackoffAmong(size_t callers, Duration first) {
+  return {first, std::clamp<Duration>(10ms * static_cast<int64_t>(callers), first, 30s)};
+}
+
 }  // namespace harbor

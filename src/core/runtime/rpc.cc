@@ -21,8 +21,9 @@ void RpcServer::CheckEnvelope(const Envelope& envelope, std::string_view method)
   }
   if (Mismatch(to.incarnation, self_.incarnation)) Fail(Fault::kUnreachable, "it has restarted");
   if (CrossesClusters(method) || from.node == NodeId{} || from.node == self_.node) return;
-  // A node that has no cluster yet asks this, before it founds one.
-  if (method == "node.identity" && to.cluster == ClusterId{}) return;
+  // A node that has no cluster yet asks these, before it founds or joins one.
+  const bool is_for_newcomers = method == "node.identity" || method == "cluster.read_view";
+  if (is_for_newcomers && to.cluster == ClusterId{}) return;
   if (from.cluster != self_.cluster) Fail(Fault::kUnreachable, "the caller is of another cluster");
   if (is_superseded_ && is_superseded_(from)) {
     Fail(Fault::kUnreachable, "a later process has taken the caller's place");

@@ -8,7 +8,9 @@ namespace harbor {
 // asked.
 class SharedRounds {
  public:
-  explicit SharedRounds(std::function<Task<>()> round) : round_(std::move(round)) {
+  // A round first waits for `gathering`, so that more callers share it.
+  explicit SharedRounds(std::function<Task<>()> round, Duration gathering = {})
+      : round_(std::move(round)), gathering_(gathering) {
     scope_.Spawn(Run());
   }
 
@@ -24,6 +26,7 @@ class SharedRounds {
       while (waiting_.empty()) {
         co_await asked_.Wait();
       }
+      if (gathering_ > 0s) co_await Sleep(gathering_);
       const std::vector<Future<>> sharing = std::exchange(waiting_, {});
       const Result<> outcome = co_await Try(round_());
       for (const Future<>& future : sharing) {
@@ -33,6 +36,7 @@ class SharedRounds {
   }
 
   std::function<Task<>()> round_;
+  Duration gathering_;
   std::vector<Future<>> waiting_;
   Signal asked_;
   Scope scope_;

@@ -2,7 +2,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
 
-#include "cluster/members/ownership.h"
+#include "cluster/members/planning.h"
 #include "core/base/slots.h"
 #include "front/resp/client.h"
 #include "front/resp/values.h"

@@ -1,6 +1,9 @@
 // A large site whose nodes all start at once.
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
+
+#include <cmath>
 
 #include "testkit/simulator/scenario.h"
 
@@ -28,6 +31,116 @@ TEST(LargeStart, NodesThatWaitedForEtcdDoNotAllTryAgainAtOnce) {
     EXPECT_LT(joined() - before, kNodes / 3);
   }
   EXPECT_EQ(joined(), kNodes);
+}
+
+// What one event cost a site.
+struct Cost {
+  size_t connections = 0;  // Pairs of a caller and a callee.
+  size_t etcd_calls = 0;
+  size_t etcd_records = 0;                           // Sent by etcd.
+  std::map<std::string, size_t, std::less<>> calls;  // Between nodes, by method.
+
+  size_t all_calls() const {
+    size_t sum = 0;
+    for (const auto& [method, count] : calls) {
+      sum += count;
+    }
+    return sum;
+  }
+};
+
+// A site in ten racks, whose costs are counted.
+class CountedSite : public Scenario {
+ public:
+  CountedSite(size_t nodes, TreeShape relays) : Scenario(PlanFor(nodes, relays)) {
+    intercept = [this](const Message& message) {
+      if (message.reply != nullptr) return Fate{};
+      cost_.connections += connected_.emplace(message.from.number, message.to.number).second;
+      ++cost_.calls[std::string(message.method)];
+      return Fate{};
+    };
+  }
+
+  // Each event is counted for the same time, by when every log must be open.
+  Cost Count(std::string_view event) {
+    const sim::Etcd::Counts before = primary().etcd().counts();
+    RunFor(kWindow);
+    const auto is_served = [this](LogId log) { return primary().Owner(log) != nullptr; };
+    EXPECT_TRUE(std::ranges::all_of(logs(), is_served)) << event;
+    cost_.etcd_calls = primary().etcd().counts().calls - before.calls;
+    cost_.etcd_records = primary().etcd().counts().records - before.records;
+    fmt::print("{} nodes, {}: {} connections, {} etcd calls, {} records, {} calls {}\n",
+               primary().nodes().size(), event, cost_.connections, cost_.etcd_calls,
+               cost_.etcd_records, cost_.all_calls(), cost_.calls);
+    connected_.clear();
+    return std::exchange(cost_, {});
+  }
+
+  Cost Restart() {
+    for (Node& node : primary().nodes()) {
+      node.machine.Crash();
+    }
+    primary().BootStopped();
+    return Count("restart");
+  }
+
+  Cost LoseANode() {
+    Owner(primary()).machine.Crash();
+    return Count("a death");
+  }
+
+  Cost LoseARack() {
+    for (Node* node : primary().NodesIn("rack-3")) {
+      node->machine.LosePower();
+    }
+    return Count("a rack's loss");
+  }
+
+ private:
+  static constexpr Duration kWindow = 10s;
+
+  static Plan PlanFor(size_t nodes, TreeShape relays) {
+    Plan plan = QuietSite({1, 2}, nodes);
+    plan.logs = std::min<size_t>(nodes, 4096);
+    plan.options.relays = relays;
+    for (size_t node = 0; node < nodes; ++node) {
+      plan.sites[0].domains[plan.sites[0].NodeName(node)] = fmt::format("rack-{}", node % 10);
+    }
+    return plan;
+  }
+
+  Cost cost_;
+  std::set<std::pair<size_t, size_t>> connected_;
+};
+
+struct Costs {
+  Cost start, restart, death, rack;
+};
+
+Costs CostsOf(size_t nodes, TreeShape relays) {
+  CountedSite site(nodes, relays);
+  return {site.Count("start"), site.Restart(), site.LoseANode(), site.LoseARack()};
+}
+
+// With LARGE_START_NODES=5000 it compares that many with 1,250, and takes long.
+TEST(LargeStart, NothingGrowsMuchFasterThanTheSite) {
+  constexpr size_t kFactor = 4;
+  const char* asked = std::getenv("LARGE_START_NODES");
+  const size_t nodes = asked != nullptr ? std::stoul(asked) : 240;
+  // etcd's work levels off once every root has children.
+  const TreeShape relays = asked != nullptr ? CoreOptions().relays : TreeShape{4, 8};
+  const Costs small = CostsOf(nodes / kFactor, relays);
+  const Costs large = CostsOf(nodes, relays);
+  const double most = std::pow(kFactor, 1.2);
+  for (const auto event : {&Costs::start, &Costs::restart, &Costs::rack}) {
+    const auto& [few, many] = std::tie(small.*event, large.*event);
+    EXPECT_LE(many.connections, most * few.connections);
+    EXPECT_LE(many.all_calls(), most * few.all_calls());
+    EXPECT_LE(many.etcd_calls, most * few.etcd_calls);
+    EXPECT_LE(many.etcd_records, most * few.etcd_records);
+  }
+  // Only the roots go to etcd about one death.
+  EXPECT_LE(large.death.etcd_calls, 2 * small.death.etcd_calls);
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
-#include "cluster/members/ownership.h"
+#include "cluster/members/planning.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
+
+#include "cluster/members/placement.h"
 
 namespace harbor {
 namespace {
@@ -103,6 +106,40 @@ TEST_F(Planning, PlansNothingWhenNoNodeTakesWork) {
     node.stopping = true;
   }
   EXPECT_TRUE(PlanMoves(view_, true).empty());
+}
+
+TEST_F(Planning, GivesALogToTheLightestNodeThatFollowsItsLastOwnerOnTheRing) {
+  view_.settings.logs = 40;
+  for (int node = 3; node < 40; ++node) {
+    Join(std::to_string(node));
+  }
+  CarryOut(false);
+  for (auto& [dead, record] : view_.members) {
+    record.up = false;
+    const auto distance = [last = dead](NodeId node) { return RingPlace(node) - RingPlace(last); };
+    const std::vector<Move> moves = PlanMoves(view_, false);
+    ASSERT_EQ(moves.size(), 1);
+    EXPECT_EQ(moves[0].to, std::ranges::min(FitOwners(view_).nodes(), {}, distance));
+    record.up = true;
+  }
+}
+
+TEST_F(Planning, EveryOtherNodeStandsInButNeverMoreThanTwoAtOnce) {
+  for (int node = 3; node < 20; ++node) {
+    Join(std::to_string(node));
+  }
+  const FitOwners fit(view_);
+  for (const Move& move : PlanMoves(view_, false)) {
+    const StandIns line(fit, move);
+    std::set<NodeId> had_turn;
+    for (Duration ownerless{}; ownerless < 20 * 5s; ownerless += 1s) {
+      const auto tries = [&](NodeId node) { return line.IsTurnOf(node, ownerless); };
+      EXPECT_EQ(std::ranges::count_if(fit.nodes(), tries), std::min<int64_t>(ownerless / 5s, 2));
+      std::ranges::copy_if(fit.nodes(), std::inserter(had_turn, had_turn.end()), tries);
+    }
+    EXPECT_EQ(had_turn.size(), 19);
+    EXPECT_FALSE(had_turn.contains(move.to));
+  }
 }
 
 }  // namespace
