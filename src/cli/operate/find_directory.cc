@@ -11,8 +11,9 @@ namespace {
 
 // Nodes take their time over their own disks, so many are asked at once.
 constexpr size_t kNodesAtOnce = 512;
-// A page of a summary ends with a log, whose listing may be long.
-constexpr Duration kListingPatience = 30s;
+// One log's files on a full disk that has just started may take a minute to list.
+constexpr Duration kListingPatience = 3min;
+constexpr Duration kBusyDiskPause = 100ms;
 
 void Add(LogCopies& copies, const Callee& node, const CopyId& copy) {
   if (copy.kind == StreamKind::kDirectory) copies.directories[copy].push_back(node);
@@ -31,7 +32,7 @@ Task<> ListNode(Network& network, Callee node, Epoch epoch, std::map<LogId, LogC
       if (const auto log = logs.find(id); log != logs.end())
         log->second.failed.insert(node.party.node);
     }
-    next = summary.next;
+    if (std::exchange(next, summary.next) == summary.next) co_await Sleep(kBusyDiskPause);
   }
 }
 
@@ -126,7 +127,7 @@ class Finder {
   }
 
   Task<bool> WentBeyondOn(const Callee& holder, LogId log, CopyId known) {
-    auto list = co_await Try(network_.Call(holder, ListCopies{log}, {.timeout = kListingPatience}));
+    auto list = co_await Try(ListPatiently(network_, holder, log));
     if (!list.ok()) {
       found_.failed.insert(holder.party.node);
       co_return false;
@@ -171,6 +172,14 @@ class Finder {
 };
 
 }  // namespace
+
+Task<CopyList> ListPatiently(Network& network, Callee node, LogId log) {
+  while (true) {
+    auto list = co_await Try(network.Call(node, ListCopies{log}, {.timeout = kListingPatience}));
+    if (!list.Is(Fault::kUnavailable)) co_return std::move(*list);
+    co_await Sleep(kBusyDiskPause);
+  }
+}
 
 Task<std::map<LogId, LogCopies>> FenceAndList(Network& network, const DirectorySearch& search,
                                               std::vector<LogId> logs) {

@@ -4,6 +4,7 @@
 
 #include "cluster/members/view.h"
 #include "log/takeover/directory_remains.h"
+#include "storage/blocks/messages.h"
 
 namespace harbor {
 
@@ -13,6 +14,9 @@ struct DirectorySearch {
   Epoch epoch{};               // To fence with.
   bool too_many_lost = false;  // More than m disks are empty, so a directory may be gone whole.
 };
+
+// As ListCopies, but waits for a disk that is busy with other listings.
+Task<CopyList> ListPatiently(Network& network, Callee node, LogId log);
 
 // What all nodes together have of one log.
 struct LogCopies {

@@ -150,13 +150,22 @@ Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& 
   return PackMeta(pointer);
 }
 
+Task<bool> AnyHasDirectory(Site& site, const std::vector<Member>& nodes, ClusterId cluster,
+                           LogId log) {
+  auto lists = co_await site.CallEach(nodes, ListDirectories{log}, cluster);
+  co_return std::ranges::any_of(lists, [](auto& one) { return one.ok() && !one->copies.empty(); });
+}
+
 // Nodes that came back empty may have founded a new cluster in the empty etcd, and a disk of an
 // earlier cluster may hold the most. So it is the one that has data, and the most nodes.
 Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uint32_t logs,
                                 std::vector<Result<NodeIdentity>>& identities) {
   std::map<NodeId, ClusterId> cluster_of;
+  std::set<ClusterId> clusters;
   for (auto& identity : identities) {
-    if (identity.ok()) cluster_of[identity->member.id()] = identity->cluster;
+    if (!identity.ok() || identity->cluster == ClusterId{}) continue;
+    cluster_of[identity->member.id()] = identity->cluster;
+    clusters.insert(identity->cluster);
   }
   std::set<LogId> held;
   for (auto& listed : co_await site.CallEach(live, ListLogs{}, kAnyCluster)) {
@@ -164,7 +173,14 @@ Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uin
   }
   held.erase(held.lower_bound(LogId{logs}), held.end());
   for (const LogId log : held) {
-    auto copies = co_await site.CallEach(live, ListCopies{log}, kAnyCluster);
+    // With nothing to weigh, one disk that hangs need not be waited for.
+    if (clusters.size() == 1 && co_await AnyHasDirectory(site, live, *clusters.begin(), log)) {
+      co_return *clusters.begin();
+    }
+    const auto list = [&](size_t i) {
+      return ListPatiently(site.network(), CalleeFor(kAnyCluster, live[i]), log);
+    };
+    auto copies = co_await ForEach<CopyList>(live.size(), Site::kParallel, list);
     std::map<ClusterId, uint64_t> bytes;
     std::map<ClusterId, size_t> members;
     for (size_t i = 0; i < live.size(); ++i) {

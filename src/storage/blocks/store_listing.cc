@@ -162,12 +162,11 @@ Task<CopySummary> Store::Summarize(SummarizeCopies request) {
   CopySummary summary;
   for (const LogId log : Logs()) {
     if (log < request.first) continue;
-    if (Now() >= end) {
-      summary.next = log;
-      break;
-    }
+    summary.next = log;
+    if (Now() >= end) co_return summary;
     co_await AllAppendsFinished(log);
     auto list = co_await Try(List(log));
+    if (list.Is(Fault::kUnavailable)) co_return summary;
     if (!list.ok()) {
       summary.unlisted.push_back(log);
       continue;
@@ -178,6 +177,7 @@ Task<CopySummary> Store::Summarize(SummarizeCopies request) {
       if (is_latest || id.kind == StreamKind::kDirectory) summary.copies.push_back(id);
     }
   }
+  summary.next.reset();
   co_return summary;
 }
 

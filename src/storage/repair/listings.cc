@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
-#include "storage/blocks/directory_listing.h"
-
 namespace harbor {
+namespace {
+
+constexpr Duration kFirstPatience = 10s;
+constexpr Duration kLongestPatience = 160s;
+
+}  // namespace
 
 Task<CopyList> Listings::List(NodeId node, LogId log) {
   const Member* member = cluster_.view().Find(node);
@@ -21,7 +25,7 @@ Task<> Listings::Fetch(Process process) {
   while (!line.empty()) {
     ListCopiesOfLogs request;
     std::ranges::transform(line, std::back_inserter(request.logs), &Wanted::log);
-    auto lists = co_await Try(cluster_.Call(node, request, {Priority::kFlush, 10s}));
+    auto lists = co_await Call(node, request);
     if (lists.ok()) {
       HARBOR_CHECK(!lists->empty() && lists->size() <= request.logs.size());
       for (CopyList& list : *lists) {
@@ -38,6 +42,15 @@ Task<> Listings::Fetch(Process process) {
     }
   }
   wanted_.erase(process);
+}
+
+Task<Result<std::vector<CopyList>>> Listings::Call(NodeId node, ListCopiesOfLogs request) {
+  const Duration patience = patience_.contains(node) ? patience_.at(node) : kFirstPatience;
+  const Instant asked = Now();
+  auto lists = co_await Try(cluster_.Call(node, request, {Priority::kFlush, patience}));
+  if (lists.Is(Fault::kTimeout)) patience_[node] = std::min(2 * patience, kLongestPatience);
+  if (lists.ok() && Now() - asked < kFirstPatience / 2) patience_.erase(node);
+  co_return lists;
 }
 
 }  // namespace harbor

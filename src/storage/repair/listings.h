@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "cluster/members/cluster.h"
-#include "storage/blocks/messages.h"
+#include "storage/blocks/directory_listing.h"
 
 namespace harbor {
 
@@ -26,9 +26,12 @@ class Listings {
   using Process = std::pair<NodeId, Incarnation>;
 
   Task<> Fetch(Process process);
+  Task<Result<std::vector<CopyList>>> Call(NodeId node, ListCopiesOfLogs request);
 
   Cluster& cluster_;
   std::map<Process, std::deque<Wanted>> wanted_;  // Each has a Fetch running.
+  // Of the nodes that have timed out, or been slow since. A full disk that is cold needs minutes.
+  std::map<NodeId, Duration> patience_;
   std::map<NodeId, uint64_t> table_bytes_;
   Scope scope_;
 };
