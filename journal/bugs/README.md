@@ -187,6 +187,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 13. A small fault of a disk was taken for a large one
 
+- [A disk that is slow to list was never surveyed, and made `recover` fail](cold-disk-is-never-surveyed.md)
 - [An unreadable sector in a journal kept logs closed](bad-journal-sector-keeps-logs-closed.md)
 - [One unreadable sector cost its whole copy](bad-sector-loses-its-copy.md)
 - [Five damaged cells in one row made a table unreadable](five-cells-lose-a-row.md)
