@@ -6,6 +6,7 @@
 
 #include "cluster/members/tree_shape.h"
 #include "core/base/checksum.h"
+#include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
 
 namespace harbor {
@@ -35,8 +36,6 @@ constexpr Duration kSmallError = 2ms;
 constexpr int kTriesPerRound = 3;
 // For so long after a node has begun to lead, others may still rest on the last one's time.
 constexpr Duration kHandover = 5s;
-
-constexpr const char* kFoundingKey = "harbor/clock";
 
 // The latest steady clock that the site began. Nodes that start together would otherwise each begin
 // one. That would be safe, but every change of clock leaves a gap in the logs.
@@ -135,6 +134,7 @@ Task<> ClockKeeper::Run(RpcServer& server) {
   scope_.Spawn(KeepInStep());
   while (true) {
     scope_.Spawn(Remember());
+    NoteStage("clock_error", clock_.Error());
     co_await SleepUntil(NextTick(kRound));
     CheckAgainst(co_await AskOthers(kVotes - 1));
     std::ignore = co_await Try(ConsiderStep());
@@ -170,7 +170,7 @@ Task<> ClockKeeper::Agree() {
 }
 
 Task<> ClockKeeper::Found() {
-  MetaStore::Outcome outcome = co_await cluster_.Commit({.get = {kFoundingKey}});
+  MetaStore::Outcome outcome = co_await cluster_.Commit({.get = {ClockKey()}});
   if (co_await HeedFounder(outcome.got[0])) co_return;
   const View& view = cluster_.view();
   const Member* self = view.Find(cluster_.self());
@@ -179,9 +179,9 @@ Task<> ClockKeeper::Found() {
       {clock_.Steady(), view.settings.generation, view.LastRevision(), NewClockId()},
       cluster_.self(),
       self->incarnation};
-  outcome = co_await cluster_.Commit({.expect = {{kFoundingKey, outcome.got[0].revision}},
-                                      .put = {{kFoundingKey, PackMeta(founding)}},
-                                      .get = {kFoundingKey}});
+  outcome = co_await cluster_.Commit({.expect = {{ClockKey(), outcome.got[0].revision}},
+                                      .put = {{ClockKey(), PackMeta(founding)}},
+                                      .get = {ClockKey()}});
   if (!outcome.applied) {
     co_await HeedFounder(outcome.got[0]);
     co_return;

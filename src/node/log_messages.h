@@ -30,7 +30,8 @@ struct EntryPage {
   Position first = 0;
   Bytes entries;  // Empty at the end of the log.
   TermId last_term{};
-  HARBOR_FIELDS(first, entries, last_term);
+  History history;  // The terms of the entries, or of the log's end.
+  HARBOR_FIELDS(first, entries, last_term, history);
 };
 
 // From 0 means from the first retained entry. kNotFound below that.

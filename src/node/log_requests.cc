@@ -210,6 +210,8 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
       continue;
     }
     const UnsureKeys& unsure = open_log.context.unsure;
+    const Position last = runs->empty() ? open_log.entries.last() : runs->back()->last;
+    reply.history = history.Part(std::min(reply.first, last), last);
     for (const RunPtr& run : *runs) {
       if (request.sure_only && unsure.SureThrough(run->last) < run->last) {
         if (reply.entries.empty()) unsure.RequireNone();

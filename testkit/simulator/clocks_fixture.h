@@ -30,8 +30,9 @@ class FunctionJob final : public Job {
   std::function<void(Transaction&)> run_;
 };
 
-inline Task<Position> Perform(Node& node, std::shared_ptr<Job> job, bool writes) {
-  const auto log = node.Find(Scenario::kLog);
+inline Task<Position> Perform(Node& node, std::shared_ptr<Job> job, bool writes,
+                              LogId id = Scenario::kLog) {
+  const auto log = node.Find(id);
   if (!log) Fail(Fault::kNotOwner, "the log has moved");
   co_return co_await (writes ? log->Submit(job) : log->Read(job)).Get();
 }

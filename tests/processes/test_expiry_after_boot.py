@@ -1,5 +1,6 @@
 """Keys that expire, on a site that has just booted and has no peer to confirm its clocks."""
 
+import json
 import time
 
 import pytest
@@ -76,6 +77,13 @@ def test_status_names_the_outage_and_the_operator_settles_it(init_site):
 
     assert "Settled 1 of 1 log" in site.run("settle-outage", "--yes").stdout
     assert client.call("GET", "{a}token") is None
+    lines = [json.loads(line) for line in site.run("log", "read", "--log", 0).stdout.splitlines()]
+    assert abs(lines[-1]["time_ms"] - OUTAGE_MS - 1000 * time.time()) < 60_000
+    dates = [effect["expires_ms"] for line in lines for effect in line["effects"]
+             if effect["key"] == "{a}counter"]
+    assert dates == [client.call("PEXPIRETIME", "{a}counter")] * 2
+    assert [effect[3] for _, _, effects in client.call("HARBOR.LOG", 0, 1, 10_000, key="{a}")
+            for effect in effects if effect[1] == b"{a}counter"] == dates
     assert 120 < client.call("TTL", "{a}counter") <= 300
     assert site.status()["logs"][0]["open_gaps"] is None
     assert "No log has an outage" in site.run("settle-outage", "--yes").stdout

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "log/format/history.h"
 #include "log/state/engine.h"
 
 namespace harbor {
@@ -23,6 +24,8 @@ class Export {
   // A row in which the log that ends at `end` differs from the primary's, as the effect that would
   // restore it. Unless it is `certain` to be a lost write, it may just be older than the primary's.
   virtual void AddRow(LogId log, Applied end, const Effect& effect, bool certain) = 0;
+  // The terms of the entries and rows that come next, by which their deadlines become dates.
+  virtual void NoteTerms(LogId /*log*/, const History& /*history*/) {}
   // Another cluster wrote the log's end, and may have gone on to undo any of it.
   virtual void NoteCopy(LogId /*log*/) {}
   // The log's writer has trimmed the entries from `first` to `last`. Its rows stand for them, and

@@ -70,6 +70,7 @@ Task<uint64_t> ExportAfter(RoleChange& change, LogId log, Position after, Export
   while (true) {
     const EntryPage read = co_await site.CallOwner(
         ReadLogEntries{.log = log, .from = end.position + 1, .skips_lost = true});
+    out.NoteTerms(log, read.history);
     lost += read.first - 1 - end.position;
     end.position = read.first - 1;
     if (read.entries.empty()) break;

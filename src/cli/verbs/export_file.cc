@@ -28,9 +28,11 @@ bool IsTorn(const std::string& line) {
          !nlohmann::json::accept(line);
 }
 
-nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry) {
+// Its time stays the log's own, which never goes back, since that orders the lines.
+nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry,
+                              const History& terms) {
   nlohmann::ordered_json line{{"log", Raw(log)}};
-  line.update(EntryToJson(position, entry));
+  line.update(EntryToJson(position, entry, terms.DatesAt(position, entry.time_ms)));
   return line;
 }
 
@@ -176,7 +178,7 @@ void ExportFile::Flush() {
 }
 
 void ExportFile::Add(LogId log, Position position, const Entry& entry) {
-  nlohmann::ordered_json line = LineOf(log, position, entry);
+  nlohmann::ordered_json line = LineOf(log, position, entry, terms_[log]);
   // A cluster with another filter may have exported a part of it.
   auto& effects = line.at("effects").get_ref<nlohmann::ordered_json::array_t&>();
   for (const auto& effect : effects) {
@@ -204,7 +206,7 @@ void ExportFile::NoteTrimmed(LogId log, Position first, Position last) {
 void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certain) {
   Bytes effects;
   AppendEffect(effects, effect);
-  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects});
+  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms_[log]);
   line["row"] = true;
   if (certain && copies_.contains(log)) {
     // That is no reason to doubt the same row from the log's writer.

@@ -22,6 +22,7 @@ class ExportFile final : public Export {
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
+  void NoteTerms(LogId log, const History& history) override { terms_[log] = history; }
   void NoteCopy(LogId log) override { copies_.insert(log); }
   void NoteTrimmed(LogId log, Position first, Position last) override;
   void NoteFork(LogId log, Fork fork) override { forks_[log] = fork; }
@@ -71,6 +72,7 @@ class ExportFile final : public Export {
   std::map<LogId, std::vector<CertainRow>> earlier_rows_;
   std::map<LogId, std::vector<std::pair<Position, Digest>>> earlier_unmarked_;  // Entries.
   std::map<LogId, Fork> forks_;
+  std::map<LogId, History> terms_;
   std::set<LogId> copies_;
   std::set<Digest> earlier_effects_;    // Of earlier runs' entries, each with its entry's place.
   std::set<Digest> copied_effects_;     // Those of them that are marked as not certain.

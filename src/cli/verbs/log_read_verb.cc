@@ -41,8 +41,10 @@ class LogRead : public Verb {
       }
       request.from = reply.first;
       BytesView entries = reply.entries;
-      while (const std::optional<Entry> entry = TakeEntry(entries)) {
-        fmt::print("{}\n", EntryToJson(request.from++, *entry).dump());
+      while (std::optional<Entry> entry = TakeEntry(entries)) {
+        const LogTime dates = reply.history.DatesAt(request.from, entry->time_ms);
+        entry->time_ms = dates.Date();
+        fmt::print("{}\n", EntryToJson(request.from++, *entry, dates).dump());
       }
       if (std::fflush(stdout) != 0) Fail(Fault::kIo, "cannot write: {}", std::strerror(errno));
     } while (request.from <= end);

@@ -19,6 +19,8 @@ std::string OwnerKey(LogId log);
 std::string CompleteKey();
 // Outside the watched prefix, since only a log's owner reads it.
 std::string PointerKey(LogId log);
+// Outside it too. Only a site that begins a steady clock reads it.
+std::string ClockKey();
 
 constexpr uint8_t kMetaVersion = 1;
 

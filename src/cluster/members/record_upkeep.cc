@@ -49,6 +49,7 @@ Task<> Mend(Cluster& cluster, std::string keys) {
 // Goes on from the pointer of log `next`.
 Task<> Scrub(Cluster& cluster, uint32_t& next) {
   co_await Mend(cluster, std::string(kViewPrefix));
+  co_await Mend(cluster, ClockKey());
   // One at a time, since together they may exceed what etcd sends in one reply.
   const uint32_t logs = cluster.settings().logs;
   for (uint32_t done = 0; done < std::min(logs, kPointersPerScrub); ++done) {

@@ -9,7 +9,13 @@ constexpr size_t kLogPageBytes = kMiB;
 // More than the lengths and numbers before an entry's effects, with the length of the page.
 constexpr size_t kEntryHeadBytes = 80;
 
-void ReplyEffect(const Effect& effect, Reply& reply) {
+struct DatedEntry {
+  BytesView effects;
+  LogTime dates;
+};
+
+void ReplyEffect(const Effect& effect, const LogTime& dates, Reply& reply) {
+  const WallMs expiry_ms = dates.DateOf(effect.deadline);
   const auto list = [&](std::initializer_list<BytesView> words,
                         std::initializer_list<int64_t> numbers = {}) {
     reply.Array(words.size() + numbers.size());
@@ -18,11 +24,11 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
   };
   switch (effect.kind) {
     case EffectKind::kPutString:
-      return list({"set", effect.key, effect.value}, {effect.deadline.at_ms});
+      return list({"set", effect.key, effect.value}, {expiry_ms});
     case EffectKind::kDeleteString:
       return list({"del", effect.key});
     case EffectKind::kPutHash:
-      return list({"hash", effect.key}, {int64_t(effect.field_count), effect.deadline.at_ms});
+      return list({"hash", effect.key}, {int64_t(effect.field_count), expiry_ms});
     case EffectKind::kDeleteHash:
       return list({"delhash", effect.key});
     case EffectKind::kPutField:
@@ -32,10 +38,9 @@ void ReplyEffect(const Effect& effect, Reply& reply) {
     case EffectKind::kDeleteFields:
       return list({"hclear", effect.key});
     case EffectKind::kPutRange:
-      return list({"setrange", effect.key, effect.value},
-                  {int64_t(effect.offset), effect.deadline.at_ms});
+      return list({"setrange", effect.key, effect.value}, {int64_t(effect.offset), expiry_ms});
     case EffectKind::kPutExpiry:
-      return list({"expire", effect.key}, {effect.deadline.at_ms});
+      return list({"expire", effect.key}, {expiry_ms});
     case EffectKind::kPutDeadline:
     case EffectKind::kDeleteDeadline:
     case EffectKind::kPutFiledBelow:
@@ -63,7 +68,7 @@ struct Fit {
 };
 
 // Takes their bytes from `room`.
-Fit Measure(const Entry& entry, size_t skip, size_t& room) {
+Fit Measure(const DatedEntry& entry, size_t skip, size_t& room) {
   if (room < kEntryHeadBytes) return {.whole = false};
   room -= kEntryHeadBytes;
   Fit fit;
@@ -71,7 +76,7 @@ Fit Measure(const Entry& entry, size_t skip, size_t& room) {
   ForEachShown(entry.effects, skip, [&](const Effect& effect) {
     text.clear();
     Reply reply(text, Protocol::kResp2);
-    ReplyEffect(effect, reply);
+    ReplyEffect(effect, entry.dates, reply);
     fit.whole = text.size() <= room;
     if (!fit.whole) return false;
     room -= text.size();
@@ -82,11 +87,11 @@ Fit Measure(const Entry& entry, size_t skip, size_t& room) {
 }
 
 // For each entry that fits, how many of its effects do.
-std::vector<size_t> WhatFits(const LogPage& page, std::span<const Entry> entries) {
+std::vector<size_t> WhatFits(const LogPage& page, std::span<const DatedEntry> entries) {
   const size_t skip = page.skip.value_or(0);
   size_t room = page.most_bytes;
   std::vector<size_t> counts;
-  for (const Entry& entry : entries) {
+  for (const DatedEntry& entry : entries) {
     const Fit fit = Measure(entry, skip, room);
     if (!fit.whole && !counts.empty()) break;
     if (!fit.whole && fit.effects == 0) {
@@ -104,22 +109,21 @@ std::vector<size_t> WhatFits(const LogPage& page, std::span<const Entry> entries
   return counts;
 }
 
-void ReplyEntries(const LogPage& page, std::span<const Entry> entries,
+void ReplyEntries(const LogPage& page, std::span<const DatedEntry> entries,
                   std::span<const size_t> counts, Reply& reply) {
   const size_t skip = page.skip.value_or(0);
   reply.Array(counts.size());
   for (size_t i = 0; i < counts.size(); ++i) {
     reply.Array(3);
     reply.Integer(page.from + i);
-    reply.Integer(entries[i].time_ms);
+    reply.Integer(entries[i].dates.Date());
     reply.Array(counts[i]);
-    ForEachShown(entries[i].effects, skip,
-                 [&reply, left = counts[i]](const Effect& effect) mutable {
-                   if (left == 0) return false;
-                   --left;
-                   ReplyEffect(effect, reply);
-                   return true;
-                 });
+    ForEachShown(entries[i].effects, skip, [&, left = counts[i]](const Effect& effect) mutable {
+      if (left == 0) return false;
+      --left;
+      ReplyEffect(effect, entries[i].dates, reply);
+      return true;
+    });
   }
 }
 
@@ -199,13 +203,13 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
     }
     next = more.back()->last + 1;
   }
-  std::vector<Entry> entries;
+  std::vector<DatedEntry> entries;
   for (const auto& run : runs) {
     BytesView rest = run->entries;
     for (Position at = run->first; at <= run->last && entries.size() < count; ++at) {
       const std::optional<Entry> entry = TakeEntry(rest);
       if (!entry || at > from + entries.size()) Fail(Fault::kCorrupt, "entry {} is missing", at);
-      if (at >= from) entries.push_back(*entry);
+      if (at >= from) entries.push_back({entry->effects, log->DatesAt(at, entry->time_ms)});
     }
   }
   const std::vector<size_t> counts = WhatFits(page, entries);

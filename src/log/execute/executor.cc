@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/members/placement.h"
+#include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
 #include "log/takeover/takeover.h"
 
@@ -332,7 +333,10 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
   tick_.NoteCommit(Now() - began);
   // Whatever a client does next, on any node, must get no earlier time. A commit usually takes
   // longer than this.
-  if (Now() < shown_at) co_await SleepUntil(shown_at);
+  if (Now() < shown_at) {
+    NoteStage("clock_wait", shown_at - Now());
+    co_await SleepUntil(shown_at);
+  }
   while (&started != &started_.front()) {
     co_await batch_ended_.Wait();
   }

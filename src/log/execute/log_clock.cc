@@ -142,6 +142,8 @@ LogTime LogClock::TimeForBatch() {
   LogTime time(Tick());
   time.ahead_of_date_ms = NextTerm().AheadOfDate();
   time.gaps = NextTerm().gaps;
+  const SiteTime own = site().Read();
+  time.date_is_denied = !ClocksAgree(own.machines_ms, own.civil_ms);
   return time;
 }
 

@@ -21,6 +21,22 @@ const Term& History::TimesAt(Position position) const {
   return term != nullptr ? *term : kNone;
 }
 
+LogTime History::DatesAt(Position position, WallMs time_ms) const {
+  const Term& term = TimesAt(position);
+  LogTime time(time_ms + term.doubted_ms);
+  time.ahead_of_date_ms = term.AheadOfDate();
+  time.gaps = term.gaps;
+  return time;
+}
+
+History History::Part(Position first, Position last) const {
+  History part;
+  const Position from = TimesAt(first).first;
+  std::ranges::copy_if(terms, std::back_inserter(part.terms),
+                       [&](const Term& term) { return from <= term.first && term.first <= last; });
+  return part;
+}
+
 TermId History::IdAt(Position position) const {
   const Term* term = At(position);
   return term != nullptr ? term->id : TermId{};

@@ -2,7 +2,7 @@
 
 #include "cluster/members/time_base.h"
 #include "log/format/retired.h"
-#include "log/state/gaps.h"
+#include "log/state/log_time.h"
 
 namespace harbor {
 
@@ -43,6 +43,10 @@ struct History {
   bool Has(Position position, TermId id) const;
   // As At, but a term with no lead stands in for none.
   const Term& TimesAt(Position position) const;
+  // Turns the time and deadlines of the entry at `position` into dates, for those who read the log.
+  LogTime DatesAt(Position position, WallMs time_ms) const;
+  // The terms of these positions.
+  History Part(Position first, Position last) const;
   TermId IdAt(Position position) const;
   // The last position of the term that `position` is in, in a log that ends at `last`.
   Position EndOfTerm(Position position, Position last) const;

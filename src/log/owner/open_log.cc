@@ -47,6 +47,11 @@ class OpenLog::Served final : public ServedLog {
     return position <= committed() ? open_log_->state().history.IdAt(position) : TermId{};
   }
 
+  LogTime DatesAt(Position position, WallMs time_ms) const override {
+    if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
+    return open_log_->state().history.DatesAt(position, time_ms);
+  }
+
   void RequireNotOutranked() const override {
     if (closed() || !open_log_->IsOutranked()) return;
     Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");

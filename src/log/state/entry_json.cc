@@ -55,7 +55,7 @@ void SetBytesMember(nlohmann::ordered_json& object, const std::string& name, Byt
   }
 }
 
-nlohmann::ordered_json EntryToJson(Position position, const Entry& entry) {
+nlohmann::ordered_json EntryToJson(Position position, const Entry& entry, const LogTime& dates) {
   auto effects = nlohmann::ordered_json::array();
   BytesView rest = entry.effects;
   while (const auto effect = TakeEffect(rest)) {
@@ -67,7 +67,7 @@ nlohmann::ordered_json EntryToJson(Position position, const Entry& entry) {
     if (effect->kind == EffectKind::kPutRange) object["offset"] = effect->offset;
     if (HasValue(effect->kind)) SetBytesMember(object, "value", effect->value);
     if (effect->kind == EffectKind::kPutHash) object["field_count"] = effect->field_count;
-    if (!effect->deadline.never()) object["expires_ms"] = effect->deadline.at_ms;
+    if (!effect->deadline.never()) object["expires_ms"] = dates.DateOf(effect->deadline);
   }
   return {{"position", position}, {"time_ms", entry.time_ms}, {"effects", std::move(effects)}};
 }

@@ -1,6 +1,7 @@
 #include "log/state/log_time.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace harbor {
 namespace {
@@ -31,18 +32,27 @@ WallMs LogTime::LikelyEnd(Deadline deadline) const {
   return EarlierBy(deadline, std::max(measured_ms, by_date_ms.value_or(0)));
 }
 
+WallMs LogTime::DateOf(Deadline deadline) const {
+  if (deadline.never()) return 0;
+  WallMs date_ms = 0;
+  if (__builtin_sub_overflow(LikelyEnd(deadline), ahead_of_date_ms, &date_ms)) {
+    return std::numeric_limits<WallMs>::max();
+  }
+  return std::max<WallMs>(date_ms, 1);
+}
+
 // Machines may boot with wrong clocks, which NTP soon corrects. By a date that is ahead, the key
 // would be deleted early.
 void LogTime::RequireSureOfDate(WallMs date_ms) const {
   if (gaps.remembered.empty()) return;
   const Gap& gap = gaps.remembered.back();
-  if (now_ms >= gap.at_ms + kNewDateMs) return;
+  if (now_ms >= gap.at_ms + kNewDateMs && !date_is_denied) return;
   const int64_t gained_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
   if (gap.length_ms && std::abs(gained_ms - *gap.length_ms) <= kDateSlackMs) return;
   // That date has passed by the clocks from before the gap too.
   if (date_ms <= Date() - std::max<int64_t>(gained_ms, 0)) return;
   Fail(Fault::kUnavailable,
-       "the site has just booted, and nothing has confirmed its date; give the expiry as a "
+       "the site has booted, and nothing has confirmed its date; give the expiry as a "
        "duration, or try again in two minutes");
 }
 

@@ -30,12 +30,16 @@ struct LogTime {
   // Both are 0 for never.
   WallMs SureEnd(Deadline deadline) const;
   WallMs LikelyEnd(Deadline deadline) const;
+  // The latter as a date.
+  WallMs DateOf(Deadline deadline) const;
 
   WallMs now_ms;
   int64_t ahead_of_date_ms = 0;
   Gaps gaps;
   // A standby's time stands still with its log, so it is late in any case, and doubts nothing.
   bool doubts = true;
+  // Most machines' clocks have left the date, which has not followed them yet.
+  bool date_is_denied = false;
 };
 
 }  // namespace harbor

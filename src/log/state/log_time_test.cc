@@ -97,6 +97,8 @@ TEST(LogTime, ADateIsRefusedUntilAMeasureOrTwoMinutesSupportIt) {
   EXPECT_THROW(log.time.RequireSureOfDate(before_ms + 1), Error);
   log.Pass(LogTime::kNewDateMs);
   EXPECT_NO_THROW(log.time.RequireSureOfDate(log.time.Date()));
+  log.time.date_is_denied = true;
+  EXPECT_THROW(log.time.RequireSureOfDate(log.time.Date()), Error);
 }
 
 TEST(Gaps, AnOperatorSettlesThemByDatesOrByATotal) {

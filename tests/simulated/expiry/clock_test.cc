@@ -191,6 +191,8 @@ TEST(BootWithClocksAhead, ExpiresNothingEarlyThoughEtcdIsRebuilt) {
   site.BootStopped();
   Operator user(clocks);
   user.Complete("recover", [&] { return user.Recover(site, nodes); });
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
+  clocks.RunFor(3s);  // For the peer's first answer.
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 

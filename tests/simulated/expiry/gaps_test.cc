@@ -118,5 +118,45 @@ TEST(SteadyClock, IsBegunOnceByNodesThatBootTogether) {
   }
 }
 
+// A call that is slow one way only puts its caller's time off by half of that, and nothing shows in
+// which direction.
+TEST(SteadyClock, OrdersDependentWritesAcrossNodesWhoseTimesAreApart) {
+  for (const bool is_ahead : {true, false}) {
+    Clocks clocks(TwoLogs(Topology::kAlone));
+    Site& site = clocks.primary();
+    const std::array owners{site.Owner(LogId{0}), site.Owner(LogId{1})};
+    const auto steady = [](Node* node) {
+      const auto entered = node->machine.Enter();
+      return node->core->cluster().clock().FineSteady();
+    };
+    const auto id = [](Node* node) { return node->core->cluster().self(); };
+    Node* follower = std::ranges::max(owners, {}, id);
+    clocks.intercept = [&](const Scenario::Message& message) {
+      const bool is_reply = message.reply != nullptr;
+      const bool is_slow = message.method == "node.clock" && is_reply != is_ahead &&
+                           (is_reply ? message.to : message.from).name == follower->machine.name();
+      return Scenario::Fate{.delay = is_slow ? 40ms : 0ms};
+    };
+    clocks.RunFor(5min);
+    ASSERT_GT(std::chrono::abs(steady(owners[0]) - steady(owners[1])), 15ms);
+
+    WallMs last_ms = 0;
+    for (uint32_t write = 0; write < 20; ++write) {
+      const LogId log{write % 2};
+      Node& owner = *site.Owner(log);
+      WallMs time_ms = 0;
+      const auto job = std::make_shared<FunctionJob>([&](Transaction& data) {
+        time_ms = data.time().now_ms;
+        data.SetString("key", "", 0);
+      });
+      const Position position = *clocks.Attempt(owner.machine.Call(Perform(owner, job, true, log)));
+      time_ms -= clocks.monitor().LeadAt(site, log, position);
+      EXPECT_GE(time_ms, last_ms) << write;
+      last_ms = time_ms;
+    }
+    clocks.intercept = nullptr;
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate
