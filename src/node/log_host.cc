@@ -89,6 +89,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   }
   if (state.settings.TakesWrites()) status.open_gaps = open_log.executor.clock().Unmeasured();
   status.unreadable = !open_log.applier.problem().empty();
+  status.backlog_ms = open_log.applier.backlog() / 1ms;
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.TakesEntries() && end.position > 0) {
     status.staleness_ms = open_log.executor.clock().StalenessMs();
