@@ -14,7 +14,8 @@ def sites(init_site):
     dr = init_site("dr", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 3)
     primary = init_site("primary", "--role", "primary", "--nodes", 3, "--logs", 3,
                         "--peer", dr.config, "--set", "clients.stall_timeout=2s")
-    return primary.start_all(), dr.start_all()
+    dr.start_all()  # A new primary serves only once its peer has answered.
+    return primary.start_all(), dr
 
 
 def owners(site):
