@@ -220,6 +220,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [`recover` crashed when built without optimisation](two-types-with-one-name.md)
 - [A firewall forgot an idle client's connection](firewall-forgets-an-idle-client.md)
 - [Clients with an old password locked out everyone else](old-password-locks-out-the-new-one.md)
 - [Shipping stopped for good when restarted nodes took each other's addresses](reused-addresses-stop-shipping.md)

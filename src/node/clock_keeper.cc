@@ -28,7 +28,7 @@ constexpr Duration kWitnessedStepWait = 2s;
 constexpr Duration kStepWait = 30s;
 
 // Each level adds a round trip to the error, so the tree is flat.
-constexpr TreeShape kTree{.roots = 1, .fanout = 64};
+constexpr NodeTreeShape kTree{.roots = 1, .fanout = 64};
 // If its parent is silent, a node tries those after it.
 constexpr size_t kParentsTried = 8;
 // A node whose error is larger asks again at once, since its writes would wait.

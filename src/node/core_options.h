@@ -18,7 +18,7 @@ struct CoreOptions {
   std::string boot;                           // Differs after each start of the machine.
   bool moved = false;  // The operator says that the node's address has changed.
 
-  TreeShape relays{.roots = 24, .fanout = 16};  // See Uplink.
+  NodeTreeShape relays{.roots = 24, .fanout = 16};  // See Uplink.
   BlockStoreOptions blocks;
   DetectorOptions detector;
   LogOptions open_log;

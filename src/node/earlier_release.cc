@@ -29,14 +29,14 @@ Task<> RequireNoEarlierRelease(Network& network, const View& view) {
   }
 }
 
-bool MayBeAnotherFolderOfItsName(const View& view, const Member& self, Folder folder) {
+bool MayBeAnotherFolderOfItsName(const View& view, const Member& self, FolderOrigin folder) {
   const Member* known = view.Find(self.id());
   // An evicted name holds no data, and only an empty folder can take it.
   if (known == nullptr || known->address == self.address || known->duty == Duty::kEvicted) {
     return false;
   }
-  return folder == Folder::kFromBeforeRosters ||
-         (folder == Folder::kEmpty && LastRanBeforeRosters(*known));
+  return folder == FolderOrigin::kFromBeforeRosters ||
+         (folder == FolderOrigin::kEmpty && LastRanBeforeRosters(*known));
 }
 
 void RefuseAtAnotherAddress(const Member& known) {

@@ -74,7 +74,7 @@ HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
     precedents_.Receive(precedent, Now());
     return Ready(Empty{});
   });
-  server.Handle<Echo>([](Echo echo) { return Ready(std::move(echo.bytes)); });
+  server.Handle<EchoBytes>([](EchoBytes echo) { return Ready(std::move(echo.bytes)); });
   server.Handle<Rehearse>([this](Rehearse) { return RehearseHere(); });
   scope_.Spawn(TakeSamples());
 }
@@ -330,9 +330,9 @@ Task<Rehearse::Reply> HealthWatch::RehearseHere() {
   const std::vector<NodeId> fellows = PickFellows();
   const NodeId partner = fellows.empty() ? cluster_.self() : fellows[Random() % fellows.size()];
   const CallOptions options{Priority::kFlush};
-  const Echo echo{Noise(kRehearsalBytes)};
+  const EchoBytes echo{Noise(kRehearsalBytes)};
   // Connects.
-  co_await cluster_.Call(partner, Echo{}, options);
+  co_await cluster_.Call(partner, EchoBytes{}, options);
   const Instant start = Now();
   int steps = 0;
   do {

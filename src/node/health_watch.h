@@ -14,7 +14,7 @@ struct GetDelays {
 };
 
 // Yields the bytes.
-struct Echo {
+struct EchoBytes {
   static constexpr std::string_view kMethod = "node.echo";
   using Reply = Bytes;
 

@@ -115,11 +115,11 @@ Task<> Membership::TryToJoin() {
   cluster_.Reset(std::move(view));
 }
 
-Folder Membership::DescribeFolder() const {
-  if (!identity_ || identity_->blank) return Folder::kEmpty;
+FolderOrigin Membership::DescribeFolder() const {
+  if (!identity_ || identity_->blank) return FolderOrigin::kEmpty;
   // An upgrade leaves the identity as it is, and a later folder can lack its roster.
   const bool is_old = has_old_identity_ && roster_.Latest().members.empty();
-  return is_old ? Folder::kFromBeforeRosters : Folder::kLater;
+  return is_old ? FolderOrigin::kFromBeforeRosters : FolderOrigin::kLater;
 }
 
 // Otherwise two twins whose supervisors restart them would displace each other for ever.

@@ -52,7 +52,7 @@ class Membership {
   Task<> HeedLabels();
   Task<> KeepLabel();
   Task<> TryToJoin();
-  Folder DescribeFolder() const;
+  FolderOrigin DescribeFolder() const;
   Task<> YieldToSuccessor(const View& view);
   Task<> AnswerFor(ClusterId cluster);
   Task<> Create();

@@ -1,6 +1,7 @@
 """Includes point only downward, as the table of layers in docs/architecture.md has them."""
 
 import re
+from collections import defaultdict
 
 from harness import ROOT
 
@@ -30,3 +31,27 @@ def test_no_include_points_upward():
 def test_only_tests_include_from_outside_src():
     assert [(path, folder) for path, _, folder in includes()
             if folder not in LAYERS and not path.name.endswith("_test.cc")] == []
+
+
+def types_of(path):
+    """The qualified names of the types that a file defines, other than in unnamed namespaces."""
+    namespaces = []
+    for line in path.read_text().splitlines():
+        opened = re.fullmatch(r"namespace ?([\w:]*) \{", line)
+        defined = re.match(r"(?:struct|class|enum class|enum) (\w+)( final)?( : .*)? \{", line)
+        if opened:
+            namespaces.append(opened[1])
+        elif line.startswith("}  // namespace"):
+            namespaces.pop()
+        elif defined and "" not in namespaces:
+            yield "::".join([*namespaces, defined[1]])
+
+
+def test_no_two_types_have_one_name():
+    """The linker would give one of them the other's inline functions and templates, unasked."""
+    files = defaultdict(list)
+    for path in SOURCES + [*(ROOT / "testkit").rglob("*.h")]:
+        for name in types_of(path):
+            files[name].append(path.name)
+    assert len(files) > 300
+    assert {name: paths for name, paths in files.items() if len(paths) > 1} == {}

@@ -76,9 +76,9 @@ Task<> KeepRecordsWhole(Cluster& cluster) {
   }
 }
 
-Task<Salvage> SalvageView(MetaStore& meta) {
+Task<SalvagedView> SalvageView(MetaStore& meta) {
   MetaStore::Changes all = co_await meta.Watch(std::string(kViewPrefix), 0);
-  Salvage salvage;
+  SalvagedView salvage;
   for (Record& record : all.records) {
     if (record.check == Check::kFailed) {
       salvage.damaged = true;

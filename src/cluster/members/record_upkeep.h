@@ -9,11 +9,11 @@ namespace harbor {
 Task<> KeepRecordsWhole(Cluster& cluster);
 
 // etcd's contents, as far as they can be read. A damaged record counts as an empty one.
-struct Salvage {
+struct SalvagedView {
   View view;
   bool damaged = false;  // Or a record that must exist is missing.
 };
-Task<Salvage> SalvageView(MetaStore& meta);
+Task<SalvagedView> SalvageView(MetaStore& meta);
 // Only for after a rebuild, which has written every record that is needed.
 Task<> BlankDamagedRecords(MetaStore& meta);
 

@@ -8,7 +8,7 @@ namespace harbor {
 
 // Arranges the places of a list, from 0, in trees of even depth. A parent comes before its
 // children, so a message that only goes up, or only down, never circles.
-struct TreeShape {
+struct NodeTreeShape {
   size_t roots = 1;   // The first so many places have no parent.
   size_t fanout = 8;  // The most children of one place.
 

@@ -7,8 +7,9 @@
 namespace harbor {
 namespace {
 
-TEST(TreeShape, EveryPlaceButTheRootsIsTheChildOfOneEarlierPlace) {
-  for (const TreeShape shape : {TreeShape{1, 1}, TreeShape{1, 8}, TreeShape{24, 16}}) {
+TEST(NodeTreeShape, EveryPlaceButTheRootsIsTheChildOfOneEarlierPlace) {
+  for (const NodeTreeShape shape :
+       {NodeTreeShape{1, 1}, NodeTreeShape{1, 8}, NodeTreeShape{24, 16}}) {
     for (const size_t size : {0, 1, 9, 24, 25, 5000}) {
       std::vector<size_t> parents(size);
       for (size_t place = 0; place < size; ++place) {

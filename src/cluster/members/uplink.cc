@@ -11,7 +11,7 @@ constexpr Duration kReviewInterval = 1min;
 
 }  // namespace
 
-Uplink::Uplink(const Cluster& cluster, std::vector<Callee> listed, TreeShape shape)
+Uplink::Uplink(const Cluster& cluster, std::vector<Callee> listed, NodeTreeShape shape)
     : cluster_(cluster), shape_(shape) {
   for (Callee& node : listed) {
     listed_[node.party.node] = std::move(node.address);

@@ -10,7 +10,7 @@ namespace harbor {
 class Uplink {
  public:
   // `listed` stands for the members until this node has joined.
-  Uplink(const Cluster& cluster, std::vector<Callee> listed, TreeShape shape);
+  Uplink(const Cluster& cluster, std::vector<Callee> listed, NodeTreeShape shape);
 
   bool IsRoot() const;
   // Any process of that node. Nothing for a root.
@@ -29,7 +29,7 @@ class Uplink {
 
   const Cluster& cluster_;
   std::map<NodeId, Address> listed_;
-  const TreeShape shape_;
+  const NodeTreeShape shape_;
   // Kept while it works, since places shift with each new member, and each change is a handshake.
   std::optional<NodeId> relay_;
   size_t left_ = 0;  // How many it has left since it last tried the usual one.

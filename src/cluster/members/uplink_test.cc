@@ -9,7 +9,7 @@ namespace {
 
 class Uplinks : public testing::Test {
  protected:
-  static constexpr TreeShape kShape{.roots = 3, .fanout = 4};
+  static constexpr NodeTreeShape kShape{.roots = 3, .fanout = 4};
 
   Uplinks() {
     for (int number = 0; number < 100; ++number) {

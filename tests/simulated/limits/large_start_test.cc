@@ -52,7 +52,7 @@ struct Cost {
 // A site in ten racks, whose costs are counted.
 class CountedSite : public Scenario {
  public:
-  CountedSite(size_t nodes, TreeShape relays) : Scenario(PlanFor(nodes, relays)) {
+  CountedSite(size_t nodes, NodeTreeShape relays) : Scenario(PlanFor(nodes, relays)) {
     intercept = [this](const Message& message) {
       if (message.reply != nullptr) return Fate{};
       cost_.connections += connected_.emplace(message.from.number, message.to.number).second;
@@ -99,7 +99,7 @@ class CountedSite : public Scenario {
  private:
   static constexpr Duration kWindow = 10s;
 
-  static Plan PlanFor(size_t nodes, TreeShape relays) {
+  static Plan PlanFor(size_t nodes, NodeTreeShape relays) {
     Plan plan = QuietSite({1, 2}, nodes);
     plan.logs = std::min<size_t>(nodes, 4096);
     plan.options.relays = relays;
@@ -117,7 +117,7 @@ struct Costs {
   Cost start, restart, death, rack;
 };
 
-Costs CostsOf(size_t nodes, TreeShape relays) {
+Costs CostsOf(size_t nodes, NodeTreeShape relays) {
   CountedSite site(nodes, relays);
   return {site.Count("start"), site.Restart(), site.LoseANode(), site.LoseARack()};
 }
@@ -128,7 +128,7 @@ TEST(LargeStart, NothingGrowsMuchFasterThanTheSite) {
   const char* asked = std::getenv("LARGE_START_NODES");
   const size_t nodes = asked != nullptr ? std::stoul(asked) : 240;
   // etcd's work levels off once every root has children.
-  const TreeShape relays = asked != nullptr ? CoreOptions().relays : TreeShape{4, 8};
+  const NodeTreeShape relays = asked != nullptr ? CoreOptions().relays : NodeTreeShape{4, 8};
   const Costs small = CostsOf(nodes / kFactor, relays);
   const Costs large = CostsOf(nodes, relays);
   const double most = std::pow(kFactor, 1.2);
