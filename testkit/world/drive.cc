@@ -121,6 +121,12 @@ class Drive::Mounted final : public Disk {
     return Existing(path);
   }
 
+  void Allocate(const std::string& path, uint64_t bytes) override {
+    const auto file = Open(path, /*create=*/true);
+    file->Write(0, Bytes(bytes, '\0'));
+    file->Sync();
+  }
+
   void Remove(const std::string& path) override {
     drive_.AdmitChange(loop_);
     if (drive_.names_.contains(path)) drive_.ChangeNames({{path, nullptr}});

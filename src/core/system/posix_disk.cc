@@ -89,6 +89,10 @@ class PosixFile final : public File {
     if (fdatasync(descriptor_) != 0) FailOn("sync", path_);
   }
 
+  void Allocate(uint64_t bytes) {
+    if (const int code = posix_fallocate(descriptor_, 0, bytes)) FailOn("allocate", path_, code);
+  }
+
   // Only root may give a file away. Others can still leave it to its group.
   void SetOwner(const struct stat& as) {
     const uid_t user = geteuid() == 0 ? as.st_uid : geteuid();
@@ -150,6 +154,12 @@ std::shared_ptr<File> PosixDisk::OpenToRead(const std::string& path) {
 
 std::shared_ptr<SyncedFile> PosixDisk::OpenSynced(const std::string& path) {
   return OpenDirect(root_ / path, Disk::OpenSynced(path));
+}
+
+void PosixDisk::Allocate(const std::string& path, uint64_t bytes) {
+  PosixFile file(root_ / path, O_RDWR | O_CREAT);
+  file.Allocate(bytes);
+  file.Sync();
 }
 
 void PosixDisk::Remove(const std::string& path) { RemoveAt(root_ / path); }

@@ -16,6 +16,7 @@ class PosixDisk final : public Disk {
   std::shared_ptr<File> Open(const std::string& path, bool create) override;
   std::shared_ptr<File> OpenToRead(const std::string& path) override;
   std::shared_ptr<SyncedFile> OpenSynced(const std::string& path) override;
+  void Allocate(const std::string& path, uint64_t bytes) override;
   void Remove(const std::string& path) override;
   void Rename(const std::string& from, const std::string& to) override;
   void MakeFolder(const std::string& path) override;

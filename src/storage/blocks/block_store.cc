@@ -18,10 +18,11 @@ Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockSto
     : files_(std::make_shared<CopyFiles>(disk)),
       writes_(disk),
       reads_(disk, writes_),
-      cached_(std::move(disk)),
+      cached_(disk),
       local_cache_(options.cache),
       incarnation_(incarnation),
       space_(options),
+      ballast_(std::move(disk), space_),
       resting_(logs_, space_, options.rest_after),
       journal_(files_, options.journal_bytes, options.sync_interval) {}
 
@@ -91,9 +92,8 @@ Task<> Store::CountAllResting() {
 }
 
 Task<> Store::MeasureSpace() {
-  auto free = co_await Try(Blocking([files = files_] { return files->disk().FreeBytes(); }));
-  if (free.ok()) space_.SetDeviceFree(*free);
-  journal_.AllowTails(free.ok() && space_.fullness() == Fullness::kRoomy);
+  const Result<> measured = co_await Try(ballast_.Measure());
+  journal_.AllowTails(measured.ok() && space_.fullness() == Fullness::kRoomy);
   if (!local_cache_) co_return;
   space_.SetCached(co_await Blocking([cache = local_cache_, limit = space_.CacheLimit(),
                                       now = Now()] { return cache->Tidy(limit, now); }));

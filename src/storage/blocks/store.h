@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/blocks/ballast.h"
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/cached_reads.h"
 #include "storage/blocks/commit_waits.h"
@@ -87,6 +88,7 @@ class Store final : public BlockStore {
   Incarnation incarnation_;
   uint32_t generation_ = 0;
   DiskSpace space_;
+  Ballast ballast_;
   std::array<size_t, 2> unsynced_{};
   CommitWaits commit_waits_;
   uint64_t bytes_read_for_repair_ = 0;

@@ -1,0 +1,64 @@
+#include "storage/blocks/ballast.h"
+
+#include <gtest/gtest.h>
+
+#include "core/runtime/promise.h"
+#include "testkit/fakes/block_store_rig.h"
+
+namespace harbor::one_store {
+namespace {
+
+class BallastTest : public testing::Test {
+ protected:
+  BallastTest() {
+    drive_.capacity = 8 * kMiB;
+    for (uint64_t table = 0; table < 4; ++table) {
+      EXPECT_TRUE(AddTable(table, kMiB / 2, Priority::kFlush));
+    }
+    RunFor(3s);
+  }
+
+  bool AddTable(uint64_t serial, size_t bytes, Priority priority) {
+    return rig_.Append(TableId(serial), 0, Bytes(bytes, 't'), priority).ok();
+  }
+  void RunFor(Duration time) { rig_.world.Run(Pause(time)); }
+  uint64_t DeviceFree() const { return drive_.capacity - drive_.UsedBytes(); }
+
+  Rig rig_;
+  sim::Drive& drive_ = rig_.node.drive();
+};
+
+TEST_F(BallastTest, KeepsRoomToCompactFromAProgramThatWritesUntilTheDiskIsFull) {
+  while (DeviceFree() > 0) {
+    drive_.capacity -= std::min(DeviceFree(), 50 * kKiB);
+    RunFor(500ms);
+  }
+  RunFor(4s);
+  EXPECT_EQ(rig_.store->usage().fullness, Fullness::kShort);
+  EXPECT_TRUE(rig_.Append(Id(1), 0, Bytes(kMiB / 16, 'd')).ok());
+  EXPECT_TRUE(AddTable(10, kMiB / 4, Priority::kCompaction));
+}
+
+TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
+  rig_.node.LosePower();
+  drive_.capacity = drive_.UsedBytes();
+  rig_.Start();
+  RunFor(4s);
+  EXPECT_TRUE(AddTable(10, kMiB / 4, Priority::kCompaction));
+}
+
+TEST_F(BallastTest, CostsTheNodeItselfNoRoomAndReturnsWithTheRoom) {
+  const uint64_t stored = rig_.store->usage().disk_bytes;
+  EXPECT_GT(drive_.UsedBytes(), stored + kMiB / 2);
+  uint64_t serial = 10;
+  while (AddTable(serial++, 64 * kKiB, Priority::kFlush)) {
+    RunFor(500ms);
+  }
+  EXPECT_GT(rig_.store->usage().disk_bytes, drive_.capacity - kMiB / 4);
+  drive_.capacity *= 2;
+  RunFor(3s);
+  EXPECT_GT(drive_.UsedBytes(), rig_.store->usage().disk_bytes + kMiB / 2);
+}
+
+}  // namespace
+}  // namespace harbor::one_store
