@@ -11,6 +11,8 @@
 namespace harbor {
 namespace {
 
+// The sink takes a batch whole, so one must not make its flushes write much more than this.
+constexpr uint64_t kFullPatchedBytes = 32 * kMiB;
 constexpr size_t kMaxBatchesInFlight = 256;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
 // Smaller runs compress much better together.
@@ -68,6 +70,10 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   std::vector<RunPtr> runs =
       co_await open_log_.entries.Read(terms_->next, FullBatchBytes(), Priority::kRead);
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
+  uint64_t patched = 0;
+  std::erase_if(runs, [&](const RunPtr& run) {
+    return std::exchange(patched, patched + run->patched_bytes) >= kFullPatchedBytes;
+  });
   // A large run goes alone, or it would grow at each hop of a chain until it no longer fits.
   if (runs.size() > 1 && runs.back()->entries.size() > kFullCommitBytes) runs.pop_back();
   runs.back() = Slice(runs.back(), 0, term_end);
@@ -93,6 +99,7 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
 Task<> BatchSender::GatherBatch(Instant last_sent) {
   const auto gathered = [this] { return open_log_.entries.BytesAfter(terms_->next - 1); };
   if (gathered() >= FullBatchBytes()) co_return;
+  if (open_log_.entries.BytesPatchedAfter(terms_->next - 1) >= kFullPatchedBytes) co_return;
   const Duration interval = options_.batch_interval;
   const Duration tick = interval / kTicksPerInterval;
   const bool was_idle = Now() >= last_sent + 2 * interval;

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kRowsAtOnce = 512;
 
 bool StoresValue(const Effect& effect) {
-  return HasValue(effect.kind) && !IsBookkeeping(effect.kind);
+  return (HasValue(effect.kind) || IsPatch(effect.kind)) && !IsBookkeeping(effect.kind);
 }
 
 bool MayBeHeld(const Effect& effect) {

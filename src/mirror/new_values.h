@@ -2,7 +2,8 @@
 
 // A full standby takes the entries that a full primary would have taken: those that store no new
 // value. A change of a short string's expiry is logged as the whole string, so only the rows tell
-// it from a new value.
+// it from a new value. That of a long string counts as one, since its flush stores the string
+// again.
 
 #include "log/state/engine.h"
 

@@ -35,8 +35,10 @@ TEST(NewValues, AreAllButShortStringsThatAreHeldAlready) {
       EntryOf({}) + EntryOf({{EffectKind::kDeleteString, "b"}}) + EntryOf({Put("a", "v", 9)});
   EXPECT_TRUE(FirstValueMayBeHeld(harmless));
   EXPECT_EQ(CountBeforeNewValue(harmless, *rows), 3);
-  for (const Effect& value : {Put("a", "w", 9), Put("b", "v", 9), Put("long", longer),
-                              Effect{EffectKind::kPutField, "a", "f", "v"}}) {
+  for (const Effect& value :
+       {Put("a", "w", 9), Put("b", "v", 9), Put("long", longer),
+        Effect{EffectKind::kPutField, "a", "f", "v"},
+        Effect{.kind = EffectKind::kPutExpiry, .key = "long", .size = longer.size()}}) {
     const Bytes entries = harmless + EntryOf({Put("a", "v"), value}) + harmless;
     EXPECT_EQ(CountBeforeNewValue(entries, *rows), 3);
   }

@@ -30,6 +30,7 @@ class LogHost final : public LogRouter {
           const CoreOptions& options)
       : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {
     share_->disk_reserve = [&store] { return store.usage().reserve_bytes; };
+    share_->disk_free = [&store] { return store.usage().free_bytes; };
   }
 
   // Never ends. Cancelling it closes every log.

@@ -20,6 +20,7 @@ class FakeFileStore final : public FileStore {
   Duration delay{};
   bool is_writable = true;
   bool is_full = false;
+  uint64_t patch_bytes = UINT64_MAX;
   bool reads_fail = false;
   bool compactions_wait = false;
   uint64_t compactions_fit_below = UINT64_MAX;  // Of the files, with the table being written.
@@ -52,6 +53,7 @@ class FakeFileStore final : public FileStore {
   LogId log() const override { return {}; }
   bool writable() const override { return is_writable; }
   bool IsFull() const override { return is_full; }
+  uint64_t PatchBytes() const override { return patch_bytes; }
 
   std::vector<std::string> List() const override {
     std::vector<std::string> names;

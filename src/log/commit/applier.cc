@@ -11,7 +11,8 @@ constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
 constexpr Duration kGatherTime = 50ms;
 constexpr Duration kRoomCheckInterval = 5ms;
-constexpr Duration kLongestWaitForRoom = 500ms;
+constexpr Duration kShortWaitForRoom = 500ms;
+constexpr Duration kLongWaitForRoom = 5s;
 
 // Tables are written this many times faster than entries come, which leaves room for compaction.
 constexpr uint64_t kTablePaceFactor = 8;
@@ -64,10 +65,10 @@ Task<> Applier::OpenAndFollow() {
 
 Task<> Applier::MeasureRate() {
   while (true) {
-    const uint64_t before = entries_.bytes_appended();
+    const uint64_t before = entries_.bytes_to_flush();
     backlog_.Note(Now(), Next() - 1, entries_.last());
     co_await Sleep(1s);
-    bytes_per_second_ = entries_.bytes_appended() - before;
+    bytes_per_second_ = entries_.bytes_to_flush() - before;
   }
 }
 
@@ -88,13 +89,19 @@ Task<> Applier::CloseOnceStuck() {
 uint64_t Applier::TablePace(Priority priority) const {
   const bool awaited = engine_calls_.size() > 0 || Now() <= room_awaited_until_ ||
                        (priority == Priority::kFlush && engine_ && engine_->NodeIsCrowded());
-  const bool behind = entries_.BytesAfter(applied()) > context_.TailBytes() / 8;
+  const bool behind =
+      entries_.BytesAfter(applied()) > context_.TailBytes() / 8 || HasPatchesPiledUp();
   const bool held_back = IntakeLimit() > 0 && IntakeLimit() < 2 * bytes_per_second_;
   if (awaited || behind || held_back || bytes_per_second_ < kIdleBytesPerSecond) return 0;
   const uint64_t pace = std::max(kSlowestTablePace, kTablePaceFactor * bytes_per_second_);
   if (priority != Priority::kCompaction || !engine_) return pace;
   return pace >>
          (kCompactionHalvings - std::min(engine_->compaction_backlog(), kCompactionHalvings));
+}
+
+bool Applier::HasPatchesPiledUp() const {
+  return entries_.BytesPatchedAfter(applied()) >
+         std::min<uint64_t>(context_.TailBytes() / 2, context_.PatchBytes());
 }
 
 Position Applier::Next() const {
@@ -147,10 +154,10 @@ Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position, I
 }
 
 Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
-  const uint64_t charged = std::exchange(bytes_charged_, entries_.bytes_appended());
+  const uint64_t charged = std::exchange(bytes_charged_, entries_.bytes_to_flush());
   intake_.Charge(Now(), bytes_charged_ - charged, IntakeLimit());
   if (intake_.next() > Now()) co_await SleepUntil(intake_.next());
-  while (entries_.BytesAfter(applied()) > bytes) {
+  while (entries_.BytesAfter(applied()) > bytes || HasPatchesPiledUp()) {
     if (!engine_ && if_closed) if_closed();
     hurry_.Notify();
     co_await progressed_.Wait();
@@ -166,10 +173,19 @@ Task<> Applier::AwaitSmallBacklog() {
 }
 
 // Waiting for room after the commit would hold up the log's small writes too. But those may take
-// all room that appears, so the wait is short. After it, applying holds back all writers alike.
+// all room that appears, so the wait is short unless there are some that take little. After it,
+// applying holds back all writers alike.
 Task<> Applier::AwaitRoomForLargeRun() {
-  const Instant give_up = Now() + kLongestWaitForRoom;
-  while (engine_ && !engine_->HasRoomForLargeRun() && Now() < give_up) {
+  const Instant began = Now();
+  const Position last = entries_.last();
+  const uint64_t before = entries_.bytes_to_flush();
+  const auto longest_wait = [&] {
+    const bool others_take_little =
+        entries_.last_change() > last && entries_.bytes_to_flush() - before < kApplyBytes;
+    return directory_.state().settings.TakesWrites() && others_take_little ? kLongWaitForRoom
+                                                                           : kShortWaitForRoom;
+  };
+  while (engine_ && !engine_->HasRoomForLargeRun() && Now() < began + longest_wait()) {
     room_awaited_until_ = Now() + 2 * kRoomCheckInterval;
     co_await Sleep(kRoomCheckInterval);
   }

@@ -38,7 +38,7 @@ class Applier {
   Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
   // A standby calls this before it takes more entries.
   Task<> AwaitSmallBacklog();
-  // Waits a short while at most. Meanwhile this log's tables are not paced.
+  // Waits a few seconds at most. Meanwhile this log's tables are not paced.
   Task<> AwaitRoomForLargeRun();
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
   // a snapshot of all, or null if the engine is not open.
@@ -61,6 +61,7 @@ class Applier {
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;
   uint64_t IntakeLimit() const { return engine_ ? engine_->intake_limit() : 0; }
+  bool HasPatchesPiledUp() const;
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
   Task<> InEngine(Task<> call);

@@ -22,6 +22,7 @@ Committer::Committer(LogContext& context, LogEntries& entries, OwnershipProof& p
 
 size_t Committer::room() const {
   const size_t limit = context_.options.commit_bytes;
+  if (next_patched_bytes_ > std::min<uint64_t>(kFullCommitBytes, context_.PatchBytes())) return 0;
   return parts_.size() < kMostParts ? limit - std::min(limit, next_commit_bytes_) : 0;
 }
 
@@ -47,6 +48,7 @@ Future<> Committer::Add(const Place& place, Part part) {
     HARBOR_CHECK(!part.chunk || (part.chunk->first == run->first && part.chunk->last == run->last));
     added_ = {run->last, run->last_time_ms};
     next_commit_bytes_ += run->entries.size();
+    next_patched_bytes_ += run->patched_bytes;
   }
   Waiting& waiting = parts_.emplace_back(std::move(part));
   if (!waiting.ready()) scope_.Spawn(Compress(waiting.part));
@@ -86,6 +88,7 @@ Task<> Committer::CommitReady() {
     if (part.on_start && !context_.closed) part.on_start();
     if (!part.run) continue;
     last_commit_bytes_ += part.run->entries.size();
+    next_patched_bytes_ -= part.run->patched_bytes;
     chunks.push_back(std::move(*part.chunk));
     runs.push_back(std::move(part.run));
   }

@@ -60,6 +60,7 @@ class Committer {
   std::weak_ptr<const Mutex::Guard> held_;
   std::deque<Waiting> parts_;  // Those in flight come first.
   size_t next_commit_bytes_ = 0;
+  uint64_t next_patched_bytes_ = 0;
   size_t last_commit_bytes_ = 0;  // Of the last to start.
   Applied added_;
   Duration commit_time_{};

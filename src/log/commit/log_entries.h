@@ -46,8 +46,9 @@ class LogEntries {
   uint64_t bytes_appended() const { return bytes_appended_; }
   // The bytes that this owner has committed after `position`.
   uint64_t BytesAfter(Position position) const;
-  // The same two, for the strings that those entries patch.
-  uint64_t bytes_patched() const { return bytes_patched_; }
+  // As bytes_appended, with the strings that the entries patch.
+  uint64_t bytes_to_flush() const { return bytes_appended_ + bytes_patched_; }
+  // As BytesAfter, for those strings alone.
   uint64_t BytesPatchedAfter(Position position) const;
   // Lets go of the entries in memory through `position`.
   void Forget(Position position);

@@ -23,6 +23,7 @@ class DirectoryFiles final : public FileReader {
   LogId log() const override { return context_.claim.log(); }
   bool writable() const override { return context_.writable; }
   bool IsFull() const override;
+  uint64_t PatchBytes() const override { return context_.PatchBytes(); }
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;
   std::unique_ptr<TableWriter> NewTable() override;
   Task<> Rename(std::string from, std::string to) override;

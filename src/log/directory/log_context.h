@@ -39,6 +39,11 @@ struct LogContext {
   size_t TailBytes() const {
     return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
   }
+  // How much of patched strings may wait at each stage between a batch and its flush. No disk
+  // counts those bytes yet, so all stages of all logs together must fit in what is left.
+  uint64_t PatchBytes() const {
+    return std::max(node->disk_free(), node->disk_reserve()) / 64 / node->logs;
+  }
   bool MustDeletesWait() const { return deletes.IsUsedUp(*node); }
   // These reach repair. Damage does only while the log is open.
   DamageReport ReportDamage();

@@ -16,6 +16,7 @@ struct NodeShare {
   std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };
   CensusTree* census = nullptr;
   NewcomerDesk* newcomers = nullptr;
+  std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
   FlushPace quiet_flushes;
   Credit large_commits{2, 4};  // See LargeTurn.
   Credit large_batches{8};     // From peers, while they wait for those turns.

@@ -12,7 +12,8 @@ Execution::Execution(std::shared_ptr<Workspace> workspace, Plan plan)
 
 const ReadyJob* Execution::Next() const {
   if (outcomes.size() == plan_.jobs.size()) return nullptr;
-  const bool full = spent_.time >= Job::kTurn || workspace_->batch_bytes() >= plan_.byte_limit;
+  const bool full = spent_.time >= Job::kTurn || workspace_->batch_bytes() >= plan_.byte_limit ||
+                    transaction_.CommitIsFull();
   return full && !job_began_at_ ? nullptr : &plan_.jobs[outcomes.size()];
 }
 

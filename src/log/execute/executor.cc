@@ -287,6 +287,7 @@ Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
   seen_applied_ = snapshot->applied().position;
   workspace_->SetDisksFull(!HasRoom(context_.cluster));
   workspace_->SetDeletesWait(context_.MustDeletesWait());
+  workspace_->SetPatchBytes(context_.PatchBytes());
   co_return snapshot;
 }
 

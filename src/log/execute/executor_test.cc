@@ -193,6 +193,31 @@ TEST_F(Pipelining, OnlyHeavySendersWaitForTheEngine) {
   Await(heavy);
 }
 
+struct MakeExpiringHashes final : Job {
+  void Run(Transaction& transaction) override {
+    for (int i = 0; i < 30'000; ++i) {
+      transaction.SetField(std::to_string(i), "f", "v");
+      transaction.SetExpiry(std::to_string(i), transaction.time().After(1000));
+      transaction.EndEntry();
+    }
+  }
+};
+
+TEST_F(Pipelining, SweepsTakeAllThatIsDueThoughEachRoundWaitsLong) {
+  rig_.engine.buffer_bytes = 64 * kMiB;
+  Open();
+  const Position made =
+      rig_.world.Run(log_->executor.Submit(std::make_shared<MakeExpiringHashes>()).Get());
+  for (auto& [id, node] : rig_.nodes) {
+    node.machine.drive().sync_time = 100ms;
+  }
+  RunFor(8s);
+  const auto rows = rig_.world.Run(log_->applier.SnapshotFrom(made));
+  size_t left = 0;
+  rows->Scan("h", "i", [&](BytesView, BytesView) { return ++left > 0; });
+  EXPECT_EQ(left, 0);
+}
+
 TEST_F(Pipelining, ManySendersKeepTheirOrderAndLoseNoUpdate) {
   rig_.options.tail_bytes = 64 * kKiB;
   Open();

@@ -10,6 +10,7 @@ using Reach = Prefetched::Reach;
 // Of input: some hundreds of keys.
 constexpr size_t kGroupBytes = 64 * kKiB;
 constexpr size_t kLeastJobBytes = 128;
+constexpr size_t kMostExpressJobBytes = 4 * kKiB;
 // Each takes a thread.
 constexpr size_t kLooksAtOnce = 3;
 constexpr size_t kNodeReadsAtOnce = 32;
@@ -48,17 +49,31 @@ Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
     on_ready_();
     return done;
   }
-  Held& held = senders_[sender].emplace_back(std::move(waiting), !reads);
+  std::deque<Held>& own = senders_[sender];
+  const bool express = own.empty() && waiting.bytes() <= kMostExpressJobBytes;
+  Held& held = own.emplace_back(std::move(waiting), !reads, express);
   if (reads) {
-    OpenGroup(arrived_).Add(held);
+    arrived_.OpenGroup(held.express).Add(held);
     if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
   }
   return done;
 }
 
-Fetcher::Group& Fetcher::OpenGroup(std::deque<Group>& groups) {
-  const bool full = groups.empty() || groups.back().input_bytes >= kGroupBytes;
-  return full ? groups.emplace_back() : groups.back();
+Fetcher::Group& Fetcher::Line::OpenGroup(bool express) {
+  const bool has_backlog = !groups_.empty() && groups_.front().input_bytes >= kGroupBytes;
+  if (has_backlog && express && express_.input_bytes < kGroupBytes) {
+    return express_;
+  }
+  const bool full = groups_.empty() || groups_.back().input_bytes >= kGroupBytes;
+  return full ? groups_.emplace_back() : groups_.back();
+}
+
+Fetcher::Group Fetcher::Line::Take() {
+  took_express_ = !express_.jobs.empty() && (!took_express_ || groups_.empty());
+  if (took_express_) return std::exchange(express_, {});
+  Group group = std::move(groups_.front());
+  groups_.pop_front();
+  return group;
 }
 
 void Fetcher::Group::Add(Held& held) {
@@ -68,12 +83,11 @@ void Fetcher::Group::Add(Held& held) {
 
 Task<> Fetcher::LookInCaches() {
   co_await NextTurn();  // For the other requests that have arrived.
-  while (!arrived_.empty()) {
-    Group group = std::move(arrived_.front());
-    arrived_.pop_front();
+  while (arrived_.size() > 0) {
+    Group group = arrived_.Take();
     if (senders_.size() == 1 && reading_.size() == 0) {
       // No other sender could pass, so one trip to a thread will do.
-      cold_.push_back(std::move(group));
+      cold_.Add(std::move(group));
       StartReading();
       continue;
     }
@@ -87,7 +101,7 @@ Task<> Fetcher::LookInCaches() {
       }
     }
     if (cold.empty()) continue;
-    Group& next = OpenGroup(cold_);
+    Group& next = cold_.OpenGroup(std::ranges::all_of(cold, &Held::express));
     for (Held* held : cold) {
       next.Add(*held);
     }
@@ -105,9 +119,8 @@ void Fetcher::StartReading() {
 
 // What cannot be fetched is left for the job to read, or to fail on.
 Task<> Fetcher::ReadCold() {
-  while (!cold_.empty()) {
-    Group group = std::move(cold_.front());
-    cold_.pop_front();
+  while (cold_.size() > 0) {
+    Group group = cold_.Take();
     co_await Fetch(group, Reach::kAll);
     for (Held* held : group.jobs) {
       Release(*held, group.lot);

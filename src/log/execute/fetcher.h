@@ -29,6 +29,7 @@ class Fetcher {
   struct Held {
     JobLine::Waiting waiting;
     bool ready = false;
+    bool express = false;  // It is small, and came while its sender had no other job here.
   };
   // When a fetch began.
   struct Mark {
@@ -47,9 +48,22 @@ class Fetcher {
 
     void Add(Held& held);
   };
+  // Groups that wait for a thread. Behind a backlog, the small jobs of senders with no other share
+  // a group of their own, which has every other turn.
+  class Line {
+   public:
+    size_t size() const { return groups_.size() + !express_.jobs.empty(); }
+    Group& OpenGroup(bool express);
+    void Add(Group group) { groups_.push_back(std::move(group)); }
+    Group Take();
+
+   private:
+    std::deque<Group> groups_;
+    Group express_;
+    bool took_express_ = false;
+  };
   struct Fetched;
 
-  static Group& OpenGroup(std::deque<Group>& groups);
   Lot& LotOf(Group& group, Mark mark);
   Task<> LookInCaches();
   void StartReading();
@@ -65,8 +79,8 @@ class Fetcher {
   JobLine& line_;
   const std::function<void()> on_ready_;
   std::unordered_map<const void*, std::deque<Held>> senders_;
-  std::deque<Group> arrived_;
-  std::deque<Group> cold_;
+  Line arrived_;
+  Line cold_;
   std::vector<std::weak_ptr<Lot>> lots_;
   Scope looking_;
   Scope reading_;

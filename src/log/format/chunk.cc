@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include "core/runtime/for_each.h"
+#include "log/state/patched_strings.h"
 
 namespace harbor {
 namespace {
@@ -106,8 +107,10 @@ size_t EntryBytesOf(const Chunk& chunk) {
 
 RunPtr RunOf(Chunk chunk) {
   Bytes entries = chunk.compressed ? Decompress(chunk.bytes) : std::move(chunk.bytes);
-  return std::make_shared<const Run>(
-      Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, std::move(entries)});
+  PatchedStrings patched;
+  ForEachEffect(entries, [&](const Effect& effect) { patched.Note(effect); });
+  return std::make_shared<const Run>(Run{chunk.first, chunk.last, chunk.first_time_ms,
+                                         chunk.last_time_ms, std::move(entries), patched.bytes()});
 }
 
 Task<std::vector<RunPtr>> RunsOf(std::vector<Chunk> chunks) {
@@ -155,7 +158,7 @@ std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks) {
   std::vector<Unpacked> unpacked;
   unpacked.reserve(chunks.size());
   for (Chunk& chunk : chunks) {
-    RunPtr run = CheckedRunOf(chunk);
+    RunPtr run = RunOf(chunk);
     unpacked.push_back({std::move(chunk), std::move(run)});
   }
   return unpacked;

@@ -187,26 +187,5 @@ TEST_F(OpenBugOfFullDisks, NothingIsFreedOnceNoMergeFits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(store_.StoredBytes(), full / 2), "StoredBytes");
 }
 
-TEST_F(OpenBugOfFullDisks, NewExpiriesOfLongStringsTakeTheRoomForMerges) {
-  constexpr WallMs kFarOffMs = WallMs{1} << 50;
-  Write(50);
-  loop_.Run(engine_->Reclaim());
-  const uint64_t full = store_.StoredBytes();
-  store_.compactions_fit_below = full + 6 * kFlushBytes;
-  std::vector<Effect> expiries;
-  for (const Bytes& key : keys_) {
-    expiries.push_back(
-        {.kind = EffectKind::kPutExpiry, .key = key, .deadline = kFarOffMs, .size = kValueBytes});
-  }
-  loop_.Run(engine_->Apply({Append(expiries)}));
-  loop_.Run(engine_->Flush());
-  Delete(EffectKind::kDeleteString);
-  // A log repeats this for as long as its disks are full.
-  for (int round = 0; round < 5; ++round) {
-    loop_.Run(engine_->Reclaim());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(store_.StoredBytes(), full / 2), "StoredBytes");
-}
-
 }  // namespace
 }  // namespace harbor

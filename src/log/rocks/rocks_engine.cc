@@ -43,6 +43,8 @@ constexpr size_t kMaxInlineBytes = 256 * kKiB;
 constexpr double kFastestIntake = 512 * kMiB;
 constexpr double kSlowestIntake = 1 * kMiB;
 constexpr double kLateMemoryShare = 0.75;
+// Where room is short, patches must not use it up before all nodes have heard that it is.
+constexpr Duration kPatchFlushInterval = 500ms;
 // A read recurses through the frozen buffers, and a takeover replays them.
 constexpr size_t kMostFrozen = 16;
 
@@ -52,6 +54,7 @@ class RocksEngine final : public Engine {
  public:
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
+        files_(files),
         bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
         database_(std::make_shared<Database>(
             node_->database_options, ShapeOf(files.log(), node_->buffer_bytes, node_->merge_ratio),
@@ -81,7 +84,7 @@ class RocksEngine final : public Engine {
         });
     RenewTables(applied_);
     StartBuffer(0);
-    scope_.Spawn(StoreFrozen(files));
+    scope_.Spawn(StoreFrozen());
   }
 
   Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
@@ -91,12 +94,14 @@ class RocksEngine final : public Engine {
       std::vector<std::shared_ptr<const Run>> group;
       Applied end = applied_;
       size_t bytes = 0;
+      uint64_t patched = 0;
       // Tiny rows take several times their encoded size, so a group stays well below a buffer.
-      for (; next != runs.end() && bytes <= BufferLimit() / 16; ++next) {
+      for (; next != runs.end() && bytes + patched <= BufferLimit() / 16; ++next) {
         const Run& run = *group.emplace_back(std::move(*next));
         HARBOR_CHECK(run.first == end.position + 1);
         end = {run.last, run.last_time_ms};
         bytes += run.entries.size();
+        patched += run.patched_bytes;
       }
       co_await Write(bytes, end, [buffer = active_, spans = spans_, group = std::move(group)] {
         spans->NoteEntries(group);
@@ -177,6 +182,7 @@ class RocksEngine final : public Engine {
     Applied applied;
     size_t bytes;
     size_t largest_value;
+    uint64_t patched_bytes;
   };
 
   size_t MemoryShare() const { return node_->all_buffers_bytes / node_->engines; }
@@ -185,9 +191,16 @@ class RocksEngine final : public Engine {
 
   size_t BufferLimit() const { return std::min(node_->buffer_bytes, MemoryShare() / 2); }
 
+  uint64_t PatchLimit() const { return std::min<uint64_t>(BufferLimit(), files_.PatchBytes()); }
+
   // An engine that cannot write has no frozen buffer, and holds all that it replays.
   bool IsFull(size_t after_bytes = 0) const {
     if (frozen_.size() >= kMostFrozen) return true;
+    uint64_t patched = 0;
+    for (const Frozen& frozen : frozen_) {
+      patched += frozen.patched_bytes;
+    }
+    if (patched > 2 * PatchLimit()) return true;
     return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
   }
 
@@ -252,9 +265,12 @@ class RocksEngine final : public Engine {
 
   void FreezeIfDue() {
     if (writing_ || !dirty_ || !writable_) return;
-    if (!freeze_wanted_ && active_->bytes() < BufferLimit() / 100 * fill_percent_) return;
+    const bool is_full = active_->bytes() >= BufferLimit() / 100 * fill_percent_ ||
+                         active_->patched_bytes() > PatchLimit();
+    if (!freeze_wanted_ && !is_full) return;
     fill_percent_ = RandomFill();
-    frozen_.push_back({active_view_, applied_, active_->bytes(), active_->largest_value()});
+    frozen_.push_back({active_view_, applied_, active_->bytes(), active_->largest_value(),
+                       active_->patched_bytes()});
     frozen_bytes_ += active_->bytes();
     node_->frozen_bytes += active_->bytes();
     // The index of the next buffer is made large enough at once, but never a large part of it.
@@ -275,13 +291,17 @@ class RocksEngine final : public Engine {
     dirty_ = freeze_wanted_ = false;
   }
 
-  Task<> StoreFrozen(const FileStore& files) {
-    while (true) {
+  Task<> StoreFrozen() {
+    for (Instant next_flush_of_patches;;) {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
+      if (frozen_.front().patched_bytes > files_.PatchBytes()) {
+        co_await SleepUntil(next_flush_of_patches);
+        next_flush_of_patches = Now() + kPatchFlushInterval;
+      }
       co_await BlockingOnTables([database = database_, frozen = frozen_.front(), tables = tables_,
-                                 gates = node_->flush_gates, full = files.IsFull()]() mutable {
+                                 gates = node_->flush_gates, full = files_.IsFull()]() mutable {
         database->Store(*frozen.view, std::move(tables), frozen.applied, *gates,
                         frozen.largest_value, full);
       });
@@ -301,6 +321,7 @@ class RocksEngine final : public Engine {
   }
 
   const std::shared_ptr<RocksNode> node_;
+  const FileStore& files_;
   const std::shared_ptr<FileBridge> bridge_;
   const std::shared_ptr<Database> database_;
   std::optional<TableKeeper> keeper_;

@@ -156,7 +156,11 @@ void WriteBuffer::AddPatch(const RowChange& change, uint64_t hash) {
   Bytes steps = change.value_head + Bytes(change.value_tail);
   const size_t size = PatchedSize(steps);
   largest_value_ = std::max(largest_value_, size);
-  if (last == nullptr && since == 0) bytes_ += kReadCostBytes + size / kPatchedShare;
+  if (last == nullptr && since == 0) {
+    bytes_ += kReadCostBytes + size / kPatchedShare;
+    patched_bytes_ += size;
+    longest_patched_ = std::max(longest_patched_, size);
+  }
 
   PatchHead head = PatchHead::Holding(steps);
   if (last != nullptr && last->number > since) {

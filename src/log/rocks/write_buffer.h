@@ -29,6 +29,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Counts what the flush will have to read too, so that no flush is very long.
   size_t bytes() const { return bytes_; }
   size_t largest_value() const { return largest_value_; }
+  // Of the strings that the flush has to write again, but for the longest.
+  uint64_t patched_bytes() const { return patched_bytes_ - longest_patched_; }
   size_t rows() const { return rows_; }
 
   // The changes so far. Later ones do not show.
@@ -80,6 +82,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   uint32_t changes_ = 0;
   size_t rows_ = 0;
   size_t largest_value_ = 0;
+  uint64_t patched_bytes_ = 0;
+  size_t longest_patched_ = 0;
   size_t bytes_ = 0;
 };
 

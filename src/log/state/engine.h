@@ -83,6 +83,8 @@ class FileStore {
   virtual bool writable() const = 0;
   // Whether only the disks' reserve is left.
   virtual bool IsFull() const { return false; }
+  // How many bytes of patched strings one flush should write, besides its longest.
+  virtual uint64_t PatchBytes() const { return UINT64_MAX; }
   virtual std::vector<std::string> List() const = 0;
   virtual std::optional<uint64_t> SizeOf(const std::string& name) const = 0;
   // Short only at the end of the file. Throws kNotFound or kUnavailable.

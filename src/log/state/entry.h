@@ -94,8 +94,7 @@ struct Run {
   WallMs first_time_ms = 0;
   WallMs last_time_ms = 0;
   Bytes entries;
-  // What their flush writes besides: see log/state/patched_strings.h. It only paces work, and is 0
-  // in a run that was read back.
+  // What their flush writes besides: see log/state/patched_strings.h. It only paces work.
   uint64_t patched_bytes = 0;
 };
 

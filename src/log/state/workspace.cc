@@ -52,6 +52,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void SetOnLoop(bool on_loop) override { log_.base().on_loop = on_loop; }
   void SetDisksFull(bool full) override { disks_full_ = full; }
   void SetDeletesWait(bool wait) override { deletes_wait_ = wait; }
+  void SetPatchBytes(uint64_t bytes) override { patch_bytes_ = bytes; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
   size_t batch_bytes() const override { return bytes_to_flush() - log_.patched().longest(); }
@@ -69,7 +70,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
   ReadAhead& base() override { return log_.base(); }
   bool MayHaveHashes() const override { return may_have_hashes_; }
   BytesView effects() const override { return log_.effects(); }
-  bool CommitIsFull() const override { return batch_bytes() >= kFullCommitBytes; }
+  bool CommitIsFull() const override {
+    return batch_bytes() >= kFullCommitBytes || batch_bytes() - log_.batch_bytes() > patch_bytes_;
+  }
 
   void SetString(BytesView key, BytesView value, Deadline deadline) override {
     if (disks_full_) return log_.Spoil(DisksFull());
@@ -281,6 +284,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   WatchTable watches_;
   bool disks_full_ = false;
   bool deletes_wait_ = false;
+  uint64_t patch_bytes_ = UINT64_MAX;
   bool may_have_hashes_ = false;
 };
 
