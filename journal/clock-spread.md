@@ -22,6 +22,19 @@ An entry takes the latest time that it can be, and is shown once the earliest ha
 
 There is no cap below half a second, and so no state in which a cut must be refused: a node that is unsure of the time answers later.
 
+## What it costs
+
+Eight `3x` nodes ran beside a standby on one busy 32-core machine, in four runs of 12 s. The figures are the stages `clock_error`, `clock_wait` and `commit`.
+
+| Writes a second | Mean error of a node | Samples above 1 ms | Mean commit | Commits that waited |
+| ---: | ---: | ---: | ---: | ---: |
+| 500 | 0.16 and 0.18 ms | 0 of 192 | 3.3 and 4.2 ms | 1 of 12,066, for 0.1 ms |
+| 40,000 | 0.28 and 0.27 ms | 0 of 200 | 8.2 and 8.4 ms | 0 of 18,358 |
+
+Those nodes shared one monotonic clock, so this measures the bound, and no real drift. Separate machines, quicker disks and a second level of the tree are unmeasured.
+
+In simulation, calls that were 40 ms slow in one direction put two owners 20 ms apart. Without the wait, dependent writes were out of order by up to 39 ms. With it none was: see `SteadyClock.OrdersDependentWritesAcrossNodesWhoseTimesAreApart`.
+
 ## What is left
 
 A node that takes the lead keeps its old error for five seconds, unless that is above 2 ms, so that its bounds still cover the last leader's time. That is not proved for every order of events. Two leaders on the sides of a partial partition drift apart unseen.

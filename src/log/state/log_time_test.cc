@@ -135,7 +135,7 @@ TEST(LogTime, NoKeyExpiresEarlyByAnyDatesOrIsServedLateByRightOnes) {
       const int64_t life_ms = 8 * span();
       keys.emplace_back(log.time.After(life_ms), log.true_ms + life_ms);
       random() % 2 ? log.Pass(span()) : log.Outage(span());
-      if (wrong_dates && random() % 3 == 0) log.StepDate(span() - span());
+      if (wrong_dates && random() % 3 == 0) log.StepDate(random() % 2 ? span() : -span());
       const size_t remembered = log.time.gaps.remembered.size();
       if (remembered > 0 && random() % 2) log.Measure(random() % remembered);
       for (const auto& [deadline, due_ms] : keys) {
