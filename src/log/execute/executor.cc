@@ -30,7 +30,10 @@ Instant NextHeartbeat(const LogContext& context) {
   constexpr int kTicks = 4;
   const Duration interval = context.options.heartbeat_interval;
   const Duration phase = interval * (Raw(context.ids.log()) % kTicks) / kTicks;
-  return Now() + interval - (1ms * context.cluster.clock().Civil() + phase) % interval;
+  // The cluster's clock may reach a tick just after the timer did, which must not beat twice.
+  const Duration slack = interval / 100;
+  const Duration soon = 1ms * context.cluster.clock().Civil() + slack;
+  return Now() + slack + interval - (soon + phase) % interval;
 }
 
 }  // namespace
