@@ -136,6 +136,23 @@ Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId lo
   co_return co_await FindDirectory(site.network(), search, copies, std::move(old));
 }
 
+Task<std::vector<Result<FoundDirectory>>> FindLogs(Site& site, const DirectorySearch& search,
+                                                   const std::vector<LogId>& logs, bool ask_etcd) {
+  const std::map<LogId, LogCopies> copies = co_await FenceAndList(site.network(), search, logs);
+  const auto find = [&](size_t i) {
+    return FindLog(site, search, logs[i], copies.at(logs[i]), ask_etcd);
+  };
+  co_return co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
+}
+
+std::vector<Member> WithFailed(std::vector<Member> missing, const std::vector<Member>& live,
+                               const std::set<NodeId>& failed) {
+  for (const NodeId node : failed) {
+    missing.push_back(*std::ranges::find(live, node, &Member::id));
+  }
+  return missing;
+}
+
 // Empty for a log that is known never to have been used.
 Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& granted) {
   std::string doubt = found.trace;
@@ -295,20 +312,12 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   const std::vector<LogId> logs = LogsAndPossibleStreams(initial.logs);
   // With its settings damaged, etcd does not say whose it is.
   const bool ask_etcd = before.settings.id == cluster || (damaged && before.settings.version == 0);
-  const std::map<LogId, LogCopies> copies = co_await FenceAndList(site.network(), search, logs);
-  const auto find = [&](size_t i) {
-    return FindLog(site, search, logs[i], copies.at(logs[i]), ask_etcd);
-  };
-  auto found = co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
+  auto found = co_await FindLogs(site, search, logs, ask_etcd);
   Recovery recovery{.generation = generation};
   Settings settings;
   std::set<LogId> granted;
   for (auto& log : found) {
-    std::vector<Member> unread = missing;
-    for (const NodeId node : log->failed) {
-      unread.push_back(*std::ranges::find(live, node, &Member::id));
-    }
-    CheckFewMissing(unread, emptied, initial.code);
+    CheckFewMissing(WithFailed(missing, live, log->failed), emptied, initial.code);
     if (log->settings.version > settings.version) settings = log->settings;
     granted.insert(log->grant.streams.begin(), log->grant.streams.end());
   }

@@ -67,16 +67,18 @@ void Claim::CheckOwner(const MetaStore::Record& owner) const {
   }
 }
 
-Task<> Claim::MovePointer(Bytes pointer) {
+Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
   // An empty pointer stands for a log that was never written.
   HARBOR_CHECK(!pointer.empty() && owner_revision_ != 0);
   Backoff backoff = BackoffAmong(cluster_->settings().logs, 100ms);
   while (pointer_.value != pointer) {
     // Expecting the old pointer keeps a delayed earlier try from moving it back.
-    auto outcome = co_await Try(cluster_->Commit(
-        {.expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
-         .put = {{PointerKey(log_), pointer}},
-         .get = {OwnerKey(log_), PointerKey(log_)}}));
+    const MetaStore::Transaction move{
+        .expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
+        .put = {{PointerKey(log_), pointer}},
+        .get = {OwnerKey(log_), PointerKey(log_)}};
+    auto outcome =
+        co_await Try(joint != nullptr ? joint->Commit(*cluster_, move) : cluster_->Commit(move));
     if (!outcome.ok()) {
       co_await backoff.Wait();
       continue;

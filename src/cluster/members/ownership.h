@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/joint_commits.h"
 
 namespace harbor {
 
@@ -20,8 +20,8 @@ class Claim {
   // Empty for a log that was never written. Throws kRefused if it is damaged or lost.
   const Bytes& pointer() const;
 
-  // Tries until etcd answers. Throws kFenced.
-  Task<> MovePointer(Bytes pointer);
+  // Tries until etcd answers, by itself or in `joint`. Throws kFenced.
+  Task<> MovePointer(Bytes pointer, JointCommits* joint = nullptr);
   // Proves by a linearizable read that no one else has claimed the log. Throws kFenced, and etcd's
   // errors.
   Task<> Confirm();

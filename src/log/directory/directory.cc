@@ -15,8 +15,11 @@ Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
 
 }  // namespace
 
-Duration MarkInterval(const Settings& settings) {
-  const Duration mean = std::max<Duration>(200ms, 20ms * settings.logs);
+Duration MarkInterval(const View& view) {
+  const auto logs = static_cast<int64_t>(view.settings.logs);
+  const int64_t owners = std::min(logs, std::ssize(view.members));
+  // So a site makes at most 50 transactions a second, with 500 marks in all.
+  const Duration mean = std::max<Duration>({200ms, 20ms * owners, 2ms * logs});
   return mean * 3 / 4 + Duration(Random() % (mean / 2).count());
 }
 
@@ -53,7 +56,7 @@ Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
 Task<> Directory::RecordMark() {
   const auto turn = co_await moving_pointer_.Lock();
   // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
-  if (former_.empty() && !frozen_) co_await MovePointer();
+  if (former_.empty() && !frozen_) co_await MovePointer(&context_.node->marks);
 }
 
 std::optional<uint64_t> Directory::Freeze() {
@@ -68,11 +71,11 @@ std::optional<uint64_t> Directory::Freeze() {
   return extent->length;
 }
 
-Task<> Directory::MovePointer() {
+Task<> Directory::MovePointer(JointCommits* joint) {
   // Half a seed is not worth waiting for.
   const Position mark = IsWhole(state(), context_.committed) ? context_.committed : 0;
   const Pointer pointer{.directory = writer_->extent(), .committed = mark};
-  co_await context_.claim.MovePointer(PackMeta(pointer));
+  co_await context_.claim.MovePointer(PackMeta(pointer), joint);
 }
 
 std::vector<Extent> Directory::extents() const {

@@ -6,8 +6,8 @@
 
 namespace harbor {
 
-// Between a busy log's marks. A cluster asks etcd for at most 50 a second, at scattered times.
-Duration MarkInterval(const Settings& settings);
+// Between a node's marks, which it makes for all its busy logs at once. Nodes draw different times.
+Duration MarkInterval(const View& view);
 
 // A log's directory: one extent that starts with a snapshot and goes on with edits. When a holder
 // fails or the edits grow long, a new snapshot starts a new extent and etcd's pointer moves to it.
@@ -57,7 +57,7 @@ class Directory {
   Task<> MoveOnceThereAreNodes(BytesView edits);
   // Yields false if some stripe did not commit.
   Task<bool> AppendRecord(BytesView record);
-  Task<> MovePointer();
+  Task<> MovePointer(JointCommits* joint = nullptr);
   void NoteEstablishing();
   size_t StripeBytes() const;
 

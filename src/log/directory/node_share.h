@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/members/joint_commits.h"
 #include "core/runtime/credit.h"
 #include "log/directory/flush_pace.h"
 
@@ -17,6 +18,8 @@ struct NodeShare {
   CensusTree* census = nullptr;
   NewcomerDesk* newcomers = nullptr;
   std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
+  Instant next_marks{};  // When all logs note their ends in etcd, in one transaction.
+  JointCommits marks;
   FlushPace quiet_flushes;
   Credit large_commits{2, 4};  // See LargeTurn.
   Credit large_batches{8};     // From peers, while they wait for those turns.

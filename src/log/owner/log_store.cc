@@ -41,7 +41,9 @@ std::optional<Pointer> LogStore::Freeze() {
 
 Task<> LogStore::KeepMark(std::function<Position()> last_change) {
   for (Position marked = 0;;) {
-    co_await Sleep(MarkInterval(state().settings));
+    Instant& next = context.node->next_marks;
+    if (next <= Now()) next = Now() + MarkInterval(context.cluster.view());
+    co_await SleepUntil(next);
     if (std::exchange(marked, last_change()) != last_change()) co_await directory->RecordMark();
   }
 }

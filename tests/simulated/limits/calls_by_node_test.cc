@@ -90,5 +90,27 @@ TEST_F(CallsByNode, InARecover) {
   EXPECT_LT(AllInquiries(), kNodes * kLogs / 3);
 }
 
+TEST(Marks, OfANodesLogsShareATransaction) {
+  Plan plan = QuietSite({1, 2}, 4);
+  plan.logs = 40;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.RunFor(10s);
+  scenario.clients().Start(1ms);
+  size_t transactions = 0;
+  size_t marks = 0;
+  const auto watcher = site.etcd().on_commit;
+  site.etcd().on_commit = [&](const MetaStore::Transaction& transaction) {
+    if (watcher) watcher(transaction);
+    ++transactions;
+    marks += transaction.put.size();
+  };
+  scenario.RunFor(2s);
+  site.etcd().on_commit = watcher;
+  EXPECT_LT(transactions, 2 * 50);
+  EXPECT_GT(marks, 5 * transactions);
+  scenario.Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -1,0 +1,34 @@
+#include "cluster/members/joint_commits.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/members/ownership.h"
+#include "testkit/world/world.h"
+
+namespace harbor {
+namespace {
+
+TEST(JointCommits, ALogThatWasClaimedByAnotherStopsOnlyItsOwnPointer) {
+  sim::World world;
+  Cluster cluster(world.network(), world.meta(), NodeIdOf("owner"), {});
+  std::vector<Claim> claims;
+  for (const uint32_t log : {0, 1, 2}) {
+    claims.push_back(world.Run(Claim::Win(cluster, LogId{log})));
+  }
+  world.etcd().Apply({.put = {{OwnerKey(LogId{1}), PackMeta(Owner{NodeIdOf("heir"), Epoch{2}})}}});
+
+  JointCommits joint;
+  Gather<> moves;
+  for (size_t log = 0; log < claims.size(); ++log) {
+    moves.Add(log, claims[log].MovePointer(fmt::format("mark {}", log), &joint));
+  }
+  while (auto moved = world.Run(moves.Next())) {
+    EXPECT_EQ(moved->result.Is(Fault::kFenced), moved->tag == 1);
+  }
+  EXPECT_EQ(world.etcd().Get(PointerKey(LogId{0})).value, "mark 0");
+  EXPECT_EQ(world.etcd().Get(PointerKey(LogId{1})).value, "");
+  EXPECT_EQ(world.etcd().Get(PointerKey(LogId{2})).value, "mark 2");
+}
+
+}  // namespace
+}  // namespace harbor
