@@ -195,7 +195,7 @@ TEST_F(Pipelining, OnlyHeavySendersWaitForTheEngine) {
 
 struct MakeExpiringHashes final : Job {
   void Run(Transaction& transaction) override {
-    for (int i = 0; i < 30'000; ++i) {
+    for (int i = 0; i < 100'000; ++i) {
       transaction.SetField(std::to_string(i), "f", "v");
       transaction.SetExpiry(std::to_string(i), transaction.time().After(1000));
       transaction.EndEntry();
@@ -209,7 +209,7 @@ TEST_F(Pipelining, SweepsTakeAllThatIsDueThoughEachRoundWaitsLong) {
   const Position made =
       rig_.world.Run(log_->executor.Submit(std::make_shared<MakeExpiringHashes>()).Get());
   for (auto& [id, node] : rig_.nodes) {
-    node.machine.drive().sync_time = 100ms;
+    node.machine.drive().sync_time = 200ms;
   }
   RunFor(8s);
   const auto rows = rig_.world.Run(log_->applier.SnapshotFrom(made));
