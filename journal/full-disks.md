@@ -29,3 +29,23 @@ We expected compactions to grow with the deep levels' tables. Up to 690 GB the l
 
 **Left.** A single compaction that is larger than the reserve never finishes, and a full standby takes no
 deletes.
+
+## Holding the room
+
+**Problem.** Two things could still take the room for merges: other programs' files, and the flushes of patches, which no disk had counted when they were admitted.
+
+**Other programs.** Five eighths of the reserve are a file, once a node stores as much as its reserve. It counts as free space, and is removed when the disk nears full.
+A program that fills a disk usually stops only at its first error, and would take the file's space too. So the file stays until nothing else has taken space for two seconds.
+Lending it to one merge at a time was the plan, and was not built: deletes, heartbeats and the journal need room before any merge does, so every write would have to borrow.
+No reserve outlasts a program that takes all space for ever, since that also takes what deletes free.
+
+**Patches.** On full disks a new expiry of a long string gets `OOM`, on both sites. Before that, each stage from a batch to its flush holds a 64th of the free space for each node, and such flushes start twice a second at most.
+So they slow down as the room goes. Three nodes with the least reserve, 8 MiB, were nearly filled with 20 kB strings. They got pipelines of `EXPIRE`, then `DEL` of every key, then new values:
+
+| Build | Result |
+| --- | --- |
+| 0.3.0 | The log stalled, in one run of one. |
+| `OOM`, and a fixed bound on frozen buffers | A flush never fitted, and the deletes behind it were never applied, in the one run that was looked into. Another was still full after a minute. With 24 MiB of reserve it recovered. |
+| Also bounds on batches and commits, by the free space, and the pace | Half of the data was stored again after 17 and 38 s, in two runs of two. |
+
+**Left.** Each stage lets one string through, however long. Many logs that all patch the largest strings could together pass a small reserve. That was not tried.

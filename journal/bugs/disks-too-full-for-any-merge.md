@@ -1,28 +1,0 @@
-# Disks with no room for the smallest merge stay full (open)
-
-**Found by** a model testing the store, and those that fixed [its](deletes-use-up-the-room-for-merges.md) [finds](expiring-hashes-use-up-the-room-for-merges.md).
-
-**Showed** With no room for a merge, the space of deleted keys does not return. `EXPIRE` on every 20 kB string of full disks left them so for the 25 to 60 s that each of seven runs waited. In two, a read timed out too.
-
-**Cause** A merge writes before it frees, and stops at three sixteenths of the reserve. A change of a long string's expiry is a few bytes in the log, which is what the ration of deletes counts,
-but its flush writes the whole string again. Other programs' files can take the room too.
-
-**Fix** None. More space, or a higher `storage.disk_limit`, is the way out, and `status` says so. The flushes that are due take the new space first: one more reserve was too little, and twice the disk's size was enough.
-
-The ration was the attempt. It keeps deletes and expired hashes from getting there, but frees no disk that has arrived.
-
-Charging a change of expiry its string's length against the ration was built, and taken out again. Three nodes with a reserve of 8 MiB were filled with 20 kB strings.
-They got `EXPIRE` for 70 s, and then `DEL` for 45 s. Each cell is one run:
-
-| `EXPIRE` | Without the charge | With it |
-| --- | --- | --- |
-| In 5 s, one at a time | Stayed full | Freed |
-| In a day, one at a time | Stayed full, and took no `DEL` | The same |
-| In 5 s, in pipelines of 1,000 | Not run | Took every `DEL`, but only 9 of 56 MiB were free |
-
-In a shorter load with flushes of 64 KiB, the log stalled in none of three runs with the charge, and in four of four without. Merges were still being refused at their end.
-The code has three gaps, and the runs do not tell which mattered. The ration is asked once for a whole batch, it ends once there is any room, and a round in which no merge fits renews it.
-The charge would also hold a full standby with that reserve to about 26 such entries for each compaction, with all later entries behind them.
-
-**Test** `OpenBugOfFullDisks.NothingIsFreedOnceNoMergeFits` and `OpenBugOfFullDisks.NewExpiriesOfLongStringsTakeTheRoomForMerges`, which are expected to fail.
-Both drive the engine alone, beneath the ration. Without its expiries, the second freed half the space in 73 runs of 73. With one round of merges instead of five, that was 272 of 300.
