@@ -63,6 +63,8 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
 
 - The manifest's limit is fixed while a log is open. Once a log's list of tables outgrows it, RocksDB rewrites the list in memory at each change,
   and [only the change is stored](bugs/each-change-stores-the-list-of-tables.md).
+- A merge that RocksDB answers with `Aborted` breaks the engine. In 7.8.3's source that needs another compaction's tables or output level, which our merges never share, and `CompactFiles` waits for ingestions.
+  In 7.10.2 it no longer waits, and an ingestion counts as a compaction. So the build refuses releases from 7.10.
 - RocksDB rewrites each table once it is 30 days old, since we have a compaction filter. That also drops expired strings.
 - A member cut off from its leader ends its watches after about 5 s. Nodes that follow it see changes that much later.
 - `harbor status` does not show etcd's quota alarm. The [runbook](../docs/runbook.md#etcd-is-lost) has the cure.

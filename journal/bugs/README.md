@@ -9,7 +9,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [Two cut-off nodes keep marking the other three down (open)](cut-off-minority-marks-the-majority-down.md)
-- [Disks with no room for the smallest merge stay full (open)](disks-too-full-for-any-merge.md)
+- [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
@@ -152,13 +152,17 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 11. Budgets counted input, not what it became
 
+- [A small hash took seconds to list, because of its own deleted fields](busy-small-hash-stalls-its-log.md)
 - [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
+- [Expired hashes piled up while their log was overloaded](expired-hashes-pile-up.md)
 - [A landed backlog stopped a relay for good](landed-backlog-stops-a-relay.md)
 - [With long keys, memory grew with the data](long-keys-outgrow-the-memory.md)
 - [Many pipelining connections took a node far past `storage.memory`](many-pipelines-pass-the-memory.md)
+- [Renewing long strings filled roomy disks, and then stopped reads](renewing-long-strings-fills-disks.md)
 - [Scans of large hash fields held up small reads](scans-of-large-fields-hold-up-small-reads.md)
 - [A script ran 30 times as long as its limit](script-outruns-its-time-limit.md)
 - [60 KB of SETRANGE took 2.4 GiB, and the node](setrange-takes-gigabytes.md)
+- [One pipeline of short commands on a long string stopped its log's writes](slow-commands-keep-a-log.md)
 - [150 KB of HMGET took a gigabyte](small-hmget-takes-gigabytes.md)
 - [Watches took memory outside of the clients' budget](watches-outside-the-budget.md)
 - [Piled-up write buffers overflowed the stack](write-buffers-overflow-the-stack.md)

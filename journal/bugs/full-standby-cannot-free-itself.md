@@ -13,6 +13,9 @@ Two limits are left. Deletes behind a value that does not fit must wait, since r
 live source needs, one of the two must give way. Keeping them would stop shipping until the primary's disks filled too, to serve a promotion that is
 optional, so they go. `promote --consistent` then refuses until the other logs have caught up.
 
+No fix exists for the first. Every state before the deletes is too large, so the standby could only jump past them, and must keep its present state until the new one is whole.
+If the values that remain do not fit beside it, something that it has confirmed must go first. That is `rejoin --reseed`, which needs an operator's consent, and works on full disks.
+
 **Test** `FullStandby.*` and `tests/processes/test_full_standby.py`. `OpenBug.AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits` is expected to fail.
 
 **Wrong guesses** Letting the logs that are behind catch up in the reserve was considered, and not built. After a cut they may be hours apart, and a
