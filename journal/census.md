@@ -62,11 +62,14 @@ The tree by itself, on the simulated network, with 16 copies of each log's direc
 Each level lets questions gather for 0.5 ms a node, up to 1 s, so the last of 4,096 heirs waited 3 to 4 s.
 Bytes for each node still grow with N, since each heir learns who answered, at up to 15 bytes a node. The view that it already holds is over ten times as large.
 
-## Repair
+## Repair and marks
 
 - An owner lists a node for all its logs in one call. Twenty logs asked a restarted node in 5 calls.
 - A site sweeps about one list for each node in 2 s, however many logs it has. Putting a node's logs in step would have kept the lap short, but a log's place in its lap must not depend on its owner, or short-lived owners never get round. The logs of a node now share what they learn of disks' sizes, so balancing learns as fast as before.
 - When a whole site with full disks restarts, each owner still lists each node that holds its copies. That is paced, and holds up no log.
+- A node's marks share one transaction. etcd still gets at most 50 a second, so by that rule 4,096 logs on 400 nodes are marked every 8 s, not 82 s. With about one log a node nothing is gained.
+- `status` already went by node, with two calls to each, and is unchanged.
+- One of four real nodes was given a million sparse table files, in 64 logs. With a warm cache on a busy machine, `recover` had all logs served 22 s after the start, and all were surveyed after 34 s. The node peaked at 92 MB. That is one run. A cold disk was only simulated, which found [a bug](bugs/cold-disk-is-never-surveyed.md).
 - Balancing used to stop while any node was down, which is nearly always among thousands of disks. It now leaves only that node's extents alone.
 
 ## What failed, and wrong guesses
