@@ -1,7 +1,6 @@
 // A node that answers the others and reaches etcd, but whose own calls to them fail, or its large
 // ones.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/scenario.h"
@@ -88,12 +87,40 @@ bool TwoCutOffNodesAccuseTheOtherThree(uint64_t seed) {
 }
 
 // Which side marks the other first is a race.
-TEST(OpenBug, TwoCutOffNodesKeepMarkingTheOtherThreeDown) {
+TEST(CutOffMinority, StopsMarkingTheOthersDown) {
   bool is_accused = false;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     is_accused |= TwoCutOffNodesAccuseTheOtherThree(seed);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accused), "is_accused");
+  EXPECT_FALSE(is_accused);
+}
+
+TEST(CutOffMinority, OfAnySizeAndPlaceLeavesTheLogWithTheMajority) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    const size_t nodes = std::array{5, 7, 8, 11}[seed % 4];
+    Scenario scenario(QuietSite({1, 2}, nodes), seed);
+    Site& site = scenario.primary();
+    scenario.Write();
+    std::set<std::string> few;
+    while (few.size() < (nodes - 1) / 2) {
+      few.insert(site.nodes()[scenario.rng().Next() % nodes].name());
+    }
+    scenario.intercept = [&](const Scenario::Message& message) {
+      return Scenario::Fate{.lost =
+                                few.contains(message.from.name) != few.contains(message.to.name)};
+    };
+    scenario.RunFor(40s);
+    for (int looks = 0; looks < 100; ++looks) {
+      scenario.RunFor(200ms);
+      for (const View view = site.view(); const auto& [id, member] : view.members) {
+        ASSERT_EQ(member.up, !few.contains(member.name)) << member.name;
+      }
+    }
+    // It may not open there, since more than m of its holders can be beyond the cut.
+    EXPECT_FALSE(few.contains(site.node(site.view().OwnerOf(Scenario::kLog).node).name()));
+    scenario.Finish();
+  }
 }
 
 TEST(CannotCallOut, ALoneSurvivorStillMarksTheOthersDown) {
