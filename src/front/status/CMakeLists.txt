@@ -1,1 +1,1 @@
-harbor_layer(status USES members TEST_USES world)
+harbor_layer(status USES erasure members TEST_USES world)

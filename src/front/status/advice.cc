@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "cluster/members/power_cuts.h"
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/role_advice.h"
@@ -308,6 +309,33 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
                     std::string(action)});
 }
 
+// Said beforehand, since nothing can be done about it afterwards but to bring the nodes back.
+void AdviseOnPowerCuts(const Report& report, AdviceList& advice) {
+  const Code code = report.code;
+  if (code.k > 1) return;
+  std::map<std::string_view, size_t> in_domain;
+  size_t nodes = 0;
+  size_t holders = 0;
+  for (const NodeReport& node : report.nodes) {
+    if (node.duty != Duty::kServing) continue;
+    ++nodes;
+    if (++in_domain[node.domain] <= code.m) ++holders;
+  }
+  if (code.m == 0 || (holders >= MostHolders(code) && OutwaitsPowerCuts(code, nodes))) return;
+  const size_t may_stay_off = holders - std::min(holders, code.width() + MostLate(code));
+  const std::string when =
+      may_stay_off >= code.m ? "nodes stay off, and the power did not fail everywhere at once"
+      : may_stay_off == 0
+          ? "any node stays off"
+          : "more than " + CountText(may_stay_off, "node stays", "nodes stay") + " off";
+  advice.push_back(
+      {Severity::kNote, "power-cut",
+       fmt::format("After a power cut of this whole site, its logs may stay closed if {}.", when),
+       fmt::format("Starting those nodes opens them. A site of {} nodes in as many failure domains "
+                   "does without {}.",
+                   2 * MostHolders(code) - 2, code.m)});
+}
+
 void AdviseOnStripes(const Report& report, AdviceList& advice) {
   const StripeReport& stripes = report.stripes;
   if (stripes.unreadable > 0u) {
@@ -419,6 +447,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnRole(report, advice);
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
+  AdviseOnPowerCuts(report, advice);
   if (report.etcd_answers) advice.splice(advice.end(), AdviseOnEtcd(report.etcd));
   AdviseOnUnwritableDisks(report, advice);
   if (!report.role.Is<roles::Founding>()) AdviseOnLogs(report, advice);

@@ -41,6 +41,24 @@ class ReportTest : public testing::Test {
 
 #define EXPECT_HAS(text, part) EXPECT_PRED_FORMAT2(testing::IsSubstring, part, text)
 
+TEST_F(ReportTest, ASmallSiteOfCopiesIsToldOfPowerCutsBeforehand) {
+  const auto advice_for = [this](size_t nodes) {
+    survey_ = HealthySurvey(Role::kPrimary, nodes);
+    return AdviceOn("power-cut");
+  };
+  EXPECT_HAS(advice_for(4), "if any node stays off");
+  EXPECT_HAS(advice_for(5), "if more than 1 node stays off");
+  EXPECT_HAS(advice_for(9), "did not fail everywhere at once");
+  EXPECT_HAS(advice_for(9), "A site of 10 nodes");
+  EXPECT_EQ(advice_for(10), "");
+  for (auto& [id, member] : survey_.view.members) {
+    member.domain = Raw(id) % 2 == 0 ? "east" : "west";
+  }
+  EXPECT_HAS(AdviceOn("power-cut"), "if any node stays off");
+  MakeStandby();
+  EXPECT_EQ(AdviceOn("power-cut"), "");
+}
+
 TEST_F(ReportTest, HealthyPrimaryIsCurrentAndSaysWhatWouldBeLost) {
   Log(7).peers["dr"].lag_ms = 90;
   Log(3).last_time_ms = kNow - 900;
