@@ -86,3 +86,13 @@ def test_rules_of_roles_hold(defines):
 )
 def test_weakened_rule_of_roles_fails(defines, broken):
     assert f"{broken} fails" in check(f"--model roles {defines}")
+
+
+@pytest.mark.parametrize("defines", ["N=10", "N=13"])
+def test_a_large_site_keeps_all_holders_through_a_power_cut(defines):
+    assert "no property fails" in check(f"--model narrowing {defines}")
+
+
+@pytest.mark.parametrize("defines", ["NO_WAIT", "DEAD_IS_LATE", "TRUST_VIEW", "N=9"])
+def test_weakened_rule_of_narrowing_fails(defines):
+    assert "all_holders fails" in check(f"--model narrowing {defines}")

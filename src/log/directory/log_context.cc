@@ -2,12 +2,12 @@
 
 #include "cluster/members/placement.h"
 #include "core/base/checksum.h"
+#include "log/directory/narrowing.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
 namespace {
 
-constexpr size_t kAttemptsWithExtras = 3;
 constexpr Duration kOpeningPatience = 5s;
 constexpr Duration kTrialInterval = 2s;
 constexpr Duration kStartingTime = 5s;
@@ -42,13 +42,17 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
       Priority::kCommit, options.slow_holder,
       hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
   std::vector<NodeId> missing;  // From the attempts so far.
-  size_t attempts = 0;
+  Narrowing narrowing(cluster, node->holders_short);
   const Instant give_up = Now() + kOpeningPatience;
   for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {
-    // Extra holders get little time. Where someone is late every time, it does without them.
-    const size_t extras =
-        attempts++ < kAttemptsWithExtras ? MostExtras(cluster.settings().code) : 0;
+    const size_t extras = narrowing.Extras();
     const std::vector<NodeId> nodes = PlaceWithout(cluster, missing, avoid, extras);
+    if (!narrowing.Allows(nodes.size())) {
+      // Those that were late may do by the next look.
+      missing.clear();
+      co_await Sleep(pause);
+      continue;
+    }
     DraftExtent fresh = NewExtent(cluster, ids, kind, nodes);
     fresh.extent.trailers = NeedsTrailers(cluster.settings(), fresh.extent);
     auto writer = std::make_unique<ExtentWriter>(cluster, std::move(fresh), feeding);
@@ -57,6 +61,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
       opening_failed_at.reset();
       co_return writer;
     }
+    narrowing.NoteLate(late);
     if (extras > 0) missing.insert(missing.end(), late.begin(), late.end());
     std::vector<Holder> copies = writer->extent().holders;
     writer.reset();

@@ -5,6 +5,7 @@
 #include "cluster/members/joint_commits.h"
 #include "core/runtime/credit.h"
 #include "log/directory/flush_pace.h"
+#include "log/directory/shortage.h"
 
 namespace harbor {
 
@@ -21,6 +22,7 @@ struct NodeShare {
   Instant next_marks{};  // When all logs note their ends in etcd, in one transaction.
   JointCommits marks;
   FlushPace quiet_flushes;
+  Shortage holders_short;
   Credit large_commits{2, 4};  // See LargeTurn.
   Credit large_batches{8};     // From peers, while they wait for those turns.
 };

@@ -177,6 +177,77 @@ TEST(PowerCutOfSix, LosesNoWriteThatAWholeDomainForgets) {
   scenario.Finish();
 }
 
+struct UnevenCut {
+  size_t nodes;
+  Duration gap;
+  bool silent;  // The nodes close no connections.
+};
+
+class PowerCutOfMany : public testing::TestWithParam<UnevenCut> {};
+INSTANTIATE_TEST_SUITE_P(Sites, PowerCutOfMany,
+                         testing::Values(UnevenCut{10, 5ms, false}, UnevenCut{10, 30ms, false},
+                                         UnevenCut{10, 300ms, true}, UnevenCut{11, 1s, false},
+                                         UnevenCut{16, 2ms, false}, UnevenCut{16, 100ms, true}));
+
+TEST_P(PowerCutOfMany, OneByOneLeavesEveryLogWritableWithTheLastTwoOff) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan = QuietSite(kCopies, GetParam().nodes);
+    plan.logs = 3;
+    Scenario scenario(plan, seed);
+    Site& site = scenario.primary();
+    scenario.RunFor(kWidening);
+    std::vector<Node*> order{&scenario.Owner(site)};
+    for (Node& node : site.nodes()) {
+      if (&node == &scenario.Owner(site)) continue;
+      order.insert(order.begin() + scenario.rng().Next() % order.size(), &node);
+    }
+    scenario.clients().Start(10ms);
+    scenario.RunFor(100ms);
+    for (Node* node : order) {
+      GetParam().silent ? node->machine.LosePower() : node->machine.Crash();
+      scenario.RunFor(GetParam().gap);
+    }
+    CutPower(site);
+    scenario.clients().Stop();
+    BootAllBut(site, std::span(order).last(2));
+    scenario.RunFor(30s);
+    for (const LogId log : scenario.logs()) {
+      const std::optional<LogStatus> status = site.Status(log);
+      EXPECT_TRUE(status && status->open && status->writable) << scenario.Describe();
+    }
+    scenario.Finish();
+  }
+}
+
+// Yields the longest that a write takes, once so many of twelve nodes have been lost at once.
+Duration LongestWriteAfterLosing(size_t lost) {
+  Scenario scenario(QuietSite(kCopies, 12));
+  Site& site = scenario.primary();
+  scenario.RunFor(kWidening);
+  scenario.Write();
+  const Node& owner = scenario.Owner(site);
+  for (Node& node : site.nodes()) {
+    if (&node != &owner && lost > 0 && lost--) node.machine.Crash();
+  }
+  Duration longest{};
+  for (int i = 0; i < 20; ++i) {
+    const Instant start = Now();
+    scenario.Write();
+    scenario.Checkpoint(site);
+    longest = std::max(longest, Now() - start);
+    if (i > 0) EXPECT_LT(Now() - start, 1s);
+    scenario.RunFor(1s);
+  }
+  scenario.Finish();
+  return longest;
+}
+
+TEST(LossOfMany, HoldsWritesUpOnceAndOnlyIfFewerThanSixAreLeft) {
+  EXPECT_LT(LongestWriteAfterLosing(6), 1s);
+  EXPECT_LT(LongestWriteAfterLosing(8), 11s);
+}
+
 TEST(OpenBug, ALogWaitsAfterAPowerCutThatTakesNodesOneByOne) {
   const std::string problem = ProblemAfterAPowerCut("abcdef", 30ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "waiting for");
