@@ -69,3 +69,17 @@ Only n-o answer. So a takeover is safe and prompt exactly if c > f+o. With c = 3
 and it must finish with two silent and none evicted. In a copy that asks the same of three and of four holders, `not_stuck` fails. The other options were only reasoned about.
 
 So the wait is inherent on three nodes that commit without etcd. Elsewhere it remains only where the writer lacks the nodes for such a commit. It costs time, and no data unless the operator evicts a disk that had the stripe.
+
+## Power that fails unevenly
+
+Survivors cannot tell a slow power cut from single failures, so they opened ever narrower extents, and the last one could do without no holder.
+
+| Option | Verdict |
+| --- | --- |
+| Put off every narrower extent | Writes would wait whenever one of six nodes dies. Not built. |
+| Wait while the view shows half or fewer up | Dying nodes mark nobody down, so the view is too old. `TRUST_VIEW` fails in `narrowing.pml`. |
+| Wait while half or fewer are alive, and nothing else | Three attempts on dead nodes still led to an extent with no extra holders. `DEAD_IS_LATE` fails. |
+| **That, and a late holder counts only if it answers a ping** | Holds from ten nodes, where any majority has six. `N=9` fails. |
+
+`PowerCutOfMany` cuts 10 to 16 nodes, 2 ms to 1 s apart, and leaves the last two off. Logs waited before, and now all 24 runs open every log.
+A site in two or three failure domains is still narrowed if they fail in turn, since losing one domain must not stop writes.

@@ -5,10 +5,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## Open
 
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
-- [A 3x log waits after a power cut that takes its nodes one by one (open)](3x-log-waits-after-an-uneven-power-cut.md)
+- [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
-- [Two cut-off nodes keep marking the other three down (open)](cut-off-minority-marks-the-majority-down.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
@@ -137,6 +136,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 10. Answering pings counted as health
 
+- [Two cut-off nodes kept marking the other three down](cut-off-minority-marks-the-majority-down.md)
+- [A node's own work was taken for slowness](own-work-was-taken-for-slowness.md)
+- [A planned move left outcomes unknown](planned-move-left-outcomes-unknown.md)
 - [A dead disk under a running node was never rebuilt](dead-disk-is-never-rebuilt.md)
 - [A drain of an unwritable disk never ended](drain-of-a-failed-disk-never-ends.md)
 - [A log stayed unserved because its heir could not reach etcd](heir-without-etcd-leaves-log-unserved.md)

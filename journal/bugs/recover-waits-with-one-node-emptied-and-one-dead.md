@@ -12,6 +12,8 @@ With three it must: they are just what a later directory would leave.
 **Test** `AbsentHolders.HoldUpNoRecoverWithOneEmptiedAndOneDead`, which failed before, and `test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead`. `AbsentHolders.AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack` holds the limit.
 `test_recover_needs_no_eviction_if_a_third_node_had_joined_late` is expected to fail.
 
+To close that, each log would take a new roll call whenever a node joins or restarts. That makes every log commit for one event, so it was not built.
+
 **Wrong guesses** That it would do to count the directory's own holders. The one that ran throughout may have been cut off.
 
 **Cost** Nine bytes for each node in a `3x` directory's snapshot. A node that joined or restarted after the directory began counts as unaccounted for.
