@@ -7,6 +7,10 @@ constexpr size_t kAddressesShared = 6;
 constexpr size_t kAskedAtOnce = 2;
 constexpr size_t kMostAsked = 4;
 constexpr Duration kAskAnother = 250ms;
+// All nodes of a site begin with the same few addresses, and each one that they try is a handshake
+// there. So the more they are, the longer they wait for those that they chose, and keep to them.
+constexpr Duration kAskAnotherPerNode = 2ms;
+constexpr Duration kKeepChoicesPerNode = 25ms;
 // Long enough for a new connection over a slow link.
 constexpr Duration kLocateTimeout = 1500ms;
 constexpr Duration kDoorInterval = 3s;
@@ -92,17 +96,29 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
                 cluster_.network().Call(address, request, {.timeout = wait + kLocateTimeout}));
     asked.push_back(address);
   };
+  const int64_t fellows = std::ssize(cluster_.view().members);
+  if (Now() >= chosen_at_ + kKeepChoicesPerNode * fellows) chosen_.clear();
+  const auto ask_one_more = [&] {
+    if (chosen_.empty()) chosen_at_ = Now();
+    const auto unasked = std::ranges::find_if(
+        chosen_, [&](const Address& address) { return std::ranges::count(asked, address) == 0; });
+    const bool has_one = unasked != chosen_.end();
+    const Address address = has_one ? *unasked : known[Random() % known.size()];
+    if (!has_one && std::ranges::count(chosen_, address) == 0) chosen_.push_back(address);
+    ask(address);
+  };
+  const Duration patience = wait + std::max(kAskAnother, kAskAnotherPerNode * fellows);
   // Two are asked at once, so that one silent node costs no time, and more if both are slow.
   if (!last_to_answer_.empty()) ask(last_to_answer_);
   while (asked.size() < kAskedAtOnce) {
-    ask(known[Random() % known.size()]);
+    ask_one_more();
   }
   std::optional<Location> stranger;
   while (true) {
-    const Instant ask_another = asked.size() < kMostAsked ? Now() + wait + kAskAnother : kNever;
+    const Instant ask_another = asked.size() < kMostAsked ? Now() + patience : kNever;
     auto answer = co_await answers.Next(ask_another);
     if (!answer) {
-      ask(known[Random() % known.size()]);
+      ask_one_more();
       continue;
     }
     if (answer->result.ok()) {
@@ -116,6 +132,7 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
       }
       stranger = std::move(*answer->result);
     }
+    std::erase(chosen_, asked[answer->tag]);
     if (answers.pending() > 0) continue;
     last_to_answer_.clear();
     if (!stranger) silence_ = answer->result.error();

@@ -91,6 +91,8 @@ class PeerLink {
   Instant next_knock_{};
   size_t next_address_ = Random();
   std::vector<Address> learned_;
+  std::vector<Address> chosen_;  // Asked lately, and not seen to fail.
+  Instant chosen_at_{};
   Address last_to_answer_;
   std::optional<Location> door_;
   uint64_t bytes_per_second_ = 0;

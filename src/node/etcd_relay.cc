@@ -19,8 +19,11 @@ constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 400ms;
 // After this, only a second relay is still tried.
 constexpr Duration kTimeForTries = 3s;
+// Once they have all failed, the rest of a join does not wait for them again.
+constexpr Duration kTimeWithoutRelays = 3s;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kLongestSilence = 2s;
+constexpr Duration kFirstReminder = 3s;
 constexpr Duration kLongestRound = 2min;
 
 View ViewOf(const MetaStore::Changes& all) {
@@ -31,9 +34,17 @@ View ViewOf(const MetaStore::Changes& all) {
   return view;
 }
 
-template <class T>
-Task<> Deliver(Task<T> task, std::optional<T>& result) {
-  result = co_await std::move(task);
+// A relay that has lost the request, as by a restart, looks like one whose etcd is slow. So it is
+// asked again, ever more rarely. That adds nothing to etcd's work, since requests share rounds.
+template <class Request>
+Task<> KeepAsking(Network& network, Callee relay, Request request,
+                  std::optional<typename Request::Reply>& reply) {
+  Gather<typename Request::Reply> calls;
+  for (Backoff backoff(kFirstReminder, kLongestRound); !reply;) {
+    calls.Add(0, network.Call(relay, request, {.timeout = kLongestRound}));
+    if (auto answer = co_await calls.Next(Now() + backoff.Next()))
+      reply = std::move(*answer->result);
+  }
 }
 
 }  // namespace
@@ -51,8 +62,7 @@ template <class Request>
 Task<typename Request::Reply> EtcdRelay::Ask(Callee relay, Request request) {
   std::optional<typename Request::Reply> reply;
   const Result<> asked = co_await Try(
-      FirstOf(Deliver(cluster_.network().Call(relay, request, {.timeout = kLongestRound}), reply),
-              FailOnceSilent(relay)));
+      FirstOf(KeepAsking(cluster_.network(), relay, request, reply), FailOnceSilent(relay)));
   if (reply) co_return std::move(*reply);
   uplink_.Leave(relay);
   throw Error(asked.error());
@@ -84,16 +94,18 @@ Task<View> EtcdRelay::ReadView() {
 }
 
 Task<std::optional<Bytes>> EtcdRelay::AskRelaysForView() {
+  if (Now() < relays_failed_at_ + kTimeWithoutRelays) co_return std::nullopt;
   const Instant give_up = Now() + kTimeForTries;
   Backoff backoff(kFirstPause, kLongestPause);
   for (size_t tries = 0; tries < kRelayTries && (tries < 2 || Now() < give_up); ++tries) {
     const std::optional<Callee> relay = uplink_.Relay();
-    if (!relay) break;
+    if (!relay) co_return std::nullopt;
     if (auto view = co_await Try(Ask(*relay, ReadViewAfresh{})); view.ok()) {
       co_return std::move(*view);
     }
     co_await backoff.Wait();
   }
+  relays_failed_at_ = Now();
   co_return std::nullopt;
 }
 

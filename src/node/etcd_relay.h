@@ -60,6 +60,7 @@ class EtcdRelay {
   Bytes view_;           // From the latest round, while any request awaits one.
   size_t readers_ = 0;   // Such requests.
   EtcdMemory gathered_;  // For the next round.
+  Instant relays_failed_at_ = Instant::min();
   SharedRounds view_rounds_;
   SharedRounds memory_rounds_;
 };

@@ -46,6 +46,13 @@ def test_targets_gives_the_lag_and_names_stages(tmp_path, ports):
     assert re.search(r"disk_sync \d+ on (primary|dr)-\d", row["stages"])
 
 
+def test_start_times_a_start_and_a_restart(tmp_path, ports):
+    output = finish(python("bench/start.py", "3+14", *PROGRAMS[:2], "--dir", tmp_path,
+                           "--base-port", ports.base))
+    assert re.findall(r"^3\+14 (\w+): seconds .* etcd calls [1-9]", output, re.M) == [
+        "start", "restart"]
+
+
 @pytest.fixture
 def fleet(tmp_path, ports):
     """A function that plays a phase on the servers, and on the client unless it is left out."""

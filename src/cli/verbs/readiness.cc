@@ -10,6 +10,8 @@ namespace harbor {
 namespace {
 
 constexpr Duration kPoll = 50ms;
+// Each look reads the whole view, and asks every node.
+constexpr Duration kPollPerProcess = 1ms;
 constexpr Duration kBaseLimit = 2min;
 constexpr Duration kLimitPerProcess = 1s;
 constexpr Duration kMirrorGrace = 10s;
@@ -31,7 +33,7 @@ class Wait {
     }
     if (Now() > deadline_) Fail(Fault::kTimeout, "gave up waiting for {}", missing);
     progress_.Show(missing);
-    co_await Sleep(kPoll);
+    co_await Sleep(std::max<Duration>(kPoll, kPollPerProcess * pair_.processes().size()));
   }
 
  private:

@@ -62,6 +62,7 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
       cross_check_(std::make_unique<EtcdCrossCheck>(*gateway_, members_)) {
   for (size_t member = 0; member < gateway_->members(); ++member) {
     members_.push_back(std::make_unique<EtcdGateway>(*gateway_, member));
+    past_reads_.emplace_back();
   }
 }
 
@@ -152,6 +153,8 @@ std::vector<std::string> EtcdStore::MemberNames() const { return gateway_->addre
 
 Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::string prefix,
                                                            Revision at) {
+  // These come in bursts, and side by side each would need a handshake, which costs more than it.
+  const Mutex::Guard turn = co_await past_reads_.at(member).Lock();
   const Bytes response = co_await members_.at(member)->Post(
       Kind::kLargeRead, "/v3/kv/range", etcd_json::PastRangeRequest(prefix, at));
   Changes read = etcd_json::ParseRange(response);

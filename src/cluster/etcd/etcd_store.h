@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
 #include "cluster/members/checked_store.h"
 #include "cluster/members/store_health.h"
+#include "core/runtime/signal.h"
 #include "core/system/tls_credentials.h"
 
 namespace harbor {
@@ -38,6 +40,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
 
   std::unique_ptr<EtcdGateway> gateway_;
   std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
+  std::deque<Mutex> past_reads_;                       // By member.
   std::unique_ptr<EtcdCrossCheck> cross_check_;
   std::map<std::string, std::shared_ptr<EtcdFeed>> feeds_;
 };

@@ -84,6 +84,8 @@ Task<> ViewFollower::FollowRelays(uint32_t generation) {
 }
 
 Task<ViewFollower::Watched> ViewFollower::WatchEtcd() {
+  // A watch takes seconds to fail, and its children would take that for a lack of news.
+  if (lost_etcd_ && !(co_await Try(cluster_.meta().Commit({}))).ok()) co_return Watched::kFailed;
   is_fed_ = true;
   if (Now() < next_batch_at_) co_await SleepUntil(next_batch_at_);
   auto changes = co_await Try(cluster_.meta().Watch(std::string(kViewPrefix), through_));

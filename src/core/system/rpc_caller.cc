@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kPingLimit = 1s;
 // It passes in steps, so that a pause of this process uses up only one.
 constexpr int kPingSteps = 4;
+// Or so many handshakes' time. Where those are slow, replacing connections would make them slower.
+constexpr int kPingLimitInHandshakes = 4;
+constexpr Duration kLongestPingLimit = 8s;
+constexpr Duration kHandshakeMemory = 5s;
 constexpr Duration kBulkIdleLimit = 15s;
 constexpr Duration kUrgentIdleLimit = 2min;
 
@@ -72,6 +76,7 @@ class RpcCaller::Connection final : public RpcConnection {
 
   // Nothing has been sent yet, so a server of another cluster never sees what is not for it.
   void OnTrusted() override {
+    caller_.NoteHandshake(loop_.Now() - dialled_);
     if (trust_ == Trust::kOwnCluster) return;
     for (auto next = calls_.begin(); next != calls_.end();) {
       const auto call = next++;
@@ -113,7 +118,9 @@ class RpcCaller::Connection final : public RpcConnection {
   }
 
   void AwaitPong(Instant sent, int steps) {
-    ping_timer_ = loop_.At(loop_.Now() + kPingLimit / kPingSteps, [this, sent, steps] {
+    const Duration limit =
+        std::clamp(kPingLimitInHandshakes * caller_.HandshakeTime(), kPingLimit, kLongestPingLimit);
+    ping_timer_ = loop_.At(loop_.Now() + limit / kPingSteps, [this, sent, steps] {
       ping_timer_.reset();
       if (steps > 1) return AwaitPong(sent, steps - 1);
       if (channel_->last_heard() < sent) Drop(Error(Fault::kTimeout, "the connection fell silent"));
@@ -150,6 +157,7 @@ class RpcCaller::Connection final : public RpcConnection {
   RpcCaller& caller_;
   const Traffic traffic_;
   const Address address_;
+  const Instant dialled_ = loop_.Now();
   Calls calls_;
   uint64_t last_id_ = 0;
   Instant last_used_;
@@ -160,6 +168,16 @@ RpcCaller::RpcCaller(AsioLoop& loop, TlsCredentials& credentials)
     : loop_(loop), credentials_(credentials) {}
 
 RpcCaller::~RpcCaller() = default;
+
+Duration RpcCaller::HandshakeTime() const {
+  return loop_.Now() < handshake_at_ + kHandshakeMemory ? handshake_time_ : Duration{};
+}
+
+void RpcCaller::NoteHandshake(Duration took) {
+  if (took < HandshakeTime()) return;
+  handshake_time_ = took;
+  handshake_at_ = loop_.Now();
+}
 
 void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
                      Future<Bytes> reply) {

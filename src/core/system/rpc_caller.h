@@ -27,11 +27,17 @@ class RpcCaller {
   class Connection;
   enum Traffic { kCommits, kReads, kBulk, kKinds };
 
+  // Of the slowest recent one, which shows how busy this machine and its fellows are.
+  Duration HandshakeTime() const;
+  void NoteHandshake(Duration took);
+
   AsioLoop& loop_;
   TlsCredentials& credentials_;
   std::array<std::map<Address, std::unique_ptr<Connection>>, kKinds> by_traffic_;
   // These take no new calls, and close when theirs are done.
   std::list<std::unique_ptr<Connection>> retired_;
+  Duration handshake_time_{};
+  Instant handshake_at_{};
 };
 
 // The error of a call that had no answer in time.
