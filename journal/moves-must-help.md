@@ -30,8 +30,8 @@ An heir that then turns about as late keeps the log: for 2 minutes, and twice as
 | Excuse all throttling | A node with a smaller quota than its fellows is slow. Not built. |
 | Infer a fellow's quota from its use | Equal quotas a quarter above the use leave no margin. Not built. |
 
-Afterwards, one run each on a machine at a load average of about 65: the busy log moved once in 30 s, for `cpu`, which was not traced. Equal quotas gave no shunning in 75 s.
-The three parts went in together, so only unit tests show each alone.
+Afterwards, on a busy machine, the busy log moved 1, 0 and 0 times in runs of 30 s. That one move was for `cpu`, and was not traced. Equal quotas gave no shunning in two runs of 75 s.
+The three parts went in together, so only unit tests show each alone. In simulation, a log that slows whoever owns it has 4 nodes shunned in 100 s, and 1 once heirs are told.
 
 ## The unknown outcomes
 

@@ -8,7 +8,7 @@
 
 **Fix** [Each fellow is judged with this node's work](../moves-must-help.md), a former owner tells its heir how late it was, and the speed check takes more rounds where fellows lose time too.
 
-**Test** `Symptoms.*`, `PrecedentTest.*`, `SpeedCheck.*` and `Health.ALogThatSlowsWhoeverOwnsItIsNotChased`. They came with the fix; the failures were seen on real processes.
+**Test** `Symptoms.*`, `PrecedentTest.*`, `SpeedCheck.*` and `Health.ALogThatSlowsWhoeverOwnsItIsNotChased`. The last one, and the test of stolen time, fail with their part of the fix taken out.
 
 **Wrong guesses** That a slow disk caused the shunning in overloads.
 

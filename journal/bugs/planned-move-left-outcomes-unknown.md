@@ -8,7 +8,7 @@
 
 **Fix** The benchmark waits for a former owner that is up. A handoff waits for as long as the write itself would be awaited.
 
-**Test** `PlannedMove.AwaitsACommitThatTakesSeconds`, which failed before, and `test_load_awaits_a_former_owner_that_is_up`.
+**Test** `PlannedMove.AwaitsACommitThatTakesSeconds` and `test_load_awaits_a_former_owner_that_is_up`, which both failed before.
 
 **Wrong guesses** None.
 
