@@ -131,6 +131,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restored etcd vouched for a former owner until a node marked it](unmarked-restored-etcd-vouches-for-a-former-owner.md)
 - [A returning member stopped a rebuilt etcd](returning-etcd-member-wedges-rebuilt-etcd.md)
 - [A large site that started at once swamped its etcd for good](starting-site-swamps-its-etcd.md)
+- [A request that a relay had lost held a join up for two minutes](lost-relay-request-holds-up-a-join.md)
 - [`status` missed an etcd that was restored from just before a drain](status-misses-an-etcd-restored-from-before-a-drain.md)
 - [A member of etcd with a damaged revision was believed when alone in reach, and by its watchers](unchecked-etcd-member-gives-an-epoch-twice.md)
 
