@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/domains.h"
 #include "cluster/members/first_settings.h"
 #include "core/runtime/backoff.h"
 #include "node/earlier_cluster.h"
@@ -230,6 +231,7 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     if (known->name != self_.name) {
       Fail(Fault::kRefused, "the names {} and {} hash alike; rename one", known->name, self_.name);
     }
+    RequireSameMachine(*known, self_);
     if (known->duty == Duty::kEvicted && !disk_is_new) RefuseAsEvicted(*known, view.settings.id);
     if (!disk_is_new && !identity_->blank && record.readmitted < known->readmitted) {
       Fail(Fault::kRefused, "this node was evicted, and the {} at {} has since taken its place",

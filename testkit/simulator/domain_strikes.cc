@@ -1,4 +1,4 @@
-// Faults of nodes that share a failure domain.
+// Faults of nodes that share a failure domain or a machine.
 
 #include <spdlog/spdlog.h>
 
@@ -11,28 +11,45 @@ void Faults::AddStandIn(Site& site, const Node& node) {
 }
 
 void Faults::BlackOutDomain(Site& site, Node& node) {
-  const std::vector<Node*> inside = site.NodesIn(site.DomainOf(node));
-  for (Node* one : inside) {
+  BlackOutAll(site, site.NodesIn(site.DomainOf(node)));
+}
+
+void Faults::CutOffDomain(Site& site, Node& node) {
+  CutOffAll(site, site.NodesIn(site.DomainOf(node)));
+}
+
+void Faults::LoseDomain(Site& site, Node& node) {
+  LoseAll(site, site.NodesIn(site.DomainOf(node)));
+}
+
+void Faults::BlackOutMachine(Site& site, Node& node) { BlackOutAll(site, site.NodesBeside(node)); }
+
+void Faults::CutOffMachine(Site& site, Node& node) { CutOffAll(site, site.NodesBeside(node)); }
+
+void Faults::LoseMachine(Site& site, Node& node) { LoseAll(site, site.NodesBeside(node)); }
+
+void Faults::BlackOutAll(Site& site, const std::vector<Node*>& nodes) {
+  for (Node* one : nodes) {
     one->machine.LosePower();
   }
-  UndoLater([&site, inside] {
-    for (Node* one : inside) {
+  UndoLater([&site, nodes] {
+    for (Node* one : nodes) {
       if (!one->gone && !one->machine.running()) site.Boot(*one);
     }
   });
 }
 
-void Faults::CutOffDomain(Site& site, Node& node) {
+void Faults::CutOffAll(Site& site, const std::vector<Node*>& nodes) {
   std::set<std::string> side;
-  for (const Node* one : site.NodesIn(site.DomainOf(node))) {
+  for (const Node* one : nodes) {
     side.insert(one->name());
   }
   Split(site, side, /*outward=*/true, /*inward=*/true);
 }
 
-void Faults::LoseDomain(Site& site, Node& node) {
+void Faults::LoseAll(Site& site, const std::vector<Node*>& nodes) {
   const Strike strike = rng_.OneOf({&Faults::Wipe, &Faults::ReplaceMachine});
-  for (Node* one : site.NodesIn(site.DomainOf(node))) {
+  for (Node* one : nodes) {
     (this->*strike)(site, *one);
   }
 }
@@ -41,6 +58,8 @@ void Faults::LoseDomain(Site& site, Node& node) {
 void Faults::ChangeDomain(Site& site, Node& node) {
   // `recover` is given the domains from before the faults.
   if (!MayAddMachines()) return;
+  // The nodes of a machine are in one domain.
+  if (!site.MachineOf(node).empty()) return;
   const std::string from = site.DomainOf(node);
   const bool had_moved = std::exchange(node.moved, true);
   site.SetDomain(node, site.DomainOf(rng_.Pick(site.nodes())));

@@ -67,6 +67,14 @@ Faults::Faults(Deployment& deployment, Limits limits)
       kinds_.push_back(rng_.Pick(of_domains));
     }
   }
+  if (std::ranges::any_of(deployment.sites(), &Site::SharesMachines)) {
+    const decltype(kinds_) of_machines = {{"machine blackout", &Faults::BlackOutMachine},
+                                          {"cut-off machine", &Faults::CutOffMachine},
+                                          {"lost machine", &Faults::LoseMachine}};
+    for (size_t more = kinds_.size() / 3 + 1; more > 0; --more) {
+      kinds_.push_back(rng_.Pick(of_machines));
+    }
+  }
   if (limits == Limits::kAnyNumberOfWipes || limits == Limits::kLostEtcd) {
     // If more than m copies lose their last blocks and keep the rest, they pass for a shorter log.
     std::erase_if(kinds_, [](const auto& kind) {

@@ -104,6 +104,12 @@ class Faults {
   void CutOffDomain(Site& site, Node& node);
   void LoseDomain(Site& site, Node& node);
   void ChangeDomain(Site& site, Node& node);
+  void BlackOutMachine(Site& site, Node& node);
+  void CutOffMachine(Site& site, Node& node);
+  void LoseMachine(Site& site, Node& node);
+  void BlackOutAll(Site& site, const std::vector<Node*>& nodes);
+  void CutOffAll(Site& site, const std::vector<Node*>& nodes);
+  void LoseAll(Site& site, const std::vector<Node*>& nodes);
 
   void SwapAddresses(Site& site, Node& node);
   void InsertForeignDisk(Site& site, Node& node);

@@ -139,10 +139,16 @@ void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& st
 void Monitor::CheckDomains(Site& site, LogId log, const DirectoryState& state) {
   const auto check = [&](const Extent& extent, size_t unneeded) {
     std::multiset<std::string> domains;
+    std::multiset<std::string> machines;
     for (const Holder& holder : extent.holders) {
       const Node& node = site.node(holder.node);
       if (!node.moved) domains.insert(site.DomainOf(node));
+      if (!site.MachineOf(node).empty()) machines.insert(site.MachineOf(node));
     }
+    const size_t distinct = std::set(machines.begin(), machines.end()).size();
+    deployment_.verdict().Require(distinct + unneeded >= machines.size(),
+                                  "{} log {}: an extent has its copies on {}", site.name(),
+                                  Raw(log), fmt::join(machines, " "));
     deployment_.verdict().Require(RoomIn(domains, site.plan().code) + unneeded >= domains.size(),
                                   "{} log {}: an extent has its copies in {}", site.name(),
                                   Raw(log), fmt::join(domains, " "));

@@ -132,6 +132,24 @@ void DrawDomains(sim::Rng& rng, SitePlan& site) {
   }
 }
 
+void DrawMachines(sim::Rng& rng, SitePlan& site) {
+  const size_t machines = site.nodes;
+  const size_t most_disks = machines > 10 ? 2 : 3;
+  for (size_t number = 0; number < machines; ++number) {
+    // As a node from before the cluster had machines.
+    if (rng.Chance(0.15)) continue;
+    const std::string machine = fmt::format("machine-{}", number);
+    const std::string first = site.NodeName(number);
+    const std::string domain = site.domains.try_emplace(first, machine).first->second;
+    site.machines[first] = machine;
+    for (size_t more = rng.Below(most_disks); more > 0; --more) {
+      const std::string node = site.NodeName(site.nodes++);
+      site.machines[node] = machine;
+      site.domains[node] = domain;
+    }
+  }
+}
+
 size_t RoomIn(const std::multiset<std::string>& domains, Code code) {
   size_t blocks = 0;
   for (auto domain = domains.begin(); domain != domains.end();

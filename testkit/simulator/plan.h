@@ -17,6 +17,8 @@ struct SitePlan {
   Filter filter;  // What the site keeps.
   // The failure domains of some nodes, by name. Any other is a domain of its own.
   std::map<std::string, std::string> domains;
+  // The machines that some nodes share, by the node's name.
+  std::map<std::string, std::string> machines;
 
   std::string NodeName(size_t number) const { return fmt::format("{}-{}", name, number); }
 };
@@ -49,6 +51,9 @@ Plan DrawPlan(sim::Rng& rng);
 
 // Gives the site a few more nodes, and puts all in random failure domains that can hold a stripe.
 void DrawDomains(sim::Rng& rng, SitePlan& site);
+
+// Makes each of the site's nodes a machine, and gives most of them further nodes.
+void DrawMachines(sim::Rng& rng, SitePlan& site);
 
 // How many blocks of a stripe some nodes may hold, given the domain of each.
 size_t RoomIn(const std::multiset<std::string>& domains, Code code);

@@ -31,6 +31,9 @@ void LogPlan(const Plan& plan) {
     for (const auto& [node, domain] : site.domains) {
       spdlog::info("{} is in {}", node, domain);
     }
+    for (const auto& [node, machine] : site.machines) {
+      spdlog::info("{} is on {}", node, machine);
+    }
   }
 }
 
@@ -50,6 +53,11 @@ RunSummary RunSeed(uint64_t seed) {
   if (rng.Chance(0.3)) {
     for (SitePlan& site : plan.sites) {
       DrawDomains(rng, site);
+    }
+  }
+  if (seed >= kFirstSeedWithMachines) {
+    for (SitePlan& site : plan.sites) {
+      DrawMachines(rng, site);
     }
   }
   Deployment deployment(seed, std::move(plan));

@@ -11,6 +11,9 @@ struct RunSummary {
   Duration simulated{};
 };
 
+// From this seed on, machines run several nodes.
+constexpr uint64_t kFirstSeedWithMachines = 1'000'000'000;
+
 // Draws clusters, a load and faults from the seed, runs them, heals them and demands that they
 // settle. Throws std::logic_error, saying which promise was broken.
 RunSummary RunSeed(uint64_t seed);

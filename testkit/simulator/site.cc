@@ -92,10 +92,28 @@ std::vector<Node*> Site::NodesIn(const std::string& domain) {
   return inside;
 }
 
+std::string Site::MachineOf(const Node& node) const {
+  const auto machine = plan_.machines.find(node.name());
+  return machine == plan_.machines.end() ? "" : machine->second;
+}
+
+std::vector<Node*> Site::NodesBeside(const Node& node) {
+  const std::string machine = MachineOf(node);
+  std::vector<Node*> beside;
+  for (Node& other : nodes_) {
+    const bool shares = !machine.empty() && !other.gone && MachineOf(other) == machine;
+    if (shares || &other == &node) beside.push_back(&other);
+  }
+  return beside;
+}
+
 size_t Site::RoomOn(const std::function<bool(const Node&)>& counts) const {
   std::multiset<std::string> domains;
+  std::set<std::string> machines;
   for (const Node& node : nodes_) {
-    if (counts(node)) domains.insert(DomainOf(node));
+    if (!counts(node)) continue;
+    const std::string machine = MachineOf(node);
+    if (machine.empty() || machines.insert(machine).second) domains.insert(DomainOf(node));
   }
   return RoomIn(domains, plan_.code);
 }
@@ -191,6 +209,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
                   .domain = DomainOf(node),
                   .address = node.machine.address(),
                   .link_address = node.machine.address(2)};
+  options.self.machine = MachineOf(node);
   options.self.release = kRelease;
   options.moved = node.starts_with_moved;
   for (size_t number = 0; number < plan_.nodes; ++number) {

@@ -64,6 +64,15 @@ class Site {
   }
   // Those that are not gone.
   std::vector<Node*> NodesIn(const std::string& domain);
+  bool SharesMachines() const { return !plan_.machines.empty(); }
+  // Empty if the node names none.
+  std::string MachineOf(const Node& node) const;
+  // The node says so when it next starts.
+  void SetMachine(const Node& node, const std::string& machine) {
+    plan_.machines[node.name()] = machine;
+  }
+  // This node, and the others of its machine that are not gone.
+  std::vector<Node*> NodesBeside(const Node& node);
   // How many blocks of a stripe the nodes that count may hold.
   size_t RoomOn(const std::function<bool(const Node&)>& counts) const;
   // Whether the serving nodes have room for one, once they run.

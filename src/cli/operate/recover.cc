@@ -36,8 +36,8 @@ void CheckFewMissing(const std::vector<Member>& missing, const std::vector<Membe
   std::vector<std::string> names;
   std::ranges::transform(missing, std::back_inserter(names), &Member::name);
   if (MostBlocksOn(missing, code) > code.m) {
-    Fail(Fault::kUnavailable, "all but {} nodes must be running, even if empty; no answer from {}",
-         code.m, fmt::join(names, ", "));
+    Fail(Fault::kUnavailable, "all but {} {} must be running, even if empty; no answer from {}",
+         code.m, missing.front().machine.empty() ? "nodes" : "machines", fmt::join(names, ", "));
   }
   std::vector<Member> both = missing;
   std::ranges::copy(emptied, std::back_inserter(both));
@@ -76,6 +76,7 @@ void AddUnlisted(std::vector<Member>& nodes, const Roster& roster, bool evicted)
     if (std::ranges::count(nodes, known.name, &Member::name) > 0) continue;
     nodes.push_back({known.name, known.domain, known.address, known.link_address,
                      known.client_address, known.http_address});
+    nodes.back().machine = known.machine;
     nodes.back().duty = known.duty;
     nodes.back().duty_changes = known.duty_changes;
     nodes.back().left_no_directory = known.left_no_directory;
@@ -271,6 +272,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   if (!with_data.ok()) CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = *with_data;
   const Roster roster = co_await LatestRoster(site, live, cluster, before);
+  RequireSameMachines(roster.members, nodes);
   AddUnlisted(nodes, roster, /*evicted=*/false);
   // They may know of still more.
   if (nodes.size() > identities.size()) co_return co_await Recover(site, initial, nodes, force);
@@ -285,6 +287,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
       before.settings.generation >= generation && !co_await IsKnownToBeOld(site, before)) {
     co_return Recovery{.needed = false, .generation = before.settings.generation};
   }
+  RequireSameMachines(nodes, emptied);
   RestoreDuties(nodes, roster, emptied, live, before);
   // Or a takeover would wait for them.
   AddUnlisted(nodes, roster, /*evicted=*/true);

@@ -1,19 +1,61 @@
 #include "cluster/members/domains.h"
 
-#include <set>
+#include <algorithm>
 
 namespace harbor {
 
+bool StripeRoom::Admits(const Member& node, size_t per_domain) const {
+  const auto found = in_domain_.find(node.domain);
+  return (found == in_domain_.end() ? 0 : found->second) < per_domain && MachineIsFree(node);
+}
+
+void StripeRoom::Add(const Member& node) {
+  ++in_domain_[node.domain];
+  if (!node.machine.empty()) machines_.insert(node.machine);
+}
+
+bool StripeRoom::TryToAdd(const Member& node, size_t per_domain) {
+  if (!Admits(node, per_domain)) return false;
+  Add(node);
+  return true;
+}
+
+bool MachineCount::Add(const Member& node) {
+  const bool is_new = node.machine.empty() || named_.insert(node.machine).second;
+  if (is_new) ++count_;
+  return is_new;
+}
+
 size_t MostBlocksOn(const std::vector<Member>& nodes, Code code) {
-  std::map<std::string, std::set<std::string>> domains;
+  std::set<std::pair<std::string_view, std::string_view>> seen;
+  // A machine that is changing its domain counts in both, which errs on the safe side.
+  std::map<std::string_view, MachineCount> domains;
   for (const Member& node : nodes) {
-    domains[node.domain].insert(node.name);
+    if (seen.emplace(node.domain, node.name).second) domains[node.domain].Add(node);
   }
   size_t blocks = 0;
-  for (const auto& [domain, names] : domains) {
-    blocks += std::min<size_t>(names.size(), code.m);
+  for (const auto& [domain, machines] : domains) {
+    blocks += std::min<size_t>(machines.count(), code.m);
   }
   return blocks;
+}
+
+void RequireSameMachine(const Member& known, const Member& node) {
+  if (known.machine == node.machine) return;
+  const auto text = [](const Member& one) {
+    return one.machine.empty() ? "no `machine`" : fmt::format("machine = \"{}\"", one.machine);
+  };
+  Fail(Fault::kRefused,
+       "{} joined with {}, and its file now has {}. That cannot change, since blocks were placed "
+       "by it. Undo the edit; to move a node, add a new one and drain this one",
+       node.name, text(known), text(node));
+}
+
+void RequireSameMachines(const std::vector<Member>& known, const std::vector<Member>& nodes) {
+  for (const Member& node : nodes) {
+    const auto earlier = std::ranges::find(known, node.name, &Member::name);
+    if (earlier != known.end()) RequireSameMachine(*earlier, node);
+  }
 }
 
 }  // namespace harbor

@@ -15,6 +15,10 @@ uint32_t StreamCount(uint32_t logs) {
   return std::max<uint32_t>(2, (logs + kLogsPerStream - 1) / kLogsPerStream);
 }
 
+std::string_view MachineOf(const Member& node) {
+  return node.machine.empty() ? node.name : node.machine;
+}
+
 bool Exists(const View& view, LogId stream) { return view.OwnerOf(stream).epoch != Epoch{}; }
 
 std::vector<LogId> PossibleStreams(uint32_t logs) {
@@ -54,12 +58,14 @@ std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   std::vector<Move> moves;
   const FitOwners fit(view);
   std::map<NodeId, size_t> on_node;
+  std::map<std::string_view, size_t> on_machine;
   std::map<std::string_view, size_t> in_domain;
   for (const LogId stream : PossibleStreams(view.settings.logs)) {
     if (!Exists(view, stream) && !(create && view.settings.TakesEntries())) continue;
     const Member* owner = view.Find(view.OwnerOf(stream).node);
     if (owner != nullptr && fit.MayKeep(*owner)) {
       ++on_node[owner->id()];
+      ++on_machine[MachineOf(*owner)];
       ++in_domain[owner->domain];
     } else {
       moves.push_back({stream, owner != nullptr && owner->Alive() ? owner->id() : NodeId{}});
@@ -69,18 +75,24 @@ std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   struct Candidate {
     NodeId node;
     size_t* in_domain;
+    size_t* on_machine;
     size_t on_node;
   };
   std::vector<Candidate> candidates;
   // Logs go to the lowest ids first, so streams go to the highest.
   for (const NodeId node : fit.nodes() | std::views::reverse) {
-    candidates.push_back({node, &in_domain[view.Find(node)->domain], on_node[node]});
+    const Member& member = *view.Find(node);
+    candidates.push_back(
+        {node, &in_domain[member.domain], &on_machine[MachineOf(member)], on_node[node]});
   }
-  const auto rank = [](const Candidate& one) { return std::pair(*one.in_domain, one.on_node); };
+  const auto rank = [](const Candidate& one) {
+    return std::tuple(*one.in_domain, *one.on_machine, one.on_node);
+  };
   for (Move& move : moves) {
     Candidate& best = *std::ranges::min_element(candidates, {}, rank);
     move.to = best.node;
     ++*best.in_domain;
+    ++*best.on_machine;
     ++best.on_node;
   }
   return moves;

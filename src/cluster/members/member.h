@@ -37,6 +37,8 @@ struct Member {
   bool left_no_directory = false;  // None that was in use when it was last evicted.
   Address dropped;                 // Keeps the place of a field that only 0.3.0 used.
   Empty bars_earlier_releases;     // 0.3.0 ignores a later `release`, but refuses one field more.
+  // If set, the nodes that name it hold one block of a stripe between them. See domains.h.
+  std::string machine;
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -52,7 +54,7 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted, left_no_directory, dropped, bars_earlier_releases);
+                readmitted, left_no_directory, dropped, bars_earlier_releases, machine);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "cluster/members/domains.h"
 #include "cluster/members/health.h"
 #include "core/base/checksum.h"
 
@@ -62,6 +63,18 @@ size_t PreferredPerDomain(const View& view) {
   return code.m;
 }
 
+StripeRoom RoomBeside(const View& view, std::span<const NodeId> holders) {
+  StripeRoom room;
+  for (const NodeId node : holders) {
+    if (const Member* member = view.Find(node)) room.Add(*member);
+  }
+  return room;
+}
+
+bool NamesMachines(const View& view) {
+  return std::ranges::any_of(view.members, [](auto& one) { return !one.second.machine.empty(); });
+}
+
 // Adds the fittest nodes to `chosen`, going round `ring` from `start`, until there are `count`. If
 // they are `optional` it adds only good ones, and may fall short.
 std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring, size_t start,
@@ -71,10 +84,7 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   const size_t per_domain = MostPerDomain(view.settings);
   const size_t preferred = PreferredPerDomain(view);
   const bool avoid_slow = AvoidsSlowNodes(cluster);
-  std::map<std::string_view, size_t> in_domain;
-  for (const NodeId node : chosen) {
-    if (const Member* member = view.Find(node)) ++in_domain[member->domain];
-  }
+  StripeRoom room = RoomBeside(view, chosen);
   std::vector<NodeId> order(ring.size());
   std::ranges::rotate_copy(ring, ring.begin() + start, order.begin());
   const auto add = [&](Fitness fitness, size_t domain_limit) {
@@ -82,9 +92,9 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
       if (chosen.size() >= count) return;
       const Member& member = *view.Find(node);
       if (!member.TakesWork() || Contains(chosen, node)) continue;
-      if (in_domain[member.domain] >= domain_limit) continue;
+      if (!room.Admits(member, domain_limit)) continue;
       if (FitnessOf(cluster, node, avoid, avoid_slow) != fitness) continue;
-      ++in_domain[member.domain];
+      room.Add(member);
       chosen.push_back(node);
     }
   };
@@ -102,8 +112,8 @@ std::vector<NodeId> Choose(const Cluster& cluster, std::span<const NodeId> ring,
   }
   if (chosen.size() < count) {
     Fail(Fault::kUnavailable,
-         "a stripe needs {} live nodes, at most {} in one failure domain, and there are {}", count,
-         per_domain, chosen.size());
+         "a stripe needs {} live nodes{}, at most {} in one failure domain, and there are {}",
+         count, NamesMachines(view) ? " on different machines" : "", per_domain, chosen.size());
   }
   HARBOR_CHECK(std::set(chosen.begin(), chosen.end()).size() == count);
   return chosen;
@@ -149,14 +159,14 @@ const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
 
 bool CanPlaceBelow(const View& view, Fullness limit) {
   const Code code = view.settings.code;
-  std::map<std::string_view, size_t> in_domain;
+  StripeRoom room;
   size_t usable = 0;
   bool any_lacks_space = false;
   for (const auto& [id, member] : view.members) {
     if (!member.TakesWork()) continue;
     const bool lacks_space = member.fullness >= limit;
     any_lacks_space |= lacks_space;
-    if (!lacks_space && ++in_domain[member.domain] <= code.m) ++usable;
+    if (!lacks_space && room.TryToAdd(member, code.m)) ++usable;
     if (usable == code.width()) return true;
   }
   // A shortage of nodes alone is not one of space.
@@ -170,11 +180,11 @@ uint64_t RingPlace(NodeId node, uint64_t shuffle) { return Mix(shuffle << 32 | R
 size_t MostPerDomain(const Settings& settings) { return std::max<size_t>(settings.code.m, 1); }
 
 bool DomainHasRoom(const View& view, std::span<const NodeId> others, NodeId node) {
-  const size_t beside = std::ranges::count_if(others, [&](NodeId other) {
-    const Member* member = view.Find(other);
-    return member != nullptr && member->domain == view.Find(node)->domain;
-  });
-  return beside < MostPerDomain(view.settings);
+  return RoomBeside(view, others).Admits(*view.Find(node), MostPerDomain(view.settings));
+}
+
+bool MachineHasRoom(const View& view, std::span<const NodeId> others, NodeId node) {
+  return RoomBeside(view, others).MachineIsFree(*view.Find(node));
 }
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
@@ -217,11 +227,11 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
   const size_t slow = CountShunned(view);
   if (slow == 0 || slow > MostShunned(view)) return false;
   const size_t preferred = std::max<size_t>(PreferredPerDomain(view), 1);
-  std::map<std::string_view, size_t> in_domain;
+  StripeRoom room;
   size_t usable = 0;
   for (const auto& [id, member] : view.members) {
     if (!member.TakesWork() || FitnessOf(cluster, id, {}, true) >= Fitness::kSlow) continue;
-    if (++in_domain[member.domain] <= preferred) ++usable;
+    if (room.TryToAdd(member, preferred)) ++usable;
     if (usable == view.settings.code.width()) return true;
   }
   return false;

@@ -11,10 +11,13 @@ uint64_t RingPlace(NodeId node, uint64_t shuffle = 0);
 
 // How many blocks of a stripe one failure domain may hold.
 size_t MostPerDomain(const Settings& settings);
-// Whether `node` may hold a block beside `others`.
+// Whether `node`'s failure domain and machine may hold a block beside `others`.
 bool DomainHasRoom(const View& view, std::span<const NodeId> others, NodeId node);
+// The same for its machine alone.
+bool MachineHasRoom(const View& view, std::span<const NodeId> others, NodeId node);
 
-// Every choice below is of distinct nodes that take work, with at most m in one failure domain.
+// Every choice below is of distinct nodes that take work, with at most m in one failure domain,
+// and one on a machine.
 // Nodes in `avoid`, warming, full or not Healthy are used only when there are too few others.
 // Slow nodes are left out while AvoidsSlowNodes.
 // Throws kUnavailable when there are too few at all.

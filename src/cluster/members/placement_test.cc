@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/members/domains.h"
+#include "cluster/members/landing_streams.h"
 #include "testkit/world/world.h"
 
 namespace harbor {
@@ -17,6 +19,23 @@ struct Site {
       view.members[member.id()] = member;
     }
     cluster.Reset(std::move(view));
+  }
+
+  // Node i is on machine i % `machines`.
+  void ShareMachines(size_t machines) {
+    View view = cluster.view();
+    for (auto& [id, member] : view.members) {
+      member.machine = fmt::format("m{}", std::stoul(member.name.substr(1)) % machines);
+    }
+    cluster.Reset(std::move(view));
+  }
+
+  size_t CountMachines(std::span<const NodeId> nodes) const {
+    std::set<std::string> machines;
+    for (const NodeId node : nodes) {
+      machines.insert(cluster.view().Find(node)->machine);
+    }
+    return machines.size();
   }
 
   void MarkSlow(std::initializer_list<int> numbers) {
@@ -127,6 +146,47 @@ TEST(Placement, UsesANodeThatWarmsUpOnlyIfItMust) {
     site.cluster.Reset(std::move(view));
     EXPECT_EQ(std::ranges::count(PlaceNearSelf(site.cluster), site.cluster.self()), 15 - nodes);
   }
+}
+
+TEST(Placement, GivesAMachineOneBlock) {
+  Site site(180, 5);
+  site.ShareMachines(15);
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::vector<NodeId> nodes = PlaceInGroup(site.cluster, seed);
+    EXPECT_EQ(site.CountMachines(nodes), 14);
+    nodes.back() = PlaceReplacement(site.cluster, std::span(nodes).first(13), seed);
+    EXPECT_EQ(site.CountMachines(nodes), 14);
+  }
+  const std::vector<NodeId> wide = AddExtras(site.cluster, PlaceNearSelf(site.cluster), 2);
+  EXPECT_EQ(wide.size(), 15);
+  EXPECT_EQ(site.CountMachines(wide), 15);
+}
+
+TEST(Placement, TooFewMachinesAreAnError) {
+  Site site(130, 13);
+  site.ShareMachines(13);
+  EXPECT_THROW(PlaceNearSelf(site.cluster), Error);
+}
+
+TEST(Placement, SpreadsLandingStreamsOverMachines) {
+  Site site(48, 1);
+  site.ShareMachines(4);
+  View view = site.cluster.view();
+  view.settings.logs = 64;
+  view.settings.role = Role::kStandby;
+  std::vector<NodeId> landers;
+  std::ranges::transform(PlanStreamMoves(view, true), std::back_inserter(landers), &Move::to);
+  EXPECT_EQ(landers.size(), 4);
+  EXPECT_EQ(site.CountMachines(landers), 4);
+}
+
+TEST(MostBlocksOn, CountsAMachineOnceAndEachNodeThatNamesNone) {
+  const auto on = [](const char* name, const char* machine) {
+    return Member{.name = name, .domain = "rack", .machine = machine};
+  };
+  EXPECT_EQ(MostBlocksOn({on("a", "x"), on("b", "x"), on("c", "y")}, {10, 4}), 2);
+  EXPECT_EQ(MostBlocksOn({on("a", "x"), on("x", ""), on("c", ""), on("c", "")}, {10, 4}), 3);
+  EXPECT_EQ(MostBlocksOn({on("a", "x"), on("b", "y"), on("c", "z")}, {1, 2}), 2);
 }
 
 TEST(Placement, TooFewNodesOrRacksAreAnError) {

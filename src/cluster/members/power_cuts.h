@@ -3,17 +3,20 @@
 // Which power cuts a site of whole copies comes back from, though nodes stay off. Other codes do
 // without m nodes in any case. See journal/torn-stripes.md.
 
-#include "cluster/members/view.h"
+#include "cluster/members/domains.h"
 #include "core/erasure/stripe.h"
 
 namespace harbor {
 
 inline size_t MostHolders(Code code) { return code.width() + MostExtras(code); }
 
-// The members that should hold extents, whether or not they are up.
+// The machines that should hold extents, whether or not they are up.
 inline size_t CountServing(const View& view) {
-  return std::ranges::count(view.members, Duty::kServing,
-                            [](const auto& member) { return member.second.duty; });
+  MachineCount serving;
+  for (const auto& [id, member] : view.members) {
+    if (member.duty == Duty::kServing) serving.Add(member);
+  }
+  return serving.count();
 }
 
 // Whether any majority of so many nodes is enough for all of an extent's holders. Only such a site

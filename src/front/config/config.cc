@@ -17,11 +17,14 @@ std::vector<Address> Config::EtcdAddresses() const {
 }
 
 Peer Config::AsPeer() const {
-  // The first node of each failure domain, then the second, and so on.
-  std::map<std::string, size_t> seen;
-  std::multimap<size_t, Address> by_turn;
+  // The first node of each failure domain, then the second, and so on. But each machine's first
+  // comes before any machine's second.
+  std::map<std::string, size_t> on_machine;
+  std::map<std::string, size_t> in_domain;
+  std::multimap<std::pair<size_t, size_t>, Address> by_turn;
   for (const NodeConfig& node : nodes) {
-    by_turn.emplace(seen[node.domain]++, node.link_address);
+    const size_t beside = node.machine.empty() ? 0 : on_machine[node.machine]++;
+    by_turn.emplace(std::pair(beside, in_domain[node.domain]++), node.link_address);
   }
   // More than the code may lose, so that one answers whenever the cluster can.
   const size_t count = 2 * core.initial.code.m + 4;

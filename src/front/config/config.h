@@ -29,12 +29,15 @@ struct NodeConfig {
   uint16_t http_port = 0;
   Address link_address;  // Where other clusters reach `port`.
   std::filesystem::path data_dir;
+  std::string machine;  // As in Member.
 
   Address address() const { return JoinAddress(host, port); }
   Address client_address() const { return JoinAddress(host, client_port); }
   Address http_address() const { return JoinAddress(host, http_port); }
   Member AsMember() const {
-    return {name, domain, address(), link_address, client_address(), http_address()};
+    Member member{name, domain, address(), link_address, client_address(), http_address()};
+    member.machine = machine;
+    return member;
   }
 };
 

@@ -58,6 +58,10 @@ std::vector<std::string> NodesWhere(const Report& report,
   return names;
 }
 
+bool IsFirstOfItsMachine(const NodeReport& node, std::set<std::string>& seen) {
+  return !node.machine || seen.insert(*node.machine).second;
+}
+
 Severity SeverityOf(const Lag& lag) {
   return lag.worst_known_ms > kLagCriticalMs ? Severity::kCritical : Severity::kWarning;
 }
@@ -289,13 +293,17 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
                       "this cluster cannot change its role or its peers.",
                       "Run `harbor recover --force`."});
   }
-  const auto up = NodesWhere(report, [](auto& node) { return node.state == NodeState::kUp; });
+  std::set<std::string> machines;
+  const auto up = NodesWhere(report, [&](auto& node) {
+    return node.state == NodeState::kUp && IsFirstOfItsMachine(node, machines);
+  });
   const auto away = NodesWhere(report, [](auto& node) { return node.state != NodeState::kUp; });
   if (up.size() < report.code.width()) {
-    advice.push_back({Severity::kCritical, "too-few-nodes",
-                      fmt::format("Storing a stripe takes {} nodes, and {} up.",
-                                  report.code.width(), CountText(up.size(), "is", "are")),
-                      "Start or add nodes. Nothing new is stored until then."});
+    advice.push_back(
+        {Severity::kCritical, "too-few-nodes",
+         fmt::format("Storing a stripe takes {} {}, and {} up.", report.code.width(),
+                     machines.empty() ? "nodes" : "machines", CountText(up.size(), "is", "are")),
+         "Start or add nodes. Nothing new is stored until then."});
   }
   if (away.empty()) return;
   const std::string_view action =
@@ -314,10 +322,11 @@ void AdviseOnPowerCuts(const Report& report, AdviceList& advice) {
   const Code code = report.code;
   if (code.k > 1) return;
   std::map<std::string_view, size_t> in_domain;
+  std::set<std::string> machines;
   size_t nodes = 0;
   size_t holders = 0;
   for (const NodeReport& node : report.nodes) {
-    if (node.duty != Duty::kServing) continue;
+    if (node.duty != Duty::kServing || !IsFirstOfItsMachine(node, machines)) continue;
     ++nodes;
     if (++in_domain[node.domain] <= code.m) ++holders;
   }

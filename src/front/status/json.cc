@@ -54,6 +54,7 @@ Json ToJson(const NodeReport& node) {
           {"state", NameOf(node.state)},
           {"duty", NameOf(node.duty)},
           FIELD(node, domain),
+          FIELD(node, machine),
           FIELD(node, down_for_ms),
           FIELD(node, problem),
           FIELD(node, logs),

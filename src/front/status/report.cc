@@ -67,6 +67,7 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
                   .full = member.Full(),
                   .slow = member.slow && member.up && member.symptom == Symptom::kDisk,
                   .warming = member.warming && member.up};
+  if (!member.machine.empty()) node.machine = member.machine;
   if (member.slow && member.up) node.shunned = NameOf(member.symptom);
   if (!member.up) node.down_for_ms = std::max<int64_t>(0, survey.time_ms - member.since_ms);
   if (survey.failures.contains(id)) node.problem = survey.failures.at(id).what();

@@ -40,6 +40,7 @@ struct NodeReport {
   std::optional<int64_t> seconds_until_full;  // Empty too if its disk is not filling.
   std::optional<bool> unwritable;             // If so, `problem` has the error.
   std::optional<WallMs> certificate_expiry_ms;
+  std::optional<std::string> machine;
 };
 
 struct LogPeerReport {

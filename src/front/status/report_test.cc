@@ -180,6 +180,15 @@ TEST_F(ReportTest, CrippledStandbyIsToldNeitherToPromoteNorToEvict) {
   EXPECT_HAS(AdviceOn("too-few-nodes"), "takes 14 nodes, and 13 are up");
 }
 
+TEST_F(ReportTest, TheNodesOfAMachineCountAsOne) {
+  survey_ = HealthySurvey(Role::kPrimary, 10);
+  size_t placed = 0;
+  for (auto& [id, member] : survey_.view.members) {
+    member.machine = member.domain = placed++ % 2 == 0 ? "east" : "west";
+  }
+  EXPECT_HAS(AdviceOn("too-few-nodes"), "takes 3 machines, and 2 are up");
+}
+
 TEST_F(ReportTest, NoClusterIsCurrentOnAnOldEtcd) {
   ASSERT_TRUE(BuildReport(survey_).current);
   survey_.etcd_is_old = true;

@@ -54,13 +54,13 @@ Task<> Narrowing::Ask(NodeId node) {
 
 // The view is too old for this, since nodes that die mark no others down.
 bool Narrowing::MostAreAlive() {
-  size_t alive = 0;
+  MachineCount alive;
   for (const auto& [id, member] : cluster_.view().members) {
     if (!member.up || member.duty != Duty::kServing) continue;
     if (!cluster_.Healthy(id) && !answered_.contains(id)) scope_.Spawn(Ask(id));
-    alive += !answered_.contains(id) || answered_.at(id) ? 1 : 0;
+    if (!answered_.contains(id) || answered_.at(id)) alive.Add(member);
   }
-  return 2 * alive > CountServing(cluster_.view());
+  return 2 * alive.count() > CountServing(cluster_.view());
 }
 
 }  // namespace harbor

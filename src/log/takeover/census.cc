@@ -10,17 +10,21 @@ constexpr Duration kAskAgainInterval = 2s;
 // The view changes in bursts, and each look goes through all the silent nodes.
 constexpr Duration kPausePerSilentNode = 100us;
 
-// How many nodes may have been given a later directory, without showing one that is in use.
+// How many machines may have been given a later directory, without showing one that is in use.
 size_t CountUnaccounted(const View& view, const Census& census, const RollCall& roll_call) {
   const std::set<Incarnation> running(roll_call.running.begin(), roll_call.running.end());
-  return std::ranges::count_if(view.members, [&](const auto& one) {
-    const auto& [node, member] = one;
+  const auto is_unaccounted = [&](NodeId node, const Member& member) {
     const auto has_it = [&](const auto& stranger) { return stranger.second.contains(node); };
     if (std::ranges::any_of(census.strangers, has_it)) return true;
     if (member.duty == Duty::kEvicted) return std::ranges::count(roll_call.evicted, node) == 0;
     const std::optional<Incarnation> heard = census.tally.IncarnationOf(node);
     return !heard || !running.contains(*heard);
-  });
+  };
+  MachineCount machines;
+  for (const auto& [node, member] : view.members) {
+    if (is_unaccounted(node, member)) machines.Add(member);
+  }
+  return machines.count();
 }
 
 // The fewest blocks of a stripe that silent nodes must have to hide a later directory. Nothing if

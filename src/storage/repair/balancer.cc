@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/members/placement.h"
 #include "core/base/checksum.h"
 
 namespace harbor {
@@ -101,19 +102,23 @@ Task<> Balancer::Run(Duration interval) {
   }
 }
 
-// A move may not put more of a stripe in one failure domain than its fullest domain has now.
+// A move may not put more of a stripe in one failure domain than its fullest domain has now,
+// nor a second block on a machine.
 bool Balancer::KeepsDomainsApart(const Extent& extent, size_t index, NodeId target) const {
   const View& view = cluster_.view();
   std::map<std::string_view, size_t> in_domain;
   size_t worst = 0;
+  std::vector<NodeId> staying;
   for (const Holder& holder : extent.holders) {
     const Member* member = view.Find(holder.node);
     if (member == nullptr || holder.node == target) return false;
     worst = std::max(worst, ++in_domain[member->domain]);
+    if (holder.node != extent.holders[index].node) staying.push_back(holder.node);
   }
   --in_domain[view.Find(extent.holders[index].node)->domain];
   const Member* member = view.Find(target);
-  return member != nullptr && in_domain[member->domain] < worst;
+  return member != nullptr && in_domain[member->domain] < worst &&
+         MachineHasRoom(view, staying, target);
 }
 
 Balancer::ByNode Balancer::KnownDisks(const Shares& shares) const {

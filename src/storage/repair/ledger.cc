@@ -95,7 +95,9 @@ Ledger::Members Ledger::ReadMembers() const {
     }
     if (member.duty == Duty::kEvicted) condition = Condition::kGone;
     const size_t domain = std::hash<std::string>()(member.domain);
-    members.emplace_hint(members.end(), id, Standing{condition, member.incarnation, domain});
+    const size_t machine = member.machine.empty() ? 0 : std::hash<std::string>()(member.machine);
+    members.emplace_hint(members.end(), id,
+                         Standing{condition, member.incarnation, domain, machine});
   }
   return members;
 }
@@ -204,7 +206,7 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
   for (size_t i = 0; i < extent.holders.size(); ++i) {
     const Holder& holder = extent.holders[i];
     const auto member = members_.find(holder.node);
-    const auto [condition, incarnation, domain] =
+    const auto [condition, incarnation, domain, machine] =
         member != members_.end() ? member->second : members_[kStranger];
     const bool damaged =
         damage != damage_.end() && std::ranges::count(damage->second, holder, &Damage::holder) > 0;
@@ -247,9 +249,11 @@ void Ledger::SpareExtras(const Extent& extent, BlockSet away, Wound& wound) cons
 }
 
 // The blocks to move so that no failure domain keeps more than m, as after a node has changed its.
+// And so that no machine keeps two, as when a copy that was given up returns.
 BlockSet Ledger::Crowding(const Extent& extent, BlockSet due, BlockSet lost) const {
   const size_t most = MostPerDomain(cluster_.settings());
   std::array<size_t, kMaxWidth> domains;
+  std::array<size_t, kMaxWidth> machines;
   size_t kept = 0;
   BlockSet crowding;
   // Those that are out of reach are the first to go.
@@ -258,6 +262,12 @@ BlockSet Ledger::Crowding(const Extent& extent, BlockSet due, BlockSet lost) con
       if (due[i] || lost[i] != of_lost) continue;
       const auto member = members_.find(extent.holders[i].node);
       if (member == members_.end()) continue;
+      const size_t machine = member->second.machine;
+      if (machine != 0 && std::count(&machines[0], &machines[kept], machine) > 0) {
+        crowding.set(i);
+        continue;
+      }
+      machines[kept] = machine;
       const size_t beside = std::count(&domains[0], &domains[kept], member->second.domain);
       crowding[i] = beside >= most;
       domains[kept++] = member->second.domain;

@@ -93,7 +93,8 @@ class Ledger {
   struct Standing {
     Condition condition = Condition::kUp;
     Incarnation incarnation{};
-    size_t domain = 0;  // A hash of its name.
+    size_t domain = 0;   // A hash of its name.
+    size_t machine = 0;  // The same, or 0 if it names none.
 
     bool operator==(const Standing&) const = default;
   };

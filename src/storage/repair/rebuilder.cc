@@ -122,6 +122,8 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
       const NodeId chosen = job.move_to ? *job.move_to : refill ? present : ChooseTarget(others);
       const Member& target = *cluster_.view().Find(chosen);
       if (!target.TakesWork() || ledger_.DiskFails(chosen)) continue;
+      // The other holders may have changed since the move was proposed.
+      if (job.move_to && !MachineHasRoom(cluster_.view(), others, chosen)) continue;
       if (target.Full()) Fail(Fault::kNoSpace, "only the reserve is left on the disks");
       // A node whose copy was given up gets that one back, and this one is given up instead.
       const auto own = std::ranges::find(extent.holders, chosen, &Holder::node);

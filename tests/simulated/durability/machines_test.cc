@@ -1,0 +1,118 @@
+// Machines that run a node for each disk.
+
+#include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/run.h"
+
+namespace harbor::simulate {
+namespace {
+
+constexpr size_t kDisks = 4;
+
+// Node i is on machine i % `machines`, which is also its failure domain.
+Plan SiteOfMachines(Code code, size_t machines) {
+  Plan plan = QuietSite(code, machines * kDisks);
+  SitePlan& site = plan.sites[0];
+  for (size_t number = 0; number < site.nodes; ++number) {
+    const std::string node = site.NodeName(number);
+    site.machines[node] = site.domains[node] = fmt::format("machine-{}", number % machines);
+  }
+  return plan;
+}
+
+class Machines : public LostEtcdTest {
+ protected:
+  // The nodes of the first so many holders' machines, the owner's among them.
+  Nodes OnMachinesOfHolders(size_t count) {
+    Nodes nodes;
+    for (const Node* holder : scenario_->Holders(*site_) | std::views::take(count)) {
+      std::ranges::copy(site_->NodesBeside(*holder), std::back_inserter(nodes));
+    }
+    return nodes;
+  }
+};
+
+TEST_F(Machines, LosingMOfThemLosesNoWriteAndIsRepaired) {
+  for (const Code code : {Code{1, 2}, Code{3, 2}}) {
+    Start(SiteOfMachines(code, code.width() + code.m));
+    scenario_->RunFor(15s);
+    const Position last = scenario_->Write(20);
+    scenario_->Checkpoint(*site_);
+    for (Node* node : OnMachinesOfHolders(code.m)) {
+      site_->Destroy(*node);
+    }
+    const Instant lost = Now();
+    EXPECT_GT(scenario_->Write(), last);
+    EXPECT_LT(Now() - lost, 10s);
+    for (Node& node : site_->nodes()) {
+      if (node.gone) site_->SetDuty(node, Duty::kEvicted);
+    }
+    // It checks that the rebuilt blocks are on different machines.
+    AwaitRepaired(*scenario_, *site_);
+    scenario_->ReadAll(*site_);
+    user_.reset();
+  }
+}
+
+// Counted by their domains alone, two such machines could hide a directory of three copies.
+TEST_F(Machines, AnHeirAfterAPowerCutDoesWithoutMOfThem) {
+  Start(SiteOfMachines({1, 2}, 6));
+  scenario_->RunFor(15s);
+  const Position last = scenario_->Write(5);
+  const Nodes off = OnMachinesOfHolders(2);
+  CutPower(AllOf(*site_));
+  for (Node* node : AllOf(*site_)) {
+    if (std::ranges::count(off, node) == 0) site_->Boot(*node);
+  }
+  EXPECT_GT(scenario_->Write(), last);
+  scenario_->Finish();
+}
+
+TEST_F(Machines, RecoverDoesWithoutMOfThemButNoMore) {
+  Start(SiteOfMachines({3, 2}, 7));
+  scenario_->RunFor(15s);
+  const Position last = scenario_->Write(5);
+  const Nodes off = OnMachinesOfHolders(2);
+  Node& one_more = *scenario_->Holders(*site_).at(2);
+  LoseEtcdAnd({});
+  CutPower(off);
+  CutPower({&one_more});
+  const Result<> refused = TryToRecover();
+  ASSERT_FALSE(refused.ok());
+  EXPECT_NE(std::string(refused.error().what()).find("all but 2 machines"), std::string::npos);
+
+  site_->Boot(one_more);
+  ASSERT_TRUE(TryToRecover().ok());
+  EXPECT_GT(scenario_->Write(), last);
+  for (const Node* node : off) {
+    EXPECT_EQ(site_->view().Find(node->id())->machine, site_->MachineOf(*node));
+  }
+  scenario_->Finish();
+}
+
+TEST_F(Machines, ANodeCannotChangeItsOwnEvenThroughRecover) {
+  Start(SiteOfMachines({1, 2}, 4));
+  scenario_->Write(5);
+  scenario_->RunFor(2s);
+  Node& node = site_->nodes().front();
+  const std::string own = site_->MachineOf(node);
+  site_->SetMachine(node, "another");
+  LoseEtcdAnd({});
+  const Result<> refused = TryToRecover();
+  ASSERT_FALSE(refused.ok());
+  EXPECT_NE(std::string(refused.error().what()).find("cannot change"), std::string::npos);
+
+  site_->SetMachine(node, own);
+  LoseEtcdAnd({});
+  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->Finish();
+}
+
+TEST_F(Machines, BearSeededFaults) {
+  ShowLog("off");
+  for (uint64_t seed = kFirstSeedWithMachines; seed < kFirstSeedWithMachines + 20; ++seed) {
+    EXPECT_NO_THROW(RunSeed(seed)) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
