@@ -86,7 +86,9 @@ def sockets(pid: int) -> int:
 
 def disk_bytes(folder: Path) -> int:
     """What the files take, though a server may be deleting some meanwhile."""
-    done = subprocess.run(["du", "-sB1", folder], capture_output=True, text=True)
+    # A node's `reserve` is free space.
+    done = subprocess.run(["du", "-sB1", "--exclude=reserve", folder], capture_output=True,
+                          text=True)
     return int(done.stdout.split()[0])
 
 

@@ -35,6 +35,16 @@ The largest values still miss 100 ms: a log is one sequence, so a small write wa
 The greedy client pays. Its `APPEND`s fell from 500 a second to between 50 and 115, as its pipeline starts again after each turn, and its `EXPIRE`s from 2,400 to what the disks sustain, 400 to 600.
 After 45 s of expiring hashes, 21,000 of 933,000 were left.
 
+**What ordinary writes pay** is not settled. Unpaced `SET`s, 16,000 in flight on one log, ran in turns for 6 s each, at a load average near 75. The builds differ by the turn and the shares, and a few unrelated commits.
+
+| Build | Thousands a second | CPU of the three nodes and etcd, µs a write |
+| --- | --- | --- |
+| Before | 689, 568, 551, 475 | 3.64, 3.00, 3.92, 3.24 |
+| After | 610, 512, 644, 622 | 3.86, 3.16, 3.82, 3.65 |
+
+The ranges overlap, but three pairs of four cost more. A later build, with much other work in it, was 3 to 15% slower in three pairs of three, at like CPU. This needs a quiet machine.
+The first suspect is that a job now holds 1,024 requests at most, so that usual ones fit in a turn.
+
 **Reasoned about, and not built.**
 
 - Pausing a job between batches, and not ending it. If the log then moved, its first half would have an unknown outcome.
