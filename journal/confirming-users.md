@@ -21,7 +21,8 @@ These were reasoned, and only the last was built.
 ## The invariant
 
 A confirming user gets a reply that shows anything of a log only once a peer which keeps the reply's keys holds that log through an entry that is at or after all that the reply shows,
-was committed after the command reached the log, and was written by the same owner in the same reign. `src/front/resp/confirmation.h` keeps it.
+was committed after the command reached the log, and was written by the same owner in the same reign. 
+Every other peer that keeps any of those keys holds that entry too, or is paused, or is being seeded and cannot be promoted without it. `src/front/resp/confirmation.h` keeps both.
 
 ## Decisions
 
@@ -41,6 +42,30 @@ A connection that logs in as a confirming user now moves all that it holds, and 
 **A standby refuses such a user's reads too.** It could serve what two sites hold, but not what is current, and a payment that tries the sites in turn must pass it by.
 
 **The timeout is 1.5 s.** It has to end before a library's own, or the library resends. It is a setting.
+
+## Several peers
+
+At first any one peer confirmed each reply. With two standbys, [neither then had every confirmed write](bugs/two-standbys-each-lack-confirmed-writes.md).
+
+| Option | Verdict |
+| --- | --- |
+| Promote the one that holds the most | There may be none: each can lead in another log. |
+| The user or the cluster names one peer | It needs a new setting at every site, which each switchover outdates, and the other standby still looks safe to promote. |
+| A majority of the peers | A promotion would have to merge logs from several sites. |
+| **Every peer that is not paused** | Chosen. It stores nothing new. The price is that one dead standby stops confirming users until an operator pauses it. |
+
+**A peer that keeps only some of a request's keys is awaited too.** Otherwise its promotion would lose a confirmed write of a key that it keeps.
+
+**A paused peer confirms nothing,** even what it holds. At first it did, and the simulator found the hole in 2 seeds of 30: when both peers were paused, the one that was ahead released the waiting replies, and no peer was left that had them all for certain.
+
+**A peer is not excused just because it is being seeded.** That was the first proposal, and has a hole: the peer becomes promotable at the newest entry that its rows reflect, and what was confirmed during its replay lies beyond that.
+The sink records that entry before it acknowledges each piece. So the acknowledgement serves as a receipt for all before it, and needs neither a new message nor a clock.
+Excusing it until the last piece is read would be quicker, but another source may finish the seed meanwhile.
+Replies still wait during the replay. To spare them that, the source would have to move the seed's end on while the sink replays. That was not built, since a seed through a standby holds up nothing.
+
+**The old primary is awaited after a promotion.** It can rejoin at any moment and then be promoted, and a log's owner cannot tell a peer that never answered from one that answered the owner before it. `promote` and the error name `peer pause`, and `rejoin` ends the pause.
+
+**A standby's own peers are not awaited.** The primary does not know them. So chains and rings confirm at the speed of their first link.
 
 ## What it costs
 

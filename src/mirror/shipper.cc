@@ -265,12 +265,19 @@ Task<> Shipper::Seed(SinkState sink) {
     co_await link_.Spend(peer_.bytes_per_second, bytes);
     seed_bytes_ += bytes;
     const CallOptions call{Priority::kRepair, window.TimeoutFor(bytes)};
-    window.Add(bytes, cluster_.network().Call(sink_->owner, piece, call));
+    window.Add(bytes, SendPiece(std::move(piece), call));
   }
   while (!window.empty()) {
     co_await window.AwaitOldest();
     seeded_at_ = Now();
   }
+}
+
+// A sink that has taken a piece is not whole before its log reaches the piece's newest entry.
+Task<Empty> Shipper::SendPiece(SeedRows piece, CallOptions call) {
+  co_await cluster_.network().Call(sink_->owner, piece, call);
+  open_log_.SetSeedReach(peer_.name, piece.newest.position);
+  co_return {};
 }
 
 void Shipper::Advance(Position position) {

@@ -177,6 +177,7 @@ class SetPaused : public PeerVerb {
     Admin admin(path_);
     admin.Run(ChangePeer(admin.site(), name_, [](Peer& peer) { peer.paused = kPaused; }));
     fmt::print("Shipping to {} {}.\n", name_, kPaused ? "is paused; its log is kept" : "goes on");
+    if (kPaused) fmt::print("Until it has caught up again, it may lack confirmed replies.\n");
     return kExitSuccess;
   }
 };

@@ -94,6 +94,10 @@ class PromoteVerb : public Verb {
         "These users get no reply confirmed until a peer is back: {}. To serve one from this site "
         "alone, run:\n  harbor user set -c {} {} --no-confirm\n",
         ListText(names), path_, names.size() == 1 ? names.front() : "NAME");
+    fmt::print(
+        "They wait for every peer, the old primary too. To go on with the others, run:\n"
+        "  harbor peer pause -c {} PEER\n",
+        path_);
   }
 
   void FailForUnreadableLogs(const Promotion& promotion) const {

@@ -10,8 +10,8 @@ using LogWork = std::function<Task<>(std::shared_ptr<ServedLog>)>;
 Task<> RunToBeConfirmed(Client& client, std::shared_ptr<ServedLog> log, const LogWork& work) {
   if (const std::string why = WhyNothingIsConfirmed(*log); !why.empty()) throw Rejection(why);
   Confirmation confirmation(log);
-  const Keepers::Set keepers = confirmation.keepers()->OfEveryKey();
-  if (keepers.none()) {
+  const Keepers::Need keepers = confirmation.keepers()->OfWholeLog();
+  if (keepers.of_all.none()) {
     Reject("NOREPLICAS every peer has a filter, so none could confirm a reply about a whole log");
   }
   co_await work(log);

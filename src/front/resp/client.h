@@ -35,7 +35,7 @@ struct Watching {
 // A log that a command which runs by itself has shown to a confirming user.
 struct Shown {
   Confirmation confirmation;
-  Keepers::Set keepers;  // Those that may confirm it.
+  Keepers::Need keepers;
 };
 
 // What commands know of a connection.

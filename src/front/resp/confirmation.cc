@@ -8,6 +8,10 @@ std::string WhyNothingIsConfirmed(const ServedLog& log) {
   if (!log.settings().TakesWrites()) {
     return "READONLY this user's replies must be confirmed, and only the primary can do that";
   }
+  if (log.settings().peers.size() > Keepers::kMostPeers) {
+    return fmt::format("NOREPLICAS replies can be confirmed by at most {} peers; remove some",
+                       Keepers::kMostPeers);
+  }
   if (!log.settings().peers.empty()) return {};
   return "NOREPLICAS this user's replies must be confirmed by a peer, and the cluster has none; "
          "add one, or see 'harbor user set --no-confirm'";
@@ -30,17 +34,30 @@ void Confirmation::Request(Duration timeout) {
   deadline_ = entry_comes_ ? Now() + timeout : Now();
 }
 
-Task<Keepers::Set> Confirmation::Await(std::span<const Keepers::Set> needs) const {
+Task<Receipts> Confirmation::Await(std::span<const Keepers::Need> needs) const {
   HARBOR_CHECK(deadline_.has_value());
-  Keepers::Set confirmed;
-  const auto is_met = [&confirmed](Keepers::Set need) { return (need & confirmed).any(); };
+  Keepers::Set held;
+  Receipts receipts;
+  const auto is_met = [&receipts](const Keepers::Need& need) { return receipts.Meet(need); };
   // Afterwards the goal could be another cluster's entry.
   while (!tenure_.EndedBy(log_->settings())) {
-    confirmed |= keepers_->Holding(*log_, goal_);
+    held |= keepers_->Holding(*log_, goal_);
+    const Keepers::Set awaited = keepers_->all() & ~keepers_->Excused(*log_, goal_);
+    receipts = {.holding = awaited & held, .late = awaited & ~held};
     if (std::ranges::all_of(needs, is_met) || log_->closed() || Now() >= *deadline_) break;
     co_await log_->watermark_moved().Wait(*deadline_);
   }
-  co_return confirmed;
+  co_return receipts;
+}
+
+std::string Confirmation::ErrorFor(const Keepers::Need& need, const Receipts& receipts) const {
+  // A pause helps only if another peer has confirmed, and the wait was not cut short.
+  const bool was_cut_short = log_->closed() || tenure_.EndedBy(log_->settings());
+  if (was_cut_short || (need.of_all & receipts.holding).none()) return std::string(kUnconfirmed);
+  return fmt::format(
+      "UNCONFIRMED no receipt came from {}; this command may or may not have taken effect. To go "
+      "on without a peer, see 'harbor peer pause'",
+      keepers_->Names(need.of_any & receipts.late));
 }
 
 }  // namespace harbor::resp

@@ -10,6 +10,9 @@
 // The peer took that entry as this cluster's standby, after the command was sent. So it had not
 // been promoted before the command, and a later promotion of it starts from a state that has the
 // reply's. A watermark from before the command proves neither.
+//
+// Every other peer that keeps any of those keys holds that entry too, or is paused, or is being
+// seeded and cannot be promoted without it. So the operator may promote whichever is left.
 
 #include "front/resp/keepers.h"
 #include "front/resp/node.h"
@@ -23,6 +26,17 @@ constexpr std::string_view kUnconfirmed =
 // The error for a confirming user if this log can confirm nothing, or else empty.
 std::string WhyNothingIsConfirmed(const ServedLog& log);
 
+// What the peers had said of one job when the wait for them ended. An excused peer is in neither
+// set, so a reply never rests on one that the operator has set aside.
+struct Receipts {
+  Keepers::Set holding;
+  Keepers::Set late;
+
+  bool Meet(const Keepers::Need& need) const {
+    return (need.of_all & holding).any() && (need.of_any & late).none();
+  }
+};
+
 // For the replies of one job.
 class Confirmation {
  public:
@@ -35,9 +49,10 @@ class Confirmation {
   void AskForEntry();
   // To be called once the job has finished.
   void Request(Duration timeout);
-  // Yields the peers that have confirmed, once each of `needs` has one of them, the timeout is
-  // over, or no more can.
-  Task<Keepers::Set> Await(std::span<const Keepers::Set> needs) const;
+  // Ends once all of `needs` are met, the timeout is over, or no more receipts can come.
+  Task<Receipts> Await(std::span<const Keepers::Need> needs) const;
+  // The UNCONFIRMED error for a need that they do not meet.
+  std::string ErrorFor(const Keepers::Need& need, const Receipts& receipts) const;
 
  private:
   std::shared_ptr<ServedLog> log_;

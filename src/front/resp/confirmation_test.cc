@@ -21,7 +21,10 @@ class ConfirmingTest : public SessionTest {
                      {"plain", kHash, Access::kAdmin}};
     // Or SCAN would refuse, since a log is due to move there.
     router.SetUp("there", false);
+    audit().paused = true;
   }
+
+  Peer& audit() { return router.settings().peers[1]; }
 
   Caller& LogIn(const std::string& user = "pay") {
     Caller& caller = Connect();
@@ -126,7 +129,7 @@ TEST_F(ConfirmingTest, ATimeoutIsAnErrorAndTheWriteStands) {
   world.RunFor(10ms);
   EXPECT_EQ(payer.Replies(), fmt::format("{0} +PONG {0} {0}", kInDoubt));
   EXPECT_EQ(node().counters.unconfirmed, 3);
-  EXPECT_EQ(AskThrough("audit", payer, "GET a"), "$1 1");
+  EXPECT_EQ(AskThrough("dr", payer, "GET a"), "$1 1");
 }
 
 TEST_F(ConfirmingTest, TheNextOwnersWatermarkConfirmsNothingOfTheLasts) {
@@ -160,17 +163,52 @@ TEST_F(ConfirmingTest, AnUnknownOutcomeIsAnsweredAndTheConnectionStays) {
 }
 
 TEST_F(ConfirmingTest, OnlyAPeerThatKeepsEveryKeyUsedConfirms) {
-  router.settings().peers[1].filter = {{"{a}pay"}};
+  audit() = {.name = "audit", .filter = {{"{a}pay"}}};
+  router.settings().peers[0].paused = true;
   Caller& payer = LogIn();
   EXPECT_EQ(AskThrough("audit", payer, "SET {a}pay 1;SET {a}fee 1;INCR {a}pay"), "");
   world.RunFor(options.confirm_timeout);
   EXPECT_EQ(payer.Replies(), "+OK " + kInDoubt + " :2");
+  router.settings().peers[0].paused = false;
   for (const char* command :
        {"MGET {a}pay {a}fee", "SCAN 0", "EVAL \"return redis.call('INCR', '{a}fee')\" 1 {a}pay"}) {
     EXPECT_EQ(AskThrough("audit", payer, command), "");
     CatchUp("dr");
     EXPECT_THAT(payer.Replies(), testing::MatchesRegex("[*:].*"));
   }
+}
+
+TEST_F(ConfirmingTest, EveryPeerThatKeepsAnyKeyUsedIsAwaited) {
+  audit() = {.name = "audit", .filter = {{"{a}pay"}}};
+  Caller& payer = LogIn();
+  EXPECT_EQ(AskThrough("dr", payer, "SET {a}fee 1"), "+OK");
+  for (const char* command : {"INCR {a}pay", "MGET {a}fee {a}pay", "SCAN 0"}) {
+    EXPECT_EQ(AskThrough("dr", payer, command), "");
+    CatchUp("audit");
+    EXPECT_THAT(payer.Replies(), testing::MatchesRegex("[*:].*"));
+  }
+}
+
+TEST_F(ConfirmingTest, TheErrorNamesALatePeerAndAPauseSetsItAside) {
+  audit().paused = false;
+  Caller& payer = LogIn();
+  for (const char* command : {"INCR a", "HARBOR.POSITION a"}) {
+    EXPECT_EQ(AskThrough("dr", payer, command), "");
+    world.RunFor(options.confirm_timeout);
+    EXPECT_THAT(payer.Replies(),
+                testing::MatchesRegex("-UNCONFIRMED no receipt came from audit;.*peer pause'"));
+  }
+  audit().paused = true;
+  EXPECT_EQ(AskThrough("dr", payer, "INCR a"), ":2");
+  router.settings().peers[0].paused = true;
+  EXPECT_EQ(AskThrough("dr", payer, "INCR a"), "");
+  world.RunFor(options.confirm_timeout);
+  EXPECT_EQ(payer.Replies(), kInDoubt);
+}
+
+TEST_F(ConfirmingTest, MorePeersThanCanBeAwaitedAreRefused) {
+  router.settings().peers.resize(Keepers::kMostPeers + 1);
+  EXPECT_THAT(LogIn().Ask("SET a 1"), StartsWith("-NOREPLICAS"));
 }
 
 TEST_F(ConfirmingTest, APeerWhoseCopyProvesNarrowerConfirmsNothing) {

@@ -12,7 +12,7 @@ constexpr size_t kBytesPerConfirmation = kKiB;
 
 size_t DueReplies::Batch::bytes() const {
   if (!confirmation) return answers.text.size();
-  const size_t per_reply = sizeof(size_t) + sizeof(Keepers::Set);
+  const size_t per_reply = sizeof(size_t) + sizeof(Keepers::Need);
   return answers.text.size() + answers.ends.size() * per_reply + kBytesPerConfirmation;
 }
 
@@ -24,22 +24,24 @@ void DueReplies::Add(Answers answers, std::optional<Confirmation> confirmation) 
 
 Task<> DueReplies::Confirm(Batch& batch) {
   HARBOR_CHECK(batch.answers.keepers.size() == batch.answers.ends.size());
-  const Keepers::Set confirmed = co_await batch.confirmation->Await(batch.answers.keepers);
+  const Receipts receipts = co_await batch.confirmation->Await(batch.answers.keepers);
   bytes_ -= batch.bytes();
-  ReplaceUnconfirmed(batch.answers, confirmed);
+  ReplaceUnconfirmed(batch, receipts);
   batch.confirmation.reset();
   bytes_ += batch.bytes();
   wake_();
 }
 
-void DueReplies::ReplaceUnconfirmed(Answers& answers, Keepers::Set confirmed) {
-  const auto is_met = [confirmed](Keepers::Set need) { return (need & confirmed).any(); };
+void DueReplies::ReplaceUnconfirmed(Batch& batch, const Receipts& receipts) {
+  Answers& answers = batch.answers;
+  const auto is_met = [&receipts](const Keepers::Need& need) { return receipts.Meet(need); };
   if (std::ranges::all_of(answers.keepers, is_met)) return;
   const Bytes held = std::exchange(answers.text, {});
   Reply reply(answers.text, Protocol::kResp2);
   for (size_t i = 0, begin = 0; i < answers.ends.size(); ++i) {
     const BytesView text = BytesView(held).substr(begin, answers.ends[i] - begin);
-    is_met(answers.keepers[i]) ? reply.Encoded(text) : reply.Error(kUnconfirmed);
+    const Keepers::Need& need = answers.keepers[i];
+    is_met(need) ? reply.Encoded(text) : reply.Error(batch.confirmation->ErrorFor(need, receipts));
     begin = std::exchange(answers.ends[i], answers.text.size());
   }
   counters_.unconfirmed += reply.errors();

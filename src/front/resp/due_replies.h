@@ -32,7 +32,7 @@ class DueReplies {
   };
 
   Task<> Confirm(Batch& batch);
-  void ReplaceUnconfirmed(Answers& answers, Keepers::Set confirmed);
+  void ReplaceUnconfirmed(Batch& batch, const Receipts& receipts);
 
   RespCounters& counters_;
   const std::function<void()>& wake_;

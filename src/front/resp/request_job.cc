@@ -85,7 +85,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   for (const size_t key : used_keys_) {
     answers_.used_keys.emplace_back(answers_.ends.size(), key);
   }
-  if (tally_) answers_.keepers.push_back(tally_->left());
+  if (tally_) answers_.keepers.push_back(tally_->need());
   answers_.ends.push_back(answers_.text.size());
 }
 

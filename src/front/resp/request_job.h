@@ -33,8 +33,8 @@ struct Answers {
   std::vector<std::pair<size_t, size_t>> used_keys;
   // Up to the last that a library may send again.
   std::vector<RefusedWrites::Fate> fates;
-  // If the plan has keepers: for each reply, those that may confirm it.
-  std::vector<Keepers::Set> keepers;
+  // If the plan has keepers: for each reply, those that must confirm it.
+  std::vector<Keepers::Need> keepers;
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit

@@ -254,9 +254,10 @@ Task<> Session::RunLone() {
 
 Task<> Session::HoldReply(Bytes text, std::vector<Shown> shown, std::optional<Bytes>& late_reply) {
   for (const auto& [confirmation, keepers] : shown) {
-    if ((co_await confirmation.Await({&keepers, 1}) & keepers).any()) continue;
+    const Receipts receipts = co_await confirmation.Await({&keepers, 1});
+    if (receipts.Meet(keepers)) continue;
     text.clear();
-    Reply(text, client_.protocol).Error(kUnconfirmed);
+    Reply(text, client_.protocol).Error(confirmation.ErrorFor(keepers, receipts));
     ++node_.counters.unconfirmed;
     ++node_.counters.errors;
     break;

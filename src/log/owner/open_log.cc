@@ -62,6 +62,11 @@ class OpenLog::Served final : public ServedLog {
     return WatermarkOf(closed() ? last_watermarks_ : open_log_->watermarks, peer);
   }
 
+  Position SeedReach(std::string_view peer) const override {
+    if (closed() || !open_log_->WatermarksAreOfThisEra()) return 0;
+    return WatermarkOf(open_log_->seed_reaches_, peer).value_or(0);
+  }
+
   const Filter& FilterAt(const Peer& peer) const override {
     const auto& told = closed() ? last_filters_ : open_log_->peer_filters;
     const auto found = told.find(peer.name);
@@ -149,6 +154,7 @@ uint64_t OpenLog::era() const {
 
 void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> position) {
   withdrawn_.erase(peer);
+  seed_reaches_.erase(peer);
   if (position) {
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
@@ -160,6 +166,11 @@ void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> posi
   } else {
     watermarks.erase(peer);
   }
+  served_->watermark_moved().Notify();
+}
+
+void OpenLog::SetSeedReach(const std::string& peer, Position position) {
+  seed_reaches_[peer] = position;
   served_->watermark_moved().Notify();
 }
 
@@ -178,6 +189,7 @@ bool OpenLog::WatermarksAreOfThisEra() const { return watermarks_era_ == state()
 void OpenLog::ForgetWatermarks() {
   watermarks.clear();
   withdrawn_.clear();
+  seed_reaches_.clear();
   watermarks_era_ = state().settings.era;
   served_->watermark_moved().Notify();
 }

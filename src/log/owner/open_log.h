@@ -21,6 +21,8 @@ class OpenLog : public LogStore {
   uint64_t era() const;
 
   void SetWatermark(const std::string& peer, std::optional<Position> position);
+  // As ServedLog's. It ends when the peer's watermark is next set or withdrawn.
+  void SetSeedReach(const std::string& peer, Position position);
   // For a peer that may no longer have what it confirmed.
   void WithdrawWatermark(const std::string& peer);
   // The peer's watermark, or the one that was withdrawn, which tells it how much it has lost.
@@ -65,6 +67,7 @@ class OpenLog : public LogStore {
   Task<> BindSettings();
 
   Watermarks withdrawn_;
+  Watermarks seed_reaches_;
   uint64_t watermarks_era_ = 0;
   Reign yielded_to_;
   std::shared_ptr<Served> served_;

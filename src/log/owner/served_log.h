@@ -40,13 +40,15 @@ class ServedLog {
 
   // Empty until the peer has answered this owner. A closed log keeps its last.
   virtual std::optional<Position> Watermark(std::string_view peer) const = 0;
+  // The peer is being seeded, and has recorded that it cannot be promoted before it holds this.
+  virtual Position SeedReach(std::string_view /*peer*/) const { return 0; }
   // The keys that the peer's watermark speaks for. Its copy may be narrower than the settings ask.
   virtual const Filter& FilterAt(const Peer& peer) const = 0;
   // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
   virtual bool Beat() = 0;
   virtual const Settings& settings() const = 0;
   virtual bool closed() const = 0;
-  // Notified when a watermark moves, and on closing.
+  // Notified when a watermark or a seed's reach moves, and on closing.
   virtual Signal& watermark_moved() = 0;
 };
 
