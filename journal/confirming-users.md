@@ -67,6 +67,8 @@ Replies still wait during the replay. To spare them that, the source would have 
 
 **A standby's own peers are not awaited.** The primary does not know them. So chains and rings confirm at the speed of their first link.
 
+The simulator cuts the links to two standbys in turn, one of which may be filtered, paused or seeded meanwhile. It then promotes and audits each. The first rule loses a confirmed reply in 18 seeds of 30, and excusing a peer for its whole seed does in 1. The chosen rule passed 240.
+
 ## What it costs
 
 One client, on 5 + 14 nodes with a round trip of 40 ms, on a busy machine; 60 calls each.

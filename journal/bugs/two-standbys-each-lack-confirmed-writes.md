@@ -8,6 +8,6 @@
 
 **Fix** A reply [waits for every peer](../confirming-users.md#several-peers) that keeps any of its keys, unless that peer is paused, or its seed cannot end without the reply's entry.
 
-**Test** `ConfirmingStories.EitherOfTwoStandbysHasEveryConfirmedReply`, `ThirdSite.*`, `ConfirmingTest.EveryPeerThatKeepsAnyKeyUsedIsAwaited` and `ConfirmingTest.TheErrorNamesALatePeerAndAPauseSetsItAside`.
+**Test** `ConfirmingStories.EitherOfTwoStandbysHasEveryConfirmedReply`, `ThirdSite.*`, `ConfirmingTest.EveryPeerThatKeepsAnyKeyUsedIsAwaited` and `ConfirmingTest.TheErrorNamesALatePeerAndAPauseSetsItAside`. Under the old rule the stories fail in 18 seeds of 30.
 
 **Cost** A dead standby stops confirming users until it is paused, and one that catches up stops them meanwhile.
