@@ -415,6 +415,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [The clocks' trial ended by a date that every clock denied](trial-ends-by-a-date-that-all-clocks-deny.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
+- [With two standbys, neither had every confirmed write](two-standbys-each-lack-confirmed-writes.md)
 - [Two steady times chased each other round the nodes for good](two-times-chase-each-other.md)
 - [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
 - [One client's unread replies took a small node past its memory](unread-replies-pass-a-small-memory.md)
