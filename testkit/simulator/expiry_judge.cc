@@ -78,6 +78,8 @@ void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Seen& seen
   if (seen.fate == LogTime::Fate::kInDoubt) {
     verdict_.Require(reader.is_primary && had_power_loss_, "refused with no cause: key {} on {}",
                      number, reader.site);
+    verdict_.Require(!reader.has_witness, "refused beside a witness: key {} on {}", number,
+                     reader.site);
     at_most(reader.asked_ms - std::max(reader.serves_since_ms, key.answered_ms), key.life_ms,
             "refused past its life");
     if (!were_wrong_) at_most(earliest - reader.answered_ms, 0, "refused early");

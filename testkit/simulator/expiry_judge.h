@@ -40,6 +40,7 @@ class ExpiryJudge {
     WallMs serves_since_ms = 0;  // Its last start or promotion.
     WallMs asked_ms = 0;
     WallMs answered_ms = 0;
+    bool has_witness = false;  // A peer that has never lost power has had time to answer.
   };
 
   explicit ExpiryJudge(Verdict& verdict) : verdict_(verdict) {}

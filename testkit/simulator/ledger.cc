@@ -11,8 +11,9 @@ Bytes KeptEffects(BytesView effects, const Filter& filter) {
   return kept;
 }
 
+// Not by LogTime::Judge, whose answers this is to check.
 bool ExpiredBy(const std::optional<Cell>& cell, const LogTime& time) {
-  return cell && time.Judge(cell->deadline) == LogTime::Fate::kExpired;
+  return cell && !cell->deadline.never() && time.SureEnd(cell->deadline) <= time.now_ms;
 }
 
 }  // namespace

@@ -110,9 +110,9 @@ Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
   co_await harbor::Rejoin(console, primary_console, exporter, reseed);
 }
 
-Task<> Operator::AddPeer(Site& site, Peer peer) {
+Task<> Operator::AddPeer(Site& site, Peer peer, bool force) {
   Console console(site);
-  std::ignore = co_await harbor::AddPeer(console, std::move(peer), /*force=*/true);
+  std::ignore = co_await harbor::AddPeer(console, std::move(peer), force);
 }
 
 Task<> Operator::RemovePeer(Site& site, std::string name) {

@@ -23,7 +23,7 @@ class Operator {
   Task<> PlanOneMoment(Site& site);
   Task<> Switchover(Site& from, Site& to);
   Task<> Rejoin(Site& site, Site& primary, bool reseed);
-  Task<> AddPeer(Site& site, Peer peer);
+  Task<> AddPeer(Site& site, Peer peer, bool force = false);
   Task<> RemovePeer(Site& site, std::string name);
   // It is a violation if it finds a difference.
   Task<> Verify(Site& site, Site& peer);

@@ -82,8 +82,10 @@ void Story::ChangeSourceOfSeed(Site& standby, Site& empty) {
   Faults faults(deployment_);
   StartLoadAndFaults(faults);
   Promote(standby, faults, /*consistent=*/false);
-  operator_.Complete("peer add",
-                     [&] { return operator_.AddPeer(standby, standby.PeerFor(empty.name())); });
+  // The old primary may still be healthy, and in the new peer's reach.
+  operator_.Complete("peer add", [&] {
+    return operator_.AddPeer(standby, standby.PeerFor(empty.name()), /*force=*/true);
+  });
   deployment_.RunFor(rng_.Between(0s, 5s));
   Rejoin(old, faults, /*may_need_seed=*/false);
   Rejoin(empty, faults, /*may_need_seed=*/true);

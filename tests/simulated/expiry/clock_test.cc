@@ -46,7 +46,8 @@ TEST_P(Jump, ThatLastsMovesTheDateAndExpiresNoKey) {
     clocks.ExpectKeysExpireOnTime(site, skew);
     clocks.Restart(site, /*new_boot=*/true);
     clocks.ExpectKeysExpireOnTime(site, skew);
-    EXPECT_TRUE(clocks.Keeps(site, "lease"));
+    // The second jump comes after a gap, so the dates no longer tell how long that was.
+    EXPECT_TRUE(skew != 0s ? clocks.Has(site, "lease") : clocks.Keeps(site, "lease"));
   }
 }
 
@@ -242,7 +243,7 @@ TEST(BootWithClocksAhead, ExpiresKeysOnTimeThatAreSetOnceTheyAreCorrected) {
       }
       clocks.RunFor(6s);
     }
-    EXPECT_TRUE(clocks.Keeps(site, "lease"));
+    EXPECT_TRUE(etcd_is_down ? clocks.Keeps(site, "lease") : clocks.Has(site, "lease"));
   }
 }
 
@@ -465,10 +466,10 @@ TEST_P(Jump, OfARelayThatABootCorrectsIsNotPassedOn) { ExpectNoHarmBeyondARelay(
 TEST(BootWithClocksAhead, OfARelayIsNotPassedOn) { ExpectNoHarmBeyondARelay({}, 24h); }
 
 // If no site has watched throughout, the lease may be in doubt until the operator says otherwise.
-void ExpectTheLeaseToOutliveAPromotion(Clocks& clocks, Site& site) {
+void ExpectTheLeaseToOutliveAPromotion(Clocks& clocks, Site& site, bool may_doubt = true) {
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(site, false)).ok());
   clocks.RunFor(kLongNtpWait);
-  EXPECT_TRUE(clocks.Keeps(site, "lease"));
+  EXPECT_TRUE(may_doubt ? clocks.Keeps(site, "lease") : clocks.Has(site, "lease"));
   if (clocks.Status(site).open_gaps) ASSERT_TRUE(clocks.SettleOutage(site, 0).ok());
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
@@ -490,7 +491,7 @@ TEST(BootOfAStandby, VoidsWhatItsSourceHadMeasured) {
     clocks.RunFor(10s);
     clocks.Skew(far, {});
     clocks.RunFor(45s);
-    ExpectTheLeaseToOutliveAPromotion(clocks, far);
+    ExpectTheLeaseToOutliveAPromotion(clocks, far, /*may_doubt=*/false);
   }
 }
 
@@ -847,7 +848,7 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyOnASiteThatCatchesUpInOneGo) {
   clocks.Stop(clocks.primary(), /*new_boot=*/false);
   clocks.world().fabric().Heal();
   clocks.RunFor(10s);
-  ExpectTheLeaseToOutliveAPromotion(clocks, clocks.site("far"));
+  ExpectTheLeaseToOutliveAPromotion(clocks, clocks.site("far"), /*may_doubt=*/false);
 }
 
 TEST(BootWithRightClocks, OfThePrimaryAfterItsStandbyShowsNoFalseLag) {
@@ -1053,11 +1054,10 @@ class TwoTimes : public Clocks {
     RunFor(30s);
   }
 
-  // `is_watched`: whether a peer that stayed up has measured every gap.
-  void ExpectOnlyTheTokenToExpire(bool is_watched) {
-    for (const char* key : {"lease", "meanwhile"}) {
-      EXPECT_TRUE(is_watched ? Has(site_, key) : Keeps(site_, key)) << key;
-    }
+  // `may_doubt`: no peer has measured the gap, and the date is still wrong.
+  void ExpectOnlyTheTokenToExpire(bool may_doubt = false) {
+    EXPECT_TRUE(may_doubt ? Keeps(site_, "lease") : Has(site_, "lease"));
+    EXPECT_TRUE(Has(site_, "meanwhile"));
     RunFor(15s);
     EXPECT_FALSE(Has(site_, "token"));
   }
@@ -1088,7 +1088,7 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyWhenPausedNodesBringBackTheOldTime
         clocks.RunFor(booted_die ? 40s : kNtpWait);
         clocks.SetShortKeys();
         clocks.Resume(booted_die);
-        clocks.ExpectOnlyTheTokenToExpire(topology == Topology::kPair);
+        clocks.ExpectOnlyTheTokenToExpire(/*may_doubt=*/topology == Topology::kAlone && !corrected);
       }
     }
   }
@@ -1100,7 +1100,7 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtAPromotionUnderTheOldTime) {
   Clocks::Stop(clocks.primary(), /*new_boot=*/false);
   clocks.Resume(/*booted_die=*/true);
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-  clocks.ExpectOnlyTheTokenToExpire(/*is_watched=*/false);
+  clocks.ExpectOnlyTheTokenToExpire();
 }
 
 void ExpectNoHarmFromTheOldTime(Topology topology, const std::string& name, TwoTimes::Boot boot) {
@@ -1113,7 +1113,7 @@ void ExpectNoHarmFromTheOldTime(Topology topology, const std::string& name, TwoT
     clocks.Resume(booted_die);
     if (name == "dr")
       ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
-    clocks.ExpectOnlyTheTokenToExpire(/*is_watched=*/false);
+    clocks.ExpectOnlyTheTokenToExpire();
   }
 }
 

@@ -85,7 +85,9 @@ class Story : public Clocks {
     double cuts = 0;     // The share of events that cut it off.
     bool is_up = true;
     bool lost_power = false;
+    bool ever_lost_power = false;
     bool is_cut_off = false;  // From the site before it.
+    WallMs rewired_ms = 0;
     WallMs started_ms = 0;
     Duration skew{};
     Instant correct_at = kNever;
@@ -156,6 +158,7 @@ class Story : public Clocks {
       const double change = place.is_cut_off ? heals_ : place.cuts;
       if (heals_all ? place.is_cut_off : dice_.Chance(change)) {
         place.is_cut_off = !place.is_cut_off;
+        place.rewired_ms = WallNow();
         spdlog::info("story: {} is cut off: {}", place.site->name(), place.is_cut_off);
       }
       const Place& source = places_[shape_ == Shape::kFork ? 0 : i - 1];
@@ -169,8 +172,11 @@ class Story : public Clocks {
     Stop(*place.site, loses_power);
     place.is_up = false;
     place.lost_power |= loses_power;
+    place.ever_lost_power |= loses_power;
     if (loses_power) judge_.NotePowerLoss();
-    if (IsPrimary(place)) ++run_;
+    if (!IsPrimary(place)) return;
+    ++run_;
+    if (loses_power) missed_a_spell_ |= std::exchange(spell_is_unheard_, true);
   }
 
   void Start(Place& place) {
@@ -339,11 +345,22 @@ class Story : public Clocks {
     return sight;
   }
 
+  bool PrimaryHasWitness() const {
+    constexpr int64_t kAnswerMs = 10'000;
+    if (HasPromoted() || missed_a_spell_ || places_.size() < 2) return false;
+    const Place& peer = places_[1];
+    const WallMs since_ms = std::max({places_[0].started_ms, peer.started_ms, peer.rewired_ms});
+    return IsReady(peer) && !peer.ever_lost_power && WallNow() >= since_ms + kAnswerMs;
+  }
+
   void Look(Place& place) {
     const WallMs asked_ms = WallNow();
+    const bool has_witness = PrimaryHasWitness();
+    if (has_witness && IsPrimary(place)) spell_is_unheard_ = false;
     const ExpiryJudge::Sight sight = Read(*place.site);
-    judge_.Check({place.site->name(), IsPrimary(place), place.started_ms, asked_ms, WallNow()},
-                 sight);
+    judge_.Check(
+        {place.site->name(), IsPrimary(place), place.started_ms, asked_ms, WallNow(), has_witness},
+        sight);
     const size_t before = std::exchange(place.held, sight.size());
     if (!has_primary_ || IsPrimary(place)) return;
     if (shape_ == Shape::kLine && &place != &places_[1]) return;
@@ -369,6 +386,9 @@ class Story : public Clocks {
   bool has_primary_ = true;
   bool were_wrong_ = false;
   bool in_doubt_ = false;
+  // A peer that never heard the spell between two gaps can measure neither.
+  bool spell_is_unheard_ = false;
+  bool missed_a_spell_ = false;
   int run_ = 0;
   size_t keys_at_promotion_ = 0;
 };

@@ -73,7 +73,7 @@ class SeedThatLosesItsSource : public testing::Test {
     if (!dr_lags) scenario_.AwaitWatermark(scenario_.Write());
     scenario_.world().fabric().Cut("primary", "dr");
     ASSERT_TRUE(scenario_.Attempt(user_.Promote(dr_, false)).ok());
-    ASSERT_TRUE(scenario_.Attempt(user_.AddPeer(dr_, dr_.PeerFor("far"))).ok());
+    ASSERT_TRUE(scenario_.Attempt(user_.AddPeer(dr_, dr_.PeerFor("far"), /*force=*/true)).ok());
     scenario_.Write(dr_, 200);
     scenario_.RunFor(3s);
   }
