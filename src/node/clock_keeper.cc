@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/domains.h"
 #include "cluster/members/tree_shape.h"
 #include "core/base/checksum.h"
 #include "core/runtime/stages.h"
@@ -34,7 +35,7 @@ constexpr size_t kParentsTried = 8;
 // A node whose error is larger asks again at once, since its writes would wait.
 constexpr Duration kSmallError = 2ms;
 constexpr int kTriesPerRound = 3;
-// For so long after a node has begun to lead, others may still rest on the last one's time.
+// A new ruler costs each log a term, so a node that has lost its parents waits so long for them.
 constexpr Duration kHandover = 5s;
 
 // The latest steady clock that the site began. Nodes that start together would otherwise each begin
@@ -71,6 +72,14 @@ struct Anchor {
   HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base);
 };
 
+size_t CountMachines(const View& view, bool (*counts)(const Member&)) {
+  MachineCount machines;
+  for (const auto& [id, member] : view.members) {
+    if (counts(member)) machines.Add(member);
+  }
+  return machines.count();
+}
+
 uint64_t NewClockId() { return Random() | 1; }
 
 // The steady time that makes the date this far ahead of the present steady time.
@@ -96,6 +105,7 @@ ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Di
 void ClockKeeper::Take(const Sample& sample, Basis basis) {
   if (!clock_.base().IsSameAs(sample.base)) remembered_ms_.reset();
   basis_ = basis;
+  holder_ = sample.holder;
   clock_.Set(sample.base, sample.fix, basis == Basis::kAgreement);
 }
 
@@ -206,9 +216,8 @@ Task<bool> ClockKeeper::HeedFounder(MetaStore::Record record) {
 }
 
 size_t ClockKeeper::Voters() const {
-  return std::ranges::count_if(cluster_.view().members, [](const auto& member) {
-    return member.second.duty != Duty::kEvicted;
-  });
+  return CountMachines(cluster_.view(),
+                       [](const Member& one) { return one.duty != Duty::kEvicted; });
 }
 
 // Fewer nodes than a stripe's width cannot write, so waiting for so many delays nothing.
@@ -217,8 +226,8 @@ bool ClockKeeper::IsEnough(const Poll& poll) const {
 }
 
 bool ClockKeeper::IsMajority(const Poll& poll) const {
-  const size_t alive = std::ranges::count_if(
-      cluster_.view().members, [](const auto& member) { return member.second.Alive(); });
+  const size_t alive =
+      CountMachines(cluster_.view(), [](const Member& one) { return one.Alive(); });
   return 2 * poll.size() > std::min(Voters(), kAskedAtBoot + 1) && 2 * alive > Voters();
 }
 
@@ -253,8 +262,9 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{basis_, clock_.base(), clock_.FineSteady() / 1us, clock_.Error() / 1us,
-                         WallNow()};
+  co_return ClockReading{
+      basis_,         clock_.base(), clock_.FineSteady() / 1us, clock_.Error() / 1us, WallNow(),
+      clock_.ruler(), Holder()};
 }
 
 // The other node read its clocks at some moment of the call. If that allows its machine's clock to
@@ -267,20 +277,26 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
   if (trip > kAnswerLimit) Fail(Fault::kTimeout, "this node was paused");
   const SteadyFix fix{.over_monotonic = 1us * read.steady_us - (sent + trip / 2).time_since_epoch(),
                       .error = 1us * read.error_us + trip / 2,
-                      .at = sent};
+                      .at = sent,
+                      .ruler = read.ruler};
   const WallMs machine_ms =
       std::clamp(WallNow(), read.machine_ms, read.machine_ms + trip / 1ms + 1);
-  co_return Sample{read.basis, read.base, fix, machine_ms - clock_.Steady()};
+  co_return Sample{read.basis, read.base, fix, machine_ms - clock_.Steady(), read.holder};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
+// A machine has one clock, and so one vote.
 Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
   Gather<Sample> asking;
   const auto& members = cluster_.view().members;
+  MachineCount asked;
+  if (const Member* self = cluster_.view().Find(cluster_.self())) asked.Add(*self);
   auto next = members.upper_bound(cluster_.self());
   for (size_t i = 0; i < members.size() && asking.pending() < count; ++i, ++next) {
     if (next == members.end()) next = members.begin();
-    if (next->first != cluster_.self() && next->second.Alive()) asking.Add(0, Ask(next->first));
+    if (next->first != cluster_.self() && next->second.Alive() && asked.Add(next->second)) {
+      asking.Add(0, Ask(next->first));
+    }
   }
   Poll poll;
   Instant deadline = kNever;
@@ -290,7 +306,7 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back({basis_, clock_.base(), clock_.fix(), WallNow() - clock_.Steady()});
+  poll.push_back({basis_, clock_.base(), clock_.fix(), WallNow() - clock_.Steady(), Holder()});
   co_return poll;
 }
 
@@ -309,10 +325,11 @@ void ClockKeeper::CheckAgainst(Poll poll) {
 
 Task<> ClockKeeper::KeepInStep() {
   for (Instant followed_at = Now();;) {
-    if (!co_await FollowParent()) {
-      followed_at = Now();
-    } else if (Now() >= followed_at + kHandover || clock_.Error() > kSmallError) {
-      // Its time is the site's, so it has no error while it goes on leading.
+    const bool leads = co_await FollowParent() && !co_await FollowHolder();
+    if (!leads) followed_at = Now();
+    if (IsRuler() ||
+        (leads && (Now() >= followed_at + kHandover || clock_.Error() > kSmallError))) {
+      // It is its own ruler, so it has no error while it stays so.
       const SteadyFix exact{clock_.fix().over_monotonic, {}, Now() + 2 * kRound};
       Take({.base = clock_.base(), .fix = exact}, Basis::kAgreement);
     }
@@ -336,6 +353,20 @@ Task<bool> ClockKeeper::FollowParent() {
   co_return before.size() <= kParentsTried;
 }
 
+NodeId ClockKeeper::Holder() const {
+  if (IsRuler()) return cluster_.self();
+  return holder_ != cluster_.self() ? holder_ : NodeId{};
+}
+
+// The ruler stays where it is while that node answers, whoever has joined since. Yields whether it
+// is still there.
+Task<bool> ClockKeeper::FollowHolder() {
+  const NodeId holder = Holder();
+  const Member* member = cluster_.view().Find(holder);
+  if (IsRuler() || member == nullptr || !member->Alive() || cluster_.Slow(holder)) co_return false;
+  co_return co_await Follow(holder) && Holder() == holder;
+}
+
 // Yields whether that node has the site's time.
 Task<bool> ClockKeeper::Follow(NodeId node) {
   for (int tries = 0; tries < kTriesPerRound; ++tries) {
@@ -347,7 +378,10 @@ Task<bool> ClockKeeper::Follow(NodeId node) {
     const Duration apart =
         std::chrono::abs(sample->fix.over_monotonic - clock_.fix().over_monotonic);
     const Duration error = sample->fix.ErrorNow();
-    if (error <= clock_.Error() || apart > error + clock_.Error()) Take(*sample, Basis::kAgreement);
+    const bool is_better =
+        !IsRuler() && (error <= clock_.Error() || apart > error + clock_.Error());
+    if (is_better || sample->fix.ruler != clock_.ruler()) Take(*sample, Basis::kAgreement);
+    holder_ = sample->holder;
     if (clock_.Error() <= kSmallError) break;
   }
   co_return true;

@@ -15,7 +15,9 @@ struct ClockReading {
   int64_t steady_us = 0;
   int64_t error_us = 0;
   WallMs machine_ms = 0;
-  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms);
+  RulerId ruler{};
+  NodeId holder{};  // The node whose own clock the ruler is, as far as this one knows.
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder);
 };
 
 struct ReadClock {
@@ -28,8 +30,9 @@ struct ReadClock {
 // from its last run since the machine booted. Failing that, one node begins a new steady clock, and
 // records it in etcd. Most members must answer for that, since silent ones may be running.
 //
-// From then on the site's time is that of its first member, and reaches the others down a tree.
-// Machines' wall clocks change the date, and never steady time.
+// From then on one node's clock is the site's ruler. The first member reads it, or makes its own
+// the ruler if it cannot, and the time reaches the others down a tree. Machines' wall clocks change
+// the date, and never steady time.
 class ClockKeeper {
  public:
   // `boot` names this run of the machine's monotonic clock.
@@ -42,6 +45,7 @@ class ClockKeeper {
     TimeBase base;
     SteadyFix fix;
     int64_t machine_ms = 0;  // Less this node's steady time.
+    NodeId holder{};
   };
   // This node's own comes last.
   using Poll = std::vector<Sample>;
@@ -67,7 +71,10 @@ class ClockKeeper {
   Task<> KeepInStep();
   // Yields whether this node leads.
   Task<bool> FollowParent();
+  Task<bool> FollowHolder();
   Task<bool> Follow(NodeId node);
+  bool IsRuler() const { return clock_.fix().ruler == RulerId{}; }
+  NodeId Holder() const;
   Task<> ConsiderStep();
   void Take(const Sample& sample, ClockReading::Basis basis);
 
@@ -78,6 +85,7 @@ class ClockKeeper {
   const bool has_past_ = cluster_.settings().generation > 0 ||
                          cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;
+  NodeId holder_{};
   std::optional<int64_t> remembered_ms_;
   // A step that most machines have made, and since when.
   std::optional<std::pair<int64_t, Instant>> step_;

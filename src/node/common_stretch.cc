@@ -139,6 +139,36 @@ Task<WallMs> CompleteBefore(const ReadEntries& read, LogId id, const LogDescript
   co_return co_await TimeAt(read, id, log, last) + (boot_follows ? 1 : 0);
 }
 
+// Entries in a row that have one ruler, within a log's span.
+struct RuledRun {
+  LogId log{};
+  RulerId ruler{};
+  Position first = 0;
+  // The steady time of that entry, unless the span begins there or it is trimmed.
+  std::optional<WallMs> since_ms;
+};
+
+Task<WallMs> SteadyAt(const ReadEntries& read, LogId id, const LogDescription& log,
+                      Position position) {
+  if (position < log.first && position != log.end.position) {
+    Fail(Fault::kRefused,
+         "the primary's nodes did not follow one node's time, and log {} is trimmed past the last "
+         "moment at which they did; promote without --consistent",
+         Raw(id));
+  }
+  co_return co_await TimeAt(read, id, log, position) - log.history.TimesAt(position).lead_ms;
+}
+
+Task<RuledRun> RunThrough(const ReadEntries& read, LogId id, const LogDescription& log,
+                          LogSpan span) {
+  RuledRun run{id, log.history.TimesAt(span.last).ruler,
+               std::max(span.first, RulerSince(log.history, span.last))};
+  if (run.first > span.first && run.first >= log.first && run.first <= span.last) {
+    run.since_ms = co_await SteadyAt(read, id, log, run.first);
+  }
+  co_return run;
+}
+
 }  // namespace
 
 Task<CommonStretch> FindCommonStretch(const std::vector<LogDescription>& logs, ReadEntries read) {
@@ -166,6 +196,33 @@ Task<CommonStretch> FindCommonStretch(const std::vector<LogDescription>& logs, R
     common.date_ms = term.DateOf(time_ms);
   }
   co_return common;
+}
+
+Task<WallMs> LatestCutByOneRuler(const std::vector<LogDescription>& logs,
+                                 const CommonStretch& common, ReadEntries read) {
+  std::vector<RuledRun> runs;
+  const auto last_run = [&](size_t log) {
+    return RunThrough(read, static_cast<LogId>(log), logs[log], common.spans[log]);
+  };
+  for (auto& run : co_await ForEach<RuledRun>(logs.size(), kLogsAtOnce, last_run)) {
+    if (run->first <= common.spans[Raw(run->log)].last) runs.push_back(*run);
+  }
+  WallMs cut_ms = common.steady_ms;
+  while (!runs.empty()) {
+    RuledRun& latest = *std::ranges::max_element(runs, {}, &RuledRun::since_ms);
+    const auto differs = [&latest](const RuledRun& run) { return run.ruler != latest.ruler; };
+    if (latest.since_ms < cut_ms && std::ranges::none_of(runs, differs)) co_return cut_ms;
+    if (!latest.since_ms) break;
+    const LogDescription& log = logs[Raw(latest.log)];
+    const LogSpan before{common.spans[Raw(latest.log)].first, latest.first - 1};
+    cut_ms = std::min(cut_ms, co_await SteadyAt(read, latest.log, log, before.last));
+    latest = co_await RunThrough(read, latest.log, log, before);
+  }
+  // The logs have not shared a ruler in this stretch, so none of it is kept.
+  for (const RuledRun& run : runs) {
+    cut_ms = std::min(cut_ms, co_await SteadyAt(read, run.log, logs[Raw(run.log)], run.first));
+  }
+  co_return cut_ms;
 }
 
 }  // namespace harbor

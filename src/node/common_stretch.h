@@ -19,4 +19,13 @@ using ReadEntries = std::function<Task<EntryPage>(ReadLogEntries)>;
 // if nothing tells two boots apart.
 Task<CommonStretch> FindCommonStretch(const std::vector<LogDescription>& logs, ReadEntries read);
 
+// The latest time, up to the stretch's own, at which a cut surely keeps no write that came after
+// one that it drops. Throws kRefused if the logs are trimmed past it.
+//
+// Invariant: in every log, the last entry that is kept and the first that is dropped have one
+// ruler, the same for all. The dropped one was shown only once that ruler had reached the cut, and
+// the kept one took its time before then. See journal/clock-spread.md.
+Task<WallMs> LatestCutByOneRuler(const std::vector<LogDescription>& logs,
+                                 const CommonStretch& common, ReadEntries read);
+
 }  // namespace harbor

@@ -83,6 +83,8 @@ LogStatus StatusOf(LogHost::Hosted& open) {
                    .health = open_log.repair->health(),
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
+  status.ruler = term.ruler;
+  status.ruler_since = RulerSince(state.history, end.position);
   if (!state.checkpoints.empty()) {
     status.last_break =
         LastBreakIn(state.history, state.checkpoints.front().high.position, end.position);

@@ -11,22 +11,26 @@ constexpr Duration kFirstExcuse = 2min;
 constexpr uint32_t kMostDoublings = 6;
 
 // A single late period may be the takeover's.
-bool IsAboutAsLate(const Delays& own, const Precedent& precedent) {
-  return own.Reached(precedent.symptom, 3, 16) >= precedent.delay_us * 1us / kAlike;
+constexpr size_t kLateBeforeLog = 2;
+constexpr size_t kLateWithLog = 3;
+
+bool IsAboutAsLate(const Delays& own, const Precedent& precedent, size_t periods) {
+  return own.Reached(precedent.symptom, periods, 16) >= precedent.delay_us * 1us / kAlike;
 }
 
 }  // namespace
 
 void Precedents::Receive(const Precedent& precedent, Instant now) {
   // What came before the log is this node's own.
-  if (std::holds_alternative<Shunned>(state_) || IsAboutAsLate(own_, precedent)) return;
+  if (std::holds_alternative<Shunned>(state_) || IsAboutAsLate(own_, precedent, kLateBeforeLog))
+    return;
   state_ = Inherited{precedent, now};
 }
 
 void Precedents::Review(Instant now) {
   Inherited* inherited = std::get_if<Inherited>(&state_);
   if (inherited == nullptr) return;
-  if (IsAboutAsLate(own_, inherited->precedent)) {
+  if (IsAboutAsLate(own_, inherited->precedent, kLateWithLog)) {
     inherited->last_late = now;
   } else if (now >= inherited->last_late.value_or(inherited->received) + kProofOfCure) {
     state_ = {};

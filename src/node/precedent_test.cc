@@ -47,6 +47,13 @@ TEST_F(PrecedentTest, NorIsOneFromBeforeTheLog) {
   EXPECT_FALSE(Excused());
 }
 
+TEST_F(PrecedentTest, NorIsOneThatBeganTwoPeriodsBeforeTheLog) {
+  Pass(500ms, 100ms);
+  Inherit();
+  Pass(2s, 100ms);
+  EXPECT_FALSE(Excused());
+}
+
 TEST_F(PrecedentTest, NorIsOneAfterTheMoveHasHelped) {
   Inherit();
   Pass(11s, 1ms);

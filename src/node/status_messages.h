@@ -39,10 +39,12 @@ struct LogStatus {
   Position last_break = 0;      // Of its steady time, since its oldest checkpoint. 0 for none.
   std::optional<OpenGaps> open_gaps;  // Only on a primary.
   int64_t backlog_ms = 0;             // See Applier::backlog.
+  RulerId ruler{};                    // Of its last entry.
+  Position ruler_since = 0;           // The first of the entries in a row that have that one.
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, backlog_ms);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms);
 };
 
 struct NodeStatus {

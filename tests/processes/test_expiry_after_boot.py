@@ -87,3 +87,19 @@ def test_status_names_the_outage_and_the_operator_settles_it(init_site):
     assert 120 < client.call("TTL", "{a}counter") <= 300
     assert site.status()["logs"][0]["open_gaps"] is None
     assert "No log has an outage" in site.run("settle-outage", "--yes").stdout
+
+
+def test_logs_with_different_outages_do_not_get_one_length(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 2).start_all()
+    site.client().pipeline([("SET", key, 1) for key in "ab"])  # One in each log.
+    client = boot_later(site)
+    assert "has no log 2" in site.run("settle-outage", "--log", 2, expect=2).stderr
+    assert "Settled 1 of 1 log" in site.run("settle-outage", "--log", 0, "--yes").stdout
+    client.pipeline([("SET", key, "held", "EX", 300) for key in "ab"])
+    client = boot_later(site)
+
+    refusal = site.run("settle-outage", "--outage", "10min", "--yes", expect=1).stderr
+    assert "--log 0: 1 outage " in refusal and "--log 1: 2 outages " in refusal
+    site.run("settle-outage", "--log", 0, "--outage", "0s", "--yes")
+    site.run("settle-outage", "--outage", "10min", "--yes")
+    assert [client.call("GET", key) for key in "ab"] == [b"held"] * 2

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -167,6 +168,36 @@ def test_a_second_run_reports_all_that_the_first_has_dropped(start_pair):
         assert json.loads(done.stdout)["exported"] == 20
     done = pair.run("dr", "promote", "--consistent", "--yes", "--export", export, "--json")
     assert json.loads(done.stdout)["exported"] == 20
+
+
+@pytest.mark.parametrize("trimmed", [False, True])
+def test_an_export_gives_deadlines_as_dates_after_an_outage(start_pair, trimmed):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    pair.client("primary").call("SET", "before", "x", "EX", 3600)
+    dates = {"before": pair.client("primary").call("PEXPIRETIME", "before")}
+    nodes = pair.processes("primary", "node")
+    pair.kill(*(node["name"] for node in nodes))
+    for node in nodes:
+        (Path(node["data_dir"]) / "clock").unlink(missing_ok=True)  # As after a boot.
+    time.sleep(2)  # The log's time falls behind the date by this much.
+    pair.start(*(node["name"] for node in nodes))
+    old = pair.client("primary")
+    old.call("SET", "after", "x", "EX", 3600)
+    dates["after"] = old.call("PEXPIRETIME", "after")
+    assert abs(dates["after"] - 3_600_000 - 1000 * time.time()) < 60_000
+    if trimmed:
+        pair.run("primary", "peer", "remove", "dr")
+        pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    export = pair.dir / "lost.jsonl"
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, *["--reseed"] * trimmed)
+    lines = lines_of(export)
+    assert any(line.get("row") for line in lines) == trimmed
+    exported = {effect["key"]: effect["expires_ms"] for line in lines for effect in line["effects"]}
+    assert exported == pytest.approx(dates, abs=500)
 
 
 def test_a_trimmed_expiry_is_not_surely_a_delete_of_a_hash_that_the_primary_kept(start_pair):

@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+import time
 
 import pytest
 
@@ -10,6 +11,8 @@ from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes
 
 ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
 SEAL = b"\x02\xc1"
+# In 2100. The nodes boot then, after every archive was made, whatever this machine's date is.
+BOOT_DATE_MS = 4_102_444_800_000
 
 
 def start_etcd_with(site, stored):
@@ -21,9 +24,14 @@ def start_etcd_with(site, stored):
     etcd.load(records, stored.get("revisions", {key: n for n, key in enumerate(records, 2)}))
 
 
-def start_nodes(site, held):
+def start_nodes(site, held, skew_ms):
+    skew = site.dir / "skew"
+    skew.write_text(str(skew_ms))
     for node in site.processes("node"):
-        site.start(node, options=["--moved"])  # The archive was made on other ports.
+        # It would count on the machine that made the archive, and on no other.
+        (site.dir / node["data_dir"] / "clock").unlink(missing_ok=True)
+        # The archive was made on other ports.
+        site.start(node, options=["--moved", "--clock-skew-file", skew])
     site.wait_serving()
     # A busy machine's last node may start late. Until then a read may be refused, but not wrong.
     try:
@@ -57,9 +65,10 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
         packed.extractall(tmp_path)
     held = {name: json.loads((tmp_path / f"{name}.json").read_text()) for name in sites}
     assert held["dr"]["strings"] != held["primary"]["strings"], "there is a backlog"
+    skew_ms = BOOT_DATE_MS - int(1000 * time.time())
     for name, site in sites.items():
         start_etcd_with(site, held[name])
-        start_nodes(site, held[name])
+        start_nodes(site, held[name], skew_ms)
         assert_holds(site, held[name])
 
     # The standbys have other ports now, which has kept the backlog waiting.

@@ -24,11 +24,11 @@ Task<Position> LastBefore(Site& site, LogId id, const LogDescription& log, LogSp
 }  // namespace
 
 Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, WallMs chosen_ms) {
-  const CommonStretch common = co_await FindCommonStretch(
-      logs, [&site](ReadLogEntries request) { return site.CallOwner(request); });
-  Moment moment{common.steady_ms, common.date_ms};
+  const ReadEntries read = [&site](ReadLogEntries request) { return site.CallOwner(request); };
+  const CommonStretch common = co_await FindCommonStretch(logs, read);
   // Logs that an interrupted run has cut already end before the time that it chose.
-  if (chosen_ms != 0) moment.date_ms += chosen_ms - std::exchange(moment.steady_ms, chosen_ms);
+  if (chosen_ms == 0) chosen_ms = co_await LatestCutByOneRuler(logs, common, read);
+  Moment moment{chosen_ms, common.date_ms - (common.steady_ms - chosen_ms)};
   moment.kept = co_await site.ForEachLog<Position>([&](LogId log) {
     return LastBefore(site, log, logs[Raw(log)], common.spans[Raw(log)], moment.steady_ms);
   });

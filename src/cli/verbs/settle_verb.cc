@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "front/config/units.h"
@@ -8,6 +12,34 @@
 namespace harbor {
 namespace {
 
+// Logs stop a heartbeat or so apart.
+constexpr int64_t kSameOutageMs = 5000;
+
+bool AreSame(const OpenGaps& one, const OpenGaps& other) {
+  return one.count == other.count && std::abs(one.since_ms - other.since_ms) <= kSameOutageMs &&
+         std::abs(one.by_date_ms - other.by_date_ms) <= kSameOutageMs;
+}
+
+// A log that has counted one of the outages already would count it again.
+void RequireSameOutages(std::vector<LogStatus> logs) {
+  std::vector<std::string> groups;
+  while (!logs.empty()) {
+    const OpenGaps gaps = logs.front().open_gaps.value();
+    const auto is_same = [&](const LogStatus& log) { return AreSame(gaps, log.open_gaps.value()); };
+    std::vector<uint32_t> ids;
+    for (const LogStatus& log : logs | std::views::filter(is_same)) {
+      ids.push_back(Raw(log.id));
+    }
+    std::erase_if(logs, is_same);
+    groups.push_back(fmt::format("--log {}: {}", fmt::join(ids, ","), GapsText(gaps)));
+  }
+  if (groups.size() == 1) return;
+  Fail(Fault::kRefused,
+       "the logs have different outages to settle, so nothing was changed; give each of these its "
+       "own --outage:\n  {}",
+       fmt::join(groups, "\n  "));
+}
+
 class SettleOutage : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -15,6 +47,7 @@ class SettleOutage : public Verb {
     app.add_option("--outage", outage_,
                    "How long the site was off in all, such as 12min, if its dates do not tell. "
                    "If you are unsure, give too little");
+    app.add_option("--log", only_, "Settle only these logs, such as 0,3")->delimiter(',');
     app.add_flag("--yes", yes_, "Confirm: keys whose deadlines fell in that time expire for good");
   }
 
@@ -27,6 +60,7 @@ class SettleOutage : public Verb {
       fmt::print("No log has an outage to settle.\n");
       return kExitSuccess;
     }
+    if (outage_ms) RequireSameOutages(logs);
     Describe(logs, outage_ms);
     if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm that length with --yes");
 
@@ -43,7 +77,7 @@ class SettleOutage : public Verb {
   }
 
  private:
-  static std::vector<LogStatus> LogsWithGaps(Admin& admin) {
+  std::vector<LogStatus> LogsWithGaps(Admin& admin) const {
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     const Settings& settings = admin.view().settings;
     if (!settings.TakesWrites()) {
@@ -56,7 +90,12 @@ class SettleOutage : public Verb {
     if (std::cmp_less(std::ranges::count_if(logs, is_open), settings.logs)) {
       Fail(Fault::kUnavailable, "not every log is open; see `harbor status`");
     }
-    std::erase_if(logs, [](const LogStatus& log) { return !log.open_gaps; });
+    for (const uint32_t log : only_) {
+      if (log >= settings.logs) Fail(Fault::kInvalid, "{} has no log {}", settings.name, log);
+    }
+    std::erase_if(logs, [this](const LogStatus& log) {
+      return !log.open_gaps || (!only_.empty() && std::ranges::count(only_, Raw(log.id)) == 0);
+    });
     return logs;
   }
 
@@ -73,6 +112,7 @@ class SettleOutage : public Verb {
 
   std::string path_;
   std::optional<std::string> outage_;
+  std::vector<uint32_t> only_;
   bool yes_ = false;
 };
 

@@ -39,6 +39,11 @@ SiteTime ClusterClock::Read() const {
   return {steady, steady + DateLeadMs(), steady + machines_ahead_ms_.value_or(DateLeadMs()), base_};
 }
 
+// An error that has reached its cap bounds nothing.
+RulerId ClusterClock::ruler() const {
+  return fix_ && fix_->ruler != RulerId{} && Error() < kMostError ? fix_->ruler : own_ruler_;
+}
+
 Instant ClusterClock::WhenPassed(WallMs steady_ms) const {
   return Now() + 1ms * steady_ms - (FineSteady() - Error());
 }
@@ -59,6 +64,10 @@ void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {
   if (!base.IsSameAs(base_)) {
     machines_ahead_ms_.reset();
     date_lead_ms_.reset();
+  }
+  // The first base is random.
+  if (!fix_ || fix.over_monotonic != fix_->over_monotonic) {
+    own_ruler_ = RulerId{fix_ ? Raw(own_ruler_) + 1 : base.id};
   }
   base_ = base;
   fix_ = fix;

@@ -31,6 +31,7 @@ struct SteadyFix {
   Duration over_monotonic{};
   Duration error{};  // The most that this was off, either way, at `at`.
   Instant at{};
+  RulerId ruler{};  // What the error is measured against. If 0, the offset is a ruler itself.
 
   // It grows as fast as two monotonic clocks may drift apart.
   Duration ErrorNow() const;
@@ -52,11 +53,13 @@ class ClusterClock {
   SiteTime Read() const;
 
   // These two order events across nodes. An event that takes its time from Latest, and is shown no
-  // sooner than WhenPassed of that time, is no later than any that it causes on another node.
+  // sooner than WhenPassed of that time, is no later than any that it causes on another node with
+  // the same ruler.
   WallMs Latest() const { return (FineSteady() + Error()) / 1ms; }
   Instant WhenPassed(WallMs steady_ms) const;
-  // How far this node's steady time may be from the site's.
+  // How far this node's steady time may be from its ruler's.
   Duration Error() const { return fix_ ? fix_->ErrorNow() : Duration{}; }
+  RulerId ruler() const;
 
   // Until it is, the time is only this node's guess, and nothing may be written by it.
   bool agreed() const { return agreed_; }
@@ -77,6 +80,7 @@ class ClusterClock {
   const Settings& settings_;
   std::optional<SteadyFix> fix_;  // With no keeper, it follows the machine.
   TimeBase base_;
+  RulerId own_ruler_{};  // This machine's clock with the offset of `fix_`.
   bool agreed_ = true;
   std::optional<int64_t> machines_ahead_ms_;
   std::optional<int64_t> date_lead_ms_;  // The last of those that agreed with the date.

@@ -4,6 +4,11 @@
 
 namespace harbor {
 
+// Names one machine's monotonic clock plus a fixed offset, by which nodes measure steady time. Two
+// rulers of a site are close, but nothing bounds how close, so only times by one order events. It
+// is 0 in the terms of earlier releases.
+enum class RulerId : uint64_t {};
+
 // Names a site's steady clock, which begins anew when all its machines have booted. Only two times
 // of one base tell how long it was between them.
 struct TimeBase {

@@ -249,8 +249,10 @@ Task<> Executor::RunBatch(Committer::Place place) {
     next_heartbeat_ = Now();
   }
   auto snapshot = co_await PrepareWorkspace();
+  if (!clock_.HasSiteRuler()) co_return;  // The next round aligns again.
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
   uncommitted_.push_back(clock_.reached_ms());
+  const Instant shown_at = clock_.WhenPassed(clock_.reached_ms());
   executing_ = true;
   if (waiting_.bytes() > kMostLoopBytes || !execution->RunOnLoop()) {
     co_await BlockingOnTables([execution] { execution->RunOnThread(); });
@@ -273,7 +275,8 @@ Task<> Executor::RunBatch(Committer::Place place) {
     large_batch_ = true;
     co_await large_turn_.Take();
   }
-  scope_.Spawn(CommitAndAnswer(std::move(place), std::move(run), std::move(outcomes)));
+  if (const Instant due = shown_at - LogClock::kMostEarly; Now() < due) co_await SleepUntil(due);
+  scope_.Spawn(CommitAndAnswer(std::move(place), std::move(run), shown_at, std::move(outcomes)));
 }
 
 // Yields the snapshot for the next batch.
@@ -324,14 +327,13 @@ Execution::Plan Executor::PlanBatch(std::shared_ptr<const Snapshot> snapshot) {
           .heartbeat = beat_due || NeedsHeartbeat()};
 }
 
-Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run,
+Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run, Instant shown_at,
                                  std::vector<Result<Position>> outcomes) {
   std::vector<Promise<Position>>& started = started_.back();
   const auto on_start = [&started] {
     std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
   };
   const Instant began = Now();
-  const Instant shown_at = clock_.WhenPassed(uncommitted_.back());
   const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
   const Result<> certain = co_await committed.Outcome();
   tick_.NoteCommit(Now() - began);

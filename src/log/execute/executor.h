@@ -50,7 +50,7 @@ class Executor {
   Task<> RunBatch(Committer::Place place);
   Task<std::shared_ptr<const Snapshot>> PrepareWorkspace();
   Execution::Plan PlanBatch(std::shared_ptr<const Snapshot> snapshot);
-  Task<> CommitAndAnswer(Committer::Place place, RunPtr run,
+  Task<> CommitAndAnswer(Committer::Place place, RunPtr run, Instant shown_at,
                          std::vector<Result<Position>> outcomes);
   Task<> EndLargeTurn();
   void FailWaiting(const Error& error);

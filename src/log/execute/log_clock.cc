@@ -13,6 +13,13 @@ constexpr int64_t kDateNoiseMs = 100;
 
 SpellId NewSpell() { return SpellId{Random() | 1}; }
 
+Gap GapAfter(const Term& term, WallMs at_ms) {
+  return {.spell_before = term.spell(),
+          .at_ms = at_ms,
+          .ahead_of_date_ms = term.AheadOfDate(),
+          .counted_ms = term.doubted_ms};
+}
+
 }  // namespace
 
 LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
@@ -48,8 +55,13 @@ std::optional<int64_t> LogClock::LeadOf(SpellId spell) const {
 // The last entry's time, and what this owner has itself seen pass since. It is later than that
 // entry, so that a time tells on which side of a gap it lies.
 WallMs LogClock::LeastTime() const {
+  const Instant seen_at = EndSeenAt();
+  return entries_.end().time_ms + 1 + (harbor::Now() - seen_at) / 1ms;
+}
+
+Instant LogClock::EndSeenAt() const {
   if (seen_end_.first != entries_.last()) seen_end_ = {entries_.last(), harbor::Now()};
-  return entries_.end().time_ms + 1 + (harbor::Now() - seen_end_.second) / 1ms;
+  return seen_end_.second;
 }
 
 int64_t LogClock::SureLead() const {
@@ -68,7 +80,9 @@ WallMs LogClock::Tick() {
 
 Instant LogClock::WhenPassed(WallMs time_ms) const {
   const Term& term = TimedTerm();
-  return site().agreed() && RunsOn(term) ? site().WhenPassed(time_ms - term.lead_ms) : Instant{};
+  if (!site().agreed() || !RunsOn(term)) return {};
+  if (term.ruler != site().ruler()) return EndSeenAt() + kMostEarly;
+  return site().WhenPassed(time_ms - term.lead_ms);
 }
 
 LogClock::Timing LogClock::Wanted() const {
@@ -79,7 +93,7 @@ LogClock::Timing LogClock::Wanted() const {
     return timing;
   }
   if (!LeadOf(term.spell())) {
-    timing.gaps.Add({term.spell(), entries_.end().time_ms, term.AheadOfDate()}, next_spell_);
+    timing.gaps.Add(GapAfter(term, entries_.end().time_ms), next_spell_);
   }
   // Within one steady clock, a log that is a little ahead waits for it.
   const int64_t behind_ms =
@@ -92,20 +106,18 @@ LogClock::Timing LogClock::Wanted() const {
   return timing;
 }
 
-// The spell before a gap is ahead of the one after it by the gap's length.
+// A spell is ahead of a later one by the lengths of the gaps between them.
 void LogClock::Measure(Timing& timing) const {
-  for (size_t i = 0; i < timing.gaps.remembered.size(); ++i) {
-    Gap& gap = timing.gaps.remembered[i];
+  Gaps& gaps = timing.gaps;
+  if (settled_ && settled_->spell == gaps.spell) gaps = *settled_;
+  for (size_t first = 0; first < gaps.remembered.size(); ++first) {
+    const Gap& gap = gaps.remembered[first];
     if (gap.length_ms) continue;
-    const SpellId spell = timing.gaps.SpellAfter(i);
     const std::optional<int64_t> before = LeadOf(gap.spell_before);
-    const std::optional<int64_t> after =
-        spell == timing.gaps.spell ? timing.lead_ms : LeadOf(spell);
-    if (before && after) {
-      gap.length_ms = std::max<int64_t>(*before - *after, 0);
-    } else if (const auto settled = settled_ms_.find(gap.spell_before);
-               settled != settled_ms_.end()) {
-      gap.length_ms = settled->second;
+    for (size_t last = first; before && !gap.length_ms; ++last) {
+      const SpellId spell = gaps.SpellAfter(last);
+      const std::optional<int64_t> after = spell == gaps.spell ? timing.lead_ms : LeadOf(spell);
+      if (after) gaps.Measure(first, last, *before - *after);
     }
   }
 }
@@ -113,6 +125,7 @@ void LogClock::Measure(Timing& timing) const {
 bool LogClock::Aligned() const {
   const Term& next = NextTerm();
   if (!RunsOn(TimedTerm()) || !RunsOn(next)) return false;
+  if (TimedTerm().ruler != site().ruler() || !HasSiteRuler()) return false;
   const Timing timing = Wanted();
   return timing.lead_ms == next.lead_ms && timing.date_lead_ms == next.date_lead_ms &&
          timing.gaps == next.gaps;
@@ -132,18 +145,26 @@ Task<> LogClock::Align() {
   // An earlier clock may come back, and is then ordered by when it did.
   term.base = {site().base().taken_ms, view.settings.generation, view.LastRevision(),
                site().base().id};
+  term.ruler = site().ruler();
   const TermId id = term.id;
+  const Instant last_passed_at = EndSeenAt() + kMostEarly;
   co_await directory_.Commit({.term = std::move(term)}).Get();
+  // From here on, nothing waits by the last term's ruler.
+  if (harbor::Now() < last_passed_at) co_await SleepUntil(last_passed_at);
   aligned_term_ = id;
   next_spell_ = NewSpell();
+}
+
+bool LogClock::IsDateDenied() const {
+  const SiteTime own = site().Read();
+  return !ClocksAgree(own.machines_ms, own.civil_ms);
 }
 
 LogTime LogClock::TimeForBatch() {
   LogTime time(Tick());
   time.ahead_of_date_ms = NextTerm().AheadOfDate();
   time.gaps = NextTerm().gaps;
-  const SiteTime own = site().Read();
-  time.date_is_denied = !ClocksAgree(own.machines_ms, own.civil_ms);
+  time.date_is_denied = IsDateDenied();
   return time;
 }
 
@@ -157,7 +178,7 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   const Timing timing = Wanted();
   time.ahead_of_date_ms = timing.AheadOfDate();
   if (timing.gaps.count() > term.gaps.count()) {
-    time.gaps.Add({term.spell(), now_ms, term.AheadOfDate()}, timing.gaps.spell);
+    time.gaps.Add(GapAfter(term, now_ms), timing.gaps.spell);
   }
   return time;
 }
@@ -206,14 +227,24 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
 void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
   Timing timing = Wanted();
   if (timing.gaps.spell != spell) Fail(Fault::kRefused, "there has been another outage meanwhile");
-  total_ms ? timing.gaps.SettleAs(*total_ms) : timing.gaps.SettleByDates(timing.AheadOfDate());
-  for (const Gap& gap : timing.gaps.remembered) {
-    settled_ms_[gap.spell_before] = gap.length_ms.value();
+  // The machines are polled once a second, so this one's own clock may be the first to tell.
+  if (!total_ms && (IsDateDenied() || !ClocksAgree(WallNow(), site().Civil()))) {
+    Fail(Fault::kRefused,
+         "the cluster's date differs from its machines' clocks, so it cannot tell the length; wait "
+         "until `harbor status` names no clock, or give the length with --outage");
   }
+  total_ms ? timing.gaps.SettleAs(*total_ms) : timing.gaps.SettleByDates(timing.AheadOfDate());
+  settled_ = std::move(timing.gaps);
 }
 
 std::optional<OpenGaps> LogClock::Unmeasured() const {
-  return LastTerm().gaps.Unmeasured(LastTerm().AheadOfDate());
+  if (!AwaitsEntryAfterGap()) return LastTerm().gaps.Unmeasured(LastTerm().AheadOfDate());
+  const Timing timing = Wanted();
+  return timing.gaps.Unmeasured(timing.AheadOfDate());
+}
+
+bool LogClock::AwaitsEntryAfterGap() const {
+  return site().agreed() && Wanted().gaps.count() > LastTerm().gaps.count();
 }
 
 bool LogClock::HasMeasured() const {

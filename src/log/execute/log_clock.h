@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "log/commit/log_entries.h"
 #include "log/state/log_time.h"
 
@@ -14,6 +12,10 @@ namespace harbor {
 // Invariant: the log's time, with its measured gaps, never runs ahead of true time.
 class LogClock {
  public:
+  // No entry is committed longer than this before it may be shown. So an owner that cannot tell an
+  // entry's time, which is by another ruler, knows how long to wait.
+  static constexpr Duration kMostEarly = 4ms;
+
   LogClock(LogContext& context, Directory& directory, LogEntries& entries);
 
   // On a standby, the time that its source has reached, as far as that is sure.
@@ -21,7 +23,8 @@ class LogClock {
   // The time for a primary's next batch or read. It never goes back.
   WallMs Tick();
   WallMs reached_ms() const { return reached_ms_; }
-  // When an entry of this time may be shown. See ClusterClock::Latest.
+  // When an entry of this time may be shown. See ClusterClock::Latest. For a new entry, it must be
+  // asked while HasSiteRuler.
   Instant WhenPassed(WallMs time_ms) const;
 
   // For a batch, once Aligned.
@@ -40,8 +43,9 @@ class LogClock {
   void Hear(Lead least, std::optional<int64_t> slack_ms);
   // Takes an operator's word for the open gaps: their total, or else the dates. Throws kRefused.
   void Settle(SpellId spell, std::optional<int64_t> total_ms);
-  // As of the last entry.
+  // For a primary. As of the last entry, or of the next if that is the first after a gap.
   std::optional<OpenGaps> Unmeasured() const;
+  bool AwaitsEntryAfterGap() const;
   // Whether the next batch would record the length of a gap.
   bool HasMeasured() const;
 
@@ -49,6 +53,8 @@ class LogClock {
   // turn, which starts another.
   bool Aligned() const;
   Task<> Align();
+  // The part of Aligned that must still hold at the moment when a batch takes its time.
+  bool HasSiteRuler() const { return NextTerm().ruler == site().ruler(); }
 
  private:
   // What a primary's term records.
@@ -69,6 +75,8 @@ class LogClock {
   int64_t SureLead() const;
   WallMs LeastTime() const;
   WallMs TimeByDate() const;
+  bool IsDateDenied() const;
+  Instant EndSeenAt() const;
   Timing Wanted() const;
   void Measure(Timing& timing) const;
 
@@ -77,7 +85,7 @@ class LogClock {
   LogEntries& entries_;
   Leads leads_;
   std::optional<Future<>> storing_;
-  std::map<SpellId, int64_t> settled_ms_;  // By the spell before each gap.
+  std::optional<Gaps> settled_;  // As an operator left them.
   SpellId next_spell_;
   TermId aligned_term_{};
   WallMs reached_ms_ = 0;

@@ -22,6 +22,16 @@ inline int64_t LongestStepBackMs(const Term& before, const Term& term) {
   return std::max<int64_t>(term.lead_ms - before.lead_ms - (ends_doubt ? before.doubted_ms : 0), 0);
 }
 
+// The first of the entries in a row, through `last`, that took their times by one ruler.
+inline Position RulerSince(const History& history, Position last) {
+  const RulerId ruler = history.TimesAt(last).ruler;
+  const Term* term = history.At(last);
+  for (; term != nullptr && term->ruler == ruler; term = history.At(last)) {
+    last = term->first - 1;
+  }
+  return last + 1;
+}
+
 // The last position in (after, last] at which steady time may have begun anew, or 0.
 inline Position LastBreakIn(const History& history, Position after, Position last) {
   for (size_t i = history.terms.size(); i-- > 1 && history.terms[i].first > after;) {

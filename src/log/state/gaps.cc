@@ -1,7 +1,6 @@
 #include "log/state/gaps.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace harbor {
 namespace {
@@ -23,16 +22,24 @@ int64_t Gaps::ByDates(size_t index, int64_t ahead_of_date_ms) const {
 Lapse Gaps::Since(uint32_t passed, int64_t ahead_of_date_ms) const {
   Lapse lapse;
   const size_t first = passed - std::min(passed, forgotten);
+  const int64_t shared_ms = first < remembered.size() ? remembered[first].shared_ms : 0;
+  bool all_measured = true;
   for (size_t i = first; i < remembered.size(); ++i) {
-    if (const std::optional<int64_t>& length_ms = remembered[i].length_ms) {
-      lapse.measured_ms += *length_ms;
-    } else {
-      lapse.by_date_ms = remembered[first].ahead_of_date_ms - ahead_of_date_ms;
-    }
+    const Gap& gap = remembered[i];
+    const int64_t length_ms = gap.length_ms.value_or(0);
+    const int64_t sure_ms = gap.counted_ms > 0 ? std::min(length_ms, gap.counted_ms) : length_ms;
+    lapse.measured_ms += sure_ms;
+    lapse.unsure_ms += gap.counted_ms + length_ms - sure_ms;
+    all_measured &= gap.length_ms.has_value();
+  }
+  if (!all_measured || shared_ms > 0) {
+    lapse.by_date_ms = remembered[first].ahead_of_date_ms - ahead_of_date_ms;
   }
   // Nothing tells which of the forgotten gaps came since, so none is sure and all may count.
   if (passed < forgotten) {
     lapse.by_date_ms = lapse.by_date_ms.value_or(lapse.measured_ms) + forgotten_ms;
+  } else if (all_measured) {
+    lapse.most_ms = lapse.measured_ms + shared_ms;
   }
   return lapse;
 }
@@ -47,11 +54,13 @@ int64_t Gaps::MeasuredAfter(WallMs time_ms) const {
 
 std::optional<OpenGaps> Gaps::Unmeasured(int64_t ahead_of_date_ms) const {
   OpenGaps open{.spell = spell};
-  for (size_t i = 0; i < remembered.size(); ++i) {
-    const Gap& gap = remembered[i];
-    if (gap.length_ms) continue;
-    if (open.count++ == 0) open.since_ms = gap.at_ms - gap.ahead_of_date_ms;
-    open.by_date_ms += ByDates(i, ahead_of_date_ms);
+  for (const Gap& gap : remembered) {
+    if (gap.length_ms) {
+      if (open.count > 0) open.by_date_ms -= *gap.length_ms;
+    } else if (open.count++ == 0) {
+      open.since_ms = gap.at_ms - gap.ahead_of_date_ms;
+      open.by_date_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
+    }
   }
   return open.count > 0 ? std::optional(open) : std::nullopt;
 }
@@ -62,31 +71,47 @@ void Gaps::Add(Gap gap, SpellId spell_after) {
   if (remembered.size() <= kMostRemembered) return;
   const int64_t by_dates_ms = ByDates(0, gap.ahead_of_date_ms);
   forgotten_ms += remembered.front().length_ms.value_or(std::max<int64_t>(by_dates_ms, 0));
+  forgotten_ms += remembered.front().counted_ms;
   ++forgotten;
   remembered.erase(remembered.begin());
 }
 
+// The dates between two gaps are not used. Nobody can say afterwards whether they were right.
 void Gaps::SettleByDates(int64_t ahead_of_date_ms) {
-  std::vector<Gap> settled = remembered;
-  for (size_t i = 0; i < settled.size(); ++i) {
-    if (settled[i].length_ms) continue;
-    const int64_t length_ms = ByDates(i, ahead_of_date_ms);
-    if (length_ms < -kDateSlackMs) {
-      Fail(Fault::kRefused,
-           "the date went back across an outage, so it cannot tell the length; correct the "
-           "clocks, or give the length with --outage");
-    }
-    settled[i].length_ms = std::max<int64_t>(length_ms, 0);
+  const int64_t total_ms = Unmeasured(ahead_of_date_ms).value_or(OpenGaps{}).by_date_ms;
+  if (total_ms < -kDateSlackMs) {
+    Fail(Fault::kRefused,
+         "the date went back across an outage, so it cannot tell the length; correct the "
+         "clocks, or give the length with --outage");
   }
-  remembered = std::move(settled);
+  SettleAs(std::max<int64_t>(total_ms, 0));
 }
 
 void Gaps::SettleAs(int64_t total_ms) {
   if (total_ms < 0 || total_ms > kLongestOutageMs) {
     Fail(Fault::kInvalid, "an outage must be between 0 and 100 years long");
   }
-  for (Gap& gap : remembered) {
-    if (!gap.length_ms) gap.length_ms = std::exchange(total_ms, 0);
+  const auto open = std::ranges::find_if(remembered, [](auto& gap) { return !gap.length_ms; });
+  if (open != remembered.end()) Share(open - remembered.begin(), remembered.size() - 1, total_ms);
+}
+
+void Gaps::Measure(size_t first, size_t last, int64_t total_ms) {
+  for (size_t i = first; i <= last; ++i) {
+    total_ms -= remembered[i].length_ms.value_or(0);
+  }
+  Share(first, last, std::max<int64_t>(total_ms, 0));
+}
+
+// `open_ms` is the total of those gaps that are open.
+void Gaps::Share(size_t first, size_t last, int64_t open_ms) {
+  HARBOR_CHECK(!remembered[first].length_ms);
+  while (remembered[last].length_ms) {
+    --last;
+  }
+  remembered[first].length_ms = open_ms;
+  for (size_t i = first + 1; i <= last; ++i) {
+    remembered[i].length_ms = remembered[i].length_ms.value_or(0);
+    remembered[i].shared_ms += open_ms;
   }
 }
 

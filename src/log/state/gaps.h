@@ -21,11 +21,17 @@ struct Gap {
   SpellId spell_before{};
   WallMs at_ms = 0;              // The time of the last entry before it.
   int64_t ahead_of_date_ms = 0;  // That time less that entry's date.
-  // Set once, by a peer's monotonic clock or by an operator. Never more than the truth.
+  // Set once, by a peer's monotonic clock or by an operator. The lengths from any gap on never add
+  // up to more than the truth, so a total of several is all given to the first.
   std::optional<int64_t> length_ms;
+  // How much of such a total, given to an earlier gap, may belong to this one or to later ones.
+  int64_t shared_ms = 0;
+  // An outage that 0.3.0 was still doubting. The deadlines that it set meanwhile include this,
+  // and older ones do not. Nothing tells them apart.
+  int64_t counted_ms = 0;
 
   bool operator==(const Gap&) const = default;
-  HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms);
+  HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms, shared_ms, counted_ms);
 };
 
 // What a log's gaps may have taken, beyond the log's time.
@@ -33,13 +39,17 @@ struct Lapse {
   int64_t measured_ms = 0;
   // How far the date has gained on the log's time. Empty if every gap is measured.
   std::optional<int64_t> by_date_ms;
+  // The most that it can be, if each gap is measured alone or in a total.
+  std::optional<int64_t> most_ms;
+  // What may come on top of either, for a deadline that may or may not include Gap::counted_ms.
+  int64_t unsure_ms = 0;
 };
 
 // The gaps that nothing has measured yet.
 struct OpenGaps {
   uint32_t count = 0;
   WallMs since_ms = 0;     // The date at which the first began.
-  int64_t by_date_ms = 0;  // How long they were, if the dates on both sides are right.
+  int64_t by_date_ms = 0;  // How long they were, if the date was right before them and is now.
   SpellId spell{};         // The log's present one.
   HARBOR_FIELDS(count, since_ms, by_date_ms, spell);
 };
@@ -63,16 +73,18 @@ struct Gaps {
   std::optional<OpenGaps> Unmeasured(int64_t ahead_of_date_ms) const;
 
   void Add(Gap gap, SpellId spell_after);
-  // Gives each open gap the length that the dates show. Throws kRefused if they ran backwards.
+  // Gives the open gaps the total that the dates show. Throws kRefused if they ran backwards.
   void SettleByDates(int64_t ahead_of_date_ms);
-  // The first open gap gets it all, so that a key which was set between two is not cut short.
   void SettleAs(int64_t total_ms);
+  // Records that the gaps from `first` through `last` took this long in all. `first` must be open.
+  void Measure(size_t first, size_t last, int64_t total_ms);
 
   bool operator==(const Gaps&) const = default;
   HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms);
 
  private:
   int64_t ByDates(size_t index, int64_t ahead_of_date_ms) const;
+  void Share(size_t first, size_t last, int64_t open_ms);
 };
 
 }  // namespace harbor

@@ -110,17 +110,62 @@ TEST(Gaps, AnOperatorSettlesThemByDatesOrByATotal) {
   EXPECT_EQ(log.time.gaps.Unmeasured(log.time.ahead_of_date_ms).value().by_date_ms, 30 * kMinute);
 
   LogTime by_dates = log.time;
-  EXPECT_THROW(by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms + 21 * kMinute), Error);
+  EXPECT_THROW(by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms + 31 * kMinute), Error);
   EXPECT_EQ(by_dates.gaps, log.time.gaps);
   by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms);
   EXPECT_EQ(by_dates.SureEnd(first) - by_dates.now_ms, 70 * kMinute);
-  EXPECT_EQ(by_dates.SureEnd(second) - by_dates.now_ms, 80 * kMinute);
+  EXPECT_EQ(by_dates.LikelyEnd(second) - by_dates.now_ms, 80 * kMinute);
+  by_dates.now_ms += 80 * kMinute - 1;
+  EXPECT_EQ(by_dates.Judge(second), kLive);
+  ++by_dates.now_ms;
+  EXPECT_EQ(by_dates.Judge(second), kInDoubt);
 
   EXPECT_THROW(log.time.gaps.SettleAs(-1), Error);
   log.time.gaps.SettleAs(30 * kMinute);
   EXPECT_FALSE(log.time.gaps.Unmeasured(0));
   EXPECT_EQ(log.time.SureEnd(first) - log.time.now_ms, 70 * kMinute);
   EXPECT_EQ(log.time.SureEnd(second) - log.time.now_ms, 100 * kMinute);
+}
+
+TEST(Gaps, DatesThatWereBehindBetweenTwoExpireNothingEarly) {
+  Watched log;
+  log.Outage(40 * kMinute);
+  log.StepDate(-38 * kMinute);
+  const Deadline lock = log.time.After(35 * kMinute);
+  log.Outage(kMinute);
+  log.StepDate(38 * kMinute);
+  log.time.gaps.SettleByDates(log.time.ahead_of_date_ms);
+  EXPECT_NE(log.time.Judge(lock), kExpired);
+}
+
+TEST(Gaps, ATotalServesNoDeadKeyThatWasSetBetweenThem) {
+  Watched log;
+  log.Outage(2 * kMinute);
+  const Deadline token = log.time.After(15 * kMinute);
+  const Deadline lease = log.time.After(28 * kMinute);
+  log.Outage(25 * kMinute);
+  log.StepDate(60 * kMinute);
+  log.time.gaps.SettleAs(27 * kMinute);
+  EXPECT_EQ(log.time.Judge(token), kInDoubt);
+  EXPECT_EQ(log.time.Judge(lease), kLive);
+}
+
+// 0.3.0 took the outage for `counted`, set a key, and was upgraded a minute later.
+TEST(Gaps, AKeyFromADoubtOfAnEarlierReleaseIsNeitherEarlyNorLate) {
+  for (const int64_t counted_ms : {4 * kMinute, 35 * kMinute, 120 * kMinute}) {
+    Watched log;
+    const Deadline older = log.time.After(60 * kMinute);
+    const Deadline newer = log.time.After(counted_ms + 25 * kMinute);
+    log.Outage(36 * kMinute);
+    log.time.gaps.remembered[0].counted_ms = counted_ms;
+    log.Measure(0);
+    for (int minute = 0; minute < 200; ++minute, log.Pass(kMinute)) {
+      EXPECT_NE(log.time.Judge(older), minute < 24 ? kExpired : kLive) << minute;
+      EXPECT_NE(log.time.Judge(newer), minute < 24 ? kExpired : kLive) << minute;
+    }
+    EXPECT_EQ(log.time.Judge(older), kExpired);
+    EXPECT_EQ(log.time.Judge(newer), kExpired);
+  }
 }
 
 // Each story has more gaps than are remembered.

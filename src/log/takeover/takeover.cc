@@ -222,7 +222,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           .date_lead_ms = times.date_lead_ms,
           // Another cluster's base is ordered by the revisions of another etcd.
           .base = times.era == settings.era ? times.base : TimeBase{},
-          .gaps = times.gaps};
+          .gaps = times.gaps,
+          .ruler = times.ruler};
 }
 
 Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {

@@ -93,6 +93,45 @@ TEST(Gap, ThatTheDatesDenyIsSettledOnlyByALength) {
   EXPECT_EQ(cut.FateOf(site, "lease"), kLive);
 }
 
+TEST(Gap, IsNotSettledByADateThatTheMachinesDeny) {
+  PowerCut cut(Topology::kAlone);
+  Site& site = cut.primary();
+  cut.BootPrimary(2h);
+  cut.Skew(site, 0s);
+  for (const Duration wait : {0s, 8s}) {
+    cut.RunFor(wait);
+    EXPECT_TRUE(cut.SettleOutage(site).Is(Fault::kRefused));
+    EXPECT_TRUE(cut.Keeps(site, "lease"));
+  }
+  cut.RunFor(40s);
+  ASSERT_TRUE(cut.SettleOutage(site).ok());
+  cut.ExpectExactExpiry(site);
+}
+
+TEST(Gap, TwoInARowAreMeasuredTogetherByAPeerThatHeardNeither) {
+  PowerCut cut(Topology::kPair);
+  cut.world().fabric().Cut("primary", "dr");
+  cut.BootPrimary(2h);
+  cut.SetFor(cut.primary(), "between", 1min);
+  cut.Stop(cut.primary(), /*new_boot=*/true);
+  cut.RunFor(2min);
+  cut.BootPrimary(3h);
+  cut.world().fabric().Heal();
+  cut.RunFor(10s);
+  EXPECT_FALSE(cut.Serves(cut.primary(), "between"));
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(Gap, IsShownAndSettledBeforeTheFirstEntryAfterAPromotion) {
+  PowerCut cut(Topology::kPair);
+  cut.Restart(cut.dr(), /*new_boot=*/true);
+  ASSERT_TRUE(cut.Attempt(Operator(cut).Promote(cut.dr(), false)).ok());
+  ASSERT_TRUE(cut.Status(cut.dr()).open_gaps);
+  ASSERT_TRUE(cut.SettleOutage(cut.dr()).ok());
+  EXPECT_EQ(cut.FateOf(cut.dr(), "token"), kExpired);
+  EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kLive);
+}
+
 TEST(Gap, ThatNobodyMeasuresExpiresNothingEarlyAndEverythingInTheEnd) {
   PowerCut cut(Topology::kAlone);
   cut.BootPrimary(2h);

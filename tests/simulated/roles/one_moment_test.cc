@@ -119,7 +119,8 @@ struct WritesInTurn {
   void ExpectFarToKeepJustWhatBothLogsHold() {
     Result<Promotion> plan = PlanForFar();
     ASSERT_TRUE(plan.ok()) << plan.error().what();
-    ASSERT_GE(plan->logs[0].end.position, writes[writes.size() - 2].second);
+    const auto [ahead, shipped] = writes[writes.size() - 2];
+    ASSERT_GE(plan->logs[Raw(ahead)].end.position, shipped);
     std::vector<bool> kept;
     for (const auto& [log, position] : writes) {
       kept.push_back(position <= plan->logs[Raw(log)].kept);
@@ -323,6 +324,123 @@ TEST_F(OneMoment, BetweenTwoBootsToTheSameDateIsNotTrimmedAway) {
   scenario.RunFor(15s);
   TrimLog0OfFar();
   ExpectFarToKeepJustWhatBothLogsHold();
+}
+
+// Calls that are slow one way put a node's time 20 ms off, which it knows as its error. It forgets
+// that error when it becomes its own ruler.
+struct TwoRulers : WritesInTurn {
+  static NodeId IdOf(const Node* node) { return node->core->cluster().self(); }
+
+  explicit TwoRulers(LogId held) : held_back(held) {
+    WriteInTurn(scenario.primary(), 1);
+    for (Node& node : scenario.primary().nodes()) {
+      by_id.push_back(&node);
+    }
+    std::ranges::sort(by_id, {}, IdOf);
+    scenario.intercept = [this](const Scenario::Message& message) { return FateOf(message); };
+  }
+
+  Scenario::Fate FateOf(const Scenario::Message& message) const {
+    if (is_holding && message.to.site == "far" && LogShippedBy(message) == held_back) {
+      return {.lost = true};
+    }
+    if (message.method != "node.clock") return {};
+    const bool is_reply = message.reply != nullptr;
+    const auto calls = [&](const Node* node) {
+      return node != nullptr && (is_reply ? message.to : message.from).name == node->machine.name();
+    };
+    const bool is_unheard = is_reply && mute != nullptr && message.from.name == mute->name();
+    return {.lost = calls(deaf) || is_unheard, .delay = calls(off) && is_reply ? 40ms : 0ms};
+  }
+
+  Node* Owner(uint32_t log) { return scenario.primary().Owner(LogId{log}); }
+  Node* LaterOwner() { return std::ranges::max({Owner(0), Owner(1)}, {}, IdOf); }
+
+  // Whether one owner's time is surely behind the other's, though both are sure of theirs.
+  bool AreApart() {
+    std::vector<Duration> earliest;
+    std::vector<Duration> latest;
+    for (Node* node : {Owner(0), Owner(1)}) {
+      if (node == nullptr) return false;
+      const auto entered = node->machine.Enter();
+      const ClusterClock& clock = node->core->cluster().clock();
+      earliest.push_back(clock.FineSteady() - clock.Error());
+      latest.push_back(clock.FineSteady() + clock.Error());
+    }
+    return std::ranges::max(earliest) > std::ranges::min(latest) + 15ms;
+  }
+
+  void Write(LogId log) {
+    writes.emplace_back(
+        log, AwaitAnswer(scenario, scenario.primary(), log, Clients::Request::kBlindWrite));
+  }
+
+  // The last entry that "far" gets of one log is followed at once by a write to the other.
+  void ExpectOneMomentOnceTheyAreApart() {
+    WriteInTurn(scenario.primary(), 5);
+    ASSERT_TRUE(scenario.RunUntil([this] { return AreApart(); }, 20s));
+    Write(held_back);
+    Write(LogId{1 - Raw(held_back)});
+    const Position last = writes[writes.size() - 2].second;
+    scenario.Await("the write to be shipped", [&] {
+      return scenario.site("far").Owner(held_back)->Find(held_back)->committed() >= last;
+    });
+    is_holding = true;
+    ASSERT_TRUE(AreApart());
+    Write(LogId{1 - Raw(held_back)});
+    Write(held_back);
+    ExpectFarToKeepJustWhatBothLogsHold();
+  }
+
+  void ExpectNothingDroppedOnceTheyAgree() {
+    off = deaf = mute = nullptr;
+    is_holding = false;
+    scenario.RunFor(20s);
+    WriteInTurn(scenario.primary(), 2);
+    all_held = writes.size() + 1;
+    ExpectFarToKeepJustWhatBothLogsHold();
+  }
+
+  // Long enough for its earlier, better reading to have aged.
+  void PutOff(Node* node) {
+    off = node;
+    scenario.RunFor(5min);
+    WriteInTurn(scenario.primary(), 2);
+    scenario.RunFor(2s);
+    all_held = writes.size() + 1;
+  }
+
+  const LogId held_back;
+  std::vector<Node*> by_id;
+  Node* off = nullptr;
+  Node* deaf = nullptr;  // Its calls for the time are lost.
+  Node* mute = nullptr;  // Its answers are.
+  bool is_holding = false;
+};
+
+TEST(OneRuler, IsFoundBeforeAPartitionThatLeavesTwo) {
+  for (const LogId held : {LogId{0}, LogId{1}}) {
+    TwoRulers site(held);
+    site.PutOff(site.LaterOwner());
+    site.deaf = site.off;
+    site.ExpectOneMomentOnceTheyAreApart();
+    site.scenario.Checkpoint(site.scenario.site("far"));
+    site.ExpectFarToKeepJustWhatBothLogsHold();
+    site.ExpectNothingDroppedOnceTheyAgree();
+  }
+}
+
+TEST(OneRuler, IsFoundBeforeAChangeThatOnlyOneOwnerHasHeardOf) {
+  for (const LogId held : {LogId{0}, LogId{1}}) {
+    TwoRulers site(held);
+    // The first member makes its own clock the ruler, and the second will be its heir.
+    site.deaf = site.by_id[0];
+    site.PutOff(site.by_id[1]);
+    site.mute = site.off;
+    site.by_id[0]->machine.Crash();
+    site.ExpectOneMomentOnceTheyAreApart();
+    site.ExpectNothingDroppedOnceTheyAgree();
+  }
 }
 
 }  // namespace
