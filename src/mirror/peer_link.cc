@@ -17,6 +17,13 @@ constexpr Duration kDoorInterval = 3s;
 constexpr Duration kMoveWait = 400ms;
 constexpr Duration kSilenceWait = 200ms;
 
+// On a link of its own, since a link prefers the addresses that it has chosen before.
+Task<Location> AskOnlyAt(Cluster& cluster, Peer peer, Address address, LogId log) {
+  PeerLink link(cluster);
+  peer.addresses = {std::move(address)};
+  co_return co_await link.Ask(std::move(peer), {log});
+}
+
 }  // namespace
 
 std::vector<Address> SomeLinkAddresses(const View& view, NodeId first) {
@@ -150,9 +157,7 @@ Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
   auto best = co_await answers.Next(Now() + kAskAnother);
   if (best && is_peer(best->result)) co_return std::move(*best->result);
   for (const Address& address : peer.addresses) {
-    Peer at_one = peer;
-    at_one.addresses = {address};
-    answers.Add(0, link.Ask(std::move(at_one), {log}));
+    answers.Add(0, AskOnlyAt(cluster, peer, address, log));
   }
   while (auto answer = co_await answers.Next()) {
     if (is_peer(answer->result)) co_return std::move(*answer->result);
