@@ -73,6 +73,7 @@ A primary that is rebuilt on empty disks looks new to itself. 0.3.0 asked its pe
 
 The file alone is not enough, since `peer add` does not edit it. So the names in the TLS folder count too. A peer that is known only there has no address, and the operator's `peer add` supplies one.
 The cost is that a primary does not serve before its standby has first been started, unless it is forced to.
+I first let a peer with no log vouch, since it holds nothing. [That was wrong](bugs/emptied-node-vouches-for-a-rebuilt-primary.md): it may be one emptied node of a cluster that has lost its etcd.
 
 ## Dialling a silent peer
 

@@ -24,15 +24,14 @@ bool IsAsker(const Cluster& cluster) {
   return std::ranges::count(askers, cluster.self()) > 0;
 }
 
-// Any log's answer has what its cluster follows, and which clusters have led that.
+// Any log's answer has what its cluster follows, and which clusters have led that. Only an open
+// log may vouch: a peer without one may be a few emptied nodes, beside others that hold the data.
 Task<> Ask(Cluster& cluster, PeerLink& link, Peer peer) {
   const Location found = co_await link.Find(peer, {});
-  if (found.epoch != Epoch{}) {
-    if (found.owner.empty()) co_return;
-    const Probe probe{.route = {LogId{}, cluster.settings().id, found.id}};
-    const SinkState sink = co_await cluster.network().Call(found.owner, probe);
-    co_await GiveWayIfReplacing(cluster, PredecessorAt(peer.name, sink, cluster.settings()));
-  }
+  if (found.owner.empty()) co_return;
+  const Probe probe{.route = {LogId{}, cluster.settings().id, found.id}};
+  const SinkState sink = co_await cluster.network().Call(found.owner, probe);
+  co_await GiveWayIfReplacing(cluster, PredecessorAt(peer.name, sink, cluster.settings()));
   co_await ChangeOwnRole(cluster, role_events::Vouch{peer.name});
 }
 

@@ -12,7 +12,7 @@
  *   FORGET_RESERVED  a promotion need not outrank the reign that was reserved for an heir
  *   EXPORT_EARLY     `rejoin` exports before it has frozen the cluster
  *   NO_VERSION       a log obeys an order to go back under any settings
- *   SILENCE          (with FOUNDING) a founding cluster takes silence for consent
+ *   SILENCE          (with FOUNDING) a founding cluster takes silence, or a peer with no open log, for consent
  *
  * Assumed: a log has bound a step before its command goes on, since each command waits for that. The
  * states Cutting and Rebuilt are left out. They differ from Deposed only in what an operator is told.

@@ -304,9 +304,16 @@ TEST(Shipping, KeepsItsWholeWindowAfterManyErrors) {
 TEST(Shipping, LagGrowsWhenThePeerWasNeverReached) {
   Scenario scenario;
   // The peer has to answer once, before the primary creates its log.
-  scenario.Await("founding", [&] { return scenario.primary().view().settings.TakesWrites(); });
-  ASSERT_EQ(scenario.primary().view().OwnerOf(Scenario::kLog).epoch, Epoch{});
-  scenario.world().fabric().Cut("primary", "dr");
+  bool is_cut = false;
+  scenario.intercept = [&](const Message& /*message*/) {
+    if (!is_cut && scenario.primary().view().settings.TakesWrites()) {
+      EXPECT_EQ(scenario.primary().view().OwnerOf(Scenario::kLog).epoch, Epoch{});
+      scenario.world().fabric().Cut("primary", "dr");
+      is_cut = true;
+    }
+    return Fate{};
+  };
+  scenario.Await("founding", [&] { return is_cut; });
   scenario.Write();
   scenario.RunFor(20s);
   const PeerStatus peer = scenario.Status(scenario.primary()).peers["dr"];

@@ -60,6 +60,23 @@ TEST_F(RebuiltPrimary, DoesNotTakeOnePeersWordForAll) {
   ExpectStandbyOnceHealed();
 }
 
+TEST_F(RebuiltPrimary, DoesNotTakeAnEmptiedNodesWordForItsCluster) {
+  scenario_.emplace(MakePlan(Topology::kPair));
+  scenario_->AwaitWatermark(scenario_->Write(10), "dr");
+  scenario_->monitor().ExcuseWatermarks(true);
+  Site& dr = scenario_->dr();
+  for (Node& node : dr.nodes()) {
+    node.machine.LosePower();
+  }
+  dr.etcd().Wipe();
+  dr.nodes().front().machine.drive().Wipe();
+  dr.Boot(dr.nodes().front());
+  Empty(primary());
+  scenario_->RunFor(1min);
+  ASSERT_EQ(dr.view().members.size(), 1);
+  ExpectToAwait("dr");
+}
+
 TEST_F(RebuiltPrimary, IsNotPromotedWithoutForce) {
   Rebuild(Topology::kPair, "dr");
   harbor::Site console("primary", primary().admin().network(), primary().admin().meta());
