@@ -20,6 +20,7 @@ void Put(View& view, const std::string& key, const T& value) {
 // 40 ms ahead of its peer "dr" on a primary, and 40 ms stale on a standby.
 inline LogStatus HealthyLog(LogId id, Role role) {
   LogStatus log{.id = id, .epoch = Epoch{5}, .open = true, .role = role, .first = 1, .last = 100};
+  log.writable = true;
   log.last_time_ms = kNow - 40;
   log.health = {.stripes_by_lost = {10}, .data_bytes = 1000, .surveyed = true};
   if (role == Role::kStandby) {

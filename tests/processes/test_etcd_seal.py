@@ -48,6 +48,7 @@ def test_a_backup_is_set_aside(init_site, tmp_path, restore):
     restore(tmp_path / "backup", folder)
     assert restart_and_get(member) == [None]
     assert member.said("is a copy or a backup")
+    assert member.said("stop and empty all members")
     assert (folder / "member.old/snap/db").exists()
 
 

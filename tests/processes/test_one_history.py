@@ -34,6 +34,9 @@ def test_a_primary_on_empty_disks_never_answers_for_what_its_peer_holds(paid_pai
     with pytest.raises(ReplyError, match="READONLY"):
         pair.client("primary").call("SET", "pay:7", "paid twice", "NX")
     assert pair.status("primary")["role"] == "standby"
+    if not promoted_first:
+        wait_until(lambda: "promote the one that does" in str(pair.status("primary")["advice"]))
+        assert "promote that one" in pair.run("primary", "promote", "--yes", expect=1).stderr
     pair.run("dr", "promote", "--yes")
     pair.wait_mirrored("dr", "primary")
     pair.assert_holds("primary", pair.values)
@@ -78,6 +81,23 @@ def test_a_rebuilt_primary_that_is_cut_off_serves_nothing(paid_pair, file_names_
     expect_founding(pair)
     pair.link("--heal")
     wait_until(lambda: pair.status("primary")["role"] == "standby", "the new cluster to give way")
+
+
+def test_a_founding_primary_that_loses_etcd_is_told_the_way_out(start_pair):
+    pair = start_pair(primary=3, dr=14, link_rtt_ms=2)
+    lost = lose_primary(pair)
+    pair.link("--cut")
+    pair.start(*lost)
+    expect_founding(pair)
+    pair.kill(*lost)
+    pair.wipe(*pair.names("primary", "etcd"))
+    pair.start(*lost)
+    advice = "empty their data folders"
+    wait_until(lambda: advice in pair.run("primary", "recover", expect=1).stderr, "the advice")
+    pair.kill(*pair.names("primary"))
+    pair.wipe(*pair.names("primary"))
+    pair.start(*pair.names("primary"))
+    expect_founding(pair)
 
 
 def test_a_rebuilt_primary_that_was_forced_to_serve_stops_once_it_meets_its_peer(paid_pair):

@@ -149,8 +149,8 @@ void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool ma
   if (!log.whole || (log.end.position == 0 && !may_be_empty)) {
     Fail(
         Fault::kRefused,
-        "log {0} {1}. If its source is gone for good, `harbor accept-loss --empty --log {0}` gives "
-        "it up",
+        "log {0} {1}. If another cluster holds the data, promote that one. If its source is gone "
+        "for good, `harbor accept-loss --empty --log {0}` gives it up",
         id,
         log.whole ? "has received nothing yet: it is still to be seeded" : "is still being seeded");
   }

@@ -214,7 +214,11 @@ Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uin
     };
     if (!bytes.empty()) co_return std::ranges::max_element(bytes, {}, weight)->first;
   }
-  Fail(Fault::kNotFound, "no node in the file that answers holds any blocks");
+  Fail(
+      Fault::kNotFound,
+      "no node in the file that answers holds any blocks. Start every node that has data. If none "
+      "ever had any, as on a new primary that still awaited its peers, stop the nodes, empty their "
+      "data folders, and start them again");
 }
 
 Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction transaction) {

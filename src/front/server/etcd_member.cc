@@ -98,8 +98,8 @@ void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name
   if (IsEtcdDataACopy(self)) {
     spdlog::warn(
         "{}'s data is a copy or a backup, which may lack commits, so it is set aside as "
-        "member.old. "
-        "If that is so on most members, run 'harbor recover' next",
+        "member.old. If that is so on most members, stop and empty all members, start them, and "
+        "run 'harbor recover'",
         name);
     SetCopiedEtcdDataAside(self);
   }

@@ -276,8 +276,10 @@ void AdviseOnSource(const Report& report, AdviceList& advice) {
                       "Check the link and the primary. If the primary is lost, `harbor promote "
                       "--dry-run` shows what this copy holds."});
   } else if (!source.name && any_open) {
-    advice.push_back({Severity::kWarning, "source", "No cluster is known to ship to this standby.",
-                      "Check the link and the primary, or run `harbor peer add` there."});
+    advice.push_back(
+        {Severity::kWarning, "source", "No cluster is known to ship to this standby.",
+         "Check the link and the primary, or run `harbor peer add` there. If this cluster "
+         "was rebuilt and holds no data, promote the one that does."});
   }
 }
 

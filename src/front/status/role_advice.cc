@@ -14,13 +14,15 @@ Advice OnDeposed(const Report& report) {
                    "here. If none is, run `harbor promote`.");
   }
   return Stopped(
-      fmt::format("This cluster takes no writes: {} was promoted, and has deposed it.",
+      // A `rejoin` freezes a standby in this state too.
+      fmt::format("This cluster takes no writes or entries. Either {} was promoted and has deposed "
+                  "it, or a `harbor rejoin` here has not finished.",
                   *report.leader),
-      fmt::format(
-          "If that was meant, send clients to {0}, and run `harbor rejoin --from {0}` here, "
-          "which exports and drops the writes that {0} lacks. If not, `harbor promote "
-          "--force` here deposes {0} in turn.",
-          *report.leader));
+      fmt::format("If {0} is meant to be the primary, send clients there, and run `harbor rejoin "
+                  "--from {0}` here, "
+                  "which exports and drops the writes that {0} lacks. If not, `harbor promote "
+                  "--force` here deposes {0} in turn.",
+                  *report.leader));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "front/status/screen.h"
 #include "testkit/fakes/fake_readings.h"
 
 namespace harbor {
@@ -20,6 +21,7 @@ TEST(RoleAdvice, SaysWhatStoppedTheClusterAndWhichVerbGoesOn) {
       {roles::Founding{{"dr"}}, "Start dr"},
       {roles::Pausing{"dr"}, "switchover --to dr"},
       {roles::Deposed{}, "west was promoted"},
+      {roles::Deposed{}, "or a `harbor rejoin` here has not finished"},
       {roles::Rebuilt{"dr"}, "dr holds the data"},
       {roles::Promoting{}, "`harbor promote` again"},
       {roles::Cutting{5}, "--consistent` again"},
@@ -31,6 +33,36 @@ TEST(RoleAdvice, SaysWhatStoppedTheClusterAndWhichVerbGoesOn) {
     survey.view.settings.leader = "west";
     EXPECT_PRED_FORMAT2(testing::IsSubstring, words, AllAdvice(survey));
   }
+}
+
+TEST(RoleAdvice, PromisesNoPromotionThatWouldBeRefused) {
+  Survey survey;
+  const auto reset = [&]() -> LogStatus& {
+    survey = fakes::HealthySurvey(Role::kStandby, 18);
+    return survey.readings.at(fakes::Node(3)).status.logs.front();
+  };
+  const auto expect = [&](const std::string& words) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "Promotion   " + words,
+                        ReportScreen(BuildReport(survey), false));
+  };
+  reset();
+  expect("would serve at once, if the primary is lost");
+  reset().last = 0;
+  expect("not possible until it is seeded");
+  reset().seeding = true;
+  expect("not possible until it is seeded");
+  reset().writable = false;
+  expect("not possible until enough nodes are up");
+  reset().problem = "too few nodes";
+  expect("would wait");
+  reset() = {.id = LogId{3}, .epoch = Epoch{5}};
+  expect("would wait");
+  reset();
+  survey.etcd_answers = false;
+  expect("not possible until etcd");
+  reset();
+  survey.etcd_is_old = true;
+  expect("not possible until etcd");
 }
 
 // As after a switchover and back, the standby has its source as a peer.

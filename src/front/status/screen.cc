@@ -89,11 +89,22 @@ std::string LinkText(std::optional<double> bytes_per_second) {
   return bytes_per_second ? LinkRateText(*bytes_per_second) : "unknown";
 }
 
-std::string PromotionText(const SourceReport& source) {
-  if (source.lag.logs_seeding > 0) return "not possible until it is seeded";
-  if (!source.backlog_ms) return "would wait for the logs that are not served";
-  if (*source.backlog_ms < 1000) return "would serve at once";
-  return fmt::format("would serve after about {}, once all entries are applied",
+// The refusals are those of `promote`, which also refuses beside a healthy primary.
+std::string PromotionText(const Report& report) {
+  const SourceReport& source = *report.source;
+  const auto any_log = [&](auto test) { return std::ranges::any_of(report.logs, test); };
+  if (!report.etcd_answers || report.etcd_is_old) return "not possible until etcd is mended";
+  if (any_log([](const LogReport& log) { return log.seeding == true || log.last == 0u; })) {
+    return "not possible until it is seeded";
+  }
+  if (any_log([](const LogReport& log) { return log.writable == false; })) {
+    return "not possible until enough nodes are up";
+  }
+  if (!source.backlog_ms || any_log([](const LogReport& log) { return log.problem.has_value(); })) {
+    return "would wait for the logs that are not served, or cannot commit";
+  }
+  if (*source.backlog_ms < 1000) return "would serve at once, if the primary is lost";
+  return fmt::format("would serve after about {} of applying entries, if the primary is lost",
                      SpanText(*source.backlog_ms));
 }
 
@@ -105,7 +116,7 @@ void ShowMirror(const Report& report, Screen& screen) {
     screen.Row("This copy", LagText(source.lag), source.lag.current ? kGood : kBad);
     screen.Row("Would lose",
                fmt::format("writes after {}; all logs are complete through then", complete));
-    screen.Row("Promotion", PromotionText(source));
+    screen.Row("Promotion", PromotionText(report));
     screen.Row("Link", fmt::format("{} from {}", LinkText(source.bytes_per_second),
                                    source.name.value_or("no known source")));
   } else if (report.peers.empty()) {
