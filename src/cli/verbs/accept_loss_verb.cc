@@ -8,6 +8,8 @@
 namespace harbor {
 namespace {
 
+using Outcomes = std::map<LogId, Result<Position>>;
+
 class AcceptLossVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -38,19 +40,16 @@ class AcceptLossVerb : public Verb {
     }
     RequireYes();
 
-    for (const LogStatus& log : logs) {
-      admin.Run(NoteGivenUp(admin.site(), log.id, LossOf(log)));
+    Outcomes outcomes;
+    for (; !logs.empty(); logs = NeedMore(admin, logs, outcomes)) {
+      GiveUp(admin, logs, outcomes);
     }
-    const auto accept = [&](size_t i) {
-      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, LossOf(logs[i])});
-    };
-    auto outcomes = admin.Run(Admin::ForEach<Position>("accept-loss", logs.size(), accept));
     int code = kExitSuccess;
-    for (size_t i = 0; i < logs.size(); ++i) {
-      if (outcomes[i].ok()) {
-        fmt::print("Log {} goes on from position {}.\n", Raw(logs[i].id), *outcomes[i]);
+    for (auto& [log, outcome] : outcomes) {
+      if (outcome.ok()) {
+        fmt::print("Log {} goes on from position {}.\n", Raw(log), *outcome);
       } else {
-        fmt::print(stderr, "{}\n", outcomes[i].error().what());
+        fmt::print(stderr, "{}\n", outcome.error().what());
         code = kExitFailure;
       }
     }
@@ -58,6 +57,31 @@ class AcceptLossVerb : public Verb {
   }
 
  private:
+  void GiveUp(Admin& admin, const std::vector<LogStatus>& logs, Outcomes& outcomes) const {
+    for (const LogStatus& log : logs) {
+      admin.Run(NoteGivenUp(admin.site(), log.id, LossOf(log)));
+    }
+    const auto accept = [&](size_t i) {
+      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, LossOf(logs[i])});
+    };
+    auto answers = admin.Run(Admin::ForEach<Position>("accept-loss", logs.size(), accept));
+    for (size_t i = 0; i < logs.size(); ++i) {
+      outcomes.insert_or_assign(logs[i].id, std::move(answers[i]));
+    }
+  }
+
+  // Giving up a log's end may show that the rest is lost too, which --empty covers.
+  std::vector<LogStatus> NeedMore(Admin& admin, const std::vector<LogStatus>& tried,
+                                  const Outcomes& outcomes) const {
+    if (std::ranges::all_of(outcomes, [](const auto& one) { return one.second.ok(); })) return {};
+    std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
+    std::erase_if(logs, [&](const LogStatus& log) {
+      const auto before = std::ranges::find(tried, log.id, &LogStatus::id);
+      return before == tried.end() || !log.has_lost || LossOf(log) <= LossOf(*before);
+    });
+    return logs;
+  }
+
   void RequireYes() const {
     if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
   }
