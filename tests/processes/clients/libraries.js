@@ -24,8 +24,9 @@ const checks = {
     await both.extend(6000000);
     assert(await client.pttl(`{${name}}a`) > 600000);
     await both.unlock();
-    await hasty.lock(`{${name}}b`, 50);
-    await patient.lock(`{${name}}b`, 1000);
+    // The library fails a lock whose reply comes after its life, so this one is not too short.
+    await hasty.lock(`{${name}}b`, 3000);
+    await patient.lock(`{${name}}b`, 600000);
   },
 
   async limiter(client, name, library) {
