@@ -77,6 +77,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## 4. A confirmation outlived its grounds
 
 - [A standby confirmed writes for 11 s after it knew of an unreadable stripe](standby-confirms-beside-a-known-loss.md)
+- [A standby confirmed writes while too many holders of a table were down](standby-confirms-while-a-table-is-out-of-reach.md)
+- [A standby forgot a loss that the scrub had found when its log moved](standby-forgets-a-loss-when-its-log-moves.md)
 - [A standby confirmed writes for minutes while it could answer no read](standby-confirms-far-ahead-of-its-state.md)
 - [Landers confirm writes for a lost log, or beyond a lost stream](landers-confirm-writes-for-a-lost-log.md)
 - [`mirror.landing = off` is ignored after a restart](landing-off-is-ignored-after-a-restart.md)
@@ -227,6 +229,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
 - [`recover` crashed when built without optimisation](two-types-with-one-name.md)
 - [A firewall forgot an idle client's connection](firewall-forgets-an-idle-client.md)
 - [Clients with an old password locked out everyone else](old-password-locks-out-the-new-one.md)

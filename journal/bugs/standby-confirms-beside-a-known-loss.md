@@ -8,7 +8,7 @@
 The screen's first row looked only at lag.
 
 **Fix** Repair signals when an extent lacks more than m blocks. If too few of its copies are left that could help, the log confirms nothing from that moment,
-and closes its grant at once. Confirmations return by themselves if the rebuild or the rescue works. Nodes that are merely down do not count, and nor does an extent
+and closes its grant at once. Confirmations return by themselves if the rebuild or the rescue works. [Nodes that are merely down](standby-confirms-while-a-table-is-out-of-reach.md) are another case. No pause comes from an extent
 that the log is about to drop: a standby's trimming waits for new entries, so a pause would keep that extent for good.
 
 **Test** `UsableCopy.NothingIsConfirmedOnceAStripeIsKnownToBeUnreadable`.

@@ -146,6 +146,10 @@ void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
     throw DamageAtPeer(damage);
   }
+  if (open_log_.landed.stripes() == LandedEntries::Stripes::kOutOfReach) {
+    Fail(Fault::kUnavailable,
+         "the peer cannot read all of its data until more of its nodes are up");
+  }
 }
 
 std::vector<Address> Sink::SourceOwners() const {

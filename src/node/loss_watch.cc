@@ -8,10 +8,20 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kLongestRescue = 10s;
+// Any one stops confirmations. The scrub finds the rest again.
+constexpr size_t kMostRecorded = 64;
+
+using Stripes = LandedEntries::Stripes;
 
 }  // namespace
 
-LossWatch::LossWatch(OpenLog& open_log) : open_log_(open_log) {
+LossWatch::LossWatch(OpenLog& open_log)
+    : open_log_(open_log),
+      unchecked_(open_log.state().suspects),
+      scope_(open_log.context.CloseOnError()) {
+  if (!unchecked_.empty()) open_log.landed.NoteStripes(Stripes::kSuspect);
+  scope_.Spawn(CheckInherited());
+  if (open_log.context.writable) scope_.Spawn(RecordSuspects());
   scope_.Spawn(WatchForSuspects());
   scope_.Spawn(WatchForLosses());
 }
@@ -19,7 +29,40 @@ LossWatch::LossWatch(OpenLog& open_log) : open_log_(open_log) {
 Task<> LossWatch::WatchForSuspects() {
   while (true) {
     co_await open_log_.repair->endangered().Wait(NextTick(kCheckInterval));
-    open_log_.landed.SuspectLoss(!UnlessFading(open_log_.repair->SuspectExtents()).empty());
+    Stripes stripes = Stripes::kReadable;
+    if (!UnlessFading(open_log_.repair->UnreadableExtents()).empty())
+      stripes = Stripes::kOutOfReach;
+    if (!FindSuspects().empty()) stripes = Stripes::kSuspect;
+    open_log_.landed.NoteStripes(stripes);
+  }
+}
+
+std::vector<CopyId> LossWatch::FindSuspects() const {
+  std::vector<CopyId> suspects = open_log_.repair->SuspectExtents();
+  suspects.insert(suspects.begin(), unchecked_.begin(), unchecked_.end());
+  return UnlessFading(std::move(suspects));
+}
+
+Task<> LossWatch::CheckInherited() {
+  while (!unchecked_.empty()) {
+    const std::optional<Extent> extent = open_log_.state().extents.Find(unchecked_.back());
+    if (!extent || co_await open_log_.repair->Check(*extent) ||
+        std::ranges::count(open_log_.repair->SuspectExtents(), extent->id) > 0) {
+      unchecked_.pop_back();
+    } else {
+      co_await Sleep(kCheckInterval);
+    }
+  }
+}
+
+Task<> LossWatch::RecordSuspects() {
+  while (true) {
+    co_await open_log_.repair->endangered().Wait(NextTick(kCheckInterval));
+    if (!unchecked_.empty()) continue;
+    std::vector<CopyId> suspects = FindSuspects();
+    suspects.resize(std::min(suspects.size(), kMostRecorded));
+    if (suspects == open_log_.state().suspects) continue;
+    co_await open_log_.directory->Commit({.suspects = std::move(suspects)}).Get();
   }
 }
 

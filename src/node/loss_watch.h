@@ -13,10 +13,14 @@ class LossWatch {
  private:
   Task<> WatchForSuspects();
   Task<> WatchForLosses();
+  Task<> CheckInherited();
+  Task<> RecordSuspects();
+  std::vector<CopyId> FindSuspects() const;
   std::vector<CopyId> FindLost() const { return UnlessFading(open_log_.repair->LostExtents()); }
   std::vector<CopyId> UnlessFading(std::vector<CopyId> lost) const;
 
   OpenLog& open_log_;
+  std::vector<CopyId> unchecked_;  // The suspects of earlier owners.
   Scope scope_;
 };
 

@@ -168,6 +168,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.origin) origin = *edit.origin;
   if (edit.sole_source) sole_source = *edit.sole_source;
   if (edit.leads) leads = *edit.leads;
+  if (edit.suspects) suspects = *edit.suspects;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0);

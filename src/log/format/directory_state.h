@@ -39,6 +39,10 @@ struct DirectoryState {
   RollCall roll_call;
   Leads leads;  // As peers told them. An heir may be promoted without hearing from any.
 
+  // Some extents that an owner found to be unreadable. No heir confirms an entry until it has
+  // checked them, so a restart does not make a known loss unknown.
+  std::vector<CopyId> suspects;
+
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
   // For each table, by its first extent: how many files and checkpoints' differences name it.
@@ -63,7 +67,7 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, roll_call, leads);
+                retired, retired, roll_call, leads, suspects);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

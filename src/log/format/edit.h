@@ -76,10 +76,11 @@ struct Edit {
   std::optional<WallMs> scrubbed_through_ms;
   Retired retired;
   std::optional<Leads> leads;
+  std::optional<std::vector<CopyId>> suspects;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, leads);
+                retired, retired, leads, suspects);
 };
 
 }  // namespace harbor

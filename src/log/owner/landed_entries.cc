@@ -104,19 +104,20 @@ Task<> LandedEntries::DrainAndDropGrant() {
 
 std::string_view LandedEntries::WhyUnsound() const {
   if (context_.has_lost) return "it has lost committed data";
-  if (loss_is_suspected_) return "a stripe of it cannot be read";
+  if (stripes_ == Stripes::kSuspect) return "a stripe of it cannot be read";
   if (grant() && grant().id == voided_) return "entries that had landed may be lost";
   return applier_.problem();
 }
 
-void LandedEntries::SuspectLoss(bool suspected) {
-  loss_is_suspected_ = suspected;
-  if (suspected) suspicion_.Notify();
+void LandedEntries::NoteStripes(Stripes stripes) {
+  stripes_ = stripes;
+  if (stripes != Stripes::kReadable) suspicion_.Notify();
 }
 
 // Full landers are no bound on the backlog, since each read empties them.
 bool LandedEntries::MayLand() const {
-  return context_.options.landing && WhyUnsound().empty() && !applier_.IsFarBehind();
+  return context_.options.landing && WhyUnsound().empty() && stripes_ == Stripes::kReadable &&
+         !applier_.IsFarBehind();
 }
 
 Task<> LandedEntries::RevokeWhenDue() {

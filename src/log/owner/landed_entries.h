@@ -29,8 +29,11 @@ class LandedEntries {
   Task<> Revoke();
   // Why nothing may be confirmed for this log just now, or empty.
   std::string_view WhyUnsound() const;
-  // Nothing is confirmed while a stripe seems unreadable, though it may yet be mended or dropped.
-  void SuspectLoss(bool suspected);
+  // Nothing new is confirmed while a stripe is unreadable. Only a suspected loss is unsound, since
+  // what was confirmed before outlasts nodes that are merely down.
+  enum class Stripes : uint8_t { kReadable, kOutOfReach, kSuspect };
+  void NoteStripes(Stripes stripes);
+  Stripes stripes() const { return stripes_; }
 
   // Whether the log ships on to another cluster, which then waits for each collection.
   std::function<bool()> is_relayed;
@@ -68,7 +71,7 @@ class LandedEntries {
   bool revoking_ = false;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
   GrantId voided_;   // The last that a lander has called void.
-  bool loss_is_suspected_ = false;
+  Stripes stripes_ = Stripes::kReadable;
   bool reminded_ = false;
   bool wants_grant_ = false;
   uint64_t bytes_collected_ = 0;

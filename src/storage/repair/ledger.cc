@@ -376,12 +376,20 @@ std::vector<CopyId> Ledger::LostExtents() const {
   return lost;
 }
 
+std::vector<CopyId> Ledger::UnreadableExtents() const {
+  std::vector<CopyId> unreadable;
+  for (const auto& [id, wound] : wounds_) {
+    if (wound.lost.count() > cluster_.settings().code.m && catalog_.sealed().contains(id)) {
+      unreadable.push_back(id);
+    }
+  }
+  return unreadable;
+}
+
 std::vector<CopyId> Ledger::SuspectExtents() const {
   std::vector<CopyId> lost;
-  for (const auto& [id, wound] : wounds_) {
-    if (wound.lost.count() <= cluster_.settings().code.m) continue;
+  for (const CopyId& id : UnreadableExtents()) {
     const std::optional<Extent> extent = catalog_.sealed().Find(id);
-    if (!extent) continue;
     const auto damage = damage_.find(id);
     const auto may_help = [&](const Holder& holder) {
       const Member* member = cluster_.view().Find(holder.node);

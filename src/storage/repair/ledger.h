@@ -61,7 +61,9 @@ class Ledger {
   // false unless the extent is in wide().
   bool StartNarrowing(const CopyId& extent);
   void EndNarrowing();
-  // The sealed extents of which too many copies are damaged, missing or on evicted nodes.
+  // The sealed extents that lack more than m blocks, for whatever reason.
+  std::vector<CopyId> UnreadableExtents() const;
+  // Those of which too many copies are damaged, missing or on evicted nodes.
   std::vector<CopyId> SuspectExtents() const;
   // Those of them that no rebuild is about to try.
   std::vector<CopyId> LostExtents() const;

@@ -30,6 +30,7 @@ class OneLog final : public LogRepair {
   StripeHealth health() const override { return ledger_.health(); }
   std::vector<CopyId> LostExtents() const override { return ledger_.LostExtents(); }
   std::vector<CopyId> SuspectExtents() const override { return ledger_.SuspectExtents(); }
+  std::vector<CopyId> UnreadableExtents() const override { return ledger_.UnreadableExtents(); }
   Signal& endangered() override { return ledger_.endangered(); }
 
   void ReportDamage(const CopyId& extent, const Holder& holder) override {
@@ -48,6 +49,11 @@ class OneLog final : public LogRepair {
     co_await surveyor_.SurveyAll();
     co_await collector_.Flush();
     co_await ledger_.Review();
+  }
+
+  Task<bool> Check(Extent extent) override {
+    Scrubber::Findings findings;
+    co_return (co_await scrubber_.Check(extent, extent.holders, findings)).empty();
   }
 
   Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }

@@ -50,6 +50,8 @@ class LogRepair {
   virtual std::vector<CopyId> LostExtents() const = 0;
   // Those, and the ones that may be, but whose rebuild has yet to be tried.
   virtual std::vector<CopyId> SuspectExtents() const = 0;
+  // Those, and the ones that lack more than m blocks because nodes are down.
+  virtual std::vector<CopyId> UnreadableExtents() const = 0;
   // Notified when there may be a new one.
   virtual Signal& endangered() = 0;
   virtual void ReportDamage(const CopyId& extent, const Holder& holder) = 0;
@@ -59,6 +61,8 @@ class LogRepair {
   virtual void DeleteReleased() = 0;
   // Deletes all garbage on all live nodes, and waits until the space is free.
   virtual Task<> CollectGarbage() = 0;
+  // Checks the blocks of one sealed extent. Yields false if a holder gave no verdict.
+  virtual Task<bool> Check(Extent extent) = 0;
   // Checks every block, and waits for the repairs.
   virtual Task<ScrubReport> Scrub() = 0;
 };

@@ -13,6 +13,7 @@ namespace {
 
 Plan PairWithTables() {
   Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.sites[1].nodes = 9;
   plan.engine.buffer_bytes = 4 * kKiB;
   plan.engine.max_tables = 1000;
   return plan;
@@ -35,6 +36,20 @@ class UsableCopy : public testing::Test {
       WriteAndReadFor(200ms);
       ASSERT_LE(scenario_.Watermark().value_or(0), before) << "at step " << step;
     }
+  }
+
+  // The owner holds no block of it, and so outlives its holders.
+  Extent ATable() {
+    scenario_.AwaitWatermark(scenario_.Write(100));
+    scenario_.Checkpoint(dr_);
+    const DirectoryState state = StateOf(scenario_, dr_);
+    const NodeId owner = dr_.view().OwnerOf(Scenario::kLog).node;
+    for (const auto& [name, file] : state.files) {
+      if (file.extents.empty()) continue;
+      const Extent extent = state.extents.at(file.extents.front());
+      if (std::ranges::count(extent.holders, owner, &Holder::node) == 0) return extent;
+    }
+    throw Violation("every table has a block on the owner");
   }
 
   Scenario scenario_{PairWithTables()};
@@ -76,13 +91,7 @@ TEST_F(UsableCopy, ABriefStallOfApplyingDelaysNoConfirmation) {
 }
 
 TEST_F(UsableCopy, NothingIsConfirmedOnceAStripeIsKnownToBeUnreadable) {
-  scenario_.AwaitWatermark(scenario_.Write(100));
-  scenario_.Checkpoint(dr_);
-  const StoredFiles files = StateOf(scenario_, dr_).files;
-  const auto table =
-      std::ranges::find_if(files, [](auto& file) { return file.second.size > kKiB; });
-  ASSERT_NE(table, files.end());
-  const Extent extent = StateOf(scenario_, dr_).extents.at(table->second.extents.at(0));
+  const Extent extent = ATable();
   const Epoch epoch = dr_.view().OwnerOf(Scenario::kLog).epoch;
   for (const Holder& holder : extent.holders) {
     const Callee address = AnyoneAt(dr_.node(holder.node).machine.address());
@@ -100,6 +109,35 @@ TEST_F(UsableCopy, NothingIsConfirmedOnceAStripeIsKnownToBeUnreadable) {
     const std::vector<uint64_t> by_lost = scenario_.Status(dr_).health.stripes_by_lost;
     return std::ranges::any_of(by_lost | std::views::drop(extent.code.m + 1), std::identity());
   });
+  last_ = scenario_.Status(scenario_.primary()).last;
+  ExpectNoConfirmations();
+}
+
+TEST_F(UsableCopy, NothingNewIsConfirmedWhileTooManyHoldersOfATableAreDown) {
+  const Extent extent = ATable();
+  for (const Holder& holder : extent.holders) {
+    dr_.node(holder.node).machine.Crash();
+  }
+  WriteAndReadFor(3s);
+  ExpectNoConfirmations();
+  EXPECT_GT(scenario_.Watermark(), 0) << "what was confirmed is not lost";
+  scenario_.Finish();
+}
+
+TEST_F(UsableCopy, AnHeirChecksWhatAnEarlierOwnerFoundUnreadable) {
+  const Extent extent = ATable();
+  const std::string name = fmt::format("/{}-{}.", Raw(extent.id.epoch), extent.id.serial);
+  for (const Holder& holder : extent.holders) {
+    sim::Drive& drive = dr_.node(holder.node).machine.drive();
+    for (const auto& [path, size] : drive.Files()) {
+      if (path.find(name) != std::string::npos) drive.FlipBit(path, size / 2);
+    }
+  }
+  const ScrubLog scrub{Scenario::kLog};
+  ASSERT_EQ(scenario_.Attempt(dr_.CallOwner(Scenario::kLog, scrub))->extents_unreadable, 1);
+  EXPECT_EQ(StateOf(scenario_, dr_).suspects, std::vector{extent.id});
+  dr_.Boot(scenario_.Owner(dr_));
+  scenario_.Await("the heir's check", [&] { return FindLost(dr_, Scenario::kLog).has_value(); });
   last_ = scenario_.Status(scenario_.primary()).last;
   ExpectNoConfirmations();
 }
