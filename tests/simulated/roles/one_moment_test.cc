@@ -326,7 +326,7 @@ TEST_F(OneMoment, BetweenTwoBootsToTheSameDateIsNotTrimmedAway) {
   ExpectFarToKeepJustWhatBothLogsHold();
 }
 
-// Calls that are slow one way put a node's time 20 ms off, which it knows as its error. It forgets
+// Calls that are slow one way put a node's time 100 ms off, which it knows as its error. It forgets
 // that error when it becomes its own ruler.
 struct TwoRulers : WritesInTurn {
   static NodeId IdOf(const Node* node) { return node->core->cluster().self(); }
@@ -350,7 +350,7 @@ struct TwoRulers : WritesInTurn {
       return node != nullptr && (is_reply ? message.to : message.from).name == node->machine.name();
     };
     const bool is_unheard = is_reply && mute != nullptr && message.from.name == mute->name();
-    return {.lost = calls(deaf) || is_unheard, .delay = calls(off) && is_reply ? 40ms : 0ms};
+    return {.lost = calls(deaf) || is_unheard, .delay = calls(off) && is_reply ? 200ms : 0ms};
   }
 
   Node* Owner(uint32_t log) { return scenario.primary().Owner(LogId{log}); }
@@ -367,7 +367,7 @@ struct TwoRulers : WritesInTurn {
       earliest.push_back(clock.FineSteady() - clock.Error());
       latest.push_back(clock.FineSteady() + clock.Error());
     }
-    return std::ranges::max(earliest) > std::ranges::min(latest) + 15ms;
+    return std::ranges::max(earliest) > std::ranges::min(latest) + 80ms;
   }
 
   void Write(LogId log) {
@@ -379,6 +379,7 @@ struct TwoRulers : WritesInTurn {
   void ExpectOneMomentOnceTheyAreApart() {
     WriteInTurn(scenario.primary(), 5);
     ASSERT_TRUE(scenario.RunUntil([this] { return AreApart(); }, 20s));
+    WriteInTurn(scenario.primary(), 1);
     Write(held_back);
     Write(LogId{1 - Raw(held_back)});
     const Position last = writes[writes.size() - 2].second;
@@ -401,10 +402,11 @@ struct TwoRulers : WritesInTurn {
     ExpectFarToKeepJustWhatBothLogsHold();
   }
 
-  // Long enough for its earlier, better reading to have aged.
+  // The first member makes its own clock the ruler, so the node cannot keep a better reading.
   void PutOff(Node* node) {
     off = node;
-    scenario.RunFor(5min);
+    deaf = by_id[0];
+    scenario.RunFor(20s);
     WriteInTurn(scenario.primary(), 2);
     scenario.RunFor(2s);
     all_held = writes.size() + 1;
@@ -433,8 +435,6 @@ TEST(OneRuler, IsFoundBeforeAPartitionThatLeavesTwo) {
 TEST(OneRuler, IsFoundBeforeAChangeThatOnlyOneOwnerHasHeardOf) {
   for (const LogId held : {LogId{0}, LogId{1}}) {
     TwoRulers site(held);
-    // The first member makes its own clock the ruler, and the second will be its heir.
-    site.deaf = site.by_id[0];
     site.PutOff(site.by_id[1]);
     site.mute = site.off;
     site.by_id[0]->machine.Crash();
