@@ -216,6 +216,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`recover` started a wiped log or landing stream empty](recover-starts-a-wiped-log-empty.md)
 - [`recover` trusted a rolled-back disk, and the good copies were deleted](recover-trusts-a-rolled-back-disk.md)
 - [`recover` with an older copy of the file deleted logs](recover-with-an-older-file-deletes-logs.md)
+- [An emptied standby node vouched for a rebuilt primary](emptied-node-vouches-for-a-rebuilt-primary.md)
 
 ## Wall clocks measured outages
 
@@ -437,3 +438,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An extent that kept its extra holders was not always mended](wide-extent-is-never-mended.md)
 - [A write waited for DR behind a large reply](write-waits-behind-a-large-reply.md)
 - [Writers stopped when compaction ran out of free levels](writers-stop-for-a-free-level.md)
+- [Asking every address of a peer asked the same dead ones](asking-every-address-asks-two.md)
+- [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
+- [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
+- [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
+- [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)
