@@ -20,7 +20,7 @@ Only the last was built.
 The first member's time is the site's. Others ask it, down a tree with 64 children for each node, about once a second. A node's error is its parent's, plus half the round trip, plus 0.01% of the time since.
 An entry takes the latest time that it can be, and is shown once the earliest has passed that. The commit runs meanwhile, and takes a round trip and a sync, so it usually hides the wait. Entries have whole milliseconds, which hides half a millisecond more on average.
 
-There is no cap below half a second, and so no state in which a cut must be refused: a node that is unsure of the time answers later.
+There is no cap below half a second: a node that is unsure of the time answers later.
 
 ## What it costs
 
@@ -35,6 +35,31 @@ Those nodes shared one monotonic clock, so this measures the bound, and no real 
 
 In simulation, calls that were 40 ms slow in one direction put two owners 20 ms apart. Without the wait, dependent writes were out of order by up to 39 ms. With it none was: see `SteadyClock.OrdersDependentWritesAcrossNodesWhoseTimesAreApart`.
 
+## One ruler
+
+That held only while all nodes followed one leader. A node that takes the lead calls its error zero, while others' errors still refer to the last leader. A partition can leave two leaders for good. Both tore a cut in simulation.
+
+| Option | What came of it |
+| --- | --- |
+| A new leader keeps its old error for five seconds | Built first. It narrows the window, and proves nothing. |
+| A leader holds a lease in etcd | Reasoned only. Without etcd every error would grow by 6 ms a minute, and writes would slow down with it. |
+| Site time is the median of a majority's clocks | Reasoned only. A site can write with no majority, and the voters change. |
+| **Record whose clock it was, and cut only where all logs agree** | Chosen. It needs no agreement on who leads. |
+
+A *ruler* is one machine's monotonic clock plus a fixed offset. Every error is measured against one, and a log begins a new term when its owner's changes.
+
+**Invariant.** In every log, the last entry that a cut keeps and the first that it drops have one ruler, the same for all logs. Nothing that is dropped was shown before that ruler reached the cut, and all that is kept took its time before then.
+Other entries may have any ruler. The search goes back through the logs' changes of ruler until that holds, and is refused if they are trimmed. A standby keeps the log for that earlier moment, unless it falls a minute behind logs that are level.
+
+An heir with another ruler cannot tell whether the last entry's time has passed. So no entry is committed more than 4 ms before its time, and such an heir waits 4 ms. With an error above 2 ms, part of the wait therefore comes before the commit, and is no longer hidden.
+
+`testkit/model/rulers.pml` holds in 3.2 million states, and each of five weakenings fails. One of them looks only at the entries that are dropped.
+
+At first the first member always made its own clock the ruler. Every site then changed rulers five seconds after its start, and the new terms upset 16 simulated tests, most of them of landing.
+Now the ruler stays on its node until that is down, slow or out of reach, and the first member reads it from there. That can add one round trip to the errors in the table above, which were measured before.
+
+A change of ruler costs each log a term, and a cut that falls in one drops a few seconds more. Neither was measured on real processes.
+
 ## What is left
 
-A node that takes the lead keeps its old error for five seconds, unless that is above 2 ms, so that its bounds still cover the last leader's time. That is not proved for every order of events. Two leaders on the sides of a partial partition drift apart unseen.
+Entries of earlier releases name no ruler, and are compared as those releases did. Monotonic clocks must keep within 0.01% of each other, which a suspended machine's does not.

@@ -34,4 +34,5 @@ The 43 late reads are the limit: ten unwatched minutes, and then clocks nine min
 - Refusing `EXAT` only for dates inside the gap is not enough: under a date that is ahead, any later date is cut short too. All are refused for two minutes. The kernel's NTP status could end that sooner, and is not used.
 - The tests' helper retried a read until it got an answer, so it waited out a doubt and then saw the key rightly expired. Two tests seemed to show early expiry for that reason. The helper now fails on a doubt.
 - The log's time no longer stays near the date, which programs that read the log had relied on. Entries are therefore translated where they are shown.
-- With two boots in a row, a peer that heard neither knows only the sum of the gaps. It measures neither, and the operator must.
+- With two boots in a row, a peer that heard neither knows only the sum of the gaps. At first it measured neither. The sum is now [recorded as a total](bugs/total-of-outages-is-split-wrongly.md).
+- `DEL` of a doubted key answers 1. An error would leave no way to clear the key, and 0 would be as much a guess. The count is of what was removed, and `GETDEL` is there for callers who need to know that it was live.

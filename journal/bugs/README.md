@@ -439,7 +439,14 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A write waited for DR behind a large reply](write-waits-behind-a-large-reply.md)
 - [Writers stopped when compaction ran out of free levels](writers-stop-for-a-free-level.md)
 - [Asking every address of a peer asked the same dead ones](asking-every-address-asks-two.md)
+- [A consistent cut compared times from two clocks](cut-compares-two-clocks.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
 - [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
 - [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
 - [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)
+- [settle-outage straight after promote found no outage](settle-after-promote-finds-no-outage.md)
+- [settle-outage believed a date that every machine denied](settle-believes-a-denied-date.md)
+- [settle-outage gave every log the same total](settle-gives-all-logs-one-total.md)
+- [An heir that was slow just before it got a log was excused](slow-heir-is-excused.md)
+- [The total of two outages was split wrongly](total-of-outages-is-split-wrongly.md)
+- [An upgrade during a doubt of 0.3.0 misplaced new keys](upgrade-in-a-doubt-misplaces-keys.md)
