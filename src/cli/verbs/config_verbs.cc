@@ -57,6 +57,7 @@ class ConfigList : public Verb {
       processes.push_back(Describe("node", node, node.client_address()));
       processes.back().update(
           {{"http", node.http_address()}, {"link", node.link_address}, {"domain", node.domain}});
+      if (!node.machine.empty()) processes.back()["machine"] = node.machine;
     }
     if (processes.empty()) Fail(Fault::kNotFound, "{} has nothing on the host '{}'", path_, host_);
 
@@ -97,6 +98,7 @@ class NodesAdd : public Verb {
     EditConfig(path_, [&](Config config, const std::string& text) {
       const auto before = std::ssize(config.nodes);
       placement_.AddTo(config, 1);
+      placement_.ReportMachines(config);
       added.assign(config.nodes.begin() + before, config.nodes.end());
       for (const NodeConfig& node : added) {
         IssueMemberCertificate(config, node.name);

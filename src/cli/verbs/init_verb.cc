@@ -76,6 +76,7 @@ class Init : public Verb {
     if (config.client_tls) {
       fmt::print("The password of 'admin' is in {}.\n", password_file.string());
     }
+    placement_.ReportMachines(config);
     if (config.etcd.size() < 3) {
       fmt::print("With fewer than three etcd members, losing one stops handoffs.\n");
     }
@@ -134,8 +135,9 @@ class Init : public Verb {
 const RegisterVerb<Init> kInit(
     {.name = "init",
      .summary = "Create a cluster's file and certificates",
-     .example = "harbor init -c dr.toml --role standby --hosts dr{1..50} --nodes 200 --logs 400\n"
-                "harbor init -c primary.toml --role primary --hosts db{1..400} --peer dr.toml"});
+     .example =
+         "harbor init -c dr.toml --role standby --hosts dr{1..50} --disks /mnt/d{1..4} --logs 400\n"
+         "harbor init -c primary.toml --role primary --hosts db{1..400} --peer dr.toml"});
 
 }  // namespace
 }  // namespace harbor

@@ -13,6 +13,10 @@ void NodePlacement::Declare(CLI::App& app) {
       ->check(InRange(1, 10'000));
   app.add_flag("--domain-per-node", domain_per_node_,
                "For tests: count each node as a failure domain, even if it shares a machine");
+  app.add_option("--disks", disks_, "Where each machine's disks are mounted; each gets a node")
+      ->type_name("PATH")
+      ->delimiter(',')
+      ->excludes("--nodes", "--domain-per-node");
   app.add_option("--base-port", base_port_,
                  fmt::format("Each machine's ports start here; by default as in the file, or at {}",
                              kDefaultBasePort))
@@ -29,8 +33,19 @@ std::vector<Machine> NodePlacement::Machines() const {
 }
 
 void NodePlacement::AddTo(Config& config, size_t default_count) const {
+  if (!disks_.empty()) return AddNodesOnDisks(config, Machines(), disks_, BasePortFor(config));
   const size_t count = nodes_ != 0 ? nodes_ : std::max(default_count, hosts_.size());
   AddNodes(config, Machines(), count, BasePortFor(config));
+}
+
+void NodePlacement::ReportMachines(const Config& config) const {
+  if (disks_.empty() || !config.nodes.back().machine.empty()) return;
+  const Code code = config.core.initial.code;
+  fmt::print(
+      stderr,
+      "warning: there are too few machines to keep each block of a stripe on its own, which "
+      "takes {} with at most {} counted in a failure domain. One machine may hold several.\n",
+      code.width() + 1, code.m);
 }
 
 std::string NewPassword() {

@@ -14,14 +14,19 @@ class NodePlacement {
  public:
   void Declare(CLI::App& app);
   std::vector<Machine> Machines() const;
-  // Adds `default_count` nodes if no number was given, or one for each machine if that is more.
+  // Adds a node for each disk, if any were given.
+  // Otherwise `default_count` nodes if no number was given, or one for each machine if that is
+  // more.
   void AddTo(Config& config, size_t default_count) const;
+  // Warns if the nodes that were added for disks could not be counted by machine.
+  void ReportMachines(const Config& config) const;
   uint16_t BasePortFor(const Config& config) const {
     return base_port_.value_or(BasePortOf(config));
   }
 
  private:
   std::vector<std::string> hosts_ = {"127.0.0.1"};
+  std::vector<std::filesystem::path> disks_;
   size_t nodes_ = 0;
   bool domain_per_node_ = false;
   std::optional<uint16_t> base_port_;

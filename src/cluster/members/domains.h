@@ -5,7 +5,7 @@
 // Invariant: a stripe is placed with at most one block on a machine, and a node's machine never
 // changes. So whoever counts what silent nodes may hold counts a machine once. The rule does not
 // bend when machines are few, since no reader could tell for which stripes it had.
-// See testkit/model/machines.pml.
+// See testkit/model/machines.pml, and journal/a-node-for-each-disk.md.
 
 #include <set>
 

@@ -1,6 +1,7 @@
 #include "front/config/machines.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "front/config/units.h"
@@ -41,6 +42,45 @@ std::string NextNodeName(const Config& config) {
   }
 }
 
+NodeConfig& AddNode(Config& config, const Machine& machine, FreePorts& ports, uint16_t base_port) {
+  NodeConfig node{.name = NextNodeName(config), .host = machine.host};
+  node.domain = machine.domain.empty() ? node.name : machine.domain;
+  const auto named_there = [&](const NodeConfig& other) {
+    return other.host == node.host && !other.machine.empty();
+  };
+  // Or the loss of that machine could take two blocks of a stripe.
+  if (const auto beside = std::ranges::find_if(config.nodes, named_there);
+      beside != config.nodes.end()) {
+    node.machine = beside->machine;
+    if (machine.domain.empty() || machine.domain == machine.host) node.domain = beside->domain;
+  }
+  node.client_port = ports.Take(node.host, base_port + kNodePortOffset);
+  node.http_port = ports.Take(node.host, node.client_port);
+  node.port = ports.Take(node.host, node.http_port);
+  node.link_address = node.address();
+  node.data_dir = config.data_dir / node.name;
+  return config.nodes.emplace_back(std::move(node));
+}
+
+// Whether a stripe fits with one block on each host, even while any one host is down.
+bool HasHostToSpare(const std::vector<NodeConfig>& nodes, Code code) {
+  std::map<std::string, std::string> domain_of;
+  for (const NodeConfig& node : nodes) {
+    domain_of.emplace(node.host, node.domain);
+  }
+  std::map<std::string, size_t> hosts_in;
+  for (const auto& [host, domain] : domain_of) {
+    ++hosts_in[domain];
+  }
+  size_t room = 0;
+  size_t lost = 0;
+  for (const auto& [domain, hosts] : hosts_in) {
+    room += std::min<size_t>(hosts, code.m);
+    if (hosts <= code.m) lost = 1;
+  }
+  return room >= code.width() + lost;
+}
+
 }  // namespace
 
 Machine ParseMachine(std::string_view text) {
@@ -63,15 +103,37 @@ uint16_t BasePortOf(const Config& config) {
 void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port) {
   FreePorts ports(config);
   for (size_t i = 0; i < count; ++i) {
-    const Machine& machine = machines[i % machines.size()];
-    NodeConfig node{.name = NextNodeName(config), .host = machine.host};
-    node.domain = machine.domain.empty() ? node.name : machine.domain;
-    node.client_port = ports.Take(node.host, base_port + kNodePortOffset);
-    node.http_port = ports.Take(node.host, node.client_port);
-    node.port = ports.Take(node.host, node.http_port);
-    node.link_address = node.address();
-    node.data_dir = config.data_dir / node.name;
-    config.nodes.push_back(std::move(node));
+    AddNode(config, machines[i % machines.size()], ports, base_port);
+  }
+}
+
+void AddNodesOnDisks(Config& config, std::span<const Machine> machines,
+                     std::span<const std::filesystem::path> disks, uint16_t base_port) {
+  FreePorts ports(config);
+  const size_t before = config.nodes.size();
+  std::map<std::pair<std::string, std::filesystem::path>, std::string> users;
+  for (const NodeConfig& node : config.nodes) {
+    users.emplace(std::pair(node.host, node.data_dir.parent_path()), node.name);
+  }
+  for (const std::filesystem::path& disk : disks) {
+    if (!disk.is_absolute()) {
+      Fail(Fault::kInvalid, "the disk '{}' is not an absolute path", disk.string());
+    }
+    for (const Machine& machine : machines) {
+      NodeConfig& node = AddNode(config, machine, ports, base_port);
+      node.data_dir = (disk / node.name).lexically_normal();
+      const auto [user, is_free] =
+          users.emplace(std::pair(node.host, node.data_dir.parent_path()), node.name);
+      if (is_free) continue;
+      Fail(Fault::kInvalid, "the disk {} on {} would have two nodes, {} and {}", disk.string(),
+           node.host, user->second, node.name);
+    }
+  }
+  if (!HasHostToSpare(config.nodes, config.core.initial.code)) return;
+  for (NodeConfig& node : std::span(config.nodes).subspan(before)) {
+    if (!node.machine.empty()) continue;
+    node.machine = node.host;
+    if (node.domain == node.name) node.domain = node.host;  // On loopback.
   }
 }
 

@@ -28,6 +28,11 @@ uint16_t BasePortOf(const Config& config);
 // Deals `count` more nodes out to the machines in turn, on ports that `config` does not use yet.
 void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port);
 
+// Adds a node for each of `disks` on each machine. They name their machine if it is named already,
+// or if the cluster then has enough machines to write without any one of them.
+void AddNodesOnDisks(Config& config, std::span<const Machine> machines,
+                     std::span<const std::filesystem::path> disks, uint16_t base_port);
+
 // One member on each of `hosts`.
 void AddEtcdMembers(Config& config, std::span<const std::string> hosts, uint16_t base_port);
 

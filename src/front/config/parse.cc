@@ -1,6 +1,7 @@
 #include <set>
 
 #include "cluster/members/callee.h"
+#include "cluster/members/domains.h"
 #include "core/base/slots.h"
 #include "core/system/posix_disk.h"
 #include "front/config/config.h"
@@ -111,8 +112,9 @@ class Parser {
          root.Tables("etcd", {"name", "host", "port", "peer_port", "data_dir"})) {
       ReadEtcd(table);
     }
-    for (const auto& table : root.Tables("nodes", {"name", "host", "domain", "port", "client_port",
-                                                   "http_port", "link_address", "data_dir"})) {
+    for (const auto& table :
+         root.Tables("nodes", {"name", "host", "domain", "machine", "port", "client_port",
+                               "http_port", "link_address", "data_dir"})) {
       ReadNode(table);
     }
   }
@@ -149,10 +151,20 @@ class Parser {
     ReadProcess(table, node);
     Claim(table, "name", fmt::format("the name's hash, {:08x},", Raw(NodeIdOf(node.name))));
     node.domain = table.Optional("domain", ParseName).value_or(node.host);
+    node.machine = table.Optional("machine", ParseHost).value_or("");
+    CheckMachine(table, node);
     node.client_port = Port(table, "client_port", node.host);
     node.http_port = Port(table, "http_port", node.host);
     node.link_address = table.Optional("link_address", ParseAddress).value_or(node.address());
     config_.nodes.push_back(std::move(node));
+  }
+
+  void CheckMachine(const TableReader& table, const NodeConfig& node) {
+    if (node.machine.empty()) return;
+    const std::string& domain = domains_.try_emplace(node.machine, node.domain).first->second;
+    if (domain == node.domain) return;
+    table.Refuse("machine", fmt::format("the machine {} is in two failure domains, {} and {}",
+                                        node.machine, domain, node.domain));
   }
 
   template <class Process>
@@ -192,16 +204,20 @@ class Parser {
       cluster.Refuse("code", fmt::format("{} needs at least {} nodes, and there are {}",
                                          CodeText(code), code.width(), config_.nodes.size()));
     }
-    std::map<std::string, size_t> per_domain;
-    size_t usable = 0;
+    std::set<std::string> domains;
+    std::vector<Member> members;
     for (const NodeConfig& node : config_.nodes) {
-      if (++per_domain[node.domain] <= code.m) ++usable;
+      domains.insert(node.domain);
+      members.push_back(node.AsMember());
     }
+    const size_t usable = MostBlocksOn(members, code);
     if (usable < code.width()) {
       cluster.Refuse("code",
-                     fmt::format("{} needs {} nodes with at most {} in one failure domain, "
+                     fmt::format("{} needs {} nodes{} with at most {} in one failure domain, "
                                  "and the {} domain(s) give only {}",
-                                 CodeText(code), code.width(), code.m, per_domain.size(), usable));
+                                 CodeText(code), code.width(),
+                                 domains_.empty() ? "" : " on different machines,", code.m,
+                                 domains.size(), usable));
     }
   }
 
@@ -220,6 +236,7 @@ class Parser {
 
   Config config_;
   std::set<std::string> claimed_;
+  std::map<std::string, std::string> domains_;  // Of the machines that nodes name.
 };
 
 }  // namespace

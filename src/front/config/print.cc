@@ -133,6 +133,7 @@ std::string NodesText(const Config& config, std::span<const NodeConfig> nodes) {
     text += ProcessText(config, "nodes", node);
     text += fmt::format("client_port = {}\nhttp_port = {}\n", node.client_port, node.http_port);
     if (node.domain != node.host) text += fmt::format("domain = \"{}\"\n", node.domain);
+    if (!node.machine.empty()) text += fmt::format("machine = \"{}\"\n", node.machine);
     if (node.link_address != node.address()) {
       text += fmt::format("link_address = \"{}\"\n", node.link_address);
     }
@@ -180,6 +181,7 @@ std::string ConfigText(const Config& config) {
   text += R"(
 # Nodes: `port` is for other nodes, peers and operators. `domain` is what fails together, by
 # default the host. `link_address` is where peers reach `port`, by default host:port.
+# Nodes that name one `machine` hold one block of a stripe between them. It cannot change.
 )";
   return text + NodesText(config, config.nodes);
 }
