@@ -25,6 +25,9 @@ These were weighed by argument and in `testkit/model/machines.pml`. Only the las
 The strict rule costs writes when fewer than k+m machines are up. So "where there are enough machines" is decided once, by `init` or `nodes add`: they name machines only if a stripe still fits with one down.
 The price is that a small cluster that grows must replace its first nodes to give them a machine.
 
+With the count by machine taken out, the tests of an heir after a power cut and of `recover` fail. With the rule of placement taken out, all five of `Machines.*` do.
+In one run of five machines with twelve nodes each, all on one busy host, two machines were killed. All 200 keys were read after 1.4 s, and again after etcd was wiped and `recover` had run without the 24 nodes.
+
 ## What else took nodes to be independent
 
 | Part | Outcome |
@@ -34,6 +37,7 @@ The price is that a small cluster that grows must replace its first nodes to giv
 | The census and `recover` | They count silent machines. `recover` refuses a file whose machines differ from the nodes' rosters. |
 | The date | It followed most nodes, so a machine with a wrong clock had a vote for each disk. It now has one. |
 | Landers, and the addresses given to a peer | They are spread over machines. |
+| `status`, and outwaiting a power cut | They count machines. |
 | Who pings whom | Unchanged. The first idea was to skip the nodes of one's own machine, but the fourth of a run of them would then have no watcher. A dead run is marked down from its start. |
 | Heirs, stand-ins and relays | Unchanged. Their order is by checksums of names, so it mixes the machines, and each passes over nodes that are down. |
 | The proof of ownership | Unchanged. It asks only an extent's holders, so a machine of several nodes always has one unheard. |
