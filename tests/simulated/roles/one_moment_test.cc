@@ -295,8 +295,8 @@ TEST_F(OneMoment, LetsLogsTrimWhileOneCatchesUpWithABootAndAfterwards) {
   BootWithSkew(scenario.primary(), -1h);
   WriteInTurn(scenario.primary(), 5);
   const Position after_boot = writes[writes.size() - 2].second;
-  const auto first_after_a_trim = [&] {
-    scenario.RunFor(30s);
+  const auto first_after_a_trim = [&](Duration wait = 30s) {
+    scenario.RunFor(wait);
     TrimLog0OfFar();
     return scenario.Status(far).first;
   };
@@ -304,9 +304,11 @@ TEST_F(OneMoment, LetsLogsTrimWhileOneCatchesUpWithABootAndAfterwards) {
 
   ShipToFarOnlyTermsBegunBy(std::numeric_limits<Position>::max(), in_log1);
   // After so many lost batches, the shipper waits half a minute before it tries again.
-  scenario.Await("log 1 to catch up",
-                 [&] { return far.Owner(LogId{1})->Find(LogId{1})->committed() >= in_log1; });
-  EXPECT_GT(first_after_a_trim(), before_boot);
+  scenario.Await(
+      "log 1 to catch up",
+      [&] { return far.Owner(LogId{1})->Find(LogId{1})->committed() >= in_log1; }, 32s);
+  // The logs' completeness is published every 10 s.
+  EXPECT_GT(first_after_a_trim(11s), before_boot);
   ExpectFarToKeepJustWhatBothLogsHold();
 
   scenario.intercept = nullptr;
