@@ -585,3 +585,24 @@ The model planted five bugs. Under each rule it ran seeds 1 to 300, and the 95 d
 
 A reply at a withheld position is now checked only once the ledger has an entry there. That left no more replies unchecked: under either rule, none in the directed tests and 38 in the seeds.
 Under either rule the seeds rarely catch a fault in withholding, so the directed tests are what guards it.
+
+## The changes for 0.4.0
+
+A model that wrote none of them read every change to an existing test from 53548b7 to dc9b1df. None hides a lost write or a wrong answer, as far as it could tell.
+It ran only simulations: of expiry, of `peer add`, of the set-ups below, and seeds 1 to 300. No one else has reviewed what it restored.
+
+| Change | Verdict |
+| --- | --- |
+| The expiry judge lets a key be refused for its whole life after any power loss | **Weaker, and mostly restored.** Until a promotion, it now fails a refusal after 10 s beside a peer that never lost power. Two boots that the peer did not hear apart are excepted. About early expiry the judge is stricter than before. |
+| Directed tests of clocks accept an error in place of the value or nil | Right where no site watched the outage. **Restored** in nine tests, for the cases that still serve the value. |
+| The ledger asks `LogTime::Judge` what has expired | **Restored:** it compares the deadline itself. It still takes the measured gaps from the product. |
+| Every simulated `peer add` is forced | **Restored.** Only a new primary's adding of a peer that the old one may reach needs force. |
+| `OneMoment.LetsLogsTrim...` awaits the log's catching up, and then 30 s more | The old test was wrong: it gave 30 s to a retry that takes 27.7 s and a report that comes every 10 s. **Now bounded** by 32 s and 11 s. |
+| New set-ups in `Hiccup`, `StuckLog` and `AskTheLastOfFour` | As strict. Of 40 seeds the old ones fail 11, 5 and 14, on a precondition or on the documented error for an expired key below full width. The new ones fail none. |
+| `harbor bench` no longer hangs up on a former owner that is up | Sound, and its timeout is unchanged. But its counts of unknown outcomes compare only with those of the same client. |
+| Full disks are freed by expiring hashes, not long strings | **Narrower,** since that command now gets `OOM`. Only the engine's tests still free space by a string's expiry. |
+| The archives of releases start with `--moved`, as after a boot in 2100 | **Narrower.** No archive is opened without that flag, or under a clock that has run on. |
+| Redlock's lock lives 3 s, not 50 ms | As strict: the next lock must still outwait it. The old test timed a reply. |
+| A restored etcd loses its seal in tests | As strict. With the seal, they would test a lost etcd. |
+| Old folders, a rebuilt primary, balancing beside a dead node, a third boot to one date, and settling two gaps by dates | The behaviour was meant to change, and the tests demand the new one. |
+| Expected failures that became tests, and golden bytes with new fields | As strict. The earlier releases' bytes are still read. |
