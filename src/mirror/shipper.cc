@@ -265,7 +265,9 @@ Task<> Shipper::Seed(SinkState sink) {
     co_await link_.Spend(peer_.bytes_per_second, bytes);
     seed_bytes_ += bytes;
     const CallOptions call{Priority::kRepair, window.TimeoutFor(bytes)};
-    window.Add(bytes, SendPiece(std::move(piece), call));
+    // Called here, since a coroutine would send it only once it is awaited.
+    Task<Empty> receipt = cluster_.network().Call(sink_->owner, piece, call);
+    window.Add(bytes, NoteReach(std::move(receipt), piece.newest.position));
   }
   while (!window.empty()) {
     co_await window.AwaitOldest();
@@ -274,9 +276,9 @@ Task<> Shipper::Seed(SinkState sink) {
 }
 
 // A sink that has taken a piece is not whole before its log reaches the piece's newest entry.
-Task<Empty> Shipper::SendPiece(SeedRows piece, CallOptions call) {
-  co_await cluster_.network().Call(sink_->owner, piece, call);
-  open_log_.SetSeedReach(peer_.name, piece.newest.position);
+Task<Empty> Shipper::NoteReach(Task<Empty> receipt, Position newest) {
+  co_await receipt;
+  open_log_.SetSeedReach(peer_.name, newest);
   co_return {};
 }
 

@@ -39,7 +39,7 @@ class Shipper {
   Filter ChooseFilter(const SinkState& sink);
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
   Task<> Seed(SinkState sink);
-  Task<Empty> SendPiece(SeedRows piece, CallOptions call);
+  Task<Empty> NoteReach(Task<Empty> receipt, Position newest);
   void Advance(Position position);
   Instant progress_at() const { return std::max(seeded_at_, sender_.receipt_at()); }
 
