@@ -27,11 +27,19 @@ Task<Moment> FindOneMoment(Site& site, const std::vector<LogDescription>& logs, 
   const ReadEntries read = [&site](ReadLogEntries request) { return site.CallOwner(request); };
   const CommonStretch common = co_await FindCommonStretch(logs, read);
   // Logs that an interrupted run has cut already end before the time that it chose.
-  if (chosen_ms == 0) chosen_ms = co_await LatestCutByOneRuler(logs, common, read);
+  const bool is_first_run = chosen_ms == 0;
+  if (is_first_run) chosen_ms = co_await LatestCutByOneRuler(logs, common, read);
   Moment moment{chosen_ms, common.date_ms - (common.steady_ms - chosen_ms)};
-  moment.kept = co_await site.ForEachLog<Position>([&](LogId log) {
+  auto kept = co_await Try(site.ForEachLog<Position>([&](LogId log) {
     return LastBefore(site, log, logs[Raw(log)], common.spans[Raw(log)], moment.steady_ms);
-  });
+  }));
+  if (kept.Is(Fault::kNotFound) && is_first_run && chosen_ms < common.steady_ms) {
+    Fail(Fault::kRefused,
+         "the primary's nodes last followed one node's time {} ms before the logs end, and {}; "
+         "promote without --consistent",
+         common.steady_ms - chosen_ms, kept.error().what());
+  }
+  moment.kept = std::move(*kept);
   co_return moment;
 }
 

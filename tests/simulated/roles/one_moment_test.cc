@@ -434,6 +434,22 @@ TEST(OneRuler, IsFoundBeforeAPartitionThatLeavesTwo) {
   }
 }
 
+TEST(OneRuler, ThatIsTrimmedAwayRefusesThePromotion) {
+  TwoRulers site(LogId{0});
+  site.PutOff(site.LaterOwner());
+  site.deaf = site.off;
+  site.scenario.RunFor(2min);
+  site.TrimLog0OfFar();
+  site.scenario.RunFor(15s);  // Until that checkpoint is known to lie before the logs' ends.
+  site.TrimLog0OfFar();
+  const Result<Promotion> plan = site.PlanForFar();
+  ASSERT_FALSE(plan.ok());
+  EXPECT_EQ(plan.error().fault(), Fault::kRefused);
+  EXPECT_NE(std::string(plan.error().what()).find("without --consistent"), std::string::npos)
+      << plan.error().what();
+  site.ExpectNothingDroppedOnceTheyAgree();
+}
+
 TEST(OneRuler, IsFoundBeforeAChangeThatOnlyOneOwnerHasHeardOf) {
   for (const LogId held : {LogId{0}, LogId{1}}) {
     TwoRulers site(held);
