@@ -40,14 +40,16 @@ class UsableCopy : public testing::Test {
 
   // The owner holds no block of it, and so outlives its holders.
   Extent ATable() {
-    scenario_.AwaitWatermark(scenario_.Write(100));
-    scenario_.Checkpoint(dr_);
-    const DirectoryState state = StateOf(scenario_, dr_);
-    const NodeId owner = dr_.view().OwnerOf(Scenario::kLog).node;
-    for (const auto& [name, file] : state.files) {
-      if (file.extents.empty()) continue;
-      const Extent extent = state.extents.at(file.extents.front());
-      if (std::ranges::count(extent.holders, owner, &Holder::node) == 0) return extent;
+    for (int round = 0; round < 10; ++round) {
+      scenario_.AwaitWatermark(scenario_.Write(100));
+      scenario_.Checkpoint(dr_);
+      const DirectoryState state = StateOf(scenario_, dr_);
+      const NodeId owner = dr_.view().OwnerOf(Scenario::kLog).node;
+      for (const auto& [name, file] : state.files) {
+        if (file.extents.empty()) continue;
+        const Extent extent = state.extents.at(file.extents.front());
+        if (std::ranges::count(extent.holders, owner, &Holder::node) == 0) return extent;
+      }
     }
     throw Violation("every table has a block on the owner");
   }
