@@ -242,16 +242,21 @@ TEST(RateLimit, CountsEveryCopyOfABatch) {
     scenario.AwaitWatermark(scenario.Write());
   }
   size_t bytes = 0;
-  scenario.intercept = [&bytes](const Message& message) {
-    if (IsOfBatch(message) && message.reply == nullptr) bytes += message.request.size();
+  const Instant start = Now();
+  // A batch is paid for by the pause after it, so each must wait for all that went before.
+  scenario.intercept = [&](const Message& message) {
+    if (IsOfBatch(message) && message.reply == nullptr) {
+      EXPECT_LE(bytes, plan.ship_bytes_per_second * ((Now() - start + 200ms) / 1ms) / 1000);
+      bytes += message.request.size();
+    }
     return Fate{.lost = message.method == Land::kMethod};
   };
-  const Instant start = Now();
   while (Now() < start + 20s) {
     scenario.Write();
     scenario.RunFor(220ms);
   }
-  EXPECT_LT(bytes, 22 * plan.ship_bytes_per_second);
+  EXPECT_GT(bytes, 10 * plan.ship_bytes_per_second);
+  scenario.intercept = nullptr;
   scenario.Finish();
 }
 
