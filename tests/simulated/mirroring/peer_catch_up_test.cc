@@ -70,6 +70,8 @@ class PeerCatchUpOfManyLogs : public testing::Test {
   static Plan ManyLogs() {
     Plan plan = MakePlan();
     plan.logs = kLogs;
+    // The standby's probes would ask for proofs too, and be counted.
+    plan.sites[1].ships_to.clear();
     return plan;
   }
 
