@@ -86,7 +86,7 @@ Sweep Sweep::OfUnfiled(const Snapshot& rows) {
 size_t Sweep::input_bytes() const {
   size_t bytes = 0;
   for (const Bytes& key : keys_) {
-    bytes += sizeof(key) + key.size();
+    bytes += sizeof(Bytes) + key.size();
   }
   return bytes;
 }

@@ -53,7 +53,8 @@ class OneLog final : public LogRepair {
 
   Task<bool> Check(Extent extent) override {
     Scrubber::Findings findings;
-    co_return (co_await scrubber_.Check(extent, extent.holders, findings)).empty();
+    const auto unchecked = co_await scrubber_.Check(extent, extent.holders, findings);
+    co_return unchecked.empty();
   }
 
   Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }
