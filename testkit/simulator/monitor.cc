@@ -121,9 +121,11 @@ void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& st
     for (size_t i = 0; i < extent.holders.size(); ++i) {
       const Holder& holder = extent.holders[i];
       // A loss of power may have torn the file, which its node mends from the journal at its start.
-      if (holder.copy == extent.id || !site.node(holder.node).machine.running()) continue;
-      if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
+      // With a full disk it mends only what it reads, so the file is checked once there is room.
       const sim::Drive& drive = site.node(holder.node).machine.drive();
+      if (holder.copy == extent.id || !site.node(holder.node).machine.running()) continue;
+      if (drive.capacity != sim::Drive::kCapacity) continue;
+      if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
       const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
       if (drive.rotted() || copy.size() != extent.length) continue;
       const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
