@@ -36,6 +36,7 @@ deletes.
 
 **Other programs.** Five eighths of the reserve are a file, once a node stores as much as its reserve. It counts as free space, and is removed when the disk nears full.
 A program that fills a disk usually stops only at its first error, and would take the file's space too. So the file stays until nothing else has taken space for two seconds.
+That alone [gave it to a slow program](bugs/slow-filler-gets-the-reserve-file.md), so after others have taken room it also stays until the node needs it.
 Lending it to one merge at a time was the plan, and was not built: deletes, heartbeats and the journal need room before any merge does, so every write would have to borrow.
 No reserve outlasts a program that takes all space for ever, since that also takes what deletes free.
 

@@ -13,6 +13,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
+- [A peer that stayed up can leave an outage unmeasured (open)](peer-that-stayed-up-measures-nothing.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
@@ -231,6 +232,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 ## Others
 
 - [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
+- [A short dip disarmed the wait for the power cut that followed it](dip-disarms-the-wait-for-a-power-cut.md)
+- [A program that filled the disk slowly got the reserve's file](slow-filler-gets-the-reserve-file.md)
 - [`recover` crashed when built without optimisation](two-types-with-one-name.md)
 - [A firewall forgot an idle client's connection](firewall-forgets-an-idle-client.md)
 - [Clients with an old password locked out everyone else](old-password-locks-out-the-new-one.md)

@@ -8,6 +8,7 @@
  *   NO_WAIT        open on whoever is left
  *   DEAD_IS_LATE   after three failed attempts, do without extra holders
  *   TRUST_VIEW     count a node as alive until it is marked down
+ *   WAIT_ONCE      the wait of an earlier shortage counts, though the nodes came back
  *   N=9            a site whose majority is too few
  *
  * Assumed: the cut is over within the wait; live nodes are quick, and each has its own failure domain.
@@ -22,8 +23,13 @@
 byte live = N;
 byte unnoticed, silent, marked;  /* The dead: still chosen; late and not answering pings; down in the view. */
 bool all_holders;
+bool waited;                     /* A shortage has been waited out. */
 
 active proctype power() {
+  if  /* There may have been a dip, from which the site came back whole. */
+  :: atomic { waited = true; all_holders = false }; all_holders
+  :: skip
+  fi;
   do
   :: atomic { live > 0 -> live--; unnoticed++ }
   :: atomic { unnoticed > 0 -> unnoticed--; marked++ }
@@ -48,9 +54,12 @@ active proctype writer() {
        alive = N - marked - silent;
 #endif
        if
-       :: size == MOST || 2 * alive > N ->
+       :: size == MOST || 2 * alive > N || waited ->
           if
-          :: live >= size -> all_holders = size == MOST; failures = 0; assert(all_holders)
+          :: live >= size -> all_holders = size == MOST; failures = 0; assert(all_holders);
+#ifndef WAIT_ONCE
+             waited = false
+#endif
           :: unnoticed > 0 -> unnoticed--; silent++; failures = (failures < 3 -> failures + 1 : 3)
           fi
        :: else

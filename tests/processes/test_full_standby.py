@@ -1,6 +1,9 @@
 """A standby whose disks are full gets room back from deletes on the primary."""
 
 import os
+import random
+
+import pytest
 
 from harness import wait_until
 
@@ -43,3 +46,36 @@ def test_a_reseed_frees_a_standby_whose_deletes_are_behind_a_value(start_pair):
     pair.run("dr", "rejoin", "--from", "primary", "--export", pair.dir / "none.jsonl", "--reseed")
     wait_until(lambda: client.call("HARBOR.WAIT", "new", "dr", 1000), "room", timeout=120)
     pair.assert_holds("dr", {"new": b"value", keys[0]: None, keys[-1]: None})
+
+
+class StaysFull(Exception):
+    pass
+
+
+# Lenient, since it takes entries that arrive faster than they are compacted.
+@pytest.mark.xfail(strict=False, raises=StaysFull,
+                   reason="catching up takes the room that the standby needs to compact")
+def test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites(start_pair):
+    settings = {"primary:storage.disk_limit": "75MiB", "primary:storage.disk_reserve": "8MiB",
+                "storage.flush_size": "1MiB", "log.retention": "1s"}
+    pair = start_pair(primary=3, dr=14, logs=2, link_rtt_ms=2, settings=settings)
+    pair.wait_mirrored()
+    pair.run("primary", "switchover", "--to", "dr")  # So that the standby is the small site.
+    client = pair.client("dr")
+    nodes = pair.names("primary")
+    pair.stop(*nodes)
+    choose = random.Random(1)
+    for _ in range(3000):
+        client.call("SET", f"key:{choose.randrange(300)}", os.urandom(50_000))
+    client.call("SET", "last", "value")
+    pair.start(*nodes)
+    if client.call("WAIT", 1, 20_000) == 1:
+        return
+
+    pair.stop(*nodes)
+    config = pair.dir / "primary.toml"
+    config.write_text(config.read_text().replace('disk_limit = "75MiB"', 'disk_limit = "1GiB"'))
+    pair.start(*nodes)
+    wait_until(lambda: client.call("WAIT", 1, 1000) == 1, "the standby to catch up")
+    pair.assert_holds("primary", {"last": b"value"})
+    raise StaysFull("it caught up only with more space")

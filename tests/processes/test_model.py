@@ -93,6 +93,6 @@ def test_a_large_site_keeps_all_holders_through_a_power_cut(defines):
     assert "no property fails" in check(f"--model narrowing {defines}")
 
 
-@pytest.mark.parametrize("defines", ["NO_WAIT", "DEAD_IS_LATE", "TRUST_VIEW", "N=9"])
+@pytest.mark.parametrize("defines", ["NO_WAIT", "DEAD_IS_LATE", "TRUST_VIEW", "WAIT_ONCE", "N=9"])
 def test_weakened_rule_of_narrowing_fails(defines):
     assert "all_holders fails" in check(f"--model narrowing {defines}")

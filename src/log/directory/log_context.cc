@@ -58,6 +58,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     auto writer = std::make_unique<ExtentWriter>(cluster, std::move(fresh), feeding);
     const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
     if (late.empty()) {
+      narrowing.NoteOpened(nodes.size());
       opening_failed_at.reset();
       co_return writer;
     }

@@ -44,6 +44,10 @@ void Narrowing::NoteLate(std::span<const NodeId> nodes) {
   }
 }
 
+void Narrowing::NoteOpened(size_t holders) {
+  if (holders == MostHolders(cluster_.settings().code)) shortage_ = {};
+}
+
 // A ping does not wait for the disk, so it tells a node that is late from one that is dead.
 Task<> Narrowing::Ask(NodeId node) {
   answered_[node] = false;

@@ -4,9 +4,9 @@
 // Power that fails unevenly looks like a row of single failures, and would leave narrower ones.
 //
 // Invariant: a large site opens a narrower extent only while more than half of its nodes are alive,
-// or once it has waited ten seconds. A holder that is dead, and not merely late, is never a reason
-// to do without extra holders before then. This decides only when an extent opens, and nothing
-// about what commits. testkit/model/narrowing.pml checks it.
+// or once it has waited ten seconds since it last opened one on all holders. A holder that is dead,
+// and not merely late, is never a reason to do without extra holders before then. This decides only
+// when an extent opens, and nothing about what commits. testkit/model/narrowing.pml checks it.
 
 #include "cluster/members/cluster.h"
 #include "core/runtime/scope.h"
@@ -25,6 +25,8 @@ class Narrowing {
   bool Allows(size_t holders);
   // An attempt has failed for these.
   void NoteLate(std::span<const NodeId> nodes);
+  // An attempt has succeeded on so many holders.
+  void NoteOpened(size_t holders);
 
  private:
   Task<> Ask(NodeId node);

@@ -39,6 +39,36 @@ TEST_F(BallastTest, KeepsRoomToCompactFromAProgramThatWritesUntilTheDiskIsFull) 
   EXPECT_TRUE(AddTable(10, kMiB / 4, Priority::kCompaction));
 }
 
+TEST_F(BallastTest, KeepsRoomToCompactFromAProgramThatWritesSlowlyAndPauses) {
+  drive_.capacity = drive_.UsedBytes() + kMiB;
+  for (int writes = 1; DeviceFree() > 0; ++writes) {
+    drive_.capacity -= std::min(DeviceFree(), 4 * kKiB);
+    RunFor(writes % 50 == 0 ? 10s : 500ms);
+  }
+  RunFor(4s);
+  EXPECT_TRUE(rig_.Append(Id(1), 0, Bytes(kMiB / 16, 'd')).ok());
+  EXPECT_TRUE(AddTable(10, kMiB / 4, Priority::kCompaction));
+}
+
+TEST_F(BallastTest, OutlastsASlowProgramThoughTheNodeWantsTheRoom) {
+  drive_.capacity = drive_.UsedBytes() + kMiB / 8;
+  AddTable(10, kMiB / 4, Priority::kCompaction);
+  while (DeviceFree() > 0) {
+    drive_.capacity -= std::min(DeviceFree(), 4 * kKiB);
+    RunFor(500ms);
+  }
+  RunFor(4s);
+  EXPECT_TRUE(AddTable(11, kMiB / 4, Priority::kCompaction));
+}
+
+TEST_F(BallastTest, GivesWayToAMergeThatDoesNotFitInWhatAnotherProgramLeft) {
+  drive_.capacity = drive_.UsedBytes() + kMiB / 8;
+  RunFor(10s);
+  AddTable(10, kMiB / 4, Priority::kCompaction);  // The first attempt may be refused.
+  RunFor(4s);
+  EXPECT_TRUE(AddTable(11, kMiB / 4, Priority::kCompaction));
+}
+
 TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
   rig_.node.LosePower();
   drive_.capacity = drive_.UsedBytes();

@@ -56,6 +56,7 @@ class DiskSpace {
   }
   bool counted() const { return counted_; }
   void NoteCounted() { counted_ = true; }
+  uint64_t appended() const { return appended_; }
   void NoteAppend(uint64_t bytes) { appended_ += bytes; }
 
   void Take(uint64_t bytes) {

@@ -220,6 +220,37 @@ TEST_P(PowerCutOfMany, OneByOneLeavesEveryLogWritableWithTheLastTwoOff) {
   }
 }
 
+TEST(PowerCutAfterADip, IsOutwaitedAsTheFirstWas) {
+  for (const Duration dip : {3s, 15s}) {
+    Scenario scenario(QuietSite(kCopies, 10));
+    Site& site = scenario.primary();
+    scenario.RunFor(kWidening);
+    std::vector<Node*> order{&scenario.Owner(site)};
+    for (Node& node : site.nodes()) {
+      if (&node != order.back()) order.insert(order.begin(), &node);
+    }
+    const auto crash_for = [&](size_t nodes, Duration time) {
+      for (Node* node : std::span(order).first(nodes)) {
+        node->machine.Crash();
+      }
+      scenario.RunFor(time);
+    };
+    scenario.clients().Start(10ms);
+    crash_for(6, dip);
+    site.BootStopped();
+    scenario.RunFor(25s);
+    ASSERT_EQ(&scenario.Owner(site), order.back());
+    crash_for(7, 4s);
+    CutPower(site);
+    scenario.clients().Stop();
+    BootAllBut(site, std::span(order).last(2));
+    scenario.RunFor(30s);
+    EXPECT_TRUE(scenario.TryOnce(site, Clients::Request::kReadThenWrite).ok())
+        << scenario.Describe();
+    scenario.Finish();
+  }
+}
+
 // Yields the longest that a write takes, once so many of twelve nodes have been lost at once.
 Duration LongestWriteAfterLosing(size_t lost) {
   Scenario scenario(QuietSite(kCopies, 12));

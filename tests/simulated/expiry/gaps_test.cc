@@ -1,5 +1,6 @@
 // Outages that no clock of the site watched, and who measures them.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
@@ -60,6 +61,17 @@ TEST(Gap, IsMeasuredOnceThePeerIsBackInReachAndNoSooner) {
   cut.world().fabric().Heal();
   cut.RunFor(10s);
   EXPECT_EQ(cut.FateOf(cut.primary(), "meanwhile"), kLive);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(OpenBug, APausedPeerThatStayedUpMeasuresNoGap) {
+  PowerCut cut(Topology::kPair);
+  cut.primary().PausePeers(true);
+  cut.BootPrimary(0s);
+  cut.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kExpired), "kExpired");
+  cut.primary().PausePeers(false);
+  cut.RunFor(10s);
   cut.ExpectExactExpiry(cut.primary());
 }
 
