@@ -58,24 +58,25 @@ class StaysFull(Exception):
 def test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites(start_pair):
     settings = {"primary:storage.disk_limit": "75MiB", "primary:storage.disk_reserve": "8MiB",
                 "storage.flush_size": "1MiB", "log.retention": "1s"}
-    pair = start_pair(primary=3, dr=14, logs=2, link_rtt_ms=2, settings=settings)
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2, settings=settings)
     pair.wait_mirrored()
     pair.run("primary", "switchover", "--to", "dr")  # So that the standby is the small site.
     client = pair.client("dr")
     nodes = pair.names("primary")
     pair.stop(*nodes)
     choose = random.Random(1)
-    for _ in range(3000):
-        client.call("SET", f"key:{choose.randrange(300)}", os.urandom(50_000))
+    for _ in range(60):
+        client.pipeline([("SET", f"{{last}}{choose.randrange(300)}", os.urandom(50_000))
+                         for _ in range(50)])
     client.call("SET", "last", "value")
     pair.start(*nodes)
-    if client.call("WAIT", 1, 20_000) == 1:
+    if client.call("HARBOR.WAIT", "last", "primary", 15_000):
         return
 
     pair.stop(*nodes)
     config = pair.dir / "primary.toml"
     config.write_text(config.read_text().replace('disk_limit = "75MiB"', 'disk_limit = "1GiB"'))
     pair.start(*nodes)
-    wait_until(lambda: client.call("WAIT", 1, 1000) == 1, "the standby to catch up")
+    wait_until(lambda: client.call("HARBOR.WAIT", "last", "primary", 1000), "room", timeout=120)
     pair.assert_holds("primary", {"last": b"value"})
     raise StaysFull("it caught up only with more space")
