@@ -54,7 +54,8 @@ class OneLog final : public LogRepair {
   Task<bool> Check(Extent extent) override {
     Scrubber::Findings findings;
     const auto unchecked = co_await scrubber_.Check(extent, extent.holders, findings);
-    co_return unchecked.empty();
+    const bool all_answered = unchecked.empty();
+    co_return all_answered;
   }
 
   Task<ScrubReport> Scrub() override { return scrubber_.ScrubNow(); }
