@@ -34,6 +34,13 @@ TEST_F(PrecedentTest, ADelayThatCameWithTheLogIsExcusedAndPassedOn) {
   EXPECT_EQ(precedents_.Bequest().value().delay_us, 100ms / 1us);
 }
 
+TEST_F(PrecedentTest, SoIsOneThatBeganWithTheTakeover) {
+  Pass(250ms, 100ms);
+  Inherit();
+  Pass(2s, 100ms);
+  EXPECT_TRUE(Excused());
+}
+
 TEST_F(PrecedentTest, AFarLongerDelayIsNot) {
   Inherit();
   Pass(2s, 500ms);

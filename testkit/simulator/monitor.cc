@@ -22,6 +22,8 @@ NodeId NodeAt(Site& site, const std::string& host) {
   return NodeIdOf(host);
 }
 
+bool IsFilled(Node& node) { return node.machine.drive().capacity != sim::Drive::kCapacity; }
+
 }  // namespace
 
 void Monitor::SawMessage(const sim::Fabric::Message& message) {
@@ -121,11 +123,12 @@ void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& st
     for (size_t i = 0; i < extent.holders.size(); ++i) {
       const Holder& holder = extent.holders[i];
       // A loss of power may have torn the file, which its node mends from the journal at its start.
-      // With a full disk it mends only what it reads, so the file is checked once there is room.
-      const sim::Drive& drive = site.node(holder.node).machine.drive();
-      if (holder.copy == extent.id || !site.node(holder.node).machine.running()) continue;
-      if (drive.capacity != sim::Drive::kCapacity) continue;
+      // If it starts with a full disk it mends only what it reads, so the check waits for room.
+      Node& node = site.node(holder.node);
+      if (holder.copy == extent.id || !node.machine.running()) continue;
+      if (IsFilled(node) && (node.core == nullptr || started_full_.contains(&node))) continue;
       if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
+      const sim::Drive& drive = node.machine.drive();
       const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
       if (drive.rotted() || copy.size() != extent.length) continue;
       const TableLayout layout(extent.id, extent.code, extent.layout, extent.payload_bytes);
@@ -186,6 +189,8 @@ void Monitor::ExcuseWatermarks(bool excused) {
 }
 
 Task<> Monitor::WatchNode(Site& site, Node& node) {
+  started_full_.erase(&node);
+  if (IsFilled(node)) started_full_.insert(&node);
   std::map<LogId, std::shared_ptr<ServedLog>> watched;
   Scope watchers;
   while (true) {

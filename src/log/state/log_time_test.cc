@@ -119,6 +119,8 @@ TEST(Gaps, AnOperatorSettlesThemByDatesOrByATotal) {
   EXPECT_EQ(by_dates.Judge(second), kLive);
   ++by_dates.now_ms;
   EXPECT_EQ(by_dates.Judge(second), kInDoubt);
+  by_dates.now_ms += 20 * kMinute;
+  EXPECT_EQ(by_dates.Judge(second), kExpired);
 
   EXPECT_THROW(log.time.gaps.SettleAs(-1), Error);
   log.time.gaps.SettleAs(30 * kMinute);

@@ -256,6 +256,8 @@ TEST(RateLimit, CountsEveryCopyOfABatch) {
     scenario.RunFor(220ms);
   }
   EXPECT_GT(bytes, 10 * plan.ship_bytes_per_second);
+  // Only the last batch is not paid for yet.
+  EXPECT_LT(bytes, 20 * plan.ship_bytes_per_second + plan.options.mirror.batch_bytes);
   scenario.intercept = nullptr;
   scenario.Finish();
 }

@@ -70,12 +70,10 @@ class PeerCatchUpOfManyLogs : public testing::Test {
   static Plan ManyLogs() {
     Plan plan = MakePlan();
     plan.logs = kLogs;
-    // The standby's probes would ask for proofs too, and be counted.
-    plan.sites[1].ships_to.clear();
     return plan;
   }
 
-  PeerCatchUpOfManyLogs() {
+  explicit PeerCatchUpOfManyLogs(Plan plan = ManyLogs()) : scenario(std::move(plan)) {
     AwaitMirrored(scenario, site);
     for (Node& node : site.nodes()) {
       const auto entered = node.machine.Enter();
@@ -106,7 +104,7 @@ class PeerCatchUpOfManyLogs : public testing::Test {
     return calls;
   }
 
-  Scenario scenario{ManyLogs()};
+  Scenario scenario;
   Site& site = scenario.primary();
   Scope scope;
 };
@@ -117,7 +115,19 @@ TEST_F(PeerCatchUpOfManyLogs, CallsEachNodeOnceAndNotEachLog) {
   EXPECT_LE(calls, site.nodes().size());
 }
 
-TEST_F(PeerCatchUpOfManyLogs, SharesItsProofsAmongThoseWhoAsk) {
+// A standby's probes would ask for proofs too, and be counted.
+class PeerCatchUpWithoutProbes : public PeerCatchUpOfManyLogs {
+ protected:
+  static Plan OneWay() {
+    Plan plan = ManyLogs();
+    plan.sites[1].ships_to.clear();
+    return plan;
+  }
+
+  PeerCatchUpWithoutProbes() : PeerCatchUpOfManyLogs(OneWay()) {}
+};
+
+TEST_F(PeerCatchUpWithoutProbes, SharesItsProofsAmongThoseWhoAsk) {
   const size_t alone = CallsFor(1, 1)[std::string(VouchForOwner::kMethod)];
   const size_t together = CallsFor(site.nodes().size(), 8)[std::string(VouchForOwner::kMethod)];
   EXPECT_GE(alone, kLogs);
