@@ -589,7 +589,7 @@ Under either rule the seeds rarely catch a fault in withholding, so the directed
 ## The changes for 0.4.0
 
 A model that wrote none of them read every change to an existing test from 53548b7 to dc9b1df. None hides a lost write or a wrong answer, as far as it could tell.
-It ran only simulations: of expiry, of `peer add`, of the set-ups below, and seeds 1 to 300. No one else has reviewed what it restored.
+It ran only simulations: of expiry, of `peer add`, of the set-ups below, and seeds 1 to 300.
 
 | Change | Verdict |
 | --- | --- |
@@ -606,3 +606,21 @@ It ran only simulations: of expiry, of `peer add`, of the set-ups below, and see
 | A restored etcd loses its seal in tests | As strict. With the seal, they would test a lost etcd. |
 | Old folders, a rebuilt primary, balancing beside a dead node, a third boot to one date, and settling two gaps by dates | The behaviour was meant to change, and the tests demand the new one. |
 | Expected failures that became tests, and golden bytes with new fields | As strict. The earlier releases' bytes are still read. |
+
+### The last changes
+
+Another model, which wrote none of them, read every change to an existing test from dc9b1df to 4d55991, and the restorations above.
+It found none that hides a bug. No person has reviewed this, and nobody has reviewed what it restored.
+
+| Change | Verdict |
+| --- | --- |
+| `RateLimit.CountsEveryCopyOfABatch` checks each send, not one total | The old test was wrong: a batch is paid for by the pause after it, so the total depended on where the last one fell. The rate now has 0.2 s of slack, not 2 s. The last batch had no bound, and is **now bounded** by the size of a batch. That is 5 s of this rate, so a burst is still held less tightly than before. |
+| The monitor checks no rebuilt table on a full disk | **Too wide, and narrowed** to nodes that started on a full disk. Seeds 1 to 300 check 7 of 1,823 copies that way, and seeds 1 to 1,500 pass. The failing seed's log fits the explanation, a journal that could not be replayed. But that build was not run with the change, so nobody saw the copy mended. |
+| The standby in `PeerCatchUpOfManyLogs` has no peer | Right for the test that counts proofs, whose limits are unchanged. **Restored** for the other two. |
+| A key set between two settled outages gives errors, where it expired | The old test was wrong: it trusted the dates between the outages, which can expire a key early. The errors had no end in the test. **Now** the key must be gone 20 minutes later, which is the second outage. Dates are now refused only if the total runs backwards. |
+| An heir's delay is its own after two late periods, not three | A [fix of the product](bugs/slow-heir-is-excused.md). The failing test is unchanged, and so is the test that a slow log is not chased. A new test pins the other edge: one late period is still excused. |
+| Redlock's lock lives 3 s | As strict, judged by reading. The next lock cannot be had until that one expires. Neither form would notice an early expiry. |
+| `UsableCopy` writes tables until one avoids the owner | As strict. Only the set-up changed. |
+| The reproduction of a wait that counts a forked peer forces the rebuilt site to start | As strict. It still reaches the fork, and its verdict is unchanged and passes. |
+| The earlier restorations, and the two bounds in `OneMoment.LetsLogsTrim...` | Stricter than what they replaced. Once a story has two boots that the peer did not hear apart, it demands no witness for the rest of its run. |
+| `narrowing.pml` may begin with a dip | Stricter: the old start remains, and one more weakening must fail. |
