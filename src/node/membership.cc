@@ -27,6 +27,17 @@ Task<bool> AnyNodeAnswers(Network& network, const View& view) {
   co_return false;
 }
 
+// A restore brings back an earlier process's record, which must not be taken for a successor's.
+// Others may have marked that process down since.
+bool HasLostRegistration(const Member& self, const View& before, const View& after) {
+  const Member* earlier = before.Find(self.id());
+  const Member* present = after.Find(self.id());
+  const std::string key = MemberKey(self.name);
+  if (present == nullptr || after.RevisionOf(key) <= before.RevisionOf(key)) return true;
+  return earlier != nullptr && present->incarnation == earlier->incarnation &&
+         present->incarnation != self.incarnation;
+}
+
 }  // namespace
 
 Task<> Membership::Load() {
@@ -108,12 +119,12 @@ Task<> Membership::TryToJoin() {
   co_await witness_.CheckBeforeJoining(view);
   const Member record = co_await Register(view, disk_is_new);
   co_await Adopt(view.settings.id, view.settings.generation, /*blank=*/false, record.readmitted);
-  const std::string lineage = LineageKey(view.settings);
-  view = co_await relay_.ReadView();
-  if (LineageKey(view.settings) != lineage || view.Find(self_.id()) == nullptr) {
+  View later = co_await relay_.ReadView();
+  if (LineageKey(later.settings) != LineageKey(view.settings) ||
+      HasLostRegistration(self_, view, later)) {
     Fail(Fault::kUnavailable, "etcd lost this node's record");
   }
-  cluster_.Reset(std::move(view));
+  cluster_.Reset(std::move(later));
 }
 
 FolderOrigin Membership::DescribeFolder() const {

@@ -98,6 +98,21 @@ TEST_F(Relays, AreAskedAgainIfARequestIsLost) {
   EXPECT_TRUE(has_lost);
 }
 
+TEST_F(Relays, ANodeWhoseRegistrationIsUndoneDoesNotTakeItselfForSuperseded) {
+  const auto registered = [&] { return site_.view().Find(leaf_.id())->incarnation; };
+  const Incarnation earlier = registered();
+  const auto restore = site_.etcd().Backup();
+  bool has_restored = false;
+  scenario_.intercept = [&](const Scenario::Message& message) {
+    const bool reads_again = message.method == ReadViewAfresh::kMethod && registered() != earlier;
+    if (reads_again && !std::exchange(has_restored, true)) restore();
+    return Scenario::Fate{};
+  };
+  site_.Boot(leaf_);
+  scenario_.Await("the restore", [&] { return has_restored; }, 10s);
+  scenario_.Await("it to register again", [&] { return registered() != earlier; }, 10s);
+}
+
 TEST_F(Relays, AreDoneWithoutIfNoneReachesEtcd) {
   for (const Node& node : site_.nodes()) {
     if (&node != &leaf_) site_.etcd().cut_off.insert(node.name());
