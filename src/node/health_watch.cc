@@ -30,6 +30,9 @@ constexpr Duration kFailedProbe = 1min;
 
 constexpr size_t kFellows = 7;
 constexpr size_t kFewestFellows = 3;
+// In a large site, each change of the view would shift all the fellows, at a handshake each.
+constexpr size_t kManyNodes = 64;
+constexpr Duration kKeepFellows = 1min;
 constexpr CallOptions kAskOptions{Priority::kCommit, 5s};
 constexpr Duration kStragglerWait = 100ms;
 
@@ -167,7 +170,7 @@ Task<> HealthWatch::ProbeIdleDisk() {
 }
 
 // The same each time, so that asking needs no new connections, and spread round the ring.
-std::vector<NodeId> HealthWatch::PickFellows() const {
+std::vector<NodeId> HealthWatch::PickFellows() {
   std::vector<NodeId> others;
   for (const auto& [id, member] : cluster_.view().members) {
     if (id != cluster_.self() && member.TakesWork() && !member.slow) others.push_back(id);
@@ -180,14 +183,19 @@ std::vector<NodeId> HealthWatch::PickFellows() const {
   std::vector<NodeId> busy;
   std::ranges::set_intersection(others, owners, std::back_inserter(busy));
   if (busy.size() >= kFewestFellows) others = std::move(busy);
+  const auto still_fits = [&others](NodeId id) { return std::ranges::binary_search(others, id); };
+  if (cluster_.view().members.size() > kManyNodes && fellows_.size() == kFellows &&
+      Now() < picked_at_ + kKeepFellows && std::ranges::all_of(fellows_, still_fits)) {
+    return fellows_;
+  }
   const size_t first = std::ranges::lower_bound(others, cluster_.self()) - others.begin();
   const size_t count = std::min(kFellows, others.size());
-  std::vector<NodeId> fellows;
-  fellows.reserve(count);
+  fellows_.clear();
+  picked_at_ = Now();
   for (size_t i = 0; i < count; ++i) {
-    fellows.push_back(others[(first + i * others.size() / count) % others.size()]);
+    fellows_.push_back(others[(first + i * others.size() / count) % others.size()]);
   }
-  return fellows;
+  return fellows_;
 }
 
 Task<HealthWatch::Fellows> HealthWatch::AskFellows() {

@@ -61,7 +61,7 @@ class HealthWatch {
   std::optional<Duration> TakeDiskWait();
   Task<> ProbeIdleDisk();
 
-  std::vector<NodeId> PickFellows() const;
+  std::vector<NodeId> PickFellows();
   Task<Fellows> AskFellows();
   Task<std::optional<Symptom>> Find(Test test);
   Task<> AwaitSlowness();
@@ -84,6 +84,8 @@ class HealthWatch {
   Delays delays_;
   Precedents precedents_{delays_};
   std::vector<LogId> owned_;  // Kept only while there is something to tell their heirs.
+  std::vector<NodeId> fellows_;
+  Instant picked_at_{};
   SpeedCheck speed_;
   bool may_be_slowed_ = false;  // In the last period.
   Signal sampled_;

@@ -16,6 +16,10 @@ constexpr int kSweepSlowdown = 10;
 constexpr size_t kStepsOfATakeover = 4;
 // So many logs may sweep at full pace, however few the nodes are.
 constexpr size_t kFewLogs = 64;
+// Each step of a large site's sweep is a handshake, which a site that is starting cannot spare. So
+// a node that has just joined rests for up to a tenth of a lap.
+constexpr size_t kFewNodes = 64;
+constexpr Duration kRestPerNode = kSweepPause / 10;
 
 }  // namespace
 
@@ -62,14 +66,24 @@ NodeId Surveyor::SweptBeforeTakeover() const {
   return std::next(members.begin(), static_cast<ptrdiff_t>(place))->first;
 }
 
+Instant Surveyor::EndOfRestAfterJoining() const {
+  const View& view = cluster_.view();
+  const Member* self = view.Find(cluster_.self());
+  if (self == nullptr || view.members.size() <= kFewNodes) return Now();
+  const Duration rest = kRestPerNode * static_cast<int64_t>(view.members.size() - kFewNodes);
+  return Now() + rest - std::clamp<Duration>(1ms * (WallNow() - self->since_ms), 0s, rest);
+}
+
 // One node at a time at a fixed pace, so a larger cluster takes longer but works no harder.
 // Draining nodes are in every round, since an operator is waiting for them to be empty.
 Task<> Surveyor::Sweep() {
   co_await Sleep(kSweepPause);
   NodeId last = SweptBeforeTakeover();
+  const Instant rested = EndOfRestAfterJoining();
   for (size_t round = 0;; ++round) {
     const std::map<NodeId, Member>& members = cluster_.view().members;
     size_t steps = round == 0 ? kStepsOfATakeover : round % RoundsPerStep() == 0 ? 1 : 0;
+    if (Now() < rested) steps = 0;
     for (; steps > 0 && !members.empty(); --steps) {
       const auto next = members.upper_bound(last);
       last = (next == members.end() ? members.begin() : next)->first;

@@ -30,6 +30,7 @@ class Surveyor {
   Task<> SurveyNewcomers();
   size_t RoundsPerStep() const;
   NodeId SweptBeforeTakeover() const;
+  Instant EndOfRestAfterJoining() const;
   Task<> Sweep();
   Task<> SurveyBatch(std::span<const NodeId> nodes);
   void Compare(NodeId node, std::span<const Expected> expected, const CopyList& list);
