@@ -128,6 +128,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restore of etcd went unnoticed in a drain, or if only a node marked down knew](etcd-restored-in-a-drain-goes-unnoticed.md)
 - [A bystander that was paused through a restore never checked etcd](paused-bystander-never-checks-etcd.md)
 - [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
+- [A restore of etcd during a join made the node stop as superseded](restore-during-a-join-looks-like-a-successor.md)
 - [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)
 - [A restored etcd vouched for a former owner](restored-etcd-vouches-for-a-former-owner.md)
