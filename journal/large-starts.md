@@ -36,7 +36,7 @@ No Spin model covers this; `Relays.*` tests it, and a third of the simulator's s
 
 ## Results
 
-**The aims are missed:** 30 s for 400 + 200 nodes, and 90 s for 667 + 333. Each row is one run of `bench/start.py` on 32 cores and one disk. The changes were measured together, and with the census tree, so no row tells what each gave.
+The aims are 30 s for 400 + 200 nodes, and 90 s for 667 + 333. **Only the first start of 400 + 200 meets its aim reliably.** [Later runs](#what-a-restart-waits-for) follow these. Each row is one run of `bench/start.py` on 32 cores and one disk. The changes were measured together, and with the census tree, so no row tells what each gave.
 
 | Build | Nodes | First start: s, connections, etcd calls | Restart |
 | --- | --- | --- | --- |
@@ -67,6 +67,36 @@ From 100 + 50 to 400 + 200, a first start's connections grew as N^1.3 to N^1.4, 
 That took 7 minutes and 2.6 GB, and 5,000 nodes were not tried. With every node a root, `LargeStart.NothingGrowsMuchFasterThanTheSite` fails.
 
 With all six members of etcd on one core of a busy machine, 80 + 40 nodes started in 10.6 s, and restarted in 15.2. With 30 busy loops on that core too, 60 + 30 had all joined after 85 s, but were not up.
+
+## What a restart waits for
+
+**It ends, and it waits for cores.** A build that logged each dial and each time-out by method showed no storm of retries. The only common time-out was that of newcomers' reports, which are held for 10 s by design.
+The host matters more than any change below: "withheld" is how long the machine's cores waited for the host's, over the whole run. Each row is one run of 400 + 200 nodes, with that logging.
+
+| Host | Changes | Withheld, s | First start, s | Restart: s, connections, nodes' CPU s |
+| --- | --- | ---: | ---: | --- |
+| A | None (2d56c24) | 122 | 24.8 | 51.6, 97,640, 1,124 |
+| B | Rest, fellows and borrowing; 12 s under `perf` | 22 | 25.1 | 40.0, 80,728, 835 |
+| B | None | 2 | 20.2 | 31.6, 84,236, 679 |
+| B | Rest and fellows | 2 | 19.5 | 28.9, 73,285, 602 |
+| B | All three, with the data in memory | 2 | 14.2 | 28.4, 76,035, 619 |
+| C | Rest and fellows | 2 | 19.0 | 31.7, 76,945, 665 |
+| C | None | 1 | 20.6 | 36.5, 89,790, 809 |
+
+Two pairs of runs are too few to prove the gain in time, of 9% and 13%. The changes were timed together, but each acts on other calls, so the dials tell them apart.
+
+| Change | Dials at a restart, without and with it | Verdict |
+| --- | --- | --- |
+| Rest: in a site of over 64 nodes, a node that has joined begins its routine sweep up to a tenth of a lap later. | Listings: 11,093 and 5,189 on B; 12,112 and 5,328 on C | Kept. Nodes that are new, doubted or draining are surveyed as before. Damage that only the sweep finds can be found that much later. |
+| Fellows: in such a site, a node keeps the seven that it compares itself with for a minute, while they all qualify. | Questions about delays: 1,329 and 1,314 on B; 8,903 and 1,086 on C | Kept. It matters only when nodes are late, which is when handshakes hurt most. |
+| Borrowing: for 5 s after a handshake of over 250 ms inside the site, a small call uses a more urgent kind's connection. | Reads after a fence: 9,281 without it, and 8,945 and 8,788 with it | Dropped. Probably few handshakes are that slow, and a lower limit would mix traffic in ordinary use. |
+| A cheaper handshake | | Not tried. The curve, the cipher and the chain are already the cheap ones, and a resumed session would skip the check of the certificate. |
+
+The rest of C's 69,663 dials were mostly these: 10,134 to fence, 9,603 to read what was fenced, 8,629 to locate the peer, 6,102 for the clock, 5,967 to delete and 5,242 for newcomers' reports.
+Deletes could wait, a fence could return a short copy itself, and a node needs far fewer than 21 of its peer's addresses. None of that was tried.
+
+At 667 + 333, with both changes, all 1,000 nodes joined within 20 s, so the earlier stall did not recur, and is still unexplained. The cores were then about 90% busy until the run was stopped at 130 s, when the primary was still opening 70 to 120 logs every 10 s.
+Work was repeated there: 348 handovers, 59 nodes shunned for their disks, and 330 extents left for slow or silent holders.
 
 ## What failed
 

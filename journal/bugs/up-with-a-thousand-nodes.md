@@ -13,8 +13,8 @@
 
 **Cause** [etcd was swamped](starting-site-swamps-its-etcd.md) by retries, and every owner asked every node.
 
-**Fix** In part: see [large starts](../large-starts.md). A first start of 400 + 200 now takes 24 to 44 s. No restart of that size has been seen to end, in runs of up to 70 s, nor a start of 667 + 333 in 120 s.
-A restart's handshakes fill the cores. One stall of 667 + 333 was not traced. So many nodes have not been started on separate machines since 0.2.0.
+**Fix** In part: see [large starts](../large-starts.md). A first start of 400 + 200 now takes 19 to 25 s, and a restart 29 to 40 s. A start of 667 + 333 had not ended after 130 s.
+The cores are full throughout. So many nodes have not been started on separate machines since 0.2.0.
 
 **Test** `LargeStart.NothingGrowsMuchFasterThanTheSite` counts the growth in the simulator. What is open needs a machine of its own, for `bench/start.py 400+200 667+333`.
 
