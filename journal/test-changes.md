@@ -609,7 +609,7 @@ It ran only simulations: of expiry, of `peer add`, of the set-ups below, and see
 
 ### The last changes
 
-Another model, which wrote none of them, read every change to an existing test from dc9b1df to 4d55991, and the restorations above.
+Another model, which wrote none of them, read every change to an existing test from dc9b1df to 3661ef5, and the restorations above.
 It found none that hides a bug. No person has reviewed this, and nobody has reviewed what it restored.
 
 | Change | Verdict |
