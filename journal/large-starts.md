@@ -70,7 +70,7 @@ With all six members of etcd on one core of a busy machine, 80 + 40 nodes starte
 
 ## What a restart waits for
 
-**It ends, and it waits for cores.** A build that logged each dial and each time-out by method showed no storm of retries. The only common time-out was that of newcomers' reports, which are held for 10 s by design.
+**At 400 + 200 it ends, and it waits for cores.** A build that logged each dial and each time-out by method showed no storm of retries. The only common time-out was that of newcomers' reports, which are held for 10 s by design.
 The host matters more than any change below: "withheld" is how long the machine's cores waited for the host's, over the whole run. Each row is one run of 400 + 200 nodes, with that logging.
 
 | Host | Changes | Withheld, s | First start, s | Restart: s, connections, nodes' CPU s |
@@ -97,6 +97,10 @@ Deletes could wait, a fence could return a short copy itself, and a node needs f
 
 At 667 + 333, with both changes, all 1,000 nodes joined within 20 s, so the earlier stall did not recur, and is still unexplained. The cores were then about 90% busy until the run was stopped at 130 s, when the primary was still opening 70 to 120 logs every 10 s.
 Work was repeated there: 348 handovers, 59 nodes shunned for their disks, and 330 extents left for slow or silent holders.
+
+A longer run of that size, on a host that withheld 122 s, ended its first start after about 170 s. That is read from samples of the CPU, since the exact figure was lost. **Its restart had not ended after 200 s**, with 996 nodes joined, and 675 openings at the primary and 636 at DR, where they were still going on.
+This one did have a storm of retries. Of 256,690 dials, 55,077 were to locate the peer and 49,855 for listings. 69,669 calls to locate timed out, and 54,895 connections were dropped as silent.
+The likely cause, not yet tested, is that all shippers turn to the peer's few listed addresses, give up on each handshake, and dial again. Those nodes would then never catch up. Backing off there is the next thing to try.
 
 ## What failed
 
