@@ -1,1 +1,1 @@
-harbor_layer(mirror USES owner TEST_USES world)
+harbor_layer(mirror USES landing TEST_USES world)

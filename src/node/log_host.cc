@@ -9,8 +9,8 @@
 #include "cluster/members/landing_streams.h"
 #include "log/directory/heir_warming.h"
 #include "log/format/step_back.h"
+#include "log/landing/voiding.h"
 #include "mirror/recollection.h"
-#include "mirror/voiding.h"
 
 namespace harbor {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/runtime/backoff.h"
+#include "log/landing/lander.h"
 #include "mirror/following.h"
-#include "mirror/lander.h"
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
 #include "node/core_options.h"

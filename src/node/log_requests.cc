@@ -6,6 +6,7 @@
 #include "log/directory/heir_warming.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
+#include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
 #include "node/peer_reach.h"
 #include "node/promotion_requests.h"
@@ -100,7 +101,7 @@ Task<std::optional<SinkTime>> OnCheckIn(LogHost& host, CheckIn request) {
 Task<Landed> OnLand(LogHost& host, Land request) {
   CheckRoute(host, request.route);
   Lander& lander = host.GetLander(request.stream);
-  co_return co_await lander.Take(std::move(request)).Get();
+  co_return co_await LandFromPeer(lander, std::move(request));
 }
 
 Task<Collected> OnCollect(LogHost& host, Collect request) {

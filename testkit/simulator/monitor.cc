@@ -6,7 +6,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "log/format/formats.h"
-#include "mirror/lander.h"
+#include "log/landing/lander.h"
 #include "node/log_messages.h"
 #include "node/status_messages.h"
 #include "storage/blocks/copy_files.h"

@@ -8,6 +8,23 @@
 
 namespace harbor {
 
+// A batch in a landing stream. Each commit of the stream is one record: a list of these.
+struct Piece {
+  LogId log{};
+  GrantId grant;
+  uint32_t raw_bytes = 0;  // Once decompressed.
+  Chunk chunk;
+  HARBOR_FIELDS(log, grant, raw_bytes, chunk);
+};
+
+// A piece on its way into a stream. Whoever makes one vouches that its chunk can be read.
+struct NewPiece {
+  Piece piece;
+  TermId term{};  // As its grant has it.
+  bool has_effects = false;
+  HARBOR_FIELDS(piece, term, has_effects);
+};
+
 struct Collected {
   Epoch context{};  // The lander's epoch.
   bool open = false;

@@ -1,8 +1,7 @@
 #pragma once
 
+#include "log/landing/landing_hold.h"
 #include "log/owner/log_store.h"
-#include "mirror/landing_hold.h"
-#include "mirror/messages.h"
 #include "storage/blocks/arrivals.h"
 
 namespace harbor {
@@ -14,14 +13,15 @@ class Lander : public LogStore {
   static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer);
   Lander(LogContext& own_context, TakenOver& taken, Repairer& repairer);
 
-  // kRefused: the grant is not open here. kUnavailable: too much is held. Either may come after the
-  // batch was committed, which then counts for nothing.
-  Future<Landed> Take(Land batch);
+  // Succeeds once the piece is committed, if its grant is still open then. kRefused: it is not open
+  // here. kUnavailable: too much is held. A piece that fails may have been committed all the same.
+  Future<> Take(NewPiece batch);
   Future<Collected> Answer(Collect request);
   void Void(std::span<const LogId> logs);
 
   // The worst lag that a source reported a moment ago, or 0.
   Duration lag() const;
+  void NoteLag(Duration lag);
 
   Scope scope;  // For callers that may outlive it.
 
@@ -30,7 +30,7 @@ class Lander : public LogStore {
     Piece piece;
     TermId term{};
     Instant arrived_at{};
-    Promise<Landed> receipt;
+    Promise<> receipt;
   };
 
   Task<> Replay();
@@ -39,7 +39,7 @@ class Lander : public LogStore {
   Task<> TryToComplete(std::shared_ptr<const TornExtent> torn);
   Task<> KeepCompleting(std::shared_ptr<const TornExtent> torn);
   Task<> WaitWhileLost();
-  void CheckTakes(const Land& batch);
+  std::optional<Error> WhyNotTake(const NewPiece& batch);
   Task<> CommitBatches();
   // Yields the record's position.
   Task<Position> Commit(const std::vector<Piece>& pieces);

@@ -10,15 +10,6 @@
 
 namespace harbor {
 
-// A batch in a landing stream. Each commit of the stream is one record: a list of these.
-struct Piece {
-  LogId log{};
-  GrantId grant;
-  uint32_t raw_bytes = 0;  // Once decompressed.
-  Chunk chunk;
-  HARBOR_FIELDS(log, grant, raw_bytes, chunk);
-};
-
 class LandingHold {
  public:
   explicit LandingHold(Epoch context) : context_(context) {}

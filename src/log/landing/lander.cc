@@ -1,10 +1,9 @@
-#include "mirror/lander.h"
+#include "log/landing/lander.h"
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
 #include "log/directory/loss.h"
-#include "mirror/admission.h"
-#include "mirror/voiding.h"
+#include "log/landing/voiding.h"
 
 namespace harbor {
 namespace {
@@ -122,43 +121,39 @@ Task<> Lander::WaitWhileLost() {
   } while (context.has_lost);
 }
 
-void Lander::CheckTakes(const Land& batch) {
-  if (context.closed) Fail(Fault::kNotOwner, "the landing stream is moving");
-  if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
-  if (!HasRoom(context.cluster)) throw DisksAreFull();
-  const LogId log = batch.route.log;
-  if (Raw(log) >= state().settings.logs || batch.chunk.bytes.size() > kMaxLandingBytes ||
-      IsLarge(batch.chunk)) {
-    Fail(Fault::kInvalid, "this batch is not for a lander");
-  }
-  if (!hold_.IsOpen(log, batch.grant, batch.term)) {
+std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
+  if (context.closed) return Error(Fault::kNotOwner, "the landing stream is moving");
+  if (!context.writable) return Error(Fault::kUnavailable, context.problem);
+  if (!HasRoom(context.cluster)) return Error(Fault::kNoSpace, "the cluster's disks are full");
+  const LogId log = batch.piece.log;
+  if (Raw(log) >= state().settings.logs) return Error(Fault::kInvalid, "there is no such log");
+  if (!hold_.IsOpen(log, batch.piece.grant, batch.term)) {
     hold_.WantOwner(log);
     held_more_.Notify();
-    Fail(Fault::kRefused, "the grant is not open");
+    return Error(Fault::kRefused, "the grant is not open");
   }
   if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog ||
       hold_.bytes() + waiting_bytes_ > context.options.all_tails_bytes) {
-    Fail(Fault::kUnavailable, "the logs' owners are not keeping up");
+    return Error(Fault::kUnavailable, "the logs' owners are not keeping up");
   }
+  return std::nullopt;
 }
 
-Future<Landed> Lander::Take(Land batch) {
-  CheckTakes(batch);
-  // The owner could never get past a piece that it cannot read.
-  const RunPtr run = CheckedRunOf(batch.chunk);
-  if (HasEffects(run->entries)) last_change_ = writer->end().position + 2;
-  const Duration lag = 1ms * std::clamp<int64_t>(batch.lag_ms, 0, 1 << 30);
-  if (lag >= this->lag()) {
-    worst_lag_ = lag;
-    worst_lag_at_ = Now();
-  }
-  waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
-  const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
-  waiting_.push_back(
-      {{batch.route.log, batch.grant, raw_bytes, std::move(batch.chunk)}, batch.term, Now()});
-  arrivals_.Note(batch.route.log, waiting_.back().arrived_at);
+Future<> Lander::Take(NewPiece batch) {
+  if (const auto refusal = WhyNotTake(batch))
+    return Failed<Done>(refusal->fault(), refusal->what());
+  if (batch.has_effects) last_change_ = writer->end().position + 2;
+  waiting_bytes_ += batch.piece.chunk.bytes.size() + sizeof(Waiting);
+  waiting_.push_back({std::move(batch.piece), batch.term, Now()});
+  arrivals_.Note(waiting_.back().piece.log, waiting_.back().arrived_at);
   arrived_.Notify();
   return waiting_.back().receipt.future();
+}
+
+void Lander::NoteLag(Duration lag) {
+  if (lag < this->lag()) return;
+  worst_lag_ = lag;
+  worst_lag_at_ = Now();
 }
 
 Duration Lander::lag() const {
@@ -195,8 +190,7 @@ Task<> Lander::CommitBatches() {
       for (Piece& piece : pieces) {
         // A revocation that came meanwhile has not waited for this commit.
         if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
-          const Duration held = std::min<Duration>(Now() - waiting_.front().arrived_at, 1min);
-          waiting_.front().receipt.Set(Landed{static_cast<uint32_t>(held / 1us)});
+          waiting_.front().receipt.Set(Done{});
         } else {
           waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
         }

@@ -1,4 +1,4 @@
-#include "mirror/voiding.h"
+#include "log/landing/voiding.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "mirror/landing_hold.h"
+#include "log/landing/landing_hold.h"
 
 #include <algorithm>
 
