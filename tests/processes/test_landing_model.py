@@ -30,3 +30,36 @@ def test_grants_hold(defines):
 def test_weakened_grants_fail(defines):
     found = check(defines)
     assert "nothing_lost fails" in found or "no_stale_read fails" in found
+
+
+OWN_LOSS = "--model=own_grant STREAMS=1 GRANTS=1 LOSS"
+OWN_HEDGES = "--model=own_grant EPOCHS=1 GRANTS=1"
+OWN_REGRANTS = "--model=own_grant EPOCHS=1 POSITIONS=1"
+OWN_HEIRS = "--model=own_grant POSITIONS=1 STREAMS=1 OWNERS=3"
+
+
+@pytest.mark.parametrize("defines", [OWN_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS])
+def test_own_grants_hold(defines):
+    assert "no property fails" in check(defines)
+
+
+@pytest.mark.parametrize(
+    "defines",
+    [
+        f"{OWN_LOSS} NO_CLOSE",
+        f"{OWN_LOSS} CLOSE_FIRST",
+        f"{OWN_LOSS} NO_LANDER_PROOF",
+        f"{OWN_LOSS} NO_OWNER_PROOF",
+        f"{OWN_LOSS} CONFIRM_LATE",
+        f"{OWN_LOSS} FREE_SHOWN",
+        f"{OWN_LOSS} END_UNSTORED",
+        f"{OWN_LOSS} LATE_RECEIPT",
+        f"{OWN_LOSS} LOSS_UNTOLD",
+        f"{OWN_LOSS} OPEN_AFTER_LOSS",
+        f"{OWN_HEDGES} ONE_STREAM",
+        f"{OWN_HEIRS} ANY_GRANT",
+        f"{OWN_HEIRS} ABSORB_LATE",
+    ],
+)
+def test_weakened_own_grants_fail(defines):
+    assert "nothing_lost fails" in check(defines)

@@ -1,0 +1,275 @@
+/* A primary's commits through landing streams: the rules of own_grant.cc, lander.cc and landed_tail.cc.
+ * docs/testing.md says how to run it.
+ *
+ * One log of POSITIONS entries changes hands at any step, as does stream 0. Former owners and landers go on as
+ * zombies, or stop for good, so an owner may die with its stream, and a power cut is all of them stopping.
+ * Any request or receipt may be delayed for ever, or repeated. An owner has one batch under way. It sends that to
+ * any of its grant's streams, or to several, and may store it in the log's own stripes at any moment.
+ * The first owner may end its grant and make another. An heir may serve only reads, as below full width.
+ * With LOSS, an operator may give up what stream 0 held.
+ *
+ * The invariants:
+ *   nothing_lost    An entry that was acknowledged or shown is at its position in every later owner's log,
+ *                   unless an heir has reported a loss. So is none of a former owner's that came too late.
+ *   no_stale_read   A read or a write that begins after an heir serves never succeeds at a former owner.
+ *
+ * Each of these weakenings must fail:
+ *   NO_CLOSE          an heir reads the streams without closing them
+ *   CLOSE_FIRST       an heir closes the streams before it has fenced the log's own extents
+ *   ONE_STREAM        an heir goes on once any stream has answered
+ *   NO_LANDER_PROOF   a lander answers an heir without proving that it owns its stream
+ *   NO_OWNER_PROOF    an owner opens a grant at a new lander without proving that it owns the log
+ *   CONFIRM_LATE      a lander confirms a commit that ends after the grant was closed
+ *   FREE_SHOWN        a batch frees what its owner has only in memory
+ *   END_UNSTORED      an owner ends its grant before it has stored what landed
+ *   LATE_RECEIPT      an owner counts a receipt of a grant that it has begun to end
+ *   ANY_GRANT         an heir collects batches of earlier grants too
+ *   ABSORB_LATE       an heir that serves only reads shows what lands after its takeover
+ *   LOSS_UNTOLD       a stream does not remember that it lost data (with LOSS)
+ *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
+ *
+ * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
+ * write, and a proof of ownership succeeds only for that owner.
+ */
+
+#ifndef POSITIONS
+#define POSITIONS 2
+#endif
+#ifndef STREAMS
+#define STREAMS 2
+#endif
+#ifndef OWNERS
+#define OWNERS 2 /* The last only inherits. */
+#endif
+#ifndef EPOCHS
+#define EPOCHS 2 /* of stream 0; the others have one */
+#endif
+#ifndef GRANTS
+#define GRANTS 2
+#endif
+#define LANDERS (STREAMS + EPOCHS - 1)
+#define StreamOf(l) ((l) < EPOCHS -> 0 : (l) - EPOCHS + 1)
+#define Current(l)  ((l) >= EPOCHS || (l) == epoch)
+#define Started(l)  ((l) >= EPOCHS || (l) <= epoch)
+#define Bit(n)      (1 << (n))
+#define Has(set, n) (((set) & Bit(n)) != 0)
+/* Grants count from 1. A batch is a grant and a position, and sets of them are bits. */
+#define Batch(g, p) (((g) - 1) * POSITIONS + (p))
+#define GrantOf(b)  ((b) / POSITIONS + 1)
+
+/* What is durable. An entry is the number of its writer, from 1. */
+byte log[POSITIONS], stored;
+byte granted, named, since; /* the directory's grant, its streams, and stream 0's epoch when it was made */
+byte landed[STREAMS];
+byte lost_in;               /* stream 0's last epoch that gave up data */
+byte claimed, owner, epoch; /* `owner` has fenced the log's directory and extents */
+
+/* What clients know. */
+byte acked[POSITIONS];
+byte serving;
+bool reported;
+
+/* What is on the network. */
+byte grants, maker[GRANTS + 1];
+byte sent[STREAMS], receipts;
+byte opening[LANDERS]; /* grants */
+byte freed;            /* batches */
+
+/* Each lander's memory. */
+byte held[LANDERS], committing[LANDERS], open[LANDERS], obeyed[LANDERS];
+
+/* Each owner's memory. */
+mtype = { Waiting, Writing, Reading };
+mtype doing[OWNERS] = Waiting;
+byte shown[OWNERS], live[OWNERS], streams[OWNERS], pulled[OWNERS], heard[OWNERS];
+bool busy[OWNERS], stale[OWNERS], told[OWNERS];
+
+byte i, entry;
+bool nothing_lost, no_stale_read;
+
+inline Require(property, holds) { property = (holds); assert(property); property = false }
+
+/* Owner o shows position p to a client. */
+inline Show(o, p, writer) {
+  Require(nothing_lost, reported || acked[p] == 0 || acked[p] == writer);
+  Require(nothing_lost, reported || o == serving || p < shown[serving]);
+  Require(nothing_lost, reported || p >= stored || log[p] == writer);
+  acked[p] = writer
+}
+
+inline Acknowledge(o) {
+  Require(no_stale_read, !stale[o]);
+  Show(o, shown[o], o + 1);
+  shown[o]++; busy[o] = false
+}
+
+inline StoreThrough(o, last) {
+  do :: stored < last -> log[stored] = o + 1; stored++ :: else -> break od
+}
+
+active proctype Handoffs() {
+  do
+  :: d_step { claimed + 1 < OWNERS -> claimed++ }
+  :: d_step { owner < claimed -> owner = claimed }
+  :: d_step { epoch + 1 < EPOCHS -> epoch++; held[epoch] = landed[0] }
+#ifdef LOSS
+  :: d_step { epoch + 1 < EPOCHS -> epoch++; landed[0] = 0;
+#ifndef LOSS_UNTOLD
+       lost_in = epoch
+#endif
+     }
+#endif
+  od
+}
+
+#ifdef CONFIRM_LATE
+#define Confirms(l, b) true
+#else
+#define Confirms(l, b) (open[l] == GrantOf(b))
+#endif
+
+proctype Lander(byte l; byte b) {
+  do
+  :: d_step { Has(sent[StreamOf(l)], b) && open[l] == GrantOf(b) && committing[l] == 0 ->
+       committing[l] = b + 1 }
+  :: d_step { committing[l] == b + 1 && Current(l) ->
+       held[l] = held[l] | Bit(b); landed[StreamOf(l)] = held[l];
+       receipts = receipts | (Confirms(l, b) -> Bit(b) : 0); committing[l] = 0 }
+  :: d_step { Current(l) && Has(held[l] & freed, b) ->
+       held[l] = held[l] & ~Bit(b); landed[StreamOf(l)] = held[l] }
+  :: d_step { b % POSITIONS == 0 && Has(opening[l], GrantOf(b)) && maker[GrantOf(b)] >= obeyed[l] &&
+              open[l] < GrantOf(b) ->
+       obeyed[l] = maker[GrantOf(b)]; open[l] = GrantOf(b) }
+  od
+}
+
+#ifdef NO_LANDER_PROOF
+#define Proves(l) Started(l)
+#else
+#define Proves(l) Current(l)
+#endif
+#ifdef NO_OWNER_PROOF
+#define MayOpen(o) true
+#else
+#define MayOpen(o) ((o) == owner)
+#endif
+#ifdef CLOSE_FIRST
+#define MayCollect(o) ((o) == claimed)
+#else
+#define MayCollect(o) ((o) == owner)
+#endif
+
+/* What passes between owner o and lander l. */
+proctype Pair(byte o; byte l) {
+  do
+  :: d_step { live[o] && Has(streams[o], StreamOf(l)) && Started(l) && MayOpen(o) ->
+#ifdef OPEN_AFTER_LOSS
+       since = epoch;
+#endif
+       opening[l] = opening[l] | Bit(live[o]) }
+  :: d_step { doing[o] == Writing && busy[o] && live[o] && Has(opening[l], live[o]) ->
+       sent[StreamOf(l)] = sent[StreamOf(l)] | Bit(Batch(live[o], shown[o])) }
+  :: d_step { doing[o] == Waiting && MayCollect(o) && Has(named, StreamOf(l)) && Proves(l) && o >= obeyed[l] ->
+       obeyed[l] = o;
+#ifndef NO_CLOSE
+       open[l] = 0;
+#endif
+       told[o] = told[o] || (l < EPOCHS && lost_in > since && l >= lost_in);
+       pulled[o] = pulled[o] | held[l]; heard[o] = heard[o] | Bit(StreamOf(l)) }
+#ifdef ABSORB_LATE
+  :: d_step { doing[o] == Reading && shown[o] < POSITIONS && Current(l) && o >= obeyed[l] &&
+              Has(held[l], Batch(1, shown[o])) ->
+       Show(o, shown[o], maker[1] + 1); shown[o]++ }
+#endif
+  od
+}
+
+#ifdef ONE_STREAM
+#define HeardEnough(o) (named == 0 || heard[o] != 0)
+#else
+#define HeardEnough(o) ((heard[o] & named) == named)
+#endif
+
+/* Sets `entry` to what has landed at the heir's next position, or 0 at a gap. */
+inline FindNext(o) {
+  entry = (granted && shown[o] < POSITIONS && Has(pulled[o], Batch(granted, shown[o])) -> maker[granted] + 1 : 0);
+#ifdef ANY_GRANT
+  entry = (shown[o] < POSITIONS && Has(pulled[o], Batch(1, shown[o])) -> maker[1] + 1 : entry)
+#endif
+}
+
+/* Moving the pointer stores what has landed and ends the grant, unless the heir serves only reads. */
+inline Inherit(o, role) {
+  reported = reported || told[o]; doing[o] = role; serving = o; shown[o] = stored;
+  FindNext(o);
+  do
+  :: entry != 0 ->
+       Show(o, shown[o], entry);
+       if :: role == Writing -> log[stored] = entry; stored++ :: else fi;
+       shown[o]++; FindNext(o)
+  :: else -> break
+  od;
+  for (i : 0 .. POSITIONS - 1) {
+    Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])))
+  }
+  if :: role == Writing -> granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
+  i = 0; pulled[o] = 0; heard[o] = 0; told[o] = false
+}
+
+inline MakeGrant(o, set) {
+  grants++; maker[grants] = o; granted = grants; named = set; since = epoch; live[o] = grants; streams[o] = set
+}
+
+#define Writes(o)   (doing[o] == Writing && (o) + 1 < OWNERS)
+#define MayGrant(o) (Writes(o) && (o) == owner && !granted && grants < GRANTS)
+#ifdef FREE_SHOWN
+#define Frees(o) shown[o]
+#else
+#define Frees(o) stored
+#endif
+#ifdef END_UNSTORED
+#define MayEnd(o) true
+#else
+#define MayEnd(o) (stored == shown[o])
+#endif
+#ifdef LATE_RECEIPT
+#define Counted(o) (grants > 0 && maker[grants] == (o) -> grants : 0)
+#else
+#define Counted(o) live[o]
+#endif
+
+proctype Owner(byte o) {
+  do
+  :: d_step { Writes(o) && !busy[o] && shown[o] < POSITIONS -> busy[o] = true; stale[o] = serving > o }
+  :: d_step { busy[o] && Counted(o) && Has(receipts, Batch(Counted(o), shown[o])) -> Acknowledge(o) }
+  :: d_step { busy[o] && o == owner -> StoreThrough(o, shown[o] + 1); Acknowledge(o) }
+  :: d_step { Writes(o) && o == owner && stored < shown[o] -> StoreThrough(o, shown[o]); skip }
+  :: d_step { live[o] && o == owner -> freed = freed | (Bit(Batch(live[o], Frees(o))) - 1) }
+  :: d_step { doing[o] != Waiting && o == owner -> /* a read */
+       for (i : 0 .. POSITIONS - 1) { Require(no_stale_read, reported || acked[i] == 0 || i < shown[o]) }
+       i = 0 }
+
+  :: d_step { MayGrant(o) -> MakeGrant(o, Bit(STREAMS) - 1) }
+  :: d_step { MayGrant(o) && grants > 0 -> MakeGrant(o, Bit(STREAMS - 1)) }
+  :: d_step { live[o] && o == 0 -> live[o] = 0; streams[o] = 0 }
+  :: d_step { Writes(o) && o == owner && granted && !live[o] && MayEnd(o) ->
+       granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 }
+
+  :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) -> Inherit(o, Writing) }
+  :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) && o + 1 < OWNERS ->
+       Inherit(o, Reading) }
+  od
+}
+
+init {
+  byte a, b;
+  atomic {
+    doing[0] = Writing;
+    for (a : 0 .. LANDERS - 1) {
+      for (b : 0 .. GRANTS * POSITIONS - 1) { run Lander(a, b) }
+      for (b : 0 .. OWNERS - 1) { run Pair(b, a) }
+    }
+    for (b : 0 .. OWNERS - 1) { run Owner(b) }
+    a = 0; b = 0
+  }
+}
