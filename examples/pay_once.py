@@ -42,7 +42,6 @@ def try_to_pay(server: str, login: dict[str, Any], account: str, key: str, cents
         owner = cluster.get_node_from_key(receipt_key)
         confirms = cluster.info("harbor", target_nodes=owner)["harbor_user_confirms"]
         # The reply is the confirmation, also of a receipt that an earlier try left behind.
-        # A standby refuses this user, so the caller goes on to the next server.
         receipt = cluster.eval(PAY, 2, receipt_key, balance_key, cents)
     if not confirms:
         print("This user does not confirm, so a disaster may lose the payment.", file=sys.stderr)

@@ -18,6 +18,7 @@
 #include "node/health_watch.h"
 #include "node/log_requests.h"
 #include "node/membership.h"
+#include "node/primary_search.h"
 #include "node/roster.h"
 
 namespace harbor {
@@ -87,6 +88,7 @@ class RunningCore final : public Core {
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     ServeLogRequests(server_, cluster_, *host_);
+    primary_search_.emplace(cluster_, server_, [this] { return SourceAddresses(); });
     scope_.Spawn(RunUntilDismissed());
   }
 
@@ -100,6 +102,8 @@ class RunningCore final : public Core {
             repairer_->counters(), host_->Status(),  store_->write_problem(),
             host_->StreamStatus()};
   }
+
+  Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }
 
   Task<> Leave() override {
     const auto left = co_await Try(FirstOf(HandOverEverything(), Pause(kLeaveTimeout)));
@@ -116,6 +120,15 @@ class RunningCore final : public Core {
       version = std::max(version, log.settings_version);
     }
     return version;
+  }
+
+  std::vector<Address> SourceAddresses() {
+    for (uint32_t number = 0; number < cluster_.settings().logs; ++number) {
+      if (!host_->Find(LogId{number})) continue;
+      const Origin& origin = host_->Get(LogId{number}).open_log.state().origin;
+      if (!origin.addresses.empty()) return origin.addresses;
+    }
+    return {};
   }
 
   Task<> RunUntilDismissed() {
@@ -179,6 +192,7 @@ class RunningCore final : public Core {
   std::optional<HealthWatch> health_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
+  std::optional<PrimarySearch> primary_search_;
   Future<> dismissed_;
   Scope scope_;
 };

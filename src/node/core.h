@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/members/slot_map.h"
 #include "log/owner/served_log.h"
 #include "node/core_options.h"
 #include "node/identity_messages.h"
@@ -39,6 +40,8 @@ class Core {
   virtual Cluster& cluster() = 0;
   virtual RpcServer& server() = 0;
   virtual NodeStatus Status() = 0;
+  // Asks other clusters, once.
+  virtual Task<std::optional<PrimaryMap>> FindPrimaryMap() = 0;
 
   // Hands this node's logs to others before a clean stop. Gives up after some seconds.
   virtual Task<> Leave() = 0;

@@ -61,6 +61,9 @@ class Connection:
         if site.login and (error := first_error(self.exchange(("AUTH", *site.login)))):
             self.close()
             raise LoginRefused(f"{site.name}: {error}")
+        if site.login:
+            # Or a following user would read the primary when it means the standby.
+            self.exchange(("HARBOR.LOCAL",))
 
     def close(self) -> None:
         self._input.close()

@@ -6,6 +6,7 @@
 namespace harbor::simulate {
 namespace {
 
+constexpr const char* kNames[] = {"plain", "confirming", "following"};
 constexpr BytesView kPassword = "secret";
 // Of that password, with one round, since every process that starts has to check it.
 constexpr std::string_view kPasswordHash =
@@ -24,8 +25,11 @@ resp::Node& ClientPorts::PortOf(Node& node) {
   if (const auto open = ports_[&node].lock()) return *open;
   const std::string hash(kPasswordHash);
   RespOptions options{
-      .users = {{"plain", hash, Access::kAdmin}, {"confirming", hash, Access::kAdmin, true}},
-      .await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(node.core->cluster()))};
+      .users = {{"plain", hash, Access::kAdmin},
+                {"confirming", hash, Access::kAdmin, true},
+                {"following", hash, Access::kAdmin, false, true}},
+      .await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(node.core->cluster())),
+      .find_primary = std::bind_front(&Core::FindPrimaryMap, node.core)};
   const auto port = std::make_shared<resp::Node>(node.core->logs(), std::move(options));
   node.machine.Own(std::make_unique<std::shared_ptr<resp::Node>>(port));
   ports_[&node] = port;
@@ -35,7 +39,7 @@ resp::Node& ClientPorts::PortOf(Node& node) {
 Task<ClientPorts::Replies> ClientPorts::Converse(Node& node, User user,
                                                  std::vector<load::Command> commands) {
   Bytes requests;
-  load::AppendCommand(requests, {"AUTH", user == User::kPlain ? "plain" : "confirming", kPassword});
+  load::AppendCommand(requests, {"AUTH", kNames[static_cast<size_t>(user)], kPassword});
   for (const load::Command& command : commands) {
     load::AppendCommand(requests, command);
   }

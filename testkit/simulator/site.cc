@@ -208,7 +208,8 @@ CoreOptions Site::OptionsFor(const Node& node) const {
   options.self = {.name = node.name(),
                   .domain = DomainOf(node),
                   .address = node.machine.address(),
-                  .link_address = node.machine.address(2)};
+                  .link_address = node.machine.address(2),
+                  .client_address = node.machine.address(3)};
   options.self.machine = MachineOf(node);
   options.self.release = kRelease;
   options.moved = node.starts_with_moved;

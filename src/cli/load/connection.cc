@@ -106,6 +106,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     Command auth = {"AUTH", credentials_.password};
     if (!credentials_.user.empty()) auth.insert(auth.begin() + 1, credentials_.user);
     AppendCommand(sending_, auth);
+    // Or a following user would read the primary, and take that for a check of the standby.
+    AppendCommand(sending_, {"HARBOR.LOCAL"});
     Write();
   }
 
@@ -144,10 +146,11 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     while (std::optional<Reply> reply = TakeReply(rest)) {
       replies_.push_back(std::move(*reply));
     }
-    if (replies_.empty()) return;
+    if (replies_.size() < (ready ? 1 : 2)) return;
     std::memmove(input_.data(), rest.data(), rest.size());
     filled_ = rest.size();
     if (ready) return handlers_.on_replies(replies_);
+    // Only a server that has no following users refuses the second.
     if (replies_[0].IsError()) Fail(Fault::kRefused, "AUTH failed: {}", replies_[0].Describe());
     BecomeReady();
   }

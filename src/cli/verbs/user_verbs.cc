@@ -29,6 +29,16 @@ void AddConfirmOption(CLI::App& app, std::optional<bool>& confirms) {
       ->excludes(on);
 }
 
+void AddFollowOption(CLI::App& app, std::optional<bool>& follows) {
+  CLI::Option* on = app.add_flag_callback(
+      "--follow", [&follows] { follows = true; },
+      "Send the user to whichever site is the primary, as for a new read-write user");
+  app.add_flag_callback(
+         "--local", [&follows] { follows = false; },
+         "Serve the user at this site, whatever its role")
+      ->excludes(on);
+}
+
 std::string HashOfPasswordIn(const std::string& file) {
   if (!std::filesystem::exists(file)) {
     WriteWholeFile(std::filesystem::absolute(file), NewPassword() + "\n", 0600);
@@ -72,12 +82,14 @@ class UserAdd : public UserVerb {
     AddAccessOption(app, access_)->required();
     AddPasswordOption(app, password_file_)->required();
     AddConfirmOption(app, confirms_);
+    AddFollowOption(app, follows_);
   }
 
   int Run() override {
     User user{.name = ParseName(name_),
               .access = ParseAccess(access_),
               .confirms = confirms_.value_or(false)};
+    user.follows = follows_.value_or(user.access == Access::kReadWrite);
     return Edit("Added", [&](const std::vector<User>& users, const std::string& text) {
       if (FindUser(users, name_) != nullptr) {
         Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
@@ -91,6 +103,7 @@ class UserAdd : public UserVerb {
   std::string access_;
   std::string password_file_;
   std::optional<bool> confirms_;
+  std::optional<bool> follows_;
 };
 
 class UserSet : public UserVerb {
@@ -100,18 +113,21 @@ class UserSet : public UserVerb {
     AddAccessOption(app, access_);
     AddPasswordOption(app, password_file_);
     AddConfirmOption(app, confirms_);
+    AddFollowOption(app, follows_);
   }
 
   int Run() override {
-    if (access_.empty() && password_file_.empty() && !confirms_) {
+    if (access_.empty() && password_file_.empty() && !confirms_ && !follows_) {
       Fail(Fault::kInvalid,
-           "give at least one of --access, --password-file, --confirm and --no-confirm");
+           "give at least one of --access, --password-file, --confirm, --no-confirm, --follow and "
+           "--local");
     }
     return Edit("Changed", [&](const std::vector<User>& users, const std::string& text) {
       User user = Existing(users);
       if (!access_.empty()) user.access = ParseAccess(access_);
       if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
       if (confirms_) user.confirms = *confirms_;
+      if (follows_) user.follows = *follows_;
       return ReplaceEntry(text, "users", name_, UserText(user));
     });
   }
@@ -120,6 +136,7 @@ class UserSet : public UserVerb {
   std::string access_;
   std::string password_file_;
   std::optional<bool> confirms_;
+  std::optional<bool> follows_;
 };
 
 class UserRemove : public UserVerb {
@@ -145,7 +162,8 @@ const RegisterVerb<UserAdd> kAdd(
 
 const RegisterVerb<UserSet> kSet(
     {.name = "user set",
-     .summary = "Change a user's password, access or confirmation; nodes close its connections",
+     .summary =
+         "Change a user's password, access, confirming or following; nodes close its connections",
      .example = "harbor user set -c primary.toml payments --password-file new-pw"});
 
 const RegisterVerb<UserRemove> kRemove({.name = "user remove",

@@ -134,7 +134,8 @@ class Parser {
     User user{.name = table.Required("name", ParseName),
               .password_hash = table.Required("password_hash", ParsePasswordHash),
               .access = table.Required("access", ParseAccess),
-              .confirms = table.Optional("confirm", ParseFlag).value_or(false)};
+              .confirms = table.Optional("confirm", ParseFlag).value_or(false),
+              .follows = table.Optional("follow", ParseFlag).value_or(false)};
     Claim(table, "name", "the user " + user.name);
     config_.clients.users.push_back(std::move(user));
   }

@@ -142,9 +142,10 @@ std::string NodesText(const Config& config, std::span<const NodeConfig> nodes) {
 }
 
 std::string UserText(const User& user) {
-  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\npassword_hash = \"{}\"\n{}",
+  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\npassword_hash = \"{}\"\n{}{}",
                      user.name, AccessText(user.access), user.password_hash,
-                     user.confirms ? "confirm = true\n" : "");
+                     user.confirms ? "confirm = true\n" : "",
+                     user.follows ? "follow = true\n" : "");
 }
 
 std::string ReplaceEntry(std::string_view text, std::string_view list, std::string_view name,

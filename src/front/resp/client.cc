@@ -26,6 +26,7 @@ void Client::Reset() {
   user = "default";
   access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
   confirms = false;
+  follows = false;
   name.clear();
   multi.reset();
   watching = {};
@@ -55,7 +56,7 @@ uint16_t Client::NearestSlot() const {
   return 0;
 }
 
-std::string Client::Redirect(uint16_t slot, const Member& owner) {
+std::string Client::Redirect(uint16_t slot, const Address& owner) {
   if (!Watches(node.LogOf(slot))) return node.Moved(slot, owner);
   // A library would follow MOVED unseen, and then send the transaction where nothing is watched.
   watching = {.failed = true};
@@ -71,8 +72,10 @@ Task<> Client::WithLog(uint16_t slot, LogWork work) {
   const LogId log = node.LogOf(slot);
   Instant give_up = kNever;
   while (true) {
-    if (const Route route = node.RouteOf(log); route.elsewhere) {
+    if (const Route route = RouteOf(log); route.elsewhere) {
       throw Rejection(Redirect(slot, *route.elsewhere));
+    } else if (route.lacks_primary) {
+      throw Rejection(node.NoPrimary());
     } else if (route.here) {
       const Instant began = Now();
       Result<> result = co_await Try(work(route.here));
@@ -85,7 +88,7 @@ Task<> Client::WithLog(uint16_t slot, LogWork work) {
       if (route.here->closed()) continue;
     }
     give_up = std::min(give_up, Now() + node.options.handoff_hold);
-    if (Now() >= give_up) throw Rejection(node.NoOwner(log));
+    if (Now() >= give_up) throw Rejection(node.NoOwner(log, follows));
     co_await node.router.changed().WaitFor(Node::kRetryPause);
   }
 }

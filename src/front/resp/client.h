@@ -54,6 +54,7 @@ struct Client {
   std::string user;
   Access access = Access::kNone;
   bool confirms = false;
+  bool follows = false;
   // By the command that runs by itself now, whose reply is held for them.
   std::vector<Shown> shown;
   std::string name;
@@ -73,13 +74,17 @@ struct Client {
 
   // Returns it to the state of a new connection.
   void Reset();
+  Service service() const { return {confirms, follows}; }
+  // It follows the primary, which is not this cluster.
+  bool BelongsElsewhere() const { return follows && !KeepsFollowers(node.view().settings); }
+  Route RouteOf(LogId log) const { return node.RouteOf(log, follows); }
   // The slot in which a request runs. Throws as SlotOfKeys does.
   uint16_t SlotFor(const Command& command, Args args) const;
   // Where a script without keys runs: in a log of this node, if it has one.
   uint16_t NearestSlot() const;
   bool Watches(LogId log) const { return watching.slot && node.LogOf(*watching.slot) == log; }
   // The error for a request whose log is elsewhere.
-  std::string Redirect(uint16_t slot, const Member& owner);
+  std::string Redirect(uint16_t slot, const Address& owner);
   // Runs `work`, which must be safe to repeat, on the slot's log, holding it through a handoff.
   // Throws a Rejection if the log is elsewhere.
   Task<> WithLog(uint16_t slot, std::function<Task<>(std::shared_ptr<ServedLog>)> work);

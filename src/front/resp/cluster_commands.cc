@@ -9,54 +9,58 @@ namespace {
 struct SlotRange {
   uint32_t first;
   uint32_t last;
-  const Member* owner;
+  NodeId owner;
 };
 
 // A member with its slots.
 struct Shard {
-  const Member* member;
+  const SlotMap::Server* member;
   std::vector<SlotRange> ranges;
 };
 
 // 40 hex digits that depend only on the cluster and the node's name.
-std::string ClusterNodeId(const View& view, NodeId node) {
-  const uint64_t mixed = Mix(Raw(view.settings.id) ^ Raw(node));
+std::string ClusterNodeId(ClusterId cluster, NodeId node) {
+  const uint64_t mixed = Mix(Raw(cluster) ^ Raw(node));
   return fmt::format("{:08x}{:016x}{:016x}", Raw(node), mixed, Mix(mixed));
 }
 
-std::vector<SlotRange> SlotRanges(const Node& node) {
-  const uint32_t logs = node.view().settings.logs;
+std::vector<SlotRange> SlotRanges(const SlotMap& map) {
+  const uint32_t logs = map.owners.size();
+  if (logs == 0) Reject("CLUSTERDOWN the cluster has no members yet");
   std::vector<SlotRange> ranges;
   for (uint32_t log = 0; log < logs; ++log) {
-    const Member* owner = node.ShownOwner(LogId{log});
-    if (owner == nullptr) Reject("CLUSTERDOWN the cluster has no members yet");
-    if (ranges.empty() || ranges.back().owner != owner) {
-      ranges.push_back({FirstSlot(log, logs), 0, owner});
+    if (ranges.empty() || ranges.back().owner != map.owners[log]) {
+      ranges.push_back({FirstSlot(log, logs), 0, map.owners[log]});
     }
     ranges.back().last = FirstSlot(log + 1, logs) - 1;
   }
   return ranges;
 }
 
-// Members that are down and own nothing are left out, or clients would keep dialling them.
-std::map<NodeId, Shard> Shards(const Node& node) {
+std::map<NodeId, Shard> Shards(const SlotMap& map) {
   std::map<NodeId, Shard> shards;
-  for (const auto& [id, member] : node.view().members) {
-    if (member.up || id == node.router.self()) shards[id].member = &member;
+  for (const auto& [id, server] : map.servers) {
+    shards[id].member = &server;
   }
-  for (const SlotRange& range : SlotRanges(node)) {
-    Shard& shard = shards[range.owner->id()];
-    shard.member = range.owner;
-    shard.ranges.push_back(range);
+  for (const SlotRange& range : SlotRanges(map)) {
+    shards.at(range.owner).ranges.push_back(range);
   }
   return shards;
 }
 
-void RenderSlots(const Node& node, Reply& reply) {
-  const std::vector<SlotRange> ranges = SlotRanges(node);
+// The node that answers.
+struct Teller {
+  std::optional<NodeId> id;  // Set if the map is of its own cluster.
+  bool tls;
+};
+
+using Render = void (*)(const SlotMap& map, Teller teller, Reply& reply);
+
+void RenderSlots(const SlotMap& map, Teller /*teller*/, Reply& reply) {
+  const std::vector<SlotRange> ranges = SlotRanges(map);
   reply.Array(ranges.size());
   for (const SlotRange& range : ranges) {
-    const HostPort address = ParseHostPort(range.owner->client_address);
+    const HostPort address = ParseHostPort(map.servers.at(range.owner).client_address);
     reply.Array(3);
     reply.Integer(range.first);
     reply.Integer(range.last);
@@ -64,17 +68,17 @@ void RenderSlots(const Node& node, Reply& reply) {
     reply.Array(3);
     reply.Bulk(address.host);
     reply.Integer(address.port);
-    reply.Bulk(ClusterNodeId(node.view(), range.owner->id()));
+    reply.Bulk(ClusterNodeId(map.cluster, range.owner));
   }
 }
 
-void RenderNodes(const Node& node, Reply& reply) {
+void RenderNodes(const SlotMap& map, Teller teller, Reply& reply) {
   std::string text;
-  for (const auto& [id, shard] : Shards(node)) {
+  for (const auto& [id, shard] : Shards(map)) {
     const HostPort address = ParseHostPort(shard.member->client_address);
-    const bool self = id == node.router.self();
+    const bool self = id == teller.id;
     const bool up = self || shard.member->up;
-    text += fmt::format("{} {}:{}@0 {}master{} - 0 0 0 {}", ClusterNodeId(node.view(), id),
+    text += fmt::format("{} {}:{}@0 {}master{} - 0 0 0 {}", ClusterNodeId(map.cluster, id),
                         address.host, address.port, self ? "myself," : "", up ? "" : ",fail",
                         up ? "connected" : "disconnected");
     for (const SlotRange& range : shard.ranges) {
@@ -85,8 +89,8 @@ void RenderNodes(const Node& node, Reply& reply) {
   reply.Verbatim(text);
 }
 
-void RenderShards(const Node& node, Reply& reply) {
-  const std::map<NodeId, Shard> shards = Shards(node);
+void RenderShards(const SlotMap& map, Teller teller, Reply& reply) {
+  const std::map<NodeId, Shard> shards = Shards(map);
   reply.Array(shards.size());
   for (const auto& [id, shard] : shards) {
     const HostPort address = ParseHostPort(shard.member->client_address);
@@ -99,10 +103,10 @@ void RenderShards(const Node& node, Reply& reply) {
     }
     reply.Bulk("nodes");
     reply.Array(1);
-    reply.Map(node.options.tls ? 8 : 7);
-    reply.Pair("id", ClusterNodeId(node.view(), id));
+    reply.Map(teller.tls ? 8 : 7);
+    reply.Pair("id", ClusterNodeId(map.cluster, id));
     reply.Pair("port", address.port);
-    if (node.options.tls) reply.Pair("tls-port", address.port);
+    if (teller.tls) reply.Pair("tls-port", address.port);
     reply.Pair("ip", address.host);
     reply.Pair("endpoint", address.host);
     reply.Pair("role", "master");
@@ -112,8 +116,8 @@ void RenderShards(const Node& node, Reply& reply) {
 }
 
 // The state is always "ok": some clients stop using every slot otherwise.
-void RenderInfo(const Node& node, Reply& reply) {
-  const std::map<NodeId, Shard> shards = Shards(node);
+void RenderInfo(const SlotMap& map, Teller /*teller*/, Reply& reply) {
+  const std::map<NodeId, Shard> shards = Shards(map);
   size_t owners = 0;
   uint32_t failed_slots = 0;
   for (const auto& [id, shard] : shards) {
@@ -130,20 +134,44 @@ void RenderInfo(const Node& node, Reply& reply) {
 }
 
 // After a handoff every client asks at once, so each reply is built once per change.
-template <void (*kRender)(const Node&, Reply&)>
-void Cached(Client& client, Args args, Reply& reply) {
-  Bytes& encoded = client.node.view_replies[{ResolveCommand(args).name, reply.protocol()}];
+template <Render kRender>
+void ReplyMap(Client& client, Args args, Reply& reply) {
+  Node& node = client.node;
+  const SlotMap* primary = client.BelongsElsewhere() ? node.primary_site.Map() : nullptr;
+  if (client.BelongsElsewhere() && primary == nullptr) throw Rejection(node.NoPrimary());
+  const ClusterId cluster = primary ? primary->cluster : node.view().settings.id;
+  Bytes& encoded = node.view_replies[{cluster, ResolveCommand(args).name, reply.protocol()}];
   if (encoded.empty()) {
     Reply fresh(encoded, reply.protocol());
-    kRender(client.node, fresh);
+    const NodeId self = node.router.self();
+    kRender(primary ? *primary : SlotMapOf(node.view(), self),
+            {primary ? std::nullopt : std::optional(self), node.options.tls}, fresh);
   }
   reply.Encoded(encoded);
+}
+
+template <Render kRender>
+Task<> FindAndReplyMap(Client& client, Args args, Reply& reply) {
+  co_await client.node.primary_site.AwaitSearch();
+  ReplyMap<kRender>(client, args, reply);
+}
+
+// Only a search holds up the connection's other requests.
+template <Render kRender>
+Command MapCommand(std::string_view name) {
+  static const Command kSearching{
+      name, "", 2, Access::kReadOnly, {}, nullptr, ReplyMap<kRender>, FindAndReplyMap<kRender>};
+  Command command = AtOnce(name, "", 2, Access::kReadOnly, ReplyMap<kRender>);
+  command.choose = [](Client& client, Args args) -> const Command& {
+    return client.BelongsElsewhere() ? kSearching : ResolveCommand(args);
+  };
+  return command;
 }
 
 void KeySlot(Client& /*client*/, Args args, Reply& reply) { reply.Integer(SlotOf(args[2])); }
 
 void MyId(Client& client, Args /*args*/, Reply& reply) {
-  reply.Bulk(ClusterNodeId(client.node.view(), client.node.router.self()));
+  reply.Bulk(ClusterNodeId(client.node.view().settings.id, client.node.router.self()));
 }
 
 }  // namespace
@@ -152,10 +180,10 @@ Commands ClusterCommands() {
   using enum Access;
   return {
       Group("cluster"),
-      AtOnce("cluster|slots", "", 2, kReadOnly, Cached<RenderSlots>),
-      AtOnce("cluster|nodes", "", 2, kReadOnly, Cached<RenderNodes>),
-      AtOnce("cluster|shards", "", 2, kReadOnly, Cached<RenderShards>),
-      AtOnce("cluster|info", "", 2, kReadOnly, Cached<RenderInfo>),
+      MapCommand<RenderSlots>("cluster|slots"),
+      MapCommand<RenderNodes>("cluster|nodes"),
+      MapCommand<RenderShards>("cluster|shards"),
+      MapCommand<RenderInfo>("cluster|info"),
       AtOnce("cluster|keyslot", "key", 3, kReadOnly, KeySlot),
       AtOnce("cluster|myid", "", 2, kReadOnly, MyId),
       AtOnce("cluster|help", "", 2, kReadOnly, ReplyHelp),

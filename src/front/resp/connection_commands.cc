@@ -53,6 +53,12 @@ Task<> LogIn(Client& client, BytesView name, BytesView password) {
   client.user = user->name;
   client.access = user->access;
   client.confirms = user->confirms;
+  client.follows = user->follows;
+}
+
+void StayLocal(Client& client, Args /*args*/, Reply& reply) {
+  client.follows = false;
+  reply.Ok();
 }
 
 Task<> Auth(Client& client, Args args, Reply& reply) {
@@ -180,6 +186,7 @@ Command EvenInMulti(Command command) {
 Commands ConnectionCommands() {
   using enum Access;
   return {
+      ChangingNode(AtOnce("harbor.local", "", 1, kReadOnly, StayLocal)),
       Alone("hello", "[2|3 [AUTH user password] [SETNAME name]]", -1, kNone, Hello),
       Alone("auth", "[user] password", -2, kNone, Auth),
       EvenInMulti(AtOnce("quit", "", -1, kNone, Quit)),

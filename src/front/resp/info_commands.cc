@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "core/system/host_port.h"
 #include "front/resp/client.h"
 #include "front/resp/values.h"
 
@@ -40,10 +41,10 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client&
                             counters.bytes_out, counters.connections_refused, counters.errors)},
       {"Replication", "role:master\r\nconnected_slaves:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Harbor",
-       fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
-                   "harbor_user_confirms:{:d}\r\n",
-                   settings.name, RoleName(settings.role.shown()), settings.logs, client.confirms)},
+      {"Harbor", fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
+                             "harbor_user_confirms:{:d}\r\nharbor_user_follows:{:d}\r\n",
+                             settings.name, RoleName(settings.role.shown()), settings.logs,
+                             client.confirms, client.follows)},
   };
 }
 
@@ -86,6 +87,30 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
 
 void Time(Client& client, Args /*args*/, Reply& reply) {
   ReplyTime(client.node.router.Date(), reply);
+}
+
+void ReplyRole(Client& client, Args /*args*/, Reply& reply) {
+  const Settings& settings = client.node.view().settings;
+  if (settings.TakesWrites()) {
+    reply.Array(3);
+    reply.Bulk("master");
+    reply.Integer(0);
+    return reply.Array(0);
+  }
+  const SlotMap* primary = KeepsFollowers(settings) ? nullptr : client.node.primary_site.Map();
+  const HostPort address =
+      primary ? ParseHostPort(primary->OwnerOf(LogId{}).client_address) : HostPort{};
+  reply.Array(5);
+  reply.Bulk("slave");
+  reply.Bulk(address.host);
+  reply.Integer(address.port);
+  reply.Bulk(primary ? "connected" : "connect");
+  reply.Integer(0);
+}
+
+Task<> FindAndReplyRole(Client& client, Args args, Reply& reply) {
+  co_await client.node.primary_site.AwaitSearch();
+  ReplyRole(client, args, reply);
 }
 
 std::string_view FlagOf(const Command& command) {
@@ -191,6 +216,7 @@ Commands InfoCommands() {
   return {
       AtOnce("info", "[section ...]", -1, kReadOnly, Info),
       AtOnce("time", "", 1, kReadOnly, Time),
+      {"role", "", 1, kReadOnly, {}, nullptr, ReplyRole, FindAndReplyRole},
       Group("config"),
       AtOnce("config|get", "pattern [pattern ...]", -3, kReadOnly, ConfigGet),
       AtOnce("config|help", "", 2, kReadOnly, ReplyHelp),

@@ -36,9 +36,19 @@ std::string PeerArg(const Node& node, BytesView name) {
   return std::string(name);
 }
 
+// A following user does not see a promotion happen, so its wait may reach another primary than its
+// write did.
+void CheckMayWaitWithoutEra(const Client& client) {
+  if (!client.follows || client.confirms) return;
+  Reject(
+      "ERR this user follows the primary, so a promotion could drop its write unseen; use "
+      "HARBOR.WAIT with ERA, or give 'harbor user set' --confirm or --local");
+}
+
 // The last two arguments of WAIT and WAITAOF.
-std::pair<int64_t, Instant> ParseWait(const Node& node, Args args) {
-  if (node.view().settings.TakesEntries()) {
+std::pair<int64_t, Instant> ParseWait(const Client& client, Args args) {
+  CheckMayWaitWithoutEra(client);
+  if (client.node.view().settings.TakesEntries()) {
     Reject("ERR {} cannot be used with replica instances.", args.size() == 3 ? "WAIT" : "WAITAOF");
   }
   const int64_t wanted = IntegerArg(args[args.size() - 2]);
@@ -57,13 +67,13 @@ void ReplyWait(Args args, int64_t peers, Reply& reply) {
 }
 
 Task<> Wait(Client& client, Args args, Reply& reply) {
-  const auto [wanted, deadline] = ParseWait(client.node, args);
+  const auto [wanted, deadline] = ParseWait(client, args);
   ReplyWait(args, co_await AwaitPeers(client, wanted, deadline), reply);
 }
 
 // It cannot wait there, and writes still in flight are held by no peer.
 void WaitInMulti(Client& client, Args args, Reply& reply) {
-  ParseWait(client.node, args);
+  ParseWait(client, args);
   ReplyWait(args, 0, reply);
 }
 
@@ -81,11 +91,33 @@ Task<> HarborPosition(Client& client, Args args, Reply& reply) {
   co_await client.ShowLog(slot, [&](Log log) { return ReplyPosition(log, id, reply); });
 }
 
+// Within MULTI this runs just before the transaction, on the same node.
+void ReplyEra(Client& client, Args /*args*/, Reply& reply) {
+  reply.Bulk(EraOf(client.node.view().settings));
+}
+
+Task<> ReplyEraOfPrimary(Log log, Reply& reply) {
+  if (!log->settings().TakesWrites()) {
+    Reject("READONLY HARBOR.ERA needs the primary, and this cluster is not");
+  }
+  co_return reply.Bulk(EraOf(log->settings()));
+}
+
+Task<> HarborEra(Client& client, Args args, Reply& reply) {
+  co_await client.WithLog(SlotOf(args[1]), [&](Log log) { return ReplyEraOfPrimary(log, reply); });
+}
+
 Task<> HarborWait(Client& client, Args args, Reply& reply) {
+  std::optional<BytesView> era;
+  if (args.size() > 4 && Is(args[args.size() - 2], "era")) {
+    era = args.back();
+    args = args.first(args.size() - 2);
+  }
   if (args.size() > 4) RejectArity("harbor.wait");
+  if (!era) CheckMayWaitWithoutEra(client);
   std::optional<std::string> peer;
   if (args.size() == 4) peer = PeerArg(client.node, args[2]);
-  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, DeadlineArg(args.back())));
+  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, era, DeadlineArg(args.back())));
 }
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
@@ -102,6 +134,7 @@ Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Inst
 }
 
 Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
+  CheckMayWaitWithoutEra(client);
   const bool waits = args.size() == 5;
   if (!waits && args.size() != 3) RejectSyntax();
   const std::string peer = PeerArg(client.node, args[2]);
@@ -147,9 +180,10 @@ Commands LogCommands() {
       Overlapping({"wait", "peers milliseconds", 3, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
       Overlapping(
           {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
+      {"harbor.era", "key", 2, kReadOnly, kOneKey, nullptr, ReplyEra, HarborEra},
       Alone("harbor.position", "key", 2, kReadOnly, HarborPosition, kOneKey),
-      Overlapping(
-          Alone("harbor.wait", "key [peer] milliseconds", -3, kReadOnly, HarborWait, kOneKey)),
+      Overlapping(Alone("harbor.wait", "key [peer] milliseconds [ERA era]", -3, kReadOnly,
+                        HarborWait, kOneKey)),
       Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
                         HarborWatermark, kOneKey)),
       // The log holds values that have since been deleted.

@@ -28,12 +28,12 @@ bool LogQueue::Flight::may_have_written() const {
   return outcome_unknown() || (succeeded() && job->answers().writes > 0);
 }
 
-RequestList& LogQueue::OpenList(bool confirms) {
+RequestList& LogQueue::OpenList(Service service) {
   ++added_;
-  if (waiting_.empty() || !waiting_.back().open || waiting_.back().confirms != confirms ||
+  if (waiting_.empty() || !waiting_.back().open || waiting_.back().service != service ||
       waiting_.back().list->bytes() >= kFullListBytes ||
       waiting_.back().list->requests().size() >= kFullListRequests) {
-    waiting_.push_back({std::make_shared<RequestList>(), Now(), confirms});
+    waiting_.push_back({std::make_shared<RequestList>(), Now(), service});
   }
   return *waiting_.back().list;
 }
@@ -59,7 +59,7 @@ void LogQueue::Recover() {
   std::vector<Work> again;
   for (size_t i = 0; i < flying_.size(); ++i) {
     Flight& flight = flying_[i];
-    if (flight.outcome_unknown() && flight.work.confirms) {
+    if (flight.outcome_unknown() && flight.work.service.confirms) {
       // Those that were to run again may not, now that a later one may have written.
       for (; i < flying_.size(); ++i) {
         again.push_back(flying_[i].work);
@@ -94,8 +94,9 @@ void LogQueue::Recover() {
 bool LogQueue::SettleFailure(Flight& flight, bool may_retry) {
   Work& work = flight.work;
   const Error& error = flight.outcome->error();
-  const bool lost_log =
-      error.fault() == Fault::kNotOwner || error.fault() == Fault::kUnknownOutcome;
+  const bool lost_log = error.fault() == Fault::kNotOwner ||
+                        error.fault() == Fault::kUnknownOutcome ||
+                        (work.service.follows && error.fault() == Fault::kReadOnly);
   if (!may_retry || (flight.reading && !lost_log)) {
     AnswerAll(work, [&](uint16_t) { return ErrorText(error); });
     return true;
@@ -206,7 +207,8 @@ bool LogQueue::LaunchFirst() {
              !work.refusal.empty()) {
     return false;
   }
-  if (const std::string why = work.confirms ? WhyNothingIsConfirmed(*served_) : ""; !why.empty()) {
+  if (const std::string why = work.service.confirms ? WhyNothingIsConfirmed(*served_) : "";
+      !why.empty()) {
     if (!flying_.empty()) return false;
     AnswerAll(work, [&](uint16_t) { return why; });
     return true;
@@ -225,7 +227,7 @@ void LogQueue::Send(Work& work) {
   RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
   plan.account = Account{client_id_};
   std::optional<Confirmation> confirmation;
-  if (work.confirms) {
+  if (work.service.confirms) {
     plan.keepers = confirmation.emplace(served_).keepers();
     if (reading) confirmation->AskForEntry();
   }
@@ -238,11 +240,11 @@ void LogQueue::Send(Work& work) {
 // Finds the log for the first waiting list. Failing that, answers the list or starts to hold.
 bool LogQueue::FindLog() {
   const Work& work = waiting_.front();
-  Route route = node_.RouteOf(log_);
+  Route route = node_.RouteOf(log_, work.service.follows);
   if (route.elsewhere) {
     AnswerAll(work, [&](uint16_t slot) { return redirect_(slot, *route.elsewhere); });
-  } else if (work.give_up != kNever && Now() >= work.give_up) {
-    AnswerAll(work, [&](uint16_t) { return node_.NoOwner(log_); });
+  } else if (route.lacks_primary || (work.give_up != kNever && Now() >= work.give_up)) {
+    AnswerAll(work, [&](uint16_t) { return node_.NoOwner(log_, work.service.follows); });
   } else if (route.here) {
     served_ = std::move(route.here);
     return true;

@@ -9,7 +9,7 @@
 namespace harbor::resp {
 
 // Gives the error for a request whose log is elsewhere.
-using Redirector = std::function<std::string(uint16_t slot, const Member& owner)>;
+using Redirector = std::function<std::string(uint16_t slot, const Address& owner)>;
 
 // One connection's requests for one log. They take effect, and are answered, in the order added.
 //
@@ -31,7 +31,7 @@ class LogQueue {
         refused_writes_(refused_writes) {}
 
   // The list to which the next request must be added.
-  RequestList& OpenList(bool confirms);
+  RequestList& OpenList(Service service);
   // Takes in the jobs that have finished.
   void Land();
   // Sends what may be sent. Unless its replies `may_pile_up`, a few that are not taken stop it.
@@ -64,7 +64,7 @@ class LogQueue {
   struct Work {
     std::shared_ptr<RequestList> list;
     Instant received;
-    bool confirms;
+    Service service;
     size_t first = 0;
     std::string refusal;  // The error for its writes, once the log has refused them.
     bool open = true;

@@ -45,7 +45,7 @@ Task<> WatchKeys(Client& client, Args args) {
   Node& node = client.node;
   Watching& watching = client.watching;
   const uint16_t slot = client.SlotFor(ResolveCommand(args), args);
-  if (const Member* owner = node.RouteOf(node.LogOf(slot)).elsewhere) {
+  if (const Address* owner = client.RouteOf(node.LogOf(slot)).elsewhere) {
     throw Rejection(client.Redirect(slot, *owner));
   }
   if (watching.slot && !client.Watches(node.LogOf(slot))) RejectCrossSlot();
@@ -158,13 +158,13 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.slot && client.node.LogOf(*watching.slot) != client.node.LogOf(*slot)) {
     RejectCrossSlot();
   }
-  if (watching.slot && client.node.RouteOf(client.node.LogOf(*slot)).elsewhere) {
+  if (watching.slot && client.RouteOf(client.node.LogOf(*slot)).elsewhere) {
     return reply.NilArray();
   }
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
   try {
-    client.pipeline.Extend(*slot, client.confirms).Add(multi, *slot, client.protocol);
+    client.pipeline.Extend(*slot, client.service()).Add(multi, *slot, client.protocol);
   } catch (const Rejection& rejection) {
     client.pipeline.refused_writes().Note(client.node.LogOf(*slot), multi->commands,
                                           RefusedWrites::FateOf(rejection.what()));
@@ -175,7 +175,7 @@ void Exec(Client& client, Args args, Reply& reply) {
 void QueueOnKeys(Client& client, const Command& command, Args args) {
   const uint16_t slot = client.SlotFor(command, args);
   const LogId log = client.node.LogOf(slot);
-  const Route route = client.node.RouteOf(log);
+  const Route route = client.RouteOf(log);
   // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.
   const bool guarded = client.watching.failed || client.Watches(log);
   if (route.elsewhere && !guarded) throw Rejection(client.node.Moved(slot, *route.elsewhere));

@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "core/system/host_port.h"
 #include "front/resp/client.h"
 
 namespace harbor::resp {
+
+std::string EraOf(const Settings& settings) {
+  const uint64_t reign = Mix(Mix(Raw(settings.id)) ^ settings.followed.stamp);
+  return fmt::format("{}-{:016x}", settings.era, Mix(reign ^ DropsOf(settings)));
+}
 
 Node::Node(LogRouter& logs, RespOptions resp_options)
     : router(logs),
@@ -26,29 +32,46 @@ Route Node::RouteOf(LogId log) const {
   const NodeId owner = view().OwnerOf(log).node;
   const Member* member = view().Find(owner);
   const bool elsewhere = owner != router.self() && member != nullptr && member->up;
-  return {nullptr, elsewhere ? member : nullptr};
+  return {nullptr, elsewhere ? &member->client_address : nullptr};
 }
 
-const Member* Node::ShownOwner(LogId log) const {
-  if (const Member* owner = view().Find(view().OwnerOf(log).node)) return owner;
-  // A hole is fatal to some clients. Any live node will hold the request, then redirect it.
-  for (const auto& [id, member] : view().members) {
-    if (member.up) return &member;
+Route Node::RouteOf(LogId log, bool follows) {
+  if (!follows) return RouteOf(log);
+  if (KeepsFollowers(view().settings)) {
+    Route route = RouteOf(log);
+    // The role is changing, so the request waits for the outcome.
+    if (route.here && !(view().settings.TakesWrites() && route.here->settings().TakesWrites())) {
+      return {};
+    }
+    return route;
   }
-  return view().Find(router.self());
+  const SlotMap* map = primary_site.Map();
+  if (map == nullptr) return {.lacks_primary = primary_site.IsUnknown()};
+  const SlotMap::Server& owner = map->OwnerOf(log);
+  return {.elsewhere = owner.up ? &owner.client_address : nullptr};
 }
 
-std::string Node::Moved(uint16_t slot, const Member& owner) {
+std::string Node::Moved(uint16_t slot, const Address& owner) {
   ++counters.redirects;
-  const HostPort address = ParseHostPort(owner.client_address);
+  const HostPort address = ParseHostPort(owner);
   return fmt::format("MOVED {} {}:{}", slot, address.host, address.port);
 }
 
-std::string Node::NoOwner(LogId log) const {
+std::string Node::NoOwner(LogId log, bool follows) const {
+  const Settings& settings = view().settings;
+  if (settings.role.Is<roles::Founding>() || (follows && !settings.TakesWrites())) {
+    return NoPrimary();
+  }
+  return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
+}
+
+std::string Node::NoPrimary() const {
   if (const auto* founding = view().settings.role.As<roles::Founding>()) {
     return fmt::format("CLUSTERDOWN {}; see 'harbor status'", WaitOf(*founding));
   }
-  return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
+  return fmt::format(
+      "CLUSTERDOWN this user follows the primary, and {} knows of none; see 'harbor status'",
+      view().settings.name);
 }
 
 void Node::SetUsers(const std::vector<User>& users) {

@@ -4,6 +4,7 @@
 #include "front/resp/counters.h"
 #include "front/resp/options.h"
 #include "front/resp/peer_rounds.h"
+#include "front/resp/primary_site.h"
 #include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
 #include "log/owner/served_log.h"
@@ -12,14 +13,27 @@ namespace harbor::resp {
 
 constexpr std::string_view kRedisVersion = "7.0.0";
 
-// Where a log's requests go. With neither set, the log is between owners.
+// Where a log's requests go. With nothing set, the log is between owners.
 struct Route {
   std::shared_ptr<ServedLog> here;
-  const Member* elsewhere = nullptr;
+  const Address* elsewhere = nullptr;
+  bool lacks_primary = false;  // They follow the primary, and none is known.
+};
+
+// How a user's requests are served. See User.
+struct Service {
+  bool confirms = false;
+  bool follows = false;
+
+  bool operator==(const Service&) const = default;
 };
 
 // Grows whenever the cluster may have dropped writes that it had acknowledged.
 inline uint64_t DropsOf(const Settings& settings) { return settings.demotions + settings.losses; }
+
+// Names a primary's tenure, in any cluster. Two promotions that did not know of each other may
+// have one number.
+std::string EraOf(const Settings& settings);
 
 // While it lasts, no position of a log is used for a second entry.
 class Tenure {
@@ -46,12 +60,13 @@ class Node {
   const View& view() const { return router.view(); }
   LogId LogOf(uint16_t slot) const;
   Route RouteOf(LogId log) const;
-  // Who the slot map shows for a log. Never null while the cluster has members.
-  const Member* ShownOwner(LogId log) const;
+  // If the user `follows`, no log here counts unless it takes writes.
+  Route RouteOf(LogId log, bool follows);
 
   // The errors for a request whose log is elsewhere, and for one held too long.
-  std::string Moved(uint16_t slot, const Member& owner);
-  std::string NoOwner(LogId log) const;
+  std::string Moved(uint16_t slot, const Address& owner);
+  std::string NoOwner(LogId log, bool follows) const;
+  std::string NoPrimary() const;
 
   // Closes each connection whose user is not in `users`, with the same password and access.
   void SetUsers(const std::vector<User>& users);
@@ -74,11 +89,12 @@ class Node {
   // Notified when the view changes, a log opens or closes here, or a watermark moves.
   Signal news;
   PeerRounds peer_rounds{options.await_peer, news};
+  PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;
-  // Encoded replies that depend only on the view. Emptied when it changes.
-  std::map<std::pair<std::string_view, Protocol>, Bytes> view_replies;
+  // Encoded replies that depend only on a cluster's slot map. Emptied when one may have changed.
+  std::map<std::tuple<ClusterId, std::string_view, Protocol>, Bytes> view_replies;
 
  private:
   Task<> FollowChanges();

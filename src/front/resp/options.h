@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "core/runtime/task.h"
@@ -13,13 +14,18 @@ struct Filter;
 // filters.
 using AwaitPeer = std::function<Task<std::vector<Filter>>(std::string peer)>;
 
+struct PrimaryMap;
+// Asks other clusters for the primary's slot map, once.
+using FindPrimaryMap = std::function<Task<std::optional<PrimaryMap>>()>;
+
 struct RespOptions {
   // At the start. With none, every connection is an admin. `AUTH password` means the user
   // "default".
   std::vector<User> users;
 
   bool tls = false;      // Set by the server, from how it listens.
-  AwaitPeer await_peer;  // Set by the process.
+  AwaitPeer await_peer;  // Set by the process, as is the next.
+  FindPrimaryMap find_primary;
 
   size_t max_clients = 10000;
   // Request bytes, reply bytes and bookkeeping held for all connections. At the limit, connections

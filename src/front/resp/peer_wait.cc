@@ -209,6 +209,7 @@ class KeyExists final : public Job {
 struct KeyWait {
   BytesView key;
   std::optional<std::string> name;
+  std::optional<BytesView> era;
   Instant deadline;
   Future<> earlier_wait;
   // The tenure in which the key was known not to be a dropped write, should it not exist.
@@ -218,10 +219,10 @@ struct KeyWait {
 };
 
 Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wait) {
-  const auto& [key, name, deadline, earlier_wait, known_in, behind_refusal, _] = wait;
+  const auto& [key, name, era, deadline, earlier_wait, known_in, behind_refusal, _] = wait;
   const Settings& settings = client.node.view().settings;
   const bool may_be_dropped =
-      (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
+      !era && (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
       (!known_in || known_in->EndedBy(settings));
   const auto lookup = std::make_shared<KeyExists>(key);
   const bool was_primary = log->settings().TakesWrites();
@@ -232,6 +233,9 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   // Such a log may have gone back to before the write that the caller means.
   if (!was_primary || !log->settings().TakesWrites()) {
     Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
+  }
+  if (era && (*era != EraOf(settings) || *era != EraOf(log->settings()))) {
+    Reject("STALEERA that era is not the primary's, so its writes may have been dropped");
   }
   if (behind_refusal) RejectBehindRefusal();
   if (may_be_dropped && !lookup->exists) {
@@ -256,7 +260,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
 Task<> FailOrFollowWrite(Client& client, LogId log, RefusedWrites::Earlier earlier,
                          uint64_t expected) {
   if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
-  const Route route = client.node.RouteOf(log);
+  const Route route = client.RouteOf(log);
   if (route.here && !route.here->settings().TakesWrites()) co_return;
   // A library may send the write and the wait again in either order.
   if (route.elsewhere == nullptr || earlier.worst != Fate::kRedirected) RejectBehindRefusal();
@@ -277,7 +281,7 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline) {
 }
 
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
-                          Instant deadline) {
+                          std::optional<BytesView> era, Instant deadline) {
   const uint16_t slot = SlotOf(key);
   const Settings& settings = client.node.view().settings;
   const RecentKeys& recent = client.node.recent_keys;
@@ -287,7 +291,7 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const bool changed = recent.Has(settings, RecentKeys::kWriter, key);
   const Duration arrived = refused.listened();
   const uint64_t expected = client.pipeline.expected();
-  KeyWait wait{key, std::move(name), deadline, client.earlier_wait};
+  KeyWait wait{key, std::move(name), era, deadline, client.earlier_wait};
 
   const LogId id = client.node.LogOf(slot);
   const uint64_t place = client.pipeline.AddedTo(id);

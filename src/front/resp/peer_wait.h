@@ -12,9 +12,9 @@ namespace harbor::resp {
 Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
 
 // For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, holds
-// all that the key's log does.
+// all that the key's log does. With an `era`, it is an error unless that is still the cluster's.
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
-                          Instant deadline);
+                          std::optional<BytesView> era, Instant deadline);
 
 // Whether `done`, which may depend on watermarks, holds by the deadline. Throws kNotOwner if the
 // log closes first.

@@ -4,11 +4,11 @@
 
 namespace harbor::resp {
 
-RequestList& Pipeline::Extend(uint16_t slot, bool confirms) {
+RequestList& Pipeline::Extend(uint16_t slot, Service service) {
   const LogId log = node_.LogOf(slot);
   auto found = queues_.find(log);
   if (found == queues_.end()) {
-    if (const Member* owner = node_.RouteOf(log).elsewhere) {
+    if (const Address* owner = node_.RouteOf(log, service.follows).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
     found =
@@ -17,7 +17,7 @@ RequestList& Pipeline::Extend(uint16_t slot, bool confirms) {
             .first;
   }
   Expect(&found->second, 1);
-  return found->second.OpenList(confirms);
+  return found->second.OpenList(service);
 }
 
 void Pipeline::AddReply(BytesView reply) {

@@ -17,8 +17,8 @@ class Pipeline {
         redirect_(std::move(redirect)) {}
 
   // The list to which the caller must add one request for `slot`. Throws a Rejection if the
-  // slot's log is elsewhere. If it `confirms`, the reply is held for a peer.
-  RequestList& Extend(uint16_t slot, bool confirms);
+  // slot's log is elsewhere.
+  RequestList& Extend(uint16_t slot, Service service);
   // A request that is already answered.
   void AddReply(BytesView reply);
   // A request that the caller will answer later, by filling the result. Until it is sent, it counts

@@ -162,7 +162,7 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
   const Member* self = node.view().Find(node.router.self());
   std::vector<uint32_t> logs;
   for (uint32_t log = 0; log < node.view().settings.logs; ++log) {
-    if (node.ShownOwner(LogId{log}) == self) logs.push_back(log);
+    if (ShownOwner(node.view(), node.router.self(), LogId{log}) == self) logs.push_back(log);
   }
   return logs;
 }
@@ -175,6 +175,9 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
 // is none that libraries retry, since they would go on with this node alone.
 void CheckLogsStay(Client& client) {
   const Node& node = client.node;
+  if (client.BelongsElsewhere()) {
+    Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
+  }
   // A node that has just started gets logs once it is marked up.
   const Member* self = node.view().Find(node.router.self());
   const bool joined = self != nullptr && self->up && !self->stopping;
@@ -215,7 +218,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
       page = co_await ReadPage(client, slot, options, place.from);
     } catch (const Rejection&) {
       // A client that followed MOVED would take another node's keys for this one's.
-      if (node.RouteOf(log).elsewhere) RejectMovedLogs();
+      if (client.RouteOf(log).elsewhere) RejectMovedLogs();
       throw;
     }
     std::ranges::move(page->keys, std::back_inserter(keys));

@@ -52,6 +52,7 @@ const Command& ChooseForm(Client& client, Args args) {
   if (!kMayWrite) return Form<kReadOnlyCommand>();
   if (client.access < Access::kReadWrite) return Form<kReadOnlyUser>();
   if (!has_keys) return Form<kNoKeys>();
+  if (client.follows) return Form<kNoBar>();
   const Route route = node.RouteOf(node.LogOf(*SlotOfKeys(Form<kNoBar>(), args)));
   const Settings& settings = route.here ? route.here->settings() : node.view().settings;
   return settings.TakesWrites() ? Form<kNoBar>() : Form<kStandby>();

@@ -44,7 +44,7 @@ Session::Session(Node& node, std::string address, std::function<void()> wake)
       account_(node.jobs->budget, wake_),
       pipeline_(
           node, ++node.last_client_id, account_, wake_,
-          [this](uint16_t slot, const Member& owner) { return client_.Redirect(slot, owner); }),
+          [this](uint16_t slot, const Address& owner) { return client_.Redirect(slot, owner); }),
       client_{node, pipeline_, node.last_client_id, std::move(address), [this] {
                 killed_ = true;
                 wake_();
@@ -208,7 +208,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       reply.Status("QUEUED");
     } else if (command.on_keys) {
       const uint16_t slot = client_.SlotFor(command, args);
-      pipeline_.Extend(slot, client_.confirms).Add(&command, args, slot, client_.protocol);
+      pipeline_.Extend(slot, client_.service()).Add(&command, args, slot, client_.protocol);
     } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {

@@ -15,6 +15,8 @@ struct User {
   Access access = Access::kReadOnly;
   // Each reply on a key is held until a peer has confirmed it.
   bool confirms = false;
+  // A site that is not the primary sends it there.
+  bool follows = false;
 
   bool operator==(const User&) const = default;
 };

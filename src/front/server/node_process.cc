@@ -115,6 +115,7 @@ class NodeProcess {
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
     client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));
+    client_options.find_primary = std::bind_front(&Core::FindPrimaryMap, core_.get());
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
     // They may have changed while the node waited for etcd.

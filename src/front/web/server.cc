@@ -31,7 +31,8 @@ HttpReply ServeFile(std::string_view path) {
   const auto& files = DashboardFiles();
   const auto file = path.starts_with('/') ? files.find(path.substr(1)) : files.end();
   if (file == files.end()) {
-    return TextReply(404, "no such page; try /, /metrics, /healthz, /readyz or /api/status");
+    return TextReply(404,
+                     "no such page; try /, /metrics, /healthz, /readyz, /primary or /api/status");
   }
   return {.content_type = kTypes.at(std::filesystem::path(file->first).extension()),
           .body = std::make_shared<std::string>(file->second)};
@@ -65,6 +66,7 @@ class Server final : public WebServer {
   Task<HttpReply> Answer(HttpRequest request) {
     if (request.path == "/healthz") co_return TextReply(200, "alive");
     if (request.path == "/readyz") co_return Readiness();
+    if (request.path == "/primary") co_return ReadinessAsPrimary();
     if (!co_await Admits(request)) {
       co_return TextReply(401, "give the name and password of one of the cluster's users");
     }
@@ -96,6 +98,11 @@ class Server final : public WebServer {
       return TextReply(503, "opening logs");
     }
     return TextReply(200, "ready");
+  }
+
+  HttpReply ReadinessAsPrimary() {
+    const bool is_primary = node().core.cluster().settings().TakesWrites();
+    return is_primary ? Readiness() : TextReply(503, "not the primary");
   }
 
   Task<HttpReply> Metrics() {

@@ -23,8 +23,8 @@ struct WebOptions {
   Duration request_timeout = 10s;  // To send a request, and again to take its answer.
 };
 
-// A node's HTTP port: /metrics, /healthz, /readyz, /api/status and the dashboard. Create, use and
-// destroy it on the loop that runs `io`.
+// A node's HTTP port: /metrics, /healthz, /readyz, /primary, /api/status and the dashboard. Create,
+// use and destroy it on the loop that runs `io`.
 class WebServer {
  public:
   // Asked for each new connection, so that certificates can be replaced.

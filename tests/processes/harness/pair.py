@@ -58,7 +58,7 @@ class Pair(LocalPair):
         file.write_text("secret\n")
         self._login = "tester", "secret"
         for cluster in ("primary", "dr"):
-            for user in (["default", "--confirm"], ["tester"]):
+            for user in (["default", "--confirm"], ["tester", "--local"]):
                 self.run(cluster, "user", "add", *user, "--access", "read-write",
                          "--password-file", file)
         for node in self.processes(kind="node"):

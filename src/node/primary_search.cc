@@ -1,0 +1,67 @@
+#include "node/primary_search.h"
+
+#include <algorithm>
+
+#include "core/runtime/promise.h"
+#include "mirror/reign_news.h"
+
+namespace harbor {
+namespace {
+
+constexpr uint32_t kAskedOfEach = 2;
+// Short, since the next round may be the one that finds a new primary.
+constexpr CallOptions kAskOptions{.timeout = 700ms};
+
+}  // namespace
+
+PrimarySearch::PrimarySearch(Cluster& cluster, RpcServer& server,
+                             std::function<std::vector<Address>()> source)
+    : cluster_(cluster), source_(std::move(source)) {
+  server.Handle<FindPrimary>([this](FindPrimary request) { return Answer(std::move(request)); });
+}
+
+Task<std::optional<PrimaryMap>> PrimarySearch::Answer(FindPrimary request) {
+  const Settings& settings = cluster_.settings();
+  if (KeepsFollowers(settings)) {
+    co_return PrimaryMap{NewsOf(settings).latest, SlotMapOf(cluster_.view(), cluster_.self())};
+  }
+  if (std::ranges::count(request.searched, settings.id) > 0) co_return std::nullopt;
+  co_return co_await Search(std::move(request));
+}
+
+Task<std::optional<PrimaryMap>> PrimarySearch::Search(FindPrimary request) {
+  Gather<std::optional<PrimaryMap>> answers;
+  const std::vector<Address> source = source_();
+  if (source.empty() && !request.from_fellow) {
+    const LogId log{turn_ % cluster_.settings().logs};
+    answers.Add(0, cluster_.Call(cluster_.view().OwnerOf(log).node,
+                                 FindPrimary{request.searched, true}, kAskOptions));
+  }
+  request.searched.push_back(cluster_.settings().id);
+  for (const Address& address : ChooseAddresses(source)) {
+    answers.Add(0, cluster_.network().Call(address, FindPrimary{request.searched}, kAskOptions));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (!answer->result.ok()) continue;
+    std::optional<PrimaryMap>& found = *answer->result;
+    if (found && MayRedirectTo(cluster_.settings(), *found)) co_return std::move(found);
+  }
+  ++turn_;
+  co_return std::nullopt;
+}
+
+std::set<Address> PrimarySearch::ChooseAddresses(const std::vector<Address>& source) const {
+  std::set<Address> chosen;
+  const auto choose = [&](const std::vector<Address>& known) {
+    for (size_t i = 0; i < kAskedOfEach && !known.empty(); ++i) {
+      chosen.insert(known[(size_t{turn_} * kAskedOfEach + i) % known.size()]);
+    }
+  };
+  choose(source);
+  for (const Peer& peer : cluster_.settings().peers) {
+    choose(peer.addresses);
+  }
+  return chosen;
+}
+
+}  // namespace harbor

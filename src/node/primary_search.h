@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/members/cluster.h"
+#include "cluster/members/slot_map.h"
+
+namespace harbor {
+
+// Any node answers. One that is not the primary's asks its own neighbours, as chains need.
+struct FindPrimary {
+  static constexpr std::string_view kMethod = "mirror.primary";
+  using Reply = std::optional<PrimaryMap>;
+
+  std::vector<ClusterId> searched;  // Those that are already asking their neighbours.
+  bool from_fellow = false;         // Of the same cluster, which knows no source.
+  HARBOR_FIELDS(searched, from_fellow);
+};
+
+// Finds the primary's slot map, by way of the clusters that this one ships to and from.
+class PrimarySearch {
+ public:
+  // `source` yields link addresses of the cluster that this node's logs came from, if it has any.
+  PrimarySearch(Cluster& cluster, RpcServer& server, std::function<std::vector<Address>()> source);
+
+  // Asks a few nodes of each neighbour, once.
+  Task<std::optional<PrimaryMap>> Find() { return Search({}); }
+
+ private:
+  Task<std::optional<PrimaryMap>> Answer(FindPrimary request);
+  Task<std::optional<PrimaryMap>> Search(FindPrimary request);
+  std::set<Address> ChooseAddresses(const std::vector<Address>& source) const;
+
+  Cluster& cluster_;
+  const std::function<std::vector<Address>()> source_;
+  // Picks the nodes to ask. It stays while they answer, and so do the connections.
+  uint32_t turn_ = Raw(cluster_.self());
+};
+
+}  // namespace harbor
