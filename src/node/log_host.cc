@@ -159,7 +159,8 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
       std::max(view().settings.code.width(), options_.listed_nodes.size() / 2 + 1);
   const bool can_create =
       balance && view().members.size() >= founders && !view().settings.role.Is<roles::Founding>();
-  std::vector<Move> moves = PlanStreamMoves(view(), options_.open_log.landing);
+  std::vector<Move> moves =
+      PlanStreamMoves(view(), options_.open_log.landing && view().settings.TakesEntries());
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());
   auto were_ownerless = std::exchange(ownerless_since_, {});

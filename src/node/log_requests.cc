@@ -110,7 +110,7 @@ Task<Collected> OnCollect(LogHost& host, Collect request) {
 }
 
 Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
-  host.GetLander(request.stream).Void(request.logs);
+  host.GetLander(request.stream).Void(request.lost);
   co_return {};
 }
 

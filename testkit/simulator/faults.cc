@@ -96,8 +96,8 @@ Task<> Faults::Run() {
   while (true) {
     co_await Sleep(rng_.Chance(0.25) ? rng_.Between(0ms, 20ms) : rng_.Between(0ms, 2 * mean_gap_));
     Site& site = rng_.Pick(deployment_.sites());
-    const std::vector<LogId> logs = LogsAndPossibleStreams(deployment_.plan().logs);
-    Node* node = rng_.Chance(0.6) ? site.Owner(rng_.Pick(logs)) : nullptr;
+    const std::vector<LogId> logs = LogsAndStreams(site.view());
+    Node* node = !logs.empty() && rng_.Chance(0.6) ? site.Owner(rng_.Pick(logs)) : nullptr;
     if (node == nullptr) node = &rng_.Pick(site.nodes());
     if (node->gone) continue;
     const auto [name, strike] = rng_.Pick(kinds_);

@@ -333,11 +333,10 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     recovery.logs_found += found[i]->pointer && i < initial.logs ? 1 : 0;
     pointers.push_back(PointerFor(logs[i], *found[i], granted));
   }
-  // A cluster that was never a standby has no streams, and is not to get any.
-  const auto streams = std::span(pointers).subspan(initial.logs);
-  if (std::ranges::all_of(streams, &Bytes::empty) &&
-      LogsAndStreams(before).size() <= initial.logs) {
-    pointers.resize(initial.logs);
+  // Streams that were never made are not to exist afterwards.
+  while (pointers.size() > initial.logs && pointers.back().empty() &&
+         before.RevisionOf(OwnerKey(logs[pointers.size() - 1])) == 0) {
+    pointers.pop_back();
   }
   if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
   if (settings.version == 0) Fail(Fault::kCorrupt, "no log has a directory left");

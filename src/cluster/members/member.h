@@ -39,6 +39,8 @@ struct Member {
   Empty bars_earlier_releases;     // 0.3.0 ignores a later `release`, but refuses one field more.
   // If set, the nodes that name it hold one block of a stripe between them. See domains.h.
   std::string machine;
+  // Its logs write enough for a landing stream of its own. It decides only where batches go.
+  bool busy = false;
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -54,7 +56,7 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted, left_no_directory, dropped, bars_earlier_releases, machine);
+                readmitted, left_no_directory, dropped, bars_earlier_releases, machine, busy);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -333,16 +333,12 @@ bool IsCurrent(const Report& report) {
 }
 
 // A takeover that needs a landing stream waits for whatever that does.
-void PassOnStreamProblems(const Settings& settings, const std::vector<Holding>& claims,
-                          Report& report) {
+void PassOnStreamProblems(const std::vector<Holding>& claims, Report& report) {
   for (LogReport& log : report.logs) {
     const LogStatus* held = claims[Raw(log.id)].log;
     if (held == nullptr || held->open || held->has_lost || !held->awaited.empty()) continue;
-    for (const LogId id : StreamsFor(settings, log.id)) {
-      const auto stream = std::ranges::find(report.streams, id, &LogReport::id);
-      if (stream != report.streams.end() && stream->owner && !stream->open && stream->problem) {
-        log.problem = stream->problem;
-      }
+    for (const LogReport& stream : report.streams) {
+      if (stream.owner && !stream.open && stream.problem) log.problem = stream.problem;
     }
   }
 }
@@ -383,7 +379,7 @@ Report BuildReport(const Survey& survey) {
     (IsLandingStream(logs[i]) ? report.streams : report.logs)
         .push_back(ReportLog(survey, logs[i], claims[i]));
   }
-  if (!settings.TakesWrites()) PassOnStreamProblems(settings, claims, report);
+  if (!settings.TakesWrites()) PassOnStreamProblems(claims, report);
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }

@@ -56,8 +56,10 @@ struct Collect {
   Position shown = 0;  // The owner has all through here.
   Position stored = 0;
   uint16_t remind_ms = 0;  // How soon it wants to hear of more.
+  // All that the grant names. If one loses data, the grant is void. Empty stands for any.
+  std::vector<LogId> streams;
   HARBOR_FIELDS(stream, log, order, grant, term, open_at, close, linearizable, shown, stored,
-                remind_ms);
+                remind_ms, streams);
 };
 
 // Asks a log's owner to collect.
@@ -69,15 +71,15 @@ struct Remind {
   HARBOR_FIELDS(log);
 };
 
-// Has a lander confirm nothing more for these logs until they have new grants, since entries before
-// those that would land may be lost.
+// Has a lander confirm nothing more under the grants that rest on a log or a stream that has lost
+// data, since entries before those that would land may be lost.
 struct VoidGrants {
   static constexpr std::string_view kMethod = "landing.void";
   using Reply = Empty;
 
   LogId stream{};
-  std::vector<LogId> logs;
-  HARBOR_FIELDS(stream, logs);
+  LogId lost{};
+  HARBOR_FIELDS(stream, lost);
 };
 
 // Asks the stream's present owner, once. Gives up if it changes.

@@ -49,7 +49,10 @@ Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repair
     lander->tasks_.Spawn(lander->KeepCompleting(taken.unsure));
   }
   if (context.accepted_loss != AcceptedLoss::kNone) {
-    lander->Void(LogsThatRestOn(lander->state().settings, lander->id()));
+    // Which logs it served is lost too.
+    for (uint32_t log = 0; log < lander->state().settings.logs; ++log) {
+      lander->Void(LogId{log});
+    }
   }
   lander->tasks_.Spawn(lander->RemindOwners());
   if (context.writable) {
@@ -217,10 +220,8 @@ Task<Collected> Lander::AnswerNow(Collect request) {
   co_return answer;
 }
 
-void Lander::Void(std::span<const LogId> logs) {
-  for (const LogId log : logs) {
-    hold_.Void(log);
-  }
+void Lander::Void(LogId lost) {
+  hold_.Void(lost);
   held_more_.Notify();
 }
 

@@ -17,7 +17,8 @@ class Lander : public LogStore {
   // here. kUnavailable: too much is held. A piece that fails may have been committed all the same.
   Future<> Take(NewPiece batch);
   Future<Collected> Answer(Collect request);
-  void Void(std::span<const LogId> logs);
+  // As LandingHold::Void.
+  void Void(LogId lost);
 
   // The worst lag that a source reported a moment ago, or 0.
   Duration lag() const;

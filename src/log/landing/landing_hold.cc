@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/members/landing_streams.h"
+
 namespace harbor {
 namespace {
 
@@ -32,6 +34,7 @@ void LandingHold::Obey(const Collect& request, Instant now) {
   }
   if (request.order < log.obeyed) return;
   log.obeyed = request.order;
+  log.streams = request.streams;
   if (std::exchange(log.grant, request.grant) != request.grant || request.close) {
     log.open_for.reset();
   }
@@ -67,10 +70,15 @@ Collected LandingHold::Answer(const Collect& request) const {
   return answer;
 }
 
-void LandingHold::Void(LogId log) {
-  OfLog& of_log = logs_[log];
-  of_log.open_for.reset();
-  of_log.voiding = of_log.wants_owner = true;
+void LandingHold::Void(LogId lost) {
+  const auto close = [](OfLog& log) {
+    log.open_for.reset();
+    log.voiding = log.wants_owner = true;
+  };
+  if (!IsLandingStream(lost)) return close(logs_[lost]);
+  for (auto& [id, log] : logs_) {
+    if (log.streams.empty() || std::ranges::count(log.streams, lost) > 0) close(log);
+  }
 }
 
 std::vector<LogId> LandingHold::TakeDue(Instant now) {

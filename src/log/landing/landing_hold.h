@@ -21,8 +21,8 @@ class LandingHold {
   void Obey(const Collect& request, Instant now);
   Collected Answer(const Collect& request) const;
 
-  // Closes the log's present grant for good, and has its owner told.
-  void Void(LogId log);
+  // Closes for good a log's present grant, or all that name a stream, and has the owners told.
+  void Void(LogId lost);
 
   // Has the log's owner reminded, though nothing is held for it.
   void WantOwner(LogId log) { logs_[log].wants_owner = true; }
@@ -45,6 +45,7 @@ class LandingHold {
   struct OfLog {
     std::pair<Epoch, uint64_t> obeyed;
     GrantId grant;
+    std::vector<LogId> streams;  // As Collect has them.
     std::optional<TermId> open_for;
     bool voiding = false;  // Until the owner's next request says which grant is the present one.
     std::optional<GrantId> voided;

@@ -1,7 +1,5 @@
 #include "log/landing/voiding.h"
 
-#include <algorithm>
-
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/collection.h"
@@ -13,30 +11,16 @@ constexpr Duration kVoidInterval = 200ms;
 
 }  // namespace
 
-std::vector<LogId> LogsThatRestOn(const Settings& settings, LogId log) {
-  if (!IsLandingStream(log)) return {log};
-  std::vector<LogId> logs;
-  for (uint32_t one = 0; one < settings.logs; ++one) {
-    if (std::ranges::count(StreamsFor(settings, LogId{one}), log) > 0) logs.push_back(LogId{one});
-  }
-  return logs;
-}
-
 Task<> VoidGrantsWhileLost(LogContext& context) {
   Cluster& cluster = context.cluster;
+  const LogId lost = context.claim.log();
   while (true) {
     co_await SleepUntil(NextTick(kVoidInterval));
     if (!context.has_lost) continue;
-    std::map<LogId, std::vector<LogId>> by_stream;
-    for (const LogId log : LogsThatRestOn(cluster.settings(), context.claim.log())) {
-      for (const LogId stream : StreamsFor(cluster.settings(), log)) {
-        by_stream[stream].push_back(log);
-      }
-    }
-    for (const auto& [stream, logs] : by_stream) {
+    for (const LogId stream : ExistingStreams(cluster.view())) {
       const NodeId lander = cluster.view().OwnerOf(stream).node;
       // A call is sent at once. If it is lost, the next one follows.
-      if (lander != NodeId{}) std::ignore = cluster.Call(lander, VoidGrants{stream, logs});
+      if (lander != NodeId{}) std::ignore = cluster.Call(lander, VoidGrants{stream, lost});
     }
   }
 }

@@ -6,10 +6,8 @@
 
 namespace harbor {
 
-// The logs that may have a gap if this log or landing stream loses entries.
-std::vector<LogId> LogsThatRestOn(const Settings& settings, LogId log);
-
-// For as long as the log or stream has lost data, keeps the grants of those logs void. Never ends.
+// For as long as the log or stream has lost data, keeps the grants that rest on it void. Never
+// ends.
 Task<> VoidGrantsWhileLost(LogContext& context);
 
 }  // namespace harbor

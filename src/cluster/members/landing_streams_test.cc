@@ -1,0 +1,104 @@
+#include "cluster/members/landing_streams.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace harbor {
+namespace {
+
+class LandingStreams : public testing::Test {
+ protected:
+  void Start(size_t nodes, uint32_t logs) {
+    view_ = {};
+    view_.settings.logs = logs;
+    view_.settings.role = Role::kPrimary;
+    GrowTo(nodes);
+  }
+
+  void GrowTo(size_t nodes) {
+    for (size_t i = view_.members.size(); i < nodes; ++i) {
+      view_.members[Node(i)] = {.name = fmt::format("n{}", i), .up = true};
+    }
+    CarryOut();
+  }
+
+  static NodeId Node(size_t i) { return NodeIdOf(fmt::format("n{}", i)); }
+
+  // Yields how many moves it took.
+  size_t CarryOut() {
+    for (size_t moves = 0; moves < 1000; ++moves) {
+      const std::vector<Move> plan = PlanStreamMoves(view_, true);
+      if (plan.empty()) return moves;
+      view_.Merge({OwnerKey(plan[0].log), PackMeta(Owner{plan[0].to, Epoch{1}}), ++revision_});
+    }
+    ADD_FAILURE() << "the plan does not come to rest";
+    return 0;
+  }
+
+  NodeId FirstLanderOf(NodeId node) { return view_.OwnerOf(StreamsOfNode(view_, node).at(0)).node; }
+
+  View view_;
+  MetaStore::Revision revision_ = 0;
+};
+
+TEST_F(LandingStreams, FollowNodesAndNotLogs) {
+  for (const uint32_t logs : {400, 4096}) {
+    Start(400, logs);
+    EXPECT_EQ(ExistingStreams(view_).size(), 25);
+    std::map<LogId, size_t> senders;
+    for (const auto& [node, member] : view_.members) {
+      const std::vector<LogId> streams = StreamsOfNode(view_, node);
+      EXPECT_NE(view_.OwnerOf(streams.at(0)).node, view_.OwnerOf(streams.at(1)).node);
+      EXPECT_LE(++senders[streams[0]], 32);
+    }
+  }
+  Start(3, 1);
+  EXPECT_EQ(ExistingStreams(view_).size(), 2);
+}
+
+TEST_F(LandingStreams, NoneIsNamedBeforeItExists) {
+  view_.settings.logs = 8;
+  EXPECT_TRUE(StreamsOfNode(view_, Node(0)).empty());
+}
+
+TEST_F(LandingStreams, ADeathChangesNoChoiceAndGrowthChangesFew) {
+  Start(160, 4096);
+  const View before = view_;
+  const auto changed = [&] {
+    return std::ranges::count_if(before.members, [&](const auto& one) {
+      return StreamsOfNode(before, one.first) != StreamsOfNode(view_, one.first);
+    });
+  };
+  view_.members.at(FirstLanderOf(Node(0))).up = false;
+  EXPECT_EQ(CarryOut(), 1);
+  EXPECT_EQ(changed(), 0);
+  GrowTo(176);
+  EXPECT_GT(changed(), 0);
+  EXPECT_LT(changed(), 48);
+}
+
+TEST_F(LandingStreams, BusyNodesGetTheirOwnAndLaterOnesTakeThoseOver) {
+  Start(32, 320);
+  for (size_t first = 0; first < 32; first += 8) {
+    for (size_t i = 0; i < 32; ++i) {
+      view_.members.at(Node(i)).busy = i / 8 == first / 8;
+    }
+    EXPECT_LE(CarryOut(), 8);
+    for (size_t i = first; i < first + 8; ++i) {
+      EXPECT_EQ(FirstLanderOf(Node(i)), Node(i));
+    }
+    EXPECT_LE(ExistingStreams(view_).size(), 2 + 8);
+  }
+}
+
+TEST_F(LandingStreams, ThoseOfEarlierReleasesAreStillPossible) {
+  for (const uint32_t logs : {1, 2, 33, 400, 16384}) {
+    const LogId last{kFirstLandingStream + std::max(2u, (logs + 15) / 16) - 1};
+    EXPECT_EQ(std::ranges::count(LogsAndPossibleStreams(logs), last), 1);
+    EXPECT_TRUE(IsLandingStream(last));
+  }
+}
+
+}  // namespace
+}  // namespace harbor
