@@ -9,6 +9,11 @@ const Peer* Settings::FindPeer(std::string_view peer_name) const {
   return found == peers.end() ? nullptr : &*found;
 }
 
+HistoryPolicy Settings::KeptHistory() const {
+  const bool has_stood_by = TakesEntries() || demotions > 0 || founder() != id;
+  return history.value_or(HistoryPolicy{.keep_ms = has_stood_by ? 24h / 1ms : 0});
+}
+
 void Settings::msgpack_unpack(const msgpack::object& packed) {
   Role shown = Role::kStandby;
   WallMs cut_ms = 0;

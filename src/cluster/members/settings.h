@@ -2,6 +2,7 @@
 
 // A cluster's own record in etcd.
 
+#include "cluster/members/history_policy.h"
 #include "cluster/members/peer.h"
 #include "cluster/members/reign.h"
 #include "cluster/members/role.h"
@@ -32,6 +33,7 @@ struct Settings {
   std::vector<LogId> unseen;
   uint64_t losses = 0;  // Grows before a log goes on without data that clients may have written.
   std::string leader;   // The cluster that began `followed`, or empty if that is not known.
+  std::optional<HistoryPolicy> history;  // As an operator set it. Ask KeptHistory.
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>(); }       // From clients.
@@ -42,6 +44,8 @@ struct Settings {
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
+  // By default a day, in a cluster that is or has been a standby, and otherwise none.
+  HistoryPolicy KeptHistory() const;
 
   template <class Packer>
   void msgpack_pack(Packer& packer) const {
@@ -57,7 +61,7 @@ struct Settings {
   static void WithFields(auto& self, auto& shown, auto& cut_ms, auto& state, auto use) {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
-        self.kept, self.unseen, self.losses, state, self.leader);
+        self.kept, self.unseen, self.losses, state, self.leader, self.history);
   }
 };
 

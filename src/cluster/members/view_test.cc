@@ -44,8 +44,8 @@ TEST(EtcdRecords, GoldenBytes) {
   settings.role = RoleState(roles::GoingBack{8}, {ClusterId{10}, 7, 12});
   settings.leader = "l";
   EXPECT_EQ(Hex(PackMeta(settings)),
-            "01dc00130304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
-            "900093089108930a070ca16c");
+            "01dc00140304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
+            "900093089108930a070ca16cc0");
   const Member member{"n",
                       "r",
                       "a",

@@ -2,33 +2,10 @@
 
 #include <algorithm>
 
+#include "log/format/past_edits.h"
+
 namespace harbor {
 namespace {
-
-// The copies that an edit has let go of.
-using Loose = std::vector<Holder>;
-
-void Add(Loose& loose, const std::vector<Holder>& holders) {
-  loose.insert(loose.end(), holders.begin(), holders.end());
-}
-
-void Use(DirectoryState& state, const StoredFile& file) {
-  if (!file.extents.empty()) ++state.table_uses[file.extents.front()];
-}
-
-void LetGo(DirectoryState& state, const std::optional<StoredFile>& file, Loose& loose) {
-  if (!file || file->extents.empty() || --state.table_uses.at(file->extents.front()) > 0) return;
-  state.table_uses.erase(file->extents.front());
-  for (const CopyId& id : file->extents) {
-    Add(loose, state.extents.Take(id).holders);
-  }
-}
-
-void LetGo(DirectoryState& state, const Checkpoint& checkpoint, Loose& loose) {
-  for (const auto& [name, file] : checkpoint.differences) {
-    LetGo(state, file, loose);
-  }
-}
 
 std::optional<StoredFile> Exchange(StoredFiles& files, const std::string& name,
                                    std::optional<StoredFile> file) {
@@ -127,20 +104,13 @@ void ApplyCheckpoint(DirectoryState& state, const Checkpoint& checkpoint, Loose&
 void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
   if (trim.settings_version != state.settings.version || state.rewind_to) return;
   HARBOR_CHECK(trim.checkpoints < state.checkpoints.size());
-  for (uint32_t i = 0; i < trim.checkpoints; ++i) {
-    LetGo(state, state.checkpoints.front(), loose);
-    state.checkpoints.pop_front();
-  }
+  RetireCheckpoints(state, trim, loose);
   HARBOR_CHECK(trim.through <= state.checkpoints.front().low);
   while (!state.segments.empty() && state.segments.front().last <= trim.through) {
-    const Segment& segment = state.segments.front();
-    const Extent extent = state.extents.Take(segment.extent);
-    state.trimmed = {segment.last, segment.last_time_ms};
-    state.log_bytes -= extent.payload_bytes;
-    Add(loose, extent.holders);
-    state.segments.pop_front();
+    RetireOldestSegment(state, loose);
   }
-  state.history.ForgetBefore(state.trimmed.position);
+  const std::deque<Segment>& past = state.past.segments;
+  state.history.ForgetBefore(past.empty() ? state.trimmed.position : past.front().first - 1);
   for (const Peer& peer : state.settings.peers) {
     if (peer.id == ClusterId{}) continue;
     Position& trimmed = state.trimmed_for[peer.id];
@@ -171,15 +141,18 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.suspects) suspects = *edit.suspects;
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
-    HARBOR_CHECK(SealedEnd().position == 0);
+    HARBOR_CHECK(SealedEnd().position == 0 && past.stretches.empty());
     trimmed = *edit.start_after;
     for (const Checkpoint& checkpoint : std::exchange(checkpoints, {})) {
-      LetGo(*this, checkpoint, loose);
+      LetGo(*this, checkpoint.differences, loose);
     }
   }
   if (edit.seed) seed = *edit.seed;
   if (edit.checkpoint) ApplyCheckpoint(*this, *edit.checkpoint, loose);
   if (edit.trim) ApplyTrim(*this, *edit.trim, loose);
+  if (edit.forget) ApplyForgetting(*this, *edit.forget, loose);
+  if (edit.pin) ApplyPinning(*this, *edit.pin);
+  if (edit.unpin) ApplyUnpinning(*this, *edit.unpin, loose);
   if (edit.rewind_to) rewind_to = edit.rewind_to;
   committed = std::max(committed, edit.committed);
   return loose;
@@ -218,14 +191,30 @@ void DirectoryState::Recount() {
     log_bytes += extents.at(segment.extent).payload_bytes;
   }
   table_uses.clear();
-  for (const auto& [name, file] : files) {
-    Use(*this, file);
-  }
+  Use(*this, files);
   for (const Checkpoint& checkpoint : checkpoints) {
-    for (const auto& [name, file] : checkpoint.differences) {
-      if (file) Use(*this, *file);
+    Use(*this, checkpoint.differences);
+  }
+  for (const PastStretch& stretch : past.stretches) {
+    Use(*this, stretch.differences);
+  }
+  for (const auto& [name, pin] : past.pins) {
+    Use(*this, pin.files);
+  }
+}
+
+void DirectoryState::Empty() {
+  DirectoryState emptied{.settings = settings, .past = {.pins = std::move(past.pins)}};
+  for (auto& [pin_name, pin] : emptied.past.pins) {
+    pin.kept_through = 0;
+    for (const auto& [name, file] : pin.files) {
+      for (const CopyId& id : file.extents) {
+        emptied.extents.Put(extents.at(id));
+      }
     }
   }
+  emptied.Recount();
+  *this = std::move(emptied);
 }
 
 void DirectoryState::AddTerm(const Term& term) {

@@ -42,10 +42,11 @@ struct DirectoryState {
   // Some extents that an owner found to be unreadable. No heir confirms an entry until it has
   // checked them, so a restart does not make a known loss unknown.
   std::vector<CopyId> suspects;
+  Past past;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
-  // For each table, by its first extent: how many files and checkpoints' differences name it.
+  // For each table, by its first extent: how many files, differences and pins name it.
   std::map<CopyId, uint32_t> table_uses;
 
   // Yields the copies that nothing needs any more.
@@ -58,6 +59,8 @@ struct DirectoryState {
   Extent PopSegment();
   // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
   void RestoreCheckpoint(Position last);
+  // Leaves only the settings, and the files of the pins.
+  void Empty();
   // Sets the fields that are not stored.
   void Recount();
   // The last entry of the sealed extents.
@@ -67,7 +70,7 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, roll_call, leads, suspects);
+                retired, retired, roll_call, leads, suspects, past);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

@@ -7,7 +7,7 @@
 #include "log/format/history.h"
 #include "log/format/leads.h"
 #include "log/format/origin.h"
-#include "log/format/stored_data.h"
+#include "log/format/past.h"
 
 namespace harbor {
 
@@ -51,7 +51,8 @@ struct Edit {
     uint64_t settings_version = 0;
     uint32_t checkpoints = 0;  // How many of the oldest to drop.
     Position through = 0;
-    HARBOR_FIELDS(settings_version, checkpoints, through);
+    std::optional<Remembering> remember;
+    HARBOR_FIELDS(settings_version, checkpoints, through, remember);
   };
 
   std::optional<Settings> settings;
@@ -77,10 +78,13 @@ struct Edit {
   Retired retired;
   std::optional<Leads> leads;
   std::optional<std::vector<CopyId>> suspects;
+  std::optional<Forgetting> forget;
+  std::optional<Pinning> pin;
+  std::optional<Unpinning> unpin;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, leads, suspects);
+                retired, retired, leads, suspects, forget, pin, unpin);
 };
 
 }  // namespace harbor

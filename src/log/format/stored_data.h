@@ -30,6 +30,7 @@ struct StoredFile {
 };
 
 using StoredFiles = std::map<std::string, StoredFile>;
+using FileDifferences = std::map<std::string, std::optional<StoredFile>>;
 
 // The engine's files at one moment. They hold the state at some position from `low` to `high`, so
 // with the log from `low` they give the state at any position from `high` on.
@@ -39,7 +40,7 @@ struct Checkpoint {
   WallMs taken_ms = 0;
   // The files that differ in the next checkpoint, or in the present, as they were in this one.
   // Empty for one that did not exist.
-  std::map<std::string, std::optional<StoredFile>> differences;
+  FileDifferences differences;
   HARBOR_FIELDS(low, high, taken_ms, differences);
 };
 
