@@ -1,24 +1,17 @@
 """Stock clients, and libraries that are built on scripts, with their default settings."""
 
-import collections
 import contextlib
-import itertools
 import os
-import random
 import subprocess
-import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from redis.cluster import RedisCluster
 from redis.exceptions import LockNotOwnedError
 
-from harness import ROOT, wait_until
-
-CLIENTS = ROOT / "tests/processes/clients"
-BANKS = [f"{{bank{number}}}" for number in range(8)]
-OPENING = {f"{bank}{name}": 100 for bank in BANKS for name in "abc"}
+from harness import wait_until
+from harness.tellers import (CLIENTS, LIBRARIES, OPENING, Teller, await_progress, expected_keys,
+                             finish)
 
 
 def addresses(pair, cluster):
@@ -72,62 +65,6 @@ def test_redis_py_lock_runs_unchanged(quiet_pair):
         lock.release()
 
 
-class Teller:
-    """Keeps a program of tests/processes/clients busy with seeded transfers, a few at a time."""
-
-    def __init__(self, library, pair, login):
-        program = ([sys.executable, CLIENTS / "transfers.py"] if library == "redis-py"
-                   else ["node", CLIENTS / "transfers.js", library])
-        self.library = library
-        self.asked = {}
-        self.confirmed = {}
-        self.asking = True
-        self._random = random.Random(library)
-        self._numbers = itertools.count()
-        with open(pair.dir / f"{library}.log", "w") as errors:
-            self._process = subprocess.Popen(
-                [*program, addresses(pair, "primary")], text=True, bufsize=1,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors,
-                env=os.environ | login)
-        for bank in BANKS:
-            self._ask(bank)
-        threading.Thread(target=self._follow, daemon=True).start()
-
-    def tell(self, *words):
-        self._process.stdin.write(" ".join(map(str, words)) + "\n")
-
-    def _ask(self, bank):
-        source, target = (bank + name for name in self._random.sample("abc", 2))
-        receipt = f"{bank}:{self.library}:{next(self._numbers)}"
-        cents = self._random.randint(1, 90)
-        self.asked[receipt] = source, target, cents
-        self.tell(source, target, receipt, cents)
-
-    def _follow(self):
-        for line in self._process.stdout:
-            # Glide writes its own log here too.
-            if line.startswith("{bank"):
-                receipt, outcome = line.split()
-                if self.asking:
-                    self._ask(receipt.split(":")[0])
-                self.confirmed[receipt] = outcome
-
-    def counts(self):
-        return collections.Counter(receipt.split(":")[0] for receipt in list(self.confirmed))
-
-    def close(self):
-        self.asking = False
-        self._process.kill()
-        self._process.wait()
-
-
-def await_progress(tellers):
-    """Until each has confirmed, in every bank, a transfer that it began after this call."""
-    for teller, before in [(teller, teller.counts()) for teller in tellers]:
-        wait_until(lambda: all(teller.counts()[bank] >= before[bank] + 2 for bank in BANKS),
-                   f"{teller.library} to go on")
-
-
 @pytest.mark.parametrize("user", ["plain", "confirming"])
 def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_promotion(
         start_pair, user):
@@ -137,8 +74,8 @@ def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_p
     pair.client("primary").pipeline([("SET", *account) for account in OPENING.items()])
     nodes = pair.names("primary")
     with contextlib.ExitStack() as stack:
-        tellers = [stack.enter_context(contextlib.closing(Teller(library, pair, login)))
-                   for library in ("ioredis", "node-redis", "glide", "redis-py")]
+        tellers = [stack.enter_context(contextlib.closing(
+            Teller(library, pair.dir, addresses(pair, "primary"), login))) for library in LIBRARIES]
         await_progress(tellers)
         for name in nodes:
             pair.stop(name)
@@ -166,22 +103,7 @@ def test_no_confirmed_transfer_is_lost_or_doubled_through_restarts_kills_and_a_p
         pair.start(*nodes)
         pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
         await_progress(tellers)
-        for teller in tellers:
-            teller.asking = False
-        wait_until(lambda: all(len(teller.confirmed) == len(teller.asked) for teller in tellers),
-                   "the last transfers")
+        finish(tellers)
 
-    balances = dict(OPENING)
-    outcomes = {}
-    for teller in tellers:
-        outcomes |= teller.confirmed
-        assert set(teller.confirmed.values()) == {"paid", "declined"}
-        for receipt, (source, target, cents) in teller.asked.items():
-            if teller.confirmed[receipt] == "paid":
-                balances[source] -= cents
-                balances[target] += cents
-    assert min(balances.values()) >= 0
-    expected = {account: b"%d" % cents for account, cents in balances.items()}
-    expected |= {key: b'{"outcome":"%s"}' % outcome.encode() for key, outcome in outcomes.items()}
     for cluster in ("dr", "primary"):
-        pair.assert_holds(cluster, expected)
+        pair.assert_holds(cluster, expected_keys(tellers))

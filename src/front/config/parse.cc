@@ -105,7 +105,8 @@ class Parser {
     for (const auto& table : root.Tables("peers", {"name", "addresses", "prefixes", "rate"})) {
       ReadPeer(table);
     }
-    for (const auto& table : root.Tables("users", {"name", "access", "password_hash", "confirm"})) {
+    for (const auto& table :
+         root.Tables("users", {"name", "access", "password_hash", "confirm", "follow"})) {
       ReadUser(table);
     }
     for (const auto& table :

@@ -1,16 +1,24 @@
-// Each current client library, connected to a cluster with its default settings, behind the few
+// Each current client library, connected to a cluster with the manual's settings, behind the few
 // calls that the tests make. `run` uses the library's own way to load and run the script.
+const fs = require("fs");
 const glide = require("@valkey/valkey-glide");
 const ioredis = require("ioredis-6");
 const nodeRedis = require("redis-6");
 
 // If set, of the user "default".
 const password = process.env.REDIS_PASSWORD;
+// If set, the connections use TLS, and trust the authorities in that file.
+const ca = process.env.REDIS_CA && fs.readFileSync(process.env.REDIS_CA);
+
+function hostAndPort(address) {
+  const [host, port] = address.split(":");
+  return { host, port: Number(port) };
+}
 
 const connectors = {
   async ioredis(addresses, source) {
-    const client = new ioredis.Cluster(addresses.map((address) => `redis://${address}`),
-                                       { redisOptions: { password } });
+    const client = new ioredis.Cluster(addresses.map(hostAndPort),
+                                       { redisOptions: { password, tls: ca && { ca } } });
     client.defineCommand("script1", { lua: source });
     client.on("error", () => {});
     return {
@@ -29,9 +37,10 @@ const connectors = {
       },
       transformReply: (reply) => reply,
     });
-    const rootNodes = addresses.map((address) => ({ url: `redis://${address}` }));
+    const rootNodes = addresses.map((address) => ({ socket: hostAndPort(address) }));
+    const socket = ca ? { tls: true, ca } : {};
     const client = nodeRedis.createCluster(
-        { rootNodes, scripts: { script1 }, defaults: { password } });
+        { rootNodes, scripts: { script1 }, defaults: { password, socket } });
     client.on("error", () => {});
     await client.connect();
     return {
@@ -43,8 +52,9 @@ const connectors = {
 
   async glide(addresses, source) {
     const client = await glide.GlideClusterClient.createClient({
-      addresses: addresses.map((address) => address.split(":"))
-                     .map(([host, port]) => ({ host, port: Number(port) })),
+      addresses: addresses.map(hostAndPort),
+      useTLS: Boolean(ca),
+      advancedConfiguration: ca && { tlsAdvancedConfiguration: { rootCertificates: ca } },
       credentials: password && { password },
     });
     const script = new glide.Script(source);

@@ -1,7 +1,7 @@
 // Usage: node transfers.js LIBRARY ADDRESSES
 // Each line of input is a transfer, "FROM TO RECEIPT CENTS", or "site ADDRESSES" to move to another
 // cluster. Tries each transfer until a peer holds it, and then prints "RECEIPT OUTCOME".
-// With REDIS_PASSWORD it logs in as a confirming user, and sends no wait.
+// With REDIS_PASSWORD it logs in, and sends no wait unless NAMES_ERA is set too.
 const fs = require("fs");
 const readline = require("readline");
 const { connect } = require("./stock");
@@ -14,9 +14,10 @@ async function transfer(from, to, receipt, cents) {
   for (;;) {
     try {
       const { run, send } = await site;
+      const era = process.env.NAMES_ERA ? ["ERA", await send(receipt, ["HARBOR.ERA", receipt])] : [];
       const outcome = await run([from, to, receipt], [cents]);
-      if (process.env.REDIS_PASSWORD) return outcome;
-      if (await send(receipt, ["HARBOR.WAIT", receipt, "200"]) == 1) return outcome;
+      if (process.env.REDIS_PASSWORD && !era.length) return outcome;
+      if (await send(receipt, ["HARBOR.WAIT", receipt, "200", ...era]) == 1) return outcome;
     } catch (error) {
       console.error(error.message);
       await new Promise((resolve) => setTimeout(resolve, 50));

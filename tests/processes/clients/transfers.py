@@ -11,6 +11,7 @@ from redis.commands.core import Script
 
 SOURCE = (Path(__file__).parent / "transfer.lua").read_bytes()
 PASSWORD = os.environ.get("REDIS_PASSWORD")
+CA = os.environ.get("REDIS_CA")
 addresses = sys.argv[1]
 clients = {}
 
@@ -18,7 +19,8 @@ clients = {}
 def connect():
     nodes = [address.split(":") for address in addresses.split(",")]
     return RedisCluster(startup_nodes=[ClusterNode(host, int(port)) for host, port in nodes],
-                        password=PASSWORD)
+                        password=PASSWORD, dynamic_startup_nodes=False,
+                        **({"ssl": True, "ssl_ca_certs": CA} if CA else {}))
 
 
 def transfer(source, target, receipt, cents):
@@ -26,8 +28,11 @@ def transfer(source, target, receipt, cents):
         site = addresses
         try:
             client = clients[site] = clients.get(site) or connect()
+            era = []
+            if "NAMES_ERA" in os.environ:
+                era = ["ERA", client.execute_command("HARBOR.ERA", receipt)]
             outcome = Script(client, SOURCE)([source, target, receipt], [cents])
-            if PASSWORD or client.execute_command("HARBOR.WAIT", receipt, 200) == 1:
+            if PASSWORD and not era or client.execute_command("HARBOR.WAIT", receipt, 200, *era):
                 sys.stdout.write(f"{receipt} {outcome.decode()}\n")
                 sys.stdout.flush()
                 return

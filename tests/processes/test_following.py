@@ -1,0 +1,103 @@
+"""Stock clients, given both sites' addresses once, find the primary by themselves over TLS."""
+
+import contextlib
+import http.client
+import ssl
+import tomllib
+
+import pytest
+
+from harness import wait_until
+from harness.client import Connection
+from harness.tellers import LIBRARIES, OPENING, Teller, await_progress, expected_keys, finish
+
+
+class Sites:
+    """Two small sites, with the following user "default" and the local user "look"."""
+
+    def __init__(self, init_site, folder, *flags):
+        shape = ["--nodes", 4, "--code", "3x", "--logs", 4, "--secure"]
+        self.dr = init_site("dr", "--role", "standby", *shape)
+        self.east = init_site("east", "--role", "primary", *shape, "--peer", self.dr.config)
+        both = self.dr, self.east
+        self.password, authorities = folder / "password", folder / "authorities.crt"
+        self.password.write_text("secret\n")
+        authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in both))
+        for site in both:
+            for user in (["default", *flags], ["look", "--local"]):
+                site.run("user", "add", *user, "--access", "read-write",
+                         "--password-file", self.password)
+            site.start_all()
+        self.tls = ssl.create_default_context(cafile=authorities)
+        self.login = {"REDIS_PASSWORD": "secret", "REDIS_CA": str(authorities)}
+        self.addresses = ",".join(
+            node["client"] for site in both for node in site.processes("node"))
+
+    def client(self, site):
+        return contextlib.closing(site.client(tls=self.tls, auth=("look", "secret")))
+
+    def roles(self, site):
+        """What the site's nodes answer to the HTTP check and to ROLE."""
+        answers = set()
+        for node in site.processes("node"):
+            web = http.client.HTTPSConnection(node["http"], context=self.tls)
+            with contextlib.closing(web), Connection(node["client"], tls=self.tls) as connection:
+                web.request("GET", "/primary")
+                connection.call("AUTH", "secret")
+                answers.add((web.getresponse().status, connection.call("ROLE")[0]))
+        return answers
+
+    def await_roles(self, primary, other):
+        wait_until(lambda: self.roles(primary) == {(200, b"master")}, "the primary to say so")
+        wait_until(lambda: self.roles(other) == {(503, b"slave")}, "the other site to say so")
+
+
+@pytest.mark.parametrize("flags, variables", [(["--confirm"], {}), ([], {"NAMES_ERA": "1"})],
+                         ids=["confirming", "naming-eras"])
+def test_clients_follow_a_switchover_a_disaster_and_the_old_primarys_return(
+        init_site, tmp_path, flags, variables):
+    sites = Sites(init_site, tmp_path, *flags)
+    east, dr = sites.east, sites.dr
+    with sites.client(east) as client:
+        client.pipeline([("SET", *account) for account in OPENING.items()])
+    with contextlib.ExitStack() as stack:
+        tellers = [stack.enter_context(contextlib.closing(
+            Teller(library, tmp_path, sites.addresses, sites.login | variables)))
+            for library in LIBRARIES]
+        await_progress(tellers)
+        sites.await_roles(east, dr)
+
+        east.run("switchover", "--to", "dr")
+        await_progress(tellers)
+        sites.await_roles(dr, east)
+
+        # What the primary takes from now on is lost, and must not be confirmed.
+        dr.run("peer", "pause", "east")
+        for name in list(dr.running):
+            dr.kill(name)
+        east.run("promote", "--yes")
+        dr.start_all().run("rejoin", "--from", "east", "--export", tmp_path / "lost.jsonl")
+        await_progress(tellers)
+        sites.await_roles(east, dr)
+        finish(tellers)
+
+    east.wait_mirrored("dr")
+    expected = expected_keys(tellers)
+    for site in (east, dr):
+        with sites.client(site) as client:
+            assert client.pipeline([("GET", key) for key in expected]) == list(expected.values())
+
+
+def test_only_a_new_read_write_user_follows_by_default(init_site, tmp_path):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1)
+    password = tmp_path / "password"
+    password.write_text("secret\n")
+    for name, *flags in (["app", "read-write"], ["stays", "read-write", "--local"],
+                         ["reader", "read-only"], ["root", "admin"],
+                         ["made", "read-only"], ["unmade", "read-write"]):
+        site.run("user", "add", name, "--password-file", password, "--access", *flags)
+    site.run("user", "set", "made", "--follow")
+    site.run("user", "set", "unmade", "--local")
+    site.run("user", "set", "reader", "--access", "read-write")
+    users = tomllib.loads(site.config.read_text())["users"]
+    assert {user["name"] for user in users if user.get("follow")} == {"app", "made"}
