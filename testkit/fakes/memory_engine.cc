@@ -46,6 +46,14 @@ class ColdSnapshot final : public Snapshot {
     std::erase_if(row_keys, misses_);
     return rows_->GetCached(std::move(row_keys));
   }
+  Task<FetchedRows> GetOnLoop(std::vector<Bytes> row_keys) const override {
+    std::erase_if(row_keys, misses_);
+    co_await NextTurn();  // As if for another node.
+    co_return co_await rows_->GetOnLoop(std::move(row_keys));
+  }
+  bool KnownAbsent(BytesView row_key) const override {
+    return !misses_(row_key) && rows_->KnownAbsent(row_key);
+  }
 
  private:
   const std::shared_ptr<const Snapshot> rows_;

@@ -29,6 +29,10 @@ class Applier {
   Duration backlog() const { return backlog_.Wait(Now(), Next() - 1, entries_.last()); }
   bool IsFarBehind() const { return backlog() >= kLongestBacklog; }
 
+  // Null while the engine is not open.
+  std::shared_ptr<const Snapshot> SnapshotNow() {
+    return engine_ ? engine_->TakeSnapshot() : nullptr;
+  }
   // A snapshot that covers `position`. Throws kUnavailable if the engine fails first, or at
   // `give_up`.
   Task<std::shared_ptr<const Snapshot>> SnapshotFrom(Position position, Instant give_up = kNever);

@@ -37,9 +37,7 @@ void Execution::RunOnThread() {
   workspace_->SetOnLoop(false);
   while (const ReadyJob* next = Next()) {
     Job& job = *next->job;
-    if (!workspace_->Use(next->rows) && !(job.blind() && workspace_->SetsAreBlind())) {
-      PrefetchFor(job, transaction_);
-    }
+    if (!workspace_->Use(next->rows) && next->may_read) PrefetchFor(job, transaction_);
     RunJob(job);
   }
   Finish();

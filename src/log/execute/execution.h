@@ -10,6 +10,7 @@ namespace harbor {
 struct ReadyJob {
   std::shared_ptr<Job> job;
   std::shared_ptr<const Prefetched> rows;
+  bool may_read = true;  // False if it is likely to need no rows.
 };
 
 // Runs a batch of jobs, at one time of the log, and makes one run of their entries. It owns all

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "log/state/rows.h"
 #include "testkit/fakes/log_rig.h"
 #include "testkit/world/sim_loop.h"
 
@@ -34,6 +35,31 @@ struct Increment final : Job {
   int count = 0;
   bool ran = false;
   Future<Position> done;
+};
+
+// Sets a key to a string, or one field of it.
+struct Overwrite final : Job {
+  Overwrite(Bytes key, bool as_hash) : key(std::move(key)), as_hash(as_hash) {}
+
+  void Run(Transaction& transaction) override {
+    if (as_hash) {
+      had_field = transaction.SetField(key, "field", "value");
+    } else {
+      transaction.SetString(key, "value", 0);
+    }
+    transaction.EndEntry();
+  }
+  bool blind() const override { return !as_hash; }
+  const void* sender() const override { return nullptr; }
+  void Foresee(std::vector<ReadHint>& hints) const override {
+    hints.push_back({.key = key, .only_replaced = !as_hash});
+    ++looks;
+  }
+
+  const Bytes key;
+  const bool as_hash;
+  bool had_field = false;
+  mutable int looks = 0;
 };
 
 // Keys that start with "cold" always miss the caches.
@@ -124,6 +150,35 @@ TEST_F(Pipelining, ARowIsReadAgainIfTooMuchWasWrittenMeanwhile) {
   Await(slow);
   EXPECT_EQ(slow->count, 2);
   EXPECT_EQ(cold_reads_, 3);
+}
+
+TEST_F(Pipelining, ABlindWriteIsFetchedForOnlyIfItMayReplaceAHash) {
+  Open();
+  const auto write = [this](Bytes key, bool as_hash) {
+    const auto job = std::make_shared<Overwrite>(std::move(key), as_hash);
+    rig_.world.Run(log_->executor.Submit(job).Get());
+    RunFor(100ms);
+    return job->looks;
+  };
+  EXPECT_EQ(write("string", false), 0);
+  write("hash", true);
+  EXPECT_EQ(write("string", false), 1);  // In the filters.
+  EXPECT_GT(write("hash", false), 1);
+}
+
+TEST_F(Pipelining, ABlindWriteDropsAHashThatCameAfterTheFiltersWereAsked) {
+  Open();
+  const auto send = [this](Bytes key, bool as_hash) {
+    return log_->executor.Submit(std::make_shared<Overwrite>(std::move(key), as_hash));
+  };
+  rig_.world.Run(send("other", true).Get());
+  std::ignore = send("key", true);
+  std::ignore = send("cold", true);  // Meanwhile that hash is applied, and so forgotten.
+  const Position last = rig_.world.Run(send("key", false).Get());
+  const auto rows = rig_.world.Run(log_->applier.SnapshotFrom(last));
+  EXPECT_TRUE(rows->Get(RowKey(RowKind::kString, "key")));
+  EXPECT_FALSE(rows->Get(RowKey(RowKind::kHash, "key")));
+  EXPECT_FALSE(rows->Get(RowKey(RowKind::kField, "key", "field")));
 }
 
 TEST_F(Pipelining, AnUnforeseenReadLeavesTheLoop) {

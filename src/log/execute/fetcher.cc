@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/state/rows.h"
+
 namespace harbor {
 namespace {
 
@@ -11,6 +13,11 @@ using Reach = Prefetched::Reach;
 constexpr size_t kGroupBytes = 64 * kKiB;
 constexpr size_t kLeastJobBytes = 128;
 constexpr size_t kMostExpressJobBytes = 4 * kKiB;
+// Of input. To look for more keys on the loop would cost it more than a trip to a thread.
+constexpr size_t kMostLoopBytes = 24 * kKiB;
+constexpr size_t kMostLoopHints = 256;
+// With more under way, the loop has better things to do.
+constexpr size_t kReadsOnLoop = 2;
 // Each takes a thread.
 constexpr size_t kLooksAtOnce = 3;
 constexpr size_t kNodeReadsAtOnce = 32;
@@ -40,9 +47,9 @@ Fetcher::Fetcher(LogContext& context, LogEntries& entries, Applier& applier, Job
       reading_(context.CloseOnError()) {}
 
 Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
-  const bool reads = may_have_hashes || !job->blind();
+  const bool reads = MayRead(*job);
   const void* sender = job->sender();
-  JobLine::Waiting waiting{{std::move(job), nullptr}, {}};
+  JobLine::Waiting waiting{{.job = std::move(job), .may_read = reads}, {}};
   const Future<Position> done = waiting.done.future();
   if (!reads && !senders_.contains(sender)) {
     line_.Add(std::move(waiting));
@@ -57,6 +64,20 @@ Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
     if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
   }
   return done;
+}
+
+// A blind write reads only to drop a hash that it replaces, and filters in memory mostly show that
+// there is none.
+bool Fetcher::MayRead(const Job& job) {
+  if (!job.blind()) return true;
+  if (!may_have_hashes) return false;
+  const auto snapshot = job.input_bytes() <= kMostLoopBytes ? applier_.SnapshotNow() : nullptr;
+  if (!snapshot) return true;
+  std::vector<ReadHint> hints;
+  job.Foresee(hints);
+  return hints.size() > kMostLoopHints || !std::ranges::all_of(hints, [&](const ReadHint& hint) {
+           return snapshot->KnownAbsent(RowKey(RowKind::kHash, hint.key));
+         });
 }
 
 Fetcher::Group& Fetcher::Line::OpenGroup(bool express) {
@@ -121,7 +142,9 @@ void Fetcher::StartReading() {
 Task<> Fetcher::ReadCold() {
   while (cold_.size() > 0) {
     Group group = cold_.Take();
-    co_await Fetch(group, Reach::kAll);
+    const bool is_light =
+        group.input_bytes <= kMostLoopBytes && cold_.size() == 0 && reading_.size() <= kReadsOnLoop;
+    if (!is_light || !co_await FetchOnLoop(group)) co_await Fetch(group, Reach::kAll);
     for (Held* held : group.jobs) {
       Release(*held, group.lot);
     }
@@ -134,22 +157,44 @@ Fetcher::Lot& Fetcher::LotOf(Group& group, Mark mark) {
   return *group.lot;
 }
 
-// Adds to the group's lot. If it cannot even try, the group is left with none.
-Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) {
+// Gives the group a lot, and yields the snapshot to fetch from. If there is none, or no room, the
+// group is left without a lot.
+Task<std::shared_ptr<const Snapshot>> Fetcher::BeginFetch(Group& group) {
   const bool has_room = co_await AwaitRoom();
   auto snapshot = co_await Try(applier_.SnapshotFrom(0));
   if (!has_room || !snapshot.ok()) {
     group.lot.reset();
-    co_return std::nullopt;
+    co_return nullptr;
   }
   const Position applied = (*snapshot)->applied().position;
-  Lot& lot = LotOf(group, {applied, entries_.bytes_appended() - entries_.BytesAfter(applied)});
+  LotOf(group, {applied, entries_.bytes_appended() - entries_.BytesAfter(applied)});
+  co_return std::move(*snapshot);
+}
+
+// A thread would be woken to start the reads and again to finish them, and the loop after each.
+// That costs more than a few lookups do. False if a thread has the rest to do.
+Task<bool> Fetcher::FetchOnLoop(Group& group) {
+  const auto snapshot = co_await BeginFetch(group);
+  if (!snapshot) co_return true;
+  std::vector<ReadHint> hints;
+  for (const Held* held : group.jobs) {
+    held->waiting.ready.job->Foresee(hints);
+  }
+  if (hints.size() > kMostLoopHints) co_return false;
+  co_return co_await group.lot->rows.FetchOnLoop(*snapshot, hints, may_have_hashes);
+}
+
+// Adds to the group's lot.
+Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) {
+  auto snapshot = co_await BeginFetch(group);
+  if (!snapshot) co_return std::nullopt;
+  Lot& lot = *group.lot;
   std::vector<std::shared_ptr<const Job>> jobs;
   jobs.reserve(group.jobs.size());
   for (const Held* held : group.jobs) {
     jobs.push_back(held->waiting.ready.job);
   }
-  auto fetch = [jobs = std::move(jobs), snapshot = std::move(*snapshot),
+  auto fetch = [jobs = std::move(jobs), snapshot = std::move(snapshot),
                 rows = std::exchange(lot.rows, {}), hashes = may_have_hashes, reach]() mutable {
     std::vector<ReadHint> hints;
     std::vector<size_t> job_of_hint;

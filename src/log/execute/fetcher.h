@@ -64,10 +64,13 @@ class Fetcher {
   };
   struct Fetched;
 
+  bool MayRead(const Job& job);
   Lot& LotOf(Group& group, Mark mark);
   Task<> LookInCaches();
   void StartReading();
   Task<> ReadCold();
+  Task<std::shared_ptr<const Snapshot>> BeginFetch(Group& group);
+  Task<bool> FetchOnLoop(Group& group);
   Task<std::optional<Fetched>> Fetch(Group& group, Prefetched::Reach reach);
   Task<bool> AwaitRoom();
   size_t HeldBytes();

@@ -32,7 +32,7 @@ class JobLineTest : public testing::Test {
 
   std::string Order(bool with_large = true) const {
     std::string names;
-    for (const auto& [job, rows] : line_.First(with_large)) {
+    for (const auto& [job, rows, may_read] : line_.First(with_large)) {
       names += (names.empty() ? "" : " ") + dynamic_cast<NamedJob&>(*job).name;
     }
     return names;

@@ -41,9 +41,9 @@ class BlockCache {
 
   uint64_t NewTable() { return cache_->NewId(); }
   Held Find(Key key) { return Hold(cache_->Lookup(SliceOf(key))); }
-  Held Add(Key key, Bytes block) {
+  Held Add(Key key, Bytes block, size_t other_bytes = 0) {
     rocksdb::Cache::Handle* handle = nullptr;
-    const size_t charge = block.capacity();
+    const size_t charge = block.capacity() + other_bytes;
     const auto destroy = [](const rocksdb::Slice&, void* bytes) {
       delete static_cast<Bytes*>(bytes);
     };
@@ -52,15 +52,15 @@ class BlockCache {
         .PermitUncheckedError();
     return Hold(handle);
   }
-  // Holds bytes that nobody will look for.
-  Held Charge(Bytes bytes) {
+  // Holds bytes that nobody will look for, and counts others that are kept with them.
+  Held Charge(Bytes bytes, size_t other_bytes = 0) {
     const Key key{NewTable()};
-    Held held = Add(key, std::move(bytes));
+    Held held = Add(key, std::move(bytes), other_bytes);
     cache_->Erase(SliceOf(key));
     return held;
   }
   // For one log's resident filters. It follows the cache's size, and the number of logs.
-  size_t FilterShare() const { return cache_->GetCapacity() / 2 / std::max<size_t>(logs, 1); }
+  size_t FilterShare() const { return cache_->GetCapacity() / 3 * 2 / std::max<size_t>(logs, 1); }
   // Whether more blocks may be held for as long as their tables last.
   bool HasRoomToKeep() const { return cache_->GetPinnedUsage() < most_held_; }
 

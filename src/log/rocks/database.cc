@@ -121,6 +121,13 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
   FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
     return fetcher_.GetCached(std::move(row_keys));
   }
+  Task<FetchedRows> GetOnLoop(std::vector<Bytes> row_keys) const override {
+    return fetcher_.GetOnLoop(LatestTree(), std::move(row_keys));
+  }
+  bool KnownAbsent(BytesView row_key) const override {
+    const std::shared_ptr<const TreeSearch> tree = LatestTree();
+    return tree && tree->RulesOut(row_key);
+  }
 
  private:
   void Iterate(const rocksdb::ReadOptions& options, BytesView from, const RowVisitor& visit,
@@ -142,9 +149,18 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
     CheckRead(Distrusted(row->status(), failures));
   }
 
-  std::shared_ptr<const TreeSearch> Tree() const override {
+  std::shared_ptr<const TreeSearch> LatestTree() const {
     const std::lock_guard lock(database_->readers_mutex_);
     return database_->tree_stores_ <= reader_->stores ? database_->tree_ : nullptr;
+  }
+
+  std::shared_ptr<const TreeSearch> Tree() const override {
+    const std::shared_ptr<const TreeSearch> tree = LatestTree();
+    if (!tree || tree->FiltersFit()) return tree;
+    const std::shared_ptr<const TreeSearch> fitting = tree->WithFittingFilters();
+    const std::lock_guard lock(database_->readers_mutex_);
+    if (database_->tree_ == tree) database_->tree_ = fitting;
+    return fitting;
   }
 
   bool GetHard(BytesView row_key, std::optional<Bytes>& value) const override {
@@ -345,10 +361,14 @@ std::shared_ptr<const Snapshot> Database::TakeSnapshot(Applied flushed, uint64_t
 
 // One call at a time.
 void Database::NoteTree(const rocksdb::ColumnFamilyMetaData& tree) {
-  auto search = std::make_shared<const TreeSearch>(tree, *tables_, helpers_->cache, tree_.get());
-  const std::lock_guard lock(readers_mutex_);
+  std::unique_lock lock(readers_mutex_);
+  const std::shared_ptr<const TreeSearch> earlier = tree_;
+  lock.unlock();
+  auto search = std::make_shared<const TreeSearch>(tree, *tables_, helpers_->cache, earlier.get());
+  lock.lock();
   tree_.swap(search);
   tree_stores_ = stores_;
+  lock.unlock();
 }
 
 // Also releases the pins of snapshots that are gone. They cannot do that themselves, as they may

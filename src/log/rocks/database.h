@@ -8,7 +8,7 @@
 #include "log/rocks/flush_writer.h"
 #include "log/rocks/get_many.h"
 #include "log/rocks/store_file_system.h"
-#include "log/rocks/write_buffer.h"
+#include "log/state/write_buffer.h"
 
 namespace harbor {
 

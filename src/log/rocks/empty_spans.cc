@@ -34,6 +34,10 @@ class EmptySpans::SkippingSnapshot final : public Snapshot {
   FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
     return rows_->GetCached(std::move(row_keys));
   }
+  Task<FetchedRows> GetOnLoop(std::vector<Bytes> row_keys) const override {
+    return rows_->GetOnLoop(std::move(row_keys));
+  }
+  bool KnownAbsent(BytesView row_key) const override { return rows_->KnownAbsent(row_key); }
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
     Walk(from, to, visit, nullptr);
   }

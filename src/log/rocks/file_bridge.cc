@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "core/runtime/promise.h"
+
 namespace harbor {
 namespace {
 
-Task<> ReadInto(Bytes& out, Task<Bytes> read) { out = co_await read; }
+template <class T>
+Task<> ReadInto(T& out, Task<T> read) {
+  out = co_await read;
+}
 
 Task<> ChangeNothing() { co_return; }
 
@@ -116,17 +121,26 @@ Bytes FileBridge::Read(const FileRange& range, Priority priority) {
   return std::move(call->bytes_read);
 }
 
-Task<> FileBridge::ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges) {
+Task<FileBlocks> FileBridge::ReadAll(std::vector<FileRange> ranges) {
+  Check();
   if (on_client_read) std::ranges::for_each(ranges, std::ref(on_client_read));
   std::vector<Bytes> read = co_await files_.ReadMany(ranges);
+  FileBlocks blocks;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (read[i].size() == ranges[i].size) blocks.emplace(std::move(ranges[i]), std::move(read[i]));
   }
+  co_return blocks;
+}
+
+// The read belongs to the bridge's scope, so that Close ends it.
+Task<FileBlocks> FileBridge::ReadOnLoop(std::vector<FileRange> ranges) {
+  Result<FileBlocks> read = co_await Start(scope_, ReadAll(std::move(ranges))).Outcome();
+  co_return read.ok() ? std::move(*read) : FileBlocks();
 }
 
 FileBlocks FileBridge::ReadTogether(std::vector<FileRange> ranges) {
   const auto call = Begin(Kind::kRead, [this, ranges = std::move(ranges)](Call& self) mutable {
-    return ReadAllInto(self.blocks_read, std::move(ranges));
+    return ReadInto(self.blocks_read, ReadAll(std::move(ranges)));
   });
   try {
     Await(*call);

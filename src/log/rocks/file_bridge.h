@@ -36,6 +36,9 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   // Only for the loop. It is told of each range that is read for a client.
   std::function<void(const FileRange&)> on_client_read;
 
+  // As ReadTogether, but only for the loop.
+  Task<FileBlocks> ReadOnLoop(std::vector<FileRange> ranges);
+
   // Whole, or it throws.
   Bytes Read(const FileRange& range, Priority priority);
   // Reads small ranges for clients, all at once. Leaves out those that fail, and never throws.
@@ -78,7 +81,7 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   void Await(Call& call);
   Task<> Perform(std::shared_ptr<Call> call);
   void Finish(Call& call, Result<> result);
-  Task<> ReadAllInto(FileBlocks& blocks, std::vector<FileRange> ranges);
+  Task<FileBlocks> ReadAll(std::vector<FileRange> ranges);
   FileStore::TableWriter& Writer(TableId table);
   Task<> FinishWriter(TableId table, std::string name);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/rocks/write_buffer.h"
+#include "log/state/write_buffer.h"
 
 namespace harbor {
 

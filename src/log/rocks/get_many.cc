@@ -12,12 +12,14 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMaxFetchedBytes = 4 * kMiB;
-constexpr int kMaxHelpers = 16;
+constexpr int kMaxHardReadHelpers = 16;
 constexpr size_t kMinHardReadsPerThread = 2;
 // A lookup takes CPU, for its filters and to unpack its block, so many are shared among threads.
-constexpr size_t kMaxLookupThreads = 4;
+constexpr int kMaxLookupHelpers = 6;
 constexpr size_t kMinLookupsPerThread = 96;
 constexpr size_t kMaxRemembered = 4096;
+// To unpack them takes the loop about 0.3 ms.
+constexpr size_t kMostLoopBlocks = 24;
 
 }  // namespace
 
@@ -33,15 +35,15 @@ class RowFetcher::Fetch {
     row_keys.erase(std::unique(row_keys.begin(), row_keys.end()), row_keys.end());
     fetched_.reserve(row_keys.size());
     if (tree_) {
-      const size_t per_thread =
-          std::max(kMinLookupsPerThread, row_keys.size() / kMaxLookupThreads + 1);
-      Share(row_keys, per_thread, &Fetch::ReadInRounds);
+      Share(row_keys, kMinLookupsPerThread, kMaxLookupHelpers, &Fetch::ReadInRounds);
     } else {
       hard_ = std::move(row_keys);
     }
     // Here no helper is at work, and RocksDB, which cannot throw, has not been asked.
     if (met_large_row_) LargeRowTurn::Foresee(kMaxValueBytes);
-    if (effort_ == Effort::kAllRows) Share(hard_, kMinHardReadsPerThread, &Fetch::ReadInTurn);
+    if (effort_ == Effort::kAllRows) {
+      Share(hard_, kMinHardReadsPerThread, kMaxHardReadHelpers, &Fetch::ReadInTurn);
+    }
     LargeRowTurn::Foresee(0);
     return std::move(fetched_);
   }
@@ -56,9 +58,10 @@ class RowFetcher::Fetch {
   bool GivenUp() const { return failed_ || bytes_ > kMaxFetchedBytes; }
 
   // Each thread takes one stretch of the sorted rows, since neighbours often share a block.
-  void Share(std::span<Bytes> rows, size_t least_stretch, void (Fetch::*read)(std::span<Bytes>)) {
+  void Share(std::span<Bytes> rows, size_t least_stretch, int most_helpers,
+             void (Fetch::*read)(std::span<Bytes>)) {
     if (rows.empty() || GivenUp()) return;
-    const size_t idle = std::max(0, kMaxHelpers - helpers_.busy);
+    const size_t idle = std::max(0, most_helpers - helpers_.busy);
     const size_t stretch = std::max(least_stretch, rows.size() / (idle + 1) + 1);
     const auto done = std::make_shared<std::latch>((rows.size() - 1) / stretch);
     for (; rows.size() > stretch; rows = rows.subspan(stretch)) {
@@ -194,6 +197,34 @@ FetchedRows RowFetcher::GetMany(std::vector<Bytes> row_keys) {
 
 FetchedRows RowFetcher::GetCached(std::vector<Bytes> row_keys) {
   return Fetch(*this, Fetch::Effort::kThisNode).Run(std::move(row_keys));
+}
+
+// Once any row needs a thread, that may as well ask for the others' blocks too.
+Task<FetchedRows> RowFetcher::GetOnLoop(std::shared_ptr<const TreeSearch> tree,
+                                        std::vector<Bytes> row_keys) {
+  using enum Lookup::Outcome;
+  FetchedRows rows;
+  if (!tree || !tree->FiltersFit()) co_return rows;
+  std::vector<Lookup> lookups;
+  lookups.reserve(row_keys.size());
+  for (Bytes& key : row_keys) {
+    lookups.emplace_back(std::move(key)).on_loop = true;
+  }
+  for (FileBlocks blocks;;) {
+    std::set<FileRange> wanted;
+    for (Lookup& row : std::exchange(lookups, {})) {
+      const Lookup::Outcome outcome = tree->Search(row, blocks);
+      if (outcome == kLacksLocal || outcome == kHard) co_return rows;
+      if (outcome == kLacksRemote) {
+        wanted.insert(lookups.emplace_back(std::move(row)).lacking);
+      } else {
+        rows.emplace(std::move(row.key), std::move(row.value));
+      }
+    }
+    if (wanted.empty() || wanted.size() > kMostLoopBlocks) co_return rows;
+    blocks = co_await bridge_.ReadOnLoop({wanted.begin(), wanted.end()});
+    if (blocks.size() < wanted.size()) co_return rows;
+  }
 }
 
 FetchedRows RowFetcher::GetEasy(BytesView row_key) {

@@ -44,8 +44,9 @@ class SearchedSnapshot {
   virtual bool GetHard(BytesView row_key, std::optional<Bytes>& value) const = 0;
 };
 
-// Snapshot's GetMany and GetCached. Looks each row up as far as this node can, fetches the blocks
-// that they lack together, and goes on. Hard rows take a thread for each read. Thread-safe.
+// Snapshot's GetMany, GetCached and GetOnLoop. Looks each row up as far as this node can, fetches
+// the blocks that they lack together, and goes on. Hard rows take a thread for each read.
+// Thread-safe.
 class RowFetcher {
  public:
   RowFetcher(const SearchedSnapshot& snapshot, FileBridge& bridge, ReadHelpers& helpers)
@@ -53,6 +54,7 @@ class RowFetcher {
 
   FetchedRows GetMany(std::vector<Bytes> row_keys);
   FetchedRows GetCached(std::vector<Bytes> row_keys);
+  Task<FetchedRows> GetOnLoop(std::shared_ptr<const TreeSearch> tree, std::vector<Bytes> row_keys);
   // Leaves out the row if it is hard or cannot be read.
   FetchedRows GetEasy(BytesView row_key);
 

@@ -1,5 +1,6 @@
 #include "log/rocks/get_many.h"
 
+#include "core/runtime/promise.h"
 #include "log/rocks/rocks_engine.h"
 #include "testkit/fakes/engine_fixture.h"
 
@@ -80,6 +81,26 @@ TEST_F(ColdRows, AreGivenUpWhenTheEngineCloses) {
   const FetchedRows rows = loop_.Run(std::move(getting));
   EXPECT_LE(rows.size(), 1);
   ExpectRight(rows);
+}
+
+TEST_F(ColdRows, ComeOnTheLoopUnlessTheyAreLargeOrTheEngineCloses) {
+  Write(20, 5 * kKiB);
+  Write(1, 100 * kKiB);
+  const auto snapshot = engine_->TakeSnapshot();
+  const auto get = [&](size_t from, size_t to) {
+    return snapshot->GetOnLoop({keys_.begin() + from, keys_.begin() + to});
+  };
+  const FetchedRows rows = loop_.Run(get(0, 10));
+  EXPECT_EQ(rows.size(), 10);
+  ExpectRight(rows);
+  EXPECT_TRUE(loop_.Run(get(20, 21)).empty());
+
+  store_.reads_wait_from = 0;
+  Scope scope;
+  const Future<FetchedRows> getting = Start(scope, get(11, 20));
+  RunUntil([&] { return store_.waiting > 0; });
+  engine_.reset();
+  EXPECT_TRUE(loop_.Run(getting.Get()).empty());
 }
 
 // Each batch takes as long as the slowest of many busy holders.

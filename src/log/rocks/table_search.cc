@@ -11,6 +11,7 @@ using Outcome = Lookup::Outcome;
 
 // Larger rows take turns for memory, which only RocksDB's reads do.
 constexpr size_t kMostUnpackedRowsBytes = 4 * kLargeReadBytes;
+constexpr size_t kMostLoopBlockBytes = 32 * kKiB;
 
 std::vector<size_t> HashDeletedPrefixes(BytesView block) {
   std::vector<size_t> hashes;
@@ -82,10 +83,7 @@ class TableSearch::Try {
   bool PassesFilter() {
     if (!end_->filter) return true;
     std::optional<BlockPlace>& piece = at_.filter;
-    if (!piece) {
-      piece = end_->filter_has_pieces ? SeekInKept(search_.filter_pieces_, *end_->filter)
-                                      : end_->filter;
-    }
+    if (!piece) piece = end_->filter_has_pieces ? SeekIn(*end_->filter) : end_->filter;
     if (!piece || piece->size <= FilterKey::kNoteBytes) return false;
     if (piece->size > kLargeReadBytes || table_.Has(piece->offset, piece->size)) {
       return PassesByLine(*piece);
@@ -107,24 +105,23 @@ class TableSearch::Try {
   }
 
   bool FindRows() {
-    if (!at_.index_piece) {
-      const std::optional<BlockPlace> place = SeekInKept(search_.index_, end_->index);
-      (end_->index_has_pieces ? at_.index_piece : at_.rows) = place;
-    }
-    if (at_.index_piece) {
-      const BlockCache::Held piece = Block(*at_.index_piece);
-      if (piece) at_.rows = SeekInIndex(piece.bytes(), end_->index_format, lookup_.key);
-    }
+    if (!at_.index_piece) (end_->index_has_pieces ? at_.index_piece : at_.rows) = SeekInTopIndex();
+    if (at_.index_piece) at_.rows = SeekIn(*at_.index_piece);
     return at_.rows.has_value();
   }
 
-  std::optional<BlockPlace> SeekInKept(Once<BlockCache::Held>& kept, BlockPlace place) {
-    BlockCache::Held passing;
-    const BlockCache::Held* index = kept.get();
+  std::optional<BlockPlace> SeekIn(BlockPlace place) {
+    const BlockCache::Held index = Block(place);
+    return index ? SeekInIndex(index.bytes(), end_->index_format, lookup_.key) : std::nullopt;
+  }
+
+  std::optional<BlockPlace> SeekInTopIndex() {
+    const BlockCache::Held* index = search_.index_.get();
     if (index == nullptr) {
-      passing = Block(place);
-      if (!passing) return std::nullopt;
-      index = cache_.HasRoomToKeep() ? kept.Set(std::move(passing)) : &passing;
+      if (!cache_.HasRoomToKeep()) return SeekIn(end_->index);
+      BlockCache::Held block = Block(end_->index);
+      if (!block) return std::nullopt;
+      index = search_.index_.Set(std::move(block));
     }
     return SeekInIndex(index->bytes(), end_->index_format, lookup_.key);
   }
@@ -135,6 +132,7 @@ class TableSearch::Try {
   }
 
   BlockCache::Held Load(BlockPlace place, size_t most_bytes) {
+    if (lookup_.on_loop) most_bytes = kMostLoopBlockBytes;
     const std::optional<Bytes> stored = Read(place.offset, place.size + kBlockTrailerBytes);
     if (!stored) return {};
     std::optional<Bytes> block = UnpackBlock(*end_, *stored, most_bytes);
@@ -151,9 +149,12 @@ class TableSearch::Try {
     FileRange range{table_.name(), offset, size};
     if (const auto found = fetched_.find(range); found != fetched_.end()) return found->second;
     Bytes bytes(size, '\0');
-    if (table_.Read(offset, bytes, must_wait || range == lookup_.lacking)) return bytes;
+    if (!lookup_.on_loop && table_.Read(offset, bytes, must_wait || range == lookup_.lacking)) {
+      return bytes;
+    }
     stop_ = table_.Has(offset, size) ? Outcome::kLacksLocal : Outcome::kLacksRemote;
-    if (table_.given_up()) stop_ = Outcome::kHard;
+    if (table_.given_up() || (lookup_.on_loop && size > kMostLoopBlockBytes))
+      stop_ = Outcome::kHard;
     lookup_.lacking = std::move(range);
     return std::nullopt;
   }

@@ -12,7 +12,7 @@ struct Lookup {
   enum class Outcome : uint8_t {
     kAbsent,
     kFound,        // As `value`, which is empty for a deleted row.
-    kLacksLocal,   // This node's disk has `lacking`, and has been asked for it.
+    kLacksLocal,   // This node's disk has `lacking`, and has been asked for it unless `on_loop`.
     kLacksRemote,  // Only holders have `lacking`.
     kHard,         // RocksDB must answer: a large row, a range delete or a removed table.
   };
@@ -21,6 +21,7 @@ struct Lookup {
 
   Bytes key;
   FilterKey filter_key;
+  bool on_loop = false;  // If so, it leaves this node's disk alone, and all but small blocks.
   std::optional<Bytes> value;
   FileRange lacking;
   bool is_large = false;  // Why it is hard.
@@ -53,8 +54,7 @@ class TableSearch {
   const std::shared_ptr<BlockCache> cache_;
   const uint64_t id_;
   Once<TableEnd> end_;
-  // Every lookup needs these, so they are kept while the cache has room.
-  Once<BlockCache::Held> filter_pieces_;
+  // Every lookup of a row needs it, so it is kept while the cache has room.
   Once<BlockCache::Held> index_;
   // A sorted hash of each prefix that a range delete touches.
   Once<std::vector<size_t>> deleted_prefixes_;

@@ -49,6 +49,11 @@ class Snapshot {
   virtual FetchedRows GetMany(std::vector<Bytes> /*row_keys*/) const { return {}; }
   // The same, but it also leaves out the rows that it would have to ask another node for.
   virtual FetchedRows GetCached(std::vector<Bytes> /*row_keys*/) const { return {}; }
+  // The same, only for the loop, which must keep the snapshot. It asks other nodes, but leaves out
+  // rows if they need this node's disk or much CPU.
+  virtual Task<FetchedRows> GetOnLoop(std::vector<Bytes> /*row_keys*/) const { co_return {}; }
+  // Whether memory alone shows that there is no such row. Also for the loop. Never throws.
+  virtual bool KnownAbsent(BytesView /*row_key*/) const { return false; }
 };
 
 using Rows = std::vector<std::pair<Bytes, Bytes>>;

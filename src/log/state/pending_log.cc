@@ -37,6 +37,7 @@ void PendingLog::Begin(std::shared_ptr<const Snapshot> base, Position oldest_fet
     index_.stale_bytes += bytes;
     if (index_.runs > 0) {
       --index_.runs;
+      index_.runs_bytes -= bytes;
     } else {
       index_ = {};  // It lacks this run, so it could hide later rows of the base.
     }
@@ -95,7 +96,7 @@ void PendingLog::EndEntry(WallMs time_ms) {
     batch_.first_time_ms = time_ms;
   }
   const bool indexing = index_.effects_bytes > 0;
-  if (indexing) Indexed();
+  if (indexing) UpdateIndex();
   AppendEntry(batch_.entries, time_ms, effects_);
   if (indexing) index_.batch_bytes = batch_.entries.size();
   ClearEntry();
@@ -121,49 +122,57 @@ std::shared_ptr<const Run> PendingLog::Finish() {
   batch_.patched_bytes = std::exchange(patched_, {}).bytes();
   if (batch_.entries.empty()) return nullptr;
   if (index_.batch_bytes > 0) {
-    Indexed();  // It counts whole runs only.
+    UpdateIndex();  // It counts whole runs only.
     index_.batch_bytes = 0;
     ++index_.runs;
+    index_.runs_bytes += batch_.entries.size();
   }
   batch_.last = end_.position;
   batch_.last_time_ms = end_.time_ms;
   last_batch_bytes_ = batch_.entries.size();
   // The log keeps runs in memory and counts them by size.
-  if (batch_.entries.capacity() > 2 * last_batch_bytes_) batch_.entries.shrink_to_fit();
+  if (batch_.entries.capacity() > last_batch_bytes_ / 4 * 5) batch_.entries.shrink_to_fit();
   runs_bytes_ += last_batch_bytes_;
   return runs_.emplace_back(std::make_shared<const Run>(std::exchange(batch_, {})));
 }
 
-const RowMap& PendingLog::Indexed() const {
-  const auto add = [this](const Effect& effect) { index_.rows.Apply(effect); };
-  for (; index_.runs < runs_.size(); ++index_.runs) {
-    ForEachEffect(runs_[index_.runs]->entries, add);
+void PendingLog::UpdateIndex() const {
+  if (!index_.rows) {
+    index_.rows = std::make_shared<WriteBuffer>(/*expected_rows=*/0);
+    index_.view = index_.rows->TakeLiveView();
   }
-  ForEachEffect(BytesView(batch_.entries).substr(index_.batch_bytes), add);
+  read_bytes_ += runs_bytes_ - std::exchange(index_.runs_bytes, runs_bytes_);
+  for (; index_.runs < runs_.size(); ++index_.runs) {
+    index_.rows->Apply(runs_[index_.runs]->entries);
+  }
+  index_.rows->Apply(BytesView(batch_.entries).substr(index_.batch_bytes));
   index_.batch_bytes = batch_.entries.size();
   BytesView rest = BytesView(effects_).substr(index_.effects_bytes);
   while (const auto effect = TakeEffect(rest)) {
-    add(*effect);
+    index_.rows->Apply(*effect);
   }
   index_.effects_bytes = effects_.size();
-  return index_.rows;
 }
 
 void PendingLog::SpareLoop() const {
-  const size_t bytes = runs_bytes_ + batch_.entries.size() + effects_.size() + read_bytes_;
+  const size_t bytes =
+      runs_bytes_ - index_.runs_bytes + batch_.entries.size() + effects_.size() + read_bytes_;
   if (base_.on_loop && bytes > kLoopBytes) throw NeedsThread();
 }
 
 std::optional<Bytes> PendingLog::Get(BytesView row_key) const {
   SpareLoop();
-  std::optional<Bytes> value = Indexed().GetOver(base_, row_key);
+  UpdateIndex();
+  std::optional<Bytes> value = index_.view->GetOver(base_, row_key);
   read_bytes_ += kLeastReadBytes + (value ? value->size() : 0);
   return value;
 }
 
 void PendingLog::Scan(BytesView from, BytesView to, const RowVisitor& visit) const {
-  SpareLoop();
-  Indexed().ScanOver(base_, from, to, visit);
+  if (base_.on_loop) throw NeedsThread();
+  UpdateIndex();
+  const std::shared_ptr<const RowLayer> view = index_.view;  // `visit` may drop the index.
+  view->ScanOver(base_, from, to, visit);
 }
 
 }  // namespace harbor

@@ -5,7 +5,7 @@
 #include "core/base/error.h"
 #include "log/state/patched_strings.h"
 #include "log/state/read_ahead.h"
-#include "log/state/row_map.h"
+#include "log/state/write_buffer.h"
 
 namespace harbor {
 
@@ -55,15 +55,17 @@ class PendingLog final : public Snapshot {
   // The changes from some point at or before `forgotten_` up to these marks. Changes that
   // the base has too are harmless, as replaying them would be.
   struct Index {
-    RowMap rows;
+    std::shared_ptr<WriteBuffer> rows;
+    std::shared_ptr<const RowLayer> view;
     size_t runs = 0;
+    size_t runs_bytes = 0;
     size_t batch_bytes = 0;
     size_t effects_bytes = 0;
     bool has_retracted = false;  // A header that the open entry has dropped since.
     size_t stale_bytes = 0;      // Of the runs in `rows` that were forgotten since.
   };
 
-  const RowMap& Indexed() const;
+  void UpdateIndex() const;
   void SpareLoop() const;
   void ClearEntry();
 
@@ -79,7 +81,7 @@ class PendingLog final : public Snapshot {
   size_t last_effect_offset_ = 0;
   std::optional<Error> spoiled_;
   mutable Index index_;
-  mutable size_t read_bytes_ = 0;  // By this batch.
+  mutable size_t read_bytes_ = 0;  // By this batch, with the earlier runs that it has indexed.
 };
 
 }  // namespace harbor

@@ -22,10 +22,94 @@ Rows::const_iterator FirstFrom(const Rows& rows, BytesView from) {
 
 }  // namespace
 
+// A key's string, its hash and a field: each is asked for only if the one before calls for it.
+class Prefetched::Rounds {
+ public:
+  Rounds(Prefetched& owner, const Snapshot& snapshot, std::span<const ReadHint> hints,
+         bool may_have_hashes)
+      : lacking(hints.size()),
+        owner_(owner),
+        snapshot_(snapshot),
+        hints_(hints),
+        may_have_hashes_(may_have_hashes),
+        open_(hints.size()) {
+    std::iota(open_.begin(), open_.end(), 0);
+    owner.position_ = std::min(owner.position_, snapshot.applied().position);
+    owner.time_ms_ = std::max(owner.time_ms_, snapshot.applied().time_ms);
+    owner.rows_.reserve(owner.rows_.size() + 2 * hints.size());
+  }
+
+  // Chooses the rows to ask for. False if there are none.
+  bool Next() {
+    asking_.clear();
+    row_keys.clear();
+    size_t key_bytes = 0;
+    for (const size_t i : std::exchange(open_, {})) {
+      // Each field's row repeats the key of its hash, so a short request can name gigabytes.
+      if (key_bytes >= kFullBytes) {
+        lacking[i] = true;
+        continue;
+      }
+      while (std::optional<Bytes> row_key = owner_.NextLacking(hints_[i], may_have_hashes_)) {
+        key_bytes += row_key->size();
+        if (!snapshot_.KnownAbsent(*row_key)) {
+          asking_.push_back(i);
+          row_keys.push_back(std::move(*row_key));
+          break;
+        }
+        // The job can ask the filters again for less than it costs to keep their answer.
+        if (hints_[i].only_replaced) break;
+        owner_.bytes_ += kRowOverheadBytes + row_key->size();
+        owner_.rows_.try_emplace(std::move(*row_key));
+      }
+    }
+    return !asking_.empty();
+  }
+
+  // Returns whether all that were asked for have come.
+  bool Take(FetchedRows got) {
+    for (const auto& [key, value] : got) {
+      owner_.bytes_ += kRowOverheadBytes + key.size() + (value ? value->size() : 0);
+    }
+    owner_.rows_.merge(got);
+    for (size_t i = 0; i < asking_.size(); ++i) {
+      if (owner_.rows_.contains(row_keys[i])) {
+        open_.push_back(asking_[i]);
+      } else {
+        lacking[asking_[i]] = true;
+      }
+    }
+    return open_.size() == asking_.size();
+  }
+
+  std::vector<Bytes> row_keys;
+  std::vector<bool> lacking;  // For each hint.
+
+ private:
+  Prefetched& owner_;
+  const Snapshot& snapshot_;
+  const std::span<const ReadHint> hints_;
+  const bool may_have_hashes_;
+  std::vector<size_t> open_;    // Hints that may need more.
+  std::vector<size_t> asking_;  // The hint of each row key.
+};
+
+Task<bool> Prefetched::FetchOnLoop(const Snapshot& snapshot, std::span<const ReadHint> hints,
+                                   bool may_have_hashes) {
+  try {
+    Rounds rounds(*this, snapshot, hints, may_have_hashes);
+    while (rounds.Next()) {
+      if (!rounds.Take(co_await snapshot.GetOnLoop(rounds.row_keys))) co_return false;
+    }
+    co_return std::ranges::count(rounds.lacking, true) == 0 &&
+        std::ranges::none_of(hints, std::bind_front(&Prefetched::WantsAllFields, this));
+  } catch (const Error&) {
+    co_return false;
+  }
+}
+
 std::vector<bool> Prefetched::Fetch(const Snapshot& snapshot, std::span<const ReadHint> hints,
                                     bool may_have_hashes, Reach reach) {
-  position_ = std::min(position_, snapshot.applied().position);
-  time_ms_ = std::max(time_ms_, snapshot.applied().time_ms);
   try {
     return FetchOrThrow(snapshot, hints, may_have_hashes, reach);
   } catch (const Error&) {
@@ -37,39 +121,12 @@ std::vector<bool> Prefetched::Fetch(const Snapshot& snapshot, std::span<const Re
 std::vector<bool> Prefetched::FetchOrThrow(const Snapshot& snapshot,
                                            std::span<const ReadHint> hints, bool may_have_hashes,
                                            Reach reach) {
-  std::vector<bool> lacking(hints.size());
-  std::vector<size_t> open(hints.size());
-  std::iota(open.begin(), open.end(), 0);
-  // A key's string, its hash and a field: each is asked for only if the one before calls for it.
-  while (!open.empty()) {
-    std::vector<size_t> asking;
-    std::vector<Bytes> row_keys;
-    size_t key_bytes = 0;
-    for (const size_t i : std::exchange(open, {})) {
-      // Each field's row repeats the key of its hash, so a short request can name gigabytes.
-      if (key_bytes >= kFullBytes) {
-        lacking[i] = true;
-      } else if (std::optional<Bytes> row_key = NextLacking(hints[i], may_have_hashes)) {
-        key_bytes += row_key->size();
-        asking.push_back(i);
-        row_keys.push_back(std::move(*row_key));
-      }
-    }
-    if (asking.empty()) break;
-    FetchedRows got =
-        reach == Reach::kAll ? snapshot.GetMany(row_keys) : snapshot.GetCached(row_keys);
-    for (const auto& [key, value] : got) {
-      bytes_ += kRowOverheadBytes + key.size() + (value ? value->size() : 0);
-    }
-    rows_.merge(got);
-    for (size_t i = 0; i < asking.size(); ++i) {
-      if (rows_.contains(row_keys[i])) {
-        open.push_back(asking[i]);
-      } else {
-        lacking[asking[i]] = true;
-      }
-    }
+  Rounds rounds(*this, snapshot, hints, may_have_hashes);
+  while (rounds.Next()) {
+    rounds.Take(reach == Reach::kAll ? snapshot.GetMany(rounds.row_keys)
+                                     : snapshot.GetCached(rounds.row_keys));
   }
+  std::vector<bool> lacking = std::move(rounds.lacking);
   if (may_have_hashes && reach == Reach::kAll) FetchNamedFields(snapshot, hints);
   for (size_t i = 0; may_have_hashes && i < hints.size(); ++i) {
     if (!WantsAllFields(hints[i])) continue;

@@ -18,6 +18,9 @@ class Prefetched {
   // is still lacking. Never throws. Not for the loop.
   std::vector<bool> Fetch(const Snapshot& snapshot, std::span<const ReadHint> hints,
                           bool may_have_hashes, Reach reach);
+  // The same, as far as GetOnLoop goes. Yields whether nothing is lacking.
+  Task<bool> FetchOnLoop(const Snapshot& snapshot, std::span<const ReadHint> hints,
+                         bool may_have_hashes);
   void Merge(Prefetched other);
 
   Position position() const { return position_; }
@@ -29,6 +32,8 @@ class Prefetched {
   bool Scan(BytesView from, BytesView to, const RowVisitor& visit) const;
 
  private:
+  class Rounds;
+
   std::vector<bool> FetchOrThrow(const Snapshot& snapshot, std::span<const ReadHint> hints,
                                  bool may_have_hashes, Reach reach);
   std::optional<Bytes> NextLacking(const ReadHint& hint, bool may_have_hashes);

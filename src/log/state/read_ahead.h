@@ -24,6 +24,7 @@ class ReadAhead final : public Snapshot {
   std::optional<Bytes> Get(BytesView row_key) const override {
     const auto found = fetched_ ? fetched_->Find(row_key) : std::nullopt;
     if (found) return std::optional<Bytes>(*found);
+    if (base_->KnownAbsent(row_key)) return std::nullopt;
     if (on_loop) throw NeedsThread();
     return base_->Get(row_key);
   }
@@ -36,7 +37,7 @@ class ReadAhead final : public Snapshot {
     base_->Walk(from, to, visit, gap);
   }
 
-  bool on_loop = false;  // If so, nothing is read from the snapshot.
+  bool on_loop = false;  // If so, the snapshot is asked only what it knows at once.
 
  private:
   std::shared_ptr<const Snapshot> base_;

@@ -40,10 +40,27 @@ class LayeredSnapshot final : public Snapshot {
   FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
     return GetEach(std::move(row_keys), &Snapshot::GetCached);
   }
+  Task<FetchedRows> GetOnLoop(std::vector<Bytes> row_keys) const override {
+    FetchedRows here = TakeOwn(row_keys);
+    FetchedRows rows;
+    if (!row_keys.empty()) rows = co_await base_->GetOnLoop(std::move(row_keys));
+    co_return Joined(std::move(rows), std::move(here));
+  }
+  bool KnownAbsent(BytesView row_key) const override {
+    if (const auto found = layer_->Find(row_key)) return !*found;
+    return layer_->DeletedPrefixOf(row_key) || base_->KnownAbsent(row_key);
+  }
 
  private:
   FetchedRows GetEach(std::vector<Bytes> row_keys,
                       FetchedRows (Snapshot::*get)(std::vector<Bytes>) const) const {
+    FetchedRows here = TakeOwn(row_keys);
+    return Joined(row_keys.empty() ? FetchedRows() : ((*base_).*get)(std::move(row_keys)),
+                  std::move(here));
+  }
+
+  // Leaves the keys that the layer does not hide.
+  FetchedRows TakeOwn(std::vector<Bytes>& row_keys) const {
     FetchedRows here;
     size_t bytes = 0;
     std::erase_if(row_keys, [&](const Bytes& key) {
@@ -54,7 +71,10 @@ class LayeredSnapshot final : public Snapshot {
       if (bytes + size <= kMostCopiedBytes && here.try_emplace(key, value).second) bytes += size;
       return true;
     });
-    FetchedRows rows = row_keys.empty() ? FetchedRows() : ((*base_).*get)(std::move(row_keys));
+    return here;
+  }
+
+  FetchedRows Joined(FetchedRows rows, FetchedRows here) const {
     if (rows.size() < here.size()) rows.swap(here);
     rows.merge(here);
     PatchRows(rows);
@@ -99,6 +119,10 @@ class NoRows final : public Snapshot {
   FetchedRows GetCached(std::vector<Bytes> row_keys) const override {
     return GetMany(std::move(row_keys));
   }
+  Task<FetchedRows> GetOnLoop(std::vector<Bytes> row_keys) const override {
+    co_return GetMany(std::move(row_keys));
+  }
+  bool KnownAbsent(BytesView) const override { return true; }
 };
 
 // Visits the cursor's rows below `end`, or all if it is empty. False if asked to stop.

@@ -1,16 +1,18 @@
-#include "log/rocks/write_buffer.h"
+#include "log/state/write_buffer.h"
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <ranges>
 
-#include "log/rocks/prefix_sort.h"
 #include "log/state/patch.h"
+#include "log/state/prefix_sort.h"
 
 namespace harbor {
 namespace {
 
+// Chunks grow with the buffer, so that a quiet log's is small.
+constexpr size_t kFirstChunkBytes = 16 * kKiB;
 constexpr size_t kChunkBytes = 256 * kKiB;
 constexpr size_t kMinSlots = 256;
 // Deleted prefixes and patches are kept under keys with these bytes in place of their first.
@@ -47,6 +49,14 @@ Bytes WithFirstByte(char first, BytesView key) {
 }
 
 uint64_t HashOf(BytesView key) { return std::hash<BytesView>()(key); }
+
+// Yields the hash of the key that the change is kept under.
+uint64_t Stage(const Effect& effect, RowChange& change) {
+  change.Assign(effect);
+  if (change.op == RowChange::Op::kDeletePrefix) change.key[0] = kPrefixMark;
+  if (change.op == RowChange::Op::kPatch) change.key[0] = kPatchMark;
+  return HashOf(change.key);
+}
 
 }  // namespace
 
@@ -128,16 +138,14 @@ void WriteBuffer::Apply(BytesView entries) {
     staged = 0;
   };
   ForEachEffect(entries, [&](const Effect& effect) {
-    RowChange& change = staged_[staged];
-    change.Assign(effect);
-    if (change.op == RowChange::Op::kDeletePrefix) change.key[0] = kPrefixMark;
-    if (change.op == RowChange::Op::kPatch) change.key[0] = kPatchMark;
-    hashes[staged] = HashOf(change.key);
+    hashes[staged] = Stage(effect, staged_[staged]);
     __builtin_prefetch(&tables_.back()->SlotAt(hashes[staged]));
     if (++staged == staged_.size()) add_staged();
   });
   add_staged();
 }
+
+void WriteBuffer::Apply(const Effect& effect) { AddChange(staged_[0], Stage(effect, staged_[0])); }
 
 void WriteBuffer::Put(BytesView row_key, BytesView value) {
   Add(row_key, HashOf(row_key), false, {}, value);
@@ -226,12 +234,13 @@ WriteBuffer::Key* WriteBuffer::NewKey(BytesView bytes) {
 void* WriteBuffer::Allocate(size_t size) {
   size = (size + alignof(Key) - 1) / alignof(Key) * alignof(Key);
   bytes_ += size;
-  if (size > kChunkBytes / 16) {
+  const size_t chunk_bytes = std::clamp(std::bit_floor(bytes_), kFirstChunkBytes, kChunkBytes);
+  if (size > chunk_bytes / 16) {
     return chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(size)).get();
   }
   if (size > free_.size()) {
-    free_ = {chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(kChunkBytes)).get(),
-             kChunkBytes};
+    free_ = {chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(chunk_bytes)).get(),
+             chunk_bytes};
   }
   return std::exchange(free_, free_.subspan(size)).data();
 }
@@ -279,11 +288,8 @@ std::vector<std::shared_ptr<const WriteBuffer::Sorted>> WriteBuffer::SortedSegme
 
 class WriteBuffer::ViewAt final : public View {
  public:
-  explicit ViewAt(std::shared_ptr<const WriteBuffer> buffer)
-      : buffer_(std::move(buffer)),
-        change_(buffer_->changes_),
-        has_deleted_prefixes_(buffer_->ranges_[kPrefixRange].newest != nullptr),
-        has_patches_(buffer_->ranges_[kPatchRange].newest != nullptr) {}
+  ViewAt(std::shared_ptr<const WriteBuffer> buffer, uint32_t change)
+      : buffer_(std::move(buffer)), change_(change) {}
 
   std::optional<Value> Find(BytesView row_key) const override {
     const Key* const key = buffer_->Lookup(row_key);
@@ -300,7 +306,7 @@ class WriteBuffer::ViewAt final : public View {
   }
 
   Bytes PatchOf(BytesView row_key) const override {
-    if (!has_patches_ || !row_key.starts_with(Raw(RowKind::kString))) return {};
+    if (!Has(kPatchRange) || !row_key.starts_with(Raw(RowKind::kString))) return {};
     const Key* const key = buffer_->Lookup(WithFirstByte(kPatchMark, row_key));
     if (key == nullptr) return {};
     return StepsOf(key->At(change_), buffer_->LastChange(row_key, change_));
@@ -320,6 +326,8 @@ class WriteBuffer::ViewAt final : public View {
   }
 
  private:
+  bool Has(size_t range) const { return buffer_->ranges_[range].newest != nullptr; }
+
   std::vector<Bytes> Unmarked(size_t range, RowKind kind) const {
     std::vector<Bytes> keys;
     for (const auto& segment : SortedSegments(buffer_->ranges_[range])) {
@@ -333,14 +341,12 @@ class WriteBuffer::ViewAt final : public View {
 
   // The number of the change that last deleted this row's prefix, or 0.
   uint32_t PrefixDeletion(BytesView row_key) const {
-    const auto prefix = has_deleted_prefixes_ ? FieldsPrefix(row_key) : std::nullopt;
+    const auto prefix = Has(kPrefixRange) ? FieldsPrefix(row_key) : std::nullopt;
     return prefix ? buffer_->LastChange(WithFirstByte(kPrefixMark, *prefix), change_) : 0;
   }
 
   const std::shared_ptr<const WriteBuffer> buffer_;
   const uint32_t change_;
-  const bool has_deleted_prefixes_;
-  const bool has_patches_;
 };
 
 class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
@@ -409,7 +415,11 @@ std::unique_ptr<RowLayer::Cursor> WriteBuffer::ViewAt::Seek(BytesView from, Byte
 }
 
 std::shared_ptr<const WriteBuffer::View> WriteBuffer::TakeView() const {
-  return std::make_shared<ViewAt>(shared_from_this());
+  return std::make_shared<ViewAt>(shared_from_this(), changes_);
+}
+
+std::shared_ptr<const WriteBuffer::View> WriteBuffer::TakeLiveView() const {
+  return std::make_shared<ViewAt>(shared_from_this(), UINT32_MAX);
 }
 
 }  // namespace harbor

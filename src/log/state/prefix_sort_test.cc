@@ -1,4 +1,4 @@
-#include "log/rocks/prefix_sort.h"
+#include "log/state/prefix_sort.h"
 
 #include <gtest/gtest.h>
 

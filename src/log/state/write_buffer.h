@@ -9,7 +9,7 @@
 
 namespace harbor {
 
-// The changes that are not in a table yet, with every version of each row. A write is one append
+// Changes that are not in a table yet, with every version of each row. A write is one append
 // and one hash lookup. Order is paid for only by those who scan, and once by the flush.
 // One thread writes at a time; views may be read from any thread meanwhile.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
@@ -22,6 +22,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   // Takes encoded entries.
   void Apply(BytesView entries);
+  void Apply(const Effect& effect);
   // `row_key` must be well formed.
   void Put(BytesView row_key, BytesView value);
 
@@ -41,6 +42,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
     virtual std::vector<Bytes> PatchedRows() const = 0;
   };
   std::shared_ptr<const View> TakeView() const;
+  // One that shows later changes too, for the thread that writes.
+  std::shared_ptr<const View> TakeLiveView() const;
 
  private:
   struct Version;
