@@ -237,6 +237,7 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
   // While a cluster is being founded, there is no work for a cold node to hold up.
   record.warming = view.OwnerOf(LogId{0}).node != NodeId{};
   record.fullness = store_.usage().fullness;
+  record.headroom = store_.usage().headroom;
   if (!disk_is_new) record.readmitted = identity_->readmitted;
   if (const Member* known = view.Find(self_.id())) {
     if (known->name != self_.name) {
@@ -284,6 +285,7 @@ Task<> Membership::KeepRecord() {
     Member record = *cluster_.view().Find(self_.id());
     const Bytes before = PackMeta(record);
     record.fullness = store_.usage().fullness;
+    record.headroom = store_.usage().headroom;
     if (PackMeta(record) == before || record.incarnation != self_.incarnation) continue;
     const auto published =
         co_await Try(cluster_.Commit({.expect = {{key, cluster_.view().RevisionOf(key)}},

@@ -41,6 +41,7 @@ struct Member {
   std::string machine;
   // Its logs write enough for a landing stream of its own. It decides only where batches go.
   bool busy = false;
+  Headroom headroom = Headroom::kAmple;  // It decides only when history and branches give way.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -56,7 +57,8 @@ struct Member {
   bool Fit() const { return TakesWork() && !slow && !warming; }
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
-                readmitted, left_no_directory, dropped, bars_earlier_releases, machine, busy);
+                readmitted, left_no_directory, dropped, bars_earlier_releases, machine, busy,
+                headroom);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -157,20 +157,23 @@ const Pattern& PatternOf(size_t number, size_t ring_size, size_t width) {
   return patterns[number];
 }
 
-bool CanPlaceBelow(const View& view, Fullness limit) {
+bool CanPlaceWithout(const View& view, const auto& lacks_space) {
   const Code code = view.settings.code;
   StripeRoom room;
   size_t usable = 0;
   bool any_lacks_space = false;
   for (const auto& [id, member] : view.members) {
     if (!member.TakesWork()) continue;
-    const bool lacks_space = member.fullness >= limit;
-    any_lacks_space |= lacks_space;
-    if (!lacks_space && room.TryToAdd(member, code.m)) ++usable;
+    any_lacks_space |= lacks_space(member);
+    if (!lacks_space(member) && room.TryToAdd(member, code.m)) ++usable;
     if (usable == code.width()) return true;
   }
   // A shortage of nodes alone is not one of space.
   return !any_lacks_space;
+}
+
+bool CanPlaceBelow(const View& view, Fullness limit) {
+  return CanPlaceWithout(view, [limit](const Member& member) { return member.fullness >= limit; });
 }
 
 }  // namespace
@@ -246,5 +249,14 @@ bool HasReserveToSpare(const Cluster& cluster) {
 bool HasRoomForDeletes(const Cluster& cluster) { return HasRoomForDeletes(cluster.view()); }
 
 bool HasRoomForDeletes(const View& view) { return CanPlaceBelow(view, Fullness::kExhausted); }
+
+bool IsDownTo(const View& view, Headroom level) {
+  const auto is_down = [level](const Member& member) { return member.headroom >= level; };
+  int64_t majority = 0;
+  for (const auto& [id, member] : view.members) {
+    if (member.TakesWork()) majority += is_down(member) ? 1 : -1;
+  }
+  return majority > 0 || !CanPlaceWithout(view, is_down);
+}
 
 }  // namespace harbor

@@ -48,5 +48,7 @@ bool HasReserveToSpare(const Cluster& cluster);
 // And for those whose reserve is exhausted.
 bool HasRoomForDeletes(const Cluster& cluster);
 bool HasRoomForDeletes(const View& view);
+// Whether most nodes have this little headroom or less, or an extent would need one of them.
+bool IsDownTo(const View& view, Headroom level);
 
 }  // namespace harbor

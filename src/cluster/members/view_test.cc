@@ -59,13 +59,13 @@ TEST(EtcdRecords, GoldenBytes) {
                       Fullness::kExhausted,
                       Duty::kDraining};
   EXPECT_EQ(Hex(PackMeta(member)),
-            "01dc0016a16ea172a161a16ca163a16809c305c20302c201c2000000c2a090a0");
+            "01dc0018a16ea172a161a16ca163a16809c305c20302c201c2000000c2a090a0c200");
   Member on_machine = member;
   on_machine.machine = "m";
-  EXPECT_TRUE(Hex(PackMeta(on_machine)).ends_with("c2a090a16d"));
-  // As an earlier release wrote it, without the last nine fields.
+  EXPECT_TRUE(Hex(PackMeta(on_machine)).ends_with("c2a090a16dc200"));
+  // As an earlier release wrote it, without the last eleven fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 9);
+  earlier.resize(earlier.size() - 11);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));

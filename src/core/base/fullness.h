@@ -12,4 +12,12 @@ enum class Fullness : uint8_t {
   kExhausted = 3,  // Too little is left for either.
 };
 
+// How near a disk is to being full, for data that must give way before then. Members store this
+// too.
+enum class Headroom : uint8_t {
+  kAmple = 0,
+  kLow = 1,    // Branches take no writes.
+  kTight = 2,  // History gives way.
+};
+
 }  // namespace harbor

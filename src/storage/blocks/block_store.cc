@@ -58,8 +58,8 @@ void Store::Serve(RpcServer& server) {
 }
 
 BlockStore::Usage Store::usage() const {
-  return {space_.used(),          space_.free(),     space_.fullness(),
-          bytes_read_for_repair_, scheduler_.busy(), space_.reserve()};
+  return {space_.used(),     space_.free(),    space_.fullness(), bytes_read_for_repair_,
+          scheduler_.busy(), space_.reserve(), space_.headroom()};
 }
 
 std::string Store::write_problem() const {

@@ -32,6 +32,7 @@ class BlockStore {
     uint64_t bytes_read_for_repair = 0;
     bool busy = false;  // Log commits and reads have lately been more than a trickle.
     uint64_t reserve_bytes = 0;
+    Headroom headroom = Headroom::kAmple;
   };
 
   // Replays the journal and registers the handlers.

@@ -39,6 +39,13 @@ class DiskSpace {
     if (free() <= Sixteenths(12)) return Fullness::kShort;
     return free() <= reserve() ? Fullness::kFull : Fullness::kRoomy;
   }
+  // A small disk fills in moments, so it needs a larger share. The local cache gives way by itself.
+  Headroom headroom() const {
+    const uint64_t stored = used_ - cached_;
+    const uint64_t margin = std::max(stored / 8, std::min(stored / 2, 1 * kGiB));
+    if (free() + cached_ <= reserve() + margin) return Headroom::kTight;
+    return free() + cached_ <= reserve() + margin * 3 / 2 ? Headroom::kLow : Headroom::kAmple;
+  }
 
   // The last of the reserve is for commits alone, since a takeover needs those. They are left to
   // find out from the device itself whether they fit there.
