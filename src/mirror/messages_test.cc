@@ -88,7 +88,7 @@ TEST(GoldenMessages, Shipping) {
                             .heir = "a:1",
                             .time = kSinkTime,
                             .grant = {.id = kGrant, .term = TermId{53}, .streams = {LogId{20000}}}},
-               R"([50, 51, 52, "a:1", [[30,31,32],[[33,34]]], [[40,41], 53, [20000]]])");
+               R"([50, 51, 52, "a:1", [[30,31,32],[[33,34]]], [[40,41], 53, [20000], []]])");
 }
 
 TEST(GoldenMessages, Landing) {

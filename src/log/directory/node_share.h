@@ -11,6 +11,7 @@ namespace harbor {
 
 class CensusTree;
 class NewcomerDesk;
+class StreamSender;
 
 // What the logs of one node share, so that its memory does not grow with their number.
 struct NodeShare {
@@ -18,6 +19,7 @@ struct NodeShare {
   std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };
   CensusTree* census = nullptr;
   NewcomerDesk* newcomers = nullptr;
+  StreamSender* sender = nullptr;
   std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
   Instant next_marks{};  // When all logs note their ends in etcd, in one transaction.
   JointCommits marks;

@@ -21,6 +21,9 @@ struct LogOptions {
   // Whether a standby lets landers confirm small batches. Without, its reads are quicker, but each
   // batch waits for its log's owner and costs k+m messages. See journal/landing.md.
   bool landing = true;
+  // The largest batch, once compressed, that a log which takes writes commits in a landing stream.
+  // With 0, every batch makes a stripe of the log's own.
+  size_t landing_bytes = 0;
 };
 
 }  // namespace harbor

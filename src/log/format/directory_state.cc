@@ -122,8 +122,8 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
 
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   // Each of these may make the sink refuse what a lander would confirm.
-  HARBOR_CHECK(!grant ||
-               !(edit.settings || edit.term || edit.origin || edit.seed || edit.rewind_to));
+  HARBOR_CHECK(!grant || !(edit.settings || edit.origin || edit.seed || edit.rewind_to));
+  HARBOR_CHECK(!grant || !edit.term || grant.is_own());
   Loose loose;
   if (edit.grant) grant = *edit.grant;
   if (edit.settings) settings = *edit.settings;

@@ -44,6 +44,8 @@ struct DirectoryState {
   std::vector<CopyId> suspects;
   Past past;
 
+  Mishaps mishaps;  // Of a landing stream.
+
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
   // For each table, by its first extent: how many files, differences and pins name it.
@@ -70,7 +72,7 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, roll_call, leads, suspects, past);
+                retired, retired, roll_call, leads, suspects, past, mishaps);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

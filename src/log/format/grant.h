@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/base/pack.h"
 
 namespace harbor {
@@ -13,18 +15,41 @@ struct GrantId {
   HARBOR_FIELDS(epoch, serial);
 };
 
-// Lets these landing streams confirm a log's entries of one term. A term has one writer, so whoever
-// sends them, in whatever order, they cannot fork. While a log's directory has a grant, the log
-// goes on in those streams. Whatever could make its sink refuse a batch revokes the grant first.
-// testkit/model/landing.pml checks the rules.
+// Lets these landing streams confirm a log's entries of one writer, so that whoever sends them, in
+// whatever order, they cannot fork. While a log's directory has a grant, the log goes on in those
+// streams.
+//
+// A standby's grant is for one term. Whatever could make its sink refuse a batch revokes it first.
+// An own grant has no term, and is for all that the owner of its epoch writes.
+// testkit/model/landing.pml and own_grant.pml check the rules.
 struct Grant {
   GrantId id;
   TermId term{};
   std::vector<LogId> streams;  // Empty if there is no grant.
+  // Of an own grant: for each stream, an epoch before which none of its landers took a batch of it.
+  std::vector<Epoch> since;
 
+  bool is_own() const { return !streams.empty() && term == TermId{}; }
+  bool Names(LogId stream) const { return std::ranges::count(streams, stream) > 0; }
+  Epoch Since(LogId stream) const {
+    return since.at(std::ranges::find(streams, stream) - streams.begin());
+  }
   explicit operator bool() const { return !streams.empty(); }
   bool operator==(const Grant&) const = default;
-  HARBOR_FIELDS(id, term, streams);
+  HARBOR_FIELDS(id, term, streams, since);
+};
+
+// The last takeovers of a landing stream that may have found less than it had committed. No mark
+// covers a log's newest entries, so only these tell its heir that some may be missing.
+struct Mishaps {
+  Epoch lost_in{};     // It began empty, or an operator gave up data.
+  Epoch doubted_in{};  // Too few holders had run throughout to vouch for its end.
+
+  Mishaps After(Epoch epoch) const {
+    return {lost_in > epoch ? lost_in : Epoch{}, doubted_in > epoch ? doubted_in : Epoch{}};
+  }
+  bool operator==(const Mishaps&) const = default;
+  HARBOR_FIELDS(lost_in, doubted_in);
 };
 
 }  // namespace harbor
