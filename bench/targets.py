@@ -11,9 +11,14 @@
   faults     healthy, kill, pause and stutter, in turn after one fill
   overload   the same nodes, offered twice what they can take
   cpu        32 + 16 nodes at 160,000 a second
+  mixed      the same, with a tenth of the requests payments
+  logs       mixed, with 320 logs
+  busy       4 + 16 nodes and 40 logs, at 50,000 a second on each node
+  promoted   4 logs at 50,000 a second on 18 nodes, and then on their standby, once promoted
   many       400 + 200 nodes at 100,000 a second, with one lost
   thousand   each node's work among 100 and 1,000 nodes; then each site loses a failure domain
   rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
+  single     one log: its CPU at 50,000 a second beside Valkey's, and its top mixed rate
   light      one log at 5,000 a second, and a lone client
 """
 
@@ -41,6 +46,7 @@ SITES = ("primary", "dr")
 SETTLING_SECONDS = 10
 IN_FLIGHT = (2048, 16_000)  # For each log, in unpaced runs.
 FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 1, 5, 9
+MIXED = ("--txn-percent", 10)
 
 # Given the run's start, it does things to the pair meanwhile.
 Meddling = Callable[[float], object]
@@ -61,6 +67,7 @@ def lag_figures(run: Json) -> Figures:
     yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
     yield "lag per write, p50 ms", run["lag_ms"]["p50"]
     yield "lag per write, p99 ms", run["lag_ms"]["p99"]
+    yield "write p50, ms", run["write_ms"]["p50"]
     yield "write p99, ms", run["write_ms"]["p99"]
     yield "CPU us a write, primary", run["cpu_us"]["primary"]
     yield "CPU us a write, DR", run["cpu_us"]["dr"]
@@ -207,12 +214,13 @@ class Rows:
     options: argparse.Namespace
 
     @contextmanager
-    def pair(self, primary: int, dr: int, rate: int, fill: bool = True) -> Iterator[Pair]:
+    def pair(self, primary: int, dr: int, rate: int, fill: bool = True,
+             logs_a_node: int = 1) -> Iterator[Pair]:
         scale = self.options.scale
-        logs = max(round(primary * scale), 5)
-        with (rig := Rig(replace(self.setup, primary_nodes=logs, logs=logs,
+        nodes = max(round(primary * scale), min(primary, 5))
+        with (rig := Rig(replace(self.setup, primary_nodes=nodes, logs=nodes * logs_a_node,
                                  dr_nodes=max(round(dr * scale), min(dr, 18))))):
-            if writes := round(fill * self.options.fill * 1e6 * logs):
+            if writes := round(fill * self.options.fill * 1e6 * nodes):
                 rig.run_bench(*rig.primary, "--rate", 0, "--requests", writes, "--drain-seconds",
                               600, "--timeout-seconds", 600)
             pair = Pair(rig, round(rate * scale), self.options)
@@ -311,6 +319,35 @@ class Rows:
         with self.pair(32, 16, 160_000) as pair:
             yield from lag_figures(pair.load(self.options.seconds))
 
+    def mixed(self) -> Figures:
+        with self.pair(32, 16, 160_000) as pair:
+            yield from lag_figures(pair.load(self.options.seconds, *MIXED))
+
+    def logs(self) -> Figures:
+        with self.pair(32, 16, 160_000, logs_a_node=10) as pair:
+            yield from lag_figures(pair.load(self.options.seconds, *MIXED))
+
+    def busy(self) -> Figures:
+        with self.pair(4, 16, 200_000, logs_a_node=10) as pair:
+            yield from lag_figures(pair.load(self.options.seconds))
+
+    def promoted(self) -> Figures:
+        def serve(site: str) -> Figures:
+            cpu = Pair(rig, rate, self.options).cpu_meter(cpu_seconds)
+            run = rig.bench(site, "--rate", rate, "--seconds", self.options.seconds,
+                            "--lag", "none")
+            yield f"{site}: write p50, ms", run["write_ms"]["p50"]
+            yield f"{site}: write p99, ms", run["write_ms"]["p99"]
+            yield f"{site}: CPU us a write", cpu()[site] * 1e6 / run["acknowledged"]
+
+        rate = round(50_000 * self.options.scale)
+        with (rig := Rig(replace(self.setup, primary_nodes=18, dr_nodes=18, logs=4))):
+            yield from serve("primary")
+            rig.await_mirrored("primary", "dr")
+            rig.kill(rig.nodes("primary"))
+            rig.verb("dr", "promote", "--yes")
+            yield from serve("dr")
+
     def many(self) -> Figures:
         def meddle(start: float) -> None:
             pair.lose_disk(pair.rig.owners("dr")[0], start + self.options.seconds / 3)
@@ -338,9 +375,11 @@ class Rows:
     def one_log(self, kind: type[System], *flags: object) -> Json:
         with kind(self.setup) as system:
             record = system.folder / "run.rec"
+            cpu = system.cpu_seconds()
             run: Json = json.loads(system.run_bench(
                 *system.primary, "--seconds", min(self.options.seconds, 30), "--json", "--record",
                 record, "--drain-seconds", 120, "--timeout-seconds", 120, *flags))
+            run["cpu_us"] = (system.cpu_seconds() - cpu) * 1e6 / run["acknowledged"]
             require(run["covered"] == run["offered"], f"every write mirrored: {run}")
             if not self.options.no_check:
                 system.run_bench(*system.replica, "--check", record)
@@ -362,6 +401,14 @@ class Rows:
                 yield (f"{in_flight:,} in flight: times {name}'s",
                        ours["acknowledged_per_second"] / theirs)
 
+    def single(self) -> Figures:
+        yield "CPU us a write at 50,000 a second", self.one_log(Rig, "--rate", 50_000)["cpu_us"]
+        if has_peer(self.options, Valkey.program):
+            yield "Valkey's", self.one_log(Valkey, "--rate", 50_000)["cpu_us"]
+        for in_flight in IN_FLIGHT:
+            run = self.one_log(Rig, "--rate", 0, "--pipeline", in_flight, *MIXED)
+            yield f"{in_flight:,} in flight: mixed, a second", run["acknowledged_per_second"]
+
     def light(self) -> Figures:
         run = self.one_log(Rig, "--rate", 5000, "--burst-ms", 0.2)
         yield "write p50 at 5,000 a second, ms", run["write_ms"]["p50"]
@@ -372,15 +419,15 @@ class Rows:
 
 
 def main() -> None:
-    rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "many", "thousand",
-            "rate", "light"]
+    rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
+            "busy", "promoted", "many", "thousand", "rate", "single", "light"]
     victims = ["primary-owner", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument
     add("--scale", type=float, default=1,
         help="multiplies rates and nodes, of which 5 + 18 at least remain (%(default)s)")
     add("--fill", type=float, default=1,
-        help="millions of writes that each log takes first, so that it compacts (%(default)s)")
+        help="millions of writes that each node takes first, so that it compacts (%(default)s)")
     add("--burst-ms", type=float, default=1, help="as for harbor bench (%(default)s)")
     add("--steal", type=float, default=0,
         help="the share of the time for which overload stops each node (%(default)s)")
