@@ -55,7 +55,8 @@ struct NodeStatus {
   std::vector<LogStatus> logs;
   std::string disk_problem;        // Why its disk takes no writes, or empty.
   std::vector<LogStatus> streams;  // The landing streams that it holds.
-  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams);
+  std::vector<LogStatus> branch_logs;
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs);
 };
 
 struct GetNodeStatus {

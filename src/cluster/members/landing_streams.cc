@@ -149,6 +149,12 @@ std::vector<LogId> LogsAndStreams(const View& view) {
   return all;
 }
 
+std::vector<LogId> AllLogs(const View& view) {
+  std::vector<LogId> all = LogsAndStreams(view);
+  std::ranges::copy(view.settings.branches.Logs(view.settings.logs), std::back_inserter(all));
+  return all;
+}
+
 std::vector<LogId> StreamsFor(const Settings& /*settings*/, LogId log) {
   return {StreamAt(Raw(log) % 2), StreamAt(1 - Raw(log) % 2)};
 }

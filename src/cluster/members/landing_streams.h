@@ -24,6 +24,8 @@ std::vector<LogId> LogsAndPossibleStreams(uint32_t logs);
 std::vector<LogId> ExistingStreams(const View& view);
 // The logs, and then the streams that exist.
 std::vector<LogId> LogsAndStreams(const View& view);
+// Those, and then the logs of the branches.
+std::vector<LogId> AllLogs(const View& view);
 
 std::vector<LogId> StreamsFor(const Settings& settings, LogId log);
 // The two shared streams for the batches of one node, of this site or another: first choice, then

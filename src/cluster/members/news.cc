@@ -9,7 +9,8 @@ namespace harbor {
 void TellHeirs(Cluster& cluster, NodeId dead, const MetaStore::Record& record) {
   const View& view = cluster.view();
   std::set<NodeId> heirs;
-  for (const auto& moves : {PlanMoves(view, false), PlanStreamMoves(view, false)}) {
+  for (const auto& moves :
+       {PlanMoves(view, false), PlanStreamMoves(view, false), PlanBranchMoves(view, false)}) {
     for (const Move& move : moves) {
       if (view.OwnerOf(move.log).node == dead) heirs.insert(move.to);
     }

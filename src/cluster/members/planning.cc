@@ -57,9 +57,8 @@ std::optional<size_t> PlaceOf(const std::vector<NodeId>& nodes, NodeId node) {
   return found - nodes.begin();
 }
 
-}  // namespace
-
-std::vector<Move> PlanMoves(const View& view, bool balance) {
+// For as many logs as the cluster has, from `first` on.
+std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
   const FitOwners fit(view);
   const std::vector<NodeId>& nodes = fit.nodes();
   if (nodes.empty()) return {};
@@ -67,7 +66,7 @@ std::vector<Move> PlanMoves(const View& view, bool balance) {
   std::vector<std::vector<LogId>> owned(nodes.size());
   std::vector<Move> moves;
   for (uint32_t number = 0; number < view.settings.logs; ++number) {
-    const LogId log{number};
+    const LogId log{Raw(first) + number};
     const NodeId node = view.OwnerOf(log).node;
     const Member* owner = view.Find(node);
     if (owner == nullptr || !owner->Alive()) {
@@ -95,6 +94,22 @@ std::vector<Move> PlanMoves(const View& view, bool balance) {
     std::vector<LogId>& logs = owned[*PlaceOf(nodes, node)];
     moves.push_back({.log = logs.back(), .from = node, .to = loads.GiveToLightest(node)});
     logs.pop_back();
+  }
+  return moves;
+}
+
+}  // namespace
+
+std::vector<Move> PlanMoves(const View& view, bool balance) {
+  return PlanMovesFrom(LogId{0}, view, balance);
+}
+
+std::vector<Move> PlanBranchMoves(const View& view, bool balance) {
+  std::vector<Move> moves;
+  for (const Branch& branch : view.settings.branches.all) {
+    if (!branch.HasLogs()) continue;
+    std::ranges::copy(PlanMovesFrom(branch.LogFor(LogId{0}), view, balance),
+                      std::back_inserter(moves));
   }
   return moves;
 }

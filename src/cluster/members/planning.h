@@ -18,6 +18,8 @@ struct Move {
 // if `balance`, evens out the rest. Every node gets the same plan from the same view, and the rest
 // of a plan stays the same as its moves happen.
 std::vector<Move> PlanMoves(const View& view, bool balance);
+// The same for each branch by itself, so that none moves a log of the mirror.
+std::vector<Move> PlanBranchMoves(const View& view, bool balance);
 
 // The fit nodes that stand in, in this order, if a move's heir cannot claim the log.
 class StandIns {

@@ -86,7 +86,9 @@ Task<SalvagedView> SalvageView(MetaStore& meta) {
     }
     salvage.view.Merge(record);
   }
-  const std::vector<LogId> logs = LogsAndPossibleStreams(salvage.view.settings.logs);
+  const Settings& settings = salvage.view.settings;
+  std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
+  std::ranges::copy(settings.branches.Logs(settings.logs), std::back_inserter(logs));
   const auto check = [&](size_t i) {
     const LogId log = logs[i];
     return HasSoundPointer(meta, log, salvage.view.RevisionOf(OwnerKey(log)) != 0);

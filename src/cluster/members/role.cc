@@ -9,7 +9,7 @@ namespace {
 
 constexpr auto kNames =
     std::to_array<std::string_view>({"standby", "primary", "founding", "pausing", "deposed",
-                                     "rebuilt", "promoting", "cutting", "going-back"});
+                                     "rebuilt", "promoting", "cutting", "going-back", "branch"});
 static_assert(kNames.size() == std::variant_size_v<RoleState::State>);
 
 template <size_t kIndex = 0>
@@ -54,7 +54,8 @@ RoleState RoleState::OfEarlierRelease(Role role, WallMs cut_ms) {
 
 Role RoleState::shown() const {
   if (Is<roles::Standby>()) return Role::kStandby;
-  return Is<roles::Primary>() || Is<roles::Founding>() ? Role::kPrimary : Role::kDeposed;
+  const bool leads = Is<roles::Primary>() || Is<roles::Founding>() || Is<roles::Branch>();
+  return leads ? Role::kPrimary : Role::kDeposed;
 }
 
 std::string_view RoleState::name() const { return kNames[state_.index()]; }

@@ -22,6 +22,11 @@ namespace roles {
 struct Standby : Empty {};
 // Takes writes from clients.
 struct Primary : Empty {};
+// So does this, but it is only ever a log's role, and never a cluster's. See Settings::OfLog.
+struct Branch {
+  std::string name;
+  HARBOR_FIELDS(name);
+};
 
 // The others are frozen: they take neither, so the ends of their logs are final. They still ship.
 
@@ -64,9 +69,9 @@ std::string RemedyFor(const Founding& founding);
 class RoleState {
  public:
   // The index is stored, so add states at the end.
-  using State =
-      std::variant<roles::Standby, roles::Primary, roles::Founding, roles::Pausing, roles::Deposed,
-                   roles::Rebuilt, roles::Promoting, roles::Cutting, roles::GoingBack>;
+  using State = std::variant<roles::Standby, roles::Primary, roles::Founding, roles::Pausing,
+                             roles::Deposed, roles::Rebuilt, roles::Promoting, roles::Cutting,
+                             roles::GoingBack, roles::Branch>;
 
   RoleState() = default;
   // The plain state of that name.

@@ -84,7 +84,7 @@ std::string OutcomeOf(const Settings& before, const RoleEvent& event) {
 }
 
 TEST(RoleTransition, FollowsTheTable) {
-  ASSERT_EQ(EveryState().size(), std::variant_size_v<RoleState::State>);
+  ASSERT_EQ(EveryState().size(), std::variant_size_v<RoleState::State> - 1);  // Not Branch.
   std::set<size_t> kinds;
   for (size_t row = 0; row < kTable.size(); ++row) {
     kinds.insert(kTable[row].event.index());

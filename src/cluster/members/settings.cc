@@ -14,6 +14,22 @@ HistoryPolicy Settings::KeptHistory() const {
   return history.value_or(HistoryPolicy{.keep_ms = has_stood_by ? 24h / 1ms : 0});
 }
 
+Settings Settings::OfLog(LogId log) const {
+  if (!IsBranchLog(log)) return *this;
+  const Branch* branch = branches.Of(log);
+  const bool is_open = branch != nullptr && branch->stage == Branch::Stage::kOpen;
+  return {.version = version,
+          .id = id,
+          .name = name,
+          .code = code,
+          .logs = logs,
+          .generation = generation,
+          .role = is_open ? RoleState(roles::Branch{branch->name}) : RoleState(roles::Deposed{}),
+          .era = 1,
+          .history = HistoryPolicy{},
+          .branches = branches};
+}
+
 void Settings::msgpack_unpack(const msgpack::object& packed) {
   Role shown = Role::kStandby;
   WallMs cut_ms = 0;
@@ -29,7 +45,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   // What is stored names the cluster, and depends on its code and logs. Fences depend on the rest.
   HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
   HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
-  HARBOR_CHECK(settings.version >= before.version);
+  HARBOR_CHECK(settings.version >= before.version && !settings.role.Is<roles::Branch>());
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);

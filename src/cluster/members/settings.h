@@ -2,6 +2,7 @@
 
 // A cluster's own record in etcd.
 
+#include "cluster/members/branch.h"
 #include "cluster/members/history_policy.h"
 #include "cluster/members/peer.h"
 #include "cluster/members/reign.h"
@@ -34,9 +35,10 @@ struct Settings {
   uint64_t losses = 0;  // Grows before a log goes on without data that clients may have written.
   std::string leader;   // The cluster that began `followed`, or empty if that is not known.
   std::optional<HistoryPolicy> history;  // As an operator set it. Ask KeptHistory.
+  Branches branches;
 
   // Exactly one of these holds. Ask them, and do not compare roles.
-  bool TakesWrites() const { return role.Is<roles::Primary>(); }       // From clients.
+  bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
   bool TakesEntries() const { return role.Is<roles::Standby>(); }      // From a source.
   bool IsFrozen() const { return !TakesWrites() && !TakesEntries(); }  // It still ships.
   // Whether it is a primary that founds its history, or is about to.
@@ -46,6 +48,9 @@ struct Settings {
   const Peer* FindPeer(std::string_view peer_name) const;
   // By default a day, in a cluster that is or has been a standby, and otherwise none.
   HistoryPolicy KeptHistory() const;
+  // What a log binds: these, or for a branch's log those of a cluster with no peer, reign or
+  // history, which is frozen unless the branch is open.
+  Settings OfLog(LogId log) const;
 
   template <class Packer>
   void msgpack_pack(Packer& packer) const {
@@ -61,7 +66,7 @@ struct Settings {
   static void WithFields(auto& self, auto& shown, auto& cut_ms, auto& state, auto use) {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
-        self.kept, self.unseen, self.losses, state, self.leader, self.history);
+        self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches);
   }
 };
 

@@ -66,7 +66,7 @@ bool View::Merge(const MetaStore::Record& record) {
     members[member.id()] = member;
   } else if (record.key.starts_with(kOwnerPrefix)) {
     const auto log = static_cast<LogId>(std::stoul(record.key.substr(kOwnerPrefix.size())));
-    owners_[log] = UnpackMeta<Owner>(record.value);
+    SetOwner(log, UnpackMeta<Owner>(record.value));
   }
   records_[record.key] = record;
   if (record.revision > newest_.revision && record.key != CompleteKey()) newest_ = record;
@@ -79,7 +79,7 @@ const Member* View::Find(NodeId node) const {
 }
 
 Owner View::OwnerOf(LogId log) const {
-  const auto found = owners_.find(log);
+  const auto found = owners_.find(RecordIdOf(log));
   return found == owners_.end() ? Owner{} : found->second;
 }
 

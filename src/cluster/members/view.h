@@ -42,6 +42,7 @@ class View {
 
   const Member* Find(NodeId node) const;
   Owner OwnerOf(LogId log) const;
+  void SetOwner(LogId log, Owner owner) { owners_[RecordIdOf(log)] = owner; }
   MetaStore::Revision RevisionOf(const std::string& key) const;
   MetaStore::Revision LastRevision() const;
   // The record that changed last, but for `complete_ms`, which always does.

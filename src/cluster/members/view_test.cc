@@ -44,8 +44,10 @@ TEST(EtcdRecords, GoldenBytes) {
   settings.role = RoleState(roles::GoingBack{8}, {ClusterId{10}, 7, 12});
   settings.leader = "l";
   EXPECT_EQ(Hex(PackMeta(settings)),
-            "01dc00140304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
-            "900093089108930a070ca16cc0");
+            "01dc00150304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
+            "900093089108930a070ca16cc0929000");
+  EXPECT_EQ(Hex(Pack(Branches{{{4, "b", Branch::Stage::kOpen, 5, 20}}, 6})),
+            "92919504a16203051406");
   const Member member{"n",
                       "r",
                       "a",

@@ -67,6 +67,14 @@ void ApplyWrite(DirectoryState& state, const Edit::WriteFile& write, Loose& loos
   SetFile(state, write.name, std::move(file), loose);
 }
 
+void ApplyFork(DirectoryState& state, const Edit::Fork& fork, Loose& loose) {
+  HARBOR_CHECK(!state.fork && state.files.empty() && state.SealedEnd().position == 0);
+  state.fork = fork.at;
+  for (const auto& [name, file] : fork.files) {
+    SetFile(state, name, file, loose);
+  }
+}
+
 void ApplyMove(DirectoryState& state, const Edit::MoveFile& move, Loose& loose) {
   const auto found = state.files.find(move.from);
   if (found == state.files.end() || move.to == move.from) return;
@@ -131,6 +139,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.widening) widening = edit.widening;
   if (edit.term) AddTerm(*edit.term);
   if (edit.roll) ApplyRoll(*this, *edit.roll, loose);
+  if (edit.fork) ApplyFork(*this, *edit.fork, loose);
   if (edit.write_file) ApplyWrite(*this, *edit.write_file, loose);
   if (edit.move_file) ApplyMove(*this, *edit.move_file, loose);
   if (edit.replace_holder) ApplyReplace(*this, *edit.replace_holder, loose);

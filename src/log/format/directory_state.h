@@ -45,6 +45,8 @@ struct DirectoryState {
   Past past;
 
   Mishaps mishaps;  // Of a landing stream.
+  // Of a branch's log: the last entry that it shares with its parent. Its own entries come after.
+  std::optional<LogPoint> fork;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -67,12 +69,16 @@ struct DirectoryState {
   void Recount();
   // The last entry of the sealed extents.
   Applied SealedEnd() const;
+  // Whether it is a table of the parent's. Its extents are then not among `extents`.
+  bool IsBorrowed(const StoredFile& file) const {
+    return fork && !file.extents.empty() && !IsBranchLog(file.extents.front().log);
+  }
 
   // The extents are stored apart, in a denser form.
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, roll_call, leads, suspects, past, mishaps);
+                retired, retired, roll_call, leads, suspects, past, mishaps, fork);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

@@ -54,6 +54,12 @@ struct Edit {
     std::optional<Remembering> remember;
     HARBOR_FIELDS(settings_version, checkpoints, through, remember);
   };
+  // Gives a branch's empty log the files that its parent has pinned.
+  struct Fork {
+    LogPoint at;
+    StoredFiles files;
+    HARBOR_FIELDS(at, files);
+  };
 
   std::optional<Settings> settings;
   std::optional<Term> term;
@@ -81,10 +87,11 @@ struct Edit {
   std::optional<Forgetting> forget;
   std::optional<Pinning> pin;
   std::optional<Unpinning> unpin;
+  std::optional<Fork> fork;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, leads, suspects, forget, pin, unpin);
+                retired, retired, leads, suspects, forget, pin, unpin, fork);
 };
 
 }  // namespace harbor

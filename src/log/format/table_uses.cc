@@ -21,6 +21,7 @@ void Use(DirectoryState& state, const FileDifferences& differences) {
 void LetGo(DirectoryState& state, const std::optional<StoredFile>& file, Loose& loose) {
   if (!file || file->extents.empty() || --state.table_uses.at(file->extents.front()) > 0) return;
   state.table_uses.erase(file->extents.front());
+  if (state.IsBorrowed(*file)) return;
   for (const CopyId& id : file->extents) {
     Add(loose, state.extents.Take(id).holders);
   }

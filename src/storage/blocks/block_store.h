@@ -54,6 +54,8 @@ class BlockStore {
   virtual CopyList Directories(LogId log) const = 0;
   // The logs of which it may have a copy, in order. Uses no disk.
   virtual std::vector<LogId> Logs() = 0;
+  // Deletes all copies and the folder of a log that will never have an owner again.
+  virtual Task<> Erase(LogId log) = 0;
   // From now on, refuses appends, fences, vouching and deletes by epochs of earlier generations.
   virtual void RequireGeneration(uint32_t generation) = 0;
 };

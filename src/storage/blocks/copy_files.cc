@@ -132,7 +132,22 @@ bool CopyFiles::Sync(const CopyId& copy) {
   return file != nullptr;
 }
 
-void CopyFiles::SyncNames(Folder folder) { disk_->SyncFolder(PathOf(folder)); }
+void CopyFiles::SyncNames(Folder folder) try {
+  disk_->SyncFolder(PathOf(folder));
+} catch (const Error&) {
+  const std::lock_guard lock(mutex_);
+  if (!removed_folders_.contains(folder.log)) throw;
+}
+
+void CopyFiles::RemoveFolders(LogId log) {
+  {
+    const std::lock_guard lock(mutex_);
+    folders_.erase(log);
+    removed_folders_.insert(log);
+  }
+  disk_->Remove(PathOf(Folder{log, true}));
+  disk_->Remove(PathOf(Folder{log, false}));
+}
 
 std::vector<uint64_t> CopyFiles::Remove(std::span<const CopyId> copies) {
   std::vector<uint64_t> sizes;

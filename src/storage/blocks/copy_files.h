@@ -59,6 +59,8 @@ class CopyFiles {
   void SyncNames(Folder folder);
   // Yields the size that each table had, and 0 for the rest.
   std::vector<uint64_t> Remove(std::span<const CopyId> copies);
+  // They must be empty.
+  void RemoveFolders(LogId log);
   // A tail that cannot be written stays in memory, and its copy's next append meets the error.
   void WriteTails();
 
@@ -78,6 +80,7 @@ class CopyFiles {
   std::mutex mutex_;
   std::map<CopyId, Patches> patches_;
   std::set<LogId> folders_;  // Made since the start. Making one costs a sync.
+  std::set<LogId> removed_folders_;
 };
 
 }  // namespace harbor

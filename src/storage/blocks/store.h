@@ -35,6 +35,7 @@ class Store final : public BlockStore {
   Task<CopyList> List(LogId id) override;
   CopyList Directories(LogId log) const override;
   std::vector<LogId> Logs() override;
+  Task<> Erase(LogId log) override;
 
  private:
   KnownCopy* Find(const CopyId& id) { return FindCopy(logs_, id); }

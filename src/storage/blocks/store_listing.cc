@@ -27,6 +27,20 @@ Task<Empty> Store::Delete(DeleteCopies request) {
   co_return Empty{};
 }
 
+Task<> Store::Erase(LogId log) {
+  const CopyList list = co_await List(log);
+  std::vector<CopyId> ids;
+  std::ranges::transform(list.copies, std::back_inserter(ids), &StoredCopy::id);
+  const Future<> done;
+  scope_.Spawn(RemoveAll(std::move(ids), done));
+  co_await done.Get();
+  const Mutex::Guard no_listing = co_await logs_[log].removing.Lock();
+  co_await scheduler_.Run(Priority::kFlush, 0, [files = files_, log] {
+    files->RemoveFolders(log);
+    return Done{};
+  });
+}
+
 Task<> Store::RemoveAll(std::vector<CopyId> ids, Future<> done) {
   for (const CopyId& id : ids) {
     // An append that is still on its way must not bring the copy back.
