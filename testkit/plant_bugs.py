@@ -50,7 +50,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "spare-is-ignored": [
         Edit(
-            "log/takeover/inheritance.cc",
+            "log/takeover/search.cc",
             "if (stripes.size() > 1) {\n      // The writer had moved on",
             "if (false) {\n    //",
         ),
@@ -95,14 +95,14 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/stream/recovery.cc", "!answer->restarted && ", ""),
     ],
     "marks-are-ignored": [
-        Edit("log/takeover/inheritance.cc", " && last >= known.committed", ""),
+        Edit("log/takeover/verdict.cc", " && evidence.end >= evidence.mark", ""),
     ],
     "no-tail-rewrite": [
         Edit("log/takeover/takeover.cc", "else if (!found.last_stripes.empty())",
              "else if (false)"),
     ],
     "tail-not-kept-in-etcd": [
-        Edit("log/takeover/inheritance.cc", "end.last_payload = last.payload;", ""),
+        Edit("log/takeover/search.cc", "end.last_payload = last.payload;", ""),
     ],
     "no-ownership-proof": [
         Edit("log/commit/ownership_proof.cc", "Try(Round());", "Try(Round());\nco_return;"),

@@ -101,7 +101,7 @@ class LargeLog {
     TakeOverAgain();
     rig_.world.RunUntil([&] { return directory().state().spare.has_value(); });
     DirectoryState state = directory().state();
-    taken_.writer.reset();
+    WinAgain();
     const double before = AllocatedMb();
     Fill(state);
     Report("directory: extents", static_cast<double>(state.extents.size()), "");
@@ -131,8 +131,8 @@ class LargeLog {
       state.Apply({.trim = Edit::Trim{state.settings.version, 0, through}});
     };
     ReportCpu("trim one log extent", trim, kRepeats);
-    const LogEntries log(*context_, directory(), *taken_.writer);
-    DirectoryCatalog catalog(*context_, directory(), *taken_.writer);
+    const LogEntries log(*context_, directory(), taken_.writer.get());
+    DirectoryCatalog catalog(*context_, directory(), taken_.writer.get());
     const auto each_second = [&] {
       catalog.ExpectTrimThrough(log.last());
       std::ignore = log.stored_bytes();
@@ -158,16 +158,20 @@ class LargeLog {
     return count;
   }
 
-  void TakeOverAgain() {
+  void WinAgain() {
     taken_.writer.reset();
     retired_ = std::move(taken_.directory);
     retired_context_ = std::exchange(context_, rig_.Win());
+  }
+
+  void TakeOverAgain() {
+    WinAgain();
     taken_ = rig_.world.Run(TakeOver(*context_));
   }
 
   // Nothing is rebuilt: this is only the search for what to rebuild.
   void MeasureRepair() {
-    DirectoryCatalog catalog(*context_, directory(), *taken_.writer);
+    DirectoryCatalog catalog(*context_, directory(), taken_.writer.get());
     Ledger ledger(rig_.cluster, catalog, 0s);
     rig_.world.RunFor(5s);
     const auto holds_open_extent = [&](NodeId node) {

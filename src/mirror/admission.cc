@@ -17,27 +17,27 @@ Reign LatestKnown(const Reign& followed, const Reign& own) {
   return own.empty() || followed.Supersedes(own) ? followed : own;
 }
 
-Standing StandingOf(const Reign& source, const Reign& followed, const Reign& own) {
+ReignStanding StandingOf(const Reign& source, const Reign& followed, const Reign& own) {
   if (source.empty() || source.IsForeignTo(followed) || source.IsForeignTo(own)) {
-    return Standing::kForeign;
+    return ReignStanding::kForeign;
   }
-  if (followed.Supersedes(source) || own.Supersedes(source)) return Standing::kSuperseded;
-  return source == followed ? Standing::kFollowed : Standing::kToBeJoined;
+  if (followed.Supersedes(source) || own.Supersedes(source)) return ReignStanding::kSuperseded;
+  return source == followed ? ReignStanding::kFollowed : ReignStanding::kToBeJoined;
 }
 
-std::string_view RefusalFor(Standing standing) {
-  HARBOR_CHECK(standing != Standing::kFollowed);
-  if (standing == Standing::kForeign) return "the peer holds other data, from another primary";
-  if (standing == Standing::kSuperseded) return "the peer follows a later promotion";
+std::string_view RefusalFor(ReignStanding standing) {
+  HARBOR_CHECK(standing != ReignStanding::kFollowed);
+  if (standing == ReignStanding::kForeign) return "the peer holds other data, from another primary";
+  if (standing == ReignStanding::kSuperseded) return "the peer follows a later promotion";
   return "the peer has yet to join this era";
 }
 
 void CheckSource(const DirectoryState& state, Position end, const Reign& source) {
   const Settings& settings = state.settings;
   if (!settings.TakesEntries()) Fail(Fault::kRefused, "the peer is not a standby");
-  const Standing standing =
+  const ReignStanding standing =
       StandingOf(source, settings.followed, ReignOf(settings, state.history, end));
-  if (standing != Standing::kFollowed) Fail(Fault::kRefused, "{}", RefusalFor(standing));
+  if (standing != ReignStanding::kFollowed) Fail(Fault::kRefused, "{}", RefusalFor(standing));
 }
 
 void CheckFills(const Settings& settings, const Filter& offered) {

@@ -12,7 +12,7 @@ Reign ReignOf(const Settings& settings, const History& history, Position last);
 // The latest reign of a log's history that it or its cluster knows of.
 Reign LatestKnown(const Reign& followed, const Reign& own);
 
-enum class Standing : uint8_t {
+enum class ReignStanding : uint8_t {
   kFollowed,
   kToBeJoined,  // The sink's cluster would follow it, but has not recorded that yet.
   kSuperseded,
@@ -20,9 +20,9 @@ enum class Standing : uint8_t {
 };
 
 // How a source's reign stands with a sink whose cluster has `followed`, and whose log is of `own`.
-Standing StandingOf(const Reign& source, const Reign& followed, const Reign& own);
+ReignStanding StandingOf(const Reign& source, const Reign& followed, const Reign& own);
 // Why a sink takes nothing from a source of any standing but kFollowed.
-std::string_view RefusalFor(Standing standing);
+std::string_view RefusalFor(ReignStanding standing);
 
 // These throw kRefused, or kInvalid for nonsense. `end` is where the sink's log ends.
 // Role, history and era, which bind batches and seeds alike.

@@ -12,22 +12,22 @@ constexpr Reign kSecondAgain{kOurs, 2, 11};
 constexpr Reign kOther{ClusterId{2}, 9};
 
 TEST(Admission, AnEmptyLogIsBoundByItsCluster) {
-  EXPECT_EQ(StandingOf(kFirst, {}, {}), Standing::kToBeJoined);
-  EXPECT_EQ(StandingOf(kFirst, kFirst, {}), Standing::kFollowed);
-  EXPECT_EQ(StandingOf(kOther, kFirst, {}), Standing::kForeign);
-  EXPECT_EQ(StandingOf(kFirst, kSecond, {}), Standing::kSuperseded);
-  EXPECT_EQ(StandingOf({}, {}, {}), Standing::kForeign);
+  EXPECT_EQ(StandingOf(kFirst, {}, {}), ReignStanding::kToBeJoined);
+  EXPECT_EQ(StandingOf(kFirst, kFirst, {}), ReignStanding::kFollowed);
+  EXPECT_EQ(StandingOf(kOther, kFirst, {}), ReignStanding::kForeign);
+  EXPECT_EQ(StandingOf(kFirst, kSecond, {}), ReignStanding::kSuperseded);
+  EXPECT_EQ(StandingOf({}, {}, {}), ReignStanding::kForeign);
 }
 
 TEST(Admission, ALogBindsAClusterThatHasRecordedNothing) {
-  EXPECT_EQ(StandingOf(kSecond, {}, kSecond), Standing::kToBeJoined);
-  EXPECT_EQ(StandingOf(kOther, {}, kSecond), Standing::kForeign);
-  EXPECT_EQ(StandingOf(kFirst, {}, kSecond), Standing::kSuperseded);
+  EXPECT_EQ(StandingOf(kSecond, {}, kSecond), ReignStanding::kToBeJoined);
+  EXPECT_EQ(StandingOf(kOther, {}, kSecond), ReignStanding::kForeign);
+  EXPECT_EQ(StandingOf(kFirst, {}, kSecond), ReignStanding::kSuperseded);
 }
 
 TEST(Admission, StampsOrderOneEra) {
-  EXPECT_EQ(StandingOf(kSecondAgain, kSecond, kFirst), Standing::kToBeJoined);
-  EXPECT_EQ(StandingOf(kSecond, kSecondAgain, kFirst), Standing::kSuperseded);
+  EXPECT_EQ(StandingOf(kSecondAgain, kSecond, kFirst), ReignStanding::kToBeJoined);
+  EXPECT_EQ(StandingOf(kSecond, kSecondAgain, kFirst), ReignStanding::kSuperseded);
 }
 
 TEST(Admission, OrderedStampsOutrankErasAndOldStampsDoNot) {

@@ -27,7 +27,7 @@ Task<> JoinReign(OpenLog& open_log, Reign source, ReignNews news) {
   Cluster& cluster = open_log.context.cluster;
   const auto may_join = [source, own = ReignOf(open_log)](const Settings& settings) {
     return settings.TakesEntries() &&
-           StandingOf(source, settings.followed, own) == Standing::kToBeJoined;
+           StandingOf(source, settings.followed, own) == ReignStanding::kToBeJoined;
   };
   if (may_join(cluster.settings())) {
     const role_events::Join event{source, source == news.latest ? news.leader : ""};

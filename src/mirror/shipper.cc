@@ -172,12 +172,13 @@ Task<bool> Shipper::GetFollowed(SinkState sink) {
   const Reign reign = ReignOf(open_log_);
   // An empty relay has nothing to offer yet.
   if (reign.empty()) co_return false;
-  if (StandingOf(reign, sink.followed, sink.reign) == Standing::kToBeJoined) {
+  if (StandingOf(reign, sink.followed, sink.reign) == ReignStanding::kToBeJoined) {
     sink = co_await Ask(open_log_.entries.last(), reign);
   }
-  const Standing standing = StandingOf(reign, sink.followed, sink.reign);
-  if (standing == Standing::kFollowed) co_return true;
-  if (standing == Standing::kForeign) Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
+  const ReignStanding standing = StandingOf(reign, sink.followed, sink.reign);
+  if (standing == ReignStanding::kFollowed) co_return true;
+  if (standing == ReignStanding::kForeign)
+    Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
   // A relay that is catching up will have entries of the later reign soon.
   if (!open_log_.state().settings.TakesEntries()) {
     problem_ = {std::string(RefusalFor(standing))};

@@ -43,9 +43,10 @@ Task<SinkState> Sink::Describe(Probe probe) {
   std::string damage(open_log_.landed.WhyUnsound());
   if (damage.empty()) {
     // Below full width the log's tail is not stored widely enough to be claimed.
-    if (!open_log_.context.writable) throw Error(Fault::kUnavailable, open_log_.context.problem);
-    if (!open_log_.context.problem.empty() && open_log_.turn.locked()) {
-      Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
+    open_log_.context.RequireWritable();
+    if (open_log_.context.standing.IsHeldUp() && open_log_.turn.locked()) {
+      Fail(Fault::kUnavailable, "the peer cannot commit: {}",
+           open_log_.context.standing.Describe());
     }
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
     co_await SettleEnd();
@@ -95,8 +96,9 @@ Task<> Sink::SettleEnd() {
   }
   co_await open_log_.ConfirmLast();
   // A lander below full width shows entries that may not be claimed until they are stored here.
-  if (!open_log_.context.problem.empty() && open_log_.entries.stored() < open_log_.entries.last()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.problem);
+  if (open_log_.context.standing.IsHeldUp() &&
+      open_log_.entries.stored() < open_log_.entries.last()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.standing.Describe());
   }
   co_await open_log_.entries.Store();
 }
@@ -139,9 +141,9 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
 
 void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   const LogContext& context = open_log_.context;
-  if (context.closed) Fail(Fault::kNotOwner, "the log is moving");
+  if (context.closed()) Fail(Fault::kNotOwner, "the log is moving");
   CheckSource(open_log_.state(), end, source);
-  if (!context.writable) throw Error(Fault::kUnavailable, context.problem);
+  context.RequireWritable();
   if (!HasRoomForDeletes(context.cluster)) throw DisksAreFull();
   if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
     throw DamageAtPeer(damage);
@@ -294,7 +296,7 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
     co_await log.grew().Wait();
   }
   if (log.stored() < last) co_await log.Store();
-  HARBOR_CHECK(open_log_.context.writable && log.stored() >= last);
+  HARBOR_CHECK(open_log_.context.writable() && log.stored() >= last);
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
   const Duration held = std::min<Duration>(Now() - waiting.since, 1min);
   Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),

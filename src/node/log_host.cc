@@ -52,6 +52,8 @@ std::vector<NodeId> HoldersToRecover(const OpenLog& open_log) {
   return nodes;
 }
 
+bool IsStuck(const OpenLog& open_log) { return open_log.writer && open_log.writer->stuck(); }
+
 // To close a log sooner would leave a slow commit's outcome unknown. The executor gives up a stuck
 // one.
 Task<> OutlastWrites(const Executor& executor) {
@@ -67,7 +69,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   const Applied end = open_log.entries.end();
   const Term& term = state.history.TimesAt(end.position);
   LogStatus status{.open = true,
-                   .writable = open_log.context.writable,
+                   .writable = open_log.context.writable(),
                    .problem = open_log.applier.problem(),
                    .role = state.settings.role.shown(),
                    .settings_version = state.settings.version,
@@ -101,9 +103,9 @@ LogStatus StatusOf(LogHost::Hosted& open) {
 
 LogStatus StatusOf(const Lander& lander) {
   return {.open = true,
-          .writable = lander.context.writable,
+          .writable = lander.context.writable(),
           .first = lander.state().trimmed.position + 1,
-          .last = lander.writer->end().position,
+          .last = lander.stored_end().position,
           .health = lander.repair->health()};
 }
 
@@ -144,7 +146,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   if (!view().Find(self())->Alive() || stopped_) return;
   size_t opening = std::ranges::count_if(held_, [](const auto& held) {
     const std::optional<LogContext>& context = held.second.context;
-    return !held.second.open && !held.second.lander && (!context || context->problem.empty());
+    return !held.second.open && !held.second.lander && (!context || !context->standing.IsHeldUp());
   });
   const auto adopt = [&](LogId log) {
     if (held_.contains(log)) return;
@@ -202,7 +204,8 @@ Task<> LogHost::Hold(LogId log) {
   if (held.context) {
     spdlog::log(refused ? spdlog::level::err : spdlog::level::info, "log {} closed: {}", Raw(log),
                 ended.error().what());
-    held.context->problem = ended.error().what();
+    held.context->Close(ended.error());
+    held.context->standing.BecomeFailed(ended.error().what());
   }
   const bool lost_race = ended.Is(Fault::kFenced) || (ended.Is(Fault::kRefused) && !held.context);
   co_await Sleep(refused ? 5s : lost_race ? 20ms : PauseAfterFailing(log));
@@ -217,15 +220,16 @@ Duration LogHost::PauseAfterFailing(LogId log) {
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   Claim claim = co_await Claim::Win(cluster_, log);
-  LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim));
-  context.node = share_;
-  PassOnConsent(context);
-  Result<> served = co_await Try(FirstOf(Serve(held), UntilClosed(context), HandOver(held),
+  LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim), share_);
+  consents_.PassOn(context);
+  Result<> served = co_await Try(FirstOf(Serve(held), UntilClaimedAnew(context), HandOver(held),
                                          UntilStopped(held), VoidGrantsWhileLost(context)));
   // The nodes that it lacks may be those of a site that is stopping.
-  if (served.Is(Fault::kUnavailable) && context.establishing) co_await RecordEnds(held);
+  if (served.Is(Fault::kUnavailable) && context.standing.Is<Standing::Establishing>()) {
+    co_await RecordEnds(held);
+  }
   *served;
-  if (context.repair != nullptr) context.repair->DeleteReleased();
+  if (held.store() != nullptr) held.store()->repair->DeleteReleased();
   // The heir may be about to stop too, or hear too few holders to find the ends.
   if (stopped_ || view().Find(self())->stopping || context.LacksNodes()) co_await RecordEnds(held);
   if (stopped_) co_return;
@@ -253,18 +257,17 @@ Task<> LogHost::Serve(Held& held) {
     const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
     held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
-  consents_.erase(log);
+  consents_.Forget(log);
   retries_.erase(log);
   spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
-               held.open ? held.open->open_log.entries.last() : held.lander->writer->end().position,
+               held.open ? held.open->open_log.entries.last() : held.lander->stored_end().position,
                Raw(context.claim.epoch()), (Now() - start) / 1ms,
-               context.writable ? "" : ", for reads only");
+               context.writable() ? "" : ", for reads only");
   changed_.Notify();
-  if (!context.closed) co_await context.closing.Wait();
-  throw Error(*context.closed);
+  co_await context.UntilClosed();
 }
 
-Task<> LogHost::UntilClosed(LogContext& context) {
+Task<> LogHost::UntilClaimedAnew(LogContext& context) {
   while (view().OwnerOf(context.claim.log()).epoch <= context.claim.epoch()) {
     co_await cluster_.changed().Wait();
   }
@@ -282,7 +285,7 @@ Task<> LogHost::AwaitHeir(Held& held) {
       co_await changed_.Wait();
     }
     // An heir could not commit either, and its takeover might wait where this owner serves reads.
-    while (held.open && held.open->open_log.writer->stuck() && view().Find(self())->TakesWork()) {
+    while (held.open && IsStuck(held.open->open_log) && view().Find(self())->TakesWork()) {
       co_await Sleep(500ms);
     }
     NodeId heir = held.heir;
@@ -316,7 +319,8 @@ Task<> LogHost::HandOver(Held& held) {
   if (has_source) held.open->mirror.sink().NameHeir(heir->link_address);
   const Instant source_ready = Now() + (has_source ? kSourceNotice : Duration{});
   // With little left to replay, the heir serves sooner.
-  if (open_log.context.writable && open_log.entries.BytesAfter(open_log.applier.flushed()) > kMiB) {
+  if (open_log.context.writable() &&
+      open_log.entries.BytesAfter(open_log.applier.flushed()) > kMiB) {
     const auto flushed = co_await Try(FirstOf(open_log.applier.Flush(), Pause(kHandOverWait)));
   }
   // A new node has no connections yet, and would spend most of its takeover on handshakes.
@@ -343,8 +347,7 @@ Task<> LogHost::UntilStopped(Held& held) {
 }
 
 Task<> LogHost::RecordEnds(Held& held) {
-  LogStore* store = held.lander.get();
-  if (held.open) store = &held.open->open_log;
+  LogStore* store = held.store();
   const std::optional<Pointer> pointer =
       store != nullptr ? store->Freeze() : EndsOfUnfinishedTakeover(*held.context);
   // A standby stores landed entries without the turn.
@@ -360,7 +363,7 @@ Task<> LogHost::Stop() {
   const auto is_busy = [](const auto& entry) {
     const Held& held = entry.second;
     return held.open || held.lander || held.recording_ends || !held.context ||
-           held.context->problem.empty();
+           !held.context->standing.IsHeldUp();
   };
   const Instant give_up = Now() + kLongestStop;
   while (std::ranges::any_of(held_, is_busy) && Now() < give_up) {
@@ -382,7 +385,7 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
   const auto held = held_.find(log);
   if (held == held_.end() || !held->second.open) return nullptr;
   const OpenLog& open_log = held->second.open->open_log;
-  return open_log.context.closed || open_log.executor.stopped() ? nullptr : open_log.served();
+  return open_log.context.closed() || open_log.executor.stopped() ? nullptr : open_log.served();
 }
 
 std::shared_ptr<ServedLog> LogHost::FindLeaving(LogId log) {
@@ -398,7 +401,7 @@ LogHost::Hosted& LogHost::Get(LogId log) {
 
 bool LogHost::HasLost(LogId log) const {
   const auto held = held_.find(log);
-  return held != held_.end() && held->second.context && held->second.context->has_lost;
+  return held != held_.end() && held->second.context && held->second.context->standing.HasLost();
 }
 
 Lander& LogHost::GetLander(LogId stream) {
@@ -409,53 +412,27 @@ Lander& LogHost::GetLander(LogId stream) {
 
 void LogHost::FailNotOpen(LogId log) const {
   const auto held = held_.find(log);
-  if (held != held_.end() && held->second.context && !held->second.context->problem.empty()) {
-    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log), held->second.context->problem);
+  if (held != held_.end() && held->second.context && held->second.context->standing.IsHeldUp()) {
+    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log),
+         held->second.context->standing.Describe());
   }
   Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
 }
 
 Position LogHost::Accept(const AcceptLoss& request) {
   const auto held = held_.find(request.log);
-  if (held != held_.end() && held->second.context && held->second.context->has_lost) {
-    Consider(request, *held->second.context);
+  if (held != held_.end() && held->second.context && held->second.context->standing.HasLost()) {
+    consents_.Consider(request, *held->second.context);
   }
-  if (IsLandingStream(request.log)) return GetLander(request.log).writer->end().position;
+  if (IsLandingStream(request.log)) return GetLander(request.log).stored_end().position;
   OpenLog& open_log = Get(request.log).open_log;
   const Applier& applier = open_log.applier;
   const bool replays = applier.applied() < open_log.state().SealedEnd().position;
   if (open_log.whole() && (replays || !applier.problem().empty())) {
     Fail(Fault::kNotOwner, "log {} cannot be read yet. {}", Raw(request.log), applier.problem());
   }
-  open_log.context.accepted_loss = AcceptedLoss::kNone;
+  open_log.context.SetConsent({});
   return open_log.entries.last();
-}
-
-void LogHost::Consider(const AcceptLoss& request, LogContext& context) {
-  if (context.closed) return;
-  const bool is_repeat = context.accepted_loss >= request.loss;
-  // What the takeover was allowed does not cover a loss that came to light after it.
-  if (!context.lost_extents.empty()) context.accepted_loss = AcceptedLoss::kNone;
-  if (context.claim.epoch() != request.epoch) {
-    Fail(Fault::kRefused, "it has been opened anew, so run this again: {}", context.problem);
-  }
-  if (is_repeat || request.loss < context.remedy) throw Error(Fault::kRefused, context.problem);
-  if (context.lost_extents.empty()) {
-    context.accepted_loss = request.loss;
-    context.has_lost = false;
-    return;
-  }
-  consents_[request.log] = {request.epoch, request.loss, context.lost_extents};
-  context.Close(Error(Fault::kNotOwner, "going on without its lost data"));
-}
-
-void LogHost::PassOnConsent(LogContext& context) {
-  auto consent = consents_.extract(context.claim.log());
-  if (!consent || Raw(consent.mapped().epoch) + 1 != Raw(context.claim.epoch())) return;
-  context.accepted_loss = consent.mapped().loss;
-  context.given_up = consent.mapped().extents;
-  consent.mapped().epoch = context.claim.epoch();
-  consents_.insert(std::move(consent));
 }
 
 Task<> LogHost::WaitIfOpening(LogId log) {
@@ -475,10 +452,12 @@ std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
     if (held.lander) status = StatusOf(*held.lander);
     status.id = id;
     status.epoch = held.context->claim.epoch();
-    if (!held.context->problem.empty()) status.problem = held.context->problem;
-    status.awaited = held.context->awaited;
-    status.has_lost = held.context->has_lost;
-    status.remedy = held.context->remedy;
+    const Standing& standing = held.context->standing;
+    if (standing.IsHeldUp()) status.problem = standing.Describe();
+    if (const auto* searching = standing.As<Standing::Searching>())
+      status.awaited = searching->nodes;
+    status.has_lost = standing.HasLost();
+    status.remedy = standing.remedy();
     logs.push_back(std::move(status));
   }
   return logs;

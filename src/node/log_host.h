@@ -5,6 +5,7 @@
 #include "mirror/following.h"
 #include "mirror/log_mirror.h"
 #include "node/comparison.h"
+#include "node/consent_desk.h"
 #include "node/core_options.h"
 #include "node/handoff_messages.h"
 #include "node/log_messages.h"
@@ -76,22 +77,17 @@ class LogHost final : public LogRouter {
     bool quiet = false;           // No commit is in flight, and none will start.
     bool recording_ends = false;  // From then until it is let go, a stop waits for it.
 
+    // Null until it is open.
+    LogStore* store() const {
+      return open ? static_cast<LogStore*>(&open->open_log) : lander.get();
+    }
     void Close() {
       open.reset();
       lander.reset();
     }
   };
 
-  // An operator's leave for the next takeover here to do without these extents.
-  struct Consent {
-    Epoch epoch{};  // It lapses if any other node claims the log after this.
-    AcceptedLoss loss{};
-    std::vector<CopyId> extents;
-  };
-
   std::vector<LogStatus> StatusWhere(bool of_streams) const;
-  void Consider(const AcceptLoss& request, LogContext& context);
-  void PassOnConsent(LogContext& context);
   [[noreturn]] void FailNotOpen(LogId log) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);
@@ -99,7 +95,7 @@ class LogHost final : public LogRouter {
   Task<> Hold(LogId log);
   Task<> ClaimAndServe(LogId log, Held& held);
   Task<> Serve(Held& held);
-  Task<> UntilClosed(LogContext& context);
+  Task<> UntilClaimedAnew(LogContext& context);
   Task<> AwaitHeir(Held& held);
   Task<> HandOver(Held& held);
   Task<> UntilStopped(Held& held);
@@ -115,7 +111,7 @@ class LogHost final : public LogRouter {
   std::map<LogId, Held> held_;
   std::map<LogId, Instant> ownerless_since_;
   std::map<LogId, Backoff> retries_;  // Of logs that have failed here since they were last open.
-  std::map<LogId, Consent> consents_;
+  ConsentDesk consents_;
   bool stopped_ = false;
   Signal changed_;
 };

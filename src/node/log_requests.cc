@@ -160,7 +160,7 @@ Task<Empty> FlushAndTrim(OpenLog& open_log, CheckpointLog /*request*/) {
 
 // A stream trims itself once the logs have stored what it holds, but never its open extent.
 Task<Empty> TrimStream(Lander& lander) {
-  if (!lander.context.writable) throw Error(Fault::kUnavailable, lander.context.problem);
+  lander.context.RequireWritable();
   const Position end = lander.writer->end().position;
   const Instant give_up = Now() + kLongestStreamTrim;
   co_await FirstOf(lander.writer->Seal(), Pause(kLongestStreamTrim));
@@ -182,7 +182,7 @@ Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
 std::optional<Position> EndOfLoss(const OpenLog& open_log, Position position) {
   for (const Segment& segment : open_log.state().segments) {
     const bool has_it = segment.first <= position && position <= segment.last;
-    if (has_it && std::ranges::count(open_log.context.lost_extents, segment.extent) > 0) {
+    if (has_it && std::ranges::count(open_log.context.standing.LostExtents(), segment.extent) > 0) {
       return segment.last;
     }
   }
@@ -227,7 +227,7 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
 
 Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
   while (open_log.state().settings.version < request.settings_version) {
-    if (!open_log.context.writable) throw Error(Fault::kUnavailable, open_log.context.problem);
+    open_log.context.RequireWritable();
     if (!co_await open_log.directory->changed().WaitFor(5s) && open_log.context.LacksNodes()) {
       Fail(Fault::kUnavailable, "too few nodes are up to record the cluster's settings");
     }
@@ -241,7 +241,7 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .first = open_log.entries.first(),
                            .end = open_log.entries.end(),
                            .whole = whole,
-                           .writable = open_log.context.writable,
+                           .writable = open_log.context.writable(),
                            .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
                            .widening = state.widening,
                            .seed = state.seed,

@@ -21,7 +21,7 @@ LossWatch::LossWatch(OpenLog& open_log)
       scope_(open_log.context.CloseOnError()) {
   if (!unchecked_.empty()) open_log.landed.NoteStripes(Stripes::kSuspect);
   scope_.Spawn(CheckInherited());
-  if (open_log.context.writable) scope_.Spawn(RecordSuspects());
+  if (open_log.context.writable()) scope_.Spawn(RecordSuspects());
   scope_.Spawn(WatchForSuspects());
   scope_.Spawn(WatchForLosses());
 }
@@ -70,7 +70,7 @@ Task<> LossWatch::WatchForLosses() {
   LogContext& context = open_log_.context;
   while (true) {
     co_await SleepUntil(NextTick(kCheckInterval));
-    if (!context.has_lost && !FindLost().empty()) {
+    if (!context.standing.HasLost() && !FindLost().empty()) {
       // Lost entries may still be in memory, and in a checkpoint they would be safe.
       (void)co_await Try(FirstOf(open_log_.trimmer.CheckpointNow(), Pause(kLongestRescue)));
     }

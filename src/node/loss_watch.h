@@ -5,7 +5,7 @@
 namespace harbor {
 
 // Keeps an open log true to what repair knows of its sealed extents. It confirms nothing from the
-// moment that one is suspect, and sets `context.has_lost` once one is beyond rescue.
+// moment that one is suspect, and notes a loss once one is beyond rescue.
 class LossWatch {
  public:
   explicit LossWatch(OpenLog& open_log);

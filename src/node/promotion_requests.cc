@@ -45,7 +45,7 @@ Task<LivePrimary> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request
   const Reign reign = ReignOf(open_log);
   // An asker to which nobody ships may have missed a change of roles.
   const bool serves_asker = reign == request.followed || reign.Supersedes(request.followed);
-  const bool is_well = open_log.context.writable && open_log.context.problem.empty();
+  const bool is_well = open_log.context.writable() && !open_log.context.standing.IsHeldUp();
   if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
     co_return {};
   }

@@ -24,7 +24,7 @@ Task<> StallWatch::Run() {
     heartbeat_due = grew ? heartbeat_by : std::min(heartbeat_due, heartbeat_by);
     // A standby owes a commit only when it has a batch, and a seed commits no entries.
     if (!open_log_.state().settings.TakesWrites()) heartbeat_due = kNever;
-    const bool due = Now() >= heartbeat_due || !open_log_.context.writable ||
+    const bool due = Now() >= heartbeat_due || !open_log_.context.writable() ||
                      (open_log_.turn.locked() && open_log_.whole());
     if (grew || !due) due_since_ = kNever;
     if (due) due_since_ = std::min(due_since_, Now());

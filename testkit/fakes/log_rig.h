@@ -30,8 +30,8 @@ class LogRig : public StoreRig {
 
   // Wins the log's next epoch.
   std::unique_ptr<LogContext> Win() {
-    auto context =
-        std::make_unique<LogContext>(cluster, options, world.Run(Claim::Win(cluster, kLog)));
+    auto context = std::make_unique<LogContext>(
+        cluster, options, world.Run(Claim::Win(cluster, kLog)), std::make_shared<NodeShare>());
     context->node->census = &census_;
     context->node->newcomers = &newcomers_;
     return context;

@@ -36,7 +36,7 @@ Applier::Applier(LogContext& context, Directory& directory, LogEntries& entries,
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
   scope_.Spawn(MeasureRate());
-  if (context.writable) scope_.Spawn(CloseOnceStuck());
+  if (context.writable()) scope_.Spawn(CloseOnceStuck());
 }
 
 Task<> Applier::Run() {
@@ -51,7 +51,7 @@ Task<> Applier::Run() {
     progressed_.Notify();
     co_await Sleep(500ms);
     // The next engine must see every file change that the last one had asked for.
-    if (context_.writable) co_await directory_.Commit({}).Get();
+    if (context_.writable()) co_await directory_.Commit({}).Get();
   }
 }
 

@@ -85,7 +85,7 @@ Task<> Committer::CommitReady() {
   last_commit_bytes_ = 0;
   for (; count < parts_.size() && parts_[count].ready(); ++count) {
     Part& part = parts_[count].part;
-    if (part.on_start && !context_.closed) part.on_start();
+    if (part.on_start && !context_.closed()) part.on_start();
     if (!part.run) continue;
     last_commit_bytes_ += part.run->entries.size();
     next_patched_bytes_ -= part.run->patched_bytes;
@@ -96,7 +96,7 @@ Task<> Committer::CommitReady() {
   moved_.Notify();
 
   Result<> outcome = Done{};
-  if (context_.closed) {
+  if (context_.closed()) {
     outcome = Error(Fault::kNotOwner, "the log is moving");
   } else if (runs.empty()) {
     outcome = co_await Try(proof_.Prove());

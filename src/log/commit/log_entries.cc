@@ -17,11 +17,11 @@ bool FitToShip(const Chunk& chunk, const Run& run) {
 
 }  // namespace
 
-LogEntries::LogEntries(LogContext& context, Directory& directory, LogWriter& writer,
+LogEntries::LogEntries(LogContext& context, Directory& directory, LogWriter* writer,
                        std::vector<Unpacked> landed)
     : context_(context), directory_(directory), writer_(writer), scope_(context.CloseOnError()) {
   Absorb(std::move(landed));
-  if (context.writable) scope_.Spawn(StoreAbsorbed());
+  if (context.writable()) scope_.Spawn(StoreAbsorbed());
 }
 
 Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
@@ -39,7 +39,7 @@ void LogEntries::Absorb(std::vector<Unpacked> landed) {
     Show(entries.run, nullptr);
     Queue(std::move(entries));
   }
-  context_.committed = std::max(context_.committed, context_.unsure.SureThrough(last()));
+  context_.SetMark(std::max(context_.mark(), context_.unsure.SureThrough(last())));
   grew_.Notify();
   absorbed_.Notify();
 }
@@ -89,9 +89,10 @@ Task<> LogEntries::Store() {
                         keep_frames ? std::make_shared<const Bytes>(chunk.bytes) : nullptr);
       chunks.push_back(std::move(chunk));
     }
-    co_await writer_.Append(std::move(chunks));
+    HARBOR_CHECK(writer_ != nullptr);
+    co_await writer_->Append(std::move(chunks));
     context_.unsure.NoteStored(stored());
-    context_.committed = std::max(stored(), context_.unsure.SureThrough(last()));
+    context_.SetMark(std::max(stored(), context_.unsure.SureThrough(last())));
     for (auto& [run, frames] : runs) {
       Show(std::move(run), std::move(frames));
     }
@@ -169,7 +170,7 @@ LogExtent LogEntries::Locate(Position position) const {
   const DirectoryState& state = directory_.state();
   const auto sealed = std::ranges::lower_bound(state.segments, position, {}, &Segment::last);
   if (sealed != state.segments.end()) return {state.extents.at(sealed->extent), *sealed};
-  std::vector<LogExtent> unsealed = writer_.unsealed();
+  std::vector<LogExtent> unsealed = UnsealedOf(writer_);
   std::erase_if(unsealed, [&](const LogExtent& one) { return one.segment.last < position; });
   HARBOR_CHECK(!unsealed.empty());
   return std::move(unsealed.front());
@@ -275,7 +276,7 @@ Task<Position> LogEntries::LastBefore(WallMs time_ms) {
 uint64_t LogEntries::stored_bytes() const {
   const DirectoryState& state = directory_.state();
   uint64_t bytes = state.log_bytes;
-  for (const LogExtent& unsealed : writer_.unsealed()) {
+  for (const LogExtent& unsealed : UnsealedOf(writer_)) {
     if (!state.extents.contains(unsealed.extent.id)) bytes += unsealed.extent.payload_bytes;
   }
   return bytes;

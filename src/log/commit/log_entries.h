@@ -8,14 +8,16 @@ namespace harbor {
 // the newest may be committed only in landing streams, until they are stored here too.
 class LogEntries {
  public:
-  LogEntries(LogContext& context, Directory& directory, LogWriter& writer,
+  LogEntries(LogContext& context, Directory& directory, LogWriter* writer,
              std::vector<Unpacked> landed = {});
 
   Position first() const { return directory_.state().trimmed.position + 1; }
   Position last() const { return end().position; }
-  Applied end() const { return shown_.position > stored() ? shown_ : writer_.end(); }
+  Applied end() const {
+    return shown_.position > stored() ? shown_ : StoredEnd(directory_, writer_);
+  }
   // The last entry in the log's own extents.
-  Position stored() const { return writer_.end().position; }
+  Position stored() const { return StoredEnd(directory_, writer_).position; }
   // Notified after each commit.
   Signal& grew() { return grew_; }
 
@@ -82,7 +84,7 @@ class LogEntries {
 
   LogContext& context_;
   Directory& directory_;
-  LogWriter& writer_;
+  LogWriter* const writer_;  // Null if the log is read-only.
   std::deque<Recent> recent_;
   Applied shown_;
   std::deque<Unpacked> unstored_;  // They follow the stored entries, and those being stored.

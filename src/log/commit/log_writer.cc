@@ -23,7 +23,7 @@ LogWriter::LogWriter(LogContext& context, Directory& directory, std::unique_ptr<
       open_(std::move(open)),
       segment_(segment),
       scope_(context.CloseOnError()) {
-  if (!open_) return;
+  HARBOR_CHECK(open_ && context.writable());
   scope_.Spawn(KeepSpare());
   scope_.Spawn(MoveWhenIdle());
   if (open_->extent().code.k == 1) scope_.Spawn(TellOfLastCommits());
@@ -48,7 +48,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   for (const Chunk& chunk : stripe.chunks) {
     Extend(segment_, chunk);
   }
-  context_.committed = segment_.last;
+  context_.SetMark(segment_.last);
   committed_.Notify();
 }
 
@@ -66,7 +66,7 @@ Task<> LogWriter::Seal() {
 }
 
 void LogWriter::Abandon(const CopyId& extent) {
-  if (open_ && open_->extent().id == extent) {
+  if (open_->extent().id == extent) {
     open_->Doubt();
     abandoned_ = true;
   }
@@ -81,7 +81,6 @@ std::vector<LogExtent> LogWriter::unsealed() const {
 }
 
 Task<> LogWriter::CatchUpExtras() {
-  if (!open_) co_return;
   open_->CatchUpExtras();
   const Instant give_up = Now() + context_.options.slow_holder;
   while (open_->Whole().count() < open_->extent().holders.size() && Now() < give_up) {
@@ -124,11 +123,11 @@ Task<> LogWriter::KeepSpare() {
       spare_.reset();
       auto recorded = co_await Try(RecordNewSpare());
       if (recorded.Is(Fault::kUnavailable)) {
-        context_.problem = recorded.error().what();
+        context_.standing.NoteNoSpare(recorded.error().what());
         waiting = true;
       } else {
         *recorded;
-        if (std::exchange(waiting, false)) context_.problem.clear();
+        if (std::exchange(waiting, false)) context_.standing.NoteNoSpare(std::nullopt);
       }
     }
     if (!spare_ && !waiting) continue;

@@ -11,10 +11,9 @@ struct LogExtent {
 };
 
 // Commits chunks at the end of a log. When the open extent fails or fills, it goes on in the spare,
-// which is already in the directory, and records that afterwards.
+// which is already in the directory, and records that afterwards. Only a writable log has one.
 class LogWriter {
  public:
-  // `open` is null below full width, and then nothing may be appended.
   LogWriter(LogContext& context, Directory& directory, std::unique_ptr<ExtentWriter> open,
             Segment segment);
 
@@ -33,11 +32,10 @@ class LogWriter {
   // k+m or more holders that have all of it.
   std::vector<LogExtent> unsealed() const;
   // Whether it has no extent to commit to.
-  bool stuck() const { return open_ && open_->failed() && !spare_; }
+  bool stuck() const { return open_->failed() && !spare_; }
   // How much is committed in the directory's open or spare extent.
   uint64_t LengthOf(const Extent& recorded) const;
-  // Null below full width.
-  const Extent* open() const { return open_ ? &open_->extent() : nullptr; }
+  const Extent& open() const { return open_->extent(); }
   // The open extent, without holders that are late.
   Extent OpenToCheck() const { return open_->ToCheck(); }
   // Gives those a moment to catch up.
@@ -65,5 +63,14 @@ class LogWriter {
   Signal committed_;
   Scope scope_;
 };
+
+// Where a log's own extents end. A read-only log has no writer.
+inline Applied StoredEnd(const Directory& directory, const LogWriter* writer) {
+  return writer != nullptr ? writer->end() : directory.state().SealedEnd();
+}
+
+inline std::vector<LogExtent> UnsealedOf(const LogWriter* writer) {
+  return writer != nullptr ? writer->unsealed() : std::vector<LogExtent>{};
+}
 
 }  // namespace harbor

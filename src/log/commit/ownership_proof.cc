@@ -9,7 +9,7 @@ constexpr Duration kRetryPause = 10s;
 
 }  // namespace
 
-OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWriter& writer)
+OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWriter* writer)
     : context_(context),
       directory_(directory),
       writer_(writer),
@@ -21,7 +21,7 @@ OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWri
 // While the holders can still vouch, so that etcd's word counts again by the time they cannot.
 Task<> OwnershipProof::ProveAfterEtcdRestarts() {
   EtcdRuns& runs = context_.cluster.etcd_runs();
-  while (!context_.closed) {
+  while (!context_.closed()) {
     if (proved_under_ == runs.known()) {
       co_await runs.changed().Wait();
     } else if (!(co_await Try(Prove())).ok()) {
@@ -47,9 +47,8 @@ Task<> OwnershipProof::ProveOnce() {
 
 Task<> OwnershipProof::Round() {
   // Before a successor serves, it leaves less than a quorum of the open extent unfenced.
-  const Extent* open = writer_.open();
-  if (open != nullptr &&
-      co_await HoldersVouch(context_.cluster, *open, context_.options.slow_holder)) {
+  if (writer_ != nullptr &&
+      co_await HoldersVouch(context_.cluster, writer_->open(), context_.options.slow_holder)) {
     co_return;
   }
   // The holders come first, so that etcd has any mark that they had made by then.
@@ -65,7 +64,7 @@ Task<> OwnershipProof::Round() {
 // Any holder may know of an heir. Yields whether the nodes that have not denied one are fewer than
 // a stripe needs. Throws kFenced.
 Task<bool> OwnershipProof::HearHolders() {
-  const Extent extent = writer_.open() != nullptr ? *writer_.open() : directory_.extents().back();
+  const Extent extent = writer_ != nullptr ? writer_->open() : directory_.extents().back();
   Cluster& cluster = context_.cluster;
   Gather<Empty> answers;
   for (const Holder& holder : extent.holders) {

@@ -12,7 +12,7 @@ namespace harbor {
 // if the nodes that were not heard are too few to have committed anything. See vouching.pml.
 class OwnershipProof {
  public:
-  OwnershipProof(LogContext& context, Directory& directory, LogWriter& writer);
+  OwnershipProof(LogContext& context, Directory& directory, LogWriter* writer);
 
   // Throws kNotOwner, or kUnavailable if neither the holders nor etcd can tell.
   Task<> Prove() { return rounds_.Join(); }
@@ -25,7 +25,7 @@ class OwnershipProof {
 
   LogContext& context_;
   Directory& directory_;
-  LogWriter& writer_;
+  LogWriter* const writer_;      // Null if the log is read-only.
   EtcdRuns::Runs proved_under_;  // All began before the claim or a proof that succeeded.
   SharedRounds rounds_;
   Scope scope_;

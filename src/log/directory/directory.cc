@@ -31,22 +31,23 @@ Directory::Directory(LogContext& context, DirectoryState state, std::optional<Ex
 }
 
 Task<> Directory::Establish() {
-  context_.establishing = {.open_length = state().open->length};
+  context_.standing.Become(Standing::Establishing{.open_length = state().open->length});
   if (state_->scrubbed_through_ms == 0)
     state_->scrubbed_through_ms = context_.cluster.clock().Steady();
   co_await MoveToNewExtent(NoEdits());
-  context_.establishing.reset();
+  context_.standing.BecomeWritable();
   scope_.Spawn(CommitEdits());
   scope_.Spawn(WatchHolders());
 }
 
 void Directory::NoteEstablishing() {
-  if (context_.establishing) context_.establishing->directory_length = writer_->extent().length;
+  if (!context_.standing.Is<Standing::Establishing>()) return;
+  context_.standing.Become(Standing::Establishing{writer_->extent().length, state().open->length});
 }
 
 Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
-  if (!context_.writable) return Failed<Done>(Fault::kUnavailable, context_.problem);
-  edit.committed = context_.committed;
+  if (!context_.writable()) return Failed<Done>(Fault::kUnavailable, context_.standing.Describe());
+  edit.committed = context_.mark();
   queue_.push_back({std::move(edit), std::move(drafts), {}});
   queue_.back().committed.MayTakeEffect();
   work_.Notify();
@@ -73,7 +74,7 @@ std::optional<uint64_t> Directory::Freeze() {
 
 Task<> Directory::MovePointer(JointCommits* joint) {
   // Half a seed is not worth waiting for.
-  const Position mark = IsWhole(state(), context_.committed) ? context_.committed : 0;
+  const Position mark = IsWhole(state(), context_.mark()) ? context_.mark() : 0;
   const Pointer pointer{.directory = writer_->extent(), .committed = mark};
   co_await context_.claim.MovePointer(PackMeta(pointer), joint);
 }

@@ -16,8 +16,8 @@ class Directory {
   // `inherited` is the extent that the state was read from, if any.
   Directory(LogContext& context, DirectoryState state, std::optional<Extent> inherited);
 
-  // Commits the state to an extent of this epoch, and starts taking edits. Throws kUnavailable if
-  // there are too few nodes.
+  // Commits the state to an extent of this epoch, which makes the log writable. Throws kUnavailable
+  // if there are too few nodes.
   Task<> Establish();
 
   // Only what is committed.

@@ -21,7 +21,7 @@ class DirectoryFiles final : public FileReader {
   const Claim& claim() const { return context_.claim; }
   const UnsureKeys& unsure() const { return context_.unsure; }
   LogId log() const override { return context_.claim.log(); }
-  bool writable() const override { return context_.writable; }
+  bool writable() const override { return context_.writable(); }
   bool IsFull() const override;
   uint64_t PatchBytes() const override { return context_.PatchBytes(); }
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;

@@ -59,7 +59,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
     if (late.empty()) {
       narrowing.NoteOpened(nodes.size());
-      opening_failed_at.reset();
+      opening_failed_at_.reset();
       co_return writer;
     }
     narrowing.NoteLate(late);
@@ -68,7 +68,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     writer.reset();
     Release(std::move(copies));
     if (extras == 0 && Now() >= give_up) {
-      opening_failed_at = Now();
+      opening_failed_at_ = Now();
       Fail(Fault::kUnavailable, "too few nodes can write a stripe: {} takes no writes",
            cluster.NameOf(late.front()));
     }
@@ -86,7 +86,7 @@ bool LogContext::FullWidth() const {
 }
 
 bool LogContext::LacksNodes() const {
-  return (opening_failed_at && Now() < *opening_failed_at + 2 * kOpeningPatience) || !FullWidth();
+  return (opening_failed_at_ && Now() < *opening_failed_at_ + 2 * kOpeningPatience) || !FullWidth();
 }
 
 bool LogContext::ExpectsNodes(Instant short_since) const {
@@ -107,27 +107,57 @@ Task<> LogContext::AwaitNodes() {
       std::ignore = cluster.Call(node, DeleteCopies{claim.epoch(), {trial.extent().id}});
     }
     if (late.empty()) co_return;
-    opening_failed_at = Now();
+    opening_failed_at_ = Now();
     co_await Sleep(kTrialInterval);
   }
 }
 
+void LogContext::RequireWritable() const {
+  if (!writable()) throw Error(Fault::kUnavailable, standing.Describe());
+}
+
+void LogContext::SetConsent(Consent consent) {
+  consent_ = std::move(consent);
+  closed_or_consented_.Notify();
+}
+
+void LogContext::SetRepair(LogRepair* repair) {
+  repair_ = repair;
+  if (repair_ != nullptr) repair_->Release(std::exchange(released_early_, {}));
+}
+
+LogRepair& LogContext::repair() const {
+  HARBOR_CHECK(repair_ != nullptr);
+  return *repair_;
+}
+
 DamageReport LogContext::ReportDamage() {
   return [this](const CopyId& extent, const Holder& holder) {
-    if (repair != nullptr) repair->ReportDamage(extent, holder);
+    if (repair_ != nullptr) repair_->ReportDamage(extent, holder);
   };
 }
 
-// NOLINTNEXTLINE(readability-make-member-function-const): it deletes copies.
 void LogContext::Release(std::vector<Holder> copies) {
-  if (repair != nullptr) return repair->Release(std::move(copies));
-  released_early.insert(released_early.end(), copies.begin(), copies.end());
+  if (repair_ != nullptr) return repair_->Release(std::move(copies));
+  released_early_.insert(released_early_.end(), copies.begin(), copies.end());
 }
 
 void LogContext::Close(const Error& reason) {
-  if (closed) return;
-  closed = reason;
-  closing.Notify();
+  if (closed_) return;
+  closed_ = reason;
+  closed_or_consented_.Notify();
+}
+
+Task<> LogContext::AwaitConsent(Instant look_again) {
+  if (!closed_) co_await closed_or_consented_.Wait(look_again);
+  if (closed_) throw Error(*closed_);
+}
+
+Task<> LogContext::UntilClosed() {
+  while (!closed_) {
+    co_await closed_or_consented_.Wait();
+  }
+  throw Error(*closed_);
 }
 
 }  // namespace harbor

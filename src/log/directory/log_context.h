@@ -1,10 +1,10 @@
 #pragma once
 
 #include "cluster/members/ownership.h"
-#include "log/directory/accepted_loss.h"
 #include "log/directory/delete_ration.h"
 #include "log/directory/node_share.h"
 #include "log/directory/options.h"
+#include "log/directory/standing.h"
 #include "log/directory/unfinished_extents.h"
 #include "log/directory/unsure_keys.h"
 #include "storage/repair/repairer.h"
@@ -16,13 +16,30 @@ namespace harbor {
 // Differs from one claim to the next.
 uint64_t SeedForIds(const Cluster& cluster);
 
-// What all the parts of an open log share, for one epoch.
-struct LogContext {
-  LogContext(Cluster& own_cluster, const LogOptions& own_options, Claim won)
+// What all the parts of a claimed log share, for one epoch.
+class LogContext {
+ public:
+  LogContext(Cluster& own_cluster, const LogOptions& own_options, Claim won,
+             std::shared_ptr<NodeShare> share)
       : cluster(own_cluster),
         options(own_options),
+        node(std::move(share)),
         claim(std::move(won)),
         ids(claim.log(), claim.epoch(), SeedForIds(cluster)) {}
+
+  // Stays true while a log closes.
+  bool writable() const { return standing.Is<Standing::Writable>(); }
+  // Throws kUnavailable, with the reason.
+  void RequireWritable() const;
+
+  // It covers what this claim's takeover finds to be lost, and no later loss.
+  const Consent& consent() const { return consent_; }
+  void SetConsent(Consent consent);
+
+  // The log's end, which the directory and its pointer note in passing. No later takeover ends the
+  // log before it, so it must bear the loss of m disks.
+  Position mark() const { return mark_; }
+  void SetMark(Position committed) { mark_ = committed; }
 
   // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes for some seconds,
   // and throws kUnavailable if there are too few or it never works.
@@ -45,6 +62,11 @@ struct LogContext {
     return std::max(node->disk_free(), node->disk_reserve()) / 64 / node->logs;
   }
   bool MustDeletesWait() const { return deletes.IsUsedUp(*node); }
+
+  // Null once the log is no longer open.
+  void SetRepair(LogRepair* repair);
+  // Only while the log is open.
+  LogRepair& repair() const;
   // These reach repair. Damage does only while the log is open.
   DamageReport ReportDamage();
   void Release(std::vector<Holder> copies);
@@ -55,36 +77,31 @@ struct LogContext {
   std::function<void(const Error&)> CloseOnError() {
     return [this](const Error& error) { Close(error); };
   }
+  const std::optional<Error>& closed() const { return closed_; }
+  // Returns at that time, or once the consent changes. Throws the reason once the log is closed.
+  Task<> AwaitConsent(Instant look_again = kNever);
+  // Throws the reason.
+  Task<> UntilClosed();
 
+  // The parts that the others build on. Each keeps its own invariants.
   Cluster& cluster;
   const LogOptions options;
+  const std::shared_ptr<NodeShare> node;
   Claim claim;
   CopyIds ids;
+  Standing standing;
   UnfinishedExtents unfinished;
   DeleteRation deletes{cluster};
-  std::shared_ptr<NodeShare> node = std::make_shared<NodeShare>();
-  bool writable = true;         // False if it is taken over below full width.
-  std::string problem;          // What it is waiting for, for operators.
-  std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
-  bool has_lost = false;        // It has committed data that no node has. See log/directory/loss.h.
-  std::vector<CopyId> lost_extents;  // Empty if that data is its end.
-  AcceptedLoss remedy = AcceptedLoss::kNone;
-  AcceptedLoss accepted_loss = AcceptedLoss::kNone;
-  std::vector<CopyId> given_up;  // The lost extents that the takeover is to do without.
-  Position committed = 0;  // The log's end, which the directory and its pointer note in passing.
-  // While a takeover establishes its directory: what is committed where the pointer leads.
-  struct Establishing {
-    uint64_t directory_length = 0;
-    uint64_t open_length = 0;
-  };
-  std::optional<Establishing> establishing;
   UnsureKeys unsure;
-  std::optional<Instant> opening_failed_at;  // Of an extent, unless one has opened since.
-  LogRepair* repair = nullptr;               // Set while the log is open.
-  // By the takeover, before there was a repair to tell.
-  std::vector<Holder> released_early;
-  std::optional<Error> closed;
-  Signal closing;
+
+ private:
+  Consent consent_;
+  Position mark_ = 0;
+  std::optional<Instant> opening_failed_at_;  // Of an extent, unless one has opened since.
+  LogRepair* repair_ = nullptr;
+  std::vector<Holder> released_early_;  // By the takeover, before there was a repair to tell.
+  std::optional<Error> closed_;
+  Signal closed_or_consented_;
 };
 
 }  // namespace harbor

@@ -7,43 +7,39 @@
 #include "storage/repair/messages.h"
 
 namespace harbor {
+namespace {
 
-void NoteLoss(LogContext& context, std::string_view what, AcceptedLoss remedy) {
-  std::string problem = fmt::format(
-      "{}; start every node that still has its disk, or give up what is lost with `harbor "
-      "accept-loss{}`",
-      what, remedy == AcceptedLoss::kWholeLog ? " --empty" : "");
-  if (problem != context.problem) spdlog::error("log {}: {}", Raw(context.claim.log()), problem);
-  context.problem = std::move(problem);
-  context.has_lost = true;
-  context.remedy = remedy;
+Loss LossOfExtents(LogId log, const DirectoryState& state, std::vector<CopyId> lost) {
+  Loss loss{.kind = Loss::Kind::kBatches, .extents = std::move(lost)};
+  if (IsLandingStream(log)) return loss;
+  const std::optional<Salvage> salvage = PlanSalvage(state, loss.extents);
+  if (!salvage) {
+    loss.kind = Loss::Kind::kCheckpoints;
+  } else if (salvage->last == UINT64_MAX) {
+    loss.kind = Loss::Kind::kRebuildable;
+  } else {
+    loss.kind = Loss::Kind::kEntries;
+    loss.last = salvage->last;
+  }
+  return loss;
+}
+
+}  // namespace
+
+void NoteLoss(LogContext& context, Loss loss) {
+  const std::string said = context.standing.Describe();
+  context.standing.NoteLoss(std::move(loss));
+  const std::string news = context.standing.Describe();
+  if (news != said) spdlog::error("log {}: {}", Raw(context.claim.log()), news);
 }
 
 void NoteLostExtents(LogContext& context, const DirectoryState& state, std::vector<CopyId> lost) {
-  if (lost.empty() && context.lost_extents.empty()) return;
-  context.lost_extents = std::move(lost);
-  if (context.lost_extents.empty()) {
-    context.has_lost = false;
-    context.problem.clear();
-    return;
-  }
-  if (IsLandingStream(context.claim.log())) {
-    return NoteLoss(context, "some of its batches are lost");
-  }
-  const std::optional<Salvage> salvage = PlanSalvage(state, context.lost_extents);
-  if (!salvage) {
-    NoteLoss(context, "stored data is lost, and too little is left to go on from",
-             AcceptedLoss::kWholeLog);
-  } else if (salvage->last == UINT64_MAX) {
-    NoteLoss(context, "stored data is lost, but every key can be built again from the rest");
-  } else {
-    NoteLoss(context, fmt::format("it is lost after position {}", salvage->last));
-  }
+  if (lost.empty()) return context.standing.TakeBackLoss();
+  NoteLoss(context, LossOfExtents(context.claim.log(), state, std::move(lost)));
 }
 
 Task<> AnnounceAcceptedLoss(LogContext& context) {
-  if (context.accepted_loss == AcceptedLoss::kNone || IsLandingStream(context.claim.log()))
-    co_return;
+  if (!context.consent() || IsLandingStream(context.claim.log())) co_return;
   co_await UpdateSettings(context.cluster.meta(), [](Settings& settings) {
     // A standby's clients have written nothing since it became one.
     if (!settings.TakesEntries()) ++settings.losses;

@@ -7,9 +7,8 @@
 
 namespace harbor {
 
-// `remedy` is the least that an operator must accept for the log to go on.
-void NoteLoss(LogContext& context, std::string_view what,
-              AcceptedLoss remedy = AcceptedLoss::kTail);
+// Notes it in the log's standing, and logs it if it is news.
+void NoteLoss(LogContext& context, Loss loss);
 
 // The same for sealed extents of `state`, and what going on without them would cost. With none, it
 // takes back the last such note.

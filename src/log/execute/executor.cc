@@ -60,9 +60,9 @@ bool Executor::IsPrimary() const {
 
 std::optional<Error> Executor::WhyNotWritable() const {
   const DirectoryState& state = directory_.state();
-  if (stopped_ || context_.closed) return Error(Fault::kNotOwner, "the log is moving");
+  if (stopped_ || context_.closed()) return Error(Fault::kNotOwner, "the log is moving");
   if (!IsPrimary()) return Error(Fault::kReadOnly, "this cluster is not the primary");
-  if (!context_.writable) return Error(Fault::kUnavailable, context_.problem);
+  if (!context_.writable()) return Error(Fault::kUnavailable, context_.standing.Describe());
   if (!IsWhole(state, entries_.last()))
     return Error(Fault::kUnavailable, "the log is being seeded");
   return stall_;

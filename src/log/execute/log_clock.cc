@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/takeover/takeover.h"
+#include "log/takeover/new_term.h"
 
 namespace harbor {
 namespace {
@@ -219,7 +219,7 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   }
   leads_.Hear(site().base(), least, slack_ms);
   // What is left out now is stored when a peer next tells it.
-  if (context_.writable && (!storing_ || storing_->ready()) && leads_.DifferFrom(state.leads)) {
+  if (context_.writable() && (!storing_ || storing_->ready()) && leads_.DifferFrom(state.leads)) {
     storing_ = directory_.Commit({.leads = leads_});
   }
 }

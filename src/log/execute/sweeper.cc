@@ -38,7 +38,7 @@ Sweeper::Sweeper(LogContext& context, Directory& directory, LogEntries& entries,
       all_filed_(entries.last() == 0),
       next_row_(DeadlineRowKey(0, "")),
       scope_(context.CloseOnError()) {
-  if (context.writable) scope_.Spawn(Run());
+  if (context.writable()) scope_.Spawn(Run());
 }
 
 Task<> Sweeper::Run() {

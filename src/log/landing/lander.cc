@@ -48,14 +48,14 @@ Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repair
     co_await lander->TryToComplete(taken.unsure);
     lander->tasks_.Spawn(lander->KeepCompleting(taken.unsure));
   }
-  if (context.accepted_loss != AcceptedLoss::kNone) {
+  if (context.consent()) {
     // Which logs it served is lost too.
     for (uint32_t log = 0; log < lander->state().settings.logs; ++log) {
       lander->Void(LogId{log});
     }
   }
   lander->tasks_.Spawn(lander->RemindOwners());
-  if (context.writable) {
+  if (context.writable()) {
     lander->tasks_.Spawn(lander->CommitBatches());
     lander->tasks_.Spawn(lander->KeepTrimmed());
   }
@@ -73,7 +73,7 @@ Task<> Lander::Replay() {
   for (const Segment& segment : state().segments) {
     extents.Add(0, ReplayExtent(state().extents.at(segment.extent)));
   }
-  for (LogExtent& unsealed : writer->unsealed()) {
+  for (LogExtent& unsealed : UnsealedOf(writer.get())) {
     extents.Add(0, ReplayExtent(std::move(unsealed.extent)));
   }
   while (auto replayed = co_await extents.Next()) {
@@ -118,15 +118,14 @@ Task<> Lander::KeepCompleting(std::shared_ptr<const TornExtent> torn) {
 
 Task<> Lander::WaitWhileLost() {
   do {
-    co_await context.closing.WaitFor(kSurveyTime);
-    if (context.closed) throw Error(*context.closed);
+    co_await context.AwaitConsent(Now() + kSurveyTime);
     NoteLostExtents(context, state(), repair->LostExtents());
-  } while (context.has_lost);
+  } while (context.standing.HasLost());
 }
 
 std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
-  if (context.closed) return Error(Fault::kNotOwner, "the landing stream is moving");
-  if (!context.writable) return Error(Fault::kUnavailable, context.problem);
+  if (context.closed()) return Error(Fault::kNotOwner, "the landing stream is moving");
+  if (!context.writable()) return Error(Fault::kUnavailable, context.standing.Describe());
   if (!HasRoom(context.cluster)) return Error(Fault::kNoSpace, "the cluster's disks are full");
   const LogId log = batch.piece.log;
   if (Raw(log) >= state().settings.logs) return Error(Fault::kInvalid, "there is no such log");
@@ -167,7 +166,7 @@ Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
   const Position record = writer->end().position + 1;
   std::vector<Chunk> chunks(1);
   chunks[0] = {.first = record, .last = record, .bytes = Pack(pieces)};
-  HARBOR_CHECK(context.writable && committing_.locked() && !pieces.empty());
+  HARBOR_CHECK(context.writable() && committing_.locked() && !pieces.empty());
   co_await writer->Append(std::move(chunks));
   HARBOR_CHECK(writer->end().position == record);
   co_return record;

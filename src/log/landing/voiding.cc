@@ -16,7 +16,7 @@ Task<> VoidGrantsWhileLost(LogContext& context) {
   const LogId lost = context.claim.log();
   while (true) {
     co_await SleepUntil(NextTick(kVoidInterval));
-    if (!context.has_lost) continue;
+    if (!context.standing.HasLost()) continue;
     for (const LogId stream : ExistingStreams(cluster.view())) {
       const NodeId lander = cluster.view().OwnerOf(stream).node;
       // A call is sent at once. If it is lost, the next one follows.

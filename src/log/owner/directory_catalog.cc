@@ -8,19 +8,22 @@ namespace harbor {
 std::vector<Extent> DirectoryCatalog::open() const {
   const DirectoryState& state = directory_.state();
   std::vector<Extent> extents = directory_.ExtentsToCheck();
-  const Extent* in_use = writer_.open();
   for (const std::optional<Extent>& recorded : {state.open, state.spare}) {
     if (!recorded) continue;
-    const bool is_in_use = in_use != nullptr && in_use->id == recorded->id;
-    extents.push_back(is_in_use ? writer_.OpenToCheck() : *recorded);
+    const bool is_in_use = writer_ != nullptr && writer_->open().id == recorded->id;
+    extents.push_back(is_in_use ? writer_->OpenToCheck() : *recorded);
   }
   std::ranges::move(context_.unfinished.List(), std::back_inserter(extents));
   return extents;
 }
 
+Task<> DirectoryCatalog::CatchUpExtras() {
+  if (writer_ != nullptr) co_await writer_->CatchUpExtras();
+}
+
 void DirectoryCatalog::Abandon(const CopyId& extent) {
   if (directory_.extents().back().id == extent) directory_.Abandon();
-  writer_.Abandon(extent);
+  if (writer_ != nullptr) writer_->Abandon(extent);
   context_.unfinished.Abandon(extent);
 }
 

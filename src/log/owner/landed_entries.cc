@@ -39,7 +39,7 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       catching_up_([this] { return CatchUpOnce(); }),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
-  if (context.writable) scope_.Spawn(RevokeWhenDue());
+  if (context.writable()) scope_.Spawn(RevokeWhenDue());
 }
 
 Task<> LandedEntries::CatchUp() {
@@ -103,7 +103,7 @@ Task<> LandedEntries::DrainAndDropGrant() {
 }
 
 std::string_view LandedEntries::WhyUnsound() const {
-  if (context_.has_lost) return "it has lost committed data";
+  if (context_.standing.HasLost()) return "it has lost committed data";
   if (stripes_ == Stripes::kSuspect) return "a stripe of it cannot be read";
   if (grant() && grant().id == voided_) return "entries that had landed may be lost";
   return applier_.problem();
@@ -158,7 +158,7 @@ Task<> LandedEntries::Run() {
 bool LandedEntries::MayGrant() const {
   const DirectoryState& state = directory_.state();
   // A takeover forgets a term that has no entries in the log's own extents.
-  return context_.writable && MayLand() && state.settings.TakesEntries() &&
+  return context_.writable() && MayLand() && state.settings.TakesEntries() &&
          IsWhole(state, entries_.last()) && entries_.stored() > state.trimmed.position &&
          state.history.terms.back().first <= entries_.stored();
 }
@@ -190,7 +190,7 @@ Collect LandedEntries::RequestFor(LogId stream, Round round) {
           .linearizable = round == Round::kLinearizable,
           .shown = entries_.last(),
           // Below full width the last stripe may be on only k holders.
-          .stored = context_.writable ? entries_.stored() : 0,
+          .stored = context_.writable() ? entries_.stored() : 0,
           .remind_ms = static_cast<uint16_t>(remind / 1ms)};
 }
 

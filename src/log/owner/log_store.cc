@@ -14,20 +14,20 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
     : context(own_context),
       directory(std::move(taken.directory)),
       writer(std::move(taken.writer)),
-      catalog(context, *directory, *writer),
+      catalog(context, *directory, writer.get()),
       repair(repairer.Adopt(catalog)),
-      proof(context, *directory, *writer),
+      proof(context, *directory, writer.get()),
       upkeep_(context.CloseOnError()) {
-  context.repair = repair.get();
+  HARBOR_CHECK(context.writable() == (writer != nullptr));
   // The sweep would take minutes to find them all, and starts afresh with each owner.
   context.Release(std::move(taken.inherited));
-  context.Release(std::exchange(context.released_early, {}));
+  context.SetRepair(repair.get());
   upkeep_.Spawn(VetNewcomers(context, state()));
-  upkeep_.Spawn(context.writable ? KeepMark(std::move(last_change)) : CloseOnceWritable());
+  upkeep_.Spawn(context.writable() ? KeepMark(std::move(last_change)) : CloseOnceWritable());
   if (!taken.asked.empty()) upkeep_.Spawn(CloseOnceANodeStarts(std::move(taken.asked)));
 }
 
-LogStore::~LogStore() { context.repair = nullptr; }
+LogStore::~LogStore() { context.SetRepair(nullptr); }
 
 // NOLINTNEXTLINE(readability-make-member-function-const): it stops the directory.
 std::optional<Pointer> LogStore::Freeze() {

@@ -13,6 +13,8 @@ class LogStore {
  public:
   LogId id() const { return context.claim.log(); }
   const DirectoryState& state() const { return directory->state(); }
+  // Where its own extents end.
+  Applied stored_end() const { return StoredEnd(*directory, writer.get()); }
 
   // Yields the pointer that tells the next takeover where everything ends, which spares it from
   // hearing all holders. No commit may finish after this call. Empty if there is nothing to tell.
@@ -20,7 +22,7 @@ class LogStore {
 
   LogContext& context;
   const std::unique_ptr<Directory> directory;
-  const std::unique_ptr<LogWriter> writer;
+  const std::unique_ptr<LogWriter> writer;  // Null if the log is read-only.
   DirectoryCatalog catalog;
   const std::unique_ptr<LogRepair> repair;
   OwnershipProof proof;

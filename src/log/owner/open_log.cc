@@ -1,5 +1,7 @@
 #include "log/owner/open_log.h"
 
+#include "log/takeover/new_term.h"
+
 namespace harbor {
 
 class OpenLog::Served final : public ServedLog {
@@ -17,7 +19,7 @@ class OpenLog::Served final : public ServedLog {
 
   Future<Position> Submit(std::shared_ptr<Job> job) override {
     if (closed()) return Gone<Position>();
-    if (!open_log_->context.writable && open_log_->context.ExpectsNodes(opened_at_)) {
+    if (!open_log_->context.writable() && open_log_->context.ExpectsNodes(opened_at_)) {
       return Failed<Position>(Fault::kNotOwner, "the log is waiting for nodes to start");
     }
     return open_log_->executor.Submit(std::move(job));
@@ -129,14 +131,14 @@ class OpenLog::Served final : public ServedLog {
 OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engines,
                  Repairer& repairer)
     : LogStore(own_context, taken, repairer, [this] { return entries.last_change(); }),
-      entries(context, *directory, *writer, std::move(taken.landed)),
+      entries(context, *directory, writer.get(), std::move(taken.landed)),
       applier(context, *directory, entries, engines),
       landed(context, *directory, entries, applier, proof, turn),
       executor(context, *directory, entries, applier, proof, turn),
-      trimmer(context, *directory, *writer, entries, applier, catalog, watermarks),
+      trimmer(context, *directory, writer.get(), entries, applier, catalog, watermarks),
       scope(context.CloseOnError()),
       served_(std::make_shared<Served>(*this)) {
-  if (context.writable) scope.Spawn(BindSettings());
+  if (context.writable()) scope.Spawn(BindSettings());
 }
 
 OpenLog::~OpenLog() {
@@ -220,7 +222,7 @@ Task<Position> OpenLog::ConfirmLast() {
 
 Task<> OpenLog::Checkpoint() {
   co_await landed.CatchUp();
-  if (context.writable) co_await entries.Store();
+  if (context.writable()) co_await entries.Store();
   co_await trimmer.CheckpointNow();
   co_await repair->CollectGarbage();
 }

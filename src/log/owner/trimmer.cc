@@ -22,7 +22,7 @@ constexpr Duration kSilentSource = 5s;
 
 }  // namespace
 
-Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter& writer, LogEntries& entries,
+Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter* writer, LogEntries& entries,
                  Applier& applier, DirectoryCatalog& catalog, const Watermarks& watermarks)
     : context_(context),
       directory_(directory),
@@ -32,7 +32,7 @@ Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter& writer, L
       catalog_(catalog),
       watermarks_(watermarks),
       scope_(context.CloseOnError()) {
-  if (!context.writable) return;
+  if (!context.writable()) return;
   scope_.Spawn(Run());
   scope_.Spawn(FlushNowAndThen());
   scope_.Spawn(FreeSpaceWhileFull());
@@ -123,14 +123,14 @@ Task<> Trimmer::FreeSpaceWhileFull() {
 }
 
 Task<> Trimmer::FreeSpace() {
-  co_await writer_.Seal();
+  co_await writer_->Seal();
   if (!(co_await Try(applier_.Flush())).ok()) co_return;
   // Time for Tidy to checkpoint and then trim, which is often enough and costs far less.
   co_await Sleep(3 * kTidyInterval);
   if (HasRoom(context_.cluster) || (co_await Try(applier_.Reclaim())).ok()) co_return;
   // The closed engine leaves half-written tables.
   co_await Sleep(kTidyInterval);
-  std::ignore = co_await Try(context_.repair->CollectGarbage());
+  std::ignore = co_await Try(context_.repair().CollectGarbage());
 }
 
 bool Trimmer::FilesMovedOn() const {
@@ -183,10 +183,10 @@ Task<> Trimmer::Trim(Keep keep) {
 }
 
 Task<> Trimmer::CheckpointNow() {
-  if (!context_.writable) throw Error(Fault::kUnavailable, context_.problem);
+  context_.RequireWritable();
   if (!IsWhole(directory_.state(), entries_.last()))
     Fail(Fault::kRefused, "the log is being seeded");
-  co_await writer_.Seal();
+  co_await writer_->Seal();
   co_await applier_.Flush();
   // Otherwise the checkpoint would keep tables that a compaction is about to replace.
   co_await applier_.Settle();

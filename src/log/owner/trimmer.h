@@ -18,7 +18,7 @@ inline std::optional<Position> WatermarkOf(const Watermarks& watermarks, std::st
 // all entries from there. A peer that has not answered holds everything.
 class Trimmer {
  public:
-  Trimmer(LogContext& context, Directory& directory, LogWriter& writer, LogEntries& entries,
+  Trimmer(LogContext& context, Directory& directory, LogWriter* writer, LogEntries& entries,
           Applier& applier, DirectoryCatalog& catalog, const Watermarks& watermarks);
 
   // Flushes, and trims all that neither a peer nor a consistent promotion needs, whatever the
@@ -50,7 +50,7 @@ class Trimmer {
 
   LogContext& context_;
   Directory& directory_;
-  LogWriter& writer_;
+  LogWriter* const writer_;  // Null if the log is read-only.
   LogEntries& entries_;
   Applier& applier_;
   DirectoryCatalog& catalog_;

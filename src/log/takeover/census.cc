@@ -94,12 +94,10 @@ Task<bool> AwaitSilentNodes(LogContext& context, const Census& census, const Ext
   const auto may_hide = [&] { return MostBlocksOn(silent, cluster.settings().code) >= *enough; };
   if (!may_hide()) co_return false;
 
-  std::vector<std::string> names;
-  std::ranges::transform(silent, std::back_inserter(names), &Member::name);
-  context.problem =
-      fmt::format("waiting for {}, which may have a later directory of it", fmt::join(names, ", "));
-  context.awaited.clear();
-  std::ranges::transform(silent, std::back_inserter(context.awaited), &Member::id);
+  Standing::Searching searching{Standing::Searching::Wait::kSilentNodes};
+  std::ranges::transform(silent, std::back_inserter(searching.nodes), &Member::id);
+  std::ranges::transform(silent, std::back_inserter(searching.names), &Member::name);
+  context.standing.Become(std::move(searching));
   const auto has_changed = [&](const Member& was) {
     const Member* now = cluster.view().Find(was.id());
     return now == nullptr || now->duty == Duty::kEvicted || now->incarnation != was.incarnation;

@@ -10,6 +10,7 @@
 #include "core/runtime/promise.h"
 #include "log/takeover/census.h"
 #include "log/takeover/census_tree.h"
+#include "log/takeover/decision.h"
 #include "log/takeover/directory_remains.h"
 #include "log/takeover/later_copies.h"
 #include "log/takeover/newcomers.h"
@@ -18,14 +19,13 @@
 namespace harbor {
 namespace {
 
+using Cause = Standing::Stale::Cause;
+
 constexpr size_t kAncestorsKept = 64;
 constexpr Duration kHolderPatience = 200ms;
 constexpr Duration kLookAgainInterval = 2s;
-constexpr Duration kConsentInterval = 200ms;
 constexpr Duration kEtcdRetryPause = 100ms;
 constexpr Duration kLongestEtcdRetryPause = 2s;
-constexpr std::string_view kRemedy =
-    "start every node that still has its disk and run `harbor recover --force`";
 
 Ancestor OwnDirectories(const CopyIds& ids) {
   return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
@@ -145,7 +145,7 @@ Task<std::optional<Pointer::Doubt>> FindLaterBlocks(Cluster& cluster, const Line
 
 Task<> StopOpening(LogContext& context, Pointer::Doubt doubt) {
   co_await StopLog(context, std::move(doubt));
-  throw Error(*context.closed);
+  throw Error(*context.closed());
 }
 
 // Repair vets the nodes that do not answer now.
@@ -199,17 +199,21 @@ Task<bool> RuleOutWitness(LogContext& context, const Lineage& ancestors, const E
   for (bool waited = false;; waited = true) {
     const Census census = co_await RequireNoWitness(context, ancestors, /*patient=*/waited);
     if (co_await AwaitSilentNodes(context, census, directory, roll_call)) continue;
-    context.awaited.clear();
+    context.standing.EndWait(Standing::Searching::Wait::kSilentNodes);
     co_return waited;
   }
+}
+
+void NoteStale(LogContext& context, Standing::Stale stale) {
+  context.standing.Become(std::move(stale));
+  spdlog::error("log {}: {}", Raw(context.claim.log()), context.standing.Describe());
 }
 
 // It goes on looking for a witness, by which `recover` tells two histories apart.
 Task<> StayClosedIfMarked(LogContext& context, const Lineage& ancestors) {
   if (!IsMarkedAsRestored(context.cluster.view())) co_return;
-  context.problem =
-      fmt::format("etcd is older than the disks: a node remembers more of it; {}", kRemedy);
-  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
+  NoteStale(context,
+            {Cause::kOldEtcd, "etcd is older than the disks: a node remembers more of it"});
   while (true) {
     co_await Sleep(kLookAgainInterval);
     co_await RequireNoWitness(context, ancestors);
@@ -221,42 +225,38 @@ Task<> WatchForWitness(LogContext& context, CopyId directory) {
   while (true) {
     co_await Sleep(kLookAgainInterval);
     auto looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
-    if (context.closed) *looked;
+    if (context.closed()) *looked;
   }
 }
 
-Task<> InheritInto(Inheritance& found, LogContext& context, AskPeers ask_peers) {
-  found = co_await Inherit(context, std::move(ask_peers));
+Task<> InheritInto(Inheritance& found, LogContext& context, Intent intent, AskPeers ask_peers) {
+  found = co_await Inherit(context, intent, std::move(ask_peers));
 }
 
-Task<> AwaitConsent(LogContext& context, const Pointer& pointer) {
-  const bool has_directory = !pointer.directory.holders.empty();
-  const AcceptedLoss needed = has_directory ? AcceptedLoss::kTail : AcceptedLoss::kWholeLog;
+// Of a pointer that is in doubt.
+Task<Decision> AwaitDecision(LogContext& context, const Pointer& pointer) {
   const Pointer::Doubt& doubt = *pointer.doubt;
-  const std::string accept = fmt::format("`harbor accept-loss{}`", has_directory ? "" : " --empty");
-  context.problem = fmt::format("{}; {}", doubt.reason, kRemedy);
-  if (!doubt.etcd_is_old) {
-    context.problem += doubt.witness ? " to turn to that history, or give it up with " + accept
-                                     : ", or give up what is lost with " + accept;
+  Cause cause = doubt.witness ? Cause::kOtherHistory : Cause::kMissedWrites;
+  if (doubt.etcd_is_old) cause = Cause::kOldEtcd;
+  while (true) {
+    const Decision decision = Decide(Examine(pointer), context.consent().loss);
+    if (!Waits(decision)) {
+      context.standing.Become(Standing::Searching{});
+      co_return decision;
+    }
+    NoteStale(context, {cause, doubt.reason, RemedyFor(decision)});
+    co_await context.AwaitConsent();
   }
-  spdlog::error("log {}: {}", Raw(context.claim.log()), context.problem);
-  context.remedy = needed;
-  while (context.accepted_loss < needed) {
-    context.has_lost = !pointer.doubt->etcd_is_old;
-    co_await Sleep(kConsentInterval);
-  }
-  context.problem.clear();
 }
 
 }  // namespace
 
-Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) {
+Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPeers ask_peers) {
   const Bytes& packed = context.claim.pointer();
   const Pointer pointer = packed.empty() ? Pointer{} : UnpackMeta<Pointer>(packed);
   if (pointer.doubt) {
-    co_await AwaitConsent(context, pointer);
-    if (pointer.directory.holders.empty()) co_return {};
-    Inheritance found = co_await Inherit(context, std::move(ask_peers));
+    if (co_await AwaitDecision(context, pointer) == Decision::kEmpty) co_return {};
+    Inheritance found = co_await Inherit(context, intent, std::move(ask_peers));
     // That gives up all earlier directories.
     found.state.ancestors.clear();
     co_return found;
@@ -265,7 +265,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
   Gather<bool> vouched;
   vouched.Add(0, HoldersVouchFor(context, pointer.directory));
   Inheritance found;
-  co_await FirstOf(InheritInto(found, context, ask_peers),
+  co_await FirstOf(InheritInto(found, context, intent, ask_peers),
                    WatchForWitness(context, pointer.directory.id));
   Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
@@ -274,13 +274,13 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers) 
   if (!is_vouched &&
       co_await RuleOutWitness(context, ancestors, pointer.directory, found.state.roll_call)) {
     // The nodes that have come may know more of its end.
-    found = co_await Inherit(context, std::move(ask_peers));
+    found = co_await Inherit(context, intent, std::move(ask_peers));
   }
   co_await RequireSettingsAsLate(context, found.state.settings.version);
   co_await StayClosedIfMarked(context, ancestors);
   // An operator who accepts a loss gives up whatever went beyond.
   const bool may_have_missed =
-      found.pointer && context.accepted_loss == AcceptedLoss::kNone &&
+      found.pointer && !context.consent() &&
       GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
   if (may_have_missed) ancestors.back().recovered_through = found.last_extent.serial;
   ancestors.push_back(OwnDirectories(context.ids));

@@ -11,7 +11,7 @@ namespace harbor {
 
 // As Inherit, but waits for the nodes that may have a witness, and for an operator if the pointer
 // is in doubt. Throws kNotOwner once it has put it in doubt.
-Task<Inheritance> InheritUnlessInDoubt(LogContext& context, AskPeers ask_peers);
+Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPeers ask_peers);
 
 // Whether the copies on `node` that an open log with this state does not need are garbage. Stops
 // the log if one is a witness.

@@ -125,7 +125,7 @@ TEST(CleanStop, ALogWhoseDirectoryIsMovingOpensWithANodeMissing) {
     stop.old_is_dead = true;
     LogHost& host = StopInADirectory::HostOf(stop.scenario.Owner(stop.site));
     LogWriter& writer = *host.Get(Scenario::kLog).open_log.writer;
-    writer.Abandon(writer.open()->id);
+    writer.Abandon(writer.open().id);
     if (stop.StopAndStartWithANodeMissing()) continue;
     EXPECT_GE(messages, kMessagesOfADirectory);
     break;

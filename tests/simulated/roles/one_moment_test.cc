@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "log/takeover/takeover.h"
+#include "log/takeover/new_term.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

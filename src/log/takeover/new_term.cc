@@ -1,0 +1,30 @@
+#include "log/takeover/new_term.h"
+
+namespace harbor {
+
+Term NewTerm(const Settings& settings, const History& history, Position last) {
+  const Term* before = history.At(last);
+  const Term& times = history.TimesAt(last);
+  return {.first = last + 1,
+          .id = TermId{Random() | 1},
+          .founder = before != nullptr ? before->founder : settings.founder(),
+          .era = settings.era,
+          .stamp = settings.followed.stamp,
+          // These spare LogClock a second term if the time simply runs on.
+          .lead_ms = times.lead_ms,
+          .date_lead_ms = times.date_lead_ms,
+          // Another cluster's base is ordered by the revisions of another etcd.
+          .base = times.era == settings.era ? times.base : TimeBase{},
+          .gaps = times.gaps,
+          .ruler = times.ruler};
+}
+
+bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {
+  const Settings& latest = context.cluster.settings();
+  const bool is_bound = state.settings.TakesWrites() && state.settings.era >= latest.era;
+  return latest.TakesWrites() && !is_bound &&
+         std::ranges::count(latest.unseen, context.claim.log()) > 0 &&
+         (last == 0 || !IsWhole(state, last));
+}
+
+}  // namespace harbor

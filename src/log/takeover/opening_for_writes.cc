@@ -1,0 +1,142 @@
+#include "log/directory/loss.h"
+#include "log/takeover/last_segment.h"
+#include "log/takeover/new_term.h"
+#include "log/takeover/opening.h"
+
+namespace harbor {
+namespace {
+
+using Stripes = std::vector<Stripe>;
+using Writer = std::unique_ptr<ExtentWriter>;
+
+constexpr Duration kReadAgainInterval = 2s;
+
+Task<Stripes> ReadExtent(LogContext& context, Extent extent) {
+  Stripes stripes;
+  for (uint64_t offset = 0; offset < extent.length; offset = stripes.back().next_offset) {
+    Stripes more =
+        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
+                             Priority::kRead, context.ReportDamage());
+    std::ranges::move(more, std::back_inserter(stripes));
+  }
+  co_return stripes;
+}
+
+// Goes back to the newest checkpoint that is not past `last`, and drops the entries after `last`.
+Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Position last) {
+  state.rewind_to.reset();
+  if (last == 0) {
+    state.Empty();
+    co_return {};
+  }
+  state.RestoreCheckpoint(last);
+  while (!state.segments.empty() && state.segments.back().first > last) {
+    state.PopSegment();
+  }
+  if (state.segments.empty()) co_return {};
+  const Extent extent = state.extents.at(state.segments.back().extent);
+  while (true) {
+    Result<Stripes> stripes = co_await Try(ReadExtent(context, extent));
+    const bool lost =
+        stripes.Is(Fault::kUnavailable) && co_await IsLostForGood(context.cluster, extent);
+    NoteLostExtents(context, state, lost ? std::vector{extent.id} : std::vector<CopyId>{});
+    if (!lost) co_return CutTail(state, *stripes, last);
+    co_await context.AwaitConsent(Now() + kReadAgainInterval);
+  }
+}
+
+// What the new open extent starts with.
+struct Tail {
+  Segment segment;
+  std::vector<LogStripe> stripes;
+};
+
+// Takes it out of the sealed segments.
+Task<Tail> TakeTail(LogContext& context, Inheritance& found) {
+  DirectoryState& state = found.state;
+  const Position last = state.SealedEnd().position;
+  const bool goes_back = state.rewind_to.has_value();
+  std::vector<Chunk> tail;
+  if (goes_back) {
+    tail = co_await Rewind(context, state, *state.rewind_to);
+  } else if (!found.last_stripes.empty()) {
+    tail = CutTail(state, found.last_stripes, last);
+  }
+  Segment segment = SegmentAfter({}, state.SealedEnd());
+  for (const Chunk& chunk : tail) {
+    Extend(segment, chunk);
+  }
+  // Only going back may drop what was found.
+  HARBOR_CHECK(segment.last == last || goes_back);
+  std::vector<LogStripe> stripes;
+  if (!tail.empty()) stripes.push_back({.chunks = std::move(tail)});
+  // Going back ends the grant, and the landers then let go of these.
+  if (goes_back) {
+    for (Chunk& chunk : std::exchange(found.landed, {})) {
+      if (chunk.first <= segment.last) {
+        chunk = PlainChunk(*Slice(RunOf(chunk), segment.last + 1, chunk.last));
+      }
+      Extend(segment, chunk);
+      stripes.push_back({.chunks = {std::move(chunk)}});
+    }
+  }
+  co_return Tail{segment, std::move(stripes)};
+}
+
+// `open` is an empty extent that may be stale.
+Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<LogStripe> tail) {
+  if (!open->Sound()) open = co_await OpenEmptyExtent(context);
+  for (size_t stored = 0; stored < tail.size();) {
+    tail[stored].whole = open->Whole().to_ullong();
+    if (co_await open->Append(PackStripe(tail[stored++]))) continue;
+    open = co_await OpenEmptyExtent(context);
+    stored = 0;
+  }
+  co_return open;
+}
+
+// Brings the terms and settings of a log that ends at `last` up to date.
+void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
+  if (context.consent()) state.accepted_end = last;
+  state.DropTermsAfter(last);
+  const Settings& latest = context.cluster.settings();
+  const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
+                        !IsPromotedUnfilled(context, state, last);
+  // With a grant, the open log binds them, after revoking it.
+  if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
+  if (state.settings.TakesWrites() && IsWhole(state, last)) {
+    state.AddTerm(NewTerm(state.settings, state.history, last));
+  }
+}
+
+}  // namespace
+
+Task<Writer> OpenEmptyExtent(LogContext& context) {
+  return context.OpenExtent(StreamKind::kLog, {},
+                            [](const Extent&) { return PackStripe(LogStripe{}); });
+}
+
+Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer first) {
+  co_await AnnounceAcceptedLoss(context);
+  DirectoryState& state = found.state;
+  Tail tail = co_await TakeTail(context, found);
+  Segment& segment = tail.segment;
+  Writer open = co_await OpenWithTail(context, std::move(first), std::move(tail.stripes));
+  segment.extent = open->extent().id;
+  state.open = open->extent();
+  context.unsure.NoteStored(segment.last);
+  const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
+  state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
+  context.SetMark(state.committed);
+  BeginEpoch(context, state, segment.last);
+
+  std::optional<Extent> inherited;
+  if (found.pointer) inherited = found.pointer->directory;
+  auto directory = std::make_unique<Directory>(context, std::move(state), std::move(inherited));
+  co_await directory->Establish();
+  auto writer = std::make_unique<LogWriter>(context, *directory, std::move(open), segment);
+  co_return {std::move(directory), std::move(writer),
+             co_await UnpackLanded(std::move(found.landed)), std::move(found.copies)};
+}
+
+}  // namespace harbor

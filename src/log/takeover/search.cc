@@ -1,0 +1,153 @@
+#include "log/takeover/search.h"
+
+#include "log/directory/loss.h"
+#include "log/format/directory_format.h"
+#include "log/takeover/last_segment.h"
+#include "log/takeover/later_copies.h"
+#include "storage/stream/recovery.h"
+
+namespace harbor {
+namespace {
+
+using Stripes = std::vector<Stripe>;
+using Wait = Standing::Searching::Wait;
+
+// So much is worth keeping in etcd even if the stripe is committed.
+constexpr size_t kSmallPayloadBytes = 256 * kKiB;
+
+struct Recovered {
+  Stripes stripes;
+  bool last_is_unsure = false;
+};
+
+Pointer::End EndOf(const Recovered& recovered) {
+  const Stripes& stripes = recovered.stripes;
+  if (stripes.empty()) return {};
+  const Stripe& last = stripes.back();
+  Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
+  if (stripes.size() > 1 &&
+      (recovered.last_is_unsure || last.payload.size() <= kSmallPayloadBytes)) {
+    end.last_payload = last.payload;
+  }
+  return end;
+}
+
+class Search {
+ public:
+  Search(LogContext& context, Intent intent) : context_(context), intent_(intent) {}
+
+  Task<Searched> Run(Pointer pointer) {
+    Inheritance& found = searched_.found;
+    const Pointer::End* recorded = pointer.ends ? &pointer.ends->directory : nullptr;
+    Recovered directory = co_await Recover(pointer.directory, recorded);
+    found.pointer = {pointer.directory, {{.directory = EndOf(directory)}}, pointer.committed};
+    DirectoryReplay replay = co_await Blocking([stripes = std::move(directory.stripes)] {
+      DirectoryReplay all;
+      for (const Stripe& stripe : stripes) {
+        all.Add(stripe);
+      }
+      return all;
+    });
+    searched_.has_directory = replay.records() > 0;
+    if (searched_.has_directory) {
+      found.state = std::move(replay.directory().state);
+      co_await RecoverLog(pointer.ends);
+    }
+    co_return std::move(searched_);
+  }
+
+ private:
+  bool OnWait(const RecoveryWait& wait) {
+    if (wait.hopeless && context_.consent()) {
+      searched_.gave_up = true;
+      return true;
+    }
+    if (wait.hopeless) {
+      NoteLoss(context_, {Loss::Kind::kStripe});
+      return false;
+    }
+    Standing::Searching searching{Wait::kHolders, wait.unheard};
+    for (const NodeId node : wait.unheard) {
+      searching.names.push_back(context_.cluster.NameOf(node));
+    }
+    context_.standing.Become(std::move(searching));
+    return false;
+  }
+
+  Task<Recovered> Recover(Extent extent, const Pointer::End* recorded) {
+    const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
+    const bool reads_only = intent_ == Intent::kReadOnly;
+    ExtentEnd end{.hear_all = reads_only};
+    if (recorded != nullptr && recorded->may_lose_last) {
+      extent.length = recorded->last_offset;
+      end.at_most = recorded->length;
+    } else if (recorded != nullptr) {
+      extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
+      end.recorded = recorded->length;
+    }
+    auto [stripes, is_vouched, last] =
+        co_await RecoverExtent(context_.cluster, context_.claim.epoch(), std::move(extent), end,
+                               std::bind_front(&Search::OnWait, this));
+    searched_.vouched &= is_vouched;
+    // An extent that is still waiting says so again.
+    context_.standing.EndWait(Wait::kHolders);
+    if (last_in_etcd && !stripes.empty() && stripes.back().next_offset == recorded->last_offset) {
+      stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
+      if (stripes.back().IsTrailer()) last = LastStripe::kSafe;
+    }
+    if (reads_only && last == LastStripe::kUnused) stripes.pop_back();
+    co_return Recovered{std::move(stripes), reads_only && last == LastStripe::kUnsure};
+  }
+
+  Task<> RecoverLog(std::optional<Pointer::Ends> recorded) {
+    Inheritance& found = searched_.found;
+    DirectoryState& state = found.state;
+    Pointer::Ends& ends = *found.pointer->ends;
+    found.last_extent = LastExtentOf(state);
+    Extent open = *std::exchange(state.open, std::nullopt);
+    const std::optional<Extent> spare = std::exchange(state.spare, std::nullopt);
+
+    for (const Extent& extent : {found.pointer->directory, open, spare.value_or(Extent{})}) {
+      std::ranges::copy(extent.holders, std::back_inserter(found.copies));
+    }
+
+    Gather<Recovered> open_stripes;
+    open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr));
+    Recovered last;
+    Stripes& stripes = last.stripes;
+    if (spare) {
+      last = co_await Recover(*spare, recorded ? &recorded->spare : nullptr);
+      ends.spare = EndOf(last);
+    }
+    if (stripes.size() > 1) {
+      // The writer had moved on, and said where the open extent ends.
+      const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
+      HARBOR_CHECK(before && before->segment.extent == open.id);
+      open.length = ends.open.length = before->length;
+      open.payload_bytes = before->payload_bytes;
+      open.stripes = before->stripes;
+      state.PushSegment(open, before->segment);
+      SealAfter(state, *spare, stripes);
+    } else {
+      last = std::move(*(co_await open_stripes.Next())->result);
+      ends.open = EndOf(last);
+      SealAfter(state, open, stripes);
+    }
+    const Position marked = std::max(found.pointer->committed, state.committed);
+    found.last_is_unsure = last.last_is_unsure && marked < state.SealedEnd().position;
+    if (stripes.size() > 1) found.last_stripes = std::move(stripes);
+  }
+
+  LogContext& context_;
+  const Intent intent_;
+  Searched searched_;
+};
+
+}  // namespace
+
+Task<Searched> SearchExtents(LogContext& context, Intent intent) {
+  Search search(context, intent);
+  co_return co_await search.Run(UnpackMeta<Pointer>(context.claim.pointer()));
+}
+
+}  // namespace harbor
