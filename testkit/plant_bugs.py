@@ -27,7 +27,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/stream/holder_feeds.cc", "needed_) break;", "needed_ - 1) break;"),
     ],
     "quorum-is-k-plus-m": [
-        Edit("storage/stream/holder_feeds.cc", "end_ == 0 ? code_", "true ? code_"),
+        Edit("storage/stream/holder_feeds.cc", "rule_.NeededAt(end_)", "rule_.NeededAt(0)"),
         Edit("storage/stream/extent_writer.cc", "Whole().count() >= needed", "needed > 0"),
     ],
     "late-block-counts": [
@@ -43,7 +43,7 @@ BUGS: dict[str, list[Edit]] = {
              "intact[check->tag] = true;"),
     ],
     "one-absent-is-enough": [
-        Edit("storage/stream/recovery.cc", "absent > extent_.slack()", "absent > 0"),
+        Edit("storage/stream/commit_rule.cc", "absent > slack()", "absent > 0"),
     ],
     "extra-block-is-rebuilt-as-another": [
         Edit("storage/repair/worker.cc", "extent.BlockAt(request", "(request"),
@@ -92,13 +92,13 @@ BUGS: dict[str, list[Edit]] = {
         Edit("core/runtime/synced_file.cc", "file->Sync();", ""),
     ],
     "restarted-holder-says-absent": [
-        Edit("storage/stream/recovery.cc", "!answer->restarted && ", ""),
+        Edit("storage/stream/extent_judge.cc", "!answer->restarted && ", ""),
     ],
     "marks-are-ignored": [
-        Edit("log/takeover/verdict.cc", " && evidence.end >= evidence.mark", ""),
+        Edit("log/takeover/decision.cc", " && evidence.end >= evidence.mark", ""),
     ],
     "no-tail-rewrite": [
-        Edit("log/takeover/takeover.cc", "else if (!found.last_stripes.empty())",
+        Edit("log/takeover/opening_for_writes.cc", "else if (!found.last_stripes.empty())",
              "else if (false)"),
     ],
     "tail-not-kept-in-etcd": [

@@ -54,7 +54,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
       continue;
     }
     DraftExtent fresh = NewExtent(cluster, ids, kind, nodes);
-    fresh.extent.trailers = NeedsTrailers(cluster.settings(), fresh.extent);
+    fresh.extent.trailers = CommitRule::NeedsTrailers(cluster.settings().code, fresh.extent.code);
     auto writer = std::make_unique<ExtentWriter>(cluster, std::move(fresh), feeding);
     const std::vector<NodeId> late = co_await writer->Open(first_stripe(writer->extent()));
     if (late.empty()) {

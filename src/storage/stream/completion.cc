@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/blocks/complete_copy.h"
+#include "storage/stream/commit_rule.h"
 
 namespace harbor {
 namespace {
@@ -47,7 +48,7 @@ Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch,
     const Member* member = cluster.view().Find(extent.holders[place].node);
     if (member != nullptr && member->Alive()) up.push_back(place);
   }
-  size_t needed = extent.code.k + cluster.settings().code.m;
+  size_t needed = CommitRule(cluster.settings().code, extent).safe_blocks();
   if (up.size() < needed) co_return false;
   Gather<> holders;
   for (const size_t place : up) {

@@ -32,10 +32,6 @@ struct Extent {
   bool trailers = false;
 
   size_t extras() const { return holders.size() - code.width(); }
-  // Of an open extent: how many holders may lack a committed stripe, and how many must have it.
-  // Each one in the quorum beyond k+m lets a takeover after a power cut do without a holder.
-  size_t slack() const { return std::min(extras(), MostLate(code)); }
-  size_t quorum() const { return holders.size() - slack(); }
   // The index of the block that `holders[place]` stores.
   size_t BlockAt(size_t place) const;
   // Keeps the holders at these places, which must be k+m or more, and yields the others.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "storage/blocks/messages.h"
 
@@ -15,30 +14,12 @@ bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
   return cluster.Slow(node) && AvoidsSlowNodes(cluster);
 }
 
-// After a power cut, a torn stripe looks like a committed one that a disk forgot, and only the
-// holders that stay off could tell. A cluster must do without m of them, in one of two ways, or
-// with whole copies by a larger quorum. See journal/torn-stripes.md.
-
-// A stripe that does not decode from k-m blocks is lacked by enough holders to be dropped. That
-// costs bytes but no time, so it suits landing streams, which keep their bytes for seconds.
-Code CodeFor(const Settings& settings, const CopyId& extent) {
-  const auto [k, m] = settings.code;
-  const bool lands = IsLandingStream(extent.log) && extent.kind == StreamKind::kLog;
-  if (!lands || k < m + 2) return settings.code;
-  return {static_cast<uint8_t>(k - m), static_cast<uint8_t>(2 * m)};
-}
-
 }  // namespace
-
-// Trailers cost a second round of syncs. They tell nothing if one block decodes.
-bool NeedsTrailers(const Settings& settings, const Extent& extent) {
-  return extent.code == settings.code && extent.code.k > 1;
-}
 
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes) {
   const Draft draft = ids.Next(kind);
-  Extent extent{.id = *draft, .code = CodeFor(cluster.settings(), *draft)};
+  Extent extent{.id = *draft, .code = CommitRule::CodeFor(cluster.settings().code, *draft)};
   for (const NodeId node : nodes) {
     extent.holders.push_back({node, *draft, cluster.view().Find(node)->incarnation});
   }
@@ -105,8 +86,8 @@ Task<bool> ExtentWriter::Append(Bytes payload) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
   const size_t payload_bytes = payload.size();
-  // Stripe 0 is on every holder before anything names the extent.
-  const bool trailer = extent.trailers && extent.length > 0;
+  const CommitRule rule(cluster_.settings().code, extent);
+  const bool trailer = rule.HasTrailerAt(extent.length);
   uint64_t end = 0;
   try {
     end = co_await Commit(extent.length, std::move(payload));
@@ -117,7 +98,7 @@ Task<bool> ExtentWriter::Append(Bytes payload) {
     spdlog::info("log {} leaves an extent: {}", Raw(extent.id.log), error.what());
     co_return false;
   }
-  const size_t needed = extent.length == 0 ? extent.code.width() : extent.quorum();
+  const size_t needed = rule.NeededAt(extent.length);
   extent.length = end;
   extent.payload_bytes += payload_bytes;
   extent.stripes += trailer ? 2 : 1;
@@ -169,7 +150,7 @@ bool ExtentWriter::CouldHaveMoreHolders() {
 }
 
 Task<bool> HoldersVouch(Cluster& cluster, Extent extent, Duration timeout) {
-  size_t needed = extent.quorum();
+  size_t needed = CommitRule(cluster.settings().code, extent).quorum();
   std::erase_if(extent.holders, [&](const Holder& holder) {
     return !cluster.StillRuns(holder.node, holder.incarnation);
   });

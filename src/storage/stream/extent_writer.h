@@ -12,9 +12,6 @@ namespace harbor {
 DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
                       std::span<const NodeId> nodes);
 
-// For a takeover of this log or directory extent to do without m of its holders.
-bool NeedsTrailers(const Settings& settings, const Extent& extent);
-
 // Appends `blocks[i]` to holder i of a table extent at its length, and returns once all have
 // synced. Throws as HolderFeeds::Append does.
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,

@@ -40,7 +40,7 @@ bool HasBetterNodes(const Cluster& cluster, std::span<const NodeId> stragglers) 
 HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions options)
     : cluster_(cluster),
       code_(extent.code),
-      quorum_(extent.quorum()),
+      rule_(cluster.settings().code, extent),
       options_(options),
       end_(extent.length) {
   for (const Holder& holder : extent.holders) {
@@ -50,8 +50,7 @@ HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions opt
 
 Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
-  // Stripe 0 counts only once all have it, and those beyond k+m get little time for that.
-  needed_ = end_ == 0 ? code_.width() : quorum_;
+  needed_ = rule_.NeededAt(end_);
   end_ += blocks[0].size();
   caught_up_ = 0;
   started_ = Now();

@@ -4,7 +4,7 @@
 
 #include "cluster/members/cluster.h"
 #include "core/runtime/scope.h"
-#include "storage/stream/extent.h"
+#include "storage/stream/commit_rule.h"
 
 namespace harbor {
 
@@ -68,7 +68,7 @@ class HolderFeeds {
 
   Cluster& cluster_;
   const Code code_;
-  const size_t quorum_;
+  const CommitRule rule_;
   const FeedOptions options_;
   std::vector<Feed> feeds_;
   BlockSet dropped_;

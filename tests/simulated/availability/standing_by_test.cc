@@ -17,7 +17,7 @@ TEST(StandingBy, AScrubFindsRotInTheExtraCopy) {
   scenario.Write(3);
   scenario.RunFor(2s);
   const Extent open = *scenario.Attempt(ReadDirectory(site, Scenario::kLog))->state.open;
-  ASSERT_EQ(open.slack(), 1);
+  ASSERT_EQ(CommitRule(open.code, open).slack(), 1);
   const std::string path = fmt::format("blocks/0/{}-{}.log", Raw(open.id.epoch), open.id.serial);
   const auto drive_of = [&](const Holder& holder) {
     return &site.node(holder.node).machine.drive();
