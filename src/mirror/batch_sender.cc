@@ -17,6 +17,8 @@ constexpr size_t kMaxBatchesInFlight = 256;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
 // Smaller runs compress much better together.
 constexpr size_t kWellCompressedBytes = 32 * kKiB;
+// With fewer, compressing their batches together would not repay the sink for compressing again.
+constexpr size_t kLeastLogsToBundle = 3;
 constexpr int kTicksPerInterval = 3;
 constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
@@ -86,6 +88,11 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
     raw_bytes += run->entries.size();
     if (!stored.back()) bytes_to_compress += run->entries.size();
   }
+  // Under a limit each batch waits for its own turn, and is charged for its own bytes.
+  if (raw_bytes < kTinyBatchBytes && peer_.bytes_per_second == 0 &&
+      open_log_.context.node->logs >= kLeastLogsToBundle) {
+    co_return PlainChunk(JoinFiltered(runs, terms_->filter));
+  }
   auto make = [runs = std::move(runs), stored = std::move(stored), filter = terms_->filter] {
     if (filter.prefixes.empty()) return JoinedChunk(runs, stored);
     return CompressedChunk(JoinFiltered(runs, filter));
@@ -102,7 +109,8 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (open_log_.entries.BytesPatchedAfter(terms_->next - 1) >= kFullPatchedBytes) co_return;
   const Duration interval = options_.batch_interval;
   const Duration tick = interval / kTicksPerInterval;
-  const bool was_idle = Now() >= last_sent + 2 * interval;
+  // A quiet log of a busy node waits for the others.
+  const bool was_idle = Now() >= std::max(last_sent, link_.bundler().last_sent_at()) + 2 * interval;
   // The sink's pace is rounded to the nearest tick.
   const Instant earliest = last_sent + pace_ - tick / 2;
   if (Now() < earliest) co_await SleepUntil(earliest);
@@ -149,6 +157,7 @@ Task<> BatchSender::Send() {
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.reign = ReignOf(open_log_);
+    batch.sender = cluster_.self();
     batch.lag_ms = LagForSink();
     batch.time = clocks_.ForSink();
     NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));

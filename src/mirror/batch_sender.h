@@ -34,7 +34,7 @@ class BatchSender {
   Task<> Run(Terms terms);
 
   bool running() const { return in_flight_.has_value(); }
-  uint64_t bytes_sent() const { return bytes_sent_; }
+  uint64_t bytes_sent() const { return *bytes_sent_; }
   Instant receipt_at() const { return receipt_at_; }
   Duration patience() const { return patience_; }
   // While `seeding`, batches in flight say nothing about the oldest entry that the peer may lack.
@@ -65,7 +65,7 @@ class BatchSender {
   Window window_;
   LagMeter lag_{open_log_, peer_.name};
   ClockComparison clocks_{open_log_};
-  uint64_t bytes_sent_ = 0;
+  const std::shared_ptr<uint64_t> bytes_sent_ = std::make_shared<uint64_t>();
   Instant receipt_at_{};
   Duration patience_ = kLeastPatience;  // Grows while the link is too slow to deliver a batch.
   Duration pace_{};

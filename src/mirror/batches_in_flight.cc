@@ -5,7 +5,6 @@ namespace {
 
 // The conversation gives up on a receipt first.
 constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
-constexpr CallOptions kLandCall{Priority::kCommit, 5s};
 // A log that ships more than this makes good stripes by itself, and a lander could not carry 16.
 // The backlog of a short stall still lands, since a fault is no time to depend on the sink.
 constexpr size_t kMostLandedPerSecond = 1 * kMiB;
@@ -21,8 +20,8 @@ constexpr size_t kMostKeptBytes = kMiB;
 
 // A slow commit at the peer is no queue. Taken for one, it would shrink the window just when larger
 // commits are needed. See journal/bursts.md.
-Duration OnLink(Duration round_trip, uint32_t held_us) {
-  return round_trip - std::min<Duration>(round_trip, 1us * held_us);
+Duration OnLink(Duration round_trip, Duration held) {
+  return round_trip - std::min(round_trip, held);
 }
 
 }  // namespace
@@ -53,14 +52,19 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
 Task<> BatchesInFlight::PayForCopy(Flying& flying) {
   const size_t bytes = flying.batch->chunk.bytes.size();
   if (flying.copies++ > 0) co_await link_.Spend(bytes_per_second_, bytes);
-  bytes_sent_ += bytes;
 }
 
-Task<Landed> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
+Task<Duration> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
   co_await PayForCopy(*flying);
   const Batch& batch = *flying->batch;
-  const Land request{batch.route, stream, grant, batch.term.id, batch.lag_ms, batch.chunk};
-  co_return co_await network_.Call(landers_.AddressOf(stream), request, kLandCall);
+  const Future<Duration> receipt =
+      link_.bundler().Send(link_.LanderOf(stream).address,
+                           {.route = batch.route,
+                            .stream = stream,
+                            .lag_ms = batch.lag_ms,
+                            .batch = {batch.route.log, grant, batch.term.id, batch.chunk},
+                            .bytes_sent = bytes_sent_});
+  co_return co_await receipt.Get();
 }
 
 // A limit suggests a link that is not much quicker, where a batch is late only because of the bytes
@@ -77,7 +81,7 @@ Duration BatchesInFlight::TimeToCross() const {
 Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   const Grant grant = grant_;
   std::vector<std::pair<LogId, Instant>> asked;
-  Gather<Landed> answers;
+  Gather<Duration> answers;
   const auto ask = [&](LogId lander) {
     answers.Add(asked.size(), CallLander(flying, grant.id, lander));
     asked.emplace_back(lander, Now());
@@ -95,10 +99,10 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
     if (answer && answer->result.ok()) {
       const Duration round_trip = Now() - asked[answer->tag].second;
       landers_.NoteReceipt(round_trip);
-      flying->sent.on_link = OnLink(round_trip, answer->result->held_us);
+      flying->sent.on_link = OnLink(round_trip, *answer->result);
       flying->landed = grant.id;
     } else if (answer) {
-      landers_.NoteFailure(asked[answer->tag].first, answer->result.error());
+      landers_.NoteFailure(asked[answer->tag].first);
       if (other()) ask(*other());
       // The grant may have been revoked, or may not be open yet at a new lander.
       if (answer->result.Is(Fault::kRefused)) SendToSinkThrough(flying->sent.last);
@@ -140,6 +144,9 @@ void BatchesInFlight::SendAgainToSink() {
 Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   Mutex::Guard turn = co_await sink_order_.Lock();
   co_await PayForCopy(*flying);
+  Chunk& chunk = flying->batch->chunk;
+  if (chunk.bytes.size() < kTinyBatchBytes) CompressIfPlain(chunk);
+  *bytes_sent_ += chunk.bytes.size();
   flying->batch->route.pass_on = IsDoor(sink_);
   Task<BatchReceipt> call = network_.Call(sink_.owner, *flying->batch, kBatchCall);
   if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
@@ -147,7 +154,7 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   const Instant asked = Now();
   auto receipt = co_await Try(std::move(call));
   if (receipt.ok()) {
-    flying->sent.on_link = OnLink(Now() - asked, receipt->held_us);
+    flying->sent.on_link = OnLink(Now() - asked, 1us * receipt->held_us);
     flying->sent.receipt = std::move(*receipt);
   } else {
     flying->failure = receipt.error();

@@ -19,13 +19,13 @@ class BatchesInFlight {
 
   // Every byte that crosses the link is added to `bytes_sent`.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
-                  const uint64_t& bytes_per_second, uint64_t& bytes_sent)
+                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent)
       : network_(network),
         link_(link),
         sink_(sink),
         landers_(landers),
         bytes_per_second_(bytes_per_second),
-        bytes_sent_(bytes_sent) {}
+        bytes_sent_(std::move(bytes_sent)) {}
 
   // The caller has paid the link for one copy. Any further one waits for its own turn.
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
@@ -58,7 +58,8 @@ class BatchesInFlight {
   Duration TimeToCross() const;
   Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
   Task<> PayForCopy(Flying& flying);
-  Task<Landed> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
+  // Yields how long the lander held it.
+  Task<Duration> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
   void SendToSinkThrough(Position last);
   Task<> CallSink(FlyingPtr flying);
 
@@ -67,7 +68,7 @@ class BatchesInFlight {
   const Location& sink_;
   Landers& landers_;
   const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
-  uint64_t& bytes_sent_;
+  const std::shared_ptr<uint64_t> bytes_sent_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
   Grant grant_;

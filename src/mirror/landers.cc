@@ -18,17 +18,16 @@ constexpr double kHedgesPerReceipt = 0.05;
 
 void Landers::Prepare(std::span<const LogId> streams) {
   for (const LogId stream : streams) {
-    if (known_[stream].address.empty()) StartLocating(stream);
+    if (link_.LanderOf(stream).address.empty()) link_.SeekLander(peer_, stream);
   }
 }
 
-std::optional<LogId> Landers::Choose(std::span<const LogId> streams,
-                                     std::optional<LogId> but) const {
+std::optional<LogId> Landers::Choose(std::span<const LogId> streams, std::optional<LogId> but) {
   std::optional<LogId> best;
   Instant best_late_until = kNever;
   for (const LogId stream : streams) {
-    const Known& known = known_.at(stream);
-    if (stream == but || known.address.empty() || Now() < known.failed_until) continue;
+    const Known& known = OfPresentLander(stream);
+    if (stream == but || known.epoch == Epoch{} || Now() < known.failed_until) continue;
     const Instant late_until = std::max(known.late_until, Now());
     if (late_until >= best_late_until) continue;
     best = stream;
@@ -47,14 +46,14 @@ void Landers::NoteReceipt(Duration round_trip) {
 }
 
 void Landers::NoteLate(LogId stream) {
-  known_.at(stream).late_until = Now() + kLateFor;
+  OfPresentLander(stream).late_until = Now() + kLateFor;
   // It may be silent for good, and replaced.
-  StartLocating(stream);
+  link_.SeekLander(peer_, stream);
 }
 
-void Landers::NoteFailure(LogId stream, const Error& error) {
-  known_.at(stream).failed_until = Now() + kFailedFor;
-  if (error.fault() != Fault::kRefused) StartLocating(stream);
+void Landers::NoteFailure(LogId stream) {
+  OfPresentLander(stream).failed_until = Now() + kFailedFor;
+  link_.SeekLander(peer_, stream);
 }
 
 Duration Landers::Patience() const {
@@ -67,18 +66,10 @@ bool Landers::SpendHedge() {
   return true;
 }
 
-void Landers::StartLocating(LogId stream) {
-  if (!std::exchange(known_[stream].locating, true)) scope_.Spawn(Locate(stream));
-}
-
-Task<> Landers::Locate(LogId stream) {
-  Known& known = known_.at(stream);
-  const Epoch past = known.address.empty() ? Epoch{} : known.epoch;
-  if (const auto heir = (co_await link_.AwaitMove(peer_, stream, past)).heir) {
-    co_await link_.Connect(heir->owner);
-    known = {.address = heir->owner, .epoch = heir->epoch};
-  }
-  known.locating = false;
+Landers::Known& Landers::OfPresentLander(LogId stream) {
+  Known& known = known_[stream];
+  if (const Epoch epoch = link_.LanderOf(stream).epoch; known.epoch != epoch) known = {epoch};
+  return known;
 }
 
 }  // namespace harbor

@@ -4,8 +4,8 @@
 
 namespace harbor {
 
-// What a source knows of the landers of one log: where they are, which to prefer, and how long a
-// receipt should take.
+// What a source knows of the landers of one log: which to prefer, and how long a receipt should
+// take.
 class Landers {
  public:
   Landers(PeerLink& link, const Peer& peer) : link_(link), peer_(peer) {}
@@ -14,12 +14,11 @@ class Landers {
   void Prepare(std::span<const LogId> streams);
   // The first of `streams`, leaving out `but`, that is known and has not just failed. One that was
   // late a moment ago comes last.
-  std::optional<LogId> Choose(std::span<const LogId> streams, std::optional<LogId> but = {}) const;
-  const Address& AddressOf(LogId stream) const { return known_.at(stream).address; }
+  std::optional<LogId> Choose(std::span<const LogId> streams, std::optional<LogId> but = {});
 
   void NoteReceipt(Duration round_trip);
   void NoteLate(LogId stream);
-  void NoteFailure(LogId stream, const Error& error);
+  void NoteFailure(LogId stream);
 
   // A batch with no receipt after this long is late.
   Duration Patience() const;
@@ -29,15 +28,12 @@ class Landers {
 
  private:
   struct Known {
-    Address address;  // Empty until it is connected.
-    Epoch epoch{};
-    bool locating = false;
+    Epoch epoch{};  // Of the lander that was late or failed.
     Instant late_until{};
     Instant failed_until{};
   };
 
-  void StartLocating(LogId stream);
-  Task<> Locate(LogId stream);
+  Known& OfPresentLander(LogId stream);
 
   PeerLink& link_;
   const Peer& peer_;
@@ -45,7 +41,6 @@ class Landers {
   std::optional<Duration> round_trip_;  // Smoothed, as is the next.
   Duration deviation_{};
   double hedges_ = 0;  // Spent, and not yet earned back.
-  Scope scope_;
 };
 
 }  // namespace harbor

@@ -145,30 +145,41 @@ struct Batch {
   Chunk chunk;
   Reign reign;  // Of the sender's log.
   std::optional<SourceTime> time;
-  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time);
+  NodeId sender{};  // All of one node's logs are granted the same streams.
+  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time, sender);
 };
 
 // Of a batch that is sent to a lander.
 constexpr size_t kMaxLandingBytes = 192 * kKiB;
 
-struct Landed {
-  uint32_t held_us = 0;  // By the lander. The rest of the round trip was spent on the link.
-  HARBOR_FIELDS(held_us);
-};
-
 // Consecutive entries of a grant's term, for a landing stream's owner to commit. They count once
 // all before them do. The same entries may land twice, and go to the sink as well.
+struct LandingBatch {
+  LogId log{};
+  GrantId grant;
+  TermId term{};
+  Chunk chunk;
+  HARBOR_FIELDS(log, grant, term, chunk);
+};
+
+// Every batch has landed, but for those that are refused.
+struct Landed {
+  uint32_t held_us = 0;  // By the lander. The rest of the round trip was spent on the link.
+  std::map<size_t, std::pair<Fault, std::string>> refused;  // By their places in the message.
+  HARBOR_FIELDS(held_us, refused);
+};
+
+// The batches of one node's logs for one stream.
 struct Land {
   static constexpr std::string_view kMethod = "mirror.land";
   using Reply = Landed;
 
-  Route route;
+  Route route;  // Of the first batch.
   LogId stream{};
-  GrantId grant;
-  TermId term{};
-  int64_t lag_ms = 0;
-  Chunk chunk;
-  HARBOR_FIELDS(route, stream, grant, term, lag_ms, chunk);
+  int64_t lag_ms = 0;  // The worst of those logs'.
+  bool compressed = false;
+  Bytes batches;  // A packed list of LandingBatch.
+  HARBOR_FIELDS(route, stream, lag_ms, compressed, batches);
 };
 
 // While its batches land, a source tells the sink now and then what they would have.

@@ -79,9 +79,10 @@ TEST(GoldenMessages, Shipping) {
                      .lag_ms = 51,
                      .chunk = kChunk,
                      .reign = kReign,
-                     .time = kSourceTime},
+                     .time = kSourceTime,
+                     .sender = NodeId{52}},
                R"([[1,2,3,true], 50, [10,11,12,13,[14],15,16,-17], [["k"]], 51,
-                   [20,21,22,23,true,"z"], [4,5,6], [[0,0,0,35],[30,31,32],[[33,34]],36]])");
+                   [20,21,22,23,true,"z"], [4,5,6], [[0,0,0,35],[30,31,32],[[33,34]],36], 52])");
   ExpectPinned(BatchReceipt{.last = 50,
                             .last_term = TermId{51},
                             .pace_us = 52,
@@ -95,12 +96,13 @@ TEST(GoldenMessages, Landing) {
   ExpectPinned("mirror.land",
                Land{.route = kRoute,
                     .stream = LogId{20000},
-                    .grant = kGrant,
-                    .term = TermId{50},
                     .lag_ms = 51,
-                    .chunk = kChunk},
-               R"([[1,2,3,true], 20000, [40,41], 50, 51, [20,21,22,23,true,"z"]])");
-  ExpectPinned(Landed{.held_us = 50}, "[50]");
+                    .compressed = true,
+                    .batches = "b"},
+               R"([[1,2,3,true], 20000, 51, true, "b"])");
+  ExpectPinned(LandingBatch{.log = LogId{1}, .grant = kGrant, .term = TermId{50}, .chunk = kChunk},
+               R"([1, [40,41], 50, [20,21,22,23,true,"z"]])");
+  ExpectPinned(Landed{.held_us = 50}, "[50, {}]");
   ExpectPinned(
       "mirror.check_in",
       CheckIn{.route = kRoute,

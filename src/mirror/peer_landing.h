@@ -5,7 +5,8 @@
 
 namespace harbor {
 
-// Checks a batch from another cluster, and has the lander commit it. Fails as Lander::Take does.
-Task<Landed> LandFromPeer(Lander& lander, Land batch);
+// Checks batches from another cluster, and has the lander commit them. Each may be refused as by
+// Lander::Take.
+Task<Landed> LandFromPeer(Lander& lander, Land message);
 
 }  // namespace harbor

@@ -11,18 +11,9 @@ constexpr Duration kAskAnother = 250ms;
 // there. So the more they are, the longer they wait for those that they chose, and keep to them.
 constexpr Duration kAskAnotherPerNode = 2ms;
 constexpr Duration kKeepChoicesPerNode = 25ms;
-// Long enough for a new connection over a slow link.
-constexpr Duration kLocateTimeout = 1500ms;
 constexpr Duration kDoorInterval = 3s;
 constexpr Duration kMoveWait = 400ms;
 constexpr Duration kSilenceWait = 200ms;
-
-// On a link of its own, since a link prefers the addresses that it has chosen before.
-Task<Location> AskOnlyAt(Cluster& cluster, Peer peer, Address address, LogId log) {
-  PeerLink link(cluster);
-  peer.addresses = {std::move(address)};
-  co_return co_await link.Ask(std::move(peer), {log});
-}
 
 }  // namespace
 
@@ -76,7 +67,7 @@ Task<> PeerLink::AwaitEndOfSilence(std::vector<Address> known) {
 }
 
 Task<> PeerLink::Knock(Address node) {
-  auto answer = co_await Try(cluster_.network().Call(node, Locate{}, {.timeout = kLocateTimeout}));
+  auto answer = co_await Try(contacts_->Ask(node, {}));
   if (!silence_) co_return;
   if (!answer.ok()) {
     silence_ = answer.error();
@@ -99,8 +90,7 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
   Gather<Location> answers;
   const Duration wait = 1ms * request.wait_ms;
   const auto ask = [&](const Address& address) {
-    answers.Add(asked.size(),
-                cluster_.network().Call(address, request, {.timeout = wait + kLocateTimeout}));
+    answers.Add(asked.size(), contacts_->Ask(address, request));
     asked.push_back(address);
   };
   const int64_t fellows = std::ssize(cluster_.view().members);
@@ -147,8 +137,20 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
   }
 }
 
+// On a link of its own, since a link prefers the addresses that it has chosen before.
+Task<Location> PeerLink::AskOnlyAt(Peer peer, Address address, LogId log) {
+  PeerLink link(cluster_, contacts_);
+  peer.addresses = {std::move(address)};
+  co_return co_await link.Ask(std::move(peer), {log});
+}
+
 Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
   PeerLink link(cluster);
+  co_return co_await link.AskAtAnyAddress(std::move(peer), log);
+}
+
+Task<Location> PeerLink::AskAtAnyAddress(Peer peer, LogId log) {
+  PeerLink link(cluster_, contacts_);
   const auto is_peer = [&peer](Result<Location>& found) {
     return found.ok() && !IsStranger(peer, *found);
   };
@@ -157,7 +159,7 @@ Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
   auto best = co_await answers.Next(Now() + kAskAnother);
   if (best && is_peer(best->result)) co_return std::move(*best->result);
   for (const Address& address : peer.addresses) {
-    answers.Add(0, AskOnlyAt(cluster, peer, address, log));
+    answers.Add(0, AskOnlyAt(peer, address, log));
   }
   while (auto answer = co_await answers.Next()) {
     if (is_peer(answer->result)) co_return std::move(*answer->result);
@@ -174,6 +176,25 @@ Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
   if (found.ok() && !found->owner.empty() && found->epoch > past) co_return {true, *found};
   co_await SleepUntil(next_try);
   co_return {.answered = found.ok()};
+}
+
+void PeerLink::SeekLander(const Peer& peer, LogId stream) {
+  if (!std::exchange(landers_[stream].sought, true)) scope_.Spawn(LocateLander(peer, stream));
+}
+
+Task<> PeerLink::LocateLander(Peer peer, LogId stream) {
+  KnownLander& known = landers_.at(stream);
+  const Instant next_try = Now() + kSinkIsLate;
+  auto found = co_await Try(Find(std::move(peer), {stream, known.epoch, kMoveWait / 1ms}));
+  // The peer may have been replaced, so an earlier epoch is news too.
+  if (found.ok() && !found->owner.empty() &&
+      (found->epoch != known.epoch || found->owner != known.address)) {
+    co_await Connect(found->owner);
+    known = {found->owner, found->epoch};
+    co_return;
+  }
+  co_await SleepUntil(next_try);
+  known.sought = false;
 }
 
 void PeerLink::ProbeEarly(LogId log) {
@@ -194,7 +215,7 @@ Task<> PeerLink::RefreshDoor(Peer peer) {
   if (!door_ && !(co_await Try(Find(peer, {}))).ok()) co_return;
   const Address node = door_ ? door_->owner : last_to_answer_;
   if (node.empty()) co_return;
-  const CallOptions as_a_batch{Priority::kCommit, kLocateTimeout};
+  const CallOptions as_a_batch{Priority::kCommit, door_ ? kLocateTimeout : contacts_->patience()};
   auto location = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
   door_.reset();
   if (!location.ok() || IsStranger(peer, *location)) co_return;
@@ -215,7 +236,7 @@ Task<> PeerLinks::KeepDoors() {
 }
 
 Task<> PeerLink::Connect(Address node) {
-  const CallOptions as_a_batch{Priority::kCommit, kLocateTimeout};
+  const CallOptions as_a_batch{Priority::kCommit, contacts_->patience()};
   const auto answer = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
 }
 

@@ -5,7 +5,8 @@
 #include "core/runtime/credit.h"
 #include "core/runtime/pace.h"
 #include "core/runtime/promise.h"
-#include "mirror/messages.h"
+#include "mirror/bundler.h"
+#include "mirror/first_contacts.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/reign_news.h"
 
@@ -40,11 +41,12 @@ struct EarlyProbe {
   Future<SinkState> answer;
 };
 
-// This server's way to one peer, shared by all of its logs: where the peer's nodes are, and one
-// rate budget.
+// This server's way to one peer, shared by all of its logs: where the peer's nodes and landers
+// are, the bundles for those, and one rate budget.
 class PeerLink {
  public:
-  explicit PeerLink(Cluster& cluster) : cluster_(cluster) {}
+  explicit PeerLink(Cluster& cluster)
+      : PeerLink(cluster, std::make_shared<FirstContacts>(cluster)) {}
 
   // Finds the log's owner at the peer. Throws kRefused if the peer is not who it should be. Yields
   // a stranger only if no other answers. Once the peer has been silent, all callers share one slow
@@ -52,6 +54,8 @@ class PeerLink {
   Task<Location> Find(Peer peer, Locate request);
   // Find, even if the peer has been silent.
   Task<Location> Ask(Peer peer, Locate request);
+  // Ask, which tries only a few nodes, for a caller that will not try again.
+  Task<Location> AskAtAnyAddress(Peer peer, LogId log);
   struct Move {
     bool answered = false;
     std::optional<Location> heir;
@@ -72,18 +76,33 @@ class PeerLink {
   // is left for the shipper to find.
   Task<> Connect(Address node);
   Task<> ConnectToSink(Peer peer, LogId log);
+  struct KnownLander {
+    Address address;  // Empty until one is connected.
+    Epoch epoch{};
+    bool sought = false;
+  };
+  const KnownLander& LanderOf(LogId stream) { return landers_[stream]; }
+  // Looks for a moment whether the stream has another lander, and connects to that.
+  void SeekLander(const Peer& peer, LogId stream);
+  Bundler& bundler() { return bundler_; }
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
   // A batch above kFullCommitBytes needs one, from before it is read until its receipt.
   Task<Credit::Loan> AwaitLargeTurn() { return large_batches_.Take(); }
 
  private:
+  PeerLink(Cluster& cluster, std::shared_ptr<FirstContacts> contacts)
+      : cluster_(cluster), contacts_(std::move(contacts)) {}
+
+  Task<Location> AskOnlyAt(Peer peer, Address address, LogId log);
   std::vector<Address> AddressesOf(const Peer& peer) const;
   Task<> AwaitEndOfSilence(std::vector<Address> known);
   Task<> Knock(Address node);
   void EndSilence();
+  Task<> LocateLander(Peer peer, LogId stream);
 
   Cluster& cluster_;
+  const std::shared_ptr<FirstContacts> contacts_;
   std::optional<Error> silence_;  // The last failure, until the peer answers again.
   Signal silence_ended_;
   // The longest pause bounds how much later than a cut's end shipping goes on.
@@ -100,10 +119,12 @@ class PeerLink {
   Mutex spending_;
   Credit large_batches_{3, 6};
   std::map<LogId, EarlyProbe> early_probes_;
+  std::map<LogId, KnownLander> landers_;
+  Bundler bundler_{cluster_.network()};
   Scope scope_;
 };
 
-// PeerLink::Find, which asks only a few nodes, for a caller that will not try again.
+// PeerLink::AskAtAnyAddress, for an operator's question.
 Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log);
 
 // This server's links, each made when it is first needed.

@@ -19,18 +19,18 @@ constexpr Duration kAskAgainInterval = 5s;
 
 using Answers = std::map<std::string, Recalled>;
 
-Task<Recalled> Ask(Cluster& cluster, Peer peer, Recall request) {
-  const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), request.route.log);
+Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
+  const Location found = co_await link.AskAtAnyAddress(std::move(peer), request.route.log);
   if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   request.route.to = found.id;
   co_return co_await cluster.network().Call(found.owner, request);
 }
 
 // The peer's log may be between owners, and a dead owner may be silent. The caller sets the limit.
-Task<Recalled> KeepAsking(Cluster& cluster, Peer peer, Recall request) {
+Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
   Gather<Recalled> tries;
   while (true) {
-    tries.Add(0, Ask(cluster, peer, request));
+    tries.Add(0, Ask(cluster, link, peer, request));
     const Instant asked_at = Now();
     while (auto answer = co_await tries.Next(asked_at + kSinkIsLate)) {
       Result<Recalled>& result = answer->result;
@@ -47,7 +47,7 @@ Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Reca
     if (found.ok() || found.Is(Fault::kRefused)) break;
     co_await Sleep(kRetryAfterFailure);
   }
-  co_return co_await KeepAsking(cluster, std::move(peer), std::move(request));
+  co_return co_await KeepAsking(cluster, link, std::move(peer), std::move(request));
 }
 
 bool IsSource(const DirectoryState& state, const std::string& name) {
@@ -186,11 +186,14 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
   co_return answer;
 }
 
-Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state) {
+Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
+                                 const DirectoryState& state) {
   const Position last = state.SealedEnd().position;
   if (!CanBeWeighed(state, last)) co_return {};
-  const Answers answers =
-      co_await AskAll(std::bind_front(KeepAsking, std::ref(cluster)), log, state, last);
+  const auto ask = [&](const Peer& peer, const Recall& request) {
+    return KeepAsking(cluster, links.To(peer), peer, request);
+  };
+  const Answers answers = co_await AskAll(ask, log, state, last);
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;

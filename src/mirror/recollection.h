@@ -35,7 +35,8 @@ struct Recall {
 Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source);
 
 // For a takeover. Asks the log's peers, and a standby's source. Gives up on them after a second.
-Task<Recollection> AskPeersAbout(Cluster& cluster, LogId log, const DirectoryState& state);
+Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
+                                 const DirectoryState& state);
 
 // Stops the log if one that was not in reach then turns out to know of more. They are asked while
 // `has_fork` on a primary, and while nothing arrives on a standby. Never ends.

@@ -130,6 +130,7 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
     return Failed<BatchReceipt>(Fault::kUnavailable, "the sink is not keeping up");
   }
   NoteLag(batch.lag_ms);
+  open_log_.landed.NoteSender(batch.sender);
   open_log_.trimmer.NoteBatch();
   bytes_received_ += batch.chunk.bytes.size();
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);

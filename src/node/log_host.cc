@@ -254,7 +254,8 @@ Task<> LogHost::Serve(Held& held) {
         links_.To(peer).ProbeEarly(log);
       }
     }
-    const AskPeers ask_peers = std::bind_front(AskPeersAbout, std::ref(cluster_), log);
+    const AskPeers ask_peers =
+        std::bind_front(AskPeersAbout, std::ref(cluster_), std::ref(links_), log);
     held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
   }
   consents_.Forget(log);

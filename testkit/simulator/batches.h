@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mirror/messages.h"
+#include "mirror/bundler.h"
 #include "testkit/world/fabric.h"
 
 namespace harbor::simulate {
@@ -10,11 +10,20 @@ inline bool IsOfBatch(const sim::Fabric::Message& message) {
   return message.method == Batch::kMethod || message.method == Land::kMethod;
 }
 
-// The log whose entries a request ships, if it does.
-inline std::optional<LogId> LogShippedBy(const sim::Fabric::Message& message) {
-  if (!IsOfBatch(message) || message.reply != nullptr) return std::nullopt;
-  if (message.method == Land::kMethod) return Unpack<Land>(message.request).route.log;
-  return Unpack<Batch>(message.request).route.log;
+inline bool ShipsEntries(const sim::Fabric::Message& message) {
+  return IsOfBatch(message) && message.reply == nullptr;
+}
+
+// Whether a request ships entries of this log, and perhaps of others.
+inline bool ShipsEntriesOf(LogId log, const sim::Fabric::Message& message) {
+  if (!ShipsEntries(message)) return false;
+  if (message.method == Batch::kMethod) return Unpack<Batch>(message.request).route.log == log;
+  return std::ranges::count(BatchesIn(Unpack<Land>(message.request)), log, &LandingBatch::log) > 0;
+}
+
+// Where the first batch for a lander begins, in a request or its answer.
+inline Position FirstLandingIn(const sim::Fabric::Message& message) {
+  return BatchesIn(Unpack<Land>(message.request)).at(0).chunk.first;
 }
 
 }  // namespace harbor::simulate

@@ -155,10 +155,6 @@ std::vector<LogId> AllLogs(const View& view) {
   return all;
 }
 
-std::vector<LogId> StreamsFor(const Settings& /*settings*/, LogId log) {
-  return {StreamAt(Raw(log) % 2), StreamAt(1 - Raw(log) % 2)};
-}
-
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender) {
   const LogId first = Favourite(sender, FirstChoiceCount(view), LogId{});
   return {first, Favourite(sender, SharedCount(view), first)};

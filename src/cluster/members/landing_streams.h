@@ -27,7 +27,6 @@ std::vector<LogId> LogsAndStreams(const View& view);
 // Those, and then the logs of the branches.
 std::vector<LogId> AllLogs(const View& view);
 
-std::vector<LogId> StreamsFor(const Settings& settings, LogId log);
 // The two shared streams for the batches of one node, of this site or another: first choice, then
 // second. They do not change when nodes fail or streams move, and may not exist yet.
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender);

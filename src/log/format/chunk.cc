@@ -70,6 +70,13 @@ Chunk CompressedChunk(const Run& run) {
   return ChunkOf(run, true, std::move(bytes));
 }
 
+void CompressIfPlain(Chunk& chunk) {
+  if (chunk.compressed) return;
+  Bytes bytes = Compress(chunk.bytes);
+  chunk.compressed = bytes.size() < chunk.bytes.size();
+  if (chunk.compressed) chunk.bytes = std::move(bytes);
+}
+
 Chunk JoinedChunk(std::span<const RunPtr> runs, std::span<const Frames> frames) {
   Chunk chunk{runs.front()->first, runs.back()->last, runs.front()->first_time_ms,
               runs.back()->last_time_ms, true};
@@ -162,6 +169,31 @@ std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks) {
     unpacked.push_back({std::move(chunk), std::move(run)});
   }
   return unpacked;
+}
+
+std::vector<Unpacked> JoinPlain(std::vector<Unpacked> parts) {
+  // A run is applied whole, so patches, which cost more than their bytes, are left apart.
+  const auto may_join = [](const Unpacked& part) {
+    return !part.chunk.compressed && part.run->patched_bytes == 0;
+  };
+  std::vector<Unpacked> joined;
+  for (auto next = parts.begin(); next != parts.end();) {
+    const bool is_plain = may_join(*next);
+    auto& [chunk, run] = joined.emplace_back(std::move(*next++));
+    for (; is_plain && next != parts.end() && may_join(*next); ++next) {
+      if (next->chunk.first != chunk.last + 1) break;
+      if (chunk.bytes.size() + next->chunk.bytes.size() > kInlineBytes) break;
+      chunk.last = next->chunk.last;
+      chunk.last_time_ms = next->chunk.last_time_ms;
+      chunk.bytes += next->chunk.bytes;
+    }
+    if (chunk.last != run->last) {
+      run = std::make_shared<const Run>(
+          Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, chunk.bytes});
+    }
+    if (chunk.bytes.size() <= kInlineBytes) CompressIfPlain(chunk);
+  }
+  return joined;
 }
 
 bool HasEffects(BytesView entries) {

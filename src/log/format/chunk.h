@@ -33,6 +33,8 @@ Bytes Decompress(BytesView frames);  // Throws kCorrupt.
 
 Chunk PlainChunk(const Run& run);
 Chunk CompressedChunk(const Run& run);
+// Leaves it plain if it does not shrink.
+void CompressIfPlain(Chunk& chunk);
 // One chunk for consecutive runs. Compresses only those whose place in `frames` is null.
 Chunk JoinedChunk(std::span<const RunPtr> runs, std::span<const Frames> frames);
 // Whether its first run exceeds kFullCommitBytes, or claims to.
@@ -50,6 +52,8 @@ struct Unpacked {
   RunPtr run;
 };
 std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks);  // Throws kCorrupt.
+// Joins the small plain ones that follow each other, and compresses them.
+std::vector<Unpacked> JoinPlain(std::vector<Unpacked> parts);
 
 // Whether any entry is more than a heartbeat.
 bool HasEffects(BytesView entries);

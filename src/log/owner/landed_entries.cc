@@ -120,10 +120,16 @@ bool LandedEntries::MayLand() const {
          !applier_.IsFarBehind();
 }
 
+// Than a new grant would, since the site has grown or shrunk.
+bool LandedEntries::NamesOtherStreams() const {
+  return granted_for_ &&
+         grant().streams != SharedStreamsFor(context_.cluster.view(), *granted_for_);
+}
+
 Task<> LandedEntries::RevokeWhenDue() {
   while (true) {
     co_await suspicion_.Wait(NextTick(kGrantRetryInterval));
-    if (!grant() || MayLand()) continue;
+    if (!grant() || (MayLand() && !NamesOtherStreams())) continue;
     // This closes it where it can. A revocation would hold the turn until every lander answers.
     if (!co_await CollectAll(Round::kBackground)) continue;
     const auto turn = co_await turn_.Lock();
@@ -139,10 +145,13 @@ Task<> LandedEntries::Run() {
     // The landers then fill up and refuse batches, which slows the source.
     co_await applier_.CatchUpTo(kMaxUnappliedBytes);
     reminded_ = false;
-    const bool all_answered = co_await CollectAll(Round::kBackground);
+    const NodeId sender = sender_;
+    const std::vector<LogId> streams =
+        grant() ? grant().streams : SharedStreamsFor(context_.cluster.view(), sender);
+    const bool all_answered = co_await CollectFrom(streams, Round::kBackground);
     // A stream that was never created could not be taken over below full width, and so nor could
     // this log.
-    if (wants_grant_ && all_answered) co_await MakeGrant();
+    if (wants_grant_ && all_answered) co_await MakeGrant(sender, streams);
     if (grant() && proven_ != heard_) {
       const std::map<LogId, Epoch> heard = heard_;
       if ((co_await Try(proof_.Prove())).ok()) {
@@ -163,13 +172,13 @@ bool LandedEntries::MayGrant() const {
          state.history.terms.back().first <= entries_.stored();
 }
 
-Task<> LandedEntries::MakeGrant() {
+Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
   const auto turn = co_await turn_.Lock();
   if (grant() || !MayGrant()) co_return;
   const DirectoryState& state = directory_.state();
-  Grant made{{context_.claim.epoch(), next_serial_},
-             state.history.terms.back().id,
-             StreamsFor(state.settings, context_.claim.log())};
+  Grant made{
+      {context_.claim.epoch(), next_serial_}, state.history.terms.back().id, std::move(streams)};
+  granted_for_ = sender;
   co_await directory_.Commit({.grant = std::move(made)}).Get();
   reminded_ = true;
 }
@@ -191,13 +200,12 @@ Collect LandedEntries::RequestFor(LogId stream, Round round) {
           .shown = entries_.last(),
           // Below full width the last stripe may be on only k holders.
           .stored = context_.writable() ? entries_.stored() : 0,
-          .remind_ms = static_cast<uint16_t>(remind / 1ms)};
+          .remind_ms = static_cast<uint16_t>(remind / 1ms),
+          .streams = grant().streams};
 }
 
-Task<bool> LandedEntries::CollectAll(Round round) {
+Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   const Grant asked = grant();
-  const std::vector<LogId> streams =
-      asked ? asked.streams : StreamsFor(directory_.state().settings, context_.claim.log());
   const auto collect = round == Round::kLinearizable ? CollectUntilAnswered : CollectOnce;
   Gather<Collected> answers;
   for (size_t i = 0; i < streams.size(); ++i) {
@@ -218,7 +226,7 @@ Task<bool> LandedEntries::CollectAll(Round round) {
     std::ranges::move(collected.chunks, std::back_inserter(pool));
     if (grant() == asked) co_await Absorb(TakeFollowing(pool, entries_.last()));
   }
-  if (open == streams.size() && grant() == asked && !revoking_) offered_ = true;
+  if (asked && open == streams.size() && grant() == asked && !revoking_) offered_ = true;
   co_return answered == streams.size();
 }
 
@@ -228,12 +236,18 @@ Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
     bytes += chunk.bytes.size();
   }
   const GrantId under = grant().id;
-  std::vector<Unpacked> landed = co_await BlockingIf(
-      bytes > kInlineCollectedBytes,
-      [chunks = std::move(chunks)]() mutable { return UnpackChunks(std::move(chunks)); });
+  // Keys are unsure by whole runs.
+  auto unpack = [chunks = std::move(chunks), may_join = !context_.unsure.since()]() mutable {
+    std::vector<Unpacked> unpacked = UnpackChunks(std::move(chunks));
+    return may_join ? JoinPlain(std::move(unpacked)) : std::move(unpacked);
+  };
+  std::vector<Unpacked> landed =
+      co_await BlockingIf(bytes > kInlineCollectedBytes, std::move(unpack));
   // After a revocation the log may go on in another term.
   if (!grant() || grant().id != under || under == drained_) co_return;
-  bytes_collected_ += bytes;
+  for (const Unpacked& part : landed) {
+    bytes_collected_ += part.chunk.bytes.size();
+  }
   entries_.Absorb(std::move(landed));
 }
 

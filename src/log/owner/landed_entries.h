@@ -22,6 +22,8 @@ class LandedEntries {
   // Collects soon.
   void Remind();
 
+  // The next grant names the streams of the node that sent the last batch.
+  void NoteSender(NodeId sender) { sender_ = sender; }
   // The grant that a source may use, if there is one. If not, one is made soon. Needs the turn.
   Grant Offer();
   // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
@@ -44,7 +46,8 @@ class LandedEntries {
 
   const Grant& grant() const { return directory_.state().grant; }
   Task<> Run();
-  Task<> MakeGrant();
+  Task<> MakeGrant(NodeId sender, std::vector<LogId> streams);
+  bool NamesOtherStreams() const;
   bool MayGrant() const;
   bool MayLand() const;
   Task<> RevokeWhenDue();
@@ -52,7 +55,8 @@ class LandedEntries {
   [[noreturn]] void CloseLog(const Error& reason);
   Task<> CatchUpOnce();
   // Yields whether every lander answered.
-  Task<bool> CollectAll(Round round);
+  Task<bool> CollectAll(Round round) { return CollectFrom(grant().streams, round); }
+  Task<bool> CollectFrom(std::vector<LogId> streams, Round round);
   Collect RequestFor(LogId stream, Round round);
   Task<> Absorb(std::vector<Chunk> chunks);
   Task<> UntilReached(Position position);
@@ -65,6 +69,8 @@ class LandedEntries {
   Mutex& turn_;
   std::map<LogId, Epoch> heard_;   // Each lander's epoch.
   std::map<LogId, Epoch> proven_;  // The same, as heard before the last proof of ownership.
+  NodeId sender_{};
+  std::optional<NodeId> granted_for_;  // The sender whose streams this owner has granted.
   uint64_t requests_ = 0;
   uint64_t next_serial_ = 0;
   bool offered_ = false;

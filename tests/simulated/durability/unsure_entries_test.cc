@@ -70,7 +70,7 @@ class AWithheldEntry : public testing::Test {
     bool is_torn = false;
     scenario_->intercept = [&](const Scenario::Message& message) {
       if (message.method == Land::kMethod) {
-        return Scenario::Fate{.lost = Unpack<Land>(message.request).chunk.first == next};
+        return Scenario::Fate{.lost = FirstLandingIn(message) == next};
       }
       const bool tears = message.to.name == away.name() && AppendsEntries(message) &&
                          Unpack<AppendBlocks>(message.request).copy.log == kLog;

@@ -42,7 +42,7 @@ TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
   scenario.AwaitWatermark(scenario.Write());
   std::vector<Instant> sent;
   scenario.intercept = [&sent](const Message& message) {
-    if (CrossesLink(message) && LogShippedBy(message)) sent.push_back(Now());
+    if (CrossesLink(message) && ShipsEntries(message)) sent.push_back(Now());
     return Fate{};
   };
   for (const Instant end = Now() + 3s; Now() < end; scenario.RunFor(70ms)) {

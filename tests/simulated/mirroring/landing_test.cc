@@ -289,7 +289,7 @@ TEST(Landing, WhatLandedBeyondAGapCountsForNothingOnceItsGrantIsRevoked) {
   const Position held_back = scenario.Status(scenario.primary()).last + 1;
   scenario.intercept = [&](const Message& message) {
     if (IsRequest(message, Land::kMethod)) {
-      return Fate{.lost = Unpack<Land>(message.request).chunk.first == held_back};
+      return Fate{.lost = FirstLandingIn(message) == held_back};
     }
     return Fate{.delay = IsRequest(message, Batch::kMethod) ? 400ms : 0ms};
   };

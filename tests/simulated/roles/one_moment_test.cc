@@ -37,7 +37,7 @@ struct WritesInTurn {
     scenario.RunFor(500ms);
     all_held = writes.size();
     scenario.intercept = [](const Scenario::Message& message) {
-      return Scenario::Fate{.lost = message.to.site == "far" && LogShippedBy(message) == LogId{1}};
+      return Scenario::Fate{.lost = message.to.site == "far" && ShipsEntriesOf(LogId{1}, message)};
     };
   }
 
@@ -85,7 +85,7 @@ struct WritesInTurn {
 
   void ShipToFarOnlyTermsBegunBy(Position in_log0, Position in_log1) {
     scenario.intercept = [=](const Scenario::Message& message) {
-      if (message.to.site != "far" || !LogShippedBy(message)) return Scenario::Fate{};
+      if (message.to.site != "far" || !ShipsEntries(message)) return Scenario::Fate{};
       const auto batch = Unpack<Batch>(message.request);
       return Scenario::Fate{.lost = batch.term.first >
                                     (batch.route.log == LogId{0} ? in_log0 : in_log1)};
@@ -343,7 +343,7 @@ struct TwoRulers : WritesInTurn {
   }
 
   Scenario::Fate FateOf(const Scenario::Message& message) const {
-    if (is_holding && message.to.site == "far" && LogShippedBy(message) == held_back) {
+    if (is_holding && message.to.site == "far" && ShipsEntriesOf(held_back, message)) {
       return {.lost = true};
     }
     if (message.method != "node.clock") return {};

@@ -101,7 +101,7 @@ TEST(Promote, ConsistentOneSurvivesAKillAtEachStepAndACheckpoint) {
     scenario.clients().Start(10ms);
     scenario.RunFor(3s);
     scenario.intercept = [](const Message& message) {
-      return Fate{.lost = LogShippedBy(message) == kLog};
+      return Fate{.lost = ShipsEntriesOf(kLog, message)};
     };
     scenario.RunFor(1s);
     killed = KillAtStep(scenario, step, user.Promote(scenario.dr(), true));
@@ -139,7 +139,7 @@ TEST(Switchover, LosesNothingWhenKilledAtEachStep) {
 void DelayBatches(Scenario& scenario, Duration lag) {
   scenario.AwaitWatermark(scenario.Write());
   scenario.intercept = [lag](const Scenario::Message& message) {
-    return Scenario::Fate{.delay = LogShippedBy(message) ? lag : 0s};
+    return Scenario::Fate{.delay = ShipsEntries(message) ? lag : 0s};
   };
   scenario.clients().Start(20ms);
   scenario.RunFor(10s);

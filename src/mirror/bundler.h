@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/runtime/rpc.h"
+#include "mirror/messages.h"
+
+namespace harbor {
+
+// A smaller batch compresses poorly by itself, so it may be left for its bundle to compress.
+constexpr size_t kTinyBatchBytes = 6 * kKiB;
+
+// Sends the batches that a node's logs have for one lander, at one moment, as one message with one
+// receipt. See journal/shipping-by-node.md.
+class Bundler {
+ public:
+  struct Parcel {
+    Route route;
+    LogId stream{};
+    int64_t lag_ms = 0;
+    LandingBatch batch;
+    std::shared_ptr<uint64_t> bytes_sent;  // Gets the batch's share of the message.
+  };
+
+  explicit Bundler(Network& network) : network_(network) {}
+
+  // Sends once the loop has done all else that is due. Yields how long the lander held the batch.
+  Future<Duration> Send(const Address& lander, Parcel parcel);
+  Instant last_sent_at() const { return last_sent_at_; }
+
+ private:
+  struct Bundle {
+    Address lander;
+    Land message;
+    std::vector<LandingBatch> batches;
+    std::vector<std::shared_ptr<uint64_t>> bytes_sent;  // For each batch, as is the next.
+    std::vector<Future<Duration>> receipts;
+    size_t bytes = 0;
+  };
+
+  Task<> SendNextTurn();
+  Task<> Deliver(Bundle bundle);
+
+  Network& network_;
+  std::vector<Bundle> waiting_;
+  Instant last_sent_at_{};
+  Scope scope_;
+};
+
+// Throws kCorrupt.
+std::vector<LandingBatch> BatchesIn(const Land& message);
+
+}  // namespace harbor
