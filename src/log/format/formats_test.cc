@@ -177,7 +177,7 @@ class UnknownVersion : public testing::Test {
     const TakenOver taken = rig_.world.Run(TakeOver(*context_));
     rig_.world.RunFor(1s);
     directory_ = taken.directory->extents().back();
-    open_ = *taken.writer->open();
+    open_ = taken.writer->open();
   }
 
   void Append(const Extent& extent, BytesView payload, uint8_t block_version = 1) {

@@ -7,6 +7,8 @@
 namespace harbor {
 namespace {
 
+constexpr LogId kStream{kFirstLandingStream};
+
 Extent ExtentOf(Code site, LogId log, size_t holders) {
   Extent extent{.id = {.log = log, .kind = StreamKind::kLog}};
   extent.code = CommitRule::CodeFor(site, extent.id);
@@ -20,7 +22,7 @@ CommitRule RuleOf(Code site, LogId log, size_t holders) {
 }
 
 TEST(CommitRule, QuorumsAreThoseThatArePromised) {
-  for (const LogId log : {LogId{0}, LandingStream(0)}) {
+  for (const LogId log : {LogId{0}, kStream}) {
     EXPECT_EQ(RuleOf({10, 4}, log, 16).quorum(), 14);
     EXPECT_EQ(RuleOf({10, 4}, log, 14).quorum(), 14);
     EXPECT_EQ(RuleOf({1, 2}, log, 6).quorum(), 5);
@@ -33,7 +35,7 @@ TEST(CommitRule, QuorumsAreThoseThatArePromised) {
 TEST(CommitRule, OnlyALogsCodedStripesNeedTrailers) {
   EXPECT_TRUE(RuleOf({10, 4}, LogId{0}, 16).HasTrailerAt(1));
   EXPECT_FALSE(RuleOf({10, 4}, LogId{0}, 16).HasTrailerAt(0));
-  EXPECT_FALSE(RuleOf({10, 4}, LandingStream(0), 16).HasTrailerAt(1));
+  EXPECT_FALSE(RuleOf({10, 4}, kStream, 16).HasTrailerAt(1));
   EXPECT_FALSE(RuleOf({1, 2}, LogId{0}, 6).HasTrailerAt(1));
 }
 
@@ -41,7 +43,7 @@ TEST(CommitRule, WhatTheWriterCommitsIsNeverRuledOutAfterMLostDisks) {
   for (const Code site :
        {Code{1, 2}, Code{2, 2}, Code{3, 2}, Code{4, 2}, Code{6, 3}, Code{10, 4}}) {
     for (size_t extras = 0; extras <= MostExtras(site); ++extras) {
-      for (const LogId log : {LogId{0}, LandingStream(0)}) {
+      for (const LogId log : {LogId{0}, kStream}) {
         const size_t holders = site.width() + extras;
         const CommitRule rule = RuleOf(site, log, holders);
         const size_t never_took = holders - rule.NeededAt(1);
@@ -59,7 +61,7 @@ TEST(CommitRule, WhatTheWriterCommitsIsNeverRuledOutAfterMLostDisks) {
 TEST(CommitRule, WithMHoldersOffALandingStripeDecodesOrIsRuledOut) {
   const Code site{10, 4};
   for (const size_t holders : {14, 15, 16}) {
-    const Extent extent = ExtentOf(site, LandingStream(0), holders);
+    const Extent extent = ExtentOf(site, kStream, holders);
     const size_t lacking = holders - site.m - (extent.code.k - 1);
     EXPECT_TRUE(CommitRule(site, extent).IsRuledOutByLack(lacking, lacking));
   }
