@@ -22,7 +22,24 @@ struct NewPiece {
   Piece piece;
   TermId term{};  // As its grant has it.
   bool has_effects = false;
-  HARBOR_FIELDS(piece, term, has_effects);
+  Position stored = 0;  // The stream may free the grant's pieces through here.
+  HARBOR_FIELDS(piece, term, has_effects, stored);
+};
+
+struct Appended {
+  std::vector<uint32_t> refused;  // Places in the request, in order. The others are confirmed.
+  HARBOR_FIELDS(refused);
+};
+
+// Batches of one node's logs, under their own grants.
+struct AppendPieces {
+  static constexpr std::string_view kMethod = "landing.append";
+  using Reply = Appended;
+
+  LogId stream{};
+  NodeId sender{};
+  std::vector<NewPiece> batches;
+  HARBOR_FIELDS(stream, sender, batches);
 };
 
 struct Collected {
@@ -32,7 +49,9 @@ struct Collected {
   bool is_void = false;       // The grant opens here no more, and is to be revoked.
   // Set while the stream's last stripe is on too few disks: the chunks in it. See UnsureKeys.
   std::optional<std::vector<Chunk>> unsure;
-  HARBOR_FIELDS(context, open, chunks, is_void, unsure);
+  bool writable = false;
+  Mishaps mishaps;
+  HARBOR_FIELDS(context, open, chunks, is_void, unsure, writable, mishaps);
 };
 
 // Fetches what has landed under a grant, frees what the log has stored, and opens or closes the
@@ -68,7 +87,8 @@ struct Remind {
   using Reply = Empty;
 
   LogId log{};
-  HARBOR_FIELDS(log);
+  LogId stream{};
+  HARBOR_FIELDS(log, stream);
 };
 
 // Has a lander confirm nothing more under the grants that rest on a log or a stream that has lost

@@ -9,11 +9,8 @@ constexpr size_t kBookmarks = 16;
 constexpr size_t kMaxReadExpansion = 8;
 // Counted for each run, so that tiny ones cannot fill memory.
 constexpr size_t kRunOverheadBytes = 128;
-
-// A smaller run seldom makes a batch alone. The other bound is on the memory that frames add.
-bool FitToShip(const Chunk& chunk, const Run& run) {
-  return run.entries.size() >= 8 * kKiB && 2 * chunk.bytes.size() <= run.entries.size();
-}
+// A much longer stripe would hold up the commits that share its holders.
+constexpr size_t kGoodStripeBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -26,17 +23,23 @@ LogEntries::LogEntries(LogContext& context, Directory& directory, LogWriter* wri
 
 Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
   HARBOR_CHECK(chunks.size() == runs.size());
+  std::vector<Unpacked> batch;
+  batch.reserve(runs.size());
   for (size_t i = 0; i < runs.size(); ++i) {
-    Queue({std::move(chunks[i]), std::move(runs[i])});
+    batch.push_back({std::move(chunks[i]), std::move(runs[i])});
   }
-  return Store();
+  if (land && co_await land(batch)) co_return Absorb(std::move(batch));
+  for (Unpacked& entries : batch) {
+    Queue(std::move(entries));
+  }
+  co_await Store();
 }
 
 void LogEntries::Absorb(std::vector<Unpacked> landed) {
   if (landed.empty()) return;
   context_.unsure.NoteFollowing(end(), landed);
   for (Unpacked& entries : landed) {
-    Show(entries.run, nullptr);
+    Show(entries.run, FramesToKeep(entries));
     Queue(std::move(entries));
   }
   context_.SetMark(std::max(context_.mark(), context_.unsure.SureThrough(last())));
@@ -54,6 +57,14 @@ void LogEntries::Queue(Unpacked entries) {
   }
   queued_ = entries.run->last;
   unstored_.push_back(std::move(entries));
+}
+
+// A smaller run seldom makes a batch alone. The other bound is on the memory that frames add.
+Frames LogEntries::FramesToKeep(const Unpacked& entries) const {
+  const size_t raw_bytes = entries.run->entries.size();
+  const bool is_fit_to_ship = raw_bytes >= 8 * kKiB && 2 * entries.chunk.bytes.size() <= raw_bytes;
+  if (!is_fit_to_ship || directory_.state().settings.peers.empty()) return nullptr;
+  return std::make_shared<const Bytes>(entries.chunk.bytes);
 }
 
 void LogEntries::Show(RunPtr run, Frames frames) {
@@ -78,15 +89,12 @@ Task<> LogEntries::Store() {
   for (const Position wanted = queued_; stored() < wanted;) {
     const auto turn = co_await storing_.Lock();
     if (stored() >= wanted) break;
-    const bool ships = !directory_.state().settings.peers.empty();
     std::vector<Chunk> chunks;
     std::vector<std::pair<RunPtr, Frames>> runs;
     for (size_t bytes = 0; !unstored_.empty() && bytes < kFullCommitBytes; unstored_.pop_front()) {
       auto& [chunk, run] = unstored_.front();
       bytes += chunk.bytes.size();
-      const bool keep_frames = ships && FitToShip(chunk, *run);
-      runs.emplace_back(std::move(run),
-                        keep_frames ? std::make_shared<const Bytes>(chunk.bytes) : nullptr);
+      if (run->last > shown_.position) runs.emplace_back(run, FramesToKeep(unstored_.front()));
       chunks.push_back(std::move(chunk));
     }
     HARBOR_CHECK(writer_ != nullptr);
@@ -105,18 +113,20 @@ Task<> LogEntries::Store() {
 }
 
 // Each commit costs k+m messages whatever its size, and nobody is waiting for this one. But landers
-// hold what is not stored, so a busy log stores at each collection, and a quiet one at every
-// fourth.
+// hold what is not stored, so a busy standby stores at each collection, and a quiet one at every
+// fourth. A log's own entries come steadily, and are stored once they make a good stripe.
 Task<> LogEntries::StoreAbsorbed() {
   const Duration interval = context_.options.store_interval;
-  const size_t enough_bytes = context_.options.all_tails_bytes / 48;
   while (true) {
     while (shown_.position <= stored()) {
       co_await absorbed_.Wait();
     }
     const Instant began = Now();
     co_await Store();
-    co_await SleepUntil(began + interval * 3 / 4);
+    const bool are_own = directory_.state().settings.TakesWrites();
+    const size_t enough_bytes = are_own ? std::min(kGoodStripeBytes, context_.TailBytes() / 4)
+                                        : context_.options.all_tails_bytes / 48;
+    if (!are_own) co_await SleepUntil(began + interval * 3 / 4);
     while (Now() < began + 4 * interval && BytesAfter(stored()) < enough_bytes) {
       co_await absorbed_.Wait(began + 4 * interval);
     }

@@ -4,8 +4,8 @@
 
 namespace harbor {
 
-// A log's committed entries: the recent ones from memory, the rest from its extents. On a standby
-// the newest may be committed only in landing streams, until they are stored here too.
+// A log's committed entries: the recent ones from memory, the rest from its extents. The newest
+// may be committed only in landing streams, until they are stored here too.
 class LogEntries {
  public:
   LogEntries(LogContext& context, Directory& directory, LogWriter* writer,
@@ -60,6 +60,9 @@ class LogEntries {
   bool SeemsLargeAt(Position position) const;
   uint64_t stored_bytes() const;
 
+  // If set, Append offers it each batch. It yields whether a landing stream has committed that.
+  std::function<Task<bool>(std::span<const Unpacked>)> land;
+
  private:
   struct Recent {
     RunPtr run;
@@ -75,6 +78,7 @@ class LogEntries {
   };
 
   void Queue(Unpacked entries);
+  Frames FramesToKeep(const Unpacked& entries) const;
   void Show(RunPtr run, Frames frames);
   bool MayEvictOldest() const { return !recent_.empty() && recent_.front().run->last <= stored(); }
   Task<> StoreAbsorbed();

@@ -47,6 +47,12 @@ Task<> AnnounceAcceptedLoss(LogContext& context) {
   co_await context.cluster.Commit({.get = {SettingsKey()}});
 }
 
+void RecordLossOfStream(const LogContext& context, bool is_new, DirectoryState& state) {
+  if (IsLandingStream(context.claim.log()) && (is_new || context.consent())) {
+    state.mishaps.lost_in = context.claim.epoch();
+  }
+}
+
 Task<bool> IsLostForGood(Cluster& cluster, Extent extent) {
   Gather<bool> checks;
   for (uint32_t place = 0; place < extent.holders.size(); ++place) {

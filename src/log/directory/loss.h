@@ -18,6 +18,9 @@ void NoteLostExtents(LogContext& context, const DirectoryState& state, std::vect
 // later entry's receipt for that of a dropped one. Call it before the log is served or rewritten.
 Task<> AnnounceAcceptedLoss(LogContext& context);
 
+// Has a landing stream remember that this takeover gave up data, or found none.
+void RecordLossOfStream(const LogContext& context, bool is_new, DirectoryState& state);
+
 // Of an extent that could not be read: whether no node that is merely down could help.
 Task<bool> IsLostForGood(Cluster& cluster, Extent extent);
 

@@ -22,6 +22,9 @@ std::string WhatIsLost(const Loss& loss) {
     case Loss::Kind::kEnd:
       return fmt::format("it is lost after position {}, but {} knows that {} was committed",
                          loss.last, loss.witness, loss.committed);
+    case Loss::Kind::kLanded:
+      return fmt::format("its entries after position {} may have been lost with landing stream {}",
+                         loss.last, loss.witness);
     case Loss::Kind::kNearlyAll:
       return "too little of it is left to go on from";
     case Loss::Kind::kNeverSeeded:

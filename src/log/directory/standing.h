@@ -24,6 +24,7 @@ struct Loss {
   enum class Kind : uint8_t {
     kStripe,       // Of an extent that was open.
     kEnd,          // It ends at `last`, but `witness` knows that `committed` was.
+    kLanded,       // It ends at `last`, but may have gone on in the stream `witness`.
     kNearlyAll,    // Giving up its end was not enough.
     kNeverSeeded,  // Before its cluster was promoted.
     // The others are of sealed `extents`.

@@ -25,6 +25,13 @@ std::vector<Piece> PiecesOf(const Chunk& record) {
   return UnpackWhole<std::vector<Piece>>("a landing record", record.bytes);
 }
 
+template <class Writer>
+Task<> AwaitThoseDue(const ArrivalsOf<Writer>& arrivals, Instant first, Signal& arrived) {
+  while (Now() < first + arrivals.most_late() && arrivals.AwaitsMore(first)) {
+    co_await arrived.Wait(first + arrivals.most_late());
+  }
+}
+
 }  // namespace
 
 std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
@@ -142,12 +149,32 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
 }
 
 Future<> Lander::Take(NewPiece batch) {
+  const Future<> receipt = Enqueue(std::move(batch));
+  if (!receipt.ready()) from_peers_.Note(waiting_.back().piece.log, waiting_.back().arrived_at);
+  return receipt;
+}
+
+Task<Appended> Lander::Append(AppendPieces request) {
+  std::vector<Future<>> receipts;
+  receipts.reserve(request.batches.size());
+  for (NewPiece& batch : request.batches) {
+    hold_.Free(batch.piece.log, batch.piece.grant, batch.stored, Now());
+    receipts.push_back(Enqueue(std::move(batch)));
+  }
+  from_owners_.Note(request.sender, Now());
+  Appended answer;
+  for (uint32_t i = 0; i < receipts.size(); ++i) {
+    if (!(co_await receipts[i].Outcome()).ok()) answer.refused.push_back(i);
+  }
+  co_return answer;
+}
+
+Future<> Lander::Enqueue(NewPiece batch) {
   if (const auto refusal = WhyNotTake(batch))
     return Failed<Done>(refusal->fault(), refusal->what());
   if (batch.has_effects) last_change_ = writer->end().position + 2;
   waiting_bytes_ += batch.piece.chunk.bytes.size() + sizeof(Waiting);
   waiting_.push_back({std::move(batch.piece), batch.term, Now()});
-  arrivals_.Note(waiting_.back().piece.log, waiting_.back().arrived_at);
   arrived_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -178,9 +205,8 @@ Task<> Lander::CommitBatches() {
       co_await arrived_.Wait();
     }
     const Instant first = waiting_.front().arrived_at;
-    while (Now() < first + arrivals_.most_late() && arrivals_.AwaitsMore(first)) {
-      co_await arrived_.Wait(first + arrivals_.most_late());
-    }
+    co_await AwaitThoseDue(from_owners_, first, arrived_);
+    co_await AwaitThoseDue(from_peers_, first, arrived_);
     while (!waiting_.empty()) {
       const auto turn = co_await committing_.Lock();
       std::vector<Piece> pieces;
@@ -211,6 +237,8 @@ Task<Collected> Lander::AnswerNow(Collect request) {
   hold_.Obey(request, Now());
   if (request.linearizable) co_await proof.Prove();
   Collected answer = hold_.Answer(request);
+  answer.writable = context.writable();
+  answer.mishaps = state().mishaps;
   if (!unsure_.empty()) answer.unsure.emplace();
   for (const Piece& piece : unsure_) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
@@ -233,7 +261,7 @@ Task<> Lander::RemindOwners() {
     co_await SleepUntil(NextTick(kRemindTick));
     for (const LogId log : hold_.TakeDue(Now())) {
       // A call is sent at once. If it is lost, the next one follows.
-      std::ignore = cluster.Call(cluster.view().OwnerOf(log).node, Remind{log});
+      std::ignore = cluster.Call(cluster.view().OwnerOf(log).node, Remind{log, id()});
     }
   }
 }
@@ -245,7 +273,7 @@ Task<> Lander::KeepTrimmed() {
     {
       const auto turn = co_await committing_.Lock();
       if (state().segments.size() > kMaxSealedExtents) {
-        const Position oldest = state().segments.front().last;
+        const Position oldest = state().segments.rbegin()[kMaxSealedExtents].last;
         const std::vector<Piece> pieces = hold_.PiecesThrough(oldest);
         if (!pieces.empty()) hold_.Moved(oldest, co_await Commit(pieces));
       }

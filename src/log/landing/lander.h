@@ -16,6 +16,8 @@ class Lander : public LogStore {
   // Succeeds once the piece is committed, if its grant is still open then. kRefused: it is not open
   // here. kUnavailable: too much is held. A piece that fails may have been committed all the same.
   Future<> Take(NewPiece batch);
+  // Takes each. It uses the lander only until it first waits.
+  Task<Appended> Append(AppendPieces request);
   Future<Collected> Answer(Collect request);
   // As LandingHold::Void.
   void Void(LogId lost);
@@ -41,6 +43,7 @@ class Lander : public LogStore {
   Task<> KeepCompleting(std::shared_ptr<const TornExtent> torn);
   Task<> WaitWhileLost();
   std::optional<Error> WhyNotTake(const NewPiece& batch);
+  Future<> Enqueue(NewPiece batch);
   Task<> CommitBatches();
   // Yields the record's position.
   Task<Position> Commit(const std::vector<Piece>& pieces);
@@ -51,7 +54,8 @@ class Lander : public LogStore {
   LandingHold hold_;
   std::vector<Piece> unsure_;  // Below full width, those that are on too few disks.
   std::deque<Waiting> waiting_;
-  Arrivals arrivals_{3ms};
+  Arrivals from_peers_{3ms};
+  ArrivalsOf<NodeId> from_owners_{1ms};
   size_t waiting_bytes_ = 0;
   Position last_change_ = 0;
   Duration worst_lag_{};

@@ -42,9 +42,24 @@ void LandingHold::Obey(const Collect& request, Instant now) {
   if (!request.close && request.open_at == context_ && log.voided != request.grant) {
     log.open_for = request.term;
   }
+  FreeThrough(log, request.grant, request.stored);
+  log.wants_owner = false;
+  log.remind_interval = 1ms * request.remind_ms;
+  // Reads collect all the time, but it is a reminder that has a new lander's grant opened.
+  if (!request.linearizable) log.remind_at = now + log.remind_interval;
+}
+
+void LandingHold::Free(LogId log, GrantId grant, Position stored, Instant now) {
+  if (!IsOpen(log, grant, TermId{})) return;
+  OfLog& of_log = logs_.at(log);
+  if (std::exchange(of_log.told_stored, stored) != stored) FreeThrough(of_log, grant, stored);
+  of_log.remind_at = now + of_log.remind_interval;
+}
+
+void LandingHold::FreeThrough(OfLog& log, GrantId grant, Position stored) {
   std::erase_if(log.pieces, [&](const Held& held) {
     const Piece& piece = held.piece;
-    if (std::pair(piece.grant, piece.chunk.last) > std::pair(request.grant, request.stored)) {
+    if (std::pair(piece.grant, piece.chunk.last) > std::pair(grant, stored)) {
       return false;
     }
     HARBOR_CHECK(bytes_ >= MemoryOf(piece) && log.raw_bytes >= RawMemoryOf(piece));
@@ -52,10 +67,6 @@ void LandingHold::Obey(const Collect& request, Instant now) {
     log.raw_bytes -= RawMemoryOf(piece);
     return true;
   });
-  log.wants_owner = false;
-  log.remind_interval = 1ms * request.remind_ms;
-  // Reads collect all the time, but it is a reminder that has a new lander's grant opened.
-  if (!request.linearizable) log.remind_at = now + log.remind_interval;
 }
 
 Collected LandingHold::Answer(const Collect& request) const {

@@ -19,6 +19,8 @@ class LandingHold {
   void Add(Piece piece, Position record);
   // Opens, closes and frees as the owner asks. Throws kFenced if a later owner has been heard.
   void Obey(const Collect& request, Instant now);
+  // For an owner that tells with each batch what it has stored, and so needs no reminder.
+  void Free(LogId log, GrantId grant, Position stored, Instant now);
   Collected Answer(const Collect& request) const;
 
   // Closes for good a log's present grant, or all that name a stream, and has the owners told.
@@ -51,10 +53,13 @@ class LandingHold {
     std::optional<GrantId> voided;
     std::deque<Held> pieces;
     size_t raw_bytes = 0;
+    Position told_stored = 0;  // By its last batch.
     bool wants_owner = false;
     Duration remind_interval = 100ms;
     Instant remind_at{};
   };
+
+  void FreeThrough(OfLog& log, GrantId grant, Position stored);
 
   const Epoch context_;
   std::map<LogId, OfLog> logs_;

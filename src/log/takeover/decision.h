@@ -11,7 +11,7 @@ namespace harbor {
 struct Evidence {
   bool has_directory = false;
   bool bears_given_up = false;  // It can go on without the sealed extents that a consent names.
-  bool lacks_stripe = false;    // One that is known to be committed does not decode.
+  bool lacks_stripe = false;    // A committed one, of its own or of a stream, does not decode.
   bool has_checkpoint = false;  // At or before the end of its own extents.
   Position end = 0;             // With the entries that follow in its streams.
   Position mark = 0;            // The furthest that anything within reach knows it to have come.

@@ -14,12 +14,14 @@ namespace {
 constexpr Duration kLookAgainInterval = 2s;
 
 // The furthest that anything within reach knows the log to have come.
-Task<Recollection> Recall(const Searched& search, const AskPeers& ask_peers) {
+Task<Recollection> Recall(const Searched& search, const StreamsWord& streams,
+                          const AskPeers& ask_peers) {
   const Inheritance& found = search.found;
   Recollection best{"etcd", found.pointer->committed};
   if (found.state.committed > best.committed) best = {"its directory", found.state.committed};
+  if (streams.committed > best.committed) best = {"a landing stream", streams.committed};
   // A peer may have forgotten what a log that is going back has already given up.
-  if (search.vouched || !ask_peers || found.state.rewind_to) co_return best;
+  if ((search.vouched && streams.vouched) || !ask_peers || found.state.rewind_to) co_return best;
   const Recollection peer = co_await ask_peers(found.state);
   co_return peer.committed > 0 && peer.committed >= best.committed ? peer : best;
 }
@@ -30,10 +32,6 @@ Task<> RaiseMark(Claim& claim, Position committed) {
   if (committed <= pointer.committed) co_return;
   pointer.committed = committed;
   co_await claim.MovePointer(PackMeta(pointer));
-}
-
-Position EndOf(const Inheritance& found) {
-  return found.landed.empty() ? found.state.SealedEnd().position : found.landed.back().last;
 }
 
 // Of the entries in its own extents.
@@ -49,7 +47,7 @@ Position CutBack(Inheritance& found) {
   state.rewind_to = kept;
   state.grant = {};
   if (kept == 0 || kept < state.SealedEnd().position) found.landed.clear();
-  return found.landed.empty() ? kept : EndOf(found);
+  return found.landed.empty() ? kept : found.end();
 }
 
 // Without the sealed extents that an operator has given up. Yields false if too little is left.
@@ -74,6 +72,7 @@ bool GoOnWithout(const LogContext& context, Inheritance& found) {
 
 struct Look {
   Inheritance found;
+  StreamsWord streams;
   Recollection known;
   Evidence evidence;
 };
@@ -81,21 +80,34 @@ struct Look {
 Task<Look> TakeALook(LogContext& context, Intent intent, const AskPeers& ask_peers) {
   Searched search = co_await SearchExtents(context, intent);
   Look look;
-  if (search.has_directory) look.known = co_await Recall(search, ask_peers);
-  look.found = std::move(search.found);
+  const bool is_own = search.found.state.grant.is_own();
+  if (is_own) look.streams = co_await CollectLanded(context, search.found);
+  if (search.has_directory) look.known = co_await Recall(search, look.streams, ask_peers);
   // Only now, since a source may still be landing entries.
-  co_await CollectLanded(context, look.found);
+  if (!is_own) co_await CollectLanded(context, search.found);
+  look.found = std::move(search.found);
+  if (!search.vouched && IsLandingStream(context.claim.log())) {
+    look.found.state.mishaps.doubted_in = context.claim.epoch();
+  }
 
   Evidence& evidence = look.evidence;
   evidence.has_directory = search.has_directory;
-  evidence.lacks_stripe = search.gave_up;
-  evidence.end = EndOf(look.found);
+  evidence.lacks_stripe = search.gave_up || look.streams.lost;
+  evidence.end = look.found.end();
   evidence.mark = look.known.committed;
   evidence.bears_given_up = search.has_directory && GoOnWithout(context, look.found);
   const DirectoryState& state = look.found.state;
   evidence.has_checkpoint =
       !state.checkpoints.empty() && state.checkpoints.front().high.position <= LastToKeep(state);
   co_return look;
+}
+
+Loss LossOfEnd(const Look& look) {
+  const Evidence& evidence = look.evidence;
+  if (look.streams.lost && evidence.end >= evidence.mark) {
+    return {Loss::Kind::kLanded, evidence.end, 0, std::to_string(Raw(*look.streams.lost))};
+  }
+  return {Loss::Kind::kEnd, evidence.end, evidence.mark, look.known.cluster};
 }
 
 }  // namespace
@@ -124,7 +136,7 @@ Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers
           co_await RaiseMark(context.claim, look.known.certain);
         // It may have come while etcd was asked.
         if (context.consent()) continue;
-        NoteLoss(context, {Loss::Kind::kEnd, evidence.end, evidence.mark, look.known.cluster});
+        NoteLoss(context, LossOfEnd(look));
         break;
       default:
         HARBOR_CHECK(decision == Decision::kAskForAll);

@@ -14,9 +14,18 @@ Position SureEnd(const Inheritance& found) {
   return found.state.SealedEnd().position;
 }
 
+void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected& answer) {
+  const Mishaps mishaps = answer.mishaps.After(grant.Since(stream));
+  if (mishaps.lost_in != Epoch{}) word.lost = stream;
+  if (mishaps.doubted_in != Epoch{}) word.vouched = false;
+  for (const Chunk& chunk : answer.chunks) {
+    word.committed = std::max(word.committed, chunk.first - 1);
+  }
+}
+
 }  // namespace
 
-Task<> CollectLanded(LogContext& context, Inheritance& found) {
+Task<StreamsWord> CollectLanded(LogContext& context, Inheritance& found) {
   const DirectoryState& state = found.state;
   const Position stored = SureEnd(found);
   Gather<Collected> answers;
@@ -25,24 +34,32 @@ Task<> CollectLanded(LogContext& context, Inheritance& found) {
                           .log = context.claim.log(),
                           .order = {context.claim.epoch(), 0},
                           .grant = state.grant.id,
+                          .close = state.grant.is_own(),
                           .linearizable = true,
                           .shown = stored};
     answers.Add(Raw(stream), CollectUntilAnswered(context.cluster, request));
   }
+  StreamsWord word;
   std::vector<Chunk> pool;
   while (answers.pending() > 0) {
     if (auto answer = co_await answers.Next(Now() + 1s)) {
       Collected& collected = *answer->result;
-      context.unsure.NoteAnswer(static_cast<LogId>(answer->tag), collected.context,
-                                collected.unsure);
+      const auto stream = static_cast<LogId>(answer->tag);
+      context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
+      if (state.grant.is_own()) Weigh(word, state.grant, stream, collected);
       std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.standing.HasLost()) {
       context.standing.Become(Standing::Searching{Standing::Searching::Wait::kStreams});
     }
   }
+  if (word.committed > 0 && word.committed >= state.SealedEnd().position)
+    found.last_is_unsure = false;
   std::vector<Chunk> landed = TakeFollowing(pool, stored);
   found.landed_through = landed.empty() ? stored : landed.back().last;
+  // The streams may have freed what a stripe holds that only seems unsure.
+  std::ranges::move(pool, std::back_inserter(landed));
   found.landed = TakeFollowing(landed, state.SealedEnd().position);
+  co_return word;
 }
 
 }  // namespace harbor

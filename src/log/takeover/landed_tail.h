@@ -4,8 +4,16 @@
 
 namespace harbor {
 
+// What the streams of an own grant tell of entries that they may lack.
+struct StreamsWord {
+  std::optional<LogId> lost;  // It has given up data since the grant was made.
+  bool vouched = true;        // Since then, holders that ran throughout have vouched for every end.
+  Position committed = 0;     // A batch proves that all before it were.
+};
+
 // Adds the entries that follow the log's own extents in the streams of its grant. Waits for all of
-// those streams, and says so in the log's standing.
-Task<> CollectLanded(LogContext& context, Inheritance& found);
+// those streams, and says so in the log's standing. It closes an own grant, so the log's extents
+// must be fenced by now, or the former owner could open that again at a new lander.
+Task<StreamsWord> CollectLanded(LogContext& context, Inheritance& found);
 
 }  // namespace harbor

@@ -46,7 +46,8 @@ Task<TakenOver> OpenForReads(LogContext& context, Inheritance found, std::set<In
   context.standing.BecomeReadOnly();
   DirectoryState& state = found.state;
   const Position last = state.SealedEnd().position;
-  state.DropTermsAfter(last);
+  state.DropTermsAfter(found.end());
+  RecordLossOfStream(context, /*is_new=*/false, state);
   TakenOver taken;
   const bool lands = IsLandingStream(context.claim.log());
   if (lands && found.last_is_unsure) {

@@ -51,6 +51,25 @@ struct Tail {
   std::vector<LogStripe> stripes;
 };
 
+// Each stripe is one more round of syncs before the log serves.
+std::vector<LogStripe> InStripes(std::vector<Chunk> last_stripe, std::vector<Chunk> landed) {
+  std::vector<LogStripe> stripes;
+  size_t bytes = 0;
+  for (const Chunk& chunk : last_stripe) {
+    bytes += chunk.bytes.size();
+  }
+  if (!last_stripe.empty()) stripes.push_back({.chunks = std::move(last_stripe)});
+  for (Chunk& chunk : landed) {
+    if (stripes.empty() || bytes >= kFullCommitBytes) {
+      stripes.emplace_back();
+      bytes = 0;
+    }
+    bytes += chunk.bytes.size();
+    stripes.back().chunks.push_back(std::move(chunk));
+  }
+  return stripes;
+}
+
 // Takes it out of the sealed segments.
 Task<Tail> TakeTail(LogContext& context, Inheritance& found) {
   DirectoryState& state = found.state;
@@ -68,19 +87,20 @@ Task<Tail> TakeTail(LogContext& context, Inheritance& found) {
   }
   // Only going back may drop what was found.
   HARBOR_CHECK(segment.last == last || goes_back);
-  std::vector<LogStripe> stripes;
-  if (!tail.empty()) stripes.push_back({.chunks = std::move(tail)});
-  // Going back ends the grant, and the landers then let go of these.
-  if (goes_back) {
+  std::vector<Chunk> landed;
+  // Going back ends the grant, and the landers then let go of these. So does an own grant end with
+  // its owner, since what lands late under it must not join the next term.
+  if (goes_back || state.grant.is_own()) {
+    state.grant = {};
     for (Chunk& chunk : std::exchange(found.landed, {})) {
       if (chunk.first <= segment.last) {
         chunk = PlainChunk(*Slice(RunOf(chunk), segment.last + 1, chunk.last));
       }
       Extend(segment, chunk);
-      stripes.push_back({.chunks = {std::move(chunk)}});
+      landed.push_back(std::move(chunk));
     }
   }
-  co_return Tail{segment, std::move(stripes)};
+  co_return Tail{segment, InStripes(std::move(tail), std::move(landed))};
 }
 
 // `open` is an empty extent that may be stale.
@@ -99,7 +119,7 @@ Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<LogStrip
 void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
   if (context.consent()) state.accepted_end = last;
   state.DropTermsAfter(last);
-  const Settings& latest = context.cluster.settings();
+  const Settings latest = context.cluster.settings().OfLog(context.claim.log());
   const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
                         !IsPromotedUnfilled(context, state, last);
   // With a grant, the open log binds them, after revoking it.
@@ -129,6 +149,7 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
   context.SetMark(state.committed);
   BeginEpoch(context, state, segment.last);
+  RecordLossOfStream(context, !found.pointer, state);
 
   std::optional<Extent> inherited;
   if (found.pointer) inherited = found.pointer->directory;

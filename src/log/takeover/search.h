@@ -19,6 +19,9 @@ struct Inheritance {
   Position landed_through = 0;       // So far those streams have an unsure stripe's entries too.
   std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
   CopyId last_extent;                // The later of those two.
+
+  // With the entries that have landed.
+  Position end() const { return landed.empty() ? state.SealedEnd().position : landed.back().last; }
 };
 
 // An heir that can write stores the last stripe again. One that cannot must learn how safe it is.

@@ -1,0 +1,140 @@
+#include "log/commit/stream_sender.h"
+
+#include <algorithm>
+
+#include "cluster/members/landing_streams.h"
+#include "core/runtime/stages.h"
+
+namespace harbor {
+namespace {
+
+constexpr CallOptions kAppendCall{Priority::kCommit, 2s};
+constexpr Duration kFailedFor = 100ms;
+// A batch that just misses one commit, and then meets a slow sync, takes about this much longer.
+constexpr Duration kLeastMargin = 8ms;
+// When both streams are late, the disks most likely are. Every log's own commit would add to that.
+constexpr int kPatiencesBeforeOwnStripes = 4;
+
+}  // namespace
+
+Task<> StreamSender::Run() {
+  std::vector<Epoch> seen;
+  while (true) {
+    const View& view = cluster_.view();
+    const Member* self = view.Find(cluster_.self());
+    std::vector<LogId> wanted;
+    if (self != nullptr && !self->stopping) wanted = StreamsOfNode(view, cluster_.self());
+    std::vector<Epoch> landers(wanted.size());
+    std::ranges::transform(wanted, landers.begin(),
+                           [&view](LogId stream) { return view.OwnerOf(stream).epoch; });
+    if (wanted != wanted_ || landers != seen) changed_.Notify();
+    wanted_ = std::move(wanted);
+    seen = std::move(landers);
+    co_await cluster_.changed().Wait();
+  }
+}
+
+Future<bool> StreamSender::Send(NewPiece batch, std::vector<LogId> streams) {
+  const auto parcel = std::make_shared<Parcel>(Parcel{std::move(batch), std::move(streams)});
+  SendOn(parcel);
+  return parcel->landed;
+}
+
+const std::shared_ptr<StreamSender::Record>& StreamSender::RecordOf(LogId stream) {
+  const Epoch lander = cluster_.view().OwnerOf(stream).epoch;
+  std::shared_ptr<Record>& record = records_[stream];
+  if (!record || record->lander != lander) record = std::make_shared<Record>(Record{lander});
+  return record;
+}
+
+// So a lander that stalls delays only the batches that it already has.
+std::optional<LogId> StreamSender::Choose(std::span<const LogId> streams) {
+  const Instant now = Now();
+  std::optional<std::tuple<bool, ptrdiff_t, LogId>> best;
+  for (const LogId stream : streams) {
+    const Record& record = *RecordOf(stream);
+    const Duration silent = record.unanswered.empty() ? 0s : now - *record.unanswered.begin();
+    if (now < record.failed_until || silent >= LongPatience()) continue;
+    const std::tuple rank(silent >= Patience(),
+                          std::ranges::find(wanted_, stream) - wanted_.begin(), stream);
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? std::optional(std::get<LogId>(*best)) : std::nullopt;
+}
+
+// Adds it to the next message for its best stream that is left.
+void StreamSender::SendOn(const std::shared_ptr<Parcel>& parcel) {
+  if (parcel->landed.ready()) return;
+  const std::optional<LogId> stream = Choose(parcel->untried);
+  if (!stream) {
+    if (parcel->awaited == 0) parcel->landed.Set(false);
+    return;
+  }
+  std::erase(parcel->untried, *stream);
+  ++parcel->awaited;
+  Parcels& message = next_messages_[*stream];
+  message.push_back(parcel);
+  if (message.size() == 1) scope_.Spawn(Deliver(*stream));
+}
+
+Task<> StreamSender::Deliver(LogId stream) {
+  co_await NextTurn();
+  const Parcels parcels = std::exchange(next_messages_[stream], {});
+  const std::shared_ptr<Record> record = RecordOf(stream);
+  const Instant sent_at = Now();
+  const auto unanswered = record->unanswered.insert(sent_at);
+  Gather<Appended> call;
+  call.Add(0, Call(stream, parcels));
+
+  auto answer = co_await call.Next(sent_at + Patience());
+  if (!answer) {
+    // It may be this node that has stalled, with the answer in its socket.
+    co_await NextTurn();
+    answer = co_await call.Next(Now());
+  }
+  if (!answer) {
+    std::ranges::for_each(parcels, std::bind_front(&StreamSender::SendOn, this));
+    answer = co_await call.Next(sent_at + LongPatience());
+  }
+  for (uint32_t i = 0; i < parcels.size(); ++i) {
+    --parcels[i]->awaited;
+    if (answer && answer->result.ok() && !std::ranges::binary_search(answer->result->refused, i)) {
+      parcels[i]->landed.Set(true);
+    }
+    SendOn(parcels[i]);
+  }
+  if (!answer) answer = co_await call.Next();
+  record->unanswered.erase(unanswered);
+  if (answer->result.ok()) {
+    NoteRoundTrip(Now() - sent_at);
+  } else {
+    record->failed_until = Now() + kFailedFor;
+  }
+}
+
+Task<Appended> StreamSender::Call(LogId stream, const Parcels& parcels) {
+  AppendPieces request{stream, cluster_.self()};
+  request.batches.reserve(parcels.size());
+  for (const auto& parcel : parcels) {
+    request.batches.push_back(parcel->batch);
+  }
+  const NodeId lander = cluster_.view().OwnerOf(stream).node;
+  if (lander == cluster_.self()) return local_(std::move(request));
+  return cluster_.Call(lander, request, kAppendCall);
+}
+
+void StreamSender::NoteRoundTrip(Duration took) {
+  NoteStage("stream_trip", took);
+  // One stall says little about the next answer, but slower disks must be learned.
+  const Duration error = std::min(took, Patience() + kLeastMargin) - round_trip_;
+  round_trip_ += error / 8;
+  deviation_ += (std::chrono::abs(error) - deviation_) / 8;
+}
+
+Duration StreamSender::Patience() const {
+  return round_trip_ + std::max(4 * deviation_, kLeastMargin);
+}
+
+Duration StreamSender::LongPatience() const { return kPatiencesBeforeOwnStripes * Patience(); }
+
+}  // namespace harbor

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <set>
+
+#include "log/commit/collection.h"
+
+namespace harbor {
+
+// Takes the small batches of all of a node's logs to landing streams. Those of one turn of the loop
+// go in one message. If that fails or is late, they go to their next stream too.
+class StreamSender {
+ public:
+  // For a stream that this node owns.
+  using Local = std::function<Task<Appended>(AppendPieces)>;
+
+  StreamSender(Cluster& cluster, Local local) : cluster_(cluster), local_(std::move(local)) {}
+
+  // Follows the view. Never ends.
+  Task<> Run();
+  // What this node's grants should name, first choice first. None while the node is stopping.
+  const std::vector<LogId>& wanted() const { return wanted_; }
+  // Notified when those change, or one of them has a new lander.
+  Signal& changed() { return changed_; }
+
+  // Yields true once one of `streams` has confirmed the batch, and false once all have failed or
+  // are very late. Any of them may commit it either way.
+  Future<bool> Send(NewPiece batch, std::vector<LogId> streams);
+
+ private:
+  struct Parcel {
+    NewPiece batch;
+    std::vector<LogId> untried;
+    int awaited = 0;  // Messages that may still confirm it.
+    Future<bool> landed;
+  };
+  using Parcels = std::vector<std::shared_ptr<Parcel>>;
+
+  // How a stream's lander has been answering.
+  struct Record {
+    Epoch lander{};
+    std::multiset<Instant> unanswered;  // When each message was sent.
+    Instant failed_until{};
+  };
+
+  const std::shared_ptr<Record>& RecordOf(LogId stream);
+  std::optional<LogId> Choose(std::span<const LogId> streams);
+  void SendOn(const std::shared_ptr<Parcel>& parcel);
+  Task<> Deliver(LogId stream);
+  Task<Appended> Call(LogId stream, const Parcels& parcels);
+  void NoteRoundTrip(Duration took);
+  Duration Patience() const;
+  Duration LongPatience() const;
+
+  Cluster& cluster_;
+  const Local local_;
+  std::vector<LogId> wanted_;
+  std::map<LogId, std::shared_ptr<Record>> records_;
+  std::map<LogId, Parcels> next_messages_;
+  Duration round_trip_ = 10ms;  // Smoothed, as is the next.
+  Duration deviation_{};
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor
