@@ -8,9 +8,7 @@ namespace {
 
 constexpr size_t kRowsAtOnce = 512;
 
-bool StoresValue(const Effect& effect) {
-  return (HasValue(effect.kind) || IsPatch(effect.kind)) && !IsBookkeeping(effect.kind);
-}
+bool StoresValue(const Effect& effect) { return TraitsOf(effect.kind).Has(KindTraits::kGrows); }
 
 bool MayBeHeld(const Effect& effect) {
   return effect.kind == EffectKind::kPutString && effect.value.size() <= kMaxWholeStringBytes;

@@ -23,10 +23,11 @@ RowPage PageOf(const Snapshot& snapshot, const ListRows& request) {
     scanned += key.size() + value.size();
     if (!lists || IsDroppable(key, value, page.applied.time_ms)) return true;
     const Row row = ParseRow(key, value);
-    if (IsBookkeeping(row.kind) || !request.filter.Keeps(row.key)) return true;
+    if (IsBookkeeping(row) || !request.filter.Keeps(row.key)) return true;
     const uint64_t hash =
         crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(value.data()), value.size());
-    page.rows.push_back({Bytes(key), hash, values ? Bytes(value) : Bytes()});
+    if (!values) value.remove_suffix(row.value.size());
+    page.rows.push_back({Bytes(key), hash, Bytes(value)});
     return true;
   };
   // A scan of one row goes on to the next, which may be damaged.

@@ -9,7 +9,7 @@ namespace harbor {
 struct ListedRow {
   Bytes key;          // The row's.
   uint64_t hash = 0;  // Of its value.
-  Bytes value;        // Only if asked for.
+  Bytes value;        // Unless it is asked for, only what comes before the user's value.
   HARBOR_FIELDS(key, hash, value);
 };
 

@@ -22,6 +22,17 @@ inline Rows LastingRows(const Snapshot& snapshot, BytesView from = "", BytesView
   return rows;
 }
 
+// As WalkBack finds them, but in ascending order.
+inline Rows RowsWalkedBack(const Snapshot& snapshot, BytesView from, BytesView to) {
+  Rows rows;
+  const auto note = [&](BytesView key, BytesView value) {
+    rows.emplace_back(key, value);
+    return true;
+  };
+  snapshot.WalkBack(from, to, note, nullptr);
+  return {rows.rbegin(), rows.rend()};
+}
+
 // Drives an engine on a real loop, and keeps its log to compare it with.
 class EngineFixture : public testing::Test {
  protected:

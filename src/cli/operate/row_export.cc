@@ -109,22 +109,7 @@ class RowCursor {
   bool ended_ = false;
 };
 
-Effect EffectThatPuts(const ListedRow& listed) {
-  const Row row = ParseRow(listed.key, listed.value);
-  const EffectKind kind = row.kind == RowKind::kString ? EffectKind::kPutString
-                          : row.kind == RowKind::kHash ? EffectKind::kPutHash
-                                                       : EffectKind::kPutField;
-  return {kind, row.key, row.field, row.value, row.field_count, row.deadline};
-}
-
-Effect EffectThatDeletes(BytesView row_key) {
-  if (FieldsPrefix(row_key)) {
-    const Row row = ParseRow(row_key, {});
-    return {EffectKind::kDeleteField, row.key, row.field};
-  }
-  const bool is_hash = row_key.starts_with(Raw(RowKind::kHash));
-  return {is_hash ? EffectKind::kDeleteHash : EffectKind::kDeleteString, row_key.substr(1)};
-}
+Row RowOf(const ListedRow& listed) { return ParseRow(listed.key, listed.value); }
 
 // Yields whether there were any.
 Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, bool certain, Export& out) {
@@ -135,7 +120,7 @@ Task<bool> ExportRowsOf(Site& site, ListRows request, Applied end, bool certain,
       Fail(Fault::kRefused, "log {} has changed meanwhile", Raw(request.log));
     }
     for (const ListedRow& row : page.rows) {
-      out.AddRow(request.log, end, EffectThatPuts(row), certain);
+      out.AddRow(request.log, end, EffectThatPuts(RowOf(row)), certain);
       any = true;
     }
     request.from = std::move(page.next);
@@ -161,8 +146,7 @@ bool IsClientsWrite(const Entry& entry) {
     if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
         (kind == EffectKind::kPutLife && effect->deadline.IsReachedBy(entry.time_ms))) {
       expired.insert(effect->key);
-    } else if (kind == EffectKind::kDeleteHash || kind == EffectKind::kDeleteField ||
-               kind == EffectKind::kDeleteFields || kind == EffectKind::kDeleteString) {
+    } else if (IsDelete(kind) && !IsBookkeeping(kind)) {
       deleted.insert(effect->key);
     } else if (!IsBookkeeping(kind)) {
       return true;
@@ -176,9 +160,13 @@ Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool c
   ListRows request{log, {}, ListRows::Detail::kValues, row_key, row_key + '\0'};
   const bool exists = co_await ExportRowsOf(site, request, end, certain, out);
   if (!exists || !row_key.starts_with(Raw(RowKind::kHash))) co_return;
-  request.from = RowKey(RowKind::kField, BytesView(row_key).substr(1));
-  request.to = PrefixEnd(request.from);
-  co_await ExportRowsOf(site, request, end, certain, out);
+  const BytesView key = BytesView(row_key).substr(1);
+  const std::array prefixes = {RowKey(RowKind::kField, key), MembersPrefix(key)};
+  for (const Bytes& prefix : prefixes) {
+    request.from = prefix;
+    request.to = PrefixEnd(prefix);
+    co_await ExportRowsOf(site, request, end, certain, out);
+  }
 }
 
 bool HasEntriesOfSeed(const LogDescription& theirs, const LogDescription& ours) {
@@ -233,8 +221,8 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
   const auto offer = [&](BytesView row_key, const Effect& effect) {
     if (ours.written().Has(row_key)) return;
     // An unfinished seed's row may be from before the fork, and the primary's may have expired.
-    // Our hash may have expired, while the primary gave its own a new deadline.
-    const bool may_be_expiry = effect.kind == EffectKind::kDeleteField &&
+    // Our collection may have expired, while the primary gave its own a new deadline.
+    const bool may_be_expiry = IsDelete(effect.kind) && FieldsPrefix(row_key) &&
                                theirs.written().Has(RowKey(RowKind::kHash, effect.key));
     // Only a string vanishes without an entry. A hash's fields must not be applied without its
     // deadline.
@@ -258,7 +246,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     if (our == nullptr && (their == nullptr || log.ours.seed.copying)) break;
     if (our == nullptr || (their != nullptr && their->key < our->key)) {
       // We deleted it, unless the primary wrote it later or we were never sent it.
-      const Effect deletion = EffectThatDeletes(their->key);
+      const Effect deletion = EffectThatDeletes(RowOf(*their));
       if (!theirs.written().Has(their->key) && WasSent(log, deletion.key)) {
         offer(their->key, deletion);
       }
@@ -266,7 +254,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
       continue;
     }
     const bool both = their != nullptr && their->key == our->key;
-    if (!both || their->hash != our->hash) offer(our->key, EffectThatPuts(*our));
+    if (!both || their->hash != our->hash) offer(our->key, EffectThatPuts(RowOf(*our)));
     ours.Advance();
     if (both) theirs.Advance();
   }

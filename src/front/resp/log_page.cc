@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/state/shown_effect.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -14,38 +16,29 @@ struct DatedEntry {
   LogTime dates;
 };
 
+struct DetailWriter {
+  Reply& reply;
+
+  void operator()(BytesView bytes) const { reply.Bulk(bytes); }
+  void operator()(const EffectDetail::Words& words) const {
+    reply.Array(words.size());
+    std::ranges::for_each(words, *this);
+  }
+  void operator()(int64_t number) const { reply.Integer(number); }
+  void operator()(EffectDetail::Expiry expiry) const { reply.Integer(expiry.date_ms); }
+};
+
+// Its numbers come last.
 void ReplyEffect(const Effect& effect, const LogTime& dates, Reply& reply) {
-  const WallMs expiry_ms = dates.DateOf(effect.deadline);
-  const auto list = [&](std::initializer_list<BytesView> words,
-                        std::initializer_list<int64_t> numbers = {}) {
-    reply.Array(words.size() + numbers.size());
-    std::ranges::for_each(words, [&](BytesView word) { reply.Bulk(word); });
-    std::ranges::for_each(numbers, [&](int64_t number) { reply.Integer(number); });
-  };
-  switch (effect.kind) {
-    case EffectKind::kPutString:
-      return list({"set", effect.key, effect.value}, {expiry_ms});
-    case EffectKind::kDeleteString:
-      return list({"del", effect.key});
-    case EffectKind::kPutHash:
-      return list({"hash", effect.key}, {int64_t(effect.field_count), expiry_ms});
-    case EffectKind::kDeleteHash:
-      return list({"delhash", effect.key});
-    case EffectKind::kPutField:
-      return list({"hset", effect.key, effect.field, effect.value});
-    case EffectKind::kDeleteField:
-      return list({"hdel", effect.key, effect.field});
-    case EffectKind::kDeleteFields:
-      return list({"hclear", effect.key});
-    case EffectKind::kPutRange:
-      return list({"setrange", effect.key, effect.value}, {int64_t(effect.offset), expiry_ms});
-    case EffectKind::kPutExpiry:
-      return list({"expire", effect.key}, {expiry_ms});
-    case EffectKind::kPutDeadline:
-    case EffectKind::kDeleteDeadline:
-    case EffectKind::kPutFiledBelow:
-    case EffectKind::kPutLife:
-      HARBOR_CHECK(!IsBookkeeping(effect.kind));
+  const std::vector<EffectDetail> details = DetailsOf(effect, dates);
+  reply.Array(1 + details.size());
+  reply.Bulk(TraitsOf(effect.kind).log_word);
+  for (const bool numbers : {false, true}) {
+    for (const auto& [name, value] : details) {
+      const bool is_number = std::holds_alternative<int64_t>(value) ||
+                             std::holds_alternative<EffectDetail::Expiry>(value);
+      if (is_number == numbers) std::visit(DetailWriter{reply}, value);
+    }
   }
 }
 

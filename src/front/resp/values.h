@@ -6,11 +6,6 @@
 
 namespace harbor::resp {
 
-inline std::string_view TypeName(Transaction::Type type) {
-  if (type == Transaction::Type::kNone) return "none";
-  return type == Transaction::Type::kString ? "string" : "hash";
-}
-
 inline int64_t AddOrReject(int64_t value, int64_t increment) {
   int64_t sum = 0;
   if (__builtin_add_overflow(value, increment, &sum)) {

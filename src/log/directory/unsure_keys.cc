@@ -12,7 +12,7 @@ namespace {
 
 }  // namespace
 
-// A hash's fields are read only after its header.
+// A collection's members are read only after its header.
 class UnsureKeys::Guarded final : public Snapshot {
  public:
   Guarded(std::shared_ptr<const Snapshot> snapshot, std::shared_ptr<const RowKeys> rows)
@@ -35,6 +35,12 @@ class UnsureKeys::Guarded final : public Snapshot {
     });
     if (meets && !stopped) FailUnsure();
   }
+
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override {
+    snapshot_->WalkBack(from, to, visit, gap);
+  }
+  uint64_t EstimateRows(RowKind kind) const override { return snapshot_->EstimateRows(kind); }
 
  private:
   std::shared_ptr<const Snapshot> snapshot_;

@@ -94,25 +94,20 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
 
   void Walk(BytesView from, BytesView to, const RowVisitor& visit,
             const GapVisitor& gap) const override {
-    from = std::max(from, kFirstRowKey);
-    if (!to.empty() && to <= from) return;
+    WalkIn(ScanOrder::kAscending, from, to, visit, gap);
+  }
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override {
+    HARBOR_CHECK(FieldsPrefix(from) && FieldsPrefix(from) == FieldsPrefix(to));
+    WalkIn(ScanOrder::kDescending, from, to, visit, gap);
+  }
+
+  uint64_t EstimateRows(RowKind kind) const override {
     const auto open = database_->Use();
     const ScopedRole role(ThreadRole::kReader);
-    const Slice end(to);
-    rocksdb::ReadOptions options;
-    if (!to.empty()) options.iterate_upper_bound = &end;
-    const std::optional<BytesView> hash = FieldsPrefix(from);
-    options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
-    options.total_order_seek = !options.prefix_same_as_start;
-    SkipTablesOfOtherKinds(from, to, options);
-    if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
-    const uint64_t& deletes_passed = rocksdb::get_perf_context()->internal_delete_skipped_count;
-    const uint64_t before = deletes_passed;
-    Iterate(options, from, visit, gap);
-    const uint64_t passed = deletes_passed - before;
-    if (passed >= ScanWaste::kLeastRows && options.prefix_same_as_start && database_->compactor_) {
-      database_->compactor_->NoteDeletedRows({Bytes(*hash), PrefixEnd(*hash)}, passed);
-    }
+    rocksdb::TablePropertiesCollection tables;
+    CheckRead(database_->db_->GetPropertiesOfAllTables(&tables));
+    return EstimateRowsIn(tables, kind);
   }
 
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
@@ -130,15 +125,42 @@ class Database::TableSnapshot final : public Snapshot, private SearchedSnapshot 
   }
 
  private:
-  void Iterate(const rocksdb::ReadOptions& options, BytesView from, const RowVisitor& visit,
-               const GapVisitor& gap) const {
+  void WalkIn(ScanOrder order, BytesView from, BytesView to, const RowVisitor& visit,
+              const GapVisitor& gap) const {
+    from = std::max(from, kFirstRowKey);
+    if (!to.empty() && to <= from) return;
+    const auto open = database_->Use();
+    const ScopedRole role(ThreadRole::kReader);
+    const bool ascends = order == ScanOrder::kAscending;
+    const Slice first(from);
+    const Slice end(to);
+    rocksdb::ReadOptions options;
+    if (!ascends) options.iterate_lower_bound = &first;
+    if (!to.empty()) options.iterate_upper_bound = &end;
+    const std::optional<BytesView> hash = FieldsPrefix(from);
+    options.prefix_same_as_start = hash && !to.empty() && to <= PrefixEnd(*hash);
+    options.total_order_seek = !options.prefix_same_as_start;
+    SkipTablesOfOtherKinds(from, to, options);
+    if (gap) options.max_skippable_internal_keys = kDeletedRowsPerGap;
+    const uint64_t& deletes_passed = rocksdb::get_perf_context()->internal_delete_skipped_count;
+    const uint64_t before = deletes_passed;
+    Iterate(options, ascends, ascends ? from : to, visit, gap);
+    const uint64_t passed = deletes_passed - before;
+    if (passed >= ScanWaste::kLeastRows && options.prefix_same_as_start && database_->compactor_) {
+      database_->compactor_->NoteDeletedRows({Bytes(*hash), PrefixEnd(*hash)}, passed);
+    }
+  }
+
+  void Iterate(const rocksdb::ReadOptions& options, bool ascends, BytesView from,
+               const RowVisitor& visit, const GapVisitor& gap) const {
     uint64_t failures = failed_table_reads;
     std::unique_ptr<rocksdb::Iterator> row;
     ReadAtPin(options, [&](const rocksdb::ReadOptions& pinned) {
       row.reset(database_->db_->NewIterator(pinned));
     });
     for (Bytes start(from);;) {
-      for (row->Seek(start); row->Valid() && failed_table_reads == failures; row->Next()) {
+      ascends ? row->Seek(start) : row->SeekForPrev(start);
+      for (; row->Valid() && failed_table_reads == failures; ascends ? row->Next() : row->Prev()) {
         if (!visit(row->key().ToStringView(), row->value().ToStringView())) return;
         failures = failed_table_reads;  // `visit` may have read too.
       }

@@ -47,6 +47,25 @@ class DeletedRows : public RocksTest {
     return passed;
   }
 
+  // The same for a list's tail.
+  size_t CostOfTail(uint64_t expected) {
+    size_t passed = 0;
+    Bytes tail;
+    OffLoop([&, rows = engine_->TakeSnapshot()] {
+      const auto on_row = [&](BytesView key, BytesView) {
+        tail = key.substr(elements_.size());
+        return false;
+      };
+      rows->WalkBack(elements_, PrefixEnd(elements_), on_row, [&](BytesView, size_t deleted) {
+        passed += deleted;
+        return true;
+      });
+    });
+    EXPECT_EQ(tail, Id(expected));
+    return passed;
+  }
+
+  const Bytes elements_ = MemberRowKey("queue", MemberKind::kElement);
   const Bytes prefix_ = RowKey(RowKind::kField, "queue");
   RocksEngineFactory roomy_;
   std::unique_ptr<Engine> engine_ = loop_.Run(roomy_.Open(store_));
@@ -64,6 +83,57 @@ TEST_F(DeletedRows, ArePassedAFewTimesEachByTheReaderOfAQueue) {
     Change(kPutField, kRows + head, kRows + head + kStep);
   }
   EXPECT_LE(passed, 3 * kRows);
+}
+
+TEST_F(DeletedRows, ArePassedAFewTimesEachFromTheOtherEndToo) {
+  constexpr uint64_t kRows = 50'000;
+  constexpr uint64_t kStep = 100;
+  Change(kPutElement, 0, kRows);
+  Flush();
+  size_t passed = 0;
+  for (uint64_t end = kRows; end > 0; end -= kStep) {
+    passed += CostOfTail(end - 1);
+    Change(kDeleteElement, end - kStep, end);
+  }
+  EXPECT_LE(passed, 3 * kRows);
+}
+
+TEST_F(DeletedRows, HideNoOtherRowFromAScanThatGoesBack) {
+  for (int round = 0; round < 40 && !HasFailure(); ++round) {
+    const uint64_t first = random_() % 9000;
+    Change(round % 2 ? kDeleteElement : kPutElement, first, first + random_() % 4000);
+    Change(random_() % 2 ? kPutGroup : kPutMessage, 0, 3);
+    if (random_() % 10 == 0) loop_.Run(engine_->Apply({Append({{kDeleteMembers, "queue"}})}));
+    if (random_() % 2 == 0) Flush();
+    const auto model = Overlay(EmptySnapshot(), log_, log_.size());
+    OffLoop([&, rows = engine_->TakeSnapshot()] {
+      for (int scan = 0; scan < 4; ++scan) {
+        const Bytes from = elements_ + (scan % 2 ? Id(random_() % 6000) : "");
+        const Bytes to = scan / 2 ? elements_ + Id(6000 + random_() % 6000) : PrefixEnd(elements_);
+        EXPECT_EQ(RowsWalkedBack(*rows, from, to), LastingRows(*model, from, to));
+        EXPECT_EQ(LastingRows(*rows, from, to), LastingRows(*model, from, to));
+      }
+    });
+  }
+}
+
+TEST_F(DeletedRows, AreLeftOutOfTheEstimateOfKeys) {
+  const auto change = [this](EffectKind kind, uint64_t first, uint64_t end) {
+    for (; first < end; ++first) {
+      loop_.Run(engine_->Apply({Append({{.kind = kind, .key = Id(first), .field_count = 1}})}));
+    }
+  };
+  change(kPutString, 0, 300);
+  change(kPutSet, 300, 350);
+  Change(kPutField, 0, 1000);
+  Flush();
+  change(kDeleteString, 0, 100);
+  Flush();
+  change(kDeleteString, 100, 120);
+  OffLoop([rows = engine_->TakeSnapshot()] {
+    EXPECT_EQ(rows->EstimateRows(RowKind::kString), 180);
+    EXPECT_EQ(rows->EstimateRows(RowKind::kHash), 50);
+  });
 }
 
 TEST_F(DeletedRows, AreNotFlushedIfTheyHideNothing) {
@@ -111,6 +181,7 @@ TEST_F(DeletedRows, LeaveTablesExactWhicheverAreLeftOut) {
 
 TEST_F(DeletedRows, AreSkippedWithoutHidingARowOfAnySnapshot) {
   const auto spans = std::make_shared<EmptySpans>();
+  const auto spans_back = std::make_shared<EmptySpans>();
   std::vector<std::shared_ptr<const Snapshot>> plain;
   RowMap rows;
   for (int write = 0; write < 600 && !HasFailure(); ++write) {
@@ -119,6 +190,7 @@ TEST_F(DeletedRows, AreSkippedWithoutHidingARowOfAnySnapshot) {
     const auto run = Fields(puts ? kPutField : kDeleteField, first,
                             first + (puts ? 1 + random_() % 3 : random_() % 400));
     spans->NoteEntries({&run, 1});
+    spans_back->NoteEntries({&run, 1});
     ForEachEffect(run->entries, [&](const Effect& effect) { rows.Apply(effect); });
     plain.push_back(Layered(EmptySnapshot(), std::make_shared<RowMap>(rows), {}));
     for (int scan = 0; scan < 8; ++scan) {
@@ -126,6 +198,8 @@ TEST_F(DeletedRows, AreSkippedWithoutHidingARowOfAnySnapshot) {
       const Bytes from = prefix_ + (random_() % 2 ? Id(random_() % 1400) : "");
       const Bytes to = random_() % 2 ? prefix_ + Id(random_() % 1400) : PrefixEnd(prefix_);
       EXPECT_EQ(LastingRows(*spans->Skipping(plain[writes - 1], writes), from, to),
+                LastingRows(*plain[writes - 1], from, to));
+      EXPECT_EQ(RowsWalkedBack(*spans_back->Skipping(plain[writes - 1], writes), from, to),
                 LastingRows(*plain[writes - 1], from, to));
     }
   }

@@ -52,37 +52,84 @@ class EmptySpans::SkippingSnapshot final : public Snapshot {
     }
   }
 
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override {
+    Stretches stretches(*this, ScanOrder::kDescending, to, visit, gap);
+    for (Bytes at(to); from < at;) {
+      const std::optional<Skip> skip = spans_->LastSkip(from, at, writes_);
+      if (!stretches.Walk(skip ? skip->to : from, at)) return;
+      if (!skip) break;
+      stretches.NoteSkip();
+      at = skip->from;
+    }
+    stretches.EndAt(from);
+  }
+
+  uint64_t EstimateRows(RowKind kind) const override { return rows_->EstimateRows(kind); }
+
  private:
+  // Follows one scan, and notes the stretches in which it passes many deleted rows.
+  class Stretches {
+   public:
+    Stretches(const SkippingSnapshot& owner, ScanOrder order, BytesView start,
+              const RowVisitor& visit, const GapVisitor& gap)
+        : owner_(owner),
+          ascends_(order == ScanOrder::kAscending),
+          start_(start),
+          visit_(visit),
+          gap_(gap) {}
+
+    // False if it was asked to stop.
+    bool Walk(BytesView from, BytesView to) {
+      bool wanted = true;
+      const RowVisitor on_row = [&](BytesView key, BytesView value) {
+        EndBefore(key);
+        start_.assign(key).append(ascends_, '\0');
+        return wanted = visit_(key, value);
+      };
+      const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
+        passed_ += deleted;
+        wanted = !gap_ || gap_(key, deleted);
+        if (!wanted) EndBefore(key);
+        return wanted;
+      };
+      const auto walk = ascends_ ? &Snapshot::Walk : &Snapshot::WalkBack;
+      if (from < to) ((*owner_.rows_).*walk)(from, to, on_row, on_gap);
+      return wanted;
+    }
+
+    void NoteSkip() { passed_ += kRowsPerSkip; }
+
+    void EndAt(BytesView end) {
+      if (passed_ < kLeastDeletedRows) return;
+      owner_.spans_->NoteEmpty(ascends_ ? start_ : end, ascends_ ? end : start_, owner_.writes_);
+    }
+
+   private:
+    void EndBefore(BytesView key) {
+      if (passed_ > 0) ascends_ ? EndAt(key) : EndAt(KeyAfter(key));
+      passed_ = 0;
+    }
+
+    const SkippingSnapshot& owner_;
+    const bool ascends_;
+    Bytes start_;  // Of the present stretch.
+    size_t passed_ = 0;
+    const RowVisitor& visit_;
+    const GapVisitor& gap_;
+  };
+
   void WalkCollection(BytesView from, BytesView to, const RowVisitor& visit,
                       const GapVisitor& gap) const {
-    Bytes empty_from(from);
-    size_t passed = 0;
-    const auto end_stretch = [&](BytesView key) {
-      if (std::exchange(passed, 0) >= kLeastDeletedRows)
-        spans_->NoteEmpty(empty_from, key, writes_);
-    };
-    bool wanted = true;
-    const RowVisitor on_row = [&](BytesView key, BytesView value) {
-      end_stretch(key);
-      empty_from.assign(key).push_back('\0');
-      return wanted = visit(key, value);
-    };
-    const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
-      passed += deleted;
-      wanted = !gap || gap(key, deleted);
-      if (!wanted) end_stretch(key);
-      return wanted;
-    };
+    Stretches stretches(*this, ScanOrder::kAscending, from, visit, gap);
     for (Bytes at(from); at < to;) {
       const std::optional<Skip> skip = spans_->NextSkip(at, to, writes_);
-      const BytesView end = skip ? skip->from : to;
-      if (at < end) rows_->Walk(at, end, on_row, on_gap);
-      if (!wanted) return;
+      if (!stretches.Walk(at, skip ? skip->from : to)) return;
       if (!skip) break;
-      passed += kRowsPerSkip;
+      stretches.NoteSkip();
       at = skip->to;
     }
-    end_stretch(to);
+    stretches.EndAt(to);
   }
 
   const std::shared_ptr<EmptySpans> spans_;
@@ -143,6 +190,22 @@ std::optional<EmptySpans::Skip> EmptySpans::NextSkip(BytesView from, BytesView t
     span.used = true;
     if (!skip) skip.emplace().from = std::max<BytesView>(first, from);
     skip->to = span.end;
+  }
+  return skip;
+}
+
+std::optional<EmptySpans::Skip> EmptySpans::LastSkip(BytesView from, BytesView to,
+                                                     uint64_t writes) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Skip> skip;
+  for (auto next = std::reverse_iterator(spans_.lower_bound(to));
+       next != spans_.rend() && next->second.end > from; ++next) {
+    auto& [first, span] = *next;
+    if (skip && skip->from != span.end) break;
+    if (!span.proven || span.since > writes) continue;
+    span.used = true;
+    if (!skip) skip.emplace().to = std::min<BytesView>(span.end, to);
+    skip->from = first;
   }
   return skip;
 }

@@ -44,6 +44,8 @@ class EmptySpans : public std::enable_shared_from_this<EmptySpans> {
 
   // The next stretch that starts in [from, to) and is empty after `writes`.
   std::optional<Skip> NextSkip(BytesView from, BytesView to, uint64_t writes);
+  // The same for a scan that goes down from `to`.
+  std::optional<Skip> LastSkip(BytesView from, BytesView to, uint64_t writes);
   void NoteEmpty(BytesView from, BytesView to, uint64_t writes);
 
   // These need the lock.

@@ -1,8 +1,28 @@
 #include "log/state/engine.h"
 
 #include "core/runtime/future.h"
+#include "log/state/rows.h"
 
 namespace harbor {
+
+void Snapshot::WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                        const GapVisitor& /*gap*/) const {
+  Rows rows;
+  Scan(from, to, [&](BytesView key, BytesView value) {
+    rows.emplace_back(key, value);
+    return true;
+  });
+  while (!rows.empty() && visit(rows.back().first, rows.back().second)) {
+    rows.pop_back();
+  }
+}
+
+uint64_t Snapshot::EstimateRows(RowKind kind) const {
+  const Bytes first = RowKey(kind, "");
+  uint64_t rows = 0;
+  Scan(first, PrefixEnd(first), [&](BytesView, BytesView) { return ++rows > 0; });
+  return rows;
+}
 
 Task<std::vector<Bytes>> FileStore::ReadMany(std::vector<FileRange> ranges) {
   Gather<Bytes> reads;

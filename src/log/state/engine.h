@@ -24,9 +24,11 @@ struct BytesHash : std::hash<BytesView> {
 // By row key, each row's value or that it does not exist.
 using FetchedRows = std::unordered_map<Bytes, std::optional<Bytes>, BytesHash, std::equal_to<>>;
 
+enum class ScanOrder : uint8_t { kAscending, kDescending };
+
 // Return false to stop.
 using RowVisitor = std::function<bool(BytesView key, BytesView value)>;
-// A scan has passed this many more deleted rows, and has visited all rows below `key`.
+// A scan has passed this many more deleted rows, and has visited all rows that come before `key`.
 using GapVisitor = std::function<bool(BytesView key, size_t deleted)>;
 
 // A log's state at one position, as rows (see log/state/rows.h). Usable from any thread, and after
@@ -44,6 +46,12 @@ class Snapshot {
                     const GapVisitor& /*gap*/) const {
     Scan(from, to, visit);
   }
+  // As Walk, from the highest row down, for members of one kind of one collection. `gap` may be
+  // null. Unless it is overridden, it reads all of the range first.
+  virtual void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                        const GapVisitor& gap) const;
+  // About how many strings, or headers, there are. Unless it is overridden, it reads them all.
+  virtual uint64_t EstimateRows(RowKind kind) const;
   // Reads rows side by side. It leaves out those that cannot be read, and any beyond a few MiB.
   // Never throws.
   virtual FetchedRows GetMany(std::vector<Bytes> /*row_keys*/) const { return {}; }

@@ -9,8 +9,11 @@
 namespace harbor {
 namespace {
 
+using enum KindTraits::Flag;
+
 constexpr uint8_t kExpiresFlag = 0x80;
 constexpr uint8_t kNamesFlag = 0x40;
+static_assert(kEffectKinds.size() < kNamesFlag);
 constexpr uint64_t kMaxNumber = std::numeric_limits<int64_t>::max();
 
 uint64_t TakePositive(BytesView& in, std::string_view what) {
@@ -27,7 +30,7 @@ BytesView TakeNames(BytesView& in, uint64_t field_count) {
 }
 
 void TakeRange(BytesView& in, Effect& effect) {
-  if (effect.kind == EffectKind::kPutRange)
+  if (TraitsOf(effect.kind).Has(kOffset))
     effect.offset = TakeVarint(in, kMaxValueBytes, "an offset");
   effect.size = TakeVarint(in, kMaxValueBytes, "a string's size");
   if (effect.offset + effect.value.size() > effect.size) {
@@ -35,25 +38,28 @@ void TakeRange(BytesView& in, Effect& effect) {
   }
 }
 
-constexpr bool HasDueTime(EffectKind kind) {
-  return kind == EffectKind::kPutDeadline || kind == EffectKind::kDeleteDeadline;
-}
-
 }  // namespace
 
+uint64_t TakeMemberCount(BytesView& in, KeyType type) {
+  return type == KeyType::kStream ? TakeVarint(in, kMaxNumber, "a stream's length")
+                                  : TakePositive(in, "a field count");
+}
+
 void AppendEffect(Bytes& effects, const Effect& effect) {
-  const bool expires = MayExpire(effect.kind) && !effect.deadline.never();
-  const bool named = effect.kind == EffectKind::kPutHash && !effect.names.empty();
+  const KindTraits& traits = TraitsOf(effect.kind);
+  const bool expires = traits.Has(kDeadline) && !effect.deadline.never();
+  const bool named = traits.Has(kNames) && !effect.names.empty();
   effects.push_back(static_cast<char>(Raw(effect.kind) | (expires ? kExpiresFlag : 0) |
                                       (named ? kNamesFlag : 0)));
   AppendSized(effects, effect.key);
-  if (HasField(effect.kind)) AppendSized(effects, effect.field);
-  if (HasValue(effect.kind)) AppendSized(effects, effect.value);
-  if (effect.kind == EffectKind::kPutHash) AppendVarint(effects, effect.field_count);
+  if (traits.Has(kField)) AppendSized(effects, effect.field);
+  if (traits.Has(kValue)) AppendSized(effects, effect.value);
+  if (traits.Has(kCount)) AppendVarint(effects, effect.field_count);
   if (named) AppendSized(effects, effect.names);
-  if (effect.kind == EffectKind::kPutRange) AppendVarint(effects, effect.offset);
-  if (IsPatch(effect.kind)) AppendVarint(effects, effect.size);
-  if (HasDueTime(effect.kind)) AppendVarint(effects, effect.due_ms);
+  if (traits.Has(kSummary)) AppendSized(effects, effect.summary);
+  if (traits.Has(kOffset)) AppendVarint(effects, effect.offset);
+  if (traits.Has(kSize)) AppendVarint(effects, effect.size);
+  if (traits.Has(kDueTime)) AppendVarint(effects, effect.due_ms);
   if (expires) AppendDeadline(effects, effect.deadline);
 }
 
@@ -80,18 +86,21 @@ std::optional<Effect> TakeEffect(BytesView& effects) {
   const bool expires = (tag & kExpiresFlag) != 0;
   const bool named = (tag & kNamesFlag) != 0;
   Effect effect{.kind = static_cast<EffectKind>(tag & ~(kExpiresFlag | kNamesFlag))};
-  if (effect.kind < EffectKind::kPutString || effect.kind > EffectKind::kPutLife ||
-      (expires && !MayExpire(effect.kind)) || (named && effect.kind != EffectKind::kPutHash)) {
+  if (!IsKnown(effect.kind) || (expires && !TraitsOf(effect.kind).Has(kDeadline)) ||
+      (named && !TraitsOf(effect.kind).Has(kNames))) {
     Fail(Fault::kCorrupt, "an effect has the unknown kind {}", tag);
   }
+  const KindTraits& traits = TraitsOf(effect.kind);
   BytesView rest = effects.substr(1);
   effect.key = TakeSized(rest, kMaxKeyBytes, "a key's length");
-  if (HasField(effect.kind)) effect.field = TakeSized(rest, kMaxFieldBytes, "a field's length");
-  if (HasValue(effect.kind)) effect.value = TakeSized(rest, kMaxValueBytes, "a value's length");
-  if (effect.kind == EffectKind::kPutHash) effect.field_count = TakePositive(rest, "a field count");
+  if (traits.Has(kField)) effect.field = TakeSized(rest, kMaxFieldBytes, "a field's length");
+  if (traits.Has(kValue)) effect.value = TakeSized(rest, kMaxValueBytes, "a value's length");
+  if (traits.Has(kCount)) effect.field_count = TakeMemberCount(rest, traits.type);
   if (named) effect.names = TakeNames(rest, effect.field_count);
-  if (IsPatch(effect.kind)) TakeRange(rest, effect);
-  if (HasDueTime(effect.kind)) effect.due_ms = TakePositive(rest, "a deadline");
+  if (traits.Has(kSummary))
+    effect.summary = TakeSized(rest, kMaxSummaryBytes, "a summary's length");
+  if (traits.Has(kSize)) TakeRange(rest, effect);
+  if (traits.Has(kDueTime)) effect.due_ms = TakePositive(rest, "a deadline");
   if (expires) effect.deadline = TakeDeadline(rest);
   if (expires && effect.deadline.never()) Fail(Fault::kCorrupt, "an expiry time is 0");
   effects = rest;

@@ -7,8 +7,9 @@
 //
 //   entry   time_ms, length of the effects, the effects
 //   effect  kind (one byte, plus 0x80 if it expires, plus 0x40 if it has names), key, [field],
-//           [value], [field_count], [names], [offset], [size], [due_ms], [deadline]
+//           [value], [field_count], [names], [summary], [offset], [size], [due_ms], [deadline]
 //
+// log/state/kinds.h says which of those each kind has.
 // Numbers are varints, and strings follow their lengths. Whatever carries entries has the version.
 
 #include <optional>
@@ -16,53 +17,19 @@
 #include <vector>
 
 #include "log/state/deadline.h"
+#include "log/state/kinds.h"
 
 namespace harbor {
 
 constexpr size_t kMaxFieldBytes = kMaxKeyBytes;
+constexpr size_t kMaxSummaryBytes = 128;
 // The most effects that keep a whole entry, with its time and length, within kMaxEntryBytes.
 constexpr size_t kMaxEffectsBytes = kMaxEntryBytes - 16;
-
-enum class EffectKind : uint8_t {
-  kPutString = 1,  // key, value, deadline
-  kDeleteString = 2,
-  kPutHash = 3,     // key, field_count, names, deadline: the hash's header only
-  kDeleteHash = 4,  // key: the header only; its fields are deleted by effects of their own
-  kPutField = 5,    // key, field, value
-  kDeleteField = 6,
-  kDeleteFields = 7,  // key: every field
-  // These two change a string that exists, and give its size afterwards. See log/state/patch.h.
-  kPutRange = 8,   // key, value, offset, size, deadline
-  kPutExpiry = 9,  // key, size, deadline
-  // These three keep the index of hashes that expire. See log/state/rows.h.
-  kPutDeadline = 10,     // key, due_ms
-  kDeleteDeadline = 11,  // key, due_ms
-  kPutFiledBelow = 12,   // value; its key is empty
-  kPutLife = 13,         // key, value, deadline. Only 0.3.0 wrote it. See log/state/rows.h.
-};
-
-constexpr bool HasField(EffectKind kind) {
-  return kind == EffectKind::kPutField || kind == EffectKind::kDeleteField;
-}
-constexpr bool HasValue(EffectKind kind) {
-  return kind == EffectKind::kPutString || kind == EffectKind::kPutField ||
-         kind == EffectKind::kPutRange || kind == EffectKind::kPutFiledBelow ||
-         kind == EffectKind::kPutLife;
-}
-constexpr bool IsPatch(EffectKind kind) {
-  return kind == EffectKind::kPutRange || kind == EffectKind::kPutExpiry;
-}
-constexpr bool MayExpire(EffectKind kind) {
-  return kind == EffectKind::kPutString || kind == EffectKind::kPutHash || IsPatch(kind) ||
-         kind == EffectKind::kPutLife;
-}
-// Such effects change no key, and users are not shown them.
-constexpr bool IsBookkeeping(EffectKind kind) { return kind >= EffectKind::kPutDeadline; }
 
 struct Effect {
   EffectKind kind{};
   BytesView key;
-  BytesView field;
+  BytesView field;  // Or the name of another kind of member.
   BytesView value;
   uint64_t field_count = 0;
   Deadline deadline;
@@ -70,6 +37,7 @@ struct Effect {
   size_t offset = 0;
   size_t size = 0;
   WallMs due_ms = 0;
+  BytesView summary;  // See log/state/members.h.
 };
 
 // Points into the run it was read from.
@@ -86,6 +54,8 @@ void AppendEntry(Bytes& run, WallMs time_ms, BytesView effects);
 // TakeEntry does not look inside the effects.
 std::optional<Entry> TakeEntry(BytesView& run);
 std::optional<Effect> TakeEffect(BytesView& effects);
+// Only a stream exists without members. Throws kCorrupt.
+uint64_t TakeMemberCount(BytesView& in, KeyType type);
 
 // Consecutive entries of one log. Immutable once shared.
 struct Run {

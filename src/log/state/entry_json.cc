@@ -1,8 +1,10 @@
 #include "log/state/entry_json.h"
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 
 #include "core/base/base64.h"
+#include "log/state/shown_effect.h"
 
 namespace harbor {
 namespace {
@@ -16,34 +18,25 @@ bool IsUtf8(BytesView bytes) {
   return true;
 }
 
-const char* NameOf(EffectKind kind) {
-  switch (kind) {
-    case EffectKind::kPutString:
-      return "set";
-    case EffectKind::kDeleteString:
-      return "delete";
-    case EffectKind::kPutHash:
-      return "set_hash";
-    case EffectKind::kDeleteHash:
-      return "delete_hash";
-    case EffectKind::kPutField:
-      return "set_field";
-    case EffectKind::kDeleteField:
-      return "delete_field";
-    case EffectKind::kDeleteFields:
-      return "delete_fields";
-    case EffectKind::kPutRange:
-      return "set_range";
-    case EffectKind::kPutExpiry:
-      return "set_expiry";
-    case EffectKind::kPutDeadline:
-    case EffectKind::kDeleteDeadline:
-    case EffectKind::kPutFiledBelow:
-    case EffectKind::kPutLife:
-      break;
+// Sets one member of an object.
+struct DetailWriter {
+  nlohmann::ordered_json& object;
+  std::string name;
+
+  void operator()(BytesView bytes) const { SetBytesMember(object, name, bytes); }
+  void operator()(const std::string& text) const { object[name] = text; }
+  void operator()(const EffectDetail::Words& words) const {
+    const bool plain = std::ranges::all_of(words, IsUtf8);
+    auto& array = object[plain ? name : name + "_base64"] = nlohmann::ordered_json::array();
+    for (const BytesView word : words) {
+      array.push_back(plain ? Bytes(word) : ToBase64(word));
+    }
   }
-  __builtin_unreachable();
-}
+  void operator()(int64_t number) const { object[name] = number; }
+  void operator()(EffectDetail::Expiry expiry) const {
+    if (!expiry.never) object[name] = expiry.date_ms;
+  }
+};
 
 }  // namespace
 
@@ -55,19 +48,20 @@ void SetBytesMember(nlohmann::ordered_json& object, const std::string& name, Byt
   }
 }
 
+void SetDetails(nlohmann::ordered_json& object, const Effect& effect, const LogTime& dates) {
+  for (const EffectDetail& detail : DetailsOf(effect, dates)) {
+    std::visit(DetailWriter{object, std::string(detail.name)}, detail.value);
+  }
+}
+
 nlohmann::ordered_json EntryToJson(Position position, const Entry& entry, const LogTime& dates) {
   auto effects = nlohmann::ordered_json::array();
   BytesView rest = entry.effects;
   while (const auto effect = TakeEffect(rest)) {
     if (IsBookkeeping(effect->kind)) continue;
     nlohmann::ordered_json& object = effects.emplace_back();
-    object["op"] = NameOf(effect->kind);
-    SetBytesMember(object, "key", effect->key);
-    if (HasField(effect->kind)) SetBytesMember(object, "field", effect->field);
-    if (effect->kind == EffectKind::kPutRange) object["offset"] = effect->offset;
-    if (HasValue(effect->kind)) SetBytesMember(object, "value", effect->value);
-    if (effect->kind == EffectKind::kPutHash) object["field_count"] = effect->field_count;
-    if (!effect->deadline.never()) object["expires_ms"] = dates.DateOf(effect->deadline);
+    object["op"] = TraitsOf(effect->kind).export_name;
+    SetDetails(object, *effect, dates);
   }
   return {{"position", position}, {"time_ms", entry.time_ms}, {"effects", std::move(effects)}};
 }

@@ -18,5 +18,7 @@ nlohmann::ordered_json EntryToJson(Position position, const Entry& entry,
 
 // Sets `object[name]` if `bytes` is UTF-8, and otherwise `object[name + "_base64"]`.
 void SetBytesMember(nlohmann::ordered_json& object, const std::string& name, BytesView bytes);
+// Sets what an effect has besides its "op".
+void SetDetails(nlohmann::ordered_json& object, const Effect& effect, const LogTime& dates);
 
 }  // namespace harbor

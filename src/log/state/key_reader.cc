@@ -8,6 +8,11 @@ namespace {
 // Of a page, deleted ones included.
 constexpr size_t kMostRows = 10'000;
 
+RowKind RowKindOf(KeyType type) {
+  HARBOR_CHECK(type != KeyType::kNone);
+  return type == KeyType::kString ? RowKind::kString : RowKind::kHash;
+}
+
 }  // namespace
 
 LogTime::Fate KeyReader::FateOf(Deadline deadline) {
@@ -43,10 +48,11 @@ Transaction::Key KeyReader::StoredHash(BytesView key) {
   Key hash;
   if (const std::optional<Bytes> stored = rows().Get(row_key)) {
     const Row row = ParseRow(row_key, *stored);
-    hash = {.type = Type::kHash,
+    hash = {.type = row.type,
             .deadline = row.deadline,
             .field_count = row.field_count,
-            .field_names = Bytes(row.names)};
+            .field_names = Bytes(row.names),
+            .summary = Bytes(row.summary)};
   }
   last_hash_key_ = key;
   return last_hash_.emplace(hash);
@@ -58,8 +64,10 @@ Transaction::Key KeyReader::Get(BytesView key) {
   return {};
 }
 
-std::optional<Bytes> KeyReader::GetField(BytesView key, BytesView field) {
-  return rows().Get(RowKey(RowKind::kField, key, field));
+std::optional<Bytes> KeyReader::GetMember(BytesView key, MemberKind member, BytesView name) {
+  std::optional<Bytes> value = rows().Get(MemberRowKey(key, member, name));
+  if (member != MemberKind::kField) PassRow(key.size() + name.size() + (value ? value->size() : 0));
+  return value;
 }
 
 void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
@@ -70,11 +78,25 @@ void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& vi
               });
 }
 
-std::optional<Bytes> KeyReader::ScanFieldPage(BytesView key, BytesView from,
-                                              const FieldVisitor& visit) {
-  const Bytes prefix = RowKey(RowKind::kField, key);
-  const auto next = ScanPage(rows(), RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
-                             kMostRows, [&](BytesView row_key, BytesView value) {
+void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder order,
+                            const FieldVisitor& visit) {
+  const Bytes prefix = MemberRowKey(key, range.member);
+  const Bytes from = prefix + range.from;
+  const Bytes to = range.to.empty() ? PrefixEnd(prefix) : prefix + range.to;
+  if (from >= to) return;
+  const RowVisitor on_row = [&](BytesView row_key, BytesView value) {
+    PassRow(row_key.size() + value.size());
+    return visit(row_key.substr(prefix.size()), value);
+  };
+  order == ScanOrder::kAscending ? rows().Scan(from, to, on_row)
+                                 : rows().WalkBack(from, to, on_row, nullptr);
+}
+
+std::optional<Bytes> KeyReader::ScanMemberPage(BytesView key, MemberKind member, BytesView from,
+                                               const FieldVisitor& visit) {
+  const Bytes prefix = MemberRowKey(key, member);
+  const auto next = ScanPage(rows(), prefix + Bytes(from), PrefixEnd(prefix), kMostRows,
+                             [&](BytesView row_key, BytesView value) {
                                return visit(row_key.substr(prefix.size()), value);
                              });
   if (!next) return std::nullopt;
@@ -83,20 +105,21 @@ std::optional<Bytes> KeyReader::ScanFieldPage(BytesView key, BytesView from,
 
 std::optional<Bytes> KeyReader::ScanKeys(Type type, BytesView from, const KeyVisitor& visit) {
   constexpr size_t kMostBytes = kMiB;
-  HARBOR_CHECK(type != Type::kNone);
-  const RowKind kind = type == Type::kString ? RowKind::kString : RowKind::kHash;
+  const RowKind kind = RowKindOf(type);
   size_t bytes = 0;
   const auto look = [&](BytesView row_key, BytesView value) {
     if (bytes >= kMostBytes) return false;
     bytes += row_key.size() + value.size();
     const Row row = ParseRow(row_key, value);
-    return FateOf(row.deadline) == LogTime::Fate::kExpired || visit(row.key, type);
+    return FateOf(row.deadline) == LogTime::Fate::kExpired || visit(row.key, row.type);
   };
   const auto next =
       ScanPage(rows(), RowKey(kind, from), PrefixEnd(RowKey(kind, "")), kMostRows, look);
   if (!next) return std::nullopt;
   return next->substr(1);
 }
+
+uint64_t KeyReader::EstimateKeys(Type type) { return base().EstimateRows(RowKindOf(type)); }
 
 void KeyReader::Prefetch(std::span<const ReadHint> hints) {
   // One row gains nothing by it.

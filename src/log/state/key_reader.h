@@ -11,24 +11,29 @@ class KeyReader : public Transaction {
  public:
   const LogTime& time() const final { return time_; }
   Key Get(BytesView key) final;
-  std::optional<Bytes> GetField(BytesView key, BytesView field) final;
+  std::optional<Bytes> GetMember(BytesView key, MemberKind member, BytesView name) final;
   void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;
-  std::optional<Bytes> ScanFieldPage(BytesView key, BytesView from,
-                                     const FieldVisitor& visit) final;
+  void ScanMembers(BytesView key, const MemberRange& range, ScanOrder order,
+                   const FieldVisitor& visit) final;
+  std::optional<Bytes> ScanMemberPage(BytesView key, MemberKind member, BytesView from,
+                                      const FieldVisitor& visit) final;
   std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
+  uint64_t EstimateKeys(Type type) final;
   void Prefetch(std::span<const ReadHint> hints) final;
 
  protected:
   virtual const Snapshot& rows() = 0;
   // The engine's snapshot, on which rows() rests.
   virtual ReadAhead& base() = 0;
-  // False only if there is no hash row at all.
+  // False only if there is no collection's header at all.
   virtual bool MayHaveHashes() const { return true; }
+  // Is told of each row that counts for AllowRows.
+  virtual void PassRow(size_t /*bytes*/) {}
 
-  // The key's row of one type, expired or not. Its type is kNone if there is no such row.
+  // The key's string or header, expired or not. Its type is kNone if there is no such row.
   Key StoredString(BytesView key);
   Key StoredHash(BytesView key);
-  // Call it before any hash's row changes.
+  // Call it before any header changes.
   void ForgetLastHash() { last_hash_.reset(); }
   // Whether the key exists now. Throws kUnavailable if that is in doubt.
   bool IsLive(const Key& stored) { return stored.type != Type::kNone && !Hides(stored.deadline); }

@@ -175,4 +175,12 @@ void PendingLog::Scan(BytesView from, BytesView to, const RowVisitor& visit) con
   view->ScanOver(base_, from, to, visit);
 }
 
+void PendingLog::WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                          const GapVisitor& gap) const {
+  if (base_.on_loop) throw NeedsThread();
+  UpdateIndex();
+  const std::shared_ptr<const RowLayer> view = index_.view;  // `visit` may drop the index.
+  view->ScanBackOver(base_, from, to, visit, gap);
+}
+
 }  // namespace harbor

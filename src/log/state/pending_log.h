@@ -50,6 +50,8 @@ class PendingLog final : public Snapshot {
   Applied applied() const override { return end_; }
   std::optional<Bytes> Get(BytesView row_key) const override;
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override;
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override;
 
  private:
   // The changes from some point at or before `forgotten_` up to these marks. Changes that

@@ -5,7 +5,9 @@
 #include <set>
 
 #include "log/state/field_names.h"
+#include "log/state/members.h"
 #include "log/state/rows.h"
+#include "log/state/scan_page.h"
 
 namespace harbor {
 namespace {
@@ -18,6 +20,27 @@ constexpr size_t kFullBytes = 4 * kMiB;
 
 Rows::const_iterator FirstFrom(const Rows& rows, BytesView from) {
   return std::ranges::lower_bound(rows, from, {}, [](auto& row) { return BytesView(row.first); });
+}
+
+// As ReadHint::end asks.
+std::optional<Bytes> RowAtEnd(const Row& header, int end) {
+  if (header.type == KeyType::kSet) {
+    return MemberRowKey(header.key, MemberKind::kPlaced, EncodePlace(header.field_count - 1));
+  }
+  if (header.type != KeyType::kList) return std::nullopt;
+  const auto [head, tail] = ListBounds::Decode(header.summary);
+  return MemberRowKey(header.key, MemberKind::kElement, EncodePlace(end > 0 ? head : tail - 1));
+}
+
+Bytes FirstRowOf(const Row& header) {
+  if (header.type == KeyType::kList) return RowAtEnd(header, 1).value();
+  if (header.type == KeyType::kSet) return MemberRowKey(header.key, MemberKind::kPlaced);
+  if (header.type == KeyType::kSortedSet) {
+    return MemberRowKey(header.key, MemberKind::kOrder,
+                        EncodeScore(ScoreBounds::Decode(header.summary).low));
+  }
+  return MemberRowKey(header.key, MemberKind::kMessage,
+                      StreamSummary::Decode(header.summary).first.Encode());
 }
 
 }  // namespace
@@ -152,19 +175,25 @@ std::optional<Bytes> Prefetched::NextLacking(const ReadHint& hint, bool may_have
   const auto hash = is_string ? rows_.try_emplace(hash_key).first : rows_.find(hash_key);
   if (hash == rows_.end()) return hash_key;
   if (!hash->second && (hint.field || hint.all_fields) && !hint.only_replaced) {
-    hashes_.try_emplace(RowKey(RowKind::kField, hint.key));
+    const bool of_hash = hint.member == MemberKind::kField;
+    hashes_.try_emplace(of_hash ? RowKey(RowKind::kField, hint.key) : MembersPrefix(hint.key));
+  }
+  if (hint.end != 0 && hash->second) {
+    std::optional<Bytes> end_key = RowAtEnd(ParseRow(hash_key, *hash->second), hint.end);
+    if (end_key && !Find(*end_key)) return end_key;
   }
   if (!hint.field) return std::nullopt;
-  Bytes field_key = RowKey(RowKind::kField, hint.key, *hint.field);
+  Bytes field_key = MemberRowKey(hint.key, hint.member, *hint.field);
   return Find(field_key) ? std::nullopt : std::optional(std::move(field_key));
 }
 
 bool Prefetched::WantsAllFields(const ReadHint& hint) const {
   if (!hint.all_fields) return false;
   const auto hash = rows_.find(RowKey(RowKind::kHash, hint.key));
-  return hash != rows_.end() && hash->second &&
-         ParseRow(hash->first, *hash->second).field_count <= kMostFields &&
-         !hashes_.contains(RowKey(RowKind::kField, hint.key));
+  if (hash == rows_.end() || !hash->second) return false;
+  const Row header = ParseRow(hash->first, *hash->second);
+  if (header.type != KeyType::kHash) return !warmed_.contains(hint.key);
+  return header.field_count <= kMostFields && !hashes_.contains(RowKey(RowKind::kField, hint.key));
 }
 
 // Lookups go side by side, where a scan of each hash would wait for its blocks in turn.
@@ -197,6 +226,14 @@ void Prefetched::FetchNamedFields(const Snapshot& snapshot, std::span<const Read
 }
 
 void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {
+  const auto& [header_key, stored] = *rows_.find(RowKey(RowKind::kHash, key));
+  if (const Row header = ParseRow(header_key, stored.value()); header.type != KeyType::kHash) {
+    // Scans of these start from an end, so that is brought into the cache of blocks.
+    ScanPage(snapshot, FirstRowOf(header), PrefixEnd(MembersPrefix(key)), /*most_rows=*/1,
+             [](BytesView, BytesView) { return false; });
+    warmed_.emplace(key);
+    return;
+  }
   if (bytes_ >= kFullBytes) return;
   const Bytes prefix = RowKey(RowKind::kField, key);
   Rows fields;
@@ -214,6 +251,7 @@ void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {
 void Prefetched::Merge(Prefetched other) {
   rows_.merge(other.rows_);
   hashes_.merge(other.hashes_);
+  warmed_.merge(other.warmed_);
   position_ = std::min(position_, other.position_);
   time_ms_ = std::max(time_ms_, other.time_ms_);
   bytes_ += other.bytes_;

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <map>
+#include <set>
 
 #include "log/state/row_layer.h"
 #include "log/state/transaction.h"
@@ -45,6 +46,7 @@ class Prefetched {
   FetchedRows rows_;
   // By the prefix of their row keys, all the fields of some hashes, in order.
   std::unordered_map<Bytes, Rows, BytesHash, std::equal_to<>> hashes_;
+  std::set<Bytes, std::less<>> warmed_;  // The other collections whose first rows are cached.
   Position position_ = std::numeric_limits<Position>::max();
   WallMs time_ms_ = 0;  // Of the newest snapshot.
   size_t bytes_ = 0;

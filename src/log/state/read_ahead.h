@@ -36,6 +36,12 @@ class ReadAhead final : public Snapshot {
             const GapVisitor& gap) const override {
     base_->Walk(from, to, visit, gap);
   }
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override {
+    if (on_loop) throw NeedsThread();
+    base_->WalkBack(from, to, visit, gap);
+  }
+  uint64_t EstimateRows(RowKind kind) const override { return base_->EstimateRows(kind); }
 
   bool on_loop = false;  // If so, the snapshot is asked only what it knows at once.
 

@@ -28,6 +28,10 @@ class SnapshotReading final : public Reading, private KeyReader {
   bool SetExpiry(BytesView, Deadline) override { Refuse(); }
   bool SetField(BytesView, BytesView, BytesView) override { Refuse(); }
   bool DeleteField(BytesView, BytesView) override { Refuse(); }
+  void StartCollection(BytesView) override { Refuse(); }
+  void PutHeader(BytesView, const Key&) override { Refuse(); }
+  void DeleteHeader(BytesView, const Key&) override { Refuse(); }
+  void ChangeMembers(const Effect&) override { Refuse(); }
   void TidyHashes(std::span<const Bytes>, std::optional<BytesView>) override { Refuse(); }
   void Attempt(const std::function<void()>& work) override { work(); }
   void EndEntry() override {}

@@ -34,6 +34,19 @@ class LayeredSnapshot final : public Snapshot {
             const GapVisitor& gap) const override {
     layer_->ScanOver(*base_, from, to, visit, gap);
   }
+  void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
+                const GapVisitor& gap) const override {
+    layer_->ScanBackOver(*base_, from, to, visit, gap);
+  }
+  uint64_t EstimateRows(RowKind kind) const override {
+    const Bytes first = RowKey(kind, "");
+    const Bytes end = PrefixEnd(first);
+    auto rows = static_cast<int64_t>(base_->EstimateRows(kind));
+    for (const auto row = layer_->Seek(first, end); row->valid() && row->key() < end; row->Next()) {
+      rows += row->value().has_value() - !base_->KnownAbsent(row->key());
+    }
+    return std::max<int64_t>(rows, 0);
+  }
   FetchedRows GetMany(std::vector<Bytes> row_keys) const override {
     return GetEach(std::move(row_keys), &Snapshot::GetMany);
   }
@@ -125,12 +138,16 @@ class NoRows final : public Snapshot {
   bool KnownAbsent(BytesView) const override { return true; }
 };
 
+bool VisitRow(const RowLayer::Cursor& cursor, const RowVisitor& visit, const GapVisitor& gap) {
+  const RowLayer::Value value = cursor.value();
+  return value ? visit(cursor.key(), *value) : !gap || gap(cursor.key(), 1);
+}
+
 // Visits the cursor's rows below `end`, or all if it is empty. False if asked to stop.
 bool VisitBelow(RowLayer::Cursor& cursor, BytesView end, const RowVisitor& visit,
                 const GapVisitor& gap) {
   for (; cursor.valid() && (end.empty() || cursor.key() < end); cursor.Next()) {
-    const RowLayer::Value value = cursor.value();
-    if (value ? !visit(cursor.key(), *value) : gap && !gap(cursor.key(), 1)) return false;
+    if (!VisitRow(cursor, visit, gap)) return false;
   }
   return true;
 }
@@ -189,6 +206,28 @@ void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, cons
     gap ? base.Walk(start, to, on_row, on_gap) : base.Scan(start, to, on_row);
   }
   if (wanted) VisitBelow(*cursor, to, visit_patched, gap);
+}
+
+// Members are never patched, and one deleted prefix hides all of the range or none.
+void RowLayer::ScanBackOver(const Snapshot& base, BytesView from, BytesView to,
+                            const RowVisitor& visit, const GapVisitor& gap) const {
+  const std::unique_ptr<Cursor> cursor = SeekBack(from, to);
+  bool wanted = true;
+  const auto visit_above = [&](BytesView key) {
+    for (; wanted && cursor->valid() && cursor->key() > key; cursor->Next()) {
+      wanted = VisitRow(*cursor, visit, gap);
+    }
+    return wanted;
+  };
+  const auto is_own = [&](BytesView key) { return cursor->valid() && cursor->key() == key; };
+  const RowVisitor on_row = [&](BytesView key, BytesView value) {
+    return wanted = visit_above(key) && (is_own(key) || visit(key, value));
+  };
+  const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
+    return wanted = visit_above(key) && (!gap || gap(key, deleted));
+  };
+  if (!DeletedPrefixOf(from)) base.WalkBack(from, to, on_row, on_gap);
+  if (visit_above(from) && is_own(from)) VisitRow(*cursor, visit, gap);
 }
 
 std::shared_ptr<const Snapshot> Layered(std::shared_ptr<const Snapshot> base,

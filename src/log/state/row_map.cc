@@ -4,9 +4,10 @@
 
 namespace harbor {
 
+template <class Iterator>
 class RowMap::MapCursor final : public Cursor {
  public:
-  MapCursor(Map::const_iterator at, Map::const_iterator end) : at_(at), end_(end) {}
+  MapCursor(Iterator at, Iterator end) : at_(at), end_(end) {}
 
   bool valid() const override { return at_ != end_; }
   BytesView key() const override { return at_->first; }
@@ -14,8 +15,8 @@ class RowMap::MapCursor final : public Cursor {
   void Next() override { ++at_; }
 
  private:
-  Map::const_iterator at_;
-  Map::const_iterator end_;
+  Iterator at_;
+  Iterator end_;
 };
 
 void RowMap::Apply(const Effect& effect) {
@@ -80,7 +81,12 @@ std::optional<RowLayer::Value> RowMap::Find(BytesView row_key) const {
 }
 
 std::unique_ptr<RowLayer::Cursor> RowMap::Seek(BytesView from, BytesView /*to*/) const {
-  return std::make_unique<MapCursor>(rows_.lower_bound(from), rows_.end());
+  return std::make_unique<MapCursor<Map::const_iterator>>(rows_.lower_bound(from), rows_.end());
+}
+
+std::unique_ptr<RowLayer::Cursor> RowMap::SeekBack(BytesView /*from*/, BytesView to) const {
+  using Iterator = Map::const_reverse_iterator;
+  return std::make_unique<MapCursor<Iterator>>(Iterator(rows_.lower_bound(to)), rows_.rend());
 }
 
 std::optional<BytesView> RowMap::DeletedPrefixOf(BytesView row_key) const {

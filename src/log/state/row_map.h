@@ -22,6 +22,7 @@ class RowMap final : public RowLayer {
 
   std::optional<Value> Find(BytesView row_key) const override;
   std::unique_ptr<Cursor> Seek(BytesView from, BytesView to) const override;
+  std::unique_ptr<Cursor> SeekBack(BytesView from, BytesView to) const override;
   std::optional<BytesView> DeletedPrefixOf(BytesView row_key) const override;
   Bytes PatchOf(BytesView row_key) const override;
 
@@ -31,6 +32,7 @@ class RowMap final : public RowLayer {
 
  private:
   using Map = std::map<Bytes, std::optional<Bytes>, std::less<>>;
+  template <class Iterator>
   class MapCursor;
 
   static constexpr size_t kSeenBits = 16384;

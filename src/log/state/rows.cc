@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint64_t kMaxNumber = std::numeric_limits<int64_t>::max();
 constexpr size_t kDueBytes = 8;
+constexpr BytesView kMembersMark{"f\x80\x00", 3};
 
 void AppendRowKey(Bytes& out, RowKind kind, BytesView key, BytesView field) {
   out.push_back(Raw(kind));
@@ -21,6 +22,40 @@ void AppendRowKey(Bytes& out, RowKind kind, BytesView key, BytesView field) {
   } else {
     out.append(key);
   }
+}
+
+void AppendMemberRowKey(Bytes& out, BytesView key, MemberKind member, BytesView name) {
+  if (member == MemberKind::kField) return AppendRowKey(out, RowKind::kField, key, name);
+  AppendSized(out.append(kMembersMark), key);
+  (out += Raw(member)).append(name);
+}
+
+void ParseMember(BytesView row_key, Row& row) {
+  const bool marked = row_key.starts_with(kMembersMark);
+  row.field = row_key.substr(marked ? kMembersMark.size() : 1);
+  row.key = TakeSized(row.field, kMaxKeyBytes, "a key's length");
+  if (!marked) return;
+  if (!row.field.empty()) row.member = static_cast<MemberKind>(row.field[0]);
+  if (row.member == MemberKind::kField || !IsKnown(row.member)) {
+    Fail(Fault::kCorrupt, "a member's row is malformed");
+  }
+  row.field.remove_prefix(1);
+}
+
+void ParseHeader(Row& row) {
+  BytesView rest = std::exchange(row.value, {});
+  row.deadline = TakeDeadline(rest);
+  const bool typed = rest.starts_with('\0');
+  rest.remove_prefix(typed);
+  row.type = typed ? static_cast<KeyType>(TakeVarint(rest, Raw(KeyType::kStream), "a key's type"))
+                   : KeyType::kHash;
+  row.field_count = TakeMemberCount(rest, row.type);
+  (typed ? row.summary : row.names) = rest;
+  if ((typed && row.type <= KeyType::kHash) || row.names.size() > kMaxFieldNamesBytes ||
+      row.summary.size() > kMaxSummaryBytes) {
+    Fail(Fault::kCorrupt, "a collection's header is malformed");
+  }
+  CheckFieldNames(row.names, row.field_count);
 }
 
 // The highest byte comes first, so that the rows sort by time.
@@ -63,6 +98,19 @@ Bytes RowKey(RowKind kind, BytesView key, BytesView field) {
   return out;
 }
 
+Bytes MembersPrefix(BytesView key) {
+  Bytes out(kMembersMark);
+  AppendSized(out, key);
+  return out;
+}
+
+Bytes MemberRowKey(BytesView key, MemberKind member, BytesView name) {
+  Bytes out;
+  out.reserve(12 + key.size() + name.size());
+  AppendMemberRowKey(out, key, member, name);
+  return out;
+}
+
 Bytes PrefixEnd(BytesView prefix) {
   Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
   end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
@@ -71,7 +119,7 @@ Bytes PrefixEnd(BytesView prefix) {
 
 std::optional<BytesView> FieldsPrefix(BytesView row_key) {
   if (!row_key.starts_with(Raw(RowKind::kField))) return std::nullopt;
-  BytesView rest = row_key.substr(1);
+  BytesView rest = row_key.substr(row_key.starts_with(kMembersMark) ? kMembersMark.size() : 1);
   const std::optional<uint64_t> size = TryTakeVarint(rest);
   if (!size || *size > rest.size()) return std::nullopt;
   return row_key.substr(0, row_key.size() - rest.size() + *size);
@@ -82,25 +130,20 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
   Row row{.kind = static_cast<RowKind>(row_key[0]), .key = row_key.substr(1), .value = row_value};
   switch (row.kind) {
     case RowKind::kField:
-      row.field = row.key;
-      row.key = TakeSized(row.field, kMaxKeyBytes, "a key's length");
+      ParseMember(row_key, row);
       break;
     case RowKind::kHash:
-      row.deadline = TakeDeadline(row.value);
-      row.field_count = TakeVarint(row.value, kMaxNumber, "a field count");
-      row.names = std::exchange(row.value, {});
-      if (row.field_count == 0 || row.names.size() > kMaxFieldNamesBytes) {
-        Fail(Fault::kCorrupt, "a hash's row is malformed");
-      }
-      CheckFieldNames(row.names, row.field_count);
+      ParseHeader(row);
       break;
     case RowKind::kDeadline:
       row.due_ms = TakeDueTime(row.key);
       break;
     case RowKind::kFiledBelow:
       break;
-    case RowKind::kLife:
     case RowKind::kString:
+      row.type = KeyType::kString;
+      [[fallthrough]];
+    case RowKind::kLife:
       row.deadline = TakeDeadline(row.value);
       break;
     default:
@@ -113,6 +156,26 @@ Row ParseRow(BytesView row_key, BytesView row_value) {
   return row;
 }
 
+bool IsBookkeeping(const Row& row) {
+  return row.kind == RowKind::kField ? IsBookkeeping(KindThatPuts(row.member))
+                                     : row.type == KeyType::kNone;
+}
+
+Effect EffectThatPuts(const Row& row) {
+  return {.kind = row.kind == RowKind::kField ? KindThatPuts(row.member) : KindThatPuts(row.type),
+          .key = row.key,
+          .field = row.field,
+          .value = row.value,
+          .field_count = row.field_count,
+          .deadline = row.deadline,
+          .summary = row.summary};
+}
+
+Effect EffectThatDeletes(const Row& row) {
+  return {row.kind == RowKind::kField ? KindThatDeletes(row.member) : KindThatDeletes(row.type),
+          row.key, row.field};
+}
+
 bool IsDroppable(BytesView row_key, BytesView row_value, WallMs time_ms) {
   return (row_key.starts_with(Raw(RowKind::kString)) || row_key.starts_with(Raw(RowKind::kLife))) &&
          ParseRow(row_key, row_value).deadline.IsReachedBy(time_ms);
@@ -121,54 +184,26 @@ bool IsDroppable(BytesView row_key, BytesView row_value, WallMs time_ms) {
 void RowChange::Assign(const Effect& effect) {
   key.clear();
   value_head.clear();
-  value_tail = HasValue(effect.kind) ? effect.value : BytesView();
-  RowKind kind = RowKind::kField;
-  op = Op::kDelete;
-  switch (effect.kind) {
-    case EffectKind::kPutLife:
-    case EffectKind::kPutString:
-      op = Op::kPut;
-      kind = effect.kind == EffectKind::kPutLife ? RowKind::kLife : RowKind::kString;
-      AppendDeadline(value_head, effect.deadline);
-      break;
-    case EffectKind::kDeleteString:
-      kind = RowKind::kString;
-      break;
-    case EffectKind::kPutHash:
-      op = Op::kPut;
-      kind = RowKind::kHash;
-      AppendDeadline(value_head, effect.deadline);
-      AppendVarint(value_head, effect.field_count);
-      value_tail = effect.names;
-      break;
-    case EffectKind::kDeleteHash:
-      kind = RowKind::kHash;
-      break;
-    case EffectKind::kPutField:
-      op = Op::kPut;
-      break;
-    case EffectKind::kDeleteField:
-      break;
-    case EffectKind::kDeleteFields:
-      op = Op::kDeletePrefix;
-      break;
-    case EffectKind::kPutRange:
-    case EffectKind::kPutExpiry:
-      op = Op::kPatch;
-      kind = RowKind::kString;
-      AppendStepHead(value_head, effect);
-      break;
-    case EffectKind::kPutDeadline:
-      op = Op::kPut;
-      [[fallthrough]];
-    case EffectKind::kDeleteDeadline:
-      return AppendDeadlineRowKey(key, effect.due_ms, effect.key);
-    case EffectKind::kPutFiledBelow:
-      op = Op::kPut;
-      kind = RowKind::kFiledBelow;
-      break;
+  const KindTraits& traits = TraitsOf(effect.kind);
+  op = traits.op;
+  if (traits.row == RowKind::kDeadline) {
+    AppendDeadlineRowKey(key, effect.due_ms, effect.key);
+  } else if (traits.Has(KindTraits::kField)) {
+    AppendMemberRowKey(key, effect.key, traits.member, effect.field);
+  } else if (effect.kind == EffectKind::kDeleteMembers) {
+    key = MembersPrefix(effect.key);
+  } else {
+    AppendRowKey(key, traits.row, effect.key, {});
   }
-  AppendRowKey(key, kind, effect.key, HasField(effect.kind) ? effect.field : BytesView());
+
+  value_tail = traits.Has(KindTraits::kValue) ? effect.value : BytesView();
+  if (op == Op::kPatch) return AppendStepHead(value_head, effect);
+  if (traits.Has(KindTraits::kDeadline)) AppendDeadline(value_head, effect.deadline);
+  if (!traits.Has(KindTraits::kCount)) return;
+  const bool typed = traits.Has(KindTraits::kSummary);
+  if (typed) AppendVarint(value_head += '\0', Raw(traits.type));
+  AppendVarint(value_head, effect.field_count);
+  value_tail = typed ? effect.summary : effect.names;
 }
 
 }  // namespace harbor

@@ -12,26 +12,46 @@ struct KeyWatch;
 struct ReadHint {
   BytesView key;
   std::optional<BytesView> field;
-  bool only_replaced = false;  // By SetString, without being read.
-  bool all_fields = false;     // If it is a hash, any or all of them may be read.
+  bool only_replaced = false;              // By SetString, without being read.
+  bool all_fields = false;                 // If it is a collection, any or all of them may be read.
+  MemberKind member = MemberKind::kField;  // What `field` names.
+  // The element at a list's head is read, or if negative the last one of a list or a set.
+  int8_t end = 0;
 };
 
 // Thrown, in place of a read, at a job that runs on the loop and would hold it up.
 struct NeedsThread {};
 
-// What commands see: strings and hashes with expiry, over a snapshot, the committed entries that it
-// lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable, as they
-// do for a key whose expiry is in doubt. Such a key can be listed, replaced and deleted.
+// Thrown in the log's turn, once a command has used up the rows that it was allowed.
+struct TurnTooLong : Error {
+  explicit TurnTooLong(uint64_t rows)
+      : Error(Fault::kInvalid,
+              fmt::format("a write, transaction or script may pass over at most {} elements; work "
+                          "on a part at a time",
+                          rows)) {}
+};
+
+// The members of one kind whose names are in [from, to). An empty `to` has no end.
+struct MemberRange {
+  MemberKind member{};
+  Bytes from;
+  Bytes to;
+};
+
+// What commands see: strings and collections with expiry, over a snapshot, the committed entries
+// that it lacks, and the changes made so far. Expired keys do not exist. Reads throw kUnavailable,
+// as they do for a key whose expiry is in doubt. Such a key can be listed, replaced and deleted.
 class Transaction {
  public:
-  enum class Type : uint8_t { kNone, kString, kHash };
+  using Type = KeyType;
 
   struct Key {
     Type type = Type::kNone;
     Deadline deadline;
-    Bytes value;  // Of a string.
-    uint64_t field_count = 0;
-    Bytes field_names;  // See log/state/field_names.h.
+    Bytes value;               // Of a string.
+    uint64_t field_count = 0;  // Or the size of another collection.
+    Bytes field_names;         // See log/state/field_names.h.
+    Bytes summary;             // See log/state/members.h.
   };
 
   // Return false to stop.
@@ -44,17 +64,32 @@ class Transaction {
   virtual const LogTime& time() const = 0;
 
   virtual Key Get(BytesView key) = 0;
-  // `key` must be a hash, here and in ScanFields.
-  virtual std::optional<Bytes> GetField(BytesView key, BytesView field) = 0;
+  // `key` must be a collection with such members, here and in the scans of one.
+  virtual std::optional<Bytes> GetMember(BytesView key, MemberKind member, BytesView name) = 0;
+  std::optional<Bytes> GetField(BytesView key, BytesView field) {
+    return GetMember(key, MemberKind::kField, field);
+  }
   // In byte order, from `from` on.
   virtual void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) = 0;
-  // The same, but it stops and yields where to go on as ScanKeys does.
-  virtual std::optional<Bytes> ScanFieldPage(BytesView key, BytesView from,
-                                             const FieldVisitor& visit) = 0;
-  // Keys of one type in byte order, from `from` on. It looks at about 10,000 rows or 1 MiB at
-  // most, expired and deleted ones included, and then yields the key to go on from, as it does a
-  // key that `visit` refuses.
+  // `visit` may read, but must not write.
+  virtual void ScanMembers(BytesView key, const MemberRange& range, ScanOrder order,
+                           const FieldVisitor& visit) = 0;
+  // It stops and yields where to go on as ScanKeys does.
+  virtual std::optional<Bytes> ScanMemberPage(BytesView key, MemberKind member, BytesView from,
+                                              const FieldVisitor& visit) = 0;
+  std::optional<Bytes> ScanFieldPage(BytesView key, BytesView from, const FieldVisitor& visit) {
+    return ScanMemberPage(key, MemberKind::kField, from, visit);
+  }
+  // The strings, or for any other `type` all collections, in byte order from `from` on. It looks at
+  // about 10,000 rows or 1 MiB at most, expired and deleted ones included, and then yields the key
+  // to go on from, as it does a key that `visit` refuses.
   virtual std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) = 0;
+  // About how many keys ScanKeys would find in all. It reads none.
+  virtual uint64_t EstimateKeys(Type type) = 0;
+
+  // In the log's turn, lets ScanMembers, GetMember and ChangeMembers pass over this many
+  // rows from now on. A large row counts as several, and a hash's as none.
+  virtual void AllowRows(uint64_t /*rows*/) {}
 
   // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
   // changes no result and never throws. It replaces the last call's hints.
@@ -65,7 +100,7 @@ class Transaction {
 
   // Replaces a key of any type.
   virtual void SetString(BytesView key, BytesView value, Deadline deadline) = 0;
-  // Writes `part` at `offset`, padding with zeros. `old` is what Get gives, and is no hash.
+  // Writes `part` at `offset`, padding with zeros. `old` is what Get gives, and is no collection.
   virtual void SetRange(BytesView key, Key old, size_t offset, BytesView part) = 0;
   // Each returns whether the key or field existed.
   virtual bool Delete(BytesView key) = 0;
@@ -74,8 +109,17 @@ class Transaction {
   virtual bool SetField(BytesView key, BytesView field, BytesView value) = 0;
   virtual bool DeleteField(BytesView key, BytesView field) = 0;
 
-  // Deletes those of these hashes that have expired, and files the others' deadlines, in an entry
-  // of its own. No key changes, so no watch notices. See log/state/sweep.h.
+  // For the other collections, whose headers the caller keeps true: see
+  // log/collections/collection.h. Clears away what has expired under a key that does not exist,
+  // before it gets its first member.
+  virtual void StartCollection(BytesView key) = 0;
+  virtual void PutHeader(BytesView key, const Key& header) = 0;
+  virtual void DeleteHeader(BytesView key, const Key& header) = 0;
+  // Puts or deletes one, or deletes all. Throws as soon as EndEntry would.
+  virtual void ChangeMembers(const Effect& effect) = 0;
+
+  // Deletes those of these collections that have expired, and files the others' deadlines, in an
+  // entry of its own. No key changes, so no watch notices. See log/state/sweep.h.
   virtual void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) = 0;
 
   // Calls `work`. If that throws, its changes are dropped, and the entry's earlier ones are kept.

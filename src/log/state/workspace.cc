@@ -18,6 +18,14 @@ constexpr size_t kMaxListingEntryBytes = 1 * kMiB;
 // After so many deleted ones, a new owner takes it that there may be hashes.
 constexpr size_t kMostRowsToFirstHash = 10'000;
 
+// Reading so many bytes takes about as long as coming to another row.
+constexpr size_t kBytesPerPassedRow = 512;
+constexpr uint64_t kMostRowsOnLoop = 4096;
+
+Error AboveLevel() {
+  return {Fault::kInvalid, "the cluster's level does not allow this type of key yet"};
+}
+
 Error DisksFull() {
   return {Fault::kNoSpace,
           "the cluster's disks are full; delete keys, let peers catch up, or add space"};
@@ -45,6 +53,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     time_.now_ms = std::max(time_.now_ms, log_.applied().time_ms);
     latest_expiry_seen_ = 0;
     watches_.Tidy();
+    AllowRows(UINT64_MAX);
     return *this;
   }
 
@@ -52,6 +61,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void SetOnLoop(bool on_loop) override { log_.base().on_loop = on_loop; }
   void SetDisksFull(bool full) override { disks_full_ = full; }
   void SetDeletesWait(bool wait) override { deletes_wait_ = wait; }
+  void SetLevel(FormatLevel level) override { level_ = level; }
   void SetPatchBytes(uint64_t bytes) override { patch_bytes_ = bytes; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
@@ -76,12 +86,12 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   void SetString(BytesView key, BytesView value, Deadline deadline) override {
     if (disks_full_) return log_.Spoil(DisksFull());
-    if (may_have_hashes_) DropHash(key, StoredHash(key));
+    if (may_have_hashes_) DropCollection(key, StoredHash(key));
     PutString(key, value, deadline);
   }
 
   void SetRange(BytesView key, Key old, size_t offset, BytesView part) override {
-    HARBOR_CHECK(old.type != Type::kHash && offset + part.size() <= kMaxValueBytes);
+    HARBOR_CHECK(!IsCollection(old.type) && offset + part.size() <= kMaxValueBytes);
     const size_t size = std::max(old.value.size(), offset + part.size());
     if (old.value.size() <= kMaxWholeStringBytes) {
       old.value.resize(size);
@@ -94,12 +104,12 @@ class LogWorkspace final : public Workspace, private KeyReader {
       part = padded.append(offset - old.value.size(), '\0').append(part);
       offset = old.value.size();
     }
-    log_.Add({.kind = EffectKind::kPutRange,
-              .key = key,
-              .value = part,
-              .deadline = old.deadline,
-              .offset = offset,
-              .size = size});
+    Add({.kind = EffectKind::kPutRange,
+         .key = key,
+         .value = part,
+         .deadline = old.deadline,
+         .offset = offset,
+         .size = size});
   }
 
   // A key that is in doubt counts as one that existed, since nothing has shown it missing.
@@ -108,26 +118,26 @@ class LogWorkspace final : public Workspace, private KeyReader {
       return stored.type != Type::kNone && FateOf(stored.deadline) != LogTime::Fate::kExpired;
     };
     if (may_exist(StoredString(key))) {
-      log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+      Add({.kind = EffectKind::kDeleteString, .key = key});
       return true;
     }
     const Key hash = StoredHash(key);
     if (!may_exist(hash)) return false;
-    DropHash(key, hash);
+    DropCollection(key, hash);
     return true;
   }
 
   bool SetExpiry(BytesView key, Deadline deadline) override {
     Key found = Get(key);
-    if (found.type == Type::kHash) {
+    if (IsCollection(found.type)) {
       MoveDeadline(key, std::exchange(found.deadline, deadline), deadline);
       PutHeader(key, found);
     } else if (found.value.size() > kMaxWholeStringBytes) {
       if (disks_full_) log_.Spoil(DisksFull());  // Its flush stores the string again.
-      log_.Add({.kind = EffectKind::kPutExpiry,
-                .key = key,
-                .deadline = deadline,
-                .size = found.value.size()});
+      Add({.kind = EffectKind::kPutExpiry,
+           .key = key,
+           .deadline = deadline,
+           .size = found.value.size()});
     } else if (found.type == Type::kString) {
       PutString(key, found.value, deadline);
     }
@@ -141,11 +151,11 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (IsLive(hash)) {
       existed = HasField(key, hash, field);
     } else {
-      DropStringUnlessReached(key);
-      DropHash(key, std::exchange(hash, {}));
+      StartCollection(key);
+      hash = {.type = Type::kHash};
     }
     if (!existed) log_.RetractHeader(key);
-    log_.Add({.kind = EffectKind::kPutField, .key = key, .field = field, .value = value});
+    Add({.kind = EffectKind::kPutField, .key = key, .field = field, .value = value});
     if (existed) return true;
     AddFieldName(hash.field_names, hash.field_count++, field);
     PutHeader(key, hash);
@@ -156,7 +166,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     Key hash = StoredHash(key);
     if (!IsLive(hash) || !HasField(key, hash, field)) return false;
     log_.RetractHeader(key);
-    log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
+    Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
     if (--hash.field_count > 0) {
       RemoveFieldName(hash.field_names, field);
       PutHeader(key, hash);
@@ -166,15 +176,58 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return true;
   }
 
+  void StartCollection(BytesView key) override {
+    DropStringUnlessReached(key);
+    DropCollection(key, StoredHash(key));
+  }
+
+  void PutHeader(BytesView key, const Key& header) override {
+    may_have_hashes_ = true;
+    ForgetLastHash();
+    Add({.kind = KindThatPuts(header.type),
+         .key = key,
+         .field_count = header.field_count,
+         .deadline = header.deadline,
+         .names = header.field_names,
+         .summary = header.summary});
+  }
+
+  void DeleteHeader(BytesView key, const Key& header) override {
+    MoveDeadline(key, header.deadline, 0);
+    ForgetLastHash();
+    Add({.kind = KindThatDeletes(header.type), .key = key});
+  }
+
+  void ChangeMembers(const Effect& effect) override {
+    HARBOR_CHECK(TraitsOf(effect.kind).row == RowKind::kField);
+    if (disks_full_ && TraitsOf(effect.kind).Has(KindTraits::kGrows)) log_.Spoil(DisksFull());
+    if (!IsBookkeeping(effect.kind)) PassRow(0);
+    Add(effect);
+    CheckEntry();
+  }
+
+  void AllowRows(uint64_t rows) override {
+    rows_allowed_ = rows;
+    rows_passed_ = 0;
+  }
+
+  // A spoiled entry takes no more effects, so its members could be out of step with their header.
+  void PassRow(size_t bytes) override {
+    CheckEntry();
+    rows_passed_ += 1 + bytes / kBytesPerPassedRow;
+    if (rows_passed_ > kMostRowsOnLoop && base().on_loop) throw NeedsThread();
+    if (rows_passed_ > rows_allowed_) throw TurnTooLong(rows_allowed_);
+  }
+
   void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) override {
     HARBOR_CHECK(log_.effects().empty());
     if (deletes_wait_) throw DeletesWait();
     for (const Bytes& key : keys) {
       const Key hash = StoredHash(key);
-      hash.deadline.IsReachedBy(time_.now_ms) ? DropHash(key, hash)
+      hash.deadline.IsReachedBy(time_.now_ms) ? DropCollection(key, hash)
                                               : MoveDeadline(key, 0, hash.deadline);
     }
-    if (filed_below) log_.Add({.kind = EffectKind::kPutFiledBelow, .value = *filed_below});
+    if (filed_below) Add({.kind = EffectKind::kPutFiledBelow, .value = *filed_below});
     if (!log_.effects().empty()) log_.EndEntry(time_.now_ms);
   }
 
@@ -212,32 +265,22 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return watches_.Changed(watch) || Hides(watch.deadline);
   }
 
+  // Every effect that a primary writes comes through here.
+  void Add(const Effect& effect) {
+    if (!MayWrite(effect.kind, level_)) log_.Spoil(AboveLevel());
+    log_.Add(effect);
+  }
+
   void PutString(BytesView key, BytesView value, Deadline deadline) {
-    log_.Add({.kind = EffectKind::kPutString, .key = key, .value = value, .deadline = deadline});
-  }
-
-  void PutHeader(BytesView key, const Key& hash) {
-    may_have_hashes_ = true;
-    ForgetLastHash();
-    log_.Add({.kind = EffectKind::kPutHash,
-              .key = key,
-              .field_count = hash.field_count,
-              .deadline = hash.deadline,
-              .names = hash.field_names});
-  }
-
-  void DeleteHeader(BytesView key, const Key& hash) {
-    MoveDeadline(key, hash.deadline, 0);
-    ForgetLastHash();
-    log_.Add({.kind = EffectKind::kDeleteHash, .key = key});
+    Add({.kind = EffectKind::kPutString, .key = key, .value = value, .deadline = deadline});
   }
 
   void MoveDeadline(BytesView key, Deadline before, Deadline after) {
     const WallMs from = DueTime(before);
     const WallMs to = DueTime(after);
     if (from == to) return;
-    if (from != 0) log_.Add({.kind = EffectKind::kDeleteDeadline, .key = key, .due_ms = from});
-    if (to != 0) log_.Add({.kind = EffectKind::kPutDeadline, .key = key, .due_ms = to});
+    if (from != 0) Add({.kind = EffectKind::kDeleteDeadline, .key = key, .due_ms = from});
+    if (to != 0) Add({.kind = EffectKind::kPutDeadline, .key = key, .due_ms = to});
   }
 
   // An expired string may stay beside a hash if the log's time has reached its deadline: no later
@@ -246,7 +289,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     if (time_.gaps.count() == 0) return;
     const Key string = StoredString(key);
     if (string.type == Type::kNone || string.deadline.IsReachedBy(time_.now_ms)) return;
-    log_.Add({.kind = EffectKind::kDeleteString, .key = key});
+    Add({.kind = EffectKind::kDeleteString, .key = key});
   }
 
   bool HasField(BytesView key, const Key& hash, BytesView field) {
@@ -254,15 +297,18 @@ class LogWorkspace final : public Workspace, private KeyReader {
                                     : HasFieldName(hash.field_names, field);
   }
 
-  // Deletes a stored hash, expired or not, with all its fields. Reads nothing.
-  void DropHash(BytesView key, const Key& stored) {
-    if (stored.type != Type::kHash) return;
-    if (stored.field_names.empty() || key.size() * stored.field_count > kMaxRepeatedKeyBytes ||
-        log_.effects().size() > kMaxListingEntryBytes) {
-      log_.Add({.kind = EffectKind::kDeleteFields, .key = key});
+  // Deletes a stored collection, expired or not, with all its members. Reads nothing.
+  void DropCollection(BytesView key, const Key& stored) {
+    if (stored.type == Type::kNone) return;
+    if (stored.type != Type::kHash) {
+      Add({.kind = EffectKind::kDeleteMembers, .key = key});
+    } else if (stored.field_names.empty() ||
+               key.size() * stored.field_count > kMaxRepeatedKeyBytes ||
+               log_.effects().size() > kMaxListingEntryBytes) {
+      Add({.kind = EffectKind::kDeleteFields, .key = key});
     } else {
       for (const BytesView field : SplitFieldNames(stored.field_names)) {
-        log_.Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
+        Add({.kind = EffectKind::kDeleteField, .key = key, .field = field});
       }
     }
     DeleteHeader(key, stored);
@@ -285,6 +331,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
   bool disks_full_ = false;
   bool deletes_wait_ = false;
   uint64_t patch_bytes_ = UINT64_MAX;
+  FormatLevel level_ = FormatLevel::kNewest;
+  uint64_t rows_allowed_ = UINT64_MAX;
+  uint64_t rows_passed_ = 0;
   bool may_have_hashes_ = false;
 };
 

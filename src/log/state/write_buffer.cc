@@ -299,6 +299,7 @@ class WriteBuffer::ViewAt final : public View {
   }
 
   std::unique_ptr<Cursor> Seek(BytesView from, BytesView to) const override;
+  std::unique_ptr<Cursor> SeekBack(BytesView from, BytesView to) const override;
 
   std::optional<BytesView> DeletedPrefixOf(BytesView row_key) const override {
     if (PrefixDeletion(row_key) == 0) return std::nullopt;
@@ -328,6 +329,8 @@ class WriteBuffer::ViewAt final : public View {
  private:
   bool Has(size_t range) const { return buffer_->ranges_[range].newest != nullptr; }
 
+  std::unique_ptr<Cursor> SeekIn(ScanOrder order, BytesView from, BytesView to) const;
+
   std::vector<Bytes> Unmarked(size_t range, RowKind kind) const {
     std::vector<Bytes> keys;
     for (const auto& segment : SortedSegments(buffer_->ranges_[range])) {
@@ -351,9 +354,9 @@ class WriteBuffer::ViewAt final : public View {
 
 class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
  public:
-  MergingCursor(const ViewAt& view, BytesView from, BytesView to,
+  MergingCursor(const ViewAt& view, ScanOrder order, BytesView from, BytesView to,
                 std::vector<std::shared_ptr<const Sorted>> segments)
-      : view_(view), segments_(std::move(segments)) {
+      : view_(view), order_(order), segments_(std::move(segments)) {
     for (const auto& segment : segments_) {
       const auto begin = std::ranges::lower_bound(*segment, from, {}, &Key::bytes);
       const auto end = to.empty()
@@ -371,17 +374,30 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
   void Next() override {
     version_ = nullptr;
     while (version_ == nullptr && !rests_.empty()) {
-      const auto least = std::ranges::min_element(rests_, Key::Less, &Rest::front);
-      key_ = least->front();
+      const auto rest = order_ == ScanOrder::kAscending ? TakeLeast() : TakeGreatest();
       version_ = view_.Visible(*key_);
-      *least = least->subspan(1);
-      Prefetch(*least);
-      if (least->empty()) rests_.erase(least);
+      if (rest->empty()) rests_.erase(rest);
     }
   }
 
  private:
   using Rest = std::span<const Key* const>;
+
+  // These two set `key_`, and yield what it was taken from.
+  std::vector<Rest>::iterator TakeLeast() {
+    const auto least = std::ranges::min_element(rests_, Key::Less, &Rest::front);
+    key_ = least->front();
+    *least = least->subspan(1);
+    Prefetch(*least);
+    return least;
+  }
+
+  std::vector<Rest>::iterator TakeGreatest() {
+    const auto greatest = std::ranges::max_element(rests_, Key::Less, &Rest::back);
+    key_ = greatest->back();
+    *greatest = greatest->first(greatest->size() - 1);
+    return greatest;
+  }
 
   // Keys in order lie scattered in memory. A key is fetched first, and then its latest version.
   static void Prefetch(Rest rest) {
@@ -398,6 +414,7 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
   }
 
   const ViewAt& view_;
+  const ScanOrder order_;
   const std::vector<std::shared_ptr<const Sorted>> segments_;
   std::vector<Rest> rests_;
   const Key* key_ = nullptr;
@@ -405,13 +422,23 @@ class WriteBuffer::MergingCursor final : public RowLayer::Cursor {
 };
 
 std::unique_ptr<RowLayer::Cursor> WriteBuffer::ViewAt::Seek(BytesView from, BytesView to) const {
+  return SeekIn(ScanOrder::kAscending, from, to);
+}
+
+std::unique_ptr<RowLayer::Cursor> WriteBuffer::ViewAt::SeekBack(BytesView from,
+                                                                BytesView to) const {
+  return SeekIn(ScanOrder::kDescending, from, to);
+}
+
+std::unique_ptr<RowLayer::Cursor> WriteBuffer::ViewAt::SeekIn(ScanOrder order, BytesView from,
+                                                              BytesView to) const {
   std::vector<std::shared_ptr<const Sorted>> segments;
   for (Range& range : std::span(buffer_->ranges_).subspan(kFirstRowRange)) {
     const BytesView start(&range.first_byte, 1);
     if (start < from.substr(0, 1) || (!to.empty() && start >= to)) continue;
     std::ranges::move(SortedSegments(range), std::back_inserter(segments));
   }
-  return std::make_unique<MergingCursor>(*this, from, to, std::move(segments));
+  return std::make_unique<MergingCursor>(*this, order, from, to, std::move(segments));
 }
 
 std::shared_ptr<const WriteBuffer::View> WriteBuffer::TakeView() const {

@@ -1,0 +1,1 @@
+harbor_layer(collections USES state)

@@ -1,0 +1,62 @@
+#include "log/collections/member_set.h"
+
+#include "core/base/varint.h"
+
+namespace harbor {
+
+void MemberSet::Visit(uint64_t from, uint64_t to, const MemberVisitor& visit) const {
+  HARBOR_CHECK(from <= to && to <= size_);
+  uint64_t seen = 0;
+  bool wanted = true;
+  Scan({MemberKind::kPlaced, EncodePlace(from), EncodePlace(to)}, ScanOrder::kAscending,
+       [&](BytesView, BytesView member) {
+         ++seen;
+         return wanted = visit(member);
+       });
+  if (wanted) RequireFound(seen, to - from);
+}
+
+Bytes MemberSet::At(uint64_t place) const {
+  std::optional<Bytes> member = Get(MemberKind::kPlaced, EncodePlace(place));
+  if (!member) Fail(Fault::kCorrupt, "a set of {} members has none in place {}", size_, place);
+  return std::move(*member);
+}
+
+bool MemberSet::Add(BytesView member) {
+  if (Has(member)) return false;
+  AddNew(member);
+  return true;
+}
+
+bool MemberSet::Remove(BytesView member) {
+  const std::optional<Bytes> stored = Get(MemberKind::kSetMember, member);
+  if (!stored) return false;
+  BytesView place = *stored;
+  Vacate(member, TakeVarint(place, size_ - 1, "a member's place"));
+  return true;
+}
+
+void MemberSet::AddNew(BytesView member) { Place(EffectKind::kPutSetMember, member, size_++); }
+
+Bytes MemberSet::RemoveAt(uint64_t place) {
+  Bytes member = At(place);
+  Vacate(member, place);
+  return member;
+}
+
+void MemberSet::Place(EffectKind kind, BytesView member, uint64_t place) {
+  Bytes number;
+  AppendVarint(number, place);
+  Put(kind, member, number);
+  Put(MemberKind::kPlaced, EncodePlace(place), member);
+}
+
+void MemberSet::Vacate(BytesView member, uint64_t place) {
+  const uint64_t last = size_ - 1;
+  if (place != last) Place(EffectKind::kMoveSetMember, At(last), place);
+  Erase(MemberKind::kSetMember, member);
+  Erase(MemberKind::kPlaced, EncodePlace(last));
+  size_ = last;
+}
+
+}  // namespace harbor

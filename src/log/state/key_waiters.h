@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "log/state/engine.h"
+
+namespace harbor {
+
+// The clients that are blocked on one log's keys, in line for each. Only for the loop.
+//
+// Invariant: while a list or sorted set has n elements by the last run that was noted, the first n
+// who wait for such a key have been woken since that run, or since they came to be among those n.
+// All who wait for a stream are woken by each change of it. Waking is only a hint to try again.
+class KeyWaiters {
+  struct Line;
+  using Lines = std::unordered_map<Bytes, Line, BytesHash, std::equal_to<>>;
+
+ public:
+  // A place in the line of each key, which is kept until this is destroyed.
+  class Waiter {
+   public:
+    // `wake` must only schedule work.
+    Waiter(std::shared_ptr<KeyWaiters> table, KeyType type, std::span<const Bytes> keys,
+           std::function<void()> wake);
+    ~Waiter();
+    Waiter(const Waiter&) = delete;
+    Waiter& operator=(const Waiter&) = delete;
+
+   private:
+    friend KeyWaiters;
+
+    struct Place {
+      std::pair<const Bytes, Line>* line;
+      std::list<Waiter*>::iterator own;
+    };
+
+    const std::shared_ptr<KeyWaiters> table_;
+    const KeyType type_;
+    const std::function<void()> wake_;
+    std::vector<Place> places_;
+  };
+
+  // Call it for each run, in order, once reads show it.
+  void Note(const Run& run);
+
+ private:
+  struct Line {
+    std::list<Waiter*> waiters;
+    size_t stream_waiters = 0;
+    // By the key's last header, if one has been noted since the line began.
+    KeyType type = KeyType::kNone;
+    uint64_t size = 0;
+    bool changed = false;  // By the run that is being noted.
+
+    void WakeFirst() const;
+  };
+
+  Lines lines_;
+};
+
+}  // namespace harbor
