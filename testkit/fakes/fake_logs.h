@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "log/owner/served_log.h"
+#include "log/state/key_waiters.h"
 #include "log/state/patch.h"
 #include "log/state/rows.h"
 #include "log/state/workspace.h"
@@ -113,6 +114,8 @@ class FakeLog final : public ServedLog {
   Future<Position> Submit(std::shared_ptr<Job> job) override { return Add(std::move(job), false); }
   Future<Position> Read(std::shared_ptr<Job> job) override { return Add(std::move(job), true); }
 
+  std::shared_ptr<KeyWaiters> waiters() override { return waiters_; }
+
   Task<Position> ConfirmLast() override {
     if (closed_) Fail(Fault::kNotOwner, "closed");
     co_return last();
@@ -189,6 +192,7 @@ class FakeLog final : public ServedLog {
     if (const auto run = workspace_->Finish(heartbeat)) {
       store_.rows->Apply(*run);
       store_.runs.push_back(run);
+      waiters_->Note(*run);
     }
   }
 
@@ -196,6 +200,7 @@ class FakeLog final : public ServedLog {
   const Settings& settings_;
   std::unique_ptr<Workspace> workspace_;
   std::map<std::string, Position, std::less<>> watermarks_;
+  const std::shared_ptr<KeyWaiters> waiters_ = std::make_shared<KeyWaiters>();
   bool closed_ = false;
   Signal moved_;
 };

@@ -1,5 +1,6 @@
 #include "log/owner/open_log.h"
 
+#include "log/owner/waking.h"
 #include "log/takeover/new_term.h"
 
 namespace harbor {
@@ -28,6 +29,13 @@ class OpenLog::Served final : public ServedLog {
   Future<Position> Read(std::shared_ptr<Job> job) override {
     if (closed()) return Gone<Position>();
     return Start(open_log_->scope, ReadCaughtUp(std::move(job)));
+  }
+
+  std::shared_ptr<KeyWaiters> waiters() override {
+    if (waiters_) return waiters_;
+    waiters_ = std::make_shared<KeyWaiters>();
+    if (!closed()) open_log_->scope.Spawn(WakeWaiters(open_log_->entries, waiters_, committed()));
+    return waiters_;
   }
 
   Position committed() const override {
@@ -125,6 +133,7 @@ class OpenLog::Served final : public ServedLog {
   Position last_position_ = 0;
   Watermarks last_watermarks_;
   std::map<std::string, Filter> last_filters_;
+  std::shared_ptr<KeyWaiters> waiters_;  // Once a client has blocked.
   Signal watermark_moved_;
 };
 

@@ -5,6 +5,8 @@
 
 namespace harbor {
 
+class KeyWaiters;
+
 // A log that this node owns, as clients use it. It may close at any time; calls then fail with
 // kNotOwner if nothing was done, and otherwise with kUnknownOutcome.
 class ServedLog {
@@ -21,6 +23,9 @@ class ServedLog {
   // Runs a job that only reads, beside other jobs, on a state that has all committed before the
   // call.
   virtual Future<Position> Read(std::shared_ptr<Job> job) = 0;
+
+  // Where clients wait for its keys to change.
+  virtual std::shared_ptr<KeyWaiters> waiters() = 0;
 
   // The last position that this owner has committed, with no proof that it still is the owner.
   virtual Position committed() const = 0;

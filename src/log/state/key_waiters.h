@@ -41,6 +41,7 @@ class KeyWaiters {
     std::vector<Place> places_;
   };
 
+  bool empty() const { return lines_.empty(); }
   // Call it for each run, in order, once reads show it.
   void Note(const Run& run);
 
