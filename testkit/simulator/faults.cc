@@ -26,6 +26,9 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"ambush", &Faults::SetAmbush},
             {"ambush", &Faults::SetAmbush},
             {"ambush", &Faults::SetAmbush},
+            {"death of an owner and its stream", &Faults::KillOwnerWithStream},
+            {"stranded owner", &Faults::StrandOwnerWithStream},
+            {"disturbed landing", &Faults::DisturbLanding},
             {"isolation", &Faults::Isolate},
             {"split site", &Faults::SplitSite},
             {"cut link", &Faults::CutLink},
@@ -169,6 +172,7 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
     fate.delay = rng_.Between(0s, 8s);
   }
   fate.delay += PathDelay(message.from, message.to) + PathDelay(message.to, message.from);
+  InterceptLanding(message, fate);
   if (ambush_ && ambush_->method == message.method && ambush_->countdown-- == 0) {
     ambush_.reset();
     Spring(rng_.Chance(0.7) == (message.reply == nullptr) ? message.from : message.to, fate);

@@ -111,6 +111,14 @@ class Faults {
   void CutOffAll(Site& site, const std::vector<Node*>& nodes);
   void LoseAll(Site& site, const std::vector<Node*>& nodes);
 
+  void KillOwnerWithStream(Site& site, Node& node);
+  void StrandOwnerWithStream(Site& site, Node& node);
+  void DisturbLanding(Site& site, Node& node);
+  void InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::Fate& fate);
+  Node& SomeOwner(Site& site, Node& otherwise);
+  // The owners of the streams that one of the node's logs has named, in order.
+  std::vector<Node*> LandersOf(Site& site, const Node& node);
+
   void SwapAddresses(Site& site, Node& node);
   void InsertForeignDisk(Site& site, Node& node);
   void StartTwin(Site& site, Node& node);
@@ -131,7 +139,9 @@ class Faults {
   std::optional<Ambush> ambush_;
   std::set<std::string> muted_;  // About to die, in the middle of sending.
   std::set<std::string> stragglers_;
-  std::map<std::string, Path> slow_paths_;  // By node.
+  std::map<std::string, Path> slow_paths_;           // By node.
+  std::map<std::string, std::string> stranded_;      // By owner: the one lander that it reaches.
+  std::map<std::string, double> disturbed_landing_;  // By site: the share of messages.
   uint64_t undo_count_ = 0;
   std::map<uint64_t, std::function<void()>> undos_;
   Scope scope_;

@@ -35,6 +35,7 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
     const auto rewind = Unpack<RewindLog>(message.request);
     Rewind(deployment_.site(message.from.site), rewind.log) = rewind.last;
   }
+  if (message.method == AcceptLoss::kMethod) grants(deployment_.site(message.to.site)).Excuse();
   if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
     return;
   }
@@ -53,15 +54,16 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
 }
 
 void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent) {
-  if (IsLandingStream(log)) {
-    if (extent.kind != StreamKind::kLog) return;
+  if (IsLandingStream(log) && extent.kind == StreamKind::kLog) {
     for (const auto& [piece, record] : PiecesIn(stripe)) {
+      grants(site).SawPiece(extent, record, piece);
       SawEntries(site, piece.log, piece.chunk);
     }
     return;
   }
   if (extent.kind == StreamKind::kLog) {
     for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      grants(site).SawStored(log, chunk.last);
       SawEntries(site, log, chunk);
     }
     return;
@@ -72,6 +74,8 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const Position trimmed = state.trimmed.position;
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
+  if (IsLandingStream(log)) return grants(site).SawTrim(log, state.trimmed.position);
+  if (replay.records() > 0) grants(site).SawGrant(log, extent.epoch, state.grant);
   CheckLastSeals(site, log, state);
   CheckRebuiltTables(site, log, state);
   if (site.SharesDomains()) CheckDomains(site, log, state);
@@ -168,16 +172,22 @@ void Monitor::CheckDomains(Site& site, LogId log, const DirectoryState& state) {
 // A copy that began from a seed has the entries before it in tables.
 void Monitor::SawSeed(Site& site, LogId log, Position start) {
   StoredLog& stored = Stored(site, log);
+  grants(site).SawStored(log, start);
   stored.through = std::max(stored.through, start);
   stored.first = std::max(stored.first, start + 1);
 }
 
 void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
                                std::string_view claim) {
+  grants(site).SawPromise(log, position);
   const Position through = FullWidthThrough(site, log);
   deployment_.verdict().Require(position <= through,
                                 "{} log {}: {} covers {}, but only {} is on k+m synced disks",
                                 site.name(), Raw(log), claim, position, through);
+}
+
+GrantWatch& Monitor::grants(const Site& site) {
+  return grants_.try_emplace(site.name(), deployment_.verdict(), site.name()).first->second;
 }
 
 void Monitor::ExcuseWatermarks(bool excused) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/format/directory_format.h"
+#include "testkit/simulator/grant_watch.h"
 #include "testkit/simulator/site.h"
 #include "testkit/simulator/synced_blocks.h"
 
@@ -19,6 +20,8 @@ class Monitor {
   // Every entry through this position has been in a stripe that k+m nodes synced.
   Position FullWidthThrough(const Site& site, LogId log) { return Stored(site, log).through; }
   void RequireFullWidth(const Site& site, LogId log, Position position, std::string_view claim);
+
+  GrantWatch& grants(const Site& site);
 
   // Watermarks may fall, and promise nothing, while an operator drops a peer or takes one back.
   void ExcuseWatermarks(bool excused);
@@ -57,6 +60,7 @@ class Monitor {
   size_t excuses_ = 0;
   std::set<const Node*> started_full_;  // These may not have replayed their journals.
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
+  std::map<std::string, GrantWatch> grants_;
   // The highest watermark so far, by site and log, and then by peer and owner.
   std::map<std::pair<std::string, LogId>, std::map<std::pair<std::string, Epoch>, Position>>
       watermarks_;

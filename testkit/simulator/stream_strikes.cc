@@ -1,0 +1,76 @@
+// Faults that aim at the way from a log's owner to the streams of its grant.
+
+#include <spdlog/spdlog.h>
+
+#include "testkit/simulator/faults.h"
+
+namespace harbor::simulate {
+
+std::vector<Node*> Faults::LandersOf(Site& site, const Node& node) {
+  const View view = site.view();
+  std::vector<Node*> landers;
+  for (const LogId log : deployment_.logs()) {
+    if (view.OwnerOf(log).node != node.id()) continue;
+    for (const LogId stream : deployment_.monitor().grants(site).GrantOf(log).streams) {
+      const auto lander = std::ranges::find(site.nodes(), view.OwnerOf(stream).node, &Node::id);
+      if (lander != site.nodes().end() && !lander->gone) landers.push_back(&*lander);
+    }
+    break;
+  }
+  return landers;
+}
+
+Node& Faults::SomeOwner(Site& site, Node& otherwise) {
+  Node* owner = site.Owner(rng_.Pick(deployment_.logs()));
+  return owner != nullptr && !owner->gone ? *owner : otherwise;
+}
+
+void Faults::KillOwnerWithStream(Site& site, Node& node) {
+  Node& owner = SomeOwner(site, node);
+  std::vector<Node*> dying = LandersOf(site, owner);
+  if (dying.size() > 1 && rng_.Chance(0.7)) dying.resize(1);
+  dying.push_back(&owner);
+  for (Node* one : dying) {
+    spdlog::info("{} dies", one->name());
+    LosePower(site, *one);
+    if (rng_.Chance(0.2)) Wipe(site, *one);
+  }
+}
+
+// It hears nothing of its heir, and goes on sending batches.
+void Faults::StrandOwnerWithStream(Site& site, Node& node) {
+  Node& owner = SomeOwner(site, node);
+  const std::vector<Node*> landers = LandersOf(site, owner);
+  if (landers.empty()) return;
+  const Node* lander = rng_.Pick(landers);
+  spdlog::info("{} reaches only the stream on {}", owner.name(), lander->name());
+  stranded_[owner.name()] = lander->name();
+  site.etcd().cut_off.insert(owner.name());
+  UndoLater([this, &site, &owner] {
+    stranded_.erase(owner.name());
+    site.etcd().cut_off.erase(owner.name());
+  });
+}
+
+// Batches are then hedged, land twice or beyond a gap, and arrive after their grant has ended.
+void Faults::DisturbLanding(Site& site, Node& /*node*/) {
+  disturbed_landing_[site.name()] = rng_.OneOf({0.05, 0.3, 0.7});
+  UndoLater([this, &site] { disturbed_landing_.erase(site.name()); });
+}
+
+void Faults::InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::Fate& fate) {
+  const bool lands = message.method.starts_with("landing.");
+  const auto is_stranded = [&](const sim::Host& one, const sim::Host& other) {
+    const auto stranded = stranded_.find(one.name);
+    return stranded != stranded_.end() && one.name != other.name &&
+           !(lands && stranded->second == other.name);
+  };
+  fate.lost |= is_stranded(message.from, message.to) || is_stranded(message.to, message.from);
+
+  const auto disturbed = disturbed_landing_.find(message.to.site);
+  if (!lands || disturbed == disturbed_landing_.end() || !rng_.Chance(disturbed->second)) return;
+  fate.lost |= rng_.Chance(0.3);
+  fate.delay += DrawOutage();
+}
+
+}  // namespace harbor::simulate
