@@ -134,7 +134,7 @@ void HealthWatch::TellHeirs() {
     // A call is sent at once. If it is lost, the log may move once more.
     std::ignore = cluster_.Call(owner_of(log), *bequest, {Priority::kCommit});
   }
-  for (const LogId log : LogsAndStreams(cluster_.view())) {
+  for (const LogId log : AllLogs(cluster_.view())) {
     if (owner_of(log) == cluster_.self()) owned_.push_back(log);
   }
 }

@@ -42,13 +42,13 @@ void CheckOthersSuffice(Site& site, const Member& member) {
 
 // Why the first log that may need these nodes does, or nothing.
 Task<std::string> FindNeed(Site& site, const std::vector<std::string>& names) {
-  const std::vector<LogStatus> held = co_await site.HeldLogs();
+  const std::vector<LogStatus> held = co_await site.HeldLogs(Site::Held::kWithBranches);
   const View& view = site.view();
   std::map<LogId, const LogStatus*> current;
   for (const LogStatus& log : held) {
     if (log.epoch >= view.OwnerOf(log.id).epoch) current[log.id] = &log;
   }
-  for (const LogId id : LogsAndStreams(view)) {
+  for (const LogId id : AllLogs(view)) {
     if (view.OwnerOf(id).epoch == Epoch{}) continue;
     const LogStatus* log = current[id];
     if (log == nullptr) co_return fmt::format("log {} has no owner that can tell", Raw(id));
@@ -81,8 +81,8 @@ const Member& MemberNamed(const View& view, const std::string& name) {
 
 // By their owners' word. One that is not open may need it.
 Task<size_t> CountLogsThatNeed(Site& site, NodeId node) {
-  const std::vector<LogStatus> held = co_await site.HeldLogs();
-  std::vector<LogId> needing = LogsAndStreams(site.view());
+  const std::vector<LogStatus> held = co_await site.HeldLogs(Site::Held::kWithBranches);
+  std::vector<LogId> needing = AllLogs(site.view());
   for (const LogStatus& log : held) {
     const Owner owner = site.view().OwnerOf(log.id);
     if (!log.open || !log.writable || log.epoch < owner.epoch || owner.node == node) continue;
@@ -107,7 +107,7 @@ Task<bool> AwaitEmpty(Site& site, std::string name, std::function<void(std::stri
       co_await Sleep(kLookInterval);
       continue;
     }
-    const std::vector<LogId> all = LogsAndStreams(site.view());
+    const std::vector<LogId> all = AllLogs(site.view());
     const auto list = [&](size_t i) {
       return site.network().Call(callee, ListCopies{all[i]}, {.timeout = 30s});
     };
@@ -188,7 +188,7 @@ Task<> RequireDispensable(Site& site, std::vector<std::string> names) {
 Task<std::set<NodeId>> NodesWithoutDirectories(Site& site) {
   const auto members = std::views::keys(site.view().members);
   std::set<NodeId> nodes(members.begin(), members.end());
-  const std::vector<LogId> logs = LogsAndStreams(site.view());
+  const std::vector<LogId> logs = AllLogs(site.view());
   const auto read = [&](size_t i) { return site.meta().Commit({.get = {PointerKey(logs[i])}}); };
   for (auto& outcome : co_await ForEach<MetaStore::Outcome>(logs.size(), kListsAtOnce, read)) {
     const MetaStore::Record& record = outcome->got.at(0);

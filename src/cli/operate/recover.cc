@@ -121,7 +121,7 @@ Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
 Task<bool> IsKnownToBeOld(Site& site, const View& view) {
   if ((co_await FindWhetherEtcdIsOld(site.network(), site.meta(), view)).value_or(false))
     co_return true;
-  const std::vector<LogId> logs = LogsAndStreams(view);
+  const std::vector<LogId> logs = AllLogs(view);
   const auto read = [&](size_t i) { return ReadPointer(site.meta(), logs[i]); };
   for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {
     const std::optional<Pointer>& pointer = *read_one;
@@ -134,6 +134,8 @@ Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId lo
                              const LogCopies& copies, bool ask_etcd) {
   std::optional<Pointer> old;
   if (ask_etcd) old = co_await ReadPointer(site.meta(), log);
+  // Branches take turns at their records.
+  if (old && !old->directory.holders.empty() && old->directory.id.log != log) old.reset();
   co_return co_await FindDirectory(site.network(), search, copies, std::move(old));
 }
 
@@ -166,6 +168,32 @@ Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& 
   Pointer pointer = found.pointer.value_or(Pointer{});
   if (!doubt.empty()) pointer.doubt = {.reason = doubt, .witness = found.witness};
   return PackMeta(pointer);
+}
+
+// Leaves in `settings` only the branches that are open, and yields what is left of their logs. Such
+// a log may know of a later stage than any parent does, but nothing else of its settings counts.
+Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const DirectorySearch& search,
+                                                       Settings& settings, bool ask_etcd,
+                                                       std::function<void(FoundDirectory&)> check) {
+  const Branches of_parents = settings.branches;
+  const std::vector<LogId> logs = of_parents.Logs(settings.logs);
+  std::vector<Result<FoundDirectory>> found;
+  if (!logs.empty()) found = co_await FindLogs(site, search, logs, ask_etcd);
+  for (auto& log : found) {
+    check(*log);
+    if (log->settings.version <= settings.version) continue;
+    settings.version = log->settings.version;
+    settings.branches = log->settings.branches;
+  }
+  std::erase_if(settings.branches.all, [&](const Branch& branch) {
+    return branch.stage != Branch::Stage::kOpen ||
+           std::ranges::count(logs, branch.LogFor(LogId{0})) == 0;
+  });
+  std::vector<Result<FoundDirectory>> of_open;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    if (settings.branches.Of(logs[i]) != nullptr) of_open.push_back(std::move(found[i]));
+  }
+  co_return of_open;
 }
 
 Task<bool> AnyHasDirectory(Site& site, const std::vector<Member>& nodes, ClusterId cluster,
@@ -221,6 +249,13 @@ Task<ClusterId> ClusterWithData(Site& site, const std::vector<Member>& live, uin
       "data folders, and start them again");
 }
 
+void RequireSettingsOf(ClusterId cluster, uint32_t logs, const Settings& found) {
+  if (found.version == 0) Fail(Fault::kCorrupt, "no log has a directory left");
+  if (found.id != cluster || found.logs != logs) {
+    Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", logs);
+  }
+}
+
 Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction transaction) {
   const MetaStore::Outcome outcome = co_await meta.Commit(std::move(transaction));
   if (!outcome.applied)
@@ -235,7 +270,9 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
   const std::pair unchanged(SettingsKey(), before.RevisionOf(SettingsKey()));
   MetaStore::Transaction last{.expect = {unchanged}};
   std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
-  logs.resize(pointers.size());
+  const std::vector<LogId> of_branches = settings.branches.Logs(settings.logs);
+  logs.resize(pointers.size() - of_branches.size());
+  std::ranges::copy(of_branches, std::back_inserter(logs));
   for (size_t i = 0; i < logs.size(); ++i) {
     // Pointers beyond what one transaction holds go ahead, and count only if the last one finds
     // them untouched. No owner can use them sooner, since the nodes refuse all earlier epochs.
@@ -323,11 +360,17 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   Recovery recovery{.generation = generation};
   Settings settings;
   std::set<LogId> granted;
+  const auto check = [&](const FoundDirectory& log) {
+    CheckFewMissing(WithFailed(missing, live, log.failed), emptied, initial.code);
+    granted.insert(log.grant.streams.begin(), log.grant.streams.end());
+  };
   for (auto& log : found) {
-    CheckFewMissing(WithFailed(missing, live, log->failed), emptied, initial.code);
+    check(*log);
     if (log->settings.version > settings.version) settings = log->settings;
-    granted.insert(log->grant.streams.begin(), log->grant.streams.end());
   }
+  if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
+  RequireSettingsOf(cluster, initial.logs, settings);
+  auto of_branches = co_await FindBranches(site, search, settings, ask_etcd, check);
   std::vector<Bytes> pointers;
   for (size_t i = 0; i < logs.size(); ++i) {
     recovery.logs_found += found[i]->pointer && i < initial.logs ? 1 : 0;
@@ -338,10 +381,8 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
          before.RevisionOf(OwnerKey(logs[pointers.size() - 1])) == 0) {
     pointers.pop_back();
   }
-  if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
-  if (settings.version == 0) Fail(Fault::kCorrupt, "no log has a directory left");
-  if (settings.id != cluster || settings.logs != initial.logs) {
-    Fail(Fault::kRefused, "the blocks are not of a cluster with {} logs", initial.logs);
+  for (size_t i = 0; const LogId log : settings.branches.Logs(settings.logs)) {
+    pointers.push_back(PointerFor(log, *of_branches.at(i++), granted));
   }
   settings = Transition(settings, role_events::Recover{});
   ++settings.version;

@@ -17,7 +17,8 @@ struct Recovery {
 // crash at any step.
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force);
 
-// Recover's last step: takes effect whole, or throws. There is a pointer for each log.
+// Recover's last step: takes effect whole, or throws. There is a pointer for each log, then for
+// the first streams, and then for each log of a branch.
 Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
                        std::vector<Member> nodes, std::vector<Bytes> pointers);
 

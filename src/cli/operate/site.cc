@@ -93,6 +93,7 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
 
   std::optional<Instant> give_up_at;
   while (true) {
+    if (settings().branches.HasEnded(log)) Fail(Fault::kRefused, "the branch has been dropped");
     Result<Bytes> reply = Error(Fault::kUnavailable, "no node serves it");
     if (const auto* founding = settings().role.As<roles::Founding>()) {
       reply = Error(Fault::kUnavailable, WaitOf(*founding) + ". " + RemedyFor(*founding));
@@ -119,7 +120,7 @@ Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, Ca
   }
 }
 
-Task<std::vector<LogStatus>> Site::HeldLogs() {
+Task<std::vector<LogStatus>> Site::HeldLogs(Held which) {
   co_await Refresh();
   std::vector<Member> nodes;
   for (const auto& [id, member] : view_.members) {
@@ -130,6 +131,9 @@ Task<std::vector<LogStatus>> Site::HeldLogs() {
     if (!status.ok()) continue;
     std::ranges::move(status->logs, std::back_inserter(logs));
     std::ranges::move(status->streams, std::back_inserter(logs));
+    if (which == Held::kWithBranches) {
+      std::ranges::move(status->branch_logs, std::back_inserter(logs));
+    }
   }
   co_return logs;
 }

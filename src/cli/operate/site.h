@@ -54,9 +54,10 @@ class Site {
     co_return co_await ForEach<Reply>(nodes.size(), kParallel, call);
   }
 
+  enum class Held : uint8_t { kWithoutBranches, kWithBranches };
   // Refreshes the view, and yields the logs that nodes hold, open or not. Leaves out nodes
   // that are evicted or do not answer.
-  Task<std::vector<LogStatus>> HeldLogs();
+  Task<std::vector<LogStatus>> HeldLogs(Held which = Held::kWithoutBranches);
 
   // Runs `work` for every log, and yields the values by log number, or throws the first error.
   template <class T>

@@ -21,7 +21,7 @@ class Scrub : public Verb {
   int Run() override {
     Admin admin(path_);
     admin.Run(admin.Refresh());
-    const std::vector<LogId> logs = LogsAndStreams(admin.view());
+    const std::vector<LogId> logs = AllLogs(admin.view());
     const auto scrub = [&](size_t i) { return admin.CallOwner(ScrubLog{logs[i]}, kLongCall); };
     for (auto& outcome : admin.Run(Admin::ForEach<ScrubReport>("scrub", logs.size(), scrub))) {
       if (!outcome.ok()) {

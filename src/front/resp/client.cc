@@ -64,7 +64,7 @@ std::string Client::Redirect(uint16_t slot, const Address& owner) {
 }
 
 Task<> Client::ShowLog(uint16_t slot, LogWork work) {
-  if (!confirms) co_return co_await WithLog(slot, std::move(work));
+  if (!service().confirms) co_return co_await WithLog(slot, std::move(work));
   co_await WithLog(slot, [&](auto log) { return RunToBeConfirmed(*this, log, work); });
 }
 

@@ -74,7 +74,8 @@ struct Client {
 
   // Returns it to the state of a new connection.
   void Reset();
-  Service service() const { return {confirms, follows}; }
+  // A branch has no peer, and an application must run there unchanged. So its commit is enough.
+  Service service() const { return {confirms && node.branch() == nullptr, follows}; }
   // It follows the primary, which is not this cluster.
   bool BelongsElsewhere() const { return follows && !KeepsFollowers(node.view().settings); }
   Route RouteOf(LogId log) const { return node.RouteOf(log, follows); }

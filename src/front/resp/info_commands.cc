@@ -41,10 +41,13 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client&
                             counters.bytes_out, counters.connections_refused, counters.errors)},
       {"Replication", "role:master\r\nconnected_slaves:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Harbor", fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
-                             "harbor_user_confirms:{:d}\r\nharbor_user_follows:{:d}\r\n",
-                             settings.name, RoleName(settings.role.shown()), settings.logs,
-                             client.confirms, client.follows)},
+      {"Harbor",
+       fmt::format("harbor_cluster:{}\r\nharbor_role:{}\r\nharbor_logs:{}\r\n"
+                   "harbor_user_confirms:{:d}\r\nharbor_user_follows:{:d}\r\n"
+                   "harbor_branch:{}\r\n",
+                   settings.name, node.branch() ? "branch" : RoleName(settings.role.shown()),
+                   settings.logs, client.confirms, client.follows,
+                   node.branch() ? node.branch()->name : "")},
   };
 }
 

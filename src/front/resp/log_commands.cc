@@ -68,6 +68,7 @@ void ReplyWait(Args args, int64_t peers, Reply& reply) {
 
 Task<> Wait(Client& client, Args args, Reply& reply) {
   const auto [wanted, deadline] = ParseWait(client, args);
+  if (client.node.branch()) co_return ReplyWait(args, 0, reply);
   ReplyWait(args, co_await AwaitPeers(client, wanted, deadline), reply);
 }
 
@@ -115,9 +116,11 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
   }
   if (args.size() > 4) RejectArity("harbor.wait");
   if (!era) CheckMayWaitWithoutEra(client);
+  const Instant deadline = DeadlineArg(args.back());
+  if (client.node.branch()) co_return reply.Integer(0);
   std::optional<std::string> peer;
   if (args.size() == 4) peer = PeerArg(client.node, args[2]);
-  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, era, DeadlineArg(args.back())));
+  reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, era, deadline));
 }
 
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,

@@ -58,6 +58,8 @@ class Node {
   Node(LogRouter& router, RespOptions options);
 
   const View& view() const { return router.view(); }
+  // Null unless this is the port of a branch.
+  const roles::Branch* branch() const { return view().settings.role.As<roles::Branch>(); }
   LogId LogOf(uint16_t slot) const;
   Route RouteOf(LogId log) const;
   // If the user `follows`, no log here counts unless it takes writes.

@@ -247,7 +247,7 @@ Task<> Session::RunLone() {
     scope_.Spawn(HoldReply(std::move(text), std::exchange(client_.shown, {}), late_reply));
   }
   // It may have logged in.
-  account_.MoveTo(node_.jobs->BudgetFor(client_.confirms));
+  account_.MoveTo(node_.jobs->BudgetFor(client_.service().confirms));
   lone_.reset();
   wake_();
 }

@@ -89,7 +89,9 @@ ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes) {
   // A node seldom needs all of its own at once, so even too low a limit leaves users a little.
   const size_t left = std::max(files - std::min(files, own), files / 16);
   const size_t http = std::min(wanted.http, left / 8);
-  const ConnectionLimits fitted{.clients = std::min(wanted.clients, left - http), .http = http};
+  ConnectionLimits fitted{.clients = std::min(wanted.clients, left - http), .http = http};
+  const size_t spare = std::max(left - http - fitted.clients, files / 16);
+  fitted.branch_clients = std::min(wanted.clients, spare / kMostBranches);
   if (fitted.clients < wanted.clients) {
     spdlog::warn("a limit of {} open files leaves room for {} clients; {} need `ulimit -n {}`",
                  files, fitted.clients, wanted.clients, own + wanted.http + wanted.clients);

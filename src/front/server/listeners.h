@@ -25,6 +25,7 @@ void RaiseFileLimit();
 struct ConnectionLimits {
   size_t clients = 0;
   size_t http = 0;
+  size_t branch_clients = 0;  // For each branch.
 };
 
 // Lowers `wanted` until a node of a cluster of this size keeps the descriptors that it needs for

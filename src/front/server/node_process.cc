@@ -16,6 +16,7 @@
 #include "front/config/tls_folder.h"
 #include "front/resp/server.h"
 #include "front/server/allocator.h"
+#include "front/server/branch_ports.h"
 #include "front/server/listeners.h"
 #include "front/server/memory_governor.h"
 #include "front/server/user_watch.h"
@@ -107,7 +108,13 @@ class NodeProcess {
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
     scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
     AwaitSignal();
-    const auto backlog = [this] { return clients_ ? clients_->backlog_bytes() : 0; };
+    const auto backlog = [this] {
+      size_t bytes = 0;
+      for (const RespServer* server : Servers()) {
+        bytes += server->backlog_bytes();
+      }
+      return bytes;
+    };
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); }},
@@ -120,6 +127,8 @@ class NodeProcess {
                                   std::move(client_options), ClientTls());
     // They may have changed while the node waited for etcd.
     clients_->SetUsers(users_);
+    branch_ports_.emplace(core_->logs(), core_->server(),
+                          std::bind_front(&NodeProcess::ListenForBranch, this));
     web_->Attach(*core_, clients_->counters());
     spdlog::info("{} serves clients on {}", node_.name, node_.client_address());
 
@@ -133,15 +142,40 @@ class NodeProcess {
  private:
   Task<> UntilSignal() { co_await stop_.Wait(); }
 
+  std::unique_ptr<RespServer> ListenForBranch(const Branch& branch, LogRouter& logs) {
+    RespOptions options = ClientOptionsFor(config_, limits_);
+    options.max_clients = limits_.branch_clients;
+    options.node_buffer_bytes /= kMostBranches;
+    options.max_unread_bytes = std::min(options.max_unread_bytes, options.node_buffer_bytes);
+    // A port that begins with no users lets anybody in.
+    if (!last_users_.empty()) options.users = last_users_;
+    const Address address = branch.AddressBeside(JoinAddress(ip_, node_.client_port));
+    auto server = RespServer::Listen(io_, address, logs, std::move(options), ClientTls());
+    server->SetUsers(users_);
+    return server;
+  }
+
+  std::vector<RespServer*> Servers() const {
+    std::vector<RespServer*> servers;
+    if (branch_ports_) servers = branch_ports_->servers();
+    if (clients_) servers.push_back(clients_.get());
+    return servers;
+  }
+
   void Share(MemoryShares shares) {
     engines_.ScaleMemory(shares.cache, shares.write_buffers);
-    if (clients_) clients_->ScaleBuffers(shares.clients, shares.takes_large_values);
+    for (RespServer* server : Servers()) {
+      server->ScaleBuffers(shares.clients, shares.takes_large_values);
+    }
   }
 
   void SetUsers(const std::vector<User>& users) {
     users_ = users;
+    if (!users.empty()) last_users_ = users;
     web_->SetUsers(users);
-    if (clients_) clients_->SetUsers(users);
+    for (RespServer* server : Servers()) {
+      server->SetUsers(users);
+    }
   }
 
   WebOptions WebOptionsFor() {
@@ -171,6 +205,7 @@ class NodeProcess {
   const std::string ip_;
   const ConnectionLimits limits_;
   std::vector<User> users_;
+  std::vector<User> last_users_;  // Since the start, the last that were not none.
   boost::asio::signal_set signals_;
   bool stopping_ = false;
   Signal stop_;
@@ -183,6 +218,7 @@ class NodeProcess {
   RocksEngineFactory engines_;
   std::unique_ptr<Core> core_;
   std::unique_ptr<RespServer> clients_;
+  std::optional<BranchPorts> branch_ports_;
   std::unique_ptr<WebServer> web_;
   Scope scope_;
 };

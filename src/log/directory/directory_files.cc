@@ -9,6 +9,7 @@ namespace {
 
 // So that an extent is stored again before the next one loses a holder too.
 constexpr uint64_t kRewriteSpeedup = 4;
+constexpr Duration kPauseWithoutSpace = 3s;
 
 class Table final : public FileStore::TableWriter {
  public:
@@ -49,6 +50,11 @@ class Table final : public FileStore::TableWriter {
   using Held = std::shared_ptr<UnfinishedExtents::Entry>;
 
   Task<> StoreAndMend(Bytes part) {
+    // Merging borrowed tables frees nothing, so a branch could otherwise copy all the data.
+    if (priority_ == Priority::kCompaction && context_.MustLeaveSpace()) {
+      co_await Sleep(kPauseWithoutSpace);
+      Fail(Fault::kNoSpace, "the rest of the disks is kept for the mirror");
+    }
     parts_.push_back(co_await Store(std::move(part), 1));
     co_await Mend();
   }
@@ -105,6 +111,34 @@ class Table final : public FileStore::TableWriter {
 }  // namespace
 
 bool DirectoryFiles::IsFull() const { return !HasRoom(context_.cluster); }
+
+Task<> DirectoryFiles::LocateBorrowed() {
+  if (!state().fork) co_return;
+  std::vector<CopyId> ids;
+  for (const auto& [name, file] : state().files) {
+    if (state().IsBorrowed(file)) std::ranges::copy(file.extents, std::back_inserter(ids));
+  }
+  if (!borrowed_) borrowed_.emplace(context_.cluster, ParentOf(log()));
+  co_await borrowed_->Locate(std::move(ids));
+}
+
+Extent DirectoryFiles::ExtentOf(const CopyId& id) const {
+  return borrowed_ && id.log != log() ? borrowed_->at(id) : FileReader::ExtentOf(id);
+}
+
+Task<Bytes> DirectoryFiles::Read(std::string name, uint64_t offset, size_t size,
+                                 Priority priority) {
+  if (borrowed_) return ReadBorrowed({std::move(name), offset, size}, priority);
+  return FileReader::Read(std::move(name), offset, size, priority);
+}
+
+// The parent may have replaced any number of holders since it was last asked.
+Task<Bytes> DirectoryFiles::ReadBorrowed(FileRange range, Priority priority) {
+  auto read = co_await Try(FileReader::Read(range.name, range.offset, range.size, priority));
+  if (read.ok() || !state().IsBorrowed(Find(range.name))) co_return std::move(*read);
+  co_await borrowed_.value().Locate(Find(range.name).extents);
+  co_return co_await FileReader::Read(range.name, range.offset, range.size, priority);
+}
 
 Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
   Edit::WriteFile write{std::move(name), std::move(bytes), append};

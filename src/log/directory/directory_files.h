@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/directory/borrowed_extents.h"
 #include "log/directory/directory.h"
 #include "log/directory/file_reader.h"
 #include "storage/stream/table_extent.h"
@@ -18,12 +19,16 @@ class DirectoryFiles final : public FileReader {
         directory_(directory),
         pace_(std::move(pace)) {}
 
+  // Must come before an engine opens them. Throws kUnavailable.
+  Task<> LocateBorrowed();
+
   const Claim& claim() const { return context_.claim; }
   const UnsureKeys& unsure() const { return context_.unsure; }
   LogId log() const override { return context_.claim.log(); }
   bool writable() const override { return context_.writable(); }
   bool IsFull() const override;
   uint64_t PatchBytes() const override { return context_.PatchBytes(); }
+  Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override;
   Task<> WriteSmall(std::string name, Bytes bytes, bool append) override;
   std::unique_ptr<TableWriter> NewTable() override;
   Task<> Rename(std::string from, std::string to) override;
@@ -31,10 +36,13 @@ class DirectoryFiles final : public FileReader {
 
  private:
   const DirectoryState& state() const override { return directory_.state(); }
+  Extent ExtentOf(const CopyId& id) const override;
+  Task<Bytes> ReadBorrowed(FileRange range, Priority priority);
 
   LogContext& context_;
   Directory& directory_;
   Pace pace_;
+  std::optional<BorrowedExtents> borrowed_;  // Of a branch's log.
 };
 
 }  // namespace harbor

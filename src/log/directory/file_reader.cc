@@ -34,7 +34,7 @@ std::vector<ExtentRange> FileReader::Locate(const FileRange& range) const {
   if (ends.offsets.empty() || ends.first_extent != ids.front()) {
     ends = {ids.front()};
     for (uint64_t end = 0; const CopyId& id : ids) {
-      ends.offsets.push_back(end += state().extents.at(id).payload_bytes);
+      ends.offsets.push_back(end += ExtentOf(id).payload_bytes);
     }
   }
   std::vector<ExtentRange> pieces;
@@ -43,8 +43,7 @@ std::vector<ExtentRange> FileReader::Locate(const FileRange& range) const {
   size_t i = std::ranges::upper_bound(ends.offsets, offset) - ends.offsets.begin();
   for (; i < ids.size() && left > 0; ++i) {
     const size_t size = std::min(left, ends.offsets[i] - offset);
-    pieces.push_back(
-        {state().extents.at(ids[i]), offset - (i > 0 ? ends.offsets[i - 1] : 0), size});
+    pieces.push_back({ExtentOf(ids[i]), offset - (i > 0 ? ends.offsets[i - 1] : 0), size});
     offset += size;
     left -= size;
   }

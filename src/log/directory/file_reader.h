@@ -14,12 +14,13 @@ class FileReader : public FileStore {
 
   std::vector<std::string> List() const final;
   std::optional<uint64_t> SizeOf(const std::string& name) const final;
-  Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) final;
+  Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override;
   Task<std::vector<Bytes>> ReadMany(std::vector<FileRange> ranges) final;
   std::optional<FileRange> LostRangeAt(const std::string& name, uint64_t offset) const final;
 
  protected:
   virtual const DirectoryState& state() const = 0;
+  virtual Extent ExtentOf(const CopyId& id) const { return state().extents.at(id); }
 
   // Throws kNotFound.
   const StoredFile& Find(const std::string& name) const;

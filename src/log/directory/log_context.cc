@@ -85,6 +85,10 @@ bool LogContext::FullWidth() const {
   }
 }
 
+bool LogContext::MustLeaveSpace() const {
+  return IsBranchLog(claim.log()) && IsDownTo(cluster.view(), Headroom::kLow);
+}
+
 bool LogContext::LacksNodes() const {
   return (opening_failed_at_ && Now() < *opening_failed_at_ + 2 * kOpeningPatience) || !FullWidth();
 }

@@ -62,6 +62,8 @@ class LogContext {
     return std::max(node->disk_free(), node->disk_reserve()) / 64 / node->logs;
   }
   bool MustDeletesWait() const { return deletes.IsUsedUp(*node); }
+  // Whether it is a branch's log, and what is left of the disks is kept for the mirror.
+  bool MustLeaveSpace() const;
 
   // Null once the log is no longer open.
   void SetRepair(LogRepair* repair);

@@ -36,6 +36,15 @@ Instant NextHeartbeat(const LogContext& context) {
   return Now() + slack + interval - (soon + phase) % interval;
 }
 
+// Null if at least deletes do.
+const char* WhyNothingFits(const LogContext& context) {
+  if (context.MustLeaveSpace()) {
+    return "a branch must leave the rest of the disks to the mirror; drop it, or add space";
+  }
+  if (HasRoomForDeletes(context.cluster)) return nullptr;
+  return "the cluster's disks are too full even for deletes; let peers catch up, or add space";
+}
+
 }  // namespace
 
 Executor::Executor(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
@@ -204,10 +213,8 @@ Task<> Executor::Run() {
     Committer::Place place = co_await committer_.Enter();
     if (stall_ && uncommitted_.empty()) NoteProgress();
     std::optional<Error> refusal = WhyNotWritable();
-    if (!refusal && !HasRoomForDeletes(context_.cluster)) {
-      refusal = Error(
-          Fault::kNoSpace,
-          "the cluster's disks are too full even for deletes; let peers catch up, or add space");
+    if (const char* why = refusal ? nullptr : WhyNothingFits(context_)) {
+      refusal = Error(Fault::kNoSpace, why);
       FailWaiting(*refusal);
       // A read that is waiting for a heartbeat may use what is left.
       if (NeedsHeartbeat()) refusal.reset();

@@ -92,7 +92,9 @@ LogClock::Timing LogClock::Wanted() const {
     timing.gaps.spell = next_spell_;
     return timing;
   }
-  if (!LeadOf(term.spell())) {
+  // A branch's time runs on from its fork, as if it had been made at that moment.
+  const std::optional<LogPoint>& fork = directory_.state().fork;
+  if (!LeadOf(term.spell()) && !(fork && fork->position == entries_.last())) {
     timing.gaps.Add(GapAfter(term, entries_.end().time_ms), next_spell_);
   }
   // Within one steady clock, a log that is a little ahead waits for it.

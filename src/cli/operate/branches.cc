@@ -1,0 +1,201 @@
+#include "cli/operate/branches.h"
+
+#include <numeric>
+
+#include "cluster/members/landing_streams.h"
+#include "core/runtime/backoff.h"
+#include "log/owner/branch_messages.h"
+
+namespace harbor {
+namespace {
+
+using Stage = Branch::Stage;
+
+// A few seconds of replay, and a flush.
+constexpr CallOptions kFillCall{.timeout = 60s};
+constexpr uint32_t kParentsAsked = 16;
+
+Stage StageOf(const Settings& settings, const Branch& branch) {
+  const Branch* found = settings.branches.Numbered(branch.number);
+  if (found == nullptr) Fail(Fault::kRefused, "branch {} was dropped meanwhile", branch.name);
+  return found->stage;
+}
+
+Task<Branch> Record(Site& site, const BranchOrder& order) {
+  std::optional<Branch> added;
+  co_await site.Update([&](Settings& settings) {
+    const Branch* named = settings.branches.Named(order.name);
+    if (added && named != nullptr && Pack(*named) == Pack(*added)) return;
+    added = settings.branches.Add(
+        {.name = order.name, .moment_ms = order.moment_ms, .port_offset = order.port_offset},
+        settings.logs);
+  });
+  co_return added.value();
+}
+
+// Those with the least of the mirror's work come first.
+std::vector<NodeId> FirstOwners(const View& view) {
+  std::map<NodeId, size_t> work;
+  for (const LogId log : AllLogs(view)) {
+    // A stream's writer is on the path of many logs' batches.
+    work[view.OwnerOf(log).node] += IsLandingStream(log) ? 2 : 1;
+  }
+  std::vector<NodeId> nodes = FitOwners(view).nodes();
+  if (nodes.empty()) Fail(Fault::kUnavailable, "no node is up");
+  std::ranges::sort(nodes, {}, [&work](NodeId node) { return std::pair(work[node], node); });
+  return nodes;
+}
+
+// The logs' records may be those of an earlier branch, so they start afresh in the same step.
+Task<> CreateLogs(Site& site, const Branch& branch) {
+  while (StageOf(site.settings(), branch) == Stage::kPinning) {
+    const View& view = site.view();
+    Settings settings = view.settings;
+    ChangeSettings(settings,
+                   [&](Settings& next) { next.branches.Advance(branch.number, Stage::kFilling); });
+    const std::string lineage = LineageKey(settings);
+    MetaStore::Transaction create{.expect = {{SettingsKey(), view.RevisionOf(SettingsKey())},
+                                             {lineage, view.RevisionOf(lineage)}}};
+    const std::vector<NodeId> nodes = FirstOwners(view);
+    for (uint32_t parent = 0; parent < settings.logs; ++parent) {
+      const LogId log = branch.LogFor(LogId{parent});
+      const Owner first{nodes[parent % nodes.size()], Epoch{Raw(view.OwnerOf(log).epoch) + 1}};
+      create.put.emplace_back(OwnerKey(log), PackMeta(first));
+      create.put.emplace_back(PointerKey(log), "");
+    }
+    create.put.emplace_back(SettingsKey(), PackMeta(settings));
+    co_await site.Commit(std::move(create));
+    co_await site.Refresh();
+  }
+}
+
+class Filling {
+ public:
+  Filling(Site& site, const Branch& branch, const BranchOrder& order)
+      : site_(site), branch_(branch), order_(order), left_(order.points.size()) {}
+
+  Task<> Run() {
+    co_await site_.ForEachLog<Empty>([this](LogId log) {
+      return site_.CallOwner(PinForBranch{log, branch_.number, order_.points.at(Raw(log))});
+    });
+    co_await CreateLogs(site_, branch_);
+    co_await site_.ForEachLog<void>(std::bind_front(&Filling::FillLog, this),
+                                    std::max(Site::kParallel, 2 * site_.view().members.size()));
+  }
+
+ private:
+  Task<> FillLog(LogId parent) {
+    uint64_t& left = left_[Raw(parent)];
+    while ((left = co_await site_.CallOwner(FillBranchLog{branch_.LogFor(parent)}, kFillCall)) >
+           0) {
+      if (order_.progress) order_.progress(std::reduce(left_.begin(), left_.end()));
+    }
+  }
+
+  Site& site_;
+  const Branch& branch_;
+  const BranchOrder& order_;
+  std::vector<uint64_t> left_;  // By parent.
+};
+
+Task<> AwaitBound(Site& site, LogId log, uint64_t version) {
+  co_await site.CallOwner(DescribeLog{log, version});
+}
+
+// The answer also proves that no earlier owner can commit or read.
+Task<> CloseLog(Site& site, const LogStatus& log, uint64_t version) {
+  // Its takeover has fenced what is left of it, and will go no further.
+  if (log.has_lost && !log.open) co_return;
+  co_await AwaitBound(site, log.id, version);
+}
+
+// One is enough, since `recover` takes the latest settings that any log has.
+Task<> AwaitAnyParent(Site& site, uint64_t version) {
+  Gather<> parents;
+  for (uint32_t log = 0; log < std::min(site.settings().logs, kParentsAsked); ++log) {
+    parents.Add(log, AwaitBound(site, LogId{log}, version));
+  }
+  while (auto answer = co_await parents.Next()) {
+    if (answer->result.ok()) break;
+    if (parents.pending() == 0) *answer->result;
+  }
+}
+
+Task<> EndUnlessServed(Site& site, const Branch& branch, Stage latest) {
+  co_await site.Update([&](Settings& settings) {
+    const Branch* found = settings.branches.Numbered(branch.number);
+    if (found != nullptr && found->stage <= latest && found->stage != Stage::kOpen) {
+      settings.branches.End(branch.number);
+    }
+  });
+}
+
+}  // namespace
+
+Task<Branch> MakeBranch(Site& site, BranchOrder order) {
+  co_await site.Refresh();
+  HARBOR_CHECK(order.points.size() == site.settings().logs);
+  if (const Branch* named = site.settings().branches.Named(order.name)) {
+    const Branch earlier = *named;
+    co_await (earlier.stage == Stage::kClosing ? DropBranch(site, earlier)
+                                               : EndUnlessServed(site, earlier, Stage::kFilling));
+  }
+  Branch branch = co_await Record(site, order);
+  Filling filling(site, branch, order);
+  Result<> filled = co_await Try(filling.Run());
+  if (!filled.ok()) std::ignore = co_await Try(EndUnlessServed(site, branch, Stage::kFilling));
+  *filled;
+  branch.stage = Stage::kFilling;
+  co_return branch;
+}
+
+Task<> OpenBranch(Site& site, Branch branch) {
+  const Settings opened = co_await site.Update([&](Settings& settings) {
+    if (StageOf(settings, branch) == Stage::kFilling) {
+      settings.branches.Advance(branch.number, Stage::kOpen);
+    }
+  });
+  if (StageOf(opened, branch) != Stage::kOpen) {
+    Fail(Fault::kRefused, "branch {} is being dropped", branch.name);
+  }
+  co_await site.ForEachLog<void>(
+      [&](LogId parent) { return AwaitBound(site, branch.LogFor(parent), opened.version); });
+}
+
+Task<> DropBranch(Site& site, Branch branch) {
+  const Settings closing = co_await site.Update([&](Settings& settings) {
+    const Branch* found = settings.branches.Numbered(branch.number);
+    if (found == nullptr || found->stage == Stage::kClosing) return;
+    if (found->stage != Stage::kOpen) return settings.branches.End(branch.number);
+    settings.branches.Advance(branch.number, Stage::kClosing);
+  });
+  if (closing.branches.Numbered(branch.number) == nullptr) co_return;
+  const std::vector<LogStatus> logs = co_await LogsOfBranch(site, branch);
+  auto closed = co_await Try(site.ForEachLog<void>(
+      [&](LogId parent) { return CloseLog(site, logs[Raw(parent)], closing.version); }));
+  // Another command may have finished the work.
+  if (site.settings().branches.HasEnded(branch.number)) co_return;
+  *closed;
+  co_await AwaitAnyParent(site, closing.version);
+  co_await EndUnlessServed(site, branch, Stage::kClosing);
+  if (!site.settings().branches.HasEnded(branch.number)) {
+    Fail(Fault::kUnavailable, "etcd's contents were rebuilt meanwhile; run this again");
+  }
+}
+
+Task<std::vector<LogStatus>> LogsOfBranch(Site& site, Branch branch) {
+  std::vector<LogStatus> held = co_await site.HeldLogs(Site::Held::kWithBranches);
+  std::vector<LogStatus> logs;
+  for (uint32_t parent = 0; parent < site.settings().logs; ++parent) {
+    logs.push_back({.id = branch.LogFor(LogId{parent}), .problem = "no node serves it"});
+  }
+  for (LogStatus& log : held) {
+    if (!IsBranchLog(log.id) || BranchNumberOf(log.id) != branch.number) continue;
+    if (log.epoch >= site.view().OwnerOf(log.id).epoch) {
+      std::swap(logs.at(Raw(ParentOf(log.id))), log);
+    }
+  }
+  co_return logs;
+}
+
+}  // namespace harbor

@@ -1,0 +1,26 @@
+#include "node/branch_remains.h"
+
+#include "cluster/members/etcd_memory.h"
+#include "core/runtime/ticks.h"
+
+namespace harbor {
+namespace {
+
+// An owner that has yet to hear of the end may still write, so one look is not enough.
+constexpr Duration kLookInterval = 2s;
+
+}  // namespace
+
+Task<> EraseEndedBranches(Cluster& cluster, BlockStore& store) {
+  while (true) {
+    co_await SleepUntil(NextTick(kLookInterval));
+    if (cluster.settings().branches.next_number == 0) continue;
+    for (const LogId log : store.Logs()) {
+      if (!cluster.settings().branches.HasEnded(log) || IsMarkedAsRestored(cluster.view()))
+        continue;
+      std::ignore = co_await Try(store.Erase(log));
+    }
+  }
+}
+
+}  // namespace harbor
