@@ -17,8 +17,10 @@ function hostAndPort(address) {
 
 const connectors = {
   async ioredis(addresses, source) {
-    const client = new ioredis.Cluster(addresses.map(hostAndPort),
-                                       { redisOptions: { password, tls: ca && { ca } } });
+    const client = new ioredis.Cluster(addresses.map(hostAndPort), {
+      clusterRetryStrategy: () => 100,
+      redisOptions: { password, tls: ca && { ca }, connectTimeout: 1000, socketTimeout: 3000 },
+    });
     client.defineCommand("script1", { lua: source });
     client.on("error", () => {});
     return {
@@ -38,9 +40,14 @@ const connectors = {
       transformReply: (reply) => reply,
     });
     const rootNodes = addresses.map((address) => ({ socket: hostAndPort(address) }));
-    const socket = ca ? { tls: true, ca } : {};
-    const client = nodeRedis.createCluster(
-        { rootNodes, scripts: { script1 }, defaults: { password, socket } });
+    const socket = {
+      ...(ca && { tls: true, ca }),
+      connectTimeout: 1000, socketTimeout: 3000, reconnectStrategy: () => 100,
+    };
+    const client = nodeRedis.createCluster({
+      rootNodes, scripts: { script1 }, defaults: { password, socket, pingInterval: 1000 },
+      topologyRefreshOnReconnectionAttemptStrategy: 200,
+    });
     client.on("error", () => {});
     await client.connect();
     return {
@@ -54,7 +61,11 @@ const connectors = {
     const client = await glide.GlideClusterClient.createClient({
       addresses: addresses.map(hostAndPort),
       useTLS: Boolean(ca),
-      advancedConfiguration: ca && { tlsAdvancedConfiguration: { rootCertificates: ca } },
+      periodicChecks: { duration_in_sec: 1 },
+      advancedConfiguration: {
+        refreshTopologyFromInitialNodes: true,
+        tlsAdvancedConfiguration: ca && { rootCertificates: ca },
+      },
       credentials: password && { password },
     });
     const script = new glide.Script(source);
