@@ -73,7 +73,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("log/owner/landed_entries.cc", "co_await CollectAll(Round::kLinearizable);", ""),
     ],
     "lander-frees-what-is-only-shown": [
-        Edit("log/owner/landed_entries.cc", "? entries_.stored() : 0", "? entries_.last() : 0"),
+        Edit("log/owner/grant_requests.cc", "? entries_.stored() : 0", "? entries_.last() : 0"),
     ],
     "trim-above-watermark": [
         Edit("log/owner/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),

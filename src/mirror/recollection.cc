@@ -187,8 +187,7 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
 }
 
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
-                                 const DirectoryState& state) {
-  const Position last = state.SealedEnd().position;
+                                 const DirectoryState& state, Position last) {
   if (!CanBeWeighed(state, last)) co_return {};
   const auto ask = [&](const Peer& peer, const Recall& request) {
     return KeepAsking(cluster, links.To(peer), peer, request);

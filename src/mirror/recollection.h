@@ -36,7 +36,7 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
 
 // For a takeover. Asks the log's peers, and a standby's source. Gives up on them after a second.
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
-                                 const DirectoryState& state);
+                                 const DirectoryState& state, Position last);
 
 // Stops the log if one that was not in reach then turns out to know of more. They are asked while
 // `has_fork` on a primary, and while nothing arrives on a standby. Never ends.

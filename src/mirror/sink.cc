@@ -106,7 +106,8 @@ Task<> Sink::SettleEnd() {
 std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
   NoteSource(check_in.route.from, check_in.source);
   NoteLag(check_in.lag_ms);
-  if (check_in.time && open_log_.state().grant) HearSource(open_log_, *check_in.time);
+  if (check_in.time && open_log_.state().grant.term != TermId{})
+    HearSource(open_log_, *check_in.time);
   if (open_log_.entries.last() < check_in.confirmed) {
     open_log_.landed.Remind();
     Fail(Fault::kUnavailable, "the log lacks entries that have landed");

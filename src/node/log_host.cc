@@ -118,6 +118,7 @@ LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
 Task<> LogHost::Run() {
   Scope logs;
   logs.Spawn(ForwardViewChanges());
+  if (share_->sender != nullptr) logs.Spawn(sender_.Run());
   logs.Spawn(AskPeersWhileFounding(cluster_, links_));
   uint64_t members = 0;
   Instant settled_at{};
@@ -161,8 +162,9 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
       std::max(view().settings.code.width(), options_.listed_nodes.size() / 2 + 1);
   const bool can_create =
       balance && view().members.size() >= founders && !view().settings.role.Is<roles::Founding>();
-  std::vector<Move> moves =
-      PlanStreamMoves(view(), options_.open_log.landing && view().settings.TakesEntries());
+  const bool lands = (view().settings.TakesEntries() && options_.open_log.landing) ||
+                     (view().settings.TakesWrites() && options_.open_log.landing_bytes > 0);
+  std::vector<Move> moves = PlanStreamMoves(view(), lands);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());
   auto were_ownerless = std::exchange(ownerless_since_, {});
@@ -324,6 +326,7 @@ Task<> LogHost::HandOver(Held& held) {
       open_log.entries.BytesAfter(open_log.applier.flushed()) > kMiB) {
     const auto flushed = co_await Try(FirstOf(open_log.applier.Flush(), Pause(kHandOverWait)));
   }
+  open_log.landed.PrepareToLeave();
   // A new node has no connections yet, and would spend most of its takeover on handshakes.
   const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
@@ -409,6 +412,11 @@ Lander& LogHost::GetLander(LogId stream) {
   const auto held = held_.find(stream);
   if (held == held_.end() || !held->second.lander) FailNotOpen(stream);
   return *held->second.lander;
+}
+
+Task<Appended> LogHost::Append(AppendPieces request) {
+  Lander& lander = GetLander(request.stream);
+  co_return co_await lander.Append(std::move(request));
 }
 
 void LogHost::FailNotOpen(LogId log) const {

@@ -32,6 +32,7 @@ class LogHost final : public LogRouter {
       : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {
     share_->disk_reserve = [&store] { return store.usage().reserve_bytes; };
     share_->disk_free = [&store] { return store.usage().free_bytes; };
+    if (options.open_log.landing_bytes > 0) share_->sender = &sender_;
   }
 
   // Never ends. Cancelling it closes every log.
@@ -49,6 +50,7 @@ class LogHost final : public LogRouter {
   // Throws kNotOwner. The result is good until the caller next waits.
   Hosted& Get(LogId log);
   Lander& GetLander(LogId stream);
+  Task<Appended> Append(AppendPieces request);
   // Whether this node holds the log, and knows it to have lost committed data.
   bool HasLost(LogId log) const;
   // Returns once the log is open here, or soon if it is not about to be.
@@ -108,6 +110,7 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
+  StreamSender sender_{cluster_, std::bind_front(&LogHost::Append, this)};
   std::map<LogId, Held> held_;
   std::map<LogId, Instant> ownerless_since_;
   std::map<LogId, Backoff> retries_;  // Of logs that have failed here since they were last open.

@@ -115,7 +115,7 @@ Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
 }
 
 Task<Empty> OnRemind(LogHost& host, Remind request) {
-  host.Get(request.log).open_log.landed.Remind();
+  host.Get(request.log).open_log.landed.Remind(request.stream);
   co_return {};
 }
 
@@ -320,6 +320,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<AcceptLoss>([&host](AcceptLoss request) { return OnAcceptLoss(host, request); });
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
+  server.Handle<AppendPieces>(
+      [&host](AppendPieces request) { return host.Append(std::move(request)); });
   server.Handle<Collect>([&host](Collect request) { return OnCollect(host, request); });
   server.Handle<VoidGrants>(
       [&host](VoidGrants request) { return OnVoidGrants(host, std::move(request)); });

@@ -109,6 +109,10 @@ Plan DrawPlan(sim::Rng& rng) {
     if (site.code.k == 1 && plan.options.mirror.batch_interval == 5ms) site.nodes += 3;
   }
   plan.options.open_log.landing = rng.Chance(0.85);
+  // Batches then go now to a stream, and now to the log's own stripes.
+  if (size_t& most = plan.options.open_log.landing_bytes; !plan.options.open_log.landing) {
+    most = std::min<size_t>(most, 200);
+  }
   plan.options.open_log.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
   if (rng.Chance(0.02)) {
     plan.large_value_bytes = 600 * kKiB;

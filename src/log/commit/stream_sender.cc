@@ -35,6 +35,7 @@ Task<> StreamSender::Run() {
 }
 
 Future<bool> StreamSender::Send(NewPiece batch, std::vector<LogId> streams) {
+  raw_bytes_ += batch.piece.raw_bytes;
   const auto parcel = std::make_shared<Parcel>(Parcel{std::move(batch), std::move(streams)});
   SendOn(parcel);
   return parcel->landed;

@@ -25,6 +25,8 @@ class StreamSender {
   // Yields true once one of `streams` has confirmed the batch, and false once all have failed or
   // are very late. Any of them may commit it either way.
   Future<bool> Send(NewPiece batch, std::vector<LogId> streams);
+  // Of all batches so far, before compression.
+  uint64_t raw_bytes() const { return raw_bytes_; }
 
  private:
   struct Parcel {
@@ -58,6 +60,7 @@ class StreamSender {
   std::map<LogId, Parcels> next_messages_;
   Duration round_trip_ = 10ms;  // Smoothed, as is the next.
   Duration deviation_{};
+  uint64_t raw_bytes_ = 0;
   Signal changed_;
   Scope scope_;
 };

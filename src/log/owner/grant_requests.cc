@@ -37,6 +37,15 @@ Collect GrantRequests::For(LogId stream, bool live, Duration remind) {
           .streams = grant.streams};
 }
 
+bool GrantRequests::HasHeardLanderOf(LogId stream) const {
+  const View& view = context_.cluster.view();
+  const Owner lander = view.OwnerOf(stream);
+  const Member* member = view.Find(lander.node);
+  const auto heard = heard_.find(stream);
+  return heard != heard_.end() && heard->second >= lander.epoch && member != nullptr &&
+         member->Alive();
+}
+
 Task<bool> GrantRequests::ProveToNewLanders() {
   if (!directory_.state().grant || proven_ == heard_) co_return false;
   const std::map<LogId, Epoch> heard = heard_;

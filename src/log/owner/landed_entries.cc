@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRelayInterval = 10ms;
 constexpr Duration kCatchUpPatience = 5s;
+constexpr Duration kLongestUnserved = 3s;  // Longer than a takeover.
 constexpr Duration kGrantRetryInterval = 200ms;
 // Compressed. Less is quicker to unpack than to hand to another thread.
 constexpr size_t kInlineCollectedBytes = 2 * kInlineBytes;
@@ -33,9 +34,10 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       directory_(directory),
       entries_(entries),
       applier_(applier),
-      proof_(proof),
       turn_(turn),
-      offered_(grant()),
+      requests_(context, directory, entries, proof),
+      own_(context, directory, entries, requests_, turn),
+      offered_(grant() && !grant().is_own()),
       catching_up_([this] { return CatchUpOnce(); }),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
@@ -43,7 +45,9 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
 }
 
 Task<> LandedEntries::CatchUp() {
-  if (grant()) co_await catching_up_.Join();
+  // An own grant's entries are all here. But a lander may have become sure of some.
+  const bool may_have_news = !grant().is_own() || (!context_.writable() && context_.unsure.since());
+  if (grant() && may_have_news) co_await catching_up_.Join();
 }
 
 Task<> LandedEntries::CatchUpOnce() {
@@ -73,6 +77,15 @@ void LandedEntries::Remind() {
   work_.Notify();
 }
 
+void LandedEntries::Remind(LogId stream) {
+  if (context_.writable() && directory_.state().settings.TakesWrites()) return own_.Remind(stream);
+  if (grant().Names(stream)) return Remind();
+  // It has only batches of earlier grants, which this frees. A call is sent at once.
+  Cluster& cluster = context_.cluster;
+  std::ignore =
+      cluster.Call(cluster.view().OwnerOf(stream).node, RequestFor(stream, Round::kBackground));
+}
+
 Grant LandedEntries::Offer() {
   HARBOR_CHECK(turn_.locked() && !revoking_);
   if (!MayLand()) return {};
@@ -84,21 +97,21 @@ Grant LandedEntries::Offer() {
 
 Task<> LandedEntries::Revoke() {
   HARBOR_CHECK(turn_.locked());
+  co_await own_.End();
   if (!grant()) co_return;
   revoking_ = true;
   offered_ = false;
   // A grant that is half closed can neither be used nor replaced. The next owner sorts it out.
   if (const auto done = co_await Try(DrainAndDropGrant()); !done.ok()) CloseLog(done.error());
-  ++next_serial_;
   revoking_ = false;
+  unserved_since_.reset();
 }
 
 Task<> LandedEntries::DrainAndDropGrant() {
   co_await CollectAll(Round::kLinearizable);
   // What lands later has no receipt, and once the grant is gone no heir would find it.
   drained_ = grant().id;
-  co_await entries_.Store();
-  co_await directory_.Commit({.grant = Grant{}}).Get();
+  co_await requests_.StoreAndDropGrant();
   HARBOR_CHECK(entries_.stored() == entries_.last());
 }
 
@@ -114,9 +127,21 @@ void LandedEntries::NoteStripes(Stripes stripes) {
   if (stripes != Stripes::kReadable) suspicion_.Notify();
 }
 
+LandedEntries::Stripes LandedEntries::stripes() const {
+  const bool lacks_stream = unserved_since_ && Now() >= *unserved_since_ + kLongestUnserved;
+  return std::max(stripes_, lacks_stream ? Stripes::kOutOfReach : Stripes::kReadable);
+}
+
+// Receipts need only one stream, but reads, a promotion and an heir need all.
+bool LandedEntries::MayLackALander() const {
+  return unserved_since_ || !std::ranges::all_of(grant().streams, [this](LogId stream) {
+           return requests_.HasHeardLanderOf(stream);
+         });
+}
+
 // Full landers are no bound on the backlog, since each read empties them.
 bool LandedEntries::MayLand() const {
-  return context_.options.landing && WhyUnsound().empty() && stripes_ == Stripes::kReadable &&
+  return context_.options.landing && WhyUnsound().empty() && stripes() == Stripes::kReadable &&
          !applier_.IsFarBehind();
 }
 
@@ -129,7 +154,9 @@ bool LandedEntries::NamesOtherStreams() const {
 Task<> LandedEntries::RevokeWhenDue() {
   while (true) {
     co_await suspicion_.Wait(NextTick(kGrantRetryInterval));
-    if (!grant() || (MayLand() && !NamesOtherStreams())) continue;
+    if (!grant() || grant().is_own()) continue;
+    if (MayLackALander()) Remind();
+    if (MayLand() && !NamesOtherStreams()) continue;
     // This closes it where it can. A revocation would hold the turn until every lander answers.
     if (!co_await CollectAll(Round::kBackground)) continue;
     const auto turn = co_await turn_.Lock();
@@ -152,56 +179,33 @@ Task<> LandedEntries::Run() {
     // A stream that was never created could not be taken over below full width, and so nor could
     // this log.
     if (wants_grant_ && all_answered) co_await MakeGrant(sender, streams);
-    if (grant() && proven_ != heard_) {
-      const std::map<LogId, Epoch> heard = heard_;
-      if ((co_await Try(proof_.Prove())).ok()) {
-        proven_ = heard;
-        reminded_ = true;
-      }
-    }
+    if (co_await requests_.ProveToNewLanders()) reminded_ = true;
     if (wants_grant_ && !reminded_) co_await Sleep(kGrantRetryInterval);
     wants_grant_ = false;
   }
 }
 
 bool LandedEntries::MayGrant() const {
-  const DirectoryState& state = directory_.state();
-  // A takeover forgets a term that has no entries in the log's own extents.
-  return context_.writable() && MayLand() && state.settings.TakesEntries() &&
-         IsWhole(state, entries_.last()) && entries_.stored() > state.trimmed.position &&
-         state.history.terms.back().first <= entries_.stored();
+  return MayLand() && directory_.state().settings.TakesEntries() && requests_.MayGrant();
 }
 
 Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
   const auto turn = co_await turn_.Lock();
   if (grant() || !MayGrant()) co_return;
   const DirectoryState& state = directory_.state();
-  Grant made{
-      {context_.claim.epoch(), next_serial_}, state.history.terms.back().id, std::move(streams)};
+  Grant made{requests_.next_id(), state.history.terms.back().id, std::move(streams)};
   granted_for_ = sender;
   co_await directory_.Commit({.grant = std::move(made)}).Get();
   reminded_ = true;
 }
 
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
-  const Epoch epoch = context_.claim.epoch();
-  const bool live = grant() && !revoking_ && MayLand();
-  const auto proven = proven_.find(stream);
+  const bool live = !grant().is_own() && !revoking_ && MayLand();
   const Duration remind =
       is_relayed && is_relayed() ? kRelayInterval : context_.options.store_interval;
-  return {.stream = stream,
-          .log = context_.claim.log(),
-          .order = {epoch, ++requests_},
-          .grant = grant() ? grant().id : GrantId{epoch, next_serial_},
-          .term = grant().term,
-          .open_at = live && proven != proven_.end() ? proven->second : Epoch{},
-          .close = !live,
-          .linearizable = round == Round::kLinearizable,
-          .shown = entries_.last(),
-          // Below full width the last stripe may be on only k holders.
-          .stored = context_.writable() ? entries_.stored() : 0,
-          .remind_ms = static_cast<uint16_t>(remind / 1ms),
-          .streams = grant().streams};
+  Collect request = requests_.For(stream, live, remind);
+  request.linearizable = round == Round::kLinearizable;
+  return request;
 }
 
 Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
@@ -220,13 +224,18 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
     Collected& collected = *answer->result;
     ++answered;
     open += collected.open ? 1 : 0;
-    if (collected.is_void && asked) voided_ = std::max(voided_, asked.id);
-    heard_[streams[answer->tag]] = collected.context;
+    if (collected.is_void && asked && !asked.is_own()) voided_ = std::max(voided_, asked.id);
+    requests_.NoteLander(streams[answer->tag], collected.context);
     context_.unsure.NoteAnswer(streams[answer->tag], collected.context, collected.unsure);
     std::ranges::move(collected.chunks, std::back_inserter(pool));
-    if (grant() == asked) co_await Absorb(TakeFollowing(pool, entries_.last()));
+    // What lands under an own grant after its takeover may be unknown to a later heir.
+    if (grant() == asked && !asked.is_own()) co_await Absorb(TakeFollowing(pool, entries_.last()));
   }
   if (asked && open == streams.size() && grant() == asked && !revoking_) offered_ = true;
+  if (answered == streams.size()) unserved_since_.reset();
+  if (answered < streams.size() && asked && grant() == asked && !unserved_since_) {
+    unserved_since_ = Now();
+  }
   co_return answered == streams.size();
 }
 

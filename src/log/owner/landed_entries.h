@@ -1,13 +1,12 @@
 #pragma once
 
 #include "log/commit/applier.h"
-#include "log/commit/collection.h"
-#include "log/commit/ownership_proof.h"
+#include "log/owner/own_grant.h"
 
 namespace harbor {
 
 // The owner's side of landing: makes and revokes the log's grant, and brings what has landed under
-// it into the log.
+// it into the log. A log that takes writes lands its own entries, and OwnGrant sees to those.
 class LandedEntries {
  public:
   // `turn` is held by whoever is adding batches to the log or changing who may.
@@ -21,6 +20,8 @@ class LandedEntries {
   Task<> CatchUpTo(Position position);
   // Collects soon.
   void Remind();
+  // The same, and from this stream even if the grant does not name it.
+  void Remind(LogId stream);
 
   // The next grant names the streams of the node that sent the last batch.
   void NoteSender(NodeId sender) { sender_ = sender; }
@@ -29,13 +30,16 @@ class LandedEntries {
   // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
   // the turn. If it fails, the log closes.
   Task<> Revoke();
+  // Ends an own grant soon, for good, so that an heir needs no stream.
+  void PrepareToLeave() { own_.Retire(); }
   // Why nothing may be confirmed for this log just now, or empty.
   std::string_view WhyUnsound() const;
   // Nothing new is confirmed while a stripe is unreadable. Only a suspected loss is unsound, since
   // what was confirmed before outlasts nodes that are merely down.
   enum class Stripes : uint8_t { kReadable, kOutOfReach, kSuspect };
   void NoteStripes(Stripes stripes);
-  Stripes stripes() const { return stripes_; }
+  // Those of a granted stream that is not served count as out of reach.
+  Stripes stripes() const;
 
   // Whether the log ships on to another cluster, which then waits for each collection.
   std::function<bool()> is_relayed;
@@ -50,6 +54,7 @@ class LandedEntries {
   bool NamesOtherStreams() const;
   bool MayGrant() const;
   bool MayLand() const;
+  bool MayLackALander() const;
   Task<> RevokeWhenDue();
   Task<> DrainAndDropGrant();
   [[noreturn]] void CloseLog(const Error& reason);
@@ -65,19 +70,17 @@ class LandedEntries {
   Directory& directory_;
   LogEntries& entries_;
   Applier& applier_;
-  OwnershipProof& proof_;
   Mutex& turn_;
-  std::map<LogId, Epoch> heard_;   // Each lander's epoch.
-  std::map<LogId, Epoch> proven_;  // The same, as heard before the last proof of ownership.
   NodeId sender_{};
   std::optional<NodeId> granted_for_;  // The sender whose streams this owner has granted.
-  uint64_t requests_ = 0;
-  uint64_t next_serial_ = 0;
+  GrantRequests requests_;
+  OwnGrant own_;
   bool offered_ = false;
   bool revoking_ = false;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
   GrantId voided_;   // The last that a lander has called void.
   Stripes stripes_ = Stripes::kReadable;
+  std::optional<Instant> unserved_since_;  // Every collection since has lacked a granted stream.
   bool reminded_ = false;
   bool wants_grant_ = false;
   uint64_t bytes_collected_ = 0;

@@ -212,7 +212,7 @@ void OpenLog::YieldTo(const Reign& later) {
 
 bool OpenLog::IsOutranked() const {
   const Settings& bound = state().settings;
-  if (bound.TakesEntries() || state().history.terms.empty()) return false;
+  if (bound.TakesEntries() || IsBranchLog(id()) || state().history.terms.empty()) return false;
   const Term& term = state().history.terms.back();
   const Reign own = bound.TakesWrites() ? Reign{term.founder, bound.era, bound.followed.stamp}
                                         : Reign{term.founder, term.era, term.stamp};
@@ -246,7 +246,7 @@ Task<> OpenLog::BindSettings() {
     if (IsPromotedUnfilled(context, state(), entries.last())) {
       Fail(Fault::kNotOwner, "it was promoted before it was seeded");
     }
-    Edit edit{.settings = context.cluster.settings()};
+    Edit edit{.settings = context.cluster.settings().OfLog(id())};
     const Settings& bound = state().settings;
     const bool promoted = !bound.TakesWrites() || bound.era != edit.settings->era;
     if (edit.settings->TakesWrites() && promoted && whole()) {
@@ -284,6 +284,7 @@ Task<> OpenLog::Rewind(Position last, uint64_t settings_version) {
 Task<> OpenLog::Quiesce() {
   executor.Stop();
   quiesced_ = co_await turn.Lock();
+  if (context.writable() && state().settings.TakesWrites()) co_await landed.Revoke();
 }
 
 }  // namespace harbor

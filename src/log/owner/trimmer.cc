@@ -147,6 +147,8 @@ Task<> Trimmer::TakeCheckpoint() {
   const Position low = std::max(applier_.flushed(), directory_.state().checkpoints.back().low);
   const WallMs now_ms = context_.cluster.clock().Steady();
   co_await directory_.Commit({.checkpoint = Checkpoint{low, entries_.end(), now_ms}}).Get();
+  // If a stream loses data, the log goes back to a checkpoint that its own extents reach.
+  co_await entries_.Store();
 }
 
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {

@@ -22,7 +22,7 @@ Task<Recollection> Recall(const Searched& search, const StreamsWord& streams,
   if (streams.committed > best.committed) best = {"a landing stream", streams.committed};
   // A peer may have forgotten what a log that is going back has already given up.
   if ((search.vouched && streams.vouched) || !ask_peers || found.state.rewind_to) co_return best;
-  const Recollection peer = co_await ask_peers(found.state);
+  const Recollection peer = co_await ask_peers(found.state, found.end());
   co_return peer.committed > 0 && peer.committed >= best.committed ? peer : best;
 }
 

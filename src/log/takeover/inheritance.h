@@ -13,9 +13,9 @@ struct Recollection {
   Position certain = 0;  // So much of that holds whatever a silent cluster may say later.
 };
 
-// Asks the clusters that a log with this directory ships to or from. Returns soon, even if none
-// answers.
-using AskPeers = std::function<Task<Recollection>(const DirectoryState&)>;
+// Asks the clusters that a log with this directory and this end ships to or from. Returns soon,
+// even if none answers.
+using AskPeers = std::function<Task<Recollection>(const DirectoryState&, Position)>;
 
 // Searches the log's extents and streams. Never yields a log that ends before an entry which a
 // holder, the directory, etcd or a peer knows to be committed: it stands as lost until disks return
