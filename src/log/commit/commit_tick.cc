@@ -1,6 +1,7 @@
 #include "log/commit/commit_tick.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace harbor {
 namespace {
@@ -19,35 +20,48 @@ constexpr int kShortBatches = 128;
 
 }  // namespace
 
+CommitTick::CommitTick(Duration shortest, std::shared_ptr<Load> load)
+    : shortest_(shortest), load_(std::move(load)) {
+  if (!load_->usual_commit) load_->usual_commit = shortest / 2;
+}
+
+void CommitTick::SetCommitting(bool committing) {
+  if (std::exchange(committing_, committing) == committing) return;
+  load_->logs_committing += committing ? 1 : -1;
+}
+
 void CommitTick::NoteOverlap(bool during_commit) {
-  paced_batches_ = kPacedBatches;
-  if (during_commit) quiet_commits_ = 0;
+  load_->paced_batches = kPacedBatches;
+  if (during_commit) load_->quiet_commits = 0;
 }
 
 void CommitTick::NoteBatch(size_t bytes) {
-  if (short_batches_ > 0) --short_batches_;
-  if (stretched() && ++quiet_commits_ > kMostQuietCommits) {
-    quiet_commits_ = 0;
-    short_batches_ = kShortBatches;
-  }
-  if (paced_batches_ > 0) --paced_batches_;
   was_full_ = bytes >= kEnoughBytes;
   last_batch_ = Now();
-  due_.reset();
+  const std::optional<Instant> tick = std::exchange(due_, std::nullopt);
+  if (tick && std::exchange(load_->last_tick, tick) == tick) return;
+  if (load_->short_batches > 0) --load_->short_batches;
+  // Heartbeats say nothing of clients.
+  if (bytes > 0 && stretched() && ++load_->quiet_commits > kMostQuietCommits) {
+    load_->quiet_commits = 0;
+    load_->short_batches = kShortBatches;
+  }
+  if (load_->paced_batches > 0) --load_->paced_batches;
 }
 
 void CommitTick::NoteCommit(Duration took) {
-  const Duration step = usual_commit_ / 32 + 1us;
-  usual_commit_ += took > usual_commit_ ? step : -step;
+  const Duration step = *load_->usual_commit / 32 + 1us;
+  *load_->usual_commit += took > *load_->usual_commit ? step : -step;
 }
 
 // A log then spends a quarter to a half of its time committing. Jobs that read are often steps in
 // a chain, whose waits add up.
 Duration CommitTick::Period() const {
-  if (short_batches_ > 0 || shortest_ == 0s) return shortest_;
-  const bool brisk = usual_commit_ < kQuickCommit || Fetches();
-  const Duration longest = std::min(
-      {4 * usual_commit_, (brisk ? kBriskStretch : kMostStretch) * shortest_, kLongestStretched});
+  if (load_->short_batches > 0 || shortest_ == 0s) return shortest_;
+  const bool brisk = *load_->usual_commit < kQuickCommit || Fetches();
+  const Duration longest =
+      std::min({4 * *load_->usual_commit, (brisk ? kBriskStretch : kMostStretch) * shortest_,
+                kLongestStretched});
   Duration period = shortest_;
   while (2 * period <= longest) {
     period *= 2;
@@ -56,7 +70,7 @@ Duration CommitTick::Period() const {
 }
 
 Instant CommitTick::Due(size_t waiting_bytes) {
-  if (paced_batches_ == 0 || shortest_ == 0s) return {};
+  if (load_->paced_batches == 0 || shortest_ == 0s) return {};
   if (!due_) due_ = NextTick(Period());
   return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "core/runtime/ticks.h"
@@ -14,34 +15,48 @@ class CommitTick {
  public:
   static constexpr size_t kEnoughBytes = 24 * kKiB;  // Worth a commit of their own.
 
-  explicit CommitTick(Duration shortest) : shortest_(shortest) {}
+  // The load that a node's logs see together. Each alone may be too quiet to tell its kind.
+  struct Load {
+    int logs_committing = 0;
+    std::optional<Duration> usual_commit;  // Drifts to the median, so that a stall counts little.
+    int paced_batches = 0;
+    int quiet_commits = 0;  // In a row, during which no job came.
+    int short_batches = 0;  // To go, before the tick may stretch again.
+    std::optional<Instant> fetched_at;
+    std::optional<Instant> last_tick;  // The batches of one tick count as one.
+  };
+
+  explicit CommitTick(Duration shortest, std::shared_ptr<Load> load = std::make_shared<Load>());
+  CommitTick(const CommitTick&) = delete;
+  ~CommitTick() { SetCommitting(false); }
+
+  // Whether this log has clients' jobs in a commit.
+  void SetCommitting(bool committing);
+  bool AnyIsCommitting() const { return load_->logs_committing > 0; }
 
   // A job has come while another was unanswered, and perhaps in a commit.
   void NoteOverlap(bool during_commit);
   // A job has had to wait for its rows.
-  void NoteFetch() { fetched_at_ = Now(); }
+  void NoteFetch() { load_->fetched_at = Now(); }
   void NoteBatch(size_t bytes);
   void NoteCommit(Duration took);
 
   // Each is a multiple of the shorter ones.
   Duration Period() const;
-  bool stretched() const { return paced_batches_ > 0 && Period() > shortest_; }
+  bool stretched() const { return load_->paced_batches > 0 && Period() > shortest_; }
   // Whether the next batch is unlikely to start before its tick, and can take jobs that come then.
   bool awaits_tick() const { return stretched() && !was_full_ && !Fetches(); }
   // Call it as soon as a job is ready.
   Instant Due(size_t waiting_bytes);
 
  private:
-  bool Fetches() const { return fetched_at_ && Now() < *fetched_at_ + 1s; }
+  bool Fetches() const { return load_->fetched_at && Now() < *load_->fetched_at + 1s; }
 
   const Duration shortest_;
-  Duration usual_commit_ = shortest_ / 2;  // Drifts to the median, so that a stall counts little.
-  int paced_batches_ = 0;
-  int quiet_commits_ = 0;  // In a row, during which no job came.
-  int short_batches_ = 0;  // To go, before the tick may stretch again.
+  const std::shared_ptr<Load> load_;
+  bool committing_ = false;
   bool was_full_ = false;
   Instant last_batch_;
-  std::optional<Instant> fetched_at_;
   std::optional<Instant> due_;
 };
 

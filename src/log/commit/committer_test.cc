@@ -136,6 +136,33 @@ TEST_F(Committing, LogsThatOverlapShareATickThatFollowsTheLoad) {
   EXPECT_EQ(other.Due(1), due);
 }
 
+TEST_F(Committing, AQuietLogKeepsTheTickOfItsBusyNode) {
+  const auto load = std::make_shared<CommitTick::Load>();
+  std::deque<CommitTick> logs;
+  for (int i = 0; i < 10; ++i) {
+    logs.emplace_back(1ms, load);
+  }
+  // Each sees a job during only one commit in ten.
+  for (int round = 0; round < 50; ++round) {
+    logs[round % 10].NoteOverlap(/*during_commit=*/true);
+    const Instant due = logs[0].Due(1);
+    for (CommitTick& log : logs) {
+      EXPECT_EQ(log.Due(1), due);
+    }
+    rig_.world.Run(Pause(due - Now()));
+    for (CommitTick& log : logs) {
+      log.NoteBatch(1);
+      log.NoteCommit(2500us);
+    }
+  }
+  EXPECT_EQ(logs[3].Period(), 8ms);
+
+  logs.back().SetCommitting(true);
+  EXPECT_TRUE(logs[0].AnyIsCommitting());
+  logs.pop_back();
+  EXPECT_FALSE(logs[0].AnyIsCommitting());
+}
+
 TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
   CommitTick tick(1ms);
   int stretched = 0;

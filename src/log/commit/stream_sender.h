@@ -3,6 +3,7 @@
 #include <set>
 
 #include "log/commit/collection.h"
+#include "log/commit/commit_tick.h"
 
 namespace harbor {
 
@@ -25,6 +26,8 @@ class StreamSender {
   // Yields true once one of `streams` has confirmed the batch, and false once all have failed or
   // are very late. Any of them may commit it either way.
   Future<bool> Send(NewPiece batch, std::vector<LogId> streams);
+  // So that the batches of the node's logs come in the same turn.
+  const std::shared_ptr<CommitTick::Load>& load() const { return load_; }
   // Of all batches so far, before compression.
   uint64_t raw_bytes() const { return raw_bytes_; }
 
@@ -60,6 +63,7 @@ class StreamSender {
   std::map<LogId, Parcels> next_messages_;
   Duration round_trip_ = 10ms;  // Smoothed, as is the next.
   Duration deviation_{};
+  const std::shared_ptr<CommitTick::Load> load_ = std::make_shared<CommitTick::Load>();
   uint64_t raw_bytes_ = 0;
   Signal changed_;
   Scope scope_;

@@ -6,6 +6,7 @@
 #include "cluster/members/placement.h"
 #include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
+#include "log/commit/stream_sender.h"
 #include "log/takeover/takeover.h"
 
 namespace harbor {
@@ -45,6 +46,11 @@ const char* WhyNothingFits(const LogContext& context) {
   return "the cluster's disks are too full even for deletes; let peers catch up, or add space";
 }
 
+// Logs that share no commits gain nothing by waiting for each other.
+std::shared_ptr<CommitTick::Load> LoadOf(const NodeShare& node) {
+  return node.sender != nullptr ? node.sender->load() : std::make_shared<CommitTick::Load>();
+}
+
 }  // namespace
 
 Executor::Executor(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
@@ -54,6 +60,7 @@ Executor::Executor(LogContext& context, Directory& directory, LogEntries& entrie
       entries_(entries),
       applier_(applier),
       proof_(proof),
+      tick_(context.options.commit_interval, LoadOf(*context.node)),
       fetcher_(context, entries, applier, waiting_, [this] { NoteReadyJob(); }),
       committer_(context, entries, proof, turn),
       large_turn_(context, applier, work_),
@@ -79,8 +86,8 @@ std::optional<Error> Executor::WhyNotWritable() const {
 
 Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (auto refusal = WhyNotWritable()) return Failed<Position>(refusal->fault(), refusal->what());
-  if (!fetcher_.empty() || !waiting_.empty() || jobs_in_commits_ > 0) {
-    tick_.NoteOverlap(jobs_in_commits_ > 0);
+  if (!fetcher_.empty() || !waiting_.empty() || tick_.AnyIsCommitting()) {
+    tick_.NoteOverlap(tick_.AnyIsCommitting());
   }
   const Future<Position> done = fetcher_.Add(job);
   if (!fetcher_.empty()) tick_.NoteFetch();
@@ -268,6 +275,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
   fetcher_.may_have_hashes = !workspace_->SetsAreBlind();
   started_.push_back(waiting_.TakeStarted(execution->outcomes.size()));
   jobs_in_commits_ += started_.back().size();
+  tick_.SetCommitting(jobs_in_commits_ > 0);
   executing_ = false;
   batch_was_full_ = execution->was_full();
   for (const auto& [account, cost] : execution->costs) {
@@ -355,6 +363,7 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run, Instant sho
   }
   uncommitted_.pop_front();
   jobs_in_commits_ -= started.size();
+  tick_.SetCommitting(jobs_in_commits_ > 0);
   few_replies_due_ = started.size() <= kFewReplies && !waiting_.empty();
   for (size_t i = 0; i < started.size(); ++i) {
     started[i].Set(certain.ok() ? std::move(outcomes[i]) : certain.error());

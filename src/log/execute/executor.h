@@ -81,7 +81,7 @@ class Executor {
   std::optional<Error> stall_;
   WallMs needed_time_ms_ = 0;
   Instant next_heartbeat_{};
-  CommitTick tick_{context_.options.commit_interval};
+  CommitTick tick_;
   bool input_held_ = false;  // Connections may be waiting for the tick too.
   bool few_replies_due_ = false;
   std::optional<uint64_t> deposed_era_;

@@ -75,8 +75,9 @@ bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
     raw_bytes += run->entries.size();
   }
   // If the log's own stripes fall behind, its writes wait for them. So it pins no stream.
-  return bytes <= context_.options.landing_bytes && raw_bytes <= kFullCommitBytes &&
-         entries_.BytesAfter(entries_.stored()) + raw_bytes <= context_.TailBytes() / 2 &&
+  const size_t most_unstored = std::min(context_.TailBytes() / 2, kFullCommitBytes);
+  return bytes <= context_.options.landing_bytes &&
+         entries_.BytesAfter(entries_.stored()) + raw_bytes <= most_unstored &&
          HasRoom(context_.cluster);
 }
 

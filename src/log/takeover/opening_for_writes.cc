@@ -51,13 +51,11 @@ struct Tail {
   std::vector<LogStripe> stripes;
 };
 
-// Each stripe is one more round of syncs before the log serves.
+// Each stripe is one more round of syncs before the log serves. What an own grant leaves always
+// fits in one, as it must: `recover` takes a second for a sign that the takeover had finished.
 std::vector<LogStripe> InStripes(std::vector<Chunk> last_stripe, std::vector<Chunk> landed) {
   std::vector<LogStripe> stripes;
   size_t bytes = 0;
-  for (const Chunk& chunk : last_stripe) {
-    bytes += chunk.bytes.size();
-  }
   if (!last_stripe.empty()) stripes.push_back({.chunks = std::move(last_stripe)});
   for (Chunk& chunk : landed) {
     if (stripes.empty() || bytes >= kFullCommitBytes) {
