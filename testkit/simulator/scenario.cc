@@ -100,4 +100,9 @@ Plan QuietSite(Code code, size_t nodes) {
   return plan;
 }
 
+Plan InOwnStripes(Plan plan) {
+  plan.options.open_log.landing_bytes = 0;
+  return plan;
+}
+
 }  // namespace harbor::simulate

@@ -53,5 +53,7 @@ bool CrossesLink(const sim::Fabric::Message& message);
 
 // One site, with no heartbeats, so that only the test moves its log.
 Plan QuietSite(Code code, size_t nodes);
+// Its primaries commit every batch as they do a large one: in a stripe of the log's own.
+Plan InOwnStripes(Plan plan);
 
 }  // namespace harbor::simulate
