@@ -107,6 +107,8 @@ class Trials:
             run = replace(self, seconds=self.disk_seconds).load(system, "--rate", 50_000)
             figures = {"disk-bytes": run["settled"]["disk_bytes"]}
             if self.kind is Harbor:
+                # The other systems keep no history.
+                system.harbor("history", "set", "--keep", "0", *system.replica)
                 system.harbor("checkpoint", *system.replica)
                 figures["kept-bytes"] = system.replica_bytes() / run["acknowledged"]
         return figures

@@ -71,10 +71,12 @@ class Demo:
                  f"max {run[key]['max']:.0f} ms")
 
         self.pair.harbor("checkpoint", "-c", self.dr)
-        storage = self.report("status", "-c", self.dr)["storage"]
-        data, stripes = storage["data_bytes"], storage["disk_bytes"] - empty
+        status = self.report("status", "-c", self.dr)
+        storage, history = status["storage"], status["history"]["disk_bytes"]
+        data, stripes = storage["data_bytes"], storage["disk_bytes"] - empty - history
         note(f"DR overhead      {stripes / data:.2f}x: {data / 1e6:.1f} MB of compressed data in "
-             f"{stripes / 1e6:.1f} MB of stripes, beside {empty / 1e6:.0f} MB of fixed journals")
+             f"{stripes / 1e6:.1f} MB of stripes, beside {empty / 1e6:.0f} MB of fixed journals "
+             f"and {history / 1e6:.1f} MB of history")
         return int(run["acknowledged_per_second"])
 
     def disaster(self) -> None:

@@ -33,11 +33,6 @@ struct Stretch {
   std::vector<Break> breaks;
 };
 
-bool IsEarlier(const Term& one, const Term& other) {
-  if (ReignOf(one) == ReignOf(other)) return one.base.IsBefore(other.base);
-  return ReignOf(other).Supersedes(ReignOf(one));
-}
-
 // For each log, its last entry of the latest reign and base that all have.
 std::vector<Position> EndsInOneSteadyTime(const std::vector<LogDescription>& logs) {
   std::vector<Position> ends;

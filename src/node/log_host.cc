@@ -8,6 +8,7 @@
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
 #include "log/directory/heir_warming.h"
+#include "log/format/past_states.h"
 #include "log/format/step_back.h"
 #include "log/landing/voiding.h"
 #include "mirror/recollection.h"
@@ -86,6 +87,8 @@ LogStatus StatusOf(LogHost::Hosted& open) {
                    .bytes_received = open.mirror.sink().bytes_received()};
   status.last_steady_ms = end.time_ms - term.lead_ms;
   status.ruler = term.ruler;
+  const Position first = open_log.entries.first();
+  status.past = UsageOfPast(state, first <= end.position ? open_log.entries.TimeOf(first) : 0);
   status.ruler_since = RulerSince(state.history, end.position);
   if (!state.checkpoints.empty()) {
     status.last_break =

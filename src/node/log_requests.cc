@@ -8,6 +8,7 @@
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
+#include "node/past_requests.h"
 #include "node/peer_reach.h"
 #include "node/promotion_requests.h"
 #include "node/row_listing.h"
@@ -335,6 +336,9 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, Settle);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
+  HandleInLog(server, host, AnswerCutLog);
+  HandleInLog(server, host, AnswerPastRows);
+  HandleInLog(server, host, AnswerPastEffects);
   server.Handle<ReachPeer>(
       [&cluster](ReachPeer request) { return OnReachPeer(cluster, std::move(request)); });
   ServePromotionRequests(server, cluster, host);

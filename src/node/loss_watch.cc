@@ -1,7 +1,11 @@
 #include "node/loss_watch.h"
 
+#include <spdlog/spdlog.h>
+
 #include "core/runtime/ticks.h"
 #include "log/directory/loss.h"
+#include "log/format/history_plan.h"
+#include "log/format/past_states.h"
 
 namespace harbor {
 namespace {
@@ -75,12 +79,28 @@ Task<> LossWatch::WatchForLosses() {
       (void)co_await Try(FirstOf(open_log_.trimmer.CheckpointNow(), Pause(kLongestRescue)));
     }
     NoteLostExtents(context, open_log_.state(), FindLost());
+    // Disks that are brought back for the log's own sake would bring its history back too.
+    if (!context.standing.HasLost()) co_await ForgetLostPast();
   }
 }
 
-// A log that works on will soon drop its fading extents.
+Task<> LossWatch::ForgetLostPast() {
+  const std::vector<CopyId> lost = open_log_.repair->LostExtents();
+  if (lost.empty() || !open_log_.context.writable() || open_log_.context.LacksNodes()) co_return;
+  const Forgetting plan = PlanWithout(open_log_.state(), lost);
+  if (plan.empty() || !FindSuspects().empty()) co_return;
+  spdlog::error("log {} drops a part of its history that is lost", Raw(open_log_.id()));
+  co_await open_log_.directory->Commit({.forget = plan}).Get();
+}
+
+// A log that works on will soon trim its fading extents, and never needs those of its past.
 std::vector<CopyId> LossWatch::UnlessFading(std::vector<CopyId> lost) const {
-  const auto fades = [this](const CopyId& extent) { return open_log_.catalog.Fading(extent); };
+  if (lost.empty()) return lost;
+  const std::set<CopyId> past = PastOnlyExtents(open_log_.state());
+  std::erase_if(lost, [&past](const CopyId& extent) { return past.contains(extent); });
+  const auto fades = [this](const CopyId& extent) {
+    return open_log_.catalog.IsToBeTrimmed(extent);
+  };
   if (open_log_.applier.problem().empty() && std::ranges::all_of(lost, fades)) lost.clear();
   return lost;
 }

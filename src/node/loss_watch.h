@@ -5,7 +5,8 @@
 namespace harbor {
 
 // Keeps an open log true to what repair knows of its sealed extents. It confirms nothing from the
-// moment that one is suspect, and notes a loss once one is beyond rescue.
+// moment that one is suspect, and notes a loss once one is beyond rescue. The loss
+// of one that only history or a pin needs stops nothing.
 class LossWatch {
  public:
   explicit LossWatch(OpenLog& open_log);
@@ -13,6 +14,7 @@ class LossWatch {
  private:
   Task<> WatchForSuspects();
   Task<> WatchForLosses();
+  Task<> ForgetLostPast();
   Task<> CheckInherited();
   Task<> RecordSuspects();
   std::vector<CopyId> FindSuspects() const;

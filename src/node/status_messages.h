@@ -4,6 +4,7 @@
 
 #include "cluster/members/settings.h"
 #include "log/directory/accepted_loss.h"
+#include "log/format/past_usage.h"
 #include "log/state/gaps.h"
 #include "mirror/peer_status.h"
 #include "storage/repair/repairer.h"
@@ -41,10 +42,14 @@ struct LogStatus {
   int64_t backlog_ms = 0;             // See Applier::backlog.
   RulerId ruler{};                    // Of its last entry.
   Position ruler_since = 0;           // The first of the entries in a row that have that one.
+  PastUsage past;
+
+  // Without history and pins. Repair counts the whole only now and then.
+  uint64_t DataBytes() const { return health.data_bytes - std::min(past.bytes, health.data_bytes); }
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, ruler, ruler_since, backlog_ms);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past);
 };
 
 struct NodeStatus {

@@ -12,7 +12,9 @@ Story::Story(Deployment& deployment)
     : deployment_(deployment),
       rng_(deployment.rng()),
       operator_(deployment),
-      primary_(&deployment.sites().front()) {}
+      primary_(&deployment.sites().front()) {
+  historian_.Start();
+}
 
 void Story::Tell() {
   std::deque<Site>& sites = deployment_.sites();
@@ -39,6 +41,7 @@ void Story::Tell() {
     } else {
       RideOutFaults();
     }
+    historian_.Audit();
   } while (rng_.Chance(0.2));
   if (primary_->SharesDomains() && rng_.Chance(0.3)) DoWithoutDomain(rng_.Pick(sites));
   if (!rng_.Chance(0.3)) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "testkit/simulator/faults.h"
+#include "testkit/simulator/historian.h"
 #include "testkit/simulator/operator.h"
 
 namespace harbor::simulate {
@@ -44,6 +45,7 @@ class Story {
   Deployment& deployment_;
   sim::Rng& rng_;
   Operator operator_;
+  Historian historian_{deployment_};
   Site* primary_;
 };
 

@@ -1,5 +1,6 @@
 #include "testkit/simulator/watched_engines.h"
 
+#include "log/directory/fixed_files.h"
 #include "testkit/simulator/watched_files.h"
 #include "testkit/world/sim_loop.h"
 
@@ -92,6 +93,8 @@ class Factory final : public EngineFactory {
       : site_(site), deployment_(deployment), engines_(EngineOptions(deployment)) {}
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
+    // The Historian checks what past reads give.
+    if (dynamic_cast<FixedFiles*>(&files) != nullptr) co_return co_await engines_.Open(files);
     auto& stored = dynamic_cast<DirectoryFiles&>(files);
     auto watched = WatchedFiles(stored, site_, deployment_);
     auto engine = co_await engines_.Open(*watched);

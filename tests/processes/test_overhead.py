@@ -22,6 +22,10 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
         samples.update([values.popitem()])
     pair.wait_mirrored()
     pair.run("dr", "checkpoint")
+    history_bytes = pair.status("dr")["history"]["disk_bytes"]
+    assert 1.4 <= (pair.disk_bytes("dr") - history_bytes) / DATA_BYTES <= 1.5
+    pair.run("dr", "history", "set", "--keep", "0")
+    pair.run("dr", "checkpoint")
 
     ratio = pair.disk_bytes("dr") / DATA_BYTES
     print(f"DR holds {ratio:.3f} times the data")

@@ -1,4 +1,4 @@
-harbor_layer(verbs USES operate status local chaos)
+harbor_layer(verbs USES operate status local chaos collections)
 
 # Verbs register themselves, so nothing refers to their object files.
 add_executable(harbor main.cc)

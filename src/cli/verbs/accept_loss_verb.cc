@@ -37,6 +37,10 @@ class AcceptLossVerb : public Verb {
       fmt::print(
           "Log {}: {}\n", Raw(log.id),
           is_needless ? "it loses every key with --empty, which it does not need" : log.problem);
+      if (IsLandingStream(log.id) || admin.view().settings.KeptHistory().keep_ms == 0) continue;
+      fmt::print("  This drops {}.\n", LossOf(log) == AcceptedLoss::kWholeLog
+                                           ? "its history"
+                                           : "the part of its history that needs what is lost");
     }
     RequireYes();
 

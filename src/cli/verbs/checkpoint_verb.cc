@@ -83,7 +83,7 @@ class Checkpoint : public Verb {
 
 const RegisterVerb<Checkpoint> kCheckpoint(
     {.name = "checkpoint",
-     .summary = "Flush every log, trim all that no peer or promotion needs, and free the space",
+     .summary = "Flush every log, and free the space that no peer, promotion or history needs",
      .example = "harbor checkpoint -c demo/dr.toml"});
 
 }  // namespace

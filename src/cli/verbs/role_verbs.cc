@@ -244,11 +244,13 @@ class RejoinVerb : public Verb {
         ->type_name("FILE")
         ->required();
     app.add_flag("--reseed", reseed_, "Empty this cluster and copy everything anew");
+    app.add_flag("--yes", yes_, "Confirm that a reseed drops history, if that has a floor");
   }
 
   int Run() override {
     Admin admin(path_);
     const auto from = from_.Open(admin.config());
+    if (reseed_) TellOfHistory(admin);
     ExportFile out(export_path_);
     Rejoined rejoined;
     {
@@ -269,6 +271,21 @@ class RejoinVerb : public Verb {
   }
 
  private:
+  void TellOfHistory(Admin& admin) const {
+    admin.Run(admin.Refresh());
+    const std::string name = admin.config().name();
+    const HistoryPolicy history = admin.view().settings.KeptHistory();
+    if (history.floor_ms > 0 && !yes_) {
+      Fail(
+          Fault::kRefused,
+          "nothing was changed: a reseed drops the history of {}, which has a floor of {}; confirm "
+          "that with --yes",
+          name, SpanText(history.floor_ms));
+    }
+    if (history.keep_ms == 0) return;
+    fmt::print(json_ ? stderr : stdout, "A reseed drops the history of {}.\n", name);
+  }
+
   static Task<Result<>> Reach(Site& primary, Site& site) {
     co_return co_await Try(CheckReaches(primary, site));
   }
@@ -298,6 +315,7 @@ class RejoinVerb : public Verb {
   OtherCluster from_;
   bool json_ = false;
   bool reseed_ = false;
+  bool yes_ = false;
 };
 
 const RegisterVerb<PromoteVerb> kPromote(

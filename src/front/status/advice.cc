@@ -380,6 +380,18 @@ void AdviseOnDisks(const Report& report, AdviceList& advice) {
         "resort run `harbor peer remove`.",
         name);
   }
+  const HistoryReport& history = report.history;
+  if (history.floor_ms > 0) {
+    action += fmt::format(" History keeps {} even so, until `harbor history set` lowers its floor.",
+                          SpanText(history.floor_ms));
+  } else if (full.empty() && history.disk_bytes > 0u) {
+    action += fmt::format(" History's {} gives way first.", SizeText(*history.disk_bytes));
+  }
+  if (history.giving_way && full.empty()) {
+    advice.push_back({Severity::kNote, "history",
+                      "Disks are filling, so the oldest history is giving way.",
+                      "Add nodes or disk space to keep all of it."});
+  }
   const std::optional<int64_t> seconds = report.storage.seconds_until_full;
   if (!full.empty()) {
     advice.push_back({Severity::kCritical, "disk-full",

@@ -132,6 +132,12 @@ Json ToJson(const RepairReport& repair) {
           FIELD(repair, bytes_waiting)};
 }
 
+Json ToJson(const HistoryReport& history) {
+  return {FIELD(history, keep_ms),   FIELD(history, floor_ms), FIELD(history, since_ms),
+          FIELD(history, reach_ms),  FIELD(history, bytes),    FIELD(history, disk_bytes),
+          FIELD(history, giving_way)};
+}
+
 Json ToJson(const StorageReport& storage) {
   return {FIELD(storage, data_bytes),    FIELD(storage, log_bytes),
           FIELD(storage, disk_bytes),    FIELD(storage, free_bytes),
@@ -157,6 +163,7 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, stripes),
                      FIELD(report, repair),
                      FIELD(report, storage),
+                     FIELD(report, history),
                      FIELD(report, advice),
                      FIELD(report, nodes),
                      FIELD(report, logs),

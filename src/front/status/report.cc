@@ -303,7 +303,7 @@ StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
   uint64_t log_bytes = 0;
   for (const Holding& claim : claims) {
     if (!claim.open()) continue;
-    data_bytes += claim.log->health.data_bytes;
+    data_bytes += claim.log->DataBytes();
     log_bytes += claim.log->log_bytes;
   }
   const bool complete = std::ranges::all_of(claims, &Holding::open);
@@ -320,6 +320,28 @@ StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
     }
   }
   return storage;
+}
+
+HistoryReport ReportHistory(const Survey& survey, std::span<const Holding> logs) {
+  const auto [keep_ms, floor_ms] = survey.view.settings.KeptHistory();
+  HistoryReport history{keep_ms, floor_ms};
+  PastUsage all;
+  for (const Holding& claim : logs) {
+    if (!claim.open()) continue;
+    all.bytes += claim.log->past.bytes;
+    all.disk_bytes += claim.log->past.disk_bytes;
+    all.since_ms = std::max(all.since_ms, claim.log->past.since_ms);
+  }
+  const bool complete = std::ranges::all_of(logs, &Holding::open);
+  history.bytes = LowerBound(all.bytes, complete);
+  history.disk_bytes = LowerBound(all.disk_bytes, complete);
+  const auto has_past = [](const Holding& claim) { return claim.log->past.since_ms.has_value(); };
+  if (complete && all.since_ms && std::ranges::all_of(logs, has_past)) {
+    history.since_ms = all.since_ms;
+    history.reach_ms = std::max<int64_t>(survey.time_ms - *all.since_ms, 0);
+  }
+  history.giving_way = keep_ms > floor_ms && IsDownTo(survey.view, Headroom::kTight);
+  return history;
 }
 
 bool IsCurrent(const Report& report) {
@@ -391,6 +413,7 @@ Report BuildReport(const Survey& survey) {
   report.current = IsCurrent(report) && !report.etcd_is_old;
   if (report.source) report.source->lag.current = report.current;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
+  report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);
   report.advice = Advise(report);

@@ -134,6 +134,19 @@ struct StorageReport {
   std::optional<int64_t> seconds_until_full;
 };
 
+// History and pins.
+struct HistoryReport {
+  int64_t keep_ms = 0;
+  int64_t floor_ms = 0;
+  // The date from which all logs can be read, and how long ago that is.
+  std::optional<WallMs> since_ms;
+  std::optional<int64_t> reach_ms;
+  // Before coding, and after. StorageReport's data leaves these out, and its disks do not.
+  std::optional<uint64_t> bytes;
+  std::optional<uint64_t> disk_bytes;
+  bool giving_way = false;  // Disks are filling, so it shrinks towards the floor.
+};
+
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
 
 struct Advice {
@@ -161,6 +174,7 @@ struct Report {
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;
+  HistoryReport history;
   std::vector<NodeReport> nodes;  // By name, with numbers in order.
   std::vector<LogReport> logs;
   std::vector<LogReport> streams;  // Of landing.

@@ -210,6 +210,15 @@ std::string DiskText(const StorageReport& storage) {
   return text;
 }
 
+std::string HistoryText(const HistoryReport& history) {
+  std::string text = fmt::format("reaches back {} of {}",
+                                 history.reach_ms ? SpanText(*history.reach_ms) : "an unknown part",
+                                 SpanText(history.keep_ms));
+  if (history.floor_ms > 0) text += fmt::format(" (floor {})", SpanText(history.floor_ms));
+  if (history.disk_bytes) text += fmt::format("; {} on disks", SizeText(*history.disk_bytes));
+  return text;
+}
+
 void ShowAdvice(const std::vector<Advice>& advice, Screen& screen) {
   if (advice.empty()) screen.Row("To do", "nothing");
   constexpr std::array<Color, 3> kColors = {kBad, kDoubtful, Color()};
@@ -238,6 +247,7 @@ std::string ReportScreen(const Report& report, bool color) {
   ShowStripes(report, screen);
   screen.Row("Repair", RepairText(report));
   screen.Row("Disks", DiskText(report.storage));
+  if (report.history.keep_ms > 0) screen.Row("History", HistoryText(report.history));
   screen.Gap();
   ShowAdvice(report.advice, screen);
   return screen.text();

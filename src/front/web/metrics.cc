@@ -161,7 +161,7 @@ void AddStripes(const Series& node, const NodeStatus& status, Code code) {
     for (const auto& [blocks, stripes] : StripesByBlocksRemaining(code, log)) {
       by_remaining[blocks] += stripes;
     }
-    data_bytes += log.health.data_bytes;
+    data_bytes += log.DataBytes();
     bytes_to_rebuild += log.health.bytes_to_rebuild;
   }
   uint64_t unreadable = 0;
@@ -179,6 +179,20 @@ void AddStripes(const Series& node, const NodeStatus& status, Code code) {
   node.Gauge("harbor_data_bytes", data_bytes, "Bytes in this node's logs' stripes, before coding.");
   node.Gauge("harbor_repair_pending_bytes", bytes_to_rebuild,
              "Bytes that this node's logs need rebuilt.");
+}
+
+void AddHistory(const Series& node, const NodeStatus& status) {
+  uint64_t bytes = 0;
+  std::optional<WallMs> since_ms;
+  for (const LogStatus& log : status.logs) {
+    bytes += log.past.bytes;
+    since_ms = std::max(since_ms, log.past.since_ms);
+  }
+  node.Gauge("harbor_history_bytes", bytes,
+             "Bytes that only the history and pins of this node's logs need, before coding.");
+  if (!since_ms) return;
+  node.Gauge("harbor_history_start_time_seconds", *since_ms / 1000.0,
+             "The date from which all of this node's logs can be read.");
 }
 
 void AddClients(const Series& node, const RespCounters& clients) {
@@ -234,6 +248,7 @@ std::string MetricsText(const NodeFigures& figures) {
     AddLog(node.With("log", std::to_string(Raw(log.id))), log);
   }
   AddStripes(node, status, figures.view.settings.code);
+  AddHistory(node, status);
   AddClients(node, figures.clients);
   AddStages(node);
   AddProcess(node, figures.process);

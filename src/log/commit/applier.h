@@ -18,6 +18,8 @@ class Applier {
  public:
   Applier(LogContext& context, Directory& directory, LogEntries& entries, EngineFactory& engines);
 
+  EngineFactory& engines() const { return engines_; }
+
   // 0 while the engine is not open.
   Position applied() const { return engine_ ? engine_->applied().position : 0; }
   Position flushed() const { return engine_ ? engine_->flushed().position : 0; }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/directory/file_reader.h"
+#include "log/directory/fixed_files.h"
 
 namespace harbor {
 namespace {
@@ -13,31 +13,6 @@ constexpr uint64_t kTableBytesPerCall = 256 * kMiB;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kLongestInHaste = 2s;
 constexpr Duration kLongestAtLeisure = 5min;
-
-// Tables that another node owns.
-class ForeignTables final : public FileReader {
- public:
-  ForeignTables(Cluster& cluster, WarmTables request) : FileReader(cluster, {}), log_(request.log) {
-    state_.files = std::move(request.tables);
-    for (const Extent& extent : request.extents) {
-      state_.extents.Put(extent);
-    }
-  }
-
-  LogId log() const override { return log_; }
-  bool writable() const override { return false; }
-  Task<> WriteSmall(std::string, Bytes, bool) override { Refuse(); }
-  std::unique_ptr<TableWriter> NewTable() override { Refuse(); }
-  Task<> Rename(std::string, std::string) override { Refuse(); }
-  Task<> Remove(std::string) override { Refuse(); }
-
- private:
-  [[noreturn]] static void Refuse() { Fail(Fault::kNotOwner, "the log's files are another's"); }
-  const DirectoryState& state() const override { return state_; }
-
-  const LogId log_;
-  DirectoryState state_;
-};
 
 // Takes names from the back, and skips the files that are gone.
 WarmTables TakeSome(LogId log, const DirectoryState& state, std::vector<std::string>& names) {
@@ -79,7 +54,11 @@ Task<> WarmHeir(Cluster& cluster, LogId log, const Directory& directory, NodeId 
 }
 
 Task<Empty> OnWarmTables(Cluster& cluster, EngineFactory& engines, WarmTables request) {
-  ForeignTables tables(cluster, std::move(request));
+  ExtentTable extents;
+  for (const Extent& extent : request.extents) {
+    extents.Put(extent);
+  }
+  FixedFiles tables(cluster, request.log, std::move(request.tables), std::move(extents));
   co_await engines.Warm(tables);
   spdlog::info("log {} is warmed here: {} tables", Raw(tables.log()), tables.List().size());
   co_return {};

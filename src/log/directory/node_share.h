@@ -27,6 +27,7 @@ struct NodeShare {
   Shortage holders_short;
   Credit large_commits{2, 4};  // See LargeTurn.
   Credit large_batches{8};     // From peers, while they wait for those turns.
+  Credit past_reads{2};        // Each holds an extent of entries, or a checkpoint's engine.
 };
 
 }  // namespace harbor

@@ -199,6 +199,10 @@ void DirectoryState::Recount() {
   for (const Segment& segment : segments) {
     log_bytes += extents.at(segment.extent).payload_bytes;
   }
+  past.segment_bytes = past.segment_disk_bytes = 0;
+  for (const Segment& segment : past.segments) {
+    past.CountSegment(extents.at(segment.extent), 1);
+  }
   table_uses.clear();
   Use(*this, files);
   for (const Checkpoint& checkpoint : checkpoints) {

@@ -65,6 +65,14 @@ struct Past {
   std::deque<Segment> segments;
   std::map<std::string, Pin> pins;
   RunningTime clock;  // At the last trim that added to history.
+
+  // These follow from the segments, and are not stored: their bytes before and after coding.
+  uint64_t segment_bytes = 0;
+  uint64_t segment_disk_bytes = 0;
+  void CountSegment(const Extent& extent, int times) {
+    segment_bytes += times * extent.payload_bytes;
+    segment_disk_bytes += times * extent.length * extent.code.width();
+  }
   HARBOR_FIELDS(stretches, segments, pins, clock);
 };
 

@@ -20,7 +20,9 @@ void DropSegments(DirectoryState& state, std::span<const CopyId> lost, Loose& lo
   std::erase_if(state.past.segments, [&](const Segment& segment) {
     if (IsNeeded(state.past, segment) && std::ranges::count(lost, segment.extent) == 0)
       return false;
-    Add(loose, state.extents.Take(segment.extent).holders);
+    const Extent extent = state.extents.Take(segment.extent);
+    state.past.CountSegment(extent, -1);
+    Add(loose, extent.holders);
     return true;
   });
 }
@@ -82,8 +84,9 @@ void RetireOldestSegment(DirectoryState& state, Loose& loose) {
   state.segments.pop_front();
   state.trimmed = {segment.last, segment.last_time_ms};
   state.log_bytes -= state.extents.at(segment.extent).payload_bytes;
-  if (IsNeeded(state.past, segment)) return state.past.segments.push_back(segment);
-  Add(loose, state.extents.Take(segment.extent).holders);
+  if (!IsNeeded(state.past, segment)) return Add(loose, state.extents.Take(segment.extent).holders);
+  state.past.segments.push_back(segment);
+  state.past.CountSegment(state.extents.at(segment.extent), 1);
 }
 
 void ApplyForgetting(DirectoryState& state, const Forgetting& forgetting, Loose& loose) {

@@ -2,7 +2,10 @@
 
 // Which of a log's earlier states its directory can still give, and from what. No I/O.
 
+#include <set>
+
 #include "log/format/directory_state.h"
+#include "log/format/past_usage.h"
 
 namespace harbor {
 
@@ -21,5 +24,10 @@ bool KeepsEntries(const DirectoryState& state, Position after, Position last);
 
 // The kept segment with this trimmed entry, or null.
 const Segment* FindPastSegment(const DirectoryState& state, Position position);
+
+// Those that only history and pins need.
+std::set<CopyId> PastOnlyExtents(const DirectoryState& state);
+// `first_ms` is the time of the first entry that is not trimmed.
+PastUsage UsageOfPast(const DirectoryState& state, WallMs first_ms);
 
 }  // namespace harbor

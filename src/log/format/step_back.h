@@ -14,6 +14,12 @@ inline bool ShareSteadyTime(const Term& one, const Term& other) {
   return ReignOf(one) == ReignOf(other) && one.base.IsSameAs(other.base);
 }
 
+// For two that do not.
+inline bool IsEarlier(const Term& one, const Term& other) {
+  if (ReignOf(one) == ReignOf(other)) return one.base.IsBefore(other.base);
+  return ReignOf(other).Supersedes(ReignOf(one));
+}
+
 // How far steady time can have gone back between two terms in a row. A log's own time never does,
 // so the lead rose by as much. In 0.3.0 it also rose when a doubt ended, while steady time ran on.
 inline int64_t LongestStepBackMs(const Term& before, const Term& term) {

@@ -52,6 +52,12 @@ void DirectoryCatalog::ExpectTrimThrough(Position position) {
 }
 
 bool DirectoryCatalog::Fading(const CopyId& extent) const {
+  const DirectoryState& state = directory_.state();
+  const bool may_be_kept = state.settings.KeptHistory().keep_ms > 0 || !state.past.pins.empty();
+  return (!may_be_kept || IsLandingStream(context_.claim.log())) && IsToBeTrimmed(extent);
+}
+
+bool DirectoryCatalog::IsToBeTrimmed(const CopyId& extent) const {
   if (!fading_) fading_ = FindFading();
   return fading_->contains(extent);
 }

@@ -28,6 +28,8 @@ class DirectoryCatalog final : public Catalog {
 
   // Notes which extents will be gone once the log is trimmed through `position`.
   void ExpectTrimThrough(Position position);
+  // Whether that trim takes the extent from the log, if only to give it to history or a pin.
+  bool IsToBeTrimmed(const CopyId& extent) const;
 
  private:
   std::set<CopyId> FindFading() const;

@@ -72,6 +72,7 @@ Trimmer::Keep Trimmer::WhatToKeep() {
 
 Task<> Trimmer::Tidy() {
   co_await Trim(WhatToKeep());
+  co_await history_.Tidy();
   const auto& checkpoints = directory_.state().checkpoints;
   const Duration age = AgeOf(checkpoints.back());
   const bool due =
@@ -110,6 +111,9 @@ Task<> Trimmer::FreeSpaceWhileFull() {
     // What a peer lacks stays, with the tables beneath it, so a try would only use up the reserve.
     if (HasRoom(context_.cluster) || LowestWatermark() < last) continue;
     if (!IsWhole(directory_.state(), entries_.last())) continue;
+    // The same goes for a floor, which would keep the replaced tables too.
+    const DirectoryState& state = directory_.state();
+    if (state.settings.KeptHistory().floor_ms > 0 && !state.past.stretches.empty()) continue;
     // Heartbeats count too, though less and less often, since keys expire by their times.
     const bool changed = entries_.last_change() > tried_at;
     if (!changed && Now() < rest_until) continue;
@@ -181,7 +185,8 @@ Task<> Trimmer::Trim(Keep keep) {
   const Position through = std::min(state.checkpoints[drop].low, LowestWatermark());
   const bool frees_log = !state.segments.empty() && state.segments.front().last <= through;
   if (drop == 0 && !frees_log) co_return;
-  co_await directory_.Commit({.trim = Edit::Trim{state.settings.version, drop, through}}).Get();
+  const Edit::Trim trim{state.settings.version, drop, through, history_.WhatToRemember()};
+  co_await directory_.Commit({.trim = trim}).Get();
 }
 
 Task<> Trimmer::CheckpointNow() {
@@ -209,6 +214,7 @@ Task<> Trimmer::CheckpointNow() {
     }
   }
   co_await Trim(Keep::kForPromotion);
+  co_await history_.Tidy();
 }
 
 }  // namespace harbor

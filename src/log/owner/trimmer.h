@@ -2,6 +2,7 @@
 
 #include "log/commit/applier.h"
 #include "log/owner/directory_catalog.h"
+#include "log/owner/history_keeper.h"
 
 namespace harbor {
 
@@ -15,7 +16,8 @@ inline std::optional<Position> WatermarkOf(const Watermarks& watermarks, std::st
 }
 
 // Takes checkpoints and trims the log, keeping one checkpoint at or below the lowest watermark and
-// all entries from there. A peer that has not answered holds everything.
+// all entries from there. A peer that has not answered holds everything. What is trimmed may go on
+// to history.
 class Trimmer {
  public:
   Trimmer(LogContext& context, Directory& directory, LogWriter* writer, LogEntries& entries,
@@ -55,6 +57,7 @@ class Trimmer {
   Applier& applier_;
   DirectoryCatalog& catalog_;
   const Watermarks& watermarks_;
+  HistoryKeeper history_{context_, directory_};
   Mutex turn_;
   const Instant started_at_ = Now();
   Instant batch_offered_at_ = Instant::min();

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "core/base/pack.h"
+
+namespace harbor {
+
+// What a log's history and pins take, and give.
+struct PastUsage {
+  uint64_t bytes = 0;  // That nothing else needs, before coding.
+  uint64_t disk_bytes = 0;
+  // The position from which every state can be read, and its date. That is empty if there is none.
+  Position since = 0;
+  std::optional<WallMs> since_ms;
+  HARBOR_FIELDS(bytes, disk_bytes, since, since_ms);
+};
+
+}  // namespace harbor
