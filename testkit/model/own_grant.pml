@@ -1,4 +1,4 @@
-/* A primary's commits through landing streams: the rules of own_grant.cc, lander.cc and landed_tail.cc.
+/* A primary's commits through landing streams: the rules of own_grant.cc, lander.cc, found_pieces.cc and landed_tail.cc.
  * docs/testing.md says how to run it.
  *
  * One log of POSITIONS entries changes hands at any step, as does stream 0. Former owners and landers go on as
@@ -25,6 +25,8 @@
  *   LATE_RECEIPT      an owner counts a receipt of a grant that it has begun to end
  *   ANY_GRANT         an heir collects batches of earlier grants too
  *   ABSORB_LATE       an heir that serves only reads shows what lands after its takeover
+ *   FOUND_LATE        what a stream's takeover found still answers heirs once its lander is open
+ *   FOUND_FOR_READS   it also answers an heir that will serve only reads
  *   LOSS_UNTOLD       a stream does not remember that it lost data (with LOSS)
  *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
  *
@@ -49,8 +51,8 @@
 #endif
 #define LANDERS (STREAMS + EPOCHS - 1)
 #define StreamOf(l) ((l) < EPOCHS -> 0 : (l) - EPOCHS + 1)
-#define Current(l)  ((l) >= EPOCHS || (l) == epoch)
-#define Started(l)  ((l) >= EPOCHS || (l) <= epoch)
+#define Started(l)  ((l) >= EPOCHS || (l) <= opened)
+#define Current(l)  ((l) >= EPOCHS || ((l) == epoch && (l) == opened))
 #define Bit(n)      (1 << (n))
 #define Has(set, n) (((set) & Bit(n)) != 0)
 /* Grants count from 1. A batch is a grant and a position, and sets of them are bits. */
@@ -63,6 +65,7 @@ byte granted, named, since; /* the directory's grant, its streams, and stream 0'
 byte landed[STREAMS];
 byte lost_in;               /* stream 0's last epoch that gave up data */
 byte claimed, owner, epoch; /* `owner` has fenced the log's directory and extents */
+byte opened;                /* stream 0's last epoch whose takeover has finished */
 
 /* What clients know. */
 byte acked[POSITIONS];
@@ -82,7 +85,7 @@ byte held[LANDERS], committing[LANDERS], open[LANDERS], obeyed[LANDERS];
 mtype = { Waiting, Writing, Reading };
 mtype doing[OWNERS] = Waiting;
 byte shown[OWNERS], live[OWNERS], streams[OWNERS], pulled[OWNERS], heard[OWNERS];
-bool busy[OWNERS], stale[OWNERS], told[OWNERS];
+bool busy[OWNERS], stale[OWNERS], told[OWNERS], must_store[OWNERS];
 
 byte i, entry;
 bool nothing_lost, no_stale_read;
@@ -112,8 +115,9 @@ active proctype Handoffs() {
   :: d_step { claimed + 1 < OWNERS -> claimed++ }
   :: d_step { owner < claimed -> owner = claimed }
   :: d_step { epoch + 1 < EPOCHS -> epoch++; held[epoch] = landed[0] }
+  :: d_step { opened < epoch -> opened = epoch }
 #ifdef LOSS
-  :: d_step { epoch + 1 < EPOCHS -> epoch++; landed[0] = 0;
+  :: d_step { epoch + 1 < EPOCHS -> epoch++; opened = epoch; landed[0] = 0;
 #ifndef LOSS_UNTOLD
        lost_in = epoch
 #endif
@@ -159,6 +163,12 @@ proctype Lander(byte l; byte b) {
 #define MayCollect(o) ((o) == owner)
 #endif
 
+#ifdef FOUND_LATE
+#define IsOpening(l) ((l) == epoch && (l) > 0 && lost_in == 0)
+#else
+#define IsOpening(l) ((l) == epoch && opened < epoch)
+#endif
+
 /* What passes between owner o and lander l. */
 proctype Pair(byte o; byte l) {
   do
@@ -176,6 +186,12 @@ proctype Pair(byte o; byte l) {
 #endif
        told[o] = told[o] || (l < EPOCHS && lost_in > since && l >= lost_in);
        pulled[o] = pulled[o] | held[l]; heard[o] = heard[o] | Bit(StreamOf(l)) }
+  :: d_step { doing[o] == Waiting && MayCollect(o) && Has(named, 0) && IsOpening(l) ->
+#ifndef FOUND_FOR_READS
+       must_store[o] = true;
+#endif
+       /* With a torn stripe that will not stay. */
+       pulled[o] = pulled[o] | held[l] | (Bit(committing[l - 1]) >> 1); heard[o] = heard[o] | 1 }
 #ifdef ABSORB_LATE
   :: d_step { doing[o] == Reading && shown[o] < POSITIONS && Current(l) && o >= obeyed[l] &&
               Has(held[l], Batch(1, shown[o])) ->
@@ -213,7 +229,7 @@ inline Inherit(o, role) {
     Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])))
   }
   if :: role == Writing -> granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
-  i = 0; pulled[o] = 0; heard[o] = 0; told[o] = false
+  i = 0; pulled[o] = 0; heard[o] = 0; told[o] = false; must_store[o] = false
 }
 
 inline MakeGrant(o, set) {
@@ -256,7 +272,8 @@ proctype Owner(byte o) {
        granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 }
 
   :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) -> Inherit(o, Writing) }
-  :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) && o + 1 < OWNERS ->
+  :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) && o + 1 < OWNERS &&
+              !must_store[o] ->
        Inherit(o, Reading) }
   od
 }

@@ -57,6 +57,8 @@ def test_own_grants_hold(defines):
         f"{OWN_LOSS} LOSS_UNTOLD",
         f"{OWN_LOSS} OPEN_AFTER_LOSS",
         f"{OWN_HEDGES} ONE_STREAM",
+        f"{OWN_LOSS} FOUND_LATE",
+        f"{OWN_HEIRS} FOUND_FOR_READS",
         f"{OWN_HEIRS} ANY_GRANT",
         f"{OWN_HEIRS} ABSORB_LATE",
     ],

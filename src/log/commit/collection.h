@@ -77,8 +77,10 @@ struct Collect {
   uint16_t remind_ms = 0;  // How soon it wants to hear of more.
   // All that the grant names. If one loses data, the grant is void. Empty stands for any.
   std::vector<LogId> streams;
+  // The asker is an heir that serves only once it has stored the answer and ended the grant.
+  bool stores_all = false;
   HARBOR_FIELDS(stream, log, order, grant, term, open_at, close, linearizable, shown, stored,
-                remind_ms, streams);
+                remind_ms, streams, stores_all);
 };
 
 // Asks a log's owner to collect.

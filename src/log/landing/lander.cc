@@ -21,10 +21,6 @@ constexpr Duration kCompleteInterval = 2s;
 // For repair to find out whether an extent that could not be read is lost.
 constexpr Duration kSurveyTime = 1s;
 
-std::vector<Piece> PiecesOf(const Chunk& record) {
-  return UnpackWhole<std::vector<Piece>>("a landing record", record.bytes);
-}
-
 template <class Writer>
 Task<> AwaitThoseDue(const ArrivalsOf<Writer>& arrivals, Instant first, Signal& arrived) {
   while (Now() < first + arrivals.most_late() && arrivals.AwaitsMore(first)) {
@@ -34,20 +30,11 @@ Task<> AwaitThoseDue(const ArrivalsOf<Writer>& arrivals, Instant first, Signal& 
 
 }  // namespace
 
-std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe) {
-  std::vector<std::pair<Piece, Position>> pieces;
-  for (const Chunk& record : UnpackStripe<LogStripe>(stripe).chunks) {
-    for (Piece& piece : PiecesOf(record)) {
-      pieces.emplace_back(std::move(piece), record.first);
-    }
-  }
-  return pieces;
-}
-
 Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer) {
-  TakenOver taken = co_await TakeOver(context);
+  FoundPieces found(context);
+  TakenOver taken = co_await TakeOver(context, {}, std::bind_front(&FoundPieces::Read, &found));
   auto lander = std::make_unique<Lander>(context, taken, repairer);
-  const Result<> replayed = co_await Try(lander->Replay());
+  const Result<> replayed = co_await Try(lander->Replay(found));
   if (replayed.Is(Fault::kUnavailable)) co_await lander->WaitWhileLost();
   if (!replayed.ok()) throw Error(replayed.error());
   lander->ReplayLastRecords(taken);
@@ -75,30 +62,22 @@ Lander::Lander(LogContext& own_context, TakenOver& taken, Repairer& repairer)
       hold_(context.claim.epoch()),
       tasks_(context.CloseOnError()) {}
 
-Task<> Lander::Replay() {
-  Gather<> extents;
-  for (const Segment& segment : state().segments) {
-    extents.Add(0, ReplayExtent(state().extents.at(segment.extent)));
-  }
-  for (LogExtent& unsealed : UnsealedOf(writer.get())) {
-    extents.Add(0, ReplayExtent(std::move(unsealed.extent)));
-  }
-  while (auto replayed = co_await extents.Next()) {
-    *replayed->result;
-  }
-}
-
-Task<> Lander::ReplayExtent(Extent extent) {
-  for (uint64_t offset = 0; offset < extent.length;) {
-    const std::vector<Stripe> stripes =
-        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
-                             Priority::kRead, context.ReportDamage());
-    for (const Stripe& stripe : stripes) {
-      for (auto& [piece, record] : PiecesIn(stripe)) {
-        hold_.Add(std::move(piece), record);
-      }
+Task<> Lander::Replay(FoundPieces& found) {
+  StoredPieces pieces;
+  if (const StoredPieces* all = co_await found.AwaitAll(); all != nullptr && context.writable()) {
+    pieces = *all;
+  } else {
+    std::vector<Extent> extents;
+    for (const Segment& segment : state().segments) {
+      extents.push_back(state().extents.at(segment.extent));
     }
-    offset = stripes.back().next_offset;
+    for (LogExtent& unsealed : UnsealedOf(writer.get())) {
+      extents.push_back(std::move(unsealed.extent));
+    }
+    pieces = co_await ReadPieces(context, std::move(extents));
+  }
+  for (auto& [piece, record] : pieces) {
+    hold_.Add(std::move(piece), record);
   }
 }
 

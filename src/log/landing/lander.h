@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/landing/found_pieces.h"
 #include "log/landing/landing_hold.h"
 #include "log/owner/log_store.h"
 #include "storage/blocks/arrivals.h"
@@ -36,8 +37,7 @@ class Lander : public LogStore {
     Promise<> receipt;
   };
 
-  Task<> Replay();
-  Task<> ReplayExtent(Extent extent);
+  Task<> Replay(FoundPieces& found);
   void ReplayLastRecords(const TakenOver& taken);
   Task<> TryToComplete(std::shared_ptr<const TornExtent> torn);
   Task<> KeepCompleting(std::shared_ptr<const TornExtent> torn);
@@ -65,8 +65,5 @@ class Lander : public LogStore {
   Signal held_more_;
   Scope tasks_;
 };
-
-// The pieces in a stripe of a landing stream, with their records' positions.
-std::vector<std::pair<Piece, Position>> PiecesIn(const Stripe& stripe);
 
 }  // namespace harbor

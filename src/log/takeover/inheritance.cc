@@ -81,10 +81,10 @@ Task<Look> TakeALook(LogContext& context, Intent intent, const AskPeers& ask_pee
   Searched search = co_await SearchExtents(context, intent);
   Look look;
   const bool is_own = search.found.state.grant.is_own();
-  if (is_own) look.streams = co_await CollectLanded(context, search.found);
+  if (is_own) look.streams = co_await CollectLanded(context, intent, search.found);
   if (search.has_directory) look.known = co_await Recall(search, look.streams, ask_peers);
   // Only now, since a source may still be landing entries.
-  if (!is_own) co_await CollectLanded(context, search.found);
+  if (!is_own) co_await CollectLanded(context, intent, search.found);
   look.found = std::move(search.found);
   if (!search.vouched && IsLandingStream(context.claim.log())) {
     look.found.state.mishaps.doubted_in = context.claim.epoch();

@@ -25,7 +25,7 @@ void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected&
 
 }  // namespace
 
-Task<StreamsWord> CollectLanded(LogContext& context, Inheritance& found) {
+Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   const DirectoryState& state = found.state;
   const Position stored = SureEnd(found);
   Gather<Collected> answers;
@@ -36,7 +36,8 @@ Task<StreamsWord> CollectLanded(LogContext& context, Inheritance& found) {
                           .grant = state.grant.id,
                           .close = state.grant.is_own(),
                           .linearizable = true,
-                          .shown = stored};
+                          .shown = stored,
+                          .stores_all = state.grant.is_own() && intent == Intent::kWrite};
     answers.Add(Raw(stream), CollectUntilAnswered(context.cluster, request));
   }
   StreamsWord word;

@@ -14,6 +14,6 @@ struct StreamsWord {
 // Adds the entries that follow the log's own extents in the streams of its grant. Waits for all of
 // those streams, and says so in the log's standing. It closes an own grant, so the log's extents
 // must be fenced by now, or the former owner could open that again at a new lander.
-Task<StreamsWord> CollectLanded(LogContext& context, Inheritance& found);
+Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found);
 
 }  // namespace harbor

@@ -57,7 +57,8 @@ std::set<Incarnation> LiveProcesses(const View& view) {
   return live;
 }
 
-Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
+Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers,
+                         std::function<void(const Inheritance&)> on_found) {
   // The next extent opens while the last is read. Not on a retry, where each would be garbage.
   Gather<Writer> opening;
   if (context.claim.is_seized()) opening.Add(0, OpenEmptyExtent(context));
@@ -65,6 +66,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers) {
   std::set<Incarnation> asked = LiveProcesses(context.cluster.view());
   Inheritance found = co_await InheritUnlessInDoubt(context, hoped_for, ask_peers);
   co_await AwaitConsentIfUnfilled(context, found.state);
+  if (on_found && hoped_for == Intent::kWrite) on_found(found);
   if (Writer first = co_await FirstExtent(context, opening)) {
     co_return co_await OpenForWrites(context, std::move(found), std::move(first));
   }

@@ -13,8 +13,9 @@ namespace harbor {
 //   opening.h                  Record the end, and make the log writable or read-only.
 //
 // The log's standing says what it is waiting for. Throws kFenced, and kUnavailable if nodes go away
-// meanwhile.
-Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers = {});
+// meanwhile. One that expects to write calls `on_found` before the last step.
+Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers = {},
+                         std::function<void(const Inheritance&)> on_found = {});
 
 // Of a takeover that has moved the pointer, but has committed nothing yet: the pointer with the
 // ends of its extents, for when it goes no further. Otherwise empty.

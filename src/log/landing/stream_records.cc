@@ -1,0 +1,48 @@
+#include "log/landing/stream_records.h"
+
+#include "log/format/formats.h"
+
+namespace harbor {
+namespace {
+
+Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
+  for (uint64_t offset = 0; offset < extent.length;) {
+    const std::vector<Stripe> stripes =
+        co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
+                             Priority::kRead, context.ReportDamage());
+    for (const Stripe& stripe : stripes) {
+      std::ranges::move(PiecesIn(stripe), std::back_inserter(pieces));
+    }
+    offset = stripes.back().next_offset;
+  }
+}
+
+}  // namespace
+
+std::vector<Piece> PiecesOf(const Chunk& record) {
+  return UnpackWhole<std::vector<Piece>>("a landing record", record.bytes);
+}
+
+StoredPieces PiecesIn(const Stripe& stripe) {
+  StoredPieces pieces;
+  for (const Chunk& record : UnpackStripe<LogStripe>(stripe).chunks) {
+    for (Piece& piece : PiecesOf(record)) {
+      pieces.emplace_back(std::move(piece), record.first);
+    }
+  }
+  return pieces;
+}
+
+Task<StoredPieces> ReadPieces(LogContext& context, std::vector<Extent> extents) {
+  StoredPieces pieces;
+  Gather<> reads;
+  for (Extent& extent : extents) {
+    reads.Add(0, ReadExtent(context, std::move(extent), pieces));
+  }
+  while (auto read = co_await reads.Next()) {
+    *read->result;
+  }
+  co_return pieces;
+}
+
+}  // namespace harbor
