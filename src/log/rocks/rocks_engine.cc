@@ -3,6 +3,7 @@
 #include <cmath>
 #include <future>
 
+#include "core/base/demand_shares.h"
 #include "core/runtime/future.h"
 #include "log/rocks/database.h"
 #include "log/rocks/empty_spans.h"
@@ -27,7 +28,7 @@ struct RocksNode {
   std::shared_ptr<FlushGates> flush_gates = std::make_shared<FlushGates>();
   // A merge of the largest rows holds about ten of them.
   std::shared_ptr<ThreadCredit> large_merges = std::make_shared<ThreadCredit>(kMaxValueBytes / 2);
-  size_t engines = 0;
+  DemandShares buffers;     // By what each engine has lately put in them.
   size_t frozen_bytes = 0;  // Of all engines.
   Signal thawed;
   std::vector<std::future<void>> closing;
@@ -58,15 +59,12 @@ class RocksEngine final : public Engine {
         bridge_(std::make_shared<FileBridge>(files, node_->large_reads, node_->part_bytes)),
         database_(std::make_shared<Database>(
             node_->database_options, ShapeOf(files.log(), node_->buffer_bytes, node_->merge_ratio),
-            node_->read_helpers, bridge_, node_->large_merges)) {
-    ++node_->engines;
-  }
+            node_->read_helpers, bridge_, node_->large_merges)) {}
 
   ~RocksEngine() override {
     scope_.Cancel();
     keeper_.reset();
     bridge_->Close();
-    --node_->engines;
     Thaw(frozen_bytes_);
     std::erase_if(node_->closing, [](const std::future<void>& closed) {
       return closed.wait_for(0s) == std::future_status::ready;
@@ -185,7 +183,7 @@ class RocksEngine final : public Engine {
     uint64_t patched_bytes;
   };
 
-  size_t MemoryShare() const { return node_->all_buffers_bytes / node_->engines; }
+  size_t MemoryShare() const { return demand_.ShareOf(node_->all_buffers_bytes); }
   // Logs with equal loads would otherwise all flush at the same moment, every time.
   static size_t RandomFill() { return 60 + Random() % 41; }
 
@@ -201,7 +199,10 @@ class RocksEngine final : public Engine {
       patched += frozen.patched_bytes;
     }
     if (patched > 2 * PatchLimit()) return true;
-    return !frozen_.empty() && frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare();
+    if (frozen_.empty()) return false;
+    // Other logs may still hold what they froze when their shares were larger.
+    return frozen_bytes_ + active_->bytes() + after_bytes >= MemoryShare() ||
+           node_->frozen_bytes >= node_->all_buffers_bytes;
   }
 
   // Rises from 0 to 1 as the last of the log's memory fills behind a flush.
@@ -257,6 +258,7 @@ class RocksEngine final : public Engine {
     dirty_ = true;
     applied_ = end;
     ++writes_;
+    demand_.Add(active_->bytes() - active_bytes_, node_->all_buffers_bytes);
     active_bytes_ = active_->bytes();
     active_view_ = active_->TakeView();
     snapshot_.reset();
@@ -321,6 +323,7 @@ class RocksEngine final : public Engine {
   }
 
   const std::shared_ptr<RocksNode> node_;
+  DemandShares::User demand_{node_->buffers};
   const FileStore& files_;
   const std::shared_ptr<FileBridge> bridge_;
   const std::shared_ptr<Database> database_;
