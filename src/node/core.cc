@@ -83,6 +83,9 @@ class RunningCore final : public Core {
     host_.emplace(cluster_, surroundings_.engines, *repairer_, *store_, options_);
     host_->share().census = &*census_;
     host_->share().newcomers = &newcomers_;
+    server_.Handle<JoinCommit>([this](JoinCommit request) {
+      return host_->share().marks.Serve(cluster_, std::move(request));
+    });
     server_.Handle<GetViewChanges>([this](auto request) { return follower_.Relay(request); });
     server_.Handle<IsAheadOfEtcd>(
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });

@@ -30,5 +30,30 @@ TEST(JointCommits, ALogThatWasClaimedByAnotherStopsOnlyItsOwnPointer) {
   EXPECT_EQ(world.etcd().Get(PointerKey(LogId{2})).value, "mark 2");
 }
 
+TEST(JointCommits, AGathererAppliesNoPartWhoseConditionFailsAndNoKeyTwice) {
+  sim::World world;
+  Cluster cluster(world.network(), world.meta(), NodeIdOf("gatherer"), {});
+  JointCommits joint;
+  const auto applied = [&](std::vector<JoinCommit> requests) {
+    Gather<JoinCommit::Reply> calls;
+    for (JoinCommit& request : requests) {
+      calls.Add(0, joint.Serve(cluster, std::move(request)));
+    }
+    std::vector<Bytes> values;
+    while (auto call = world.Run(calls.Next())) {
+      if (call->result.ok()) values.push_back(call->result->records.at(0).value);
+    }
+    return values;
+  };
+  const auto create = [](const std::string& key, const Bytes& value) {
+    return JoinCommit{{{key, 0}}, {{key, value}}, {key}};
+  };
+  EXPECT_EQ(applied({create("a", "first"), create("a", "second"), create("b", "third")}),
+            std::vector<Bytes>({"first", "third"}));
+  EXPECT_TRUE(applied({create("c", "sound"), create("a", "stale")}).empty());
+  EXPECT_EQ(world.etcd().Get("a").value, "first");
+  EXPECT_EQ(world.etcd().Get("c").revision, 0);
+}
+
 }  // namespace
 }  // namespace harbor

@@ -15,14 +15,6 @@ Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
 
 }  // namespace
 
-Duration MarkInterval(const View& view) {
-  const auto logs = static_cast<int64_t>(view.settings.logs);
-  const int64_t owners = std::min(logs, std::ssize(view.members));
-  // So a site makes at most 50 transactions a second, with 500 marks in all.
-  const Duration mean = std::max<Duration>({200ms, 20ms * owners, 2ms * logs});
-  return mean * 3 / 4 + Duration(Random() % (mean / 2).count());
-}
-
 Directory::Directory(LogContext& context, DirectoryState state, std::optional<Extent> inherited)
     : context_(context),
       state_(std::make_shared<DirectoryState>(std::move(state))),

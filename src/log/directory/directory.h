@@ -6,9 +6,6 @@
 
 namespace harbor {
 
-// Between a node's marks, which it makes for all its busy logs at once. Nodes draw different times.
-Duration MarkInterval(const View& view);
-
 // A log's directory: one extent that starts with a snapshot and goes on with edits. When a holder
 // fails or the edits grow long, a new snapshot starts a new extent and etcd's pointer moves to it.
 class Directory {

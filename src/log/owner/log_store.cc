@@ -41,9 +41,7 @@ std::optional<Pointer> LogStore::Freeze() {
 
 Task<> LogStore::KeepMark(std::function<Position()> last_change) {
   for (Position marked = 0;;) {
-    Instant& next = context.node->next_marks;
-    if (next <= Now()) next = Now() + MarkInterval(context.cluster.view());
-    co_await SleepUntil(next);
+    co_await SleepUntil(JointCommits::NextRound(context.cluster));
     if (std::exchange(marked, last_change()) != last_change()) co_await directory->RecordMark();
   }
 }

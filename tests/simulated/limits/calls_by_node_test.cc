@@ -112,5 +112,76 @@ TEST(Marks, OfANodesLogsShareATransaction) {
   scenario.Finish();
 }
 
+// Ten busy logs on ten nodes, which mark them every 200 ms.
+class MarksOfManyNodes : public testing::Test {
+ protected:
+  static constexpr size_t kLogs = 10;
+
+  static Plan TenLogs() {
+    Plan plan = QuietSite({1, 2}, kLogs);
+    plan.logs = kLogs;
+    return plan;
+  }
+
+  MarksOfManyNodes() {
+    scenario_.RunFor(10s);
+    scenario_.clients().Start(1ms);
+    scenario_.RunFor(1s);
+  }
+
+  // Yields how many transactions had marks.
+  size_t CountFor(Duration time) {
+    size_t transactions = 0;
+    const auto watcher = site_.etcd().on_commit;
+    site_.etcd().on_commit = [&](const MetaStore::Transaction& transaction) {
+      if (watcher) watcher(transaction);
+      ++transactions;
+      for (const auto& [key, value] : transaction.put) {
+        ++puts_[key];
+      }
+    };
+    scenario_.RunFor(time);
+    site_.etcd().on_commit = watcher;
+    return transactions;
+  }
+
+  size_t LogsMarkedAtLeast(size_t times) {
+    size_t logs = 0;
+    for (uint32_t log = 0; log < kLogs; ++log) {
+      logs += puts_[PointerKey(LogId{log})] >= times;
+    }
+    return logs;
+  }
+
+  Node& Gatherer() {
+    return *std::ranges::min_element(
+        site_.nodes(), {}, [](const Node& node) { return NodeIdOf(node.machine.name()); });
+  }
+
+  Scenario scenario_{TenLogs()};
+  Site& site_ = scenario_.primary();
+  std::map<std::string, size_t> puts_;
+};
+
+TEST_F(MarksOfManyNodes, ShareATransactionAndAreNoRarer) {
+  EXPECT_LE(CountFor(2s), 11);
+  EXPECT_EQ(LogsMarkedAtLeast(9), kLogs);
+  scenario_.Finish();
+}
+
+TEST_F(MarksOfManyNodes, GoOnWhileTheirGathererCannotReachEtcd) {
+  site_.etcd().cut_off.insert(Gatherer().machine.name());
+  CountFor(2s);
+  EXPECT_EQ(LogsMarkedAtLeast(9), kLogs - 1);
+  scenario_.Finish();
+}
+
+TEST_F(MarksOfManyNodes, MissNoRoundWhenTheirGathererLosesPower) {
+  Gatherer().machine.LosePower();
+  CountFor(2s);
+  EXPECT_GE(LogsMarkedAtLeast(9), kLogs - 1);
+  scenario_.Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate
