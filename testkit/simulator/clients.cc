@@ -45,7 +45,7 @@ class RecordingJob final : public Job {
     value_ = RandomValue(rng, plan);
     observation.written.checksum = Crc32c(value_);
     hot_key_ = rng.Pick(kHotKeys);
-    lifetime_ms_ = rng.Chance(0.2) ? rng.Between(1, 1500) : 0;
+    lifetime_ms_ = rng.Chance(plan.expiring_share) ? rng.Between(1, 1500) : 0;
     deletes_ = !blind() && rng.Chance(0.1);
   }
 

@@ -31,6 +31,7 @@ struct Plan {
   size_t large_value_bytes = 12000;   // At most. One value in fifty is large.
   size_t every_value_bytes = 0;       // If set, all values have this size instead.
   bool compressible = false;          // Whether values are.
+  double expiring_share = 0.2;        // Of writes, those whose keys expire soon.
   Duration first_compaction_delay{};  // For each engine, after a table's first extent.
   CoreOptions options;
   MemoryEngineOptions engine;

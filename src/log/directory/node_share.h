@@ -21,7 +21,6 @@ struct NodeShare {
   NewcomerDesk* newcomers = nullptr;
   StreamSender* sender = nullptr;
   std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
-  Instant next_marks{};  // When all logs note their ends in etcd, in one transaction.
   JointCommits marks;
   FlushPace quiet_flushes;
   Shortage holders_short;

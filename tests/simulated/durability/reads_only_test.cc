@@ -333,7 +333,9 @@ TEST(ReadsOnly, AnIdleStandbyShowsItsPositionAndEntriesWhicheverNodeDies) {
 }
 
 TEST(ReadsOnly, AWriteIsReadThoughItsOwnerDiedBeforeAnyMark) {
-  Scenario scenario(QuietSite({1, 2}, 3));
+  Plan plan = QuietSite({1, 2}, 3);
+  plan.expiring_share = 0;  // No expiry can be committed below full width.
+  Scenario scenario(plan);
   Site& site = scenario.primary();
   scenario.Write();
   scenario.RunFor(2s);

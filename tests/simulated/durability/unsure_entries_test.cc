@@ -40,6 +40,7 @@ class AWithheldEntry : public testing::Test {
     plan.options.open_log.extent_bytes = 4 * kMiB;
     plan.options.open_log.landing = landing;
     plan.engine.buffer_bytes = 64 * kMiB;
+    plan.expiring_share = 0;  // The sweep of an expired hash would add an entry.
     return plan;
   }
 
