@@ -6,21 +6,26 @@ void GrantWatch::SawPromise(LogId log, Position position) {
   logs_[log].promised = std::max(logs_[log].promised, position);
 }
 
+void GrantWatch::PromiseAtMost(LogId log, Position position) {
+  logs_[log].promised = std::min(logs_[log].promised, position);
+}
+
 void GrantWatch::SawStored(LogId log, Position last) {
   logs_[log].stored = std::max(logs_[log].stored, last);
 }
 
-void GrantWatch::SawGrant(LogId log, Epoch epoch, const Grant& grant) {
+void GrantWatch::SawGrant(const CopyId& directory, const Grant& grant) {
+  const LogId log = directory.log;
   OfLog& known = logs_[log];
   for (const LogId stream : grant.streams) {
     known.ever_named.emplace(grant.id, stream);
   }
-  if (epoch < known.epoch) return;
+  if (directory < known.directory) return;
   const bool ends = known.grant && known.grant != grant;
   verdict_.Require(!ends || known.stored >= known.promised || excused_,
                    "{} log {}: a grant ends with {} promised, but only {} in the log's own stripes",
                    site_, Raw(log), known.promised, known.stored);
-  known.epoch = epoch;
+  known.directory = directory;
   known.grant = grant;
 }
 

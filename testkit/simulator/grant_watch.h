@@ -17,14 +17,18 @@ class GrantWatch {
 
   // By an acknowledgement or a watermark.
   void SawPromise(LogId log, Position position);
+  // A test has let the log go back.
+  void PromiseAtMost(LogId log, Position position);
   // In the log's own stripes, or in a seed.
   void SawStored(LogId log, Position last);
-  // A record of a directory of this epoch left the log with this grant, or with none.
-  void SawGrant(LogId log, Epoch epoch, const Grant& grant);
+  // A record in that directory left its log with this grant, or with none.
+  void SawGrant(const CopyId& directory, const Grant& grant);
   void SawPiece(const CopyId& extent, Position record, const Piece& piece);
   void SawTrim(LogId stream, Position through);
   // An operator has given up data, so promises are void from now on.
   void Excuse() { excused_ = true; }
+  // So are they once the site has been founded anew.
+  void SawCluster(ClusterId id) { excused_ |= std::exchange(cluster_, id).value_or(id) != id; }
 
   const Grant& GrantOf(LogId log) { return logs_[log].grant; }
   Position StoredThrough(LogId log) { return logs_[log].stored; }
@@ -33,8 +37,8 @@ class GrantWatch {
   struct OfLog {
     Position promised = 0;
     Position stored = 0;
-    Epoch epoch{};  // Of the latest directory.
-    Grant grant;    // In that one.
+    CopyId directory;  // The latest. A slow holder may complete a stripe of an earlier one.
+    Grant grant;       // In that one.
     std::set<std::pair<GrantId, LogId>> ever_named;
   };
   using Batch = std::tuple<LogId, GrantId, Position>;  // With its last position.
@@ -46,6 +50,7 @@ class GrantWatch {
   Verdict& verdict_;
   const std::string site_;
   bool excused_ = false;
+  std::optional<ClusterId> cluster_;
   std::map<LogId, OfLog> logs_;
   std::map<LogId, std::map<Position, Record>> streams_;
 };

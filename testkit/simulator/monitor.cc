@@ -75,7 +75,12 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   const std::vector<Peer> peers = state.settings.peers;
   replay.Add(stripe);
   if (IsLandingStream(log)) return grants(site).SawTrim(log, state.trimmed.position);
-  if (replay.records() > 0) grants(site).SawGrant(log, extent.epoch, state.grant);
+  if (replay.records() > 0) {
+    GrantWatch& watch = grants(site);
+    watch.SawCluster(state.settings.id);
+    if (Raw(log) < deployment_.plan().logs) watch.PromiseAtMost(log, site.ledger(log).floor());
+    watch.SawGrant(extent, state.grant);
+  }
   CheckLastSeals(site, log, state);
   CheckRebuiltTables(site, log, state);
   if (site.SharesDomains()) CheckDomains(site, log, state);
