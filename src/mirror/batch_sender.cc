@@ -116,9 +116,8 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (Now() < earliest) co_await SleepUntil(earliest);
   if (was_idle || tick == 0s) co_return;
 
-  // The cluster's time is whole milliseconds ahead of the loop's.
-  const Instant latest = std::chrono::floor<std::chrono::milliseconds>(Now()) + interval -
-                         1ms * cluster_.clock().Civil() % interval;
+  const Duration date = cluster_.clock().FineSteady() + 1ms * cluster_.clock().DateLeadMs();
+  const Instant latest = Now() + interval - date % interval;
   while (Now() < latest && gathered() < std::min(kSmallBatchBytes, FullBatchBytes())) {
     co_await open_log_.entries.grew().Wait(latest);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/commit/node_tick.h"
+
 namespace harbor {
 namespace {
 
@@ -124,11 +126,15 @@ Task<> LogEntries::StoreAbsorbed() {
     const Instant began = Now();
     co_await Store();
     const bool are_own = directory_.state().settings.TakesWrites();
-    const size_t enough_bytes = are_own ? std::min(kGoodStripeBytes, context_.TailBytes() / 4)
-                                        : context_.options.all_tails_bytes / 48;
+    const size_t enough_bytes =
+        are_own ? std::min(kGoodStripeBytes, context_.TailBytes() / 4)
+                : context_.options.all_tails_bytes / 12 / std::max<size_t>(4, context_.node->logs);
     if (!are_own) co_await SleepUntil(began + interval * 3 / 4);
-    while (Now() < began + 4 * interval && BytesAfter(stored()) < enough_bytes) {
-      co_await absorbed_.Wait(began + 4 * interval);
+    // Just after a standby's logs have collected.
+    const Duration delay = interval / 8;
+    const Instant due = NextTickOfNode(context_.cluster.self(), 4 * interval, began) + delay;
+    while (Now() < due && BytesAfter(stored()) < enough_bytes) {
+      co_await absorbed_.Wait(due);
     }
   }
 }

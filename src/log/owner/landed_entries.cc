@@ -4,6 +4,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/ticks.h"
+#include "log/commit/node_tick.h"
 #include "log/takeover/takeover.h"
 
 namespace harbor {
@@ -201,8 +202,9 @@ Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
 
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
   const bool live = !grant().is_own() && !revoking_ && MayLand();
-  const Duration remind =
-      is_relayed && is_relayed() ? kRelayInterval : context_.options.store_interval;
+  const Duration interval = context_.options.store_interval;
+  const Instant together = NextTickOfNode(context_.cluster.self(), interval, Now() + interval / 8);
+  const Duration remind = is_relayed && is_relayed() ? kRelayInterval : together - Now();
   Collect request = requests_.For(stream, live, remind);
   request.linearizable = round == Round::kLinearizable;
   return request;

@@ -12,6 +12,8 @@ constexpr size_t kMaxJournaledBytes = 128 * kKiB;
 // How long a lap may get while the other side is being freed: for each copy there, and in all.
 constexpr size_t kStretchBytesPerCopy = 16 * kKiB;
 constexpr size_t kMaxStretchedBytes = 16 * kMiB;
+// A lap with more copies than this is longer in proportion.
+constexpr size_t kCopiesPerLap = 32;
 constexpr Duration kRetryPause = 1s;
 // So many syncs may come in a burst, so that a light load never waits.
 constexpr int kBurstSyncs = 8;
@@ -115,11 +117,14 @@ Task<> Journal::AwaitTurnToSync() {
 
 // Freeing a side takes a sync for each of its copies, so seconds for hundreds of logs on a busy
 // disk. Rather than wait for that, the lap outgrows its file, and so shares those syncs more
-// widely.
+// widely. It also does so that those syncs cost no more for each byte with many logs than with few.
 size_t Journal::Room() const {
   const Side& other = sides_[1 - current_];
   const size_t syncing = other.state == State::kSyncing ? other.unsynced.size() : 0;
-  const size_t stretched = std::min(syncing * kStretchBytesPerCopy, kMaxStretchedBytes);
+  const size_t to_sync = tails_allowed_ ? sides_[current_].unsynced.size() : 0;
+  const size_t stretched =
+      std::min(std::max(syncing * kStretchBytesPerCopy, to_sync * journal_bytes_ / kCopiesPerLap),
+               kMaxStretchedBytes);
   const size_t limit = std::max(journal_bytes_, stretched);
   return limit - std::min(limit, lap_bytes_);
 }

@@ -86,6 +86,8 @@ struct WritesInTurn {
   void ShipToFarOnlyTermsBegunBy(Position in_log0, Position in_log1) {
     scenario.intercept = [=](const Scenario::Message& message) {
       if (message.to.site != "far" || !ShipsEntries(message)) return Scenario::Fate{};
+      // Batches land only in a term that the sink has begun.
+      if (message.method == Land::kMethod) return Scenario::Fate{};
       const auto batch = Unpack<Batch>(message.request);
       return Scenario::Fate{.lost = batch.term.first >
                                     (batch.route.log == LogId{0} ? in_log0 : in_log1)};

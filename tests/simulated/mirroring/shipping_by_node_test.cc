@@ -1,0 +1,79 @@
+// What crosses the link is paid for by node, and not by log. These tests count messages and bytes.
+
+#include <gtest/gtest.h>
+
+#include "cluster/members/landing_streams.h"
+#include "log/commit/collection.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+Plan PairOf(size_t primaries, size_t standbys, uint32_t logs) {
+  Plan plan = MakePlan();
+  plan.sites[0].nodes = primaries;
+  plan.sites[1].nodes = standbys;
+  plan.logs = logs;
+  plan.every_value_bytes = 100;
+  plan.compressible = true;
+  return plan;
+}
+
+TEST(ShippingByNode, TakesOneMessageATickForAllLogs) {
+  Scenario scenario(PairOf(4, 9, 40));
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.clients().Start(5ms);
+  scenario.RunFor(2s);
+  scenario.clients().Start(300us);
+  size_t messages = 0;
+  size_t batches = 0;
+  size_t sent_bytes = 0;
+  size_t entry_bytes = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (!ShipsEntries(message)) return Fate{};
+    ++messages;
+    if (message.method != Land::kMethod) return Fate{};
+    sent_bytes += message.request.size();
+    for (const LandingBatch& batch : BatchesIn(Unpack<Land>(message.request))) {
+      ++batches;
+      entry_bytes += EntryBytesOf(batch.chunk);
+    }
+    return Fate{};
+  };
+  constexpr int kTicks = 30;
+  scenario.RunFor(kTicks * MirrorOptions().batch_interval);
+  EXPECT_LT(messages, 4 * kTicks * 5 / 4);
+  EXPECT_GT(batches, 3 * messages);
+  EXPECT_LT(sent_bytes, entry_bytes * 2 / 3);
+  scenario.Finish();
+}
+
+TEST(ShippingByNode, ABatchThatIsRefusedInABundleDoesNotCount) {
+  Scenario scenario(PairOf(4, 6, 16));
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.clients().Start(500us);
+  size_t partly_refused = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method == Land::kMethod && message.reply != nullptr && message.reply->ok()) {
+      const size_t refused = Unpack<Landed>(**message.reply).refused.size();
+      partly_refused += refused > 0 && refused < BatchesIn(Unpack<Land>(message.request)).size();
+    }
+    // So that new landers open every grant but one.
+    return Fate{.lost = message.method == Collect::kMethod &&
+                        Unpack<Collect>(message.request).log == Scenario::kLog};
+  };
+  for (const LogId stream : ExistingStreams(scenario.dr().view())) {
+    scenario.RunFor(1s);
+    scenario.dr().Owner(stream)->machine.Crash();
+  }
+  // The simulator checks each watermark against the disks.
+  scenario.RunFor(2s);
+  EXPECT_GT(partly_refused, 0);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
