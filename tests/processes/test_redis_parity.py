@@ -3,11 +3,10 @@
 import hashlib
 import random
 import socket
-import subprocess
 
 import pytest
 
-from harness import PortRange, wait_until
+from harness.parity import Comparison, Server, redis_cluster
 
 # Expiry times that no test outlives, or that have passed, so that no reply depends on the moment.
 FAR = {"EX": [10**6, 10**7], "PX": [10**9, 10**10],
@@ -19,33 +18,6 @@ FLOATS = [0.1, -0.1, "1e3", "2.5e-3", "-0.0", "0x10", "1e4932", "1e5000", "inf",
 FIELDS = ["f", "g", "field", "", b"\x00", "f*"]
 PATTERNS = ["*", "f*", "?", "[e-g]", "[^f]*", "f\\*", "*d", "[", "nothing"]
 UNORDERED = {"HKEYS", "HVALS"}
-
-
-class Server:
-    """A connection whose replies keep their type markers, so that those are compared too."""
-
-    def __init__(self, address):
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), 60)
-        self._file = self.socket.makefile("rb")
-
-    def run(self, commands):
-        parts = []
-        for command in commands:
-            words = [word if isinstance(word, bytes) else str(word).encode() for word in command]
-            parts += [b"*%d\r\n" % len(words), *(b"$%d\r\n%s\r\n" % (len(w), w) for w in words)]
-        self.socket.sendall(b"".join(parts))
-        return [self.read() for _ in commands]
-
-    def read(self):
-        line = self._file.readline()
-        assert line.endswith(b"\r\n"), "the connection closed"
-        kind, rest = chr(line[0]), line[1:-2]
-        if kind in "+-:_,#" or rest == b"-1":
-            return kind, rest
-        if kind in "$=":
-            return kind, self._file.read(int(rest) + 2)[:-2]
-        return kind, [self.read() for _ in range(int(rest) * (2 if kind == "%" else 1))]
 
 
 def sorted_pairs(reply):
@@ -68,32 +40,6 @@ def comparable(command, reply):
     if name == "HGETALL":
         return sorted_pairs(reply)
     return (kind, sorted(body)) if name in UNORDERED else reply
-
-
-class Comparison:
-    """Two connections to each server, so that one can disturb what the other watches."""
-
-    def __init__(self, harbor_address, redis_address, protocol):
-        self._pairs = [(Server(harbor_address), Server(redis_address)) for _ in range(2)]
-        self._queued = []
-        for pair in self._pairs:
-            for server in pair:
-                assert server.run([("HELLO", protocol)])[0][0] == "*%"[protocol - 2]
-
-    def check(self, commands, connection=0):
-        ours, theirs = (server.run(commands) for server in self._pairs[connection])
-        for index, (command, mine, real) in enumerate(zip(commands, ours, theirs)):
-            context = f"the last of {commands[:index + 1][-12:]}"
-            assert self._view(command, mine) == self._view(command, real), context
-            if real == ("+", b"QUEUED"):
-                self._queued.append(command)
-            elif command[0] in ("EXEC", "DISCARD"):
-                self._queued = []
-
-    def _view(self, command, reply):
-        if command[0] == "EXEC" and isinstance(reply[1], list):
-            return [comparable(*both) for both in zip(self._queued, reply[1], strict=True)]
-        return comparable(command, reply)
 
 
 class Generator:
@@ -187,30 +133,14 @@ def harbor_address(start_module_pair):
 
 @pytest.fixture(scope="module")
 def redis_address(tmp_path_factory):
-    ports = PortRange()
-    process = subprocess.Popen(
-        ["redis-server", "--bind", "127.0.0.1", "--port", str(ports.base), "--save", "",
-         "--cluster-enabled", "yes", "--cluster-port", str(ports.base + 1)],
-        cwd=tmp_path_factory.mktemp("redis"), stdout=subprocess.DEVNULL)
-
-    def answer(*command):
-        return subprocess.run(["redis-cli", "-p", str(ports.base), *command],
-                              capture_output=True, text=True).stdout
-
-    try:
-        wait_until(lambda: "OK" in answer("CLUSTER", "ADDSLOTSRANGE", "0", "16383"), "redis-server")
-        wait_until(lambda: "cluster_state:ok" in answer("CLUSTER", "INFO"), "its slots")
-        yield f"127.0.0.1:{ports.base}"
-    finally:
-        process.kill()
-        process.wait()
-        ports.release()
+    with redis_cluster(tmp_path_factory.mktemp("redis")) as address:
+        yield address
 
 
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_random_commands_get_the_same_replies(harbor_address, redis_address, seed, protocol):
-    both = Comparison(harbor_address, redis_address, protocol)
+    both = Comparison(harbor_address, redis_address, protocol, comparable)
     make = Generator(seed * 10 + protocol, tag=f"{seed}-{protocol}")
     for _ in range(100):
         both.check([make.command()])
@@ -223,7 +153,7 @@ def test_random_commands_get_the_same_replies(harbor_address, redis_address, see
 
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_connection_commands_get_the_same_replies(harbor_address, redis_address, protocol):
-    Comparison(harbor_address, redis_address, protocol).check([line.split(",") for line in (
+    Comparison(harbor_address, redis_address, protocol, comparable).check([line.split(",") for line in (
         "EXEC", "DISCARD", "MULTI", "EXEC", "MULTI", "EXEC,now", "EXEC", "HELLO,4", "HELLO,x",
         "HELLO,2,NOPE", "AUTH,secret", "AUTH,default,any", "AUTH,ann,secret", "AUTH,a,b,c",
         "CLIENT", "CLIENT,nope", "CLIENT,GETNAME", "CLIENT,SETNAME,a b", "CLIENT,SETNAME,ann",
@@ -264,6 +194,15 @@ return missing
 return (
 return cjson.encode(cjson.decode('[1, 2.5, null, {"a": "\\\\u00e9/"}, 1e100]'))
 return cjson.decode('null') == cjson.null
+return cmsgpack.pack(1, -200, 2^40, 1.5, 0.1, 1 / 0, 'a', true, nil, {}, {1, {2}}, {[2] = 'b'})
+return cjson.encode({cmsgpack.unpack(cmsgpack.pack({a = {1, -2, 'x'}}, 0.25, ('y'):rep(40)))})
+local t = {} t[1] = t return cmsgpack.pack(t, type)
+local s = cmsgpack.pack(5, 6, 7) return {{cmsgpack.unpack_one(s, 2)}, {cmsgpack.unpack_limit(s, 2)}}
+return {select(2, pcall(cmsgpack.unpack, '\\146\\1')), pcall(cmsgpack.unpack, '\\193')}
+return {bit.band(12, 10), bit.bor(1, 2, 4), bit.bnot(0), bit.lshift(1, 31), bit.tohex(255, -4)}
+return struct.pack('>bHi3<l!4xi c2c0s fd', -1, 258, -2, 2^40, 7, 'abc', 'de', 'f', 1.5, -0.1)
+return {struct.unpack('>bHi3 Bc0 s x<d', struct.pack('>bHi3 Bc0 s x<d', -1, 258, -2, 1, 'a', 'b', 3))}
+return {struct.size('!bdh'), (pcall(struct.size, 's')), (pcall(struct.unpack, 'i', 'ab'))}
 return {string.format('%5.2f %s', 1 / 3, ('a b'):gsub('%s', '_')), math.random(3, 3)}
 local t = {3, 1, 2} table.sort(t) table.insert(t, 1, table.remove(t)) return table.concat(t)
 #!lua flags=no-writes,allow-stale\treturn redis.pcall('SET', KEYS[1], 1)
@@ -274,7 +213,7 @@ local t = {3, 1, 2} table.sort(t) table.insert(t, 1, table.remove(t)) return tab
 
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_scripts_get_the_same_replies(harbor_address, redis_address, protocol):
-    both = Comparison(harbor_address, redis_address, protocol)
+    both = Comparison(harbor_address, redis_address, protocol, comparable)
     for script in (line.replace("\t", "\n") for line in SCRIPTS):
         sha = hashlib.sha1(script.encode()).hexdigest()
         words = [1, "{s}", "x", ""]

@@ -12,12 +12,26 @@ namespace {
 constexpr size_t kMaxNameBytes = 32;
 
 Commands BuildTable() {
-  const std::pair<std::string_view, Commands> groups[] = {
-      {"string", StringCommands()},      {"hash", HashCommands()},
-      {"generic", KeyCommands()},        {"generic", ScanCommands()},
-      {"transactions", MultiCommands()}, {"scripting", ScriptCommands()},
-      {"generic", LogCommands()},        {"connection", ConnectionCommands()},
-      {"cluster", ClusterCommands()},    {"server", InfoCommands()}};
+  const std::pair<std::string_view, Commands> groups[] = {{"string", StringCommands()},
+                                                          {"hash", HashCommands()},
+                                                          {"list", ListCommands()},
+                                                          {"set", SetCommands()},
+                                                          {"sorted-set", SortedSetCommands()},
+                                                          {"sorted-set", SortedRangeCommands()},
+                                                          {"sorted-set", SortedUnionCommands()},
+                                                          {"stream", StreamCommands()},
+                                                          {"stream", StreamReadCommands()},
+                                                          {"stream", GroupCommands()},
+                                                          {"stream", PendingCommands()},
+                                                          {"stream", StreamInfoCommands()},
+                                                          {"generic", KeyCommands()},
+                                                          {"generic", ScanCommands()},
+                                                          {"transactions", MultiCommands()},
+                                                          {"scripting", ScriptCommands()},
+                                                          {"generic", LogCommands()},
+                                                          {"connection", ConnectionCommands()},
+                                                          {"cluster", ClusterCommands()},
+                                                          {"server", InfoCommands()}};
   Commands table;
   for (const auto& [group, commands] : groups) {
     for (Command command : commands) {
@@ -38,6 +52,14 @@ std::unordered_map<std::string_view, const Command*> BuildIndex() {
     }
   }
   return index;
+}
+
+// If so, its reply does not tell of the others.
+bool MayStopAtOneKey(const Command& command, Args args) {
+  size_t keys = 0;
+  command.ForEachKey(args, [&](BytesView) { ++keys; });
+  return command.name == "msetnx" ||
+         (keys > 1 && (command.may_block || command.name.ends_with("mpop")));
 }
 
 [[noreturn]] void RejectUnknown(Args args) {
@@ -78,16 +100,18 @@ const Command* FindCommand(BytesView name) {
   return found == kIndex.end() ? nullptr : found->second;
 }
 
+const Command* FindCommandOf(Args args) {
+  const Command* command = args[0].find('|') == BytesView::npos ? FindCommand(args[0]) : nullptr;
+  if (command == nullptr || command->subcommands.empty() || args.size() == 1) return command;
+  return FindCommand(fmt::format("{}|{}", command->name, Quotable(args[1])));
+}
+
 const Command& ResolveCommand(Args args) {
-  const Command* command = FindCommand(args[0]);
-  if (command == nullptr || args[0].find('|') != BytesView::npos) RejectUnknown(args);
-  if (!command->subcommands.empty() && args.size() > 1) {
-    const std::string_view group = command->name;
-    command = FindCommand(fmt::format("{}|{}", group, Quotable(args[1])));
-    if (command == nullptr) {
-      Reject("ERR unknown subcommand '{}'. Try {} HELP.", Quotable(args[1]),
-             boost::to_upper_copy(std::string(group)));
-    }
+  const Command* command = FindCommandOf(args);
+  if (command == nullptr) {
+    if (FindCommandOf(args.first(1)) == nullptr) RejectUnknown(args);
+    Reject("ERR unknown subcommand '{}'. Try {} HELP.", Quotable(args[1]),
+           boost::to_upper_copy(std::string(args[0])));
   }
   if (!command->Takes(args.size())) RejectArity(command->name);
   return *command;
@@ -97,8 +121,8 @@ void Call::Run(const Command& command) const {
   if (keepers != nullptr)
     command.ForEachKey(args, [this](BytesView key) { keepers->NoteKey(key); });
   command.on_keys(*this);
-  // A script's own commands speak for it. MSETNX does not say which key stopped it.
-  if (used_keys == nullptr || command.keys.counted || command.name == "msetnx") return;
+  // A script's own commands speak for it.
+  if (used_keys == nullptr || command.keys.counted || MayStopAtOneKey(command, args)) return;
   command.ForEachKey(args, [this](BytesView key) {
     if (used_keys->size() < RecentKeys::kLeastKept) used_keys->push_back(RecentKeys::Hash(key));
   });

@@ -10,6 +10,7 @@
 
 namespace harbor::resp {
 
+struct BlockingState;
 struct Client;
 struct Command;
 class Cursors;
@@ -31,6 +32,8 @@ struct Call {
   KeeperTally* keepers;
   // Within a script, the cursor that it was last answered with.
   uint64_t* last_cursor = nullptr;
+  // For a command that may block, unless it is in a transaction or a script.
+  BlockingState* blocking = nullptr;
 
   // Runs the command that `args` names.
   void Run(const Command& command) const;
@@ -52,7 +55,8 @@ struct Command {
     int first = 0;
     int last = 0;
     int step = 0;
-    bool counted = false;  // See CountedKeys.
+    bool counted = false;          // See CountedKeys.
+    Args (*find)(Args) = nullptr;  // Further keys, whose place depends on the arguments.
   };
 
   std::string_view name;  // In lower case. A subcommand is "group|name".
@@ -86,6 +90,13 @@ struct Command {
   // itself, and holds up only the replies of later ones.
   bool overlaps = false;
 
+  // Whether, with these arguments, `on_keys` may wait for a key, and hold up the later requests.
+  bool (*may_block)(Args) = nullptr;
+  // Adds the rows that it will read, if they are more than its keys' own.
+  void (*foresee)(Args, std::vector<ReadHint>&) = nullptr;
+  // It scans its keys' members in the log's turn.
+  bool scans = false;
+
   // Filled in by the table.
   std::string_view group;
   std::vector<Command> subcommands;
@@ -96,16 +107,23 @@ struct Command {
   template <class Visit>
   void ForEachKey(Args args, Visit visit) const {
     if (keys.counted) std::ranges::for_each(CountedKeys(args), visit);
-    if (keys.first == 0) return;
     const int last = keys.last < 0 ? args.size() + keys.last : keys.last;
-    for (int i = keys.first; i <= last; i += keys.step) {
+    for (int i = keys.first; i > 0 && i <= last; i += keys.step) {
       visit(args[i]);
     }
+    if (keys.find != nullptr) std::ranges::for_each(keys.find(args), visit);
   }
 };
 
 constexpr Command::Keys kOneKey = {1, 1, 1};
 constexpr Command::Keys kAllKeys = {1, -1, 1};
+constexpr Command::Keys kTwoKeys = {1, 2, 1};
+constexpr Command::Keys kAllButLast = {1, -2, 1};
+
+constexpr Command::Keys KeysFoundBy(Args (*find)(Args), Command::Keys others = {}) {
+  others.find = find;
+  return others;
+}
 
 inline Command AtOnce(std::string_view name, std::string_view usage, int arity, Access access,
                       decltype(Command::at_once) handler) {
@@ -126,13 +144,24 @@ using Commands = std::vector<Command>;
 const Commands& CommandTable();
 // By the name in the table, in any case. Null if there is none.
 const Command* FindCommand(BytesView name);
-// The command or subcommand of a request. Throws a Rejection if there is none, or the number of
-// arguments is wrong.
+// The command or subcommand of a request, or null.
+const Command* FindCommandOf(Args args);
+// The same, but it throws a Rejection if there is none, or the number of arguments is wrong.
 const Command& ResolveCommand(Args args);
 
 // The table's rows. Each stands beside its handlers, and a group before its subcommands.
 Commands StringCommands();
 Commands HashCommands();
+Commands ListCommands();
+Commands SetCommands();
+Commands SortedSetCommands();
+Commands SortedRangeCommands();
+Commands SortedUnionCommands();
+Commands StreamCommands();
+Commands StreamReadCommands();
+Commands GroupCommands();
+Commands PendingCommands();
+Commands StreamInfoCommands();
 Commands KeyCommands();
 Commands ScanCommands();
 Commands MultiCommands();

@@ -26,6 +26,7 @@ struct RespCounters {
 
   // Gauges.
   uint64_t connections = 0;
+  uint64_t blocked = 0;  // Connections that wait for a key.
   uint64_t buffered_bytes = 0;
 
   // From parsing a write to its commit. Bucket i counts those above bound i-1 and up to bound i;

@@ -30,9 +30,10 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client&
       {"Server", fmt::format("redis_version:{}\r\nharbor_version:{}\r\nredis_mode:cluster\r\n"
                              "uptime_in_seconds:{}\r\n",
                              kRedisVersion, HARBOR_VERSION, (Now() - node.started) / 1s)},
-      {"Clients",
-       fmt::format("connected_clients:{}\r\nmaxclients:{}\r\nclient_buffer_bytes:{}\r\n",
-                   node.clients.size(), node.options.max_clients, node.jobs->used_bytes())},
+      {"Clients", fmt::format("connected_clients:{}\r\nblocked_clients:{}\r\n"
+                              "maxclients:{}\r\nclient_buffer_bytes:{}\r\n",
+                              node.clients.size(), counters.blocked, node.options.max_clients,
+                              node.jobs->used_bytes())},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
                             "total_net_input_bytes:{}\r\ntotal_net_output_bytes:{}\r\n"
@@ -129,8 +130,10 @@ void Describe(const Command& command, Reply& reply) {
   reply.Array(brief ? 6 : 10);
   reply.Bulk(command.name);
   reply.Integer(command.arity);
-  reply.Set(1);
+  reply.Set(1 + (command.may_block != nullptr) + (command.keys.find != nullptr));
   reply.Status(FlagOf(command));
+  if (command.may_block) reply.Status("blocking");
+  if (command.keys.find) reply.Status("movablekeys");
   reply.Integer(command.keys.first);
   reply.Integer(command.keys.last);
   reply.Integer(command.keys.step);
@@ -189,10 +192,11 @@ void CommandCount(Client& /*client*/, Args /*args*/, Reply& reply) {
 
 void CommandGetKeys(Client& /*client*/, Args args, Reply& reply) {
   const Args request = args.subspan(2);
-  const Command* command = FindCommand(request[0]);
+  const Command* command = FindCommandOf(request);
   if (command == nullptr) Reject("ERR Invalid command specified");
-  if (command->keys.first == 0 && !command->keys.counted)
+  if (command->keys.first == 0 && !command->keys.counted && !command->keys.find) {
     Reject("ERR The command has no key arguments");
+  }
   if (!command->Takes(request.size())) {
     Reject("ERR Invalid number of arguments specified for command");
   }

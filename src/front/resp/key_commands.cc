@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "front/resp/values.h"
+#include "log/collections/collection.h"
 
 namespace harbor::resp {
 namespace {
@@ -49,8 +50,13 @@ bool Move(const Call& call, bool only_new) {
   const Key key = call.data.Get(from);
   if (key.type == kNone) Reject("ERR no such key");
   if (from == to || (only_new && call.data.Get(to).type != kNone)) return false;
-  key.type == kHash ? CopyHash(call, from, to, key.deadline)
-                    : call.data.SetString(to, key.value, key.deadline);
+  if (key.type == kString) {
+    call.data.SetString(to, key.value, key.deadline);
+  } else if (key.type == kHash) {
+    CopyHash(call, from, to, key.deadline);
+  } else {
+    CopyCollection(call.data, from, key, to);
+  }
   return call.data.Delete(from);
 }
 
@@ -147,8 +153,8 @@ Commands KeyCommands() {
       {"pexpiretime", "key", 2, kReadOnly, kOneKey, Ttl<kAtMillisecond>},
       {"del", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
       {"unlink", "key [key ...]", -2, kReadWrite, kAllKeys, Del},
-      {"rename", "key newkey", 3, kReadWrite, {1, 2, 1}, Rename},
-      {"renamenx", "key newkey", 3, kReadWrite, {1, 2, 1}, RenameNx},
+      {"rename", "key newkey", 3, kReadWrite, kTwoKeys, Rename},
+      {"renamenx", "key newkey", 3, kReadWrite, kTwoKeys, RenameNx},
       {"expire", kSeconds, -3, kReadWrite, kOneKey, Expire<kInSeconds>},
       {"pexpire", kMilliseconds, -3, kReadWrite, kOneKey, Expire<kInMilliseconds>},
       {"expireat", kSeconds, -3, kReadWrite, kOneKey, Expire<kAtSecond>},

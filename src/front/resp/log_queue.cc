@@ -12,6 +12,8 @@ constexpr size_t kFullListBytes = 512 * kKiB;
 constexpr size_t kFullListRequests = 1024;
 // Past this, requests gather in the open list.
 constexpr size_t kMaxFlights = 32;
+// About what a place in the line for a key holds, besides the key.
+constexpr size_t kBytesPerAwaitedKey = 192;
 
 bool RefusesWrites(Fault fault) {
   return fault == Fault::kReadOnly || fault == Fault::kNoSpace || fault == Fault::kUnavailable;
@@ -124,6 +126,9 @@ void LogQueue::Accept(Flight& flight) {
   }
   flight.work.first += answers.ends.size();
   flight.work.prepaid_bytes = flight.job->room_wanted();
+  flight.work.reads_first =
+      flight.job->met_long_read() || (flight.work.reads_first && answers.ends.empty());
+  if (flight.job->blocking().wish) Block(flight);
   if (flight.job->complete()) {
     account_.NoteAnswered(flight.work.list->bytes(), Now() - flight.work.received);
   }
@@ -137,9 +142,18 @@ void LogQueue::Accept(Flight& flight) {
     node_.recent_keys.Note(settings, RecentKeys::kWriter, key);
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
-  if (flight.confirmation) flight.confirmation->Request(node_.options.confirm_timeout);
+  if (flight.confirmation && !answers.ends.empty()) {
+    flight.confirmation->Request(node_.options.confirm_timeout);
+  }
   Keep(std::move(answers), std::move(flight.confirmation));
   EndHolds();
+}
+
+void LogQueue::Block(Flight& flight) {
+  BlockingState& tried = flight.job->blocking();
+  blocked_bytes_ = 2 * flight.work.list->bytes() + kBytesPerAwaitedKey * tried.wish->keys.size();
+  if (!blocked_) blocked_.emplace(node_, log_, wake_);
+  blocked_->Sleep(std::move(tried), served_, **flight.outcome);
 }
 
 // The log is served, so what was held for it may take as long as it needs.
@@ -176,6 +190,7 @@ void LogQueue::Keep(Answers answers, std::optional<Confirmation> confirmation) {
   if (answers.ends.empty()) return;
   node_.counters.errors += answers.errors;
   answered_ += answers.ends.size();
+  if (answered_ == added_) blocked_.reset();
   replies_.Add(std::move(answers), std::move(confirmation));
   answered_more_.Notify();
 }
@@ -186,7 +201,14 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
   }
 }
 
+void LogQueue::AbandonBlocked() {
+  if (!blocked_ || !flying_.empty()) return;
+  blocked_.reset();
+  abandoned_ = true;
+}
+
 void LogQueue::Launch(bool may_pile_up) {
+  if (abandoned_ || (blocked_ && blocked_->asleep())) return;
   while (!waiting_.empty() && !recovering_ && !holding_ &&
          (may_pile_up || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
     waiting_.pop_front();
@@ -226,6 +248,11 @@ void LogQueue::Send(Work& work) {
                                                      RecentKeys::AreNeeded(node_.view().settings));
   RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
   plan.account = Account{client_id_};
+  plan.only_first = work.reads_first;
+  if (blocked_) {
+    plan.blocking = blocked_->NextTry();
+    work.received = Now();
+  }
   std::optional<Confirmation> confirmation;
   if (work.service.confirms) {
     plan.keepers = confirmation.emplace(served_).keepers();
@@ -278,6 +305,7 @@ bool LogQueue::UsedInFormerRole() const {
 }
 
 size_t LogQueue::request_bytes() const {
+  if (blocked_ && blocked_->asleep()) return 0;
   size_t bytes = 0;
   for (const Work& work : waiting_) {
     bytes += Budget::Account::ChargeFor(work.list->bytes());

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "front/resp/blocked_request.h"
 #include "front/resp/due_replies.h"
 #include "front/resp/node.h"
 #include "front/resp/refused_writes.h"
@@ -44,17 +45,23 @@ class LogQueue {
   // Returns once that many have their replies, whether or not those have been taken.
   Task<> AwaitAnswered(uint64_t count);
 
+  // Gives up a request that waits for a key, so that it takes no element for a client that is gone.
+  // It will never be answered.
+  void AbandonBlocked();
+
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
   Instant held_until() const { return flying_.empty() ? Instant{} : flying_.back().job->starts_at; }
   // A write's outcome is unknown. It, and all behind it, will never be answered. That never befalls
-  // a confirming user.
-  bool broken() const { return broken_; }
+  // a confirming user. The same holds once an abandoned request's reply is the next.
+  bool broken() const { return broken_ || (abandoned_ && replies_.empty()); }
   // The log's position after the last command that was not answered as a standby, or 0.
   Position seen() const { return seen_; }
   // Whether the cluster has been a standby, or been promoted, since the first such command.
   bool UsedInFormerRole() const;
   size_t request_bytes() const;
+  // Of a request that waits for a key, which is no part of the log's backlog.
+  size_t blocked_bytes() const { return blocked_ ? blocked_bytes_ : 0; }
   size_t reply_bytes() const { return replies_.bytes(); }
   // Its next reply awaits confirmation.
   bool awaits_peer() const { return replies_.awaits_peer(); }
@@ -70,8 +77,9 @@ class LogQueue {
     bool open = true;
     size_t prepaid_bytes = 0;  // For replies, after the node had no room for them.
     Instant give_up = kNever;
+    bool reads_first = false;  // Its next request runs by itself, beside the log's writes.
 
-    bool submits() const { return list->writes() && refusal.empty(); }
+    bool submits() const { return list->writes() && refusal.empty() && !reads_first; }
   };
 
   struct Flight {
@@ -96,6 +104,7 @@ class LogQueue {
   void Recover();
   bool SettleFailure(Flight& flight, bool may_retry);
   void Accept(Flight& flight);
+  void Block(Flight& flight);
   void Keep(Answers answers, std::optional<Confirmation> confirmation = {});
   void AnswerUnconfirmed(const Work& work);
   void AnswerAll(const Work& work, const std::function<std::string(uint16_t slot)>& error);
@@ -118,6 +127,9 @@ class LogQueue {
   Signal answered_more_;
   Position seen_ = 0;
   std::optional<Tenure> first_tenure_;
+  std::optional<BlockedRequest> blocked_;
+  size_t blocked_bytes_ = 0;
+  bool abandoned_ = false;
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

@@ -191,7 +191,7 @@ void QueueOnKeys(Client& client, const Command& command, Args args) {
 }  // namespace
 
 void QueueInMulti(Client& client, const Command& command, Args args) {
-  if (command.keys.counted && CountedKeys(args).empty()) {
+  if (command.on_keys && !SlotOfKeys(command, args)) {
     client.multi->has_script = true;
     client.multi->commands.Add(&command, args, 0, client.protocol);
   } else if (command.on_keys) {

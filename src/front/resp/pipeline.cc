@@ -66,6 +66,7 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
   for (auto& [log, queue] : queues_) {
     queue.Land();
   }
+  if (blocking_ != nullptr && input_ended_) blocking_->AbandonBlocked();
   // Launching can answer requests with errors, and emitting those can let more be launched.
   Emit(out);
   for (size_t before = out_limit; out.size() != before && out.size() < out_limit && !empty();) {
@@ -81,6 +82,9 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
     }
     Emit(out);
   }
+  if (blocking_ == nullptr || !blocking_->idle()) return;
+  blocking_ = nullptr;
+  wake_();  // For the requests behind it.
 }
 
 void Pipeline::Emit(Bytes& out) {
@@ -146,7 +150,7 @@ size_t Pipeline::request_bytes() const {
 size_t Pipeline::reply_bytes() const {
   size_t bytes = ready_.size() + late_bytes_ + order_.size() * sizeof(Stretch);
   for (const auto& [log, queue] : queues_) {
-    bytes += queue.reply_bytes();
+    bytes += queue.reply_bytes() + queue.blocked_bytes();
   }
   return bytes;
 }

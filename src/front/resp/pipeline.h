@@ -19,6 +19,10 @@ class Pipeline {
   // The list to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
   RequestList& Extend(uint16_t slot, Service service);
+  // The request that was just added may wait for a key.
+  void NoteMayBlock() { blocking_ = order_.back().queue; }
+  // The client will send no more, and may be gone.
+  void EndInput() { input_ended_ = true; }
   // A request that is already answered.
   void AddReply(BytesView reply);
   // A request that the caller will answer later, by filling the result. Until it is sent, it counts
@@ -45,6 +49,8 @@ class Pipeline {
   }
   // Every request for a log has run, though its reply may be behind a late one.
   bool queues_idle() const;
+  // The last request may wait for a key, so nothing more should be added yet.
+  bool blocked() const { return blocking_ != nullptr; }
   bool has_late_replies() const { return !late_.empty(); }
   // A write's outcome is unknown, so nothing more should be added.
   bool broken() const;
@@ -82,6 +88,8 @@ class Pipeline {
   RefusedWrites refused_writes_;
   std::map<LogId, LogQueue> queues_;
   std::deque<Stretch> order_;
+  LogQueue* blocking_ = nullptr;
+  bool input_ended_ = false;
   Bytes ready_;
   size_t ready_taken_ = 0;
   std::deque<Late> late_;

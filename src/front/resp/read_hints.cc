@@ -12,10 +12,15 @@ bool ListsFields(const Command& command) {
   constexpr std::array<std::string_view, 6> kNames = {"rename", "renamenx", "hgetall",
                                                       "hkeys",  "hvals",    "hscan"};
   // A script declares its keys, but not their fields.
-  return command.keys.counted || std::ranges::find(kNames, command.name) != kNames.end();
+  return command.scans || command.keys.counted ||
+         std::ranges::find(kNames, command.name) != kNames.end();
 }
 
 void AddForCommand(const Command& command, Args args, size_t most, std::vector<ReadHint>& hints) {
+  if (command.foresee != nullptr) {
+    if (hints.size() < most) command.foresee(args, hints);
+    return hints.resize(std::min(hints.size(), most));
+  }
   if (command.usage.starts_with("key field")) {
     const size_t step = command.usage.starts_with("key field [field") ? 1 : 2;
     for (size_t i = 2; i < args.size() && hints.size() < most; i += step) {

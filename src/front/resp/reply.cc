@@ -41,6 +41,12 @@ void Reply::Encoded(BytesView replies) {
   out_.append(replies);
 }
 
+void Reply::Enclose(Mark start, void (Reply::*header)(size_t), size_t size) {
+  Bytes text;
+  (Reply(text, protocol_).*header)(size);
+  out_.insert(Raw(start), text);
+}
+
 void Reply::Pair(std::string_view name, BytesView value) {
   Bulk(name);
   Bulk(value);

@@ -61,6 +61,7 @@ class Reply {
   // Text meant for people. Its format is padded or cut to three letters.
   void Verbatim(std::string_view text, std::string_view format = "txt");
   void BigNumber(std::string_view digits) { resp3() ? Line('(', digits) : Bulk(digits); }
+  void Double(std::string_view digits) { resp3() ? Line(',', digits) : Bulk(digits); }
   void Nil() { out_.append(resp3() ? "_\r\n" : "$-1\r\n"); }
   void NilArray() { out_.append(resp3() ? "_\r\n" : "*-1\r\n"); }
   // One or more replies that are already encoded.
@@ -74,6 +75,13 @@ class Reply {
   void Array(size_t size) { Header('*', size); }
   void Set(size_t size) { Header(resp3() ? '~' : '*', size); }
   void Map(size_t pairs) { resp3() ? Header('%', pairs) : Array(2 * pairs); }
+
+  // For elements that are counted as they are written: Enclose puts Array, Set or Map before them.
+  enum class Mark : size_t {};
+  Mark mark() const { return Mark{out_.size()}; }
+  void Enclose(Mark start, void (Reply::*header)(size_t), size_t size);
+  // Drops what was written since.
+  void ReturnTo(Mark start) { out_.resize(Raw(start)); }
 
   void Pair(std::string_view name, BytesView value);
   void Pair(std::string_view name, int64_t value);

@@ -10,6 +10,9 @@ namespace {
 
 // Replies up to this size need nothing from the node's budget.
 constexpr size_t kFreeBytes = 16 * kKiB;
+// In the log's turn: under a second's work, and for what could run beside it, about one turn's.
+constexpr uint64_t kMostRowsOfWrite = 1 << 20;
+constexpr uint64_t kMostRowsOfRead = 1 << 14;
 
 }  // namespace
 
@@ -24,13 +27,15 @@ void RequestJob::Run(Transaction& transaction) {
   answers_.ends.reserve(requests.size());
   const auto began = std::chrono::steady_clock::now() - time_taken_;
   for (const RequestList::Request& request : requests) {
+    const size_t answered = answers_.ends.size();
     Answer(request, transaction);
     script_time_ = {};
     // Blind writes take time only by their size, which is bounded.
     if (!blind() || complete()) {
       time_taken_ = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
     }
-    if (room_wanted_ > 0 || answers_.text.size() >= kFullBytes ||
+    if (answers_.ends.size() == answered || plan_.only_first ||
+        answers_.text.size() >= kFullBytes ||
         ((time_taken_ >= kTurn || transaction.CommitIsFull()) && !complete())) {
       *halt_ = true;
       break;
@@ -45,6 +50,7 @@ bool RequestJob::complete() const {
 
 void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
   const bool writes = request.writes();
+  transaction.AllowRows(writes ? kMostRowsOfWrite : kMostRowsOfRead);
   used_keys_.clear();
   if (plan_.keepers) tally_.emplace(*plan_.keepers);
   reply_start_ = answers_.text.size();
@@ -60,11 +66,14 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
+      if (blocking_.wish) return undo();
       if (writes) EndEntry(transaction);
       answers_.writes += writes;
     }
   } catch (const Error& error) {
     undo();
+    met_long_read_ = !writes && dynamic_cast<const TurnTooLong*>(&error) != nullptr;
+    if (met_long_read_) return;
     request.Refuse(ErrorText(error), reply);
     NoteError(ErrorText(error));
   } catch (const Abort& abort) {
@@ -116,8 +125,10 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
   KeeperTally* tally = tally_ ? &*tally_ : nullptr;
   try {
-    Call{transaction, args, reply, context_->cursors, context_->scripts, script_time_, used, tally}
-        .Run(*request.command);
+    Call call{transaction,       args,         reply, context_->cursors,
+              context_->scripts, script_time_, used,  tally};
+    if (request.command->may_block && &request == &plan_.list->requests().back()) call.blocking = &blocking_;
+    call.Run(*request.command);
   } catch (const Abort&) {
     throw;
   } catch (const Rejection& rejection) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "front/resp/blocking.h"
 #include "front/resp/budget.h"
 #include "front/resp/cursors.h"
 #include "front/resp/keepers.h"
@@ -53,6 +54,8 @@ class RequestJob final : public Job, private Reply::Bound {
     bool notes_keys = false;
     std::shared_ptr<const Keepers> keepers;  // For a confirming user.
     Account account{};
+    bool only_first = false;
+    BlockingState blocking;  // Of the list's last request, the only one that may block.
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -74,6 +77,10 @@ class RequestJob final : public Job, private Reply::Bound {
   bool complete() const;
   // If it stopped because the node had no room for a reply, what to set aside next time. Else 0.
   size_t room_wanted() const { return room_wanted_; }
+  // It stopped at a request that only reads, and is too long for the log's turn.
+  bool met_long_read() const { return met_long_read_; }
+  // It has a wish if the last request is to wait.
+  BlockingState& blocking() { return blocking_; }
 
  private:
   struct Starved {
@@ -101,6 +108,8 @@ class RequestJob final : public Job, private Reply::Bound {
   std::vector<size_t> used_keys_;     // Likewise.
   std::optional<KeeperTally> tally_;  // Likewise.
   size_t room_wanted_ = 0;
+  bool met_long_read_ = false;
+  BlockingState blocking_ = plan_.blocking;
 };
 
 }  // namespace harbor::resp

@@ -5,7 +5,8 @@
 #include "cluster/members/planning.h"
 #include "core/base/slots.h"
 #include "front/resp/client.h"
-#include "front/resp/values.h"
+#include "front/resp/collection_calls.h"
+#include "log/collections/member_set.h"
 
 namespace harbor::resp {
 namespace {
@@ -15,8 +16,9 @@ using Type = Transaction::Type;
 // One page looks at no more than this, whatever COUNT says.
 constexpr size_t kMaxPageItems = 10000;
 constexpr size_t kMaxPageBytes = kMiB;
-// Redis returns a hash of this size in one page, and programs come to rely on it.
+// Redis returns a collection of this size in one page, and programs come to rely on it.
 constexpr size_t kSmallHashFields = 128;
+constexpr size_t kSmallSetMembers = 512;
 // A slot map that a client read just before a log left may lack the node that it went to.
 constexpr Duration kStaleMapTime = 1s;
 
@@ -34,12 +36,13 @@ uint64_t CursorArg(BytesView text) {
   return cursor;
 }
 
-ScanOptions ParseOptions(Args words, bool takes_type) {
+// `scanned` is kNone for a scan of keys.
+ScanOptions ParseOptions(Args words, Type scanned) {
   ScanOptions options;
   for (size_t taken = 0; !words.empty(); words = words.subspan(taken)) {
     taken = Is(words[0], "novalues") ? 1 : 2;
     if (taken == 1) {
-      if (takes_type) Reject("ERR NOVALUES option can only be used in HSCAN");
+      if (scanned != Type::kHash) Reject("ERR NOVALUES option can only be used in HSCAN");
       options.values = false;
       continue;
     }
@@ -50,7 +53,7 @@ ScanOptions ParseOptions(Args words, bool takes_type) {
       options.count = std::min<size_t>(count, kMaxPageItems);
     } else if (Is(words[0], "match")) {
       options.pattern = PatternArg(words[1]);
-    } else if (takes_type && Is(words[0], "type")) {
+    } else if (scanned == Type::kNone && Is(words[0], "type")) {
       options.type = Lower(Quotable(words[1]));
     } else {
       RejectSyntax();
@@ -87,13 +90,14 @@ class PageMeter {
   size_t bytes_ = 0;
 };
 
-void HScan(const Call& call) {
+template <Type kType, MemberKind kMember>
+void ScanByName(const Call& call) {
   const BytesView key = call.args[1];
   const uint64_t cursor = CursorArg(call.args[2]);
-  const uint64_t size = call.Get(key, Type::kHash).field_count;
+  const uint64_t size = call.Get(key, kType).field_count;
   if (size == 0) return ReplyPage(call.reply, 0, {});
-  const ScanOptions options = ParseOptions(call.args.subspan(3), /*takes_type=*/false);
-  const Bytes subject = fmt::format("hash {}", key);
+  const ScanOptions options = ParseOptions(call.args.subspan(3), kType);
+  const Bytes subject = fmt::format("{} {}", TypeName(kType), key);
   const Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : call.cursors.Load(cursor);
   if (place.subject != subject) Reject("ERR invalid cursor: it is not for this key");
 
@@ -103,10 +107,14 @@ void HScan(const Call& call) {
     if (!meter.Admit(field.size() + value.size())) return false;
     if (!GlobMatches(options.pattern, field)) return true;
     items.emplace_back(field);
-    if (options.values) items.emplace_back(value);
+    if (kMember == MemberKind::kScore) {
+      items.push_back(ScoreText(DecodeScore(value)));
+    } else if (options.values) {
+      items.emplace_back(value);
+    }
     return true;
   };
-  const std::optional<Bytes> next = call.data.ScanFieldPage(key, place.from, visit);
+  const std::optional<Bytes> next = call.data.ScanMemberPage(key, kMember, place.from, visit);
   // A script may be run again, so the cursor that it was given must outlive those that follow.
   const bool was_given = call.last_cursor != nullptr && *call.last_cursor != cursor;
   const uint64_t following =
@@ -115,18 +123,37 @@ void HScan(const Call& call) {
   ReplyPage(call.reply, following, items);
 }
 
-// A page of one log's keys. Both types go forward together: one after the other would miss a key
-// that changes type in between.
+// The cursor is the number of places that are left. It goes down, since members move only down.
+void SScan(const Call& call) {
+  const uint64_t cursor = CursorArg(call.args[2]);
+  const auto set = Open<MemberSet>(call);
+  if (!set.exists()) return ReplyPage(call.reply, 0, {});
+  const ScanOptions options = ParseOptions(call.args.subspan(3), Type::kSet);
+  PageMeter meter(set.size() <= kSmallSetMembers ? kSmallSetMembers : options.count);
+  uint64_t left = cursor == 0 ? set.size() : std::min(cursor, set.size());
+  std::vector<Bytes> items;
+  set.Visit(left, ScanOrder::kDescending, [&](BytesView member) {
+    if (!meter.Admit(member.size())) return false;
+    --left;
+    if (GlobMatches(options.pattern, member)) items.emplace_back(member);
+    return true;
+  });
+  ReplyPage(call.reply, left, items);
+}
+
+// A page of one log's keys. Strings and collections go forward together: one after the other would
+// miss a key that changes type in between.
 class KeyPage final : public Job {
  public:
   KeyPage(ScanOptions options, Bytes from) : options_(std::move(options)), from_(std::move(from)) {}
 
   void Run(Transaction& transaction) override {
     for (const Type type : {Type::kString, Type::kHash}) {
-      if (options_.type && options_.type != TypeName(type)) continue;
+      if (options_.type && (options_.type == "string") != (type == Type::kString)) continue;
       PageMeter meter(options_.count);
-      const auto visit = [&](BytesView key, Type /*type*/) {
+      const auto visit = [&](BytesView key, Type found) {
         if ((next && key >= *next) || !meter.Admit(key.size())) return false;
+        if (options_.type && options_.type != TypeName(found)) return true;
         if (GlobMatches(options_.pattern, key)) keys.emplace_back(key);
         return true;
       };
@@ -144,8 +171,8 @@ class KeyPage final : public Job {
   const Bytes from_;
 };
 
-Task<> RunPage(std::shared_ptr<ServedLog> log, std::shared_ptr<KeyPage> page) {
-  co_await log->Read(std::move(page)).Get();
+Task<> RunRead(std::shared_ptr<ServedLog> log, std::shared_ptr<Job> job) {
+  co_await log->Read(std::move(job)).Get();
 }
 
 Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
@@ -153,7 +180,7 @@ Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const Sca
   std::shared_ptr<KeyPage> page;
   co_await client.ShowLog(slot, [&](auto served) {
     page = std::make_shared<KeyPage>(options, from);
-    return RunPage(served, page);
+    return RunRead(served, page);
   });
   co_return page;
 }
@@ -201,7 +228,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   Node& node = client.node;
   Cursors& cursors = node.jobs->cursors;
   const uint64_t cursor = CursorArg(args[1]);
-  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
   const std::vector<uint32_t> logs = ShownLogs(node);
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
@@ -229,6 +256,38 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   ReplyPage(reply, place.part == logs.size() ? 0 : cursors.Save(place, cursor), keys);
 }
 
+// Exact if the log's strings fit one page, and so do its collections.
+class KeyCount final : public Job {
+ public:
+  void Run(Transaction& transaction) override {
+    for (const Type type : {Type::kString, Type::kHash}) {
+      uint64_t seen = 0;
+      const bool more =
+          transaction.ScanKeys(type, "", [&](BytesView, Type) { return ++seen > 0; }).has_value();
+      keys += more ? std::max(seen, transaction.EstimateKeys(type)) : seen;
+    }
+  }
+
+  uint64_t keys = 0;
+};
+
+Task<> DbSize(Client& client, Args /*args*/, Reply& reply) {
+  if (client.BelongsElsewhere()) Reject("ERR this node is not the primary's; read the slot map");
+  uint64_t keys = 0;
+  for (const uint32_t log : ShownLogs(client.node)) {
+    std::shared_ptr<KeyCount> count;
+    try {
+      co_await client.ShowLog(FirstSlot(log, client.node.view().settings.logs), [&](auto served) {
+        return RunRead(served, count = std::make_shared<KeyCount>());
+      });
+      keys += count->keys;
+    } catch (const Rejection& rejection) {
+      if (!rejection.redirects()) throw;
+    }
+  }
+  reply.Integer(keys);
+}
+
 // A cursor of HARBOR.SCAN is "{tag}from": a hash tag that leads clients to a log's owner as a key
 // would, and in hex the first key of the page. So no node has anything to remember.
 Bytes ClusterCursor(const Node& node, uint32_t log, const Bytes& from) {
@@ -254,7 +313,7 @@ Bytes FirstKeyOf(BytesView cursor) {
 
 Task<> ScanCluster(Client& client, Args args, Reply& reply) {
   const Node& node = client.node;
-  const ScanOptions options = ParseOptions(args.subspan(2), /*takes_type=*/true);
+  const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
   if (args[1] == "0") co_return ReplyPage(reply, ClusterCursor(node, 0, ""), {});
   const Bytes from = FirstKeyOf(args[1]);
   const uint16_t slot = SlotOf(args[1]);
@@ -268,7 +327,11 @@ Task<> ScanCluster(Client& client, Args args, Reply& reply) {
 Commands ScanCommands() {
   return {
       {"hscan", "key cursor [MATCH pattern] [COUNT count] [NOVALUES]", -3, Access::kReadOnly,
-       kOneKey, HScan},
+       kOneKey, ScanByName<Type::kHash, MemberKind::kField>},
+      {"sscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey, SScan},
+      {"zscan", "key cursor [MATCH pattern] [COUNT count]", -3, Access::kReadOnly, kOneKey,
+       ScanByName<Type::kSortedSet, MemberKind::kScore>},
+      Alone("dbsize", "", 1, Access::kReadOnly, DbSize),
       Alone("scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2, Access::kReadOnly,
             Scan),
       Alone("harbor.scan", "cursor [MATCH pattern] [COUNT count] [TYPE type]", -2,

@@ -70,7 +70,7 @@ std::vector<BytesView> CommandWords(lua_State* lua) {
 
 void RunCommand(Run& run, Args args, Reply& reply) {
   const Call& call = run.call;
-  const Command* command = FindCommand(args[0]);
+  const Command* command = FindCommandOf(args);
   if (command == nullptr) Reject("ERR Unknown Redis command called from script");
   if (!command->Takes(args.size())) {
     Reject("ERR Wrong number of args calling Redis command from script");
@@ -81,7 +81,7 @@ void RunCommand(Run& run, Args args, Reply& reply) {
     Reject("ERR This Redis command is not allowed from script");
   }
   if (command->writes()) run.check_write();
-  if (SlotOfKeys(*command, args) != run.slot) {
+  if (const auto slot = SlotOfKeys(*command, args); slot && slot != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
   Call{call.data,        args,           reply,        call.cursors,    call.scripts,

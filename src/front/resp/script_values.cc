@@ -71,8 +71,7 @@ class Encoder {
     }
     if (PushField(lua_, table, "ok") == LUA_TSTRING) return reply_.Status(Counted(-1));
     if (PushField(lua_, table, "double") == LUA_TNUMBER) {
-      const std::string digits = fmt::format("{:.17g}", lua_tonumber(lua_, -1));
-      return resp3() ? reply_.Encoded(fmt::format(",{}\r\n", digits)) : reply_.Bulk(digits);
+      return reply_.Double(fmt::format("{:.17g}", lua_tonumber(lua_, -1)));
     }
     if (PushField(lua_, table, "big_number") == LUA_TSTRING) return reply_.BigNumber(Counted(-1));
     if (PushField(lua_, table, "verbatim_string") == LUA_TTABLE) {
@@ -143,6 +142,10 @@ void PushReply(lua_State* lua, BytesView& text) {
   text.remove_prefix(line.size() + 3);
   if (type == '+' || type == '-') return PushTagged(lua, type == '+' ? "ok" : "err", line);
   if (type == '_') return lua_pushnil(lua);
+  if (type == ',') {
+    lua_pushnumber(lua, strtod(std::string(line).c_str(), nullptr));
+    return Tag(lua, "double");
+  }
   const int64_t number = ParseInteger(line).value();
   if (type == ':') return lua_pushnumber(lua, number);
   if (number < 0) return lua_pushboolean(lua, false);
@@ -150,14 +153,15 @@ void PushReply(lua_State* lua, BytesView& text) {
     Push(lua, text.substr(0, number));
     return text.remove_prefix(number + 2);
   }
-  HARBOR_CHECK(type == '*' || type == '%');
+  HARBOR_CHECK(type == '*' || type == '%' || type == '~');
+  luaL_checkstack(lua, 4, "too deep");
   lua_newtable(lua);
   for (int64_t i = 1; i <= number; ++i) {
-    type == '%' ? PushReply(lua, text) : lua_pushinteger(lua, i);
-    PushReply(lua, text);
+    type == '*' ? lua_pushinteger(lua, i) : PushReply(lua, text);
+    type == '~' ? lua_pushboolean(lua, true) : PushReply(lua, text);
     lua_rawset(lua, -3);
   }
-  if (type == '%') Tag(lua, "map");
+  if (type != '*') Tag(lua, type == '%' ? "map" : "set");
 }
 
 Bytes EncodeResult(lua_State* lua, Protocol client, Protocol chosen) {

@@ -116,6 +116,7 @@ size_t Session::IntakeRoom() const {
 
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
+  if (pipeline_.blocked()) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
   if (IntakeRoom() == 0) return false;
   if (awaits_peer()) return account_.MayHoldForLong();
@@ -186,7 +187,7 @@ void Session::TakeRequests() {
     node_.counters.errors += reply.errors();
     pipeline_.AddReply(text);
     reply_bytes += text.size() + (awaits_peer() ? kBytesPerWait : 0);
-    if (lone_ || client_.quitting) return;
+    if (lone_ || client_.quitting || pipeline_.blocked()) return;
     if (buffered - parser_.buffered_bytes() >= room && parser_.buffered_bytes() > 0) break;
   }
   wake_();
@@ -209,6 +210,7 @@ void Session::Dispatch(Args args, Reply& reply) {
     } else if (command.on_keys) {
       const uint16_t slot = client_.SlotFor(command, args);
       pipeline_.Extend(slot, client_.service()).Add(&command, args, slot, client_.protocol);
+      if (command.may_block && command.may_block(args)) pipeline_.NoteMayBlock();
     } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {

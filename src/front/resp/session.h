@@ -15,7 +15,10 @@ class Session {
   // Follow each of these three with Step.
   void Feed(BytesView bytes);
   // No more will be fed. The requests that are complete still run.
-  void EndInput() { input_ended_ = true; }
+  void EndInput() {
+    input_ended_ = true;
+    pipeline_.EndInput();
+  }
   // What TakeOutput last gave has been sent.
   void OutputSent() { sending_bytes_ = 0; }
 
@@ -37,7 +40,9 @@ class Session {
   // No request that is fed before then would be answered sooner for that.
   Instant held_until() const { return out_of_input_ ? pipeline_.held_until() : Instant{}; }
   // A command that may wait for ever is running.
-  bool blocked() const { return lone_running() || pipeline_.has_late_replies(); }
+  bool blocked() const {
+    return lone_running() || pipeline_.has_late_replies() || pipeline_.blocked();
+  }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
   // It has taken every whole request, and holds a part of another.

@@ -6,6 +6,10 @@
 
 #include "front/sandbox/meter.h"
 
+extern "C" {
+#include <lua5.1/lua-bitop.h>
+}
+
 namespace harbor::sandbox {
 namespace {
 
@@ -163,6 +167,21 @@ void OpenMath(lua_State* lua) {
   lua_setfield(lua, -2, "randomseed");
 }
 
+// The library overruns its buffer if it is asked for -2^31 digits.
+int ToHex(lua_State* lua) {
+  if (lua_gettop(lua) > 1) {
+    const lua_Number digits = luaL_checknumber(lua, 2);
+    lua_pushnumber(lua, digits >= -8 ? std::min<lua_Number>(digits, 8) : -8);
+    lua_replace(lua, 2);
+  }
+  return CallWrapped(lua);
+}
+
+void OpenBit(lua_State* lua) {
+  Open(lua, luaopen_bit);
+  Wrap(lua, "tohex", ToHex);
+}
+
 int RefuseWrite(lua_State* lua) { Raise(lua, "Attempt to modify a readonly table"); }
 
 int RefuseUnknown(lua_State* lua) {
@@ -183,6 +202,12 @@ void OpenLibraries(lua_State* lua) {
   Publish(lua, "string");
   OpenJson(lua);
   Publish(lua, "cjson");
+  OpenMsgpack(lua);
+  Publish(lua, "cmsgpack");
+  OpenStruct(lua);
+  Publish(lua, "struct");
+  OpenBit(lua);
+  Publish(lua, "bit");
 
   lua_newtable(lua);
   lua_pushcfunction(lua, RefuseUnknown);

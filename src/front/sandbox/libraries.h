@@ -11,6 +11,8 @@ void OpenLibraries(lua_State* lua);
 // Each pushes its library's table.
 void OpenString(lua_State* lua);
 void OpenJson(lua_State* lua);
+void OpenMsgpack(lua_State* lua);
+void OpenStruct(lua_State* lua);
 
 // Pops a table, and makes a global through which it can only be read.
 void Publish(lua_State* lua, const char* name);

@@ -4,16 +4,16 @@
 
 namespace harbor {
 
-void MemberSet::Visit(uint64_t from, uint64_t to, const MemberVisitor& visit) const {
-  HARBOR_CHECK(from <= to && to <= size_);
+void MemberSet::Visit(uint64_t end, ScanOrder order, const MemberVisitor& visit) const {
+  HARBOR_CHECK(end <= size_);
   uint64_t seen = 0;
   bool wanted = true;
-  Scan({MemberKind::kPlaced, EncodePlace(from), EncodePlace(to)}, ScanOrder::kAscending,
+  Scan({MemberKind::kPlaced, EncodePlace(0), EncodePlace(end)}, order,
        [&](BytesView, BytesView member) {
          ++seen;
          return wanted = visit(member);
        });
-  if (wanted) RequireFound(seen, to - from);
+  if (wanted) RequireFound(seen, end);
 }
 
 Bytes MemberSet::At(uint64_t place) const {

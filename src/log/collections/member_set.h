@@ -16,9 +16,9 @@ class MemberSet : public Collection {
       : Collection(data, key, std::move(found), kType) {}
 
   bool Has(BytesView member) const { return Get(MemberKind::kSetMember, member).has_value(); }
-  // Until `visit` returns false: all members, or those in the places [from, to).
-  void Visit(const MemberVisitor& visit) const { Visit(0, size_, visit); }
-  void Visit(uint64_t from, uint64_t to, const MemberVisitor& visit) const;
+  // Until `visit` returns false: all members, or those in the places below `end`.
+  void Visit(const MemberVisitor& visit) const { Visit(size_, ScanOrder::kAscending, visit); }
+  void Visit(uint64_t end, ScanOrder order, const MemberVisitor& visit) const;
   Bytes At(uint64_t place) const;
 
   // These yield whether anything changed.

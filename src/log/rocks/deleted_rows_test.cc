@@ -117,6 +117,15 @@ TEST_F(DeletedRows, HideNoOtherRowFromAScanThatGoesBack) {
   }
 }
 
+TEST_F(DeletedRows, MayLeadAScanBackToRowsOfAnotherKind) {
+  Change(kPutElement, 0, 3);
+  Change(kDeleteElement, 0, 1);
+  Flush();
+  OffLoop([&, rows = engine_->TakeSnapshot()] {
+    EXPECT_EQ(RowsWalkedBack(*rows, elements_, PrefixEnd(elements_)).size(), 2);
+  });
+}
+
 TEST_F(DeletedRows, AreLeftOutOfTheEstimateOfKeys) {
   const auto change = [this](EffectKind kind, uint64_t first, uint64_t end) {
     for (; first < end; ++first) {

@@ -31,8 +31,9 @@ class HashOfField final : public rocksdb::SliceTransform {
   bool InDomain(const rocksdb::Slice& key) const override {
     return FieldsPrefix(key.ToStringView()).has_value();
   }
+  // A scan that goes back asks this of whatever row it meets.
   rocksdb::Slice Transform(const rocksdb::Slice& key) const override {
-    return FieldsPrefix(key.ToStringView()).value();
+    return FieldsPrefix(key.ToStringView()).value_or(key.ToStringView());
   }
 };
 

@@ -1,0 +1,137 @@
+// Clients that wait for a key.
+
+#include "testkit/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class BlockingTest : public SessionTest {
+ protected:
+  Caller& Blocked(const std::string& commands) {
+    Caller& waiter = Connect();
+    EXPECT_EQ(waiter.Ask(commands), "");
+    return waiter;
+  }
+
+  Caller& caller = Connect();
+};
+
+TEST_F(BlockingTest, WaitersAreServedInOrderAndOnlyAsManyAreWokenAsThereAreElements) {
+  std::vector<Caller*> waiters(20);
+  std::ranges::generate(waiters, [&] { return &Blocked("BLPOP {b}other b 0"); });
+  EXPECT_THAT(caller.Ask("INFO clients"), HasSubstr("blocked_clients:20"));
+  const size_t jobs = router.log(0).jobs;
+  EXPECT_EQ(caller.Ask("RPUSH b x y"), ":2");
+  EXPECT_EQ(waiters[0]->Replies(), "*2 $1 b $1 x");
+  EXPECT_EQ(waiters[1]->Replies(), "*2 $1 b $1 y");
+  EXPECT_EQ(waiters[2]->Replies(), "");
+  EXPECT_EQ(router.log(0).jobs, jobs + 3);
+}
+
+TEST_F(BlockingTest, LaterRequestsWaitAndEarlierOnesDoNot) {
+  Caller& waiter = Connect();
+  EXPECT_EQ(waiter.Ask("SET {b}1 1;BZPOPMIN b 0;SET {b}2 2;SET a 3"), "+OK");
+  EXPECT_EQ(caller.Ask("EXISTS {b}2;EXISTS a;ZADD b 5 m"), ":0 :0 :1");
+  EXPECT_EQ(waiter.Replies(), "*3 $1 b $1 m $1 5 +OK +OK");
+}
+
+TEST_F(BlockingTest, ATimeoutIsNeverEarlyAndSurvivesWakingInVain) {
+  Caller& waiter = Blocked("BLMOVE b {b}to LEFT LEFT 20");
+  world.RunFor(10s);
+  caller.Ask("MULTI;RPUSH b x;LPOP b;EXEC;SET b string");
+  world.RunFor(9900ms);
+  EXPECT_EQ(waiter.Replies(), "");
+  world.RunFor(100ms);
+  EXPECT_EQ(waiter.Replies(), "*-1");
+  EXPECT_EQ(node().counters.blocked, 0);
+}
+
+TEST_F(BlockingTest, APushBetweenTheFirstTryAndItsAnswerIsNotMissed) {
+  router.log(0).manual = true;
+  Caller& waiter = Blocked("BRPOP b 0");
+  caller.Send("RPUSH b x");
+  router.log(0).RunNext();
+  router.log(0).RunNext();
+  router.log(0).manual = false;
+  EXPECT_EQ(waiter.Replies(), "*2 $1 b $1 x");
+}
+
+TEST_F(BlockingTest, AClientThatHangsUpTakesNothing) {
+  Caller& gone = Blocked("BLPOP b 0;SET a 1");
+  Caller& next = Blocked("BLPOP b 0");
+  gone.session().EndInput();
+  EXPECT_EQ(caller.Ask("RPUSH b x"), ":1");
+  EXPECT_EQ(next.Replies(), "*2 $1 b $1 x");
+  EXPECT_EQ(gone.Replies(), "");
+  EXPECT_TRUE(gone.session().finished());
+  EXPECT_EQ(caller.Ask("EXISTS a"), ":0");
+}
+
+TEST_F(BlockingTest, AWaiterThatLeavesItsElementPassesItOn) {
+  caller.Ask("SET {b}string 1");
+  Caller& refused = Blocked("BRPOPLPUSH b {b}string 0");
+  Caller& served_elsewhere = Blocked("BLPOP {b}first b 0");
+  Caller& last = Blocked("BLPOP b 0");
+  caller.Ask("MULTI;RPUSH b x;RPUSH {b}first y;EXEC");
+  EXPECT_THAT(refused.Replies(), StartsWith("-WRONGTYPE"));
+  EXPECT_EQ(served_elsewhere.Replies(), "*2 $8 {b}first $1 y");
+  EXPECT_EQ(last.Replies(), "*2 $1 b $1 x");
+}
+
+TEST_F(BlockingTest, RenamingAndStoringWakeToo) {
+  Caller& of_list = Blocked("BLMPOP 0 1 b LEFT");
+  Caller& of_sorted_set = Blocked("BZPOPMAX b 0");
+  caller.Ask("ZADD {b}z 1 m;ZUNIONSTORE b 1 {b}z");
+  EXPECT_EQ(of_sorted_set.Replies(), "*3 $1 b $1 m $1 1");
+  caller.Ask("RPUSH {b}l x;RENAME {b}l b");
+  EXPECT_EQ(of_list.Replies(), "*2 $1 b *1 $1 x");
+}
+
+TEST_F(BlockingTest, AWaiterIsRedirectedWhenItsLogLeaves) {
+  Caller& waiter = Blocked("BLPOP b 0");
+  router.Close(0);
+  router.SetOwner(0, "there");
+  EXPECT_THAT(waiter.Replies(), StartsWith("-MOVED"));
+  EXPECT_EQ(waiter.Ask("PING"), "+PONG");
+}
+
+TEST_F(BlockingTest, AReaderKeepsItsPlaceWhileItsLogOpensAgain) {
+  caller.Ask("XADD b 1 f old");
+  Caller& reader = Blocked("XREAD BLOCK 0 STREAMS b $");
+  router.Close(0);
+  EXPECT_EQ(reader.Replies(), "");
+  router.Open(0);
+  EXPECT_EQ(reader.Replies(), "");
+  caller.Ask("XADD b 2 f new");
+  EXPECT_EQ(reader.Replies(), "*1 *2 $1 b *1 *2 $3 2-0 *2 $1 f $3 new");
+}
+
+TEST_F(BlockingTest, AWaiterHearsThatItsClusterIsNoLongerThePrimary) {
+  Caller& waiter = Blocked("BLPOP b 0");
+  router.log(0).refusal = Fault::kReadOnly;
+  ++router.settings().version;
+  world.RunFor(1s);
+  EXPECT_THAT(waiter.Replies(), StartsWith("-READONLY"));
+}
+
+TEST_F(BlockingTest, AGroupGivesAMessageToOneWaiterAndTellsTheOthersWhenItIsGone) {
+  caller.Ask("XGROUP CREATE b g $ MKSTREAM");
+  Caller& first = Blocked("XREADGROUP GROUP g ann BLOCK 0 STREAMS b >");
+  Caller& second = Blocked("XREADGROUP GROUP g bob BLOCK 0 STREAMS b >");
+  caller.Ask("XADD b 1 f v");
+  EXPECT_THAT(first.Replies(), HasSubstr("1-0"));
+  EXPECT_EQ(second.Replies(), "");
+  caller.Ask("XGROUP DESTROY b g");
+  EXPECT_THAT(second.Replies(), StartsWith("-NOGROUP"));
+}
+
+TEST_F(BlockingTest, NothingBlocksInATransactionOrAScript) {
+  EXPECT_EQ(caller.Ask("MULTI;BLPOP b 0;EXEC"), "+OK +QUEUED *1 *-1");
+  EXPECT_EQ(caller.Ask("EVAL \"return redis.call('BZPOPMIN',KEYS[1],0)\" 1 b"), "$-1");
+}
+
+}  // namespace
+}  // namespace harbor::resp
