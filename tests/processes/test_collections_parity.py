@@ -42,11 +42,10 @@ def owner(pair, cluster):
     return log["last"] is not None and log["owner"]
 
 
-@pytest.mark.parametrize("seed", [1])
 def test_random_commands_get_the_same_replies_through_handoffs_and_a_promotion(
-        start_pair, tmp_path, seed):
+        start_pair, tmp_path):
     pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
-    makers = {protocol: CollectionCommands(10 * seed + protocol, protocol) for protocol in (2, 3)}
+    makers = {protocol: CollectionCommands(10 + protocol, protocol) for protocol in (2, 3)}
 
     def compare(cluster):
         """Yields the node that answered."""

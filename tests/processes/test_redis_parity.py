@@ -2,7 +2,6 @@
 
 import hashlib
 import random
-import socket
 
 import pytest
 
@@ -153,7 +152,8 @@ def test_random_commands_get_the_same_replies(harbor_address, redis_address, see
 
 @pytest.mark.parametrize("protocol", [2, 3])
 def test_connection_commands_get_the_same_replies(harbor_address, redis_address, protocol):
-    Comparison(harbor_address, redis_address, protocol, comparable).check([line.split(",") for line in (
+    both = Comparison(harbor_address, redis_address, protocol, comparable)
+    both.check([line.split(",") for line in (
         "EXEC", "DISCARD", "MULTI", "EXEC", "MULTI", "EXEC,now", "EXEC", "HELLO,4", "HELLO,x",
         "HELLO,2,NOPE", "AUTH,secret", "AUTH,default,any", "AUTH,ann,secret", "AUTH,a,b,c",
         "CLIENT", "CLIENT,nope", "CLIENT,GETNAME", "CLIENT,SETNAME,a b", "CLIENT,SETNAME,ann",
@@ -201,7 +201,7 @@ local s = cmsgpack.pack(5, 6, 7) return {{cmsgpack.unpack_one(s, 2)}, {cmsgpack.
 return {select(2, pcall(cmsgpack.unpack, '\\146\\1')), pcall(cmsgpack.unpack, '\\193')}
 return {bit.band(12, 10), bit.bor(1, 2, 4), bit.bnot(0), bit.lshift(1, 31), bit.tohex(255, -4)}
 return struct.pack('>bHi3<l!4xi c2c0s fd', -1, 258, -2, 2^40, 7, 'abc', 'de', 'f', 1.5, -0.1)
-return {struct.unpack('>bHi3 Bc0 s x<d', struct.pack('>bHi3 Bc0 s x<d', -1, 258, -2, 1, 'a', 'b', 3))}
+return {struct.unpack('>bHi3 Bc0 sx<d', struct.pack('>bHi3Bc0sx<d', -1, 258, -2, 1, 'a', 'b', 3))}
 return {struct.size('!bdh'), (pcall(struct.size, 's')), (pcall(struct.unpack, 'i', 'ab'))}
 return {string.format('%5.2f %s', 1 / 3, ('a b'):gsub('%s', '_')), math.random(3, 3)}
 local t = {3, 1, 2} table.sort(t) table.insert(t, 1, table.remove(t)) return table.concat(t)

@@ -161,14 +161,16 @@ class CollectionCommands:
             ["XDEL", key, *self.some(lambda: [self.message_id()], 2)],
             pick([["XRANGE", key, *ends, *count], ["XREVRANGE", key, *ends[::-1], *count]]),
             ["XREAD", *count, "STREAMS", *pick([
-                [key, self.message_id()], [key, self.key("x"), pick(["$", 0]), self.message_id()]])],
+                [key, self.message_id()],
+                [key, self.key("x"), pick(["$", 0]), self.message_id()]])],
             self.rarely([["XINFO", "STREAM", key, *self.maybe("FULL", *count)]],
                         [["XSETID", key, pick([self._ms, "x"]), *self.maybe("ENTRIESADDED", 500)]],
                         0.1),
         ])
 
     def on_group(self):
-        pick, key, group, consumer = self.pick, self.key("x"), self.pick(GROUPS), self.pick(CONSUMERS)
+        pick, key = self.pick, self.key("x")
+        group, consumer = self.pick(GROUPS), self.pick(CONSUMERS)
         place = [pick([0, "$", self.message_id()]), *self.maybe("ENTRIESREAD", 3, chance=0.1)]
         ids = self.some(lambda: [self.message_id()])
         count = self.maybe("COUNT", self.count())
