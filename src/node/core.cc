@@ -12,6 +12,7 @@
 #include "log/takeover/census_answers.h"
 #include "log/takeover/census_tree.h"
 #include "log/takeover/newcomers.h"
+#include "node/branch_remains.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
 #include "node/etcd_witness.h"
@@ -101,9 +102,13 @@ class RunningCore final : public Core {
 
   NodeStatus Status() override {
     const BlockStore::Usage usage = store_->usage();
-    return {options_.self.name,    usage.disk_bytes, usage.free_bytes,
-            repairer_->counters(), host_->Status(),  store_->write_problem(),
-            host_->StreamStatus()};
+    NodeStatus status{options_.self.name,    usage.disk_bytes, usage.free_bytes,
+                      repairer_->counters(), host_->Status(),  store_->write_problem(),
+                      host_->StreamStatus()};
+    const auto first = std::ranges::find_if(status.streams, IsBranchLog, &LogStatus::id);
+    status.branch_logs.assign(first, status.streams.end());
+    status.streams.erase(first, status.streams.end());
+    return status;
   }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }
@@ -163,7 +168,8 @@ class RunningCore final : public Core {
   // A log that opens with too few nodes has only the runs from before its claim to go by.
   Task<> HostLogs() {
     std::ignore = co_await Try(cluster_.etcd_runs().Refresh());
-    co_await FirstOf(host_->Run(), cluster_.etcd_runs().Follow());
+    co_await FirstOf(host_->Run(), EraseEndedBranches(cluster_, *store_),
+                     cluster_.etcd_runs().Follow());
   }
 
   Task<> HandOverEverything() {

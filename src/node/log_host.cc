@@ -11,6 +11,8 @@
 #include "log/format/past_states.h"
 #include "log/format/step_back.h"
 #include "log/landing/voiding.h"
+#include "log/owner/filling.h"
+#include "log/owner/lending.h"
 #include "mirror/recollection.h"
 
 namespace harbor {
@@ -116,7 +118,9 @@ LogStatus StatusOf(const Lander& lander) {
 
 LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
     : open_log(context, std::move(taken), host.engines_, host.repairer_),
-      mirror(open_log, host.links_, host.options_.mirror) {}
+      mirror(open_log, host.links_, host.options_.mirror) {
+  if (context.writable()) open_log.scope.Spawn(ReleasePinsOfBranches(open_log));
+}
 
 Task<> LogHost::Run() {
   Scope logs;
@@ -157,7 +161,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
     // The logs that are opening may be waiting for this stream.
     if (IsLandingStream(log) || opening++ < kMaxOpening) logs.Spawn(Hold(log));
   };
-  for (const LogId log : LogsAndStreams(view())) {
+  for (const LogId log : AllLogs(view())) {
     if (view().OwnerOf(log).node == self()) adopt(log);
   }
   // A few empty nodes in an etcd that was lost must not pass for a new cluster.
@@ -169,6 +173,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
                      (view().settings.TakesWrites() && options_.open_log.landing_bytes > 0);
   std::vector<Move> moves = PlanStreamMoves(view(), lands);
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
+  std::ranges::copy(PlanBranchMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());
   auto were_ownerless = std::exchange(ownerless_since_, {});
   for (const Move& move : moves) {
@@ -261,7 +266,11 @@ Task<> LogHost::Serve(Held& held) {
     }
     const AskPeers ask_peers =
         std::bind_front(AskPeersAbout, std::ref(cluster_), std::ref(links_), log);
-    held.open = std::make_unique<Hosted>(context, co_await TakeOver(context, ask_peers), *this);
+    TakenOver taken = co_await TakeOver(context, ask_peers);
+    if (IsBranchLog(log)) {
+      co_await FirstOf(ForkIfNew(context, *taken.directory), context.UntilClosed());
+    }
+    held.open = std::make_unique<Hosted>(context, std::move(taken), *this);
   }
   consents_.Forget(log);
   retries_.erase(log);
@@ -275,6 +284,9 @@ Task<> LogHost::Serve(Held& held) {
 
 Task<> LogHost::UntilClaimedAnew(LogContext& context) {
   while (view().OwnerOf(context.claim.log()).epoch <= context.claim.epoch()) {
+    if (view().settings.branches.HasEnded(context.claim.log())) {
+      Fail(Fault::kNotOwner, "its branch has been dropped");
+    }
     co_await cluster_.changed().Wait();
   }
   Fail(Fault::kFenced, "another node has claimed it");
@@ -458,7 +470,7 @@ Task<> LogHost::WaitIfOpening(LogId log) {
 std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
   std::vector<LogStatus> logs;
   for (const auto& [id, held] : held_) {
-    if (!held.context || IsLandingStream(id) != of_streams) continue;
+    if (!held.context || (IsLandingStream(id) || IsBranchLog(id)) != of_streams) continue;
     LogStatus status;
     if (held.open) status = StatusOf(*held.open);
     if (held.lander) status = StatusOf(*held.lander);

@@ -4,6 +4,8 @@
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "log/directory/heir_warming.h"
+#include "log/owner/filling.h"
+#include "log/owner/lending.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
@@ -336,6 +338,11 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, Settle);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
+  HandleInLog(server, host, PinToLend);
+  HandleInLog(server, host, LendFiles);
+  HandleInLog(server, host, LendEntries);
+  HandleInLog(server, host, LocateLent);
+  HandleInLog(server, host, Fill);
   HandleInLog(server, host, AnswerCutLog);
   HandleInLog(server, host, AnswerPastRows);
   HandleInLog(server, host, AnswerPastEffects);

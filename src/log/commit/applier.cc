@@ -57,6 +57,7 @@ Task<> Applier::Run() {
 
 Task<> Applier::OpenAndFollow() {
   failure_ = {};
+  co_await files_.LocateBorrowed();
   engine_ = co_await engines_.Open(files_);
   backlog_.NoteOpened(Now(), applied());
   progressed_.Notify();
@@ -225,6 +226,13 @@ Task<> Applier::Settle() {
 Task<> Applier::Reclaim() {
   co_await SnapshotFrom(0);
   co_await InEngine(engine_->Reclaim());
+}
+
+Task<> Applier::ApplyBorrowed(std::vector<RunPtr> runs) {
+  HARBOR_CHECK(directory_.state().seed.copying);
+  co_await SnapshotFrom(0);
+  if (runs.front()->first != applied() + 1) Fail(Fault::kUnavailable, "its state was opened again");
+  co_await InEngine(engine_->Apply(std::move(runs)));
 }
 
 Task<> Applier::Load(Rows rows) {

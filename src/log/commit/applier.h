@@ -53,6 +53,8 @@ class Applier {
   // These throw if the engine fails. Flush covers all that was committed at the call.
   Task<> Flush();
   Task<> Load(Rows rows);
+  // For a branch's log that is not whole yet: its parent's entries.
+  Task<> ApplyBorrowed(std::vector<RunPtr> runs);
   // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
   Task<> Settle();
   // As Engine::Reclaim.

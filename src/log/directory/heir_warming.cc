@@ -35,7 +35,7 @@ Task<> WarmHeir(Cluster& cluster, LogId log, const Directory& directory, NodeId 
   std::vector<std::string> names;
   uint64_t bytes = 0;
   for (const auto& [name, file] : directory.state().files) {
-    if (file.extents.empty()) continue;
+    if (file.extents.empty() || directory.state().IsBorrowed(file)) continue;
     names.push_back(name);
     bytes += file.size;
   }

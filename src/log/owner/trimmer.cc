@@ -35,7 +35,8 @@ Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter* writer, L
   if (!context.writable()) return;
   scope_.Spawn(Run());
   scope_.Spawn(FlushNowAndThen());
-  scope_.Spawn(FreeSpaceWhileFull());
+  // Rewriting borrowed tables would only take more.
+  if (!IsBranchLog(context.claim.log())) scope_.Spawn(FreeSpaceWhileFull());
 }
 
 Position Trimmer::LowestWatermark() const {
