@@ -6,7 +6,7 @@
 
   healthy    20 + 40 nodes at 100,000 writes a second
   stutter    the same, and then with a tenth of each site stuttering while a disk is rebuilt
-  kill       the same, while owners on each site, a lander and a plain holder die and return
+  kill       the same, while owners and landers on each site and a plain holder die and return
   pause      the same with SIGSTOP
   faults     healthy, kill, pause and stutter, in turn after one fill
   overload   the same nodes, offered twice what they can take
@@ -168,13 +168,13 @@ class Pair:
         yield "worst log's lag, p99 ms", run["worst_lag_ms"]["p99"]
 
     def victim(self, role: str, turn: int) -> Json | None:
-        site = "primary" if role == "primary-owner" else "dr"
+        site = "primary" if role.startswith("primary-") else "dr"
         status = self.rig.status(site)
         owners = {log["owner"] for log in status["logs"]}
         landers = {stream["owner"] for stream in status.get("streams", [])}
         nodes = self.rig.nodes(site)
-        names = {"lander": landers, "dr-holder": {node["name"] for node in nodes} - owners - landers
-                 }.get(role, owners)
+        names = {"lander": landers, "primary-lander": landers & owners,
+                 "dr-holder": {node["name"] for node in nodes} - owners - landers}.get(role, owners)
         fitting = [node for node in nodes if node["name"] in names]
         return fitting[turn % len(fitting)] if fitting else None
 
@@ -421,7 +421,7 @@ class Rows:
 def main() -> None:
     rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
             "busy", "promoted", "many", "thousand", "rate", "single", "light"]
-    victims = ["primary-owner", "dr-owner", "lander", "dr-holder"]
+    victims = ["primary-owner", "primary-lander", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument
     add("--scale", type=float, default=1,
