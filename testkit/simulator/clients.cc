@@ -132,6 +132,12 @@ class RecordingJob final : public Job {
   bool deletes_ = false;
 };
 
+// As BranchRouter does for a branch's log.
+std::shared_ptr<ServedLog> FindForClient(const Node& node, LogId log) {
+  const std::shared_ptr<ServedLog> served = node.Find(log);
+  return served && IsBranchLog(log) && !served->settings().TakesWrites() ? nullptr : served;
+}
+
 Request DrawRequest(sim::Rng& rng, Role role) {
   using enum Request;
   if (rng.Chance(role == Role::kPrimary ? 0.65 : 0.05)) {
@@ -154,16 +160,24 @@ Task<> Clients::Generate(Duration mean_gap) {
     co_await Sleep(rng.Between(0us, 2 * mean_gap));
     const LogId log = rng.Pick(deployment_.logs());
     for (Site& site : deployment_.sites()) {
-      for (Node& node : site.nodes()) {
-        const auto served = node.Find(log);
-        if (!served) continue;
-        const Role role = served->settings().role.shown();
-        if (role != Role::kPrimary && rng.Chance(0.6)) continue;
-        const size_t burst = rng.Chance(0.1) ? rng.Between(2, 6) : 1;
-        for (size_t sent = 0; sent < burst && waiting() < kMostWaiting; ++sent) {
-          node.machine.Spawn(Ignore(Perform(site, node, log, DrawRequest(rng, role))));
-        }
+      SendToAllWhoServe(site, log);
+      for (const auto& [of_branch, ledger] : site.branch_ledgers()) {
+        if (ParentOf(of_branch) == log) SendToAllWhoServe(site, of_branch);
       }
+    }
+  }
+}
+
+void Clients::SendToAllWhoServe(Site& site, LogId log) {
+  sim::Rng& rng = deployment_.rng();
+  for (Node& node : site.nodes()) {
+    const auto served = FindForClient(node, log);
+    if (!served) continue;
+    const Role role = served->settings().role.shown();
+    if (role != Role::kPrimary && rng.Chance(0.6)) continue;
+    const size_t burst = rng.Chance(0.1) ? rng.Between(2, 6) : 1;
+    for (size_t sent = 0; sent < burst && waiting() < kMostWaiting; ++sent) {
+      node.machine.Spawn(Ignore(Perform(site, node, log, DrawRequest(rng, role))));
     }
   }
 }
@@ -186,9 +200,10 @@ Task<Position> Clients::Send(Site& site, LogId log, Request request) {
 }
 
 Task<Position> Clients::Perform(Site& site, Node& node, LogId log, Request request) {
-  const std::shared_ptr<ServedLog> served = node.Find(log);
+  const std::shared_ptr<ServedLog> served = FindForClient(node, log);
   if (!served) Fail(Fault::kNotOwner, "{} does not serve log {}", node.name(), Raw(log));
   Ledger& ledger = site.ledger(log);
+  const bool is_dropped = IsBranchLog(log) && site.dropped_branches.contains(BranchNumberOf(log));
   Position position = 0;
   if (request == Request::kReadLog) {
     position = co_await ReadLog(ledger, *served);
@@ -202,6 +217,7 @@ Task<Position> Clients::Perform(Site& site, Node& node, LogId log, Request reque
   if (request == Request::kBlindWrite || request == Request::kReadThenWrite) {
     deployment_.monitor().RequireFullWidth(site, log, position, "an acknowledgement");
   }
+  deployment_.verdict().Require(!is_dropped, "{} answers after it was dropped", ledger.name());
   ++answered_;
   co_return position;
 }

@@ -37,6 +37,7 @@ class Clients {
 
  private:
   Task<> Generate(Duration mean_gap);
+  void SendToAllWhoServe(Site& site, LogId log);
   Task<> Ignore(Task<Position> request);
   // These run on the node.
   Task<Position> Perform(Site& site, Node& node, LogId log, Request request);

@@ -24,6 +24,7 @@ Deployment::Deployment(uint64_t seed, Plan plan) : world_(seed), plan_(std::move
 
 // The nodes' tasks refer to the members, so they end first.
 Deployment::~Deployment() {
+  drills_.Stop();
   world_.fabric().intercept = nullptr;
   for (Site& site : sites_) {
     site.admin().Crash();
@@ -75,7 +76,9 @@ std::string Deployment::Describe() {
       }
       if (node.core == nullptr) continue;
       const auto entered = node.machine.Enter();
-      for (const LogStatus& log : node.core->Status().logs) {
+      NodeStatus status = node.core->Status();
+      std::ranges::move(status.branch_logs, std::back_inserter(status.logs));
+      for (const LogStatus& log : status.logs) {
         fmt::format_to(
             out, "  {} log {} epoch {}: open={} writable={} {}..{} applied={} lost={} {}\n",
             node.name(), Raw(log.id), Raw(log.epoch), log.open, log.writable, log.first, log.last,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "testkit/simulator/clients.h"
+#include "testkit/simulator/drills.h"
 #include "testkit/simulator/monitor.h"
 #include "testkit/simulator/site.h"
 
@@ -25,6 +26,7 @@ class Deployment {
   Verdict& verdict() { return verdict_; }
   Monitor& monitor() { return monitor_; }
   Clients& clients() { return clients_; }
+  Drills& drills() { return drills_; }
 
   // Decides the fate of each message.
   std::function<sim::Fabric::Fate(const sim::Fabric::Message&)> intercept;
@@ -56,6 +58,7 @@ class Deployment {
   std::deque<Site> sites_;
   Monitor monitor_{*this};
   Clients clients_{*this};
+  Drills drills_{*this};
 };
 
 template <class T>

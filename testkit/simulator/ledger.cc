@@ -131,12 +131,7 @@ void Ledger::Audit() const {
 }
 
 void Ledger::Fork(Epoch epoch, std::optional<Position> kept) {
-  const Position shared =
-      std::min(kept.value_or(std::max(floor_, highest_seen_)), timeline_->last());
-  auto own = std::make_shared<Timeline>();
-  for (Position position = 1; position <= shared; ++position) {
-    own->Append(timeline_->At(position));
-  }
+  auto own = timeline_->Through(kept.value_or(std::max(floor_, highest_seen_)));
   const Position floor = std::min(floor_, kept.value_or(floor_));
   Follow(epoch, std::move(own));
   floor_ = floor;

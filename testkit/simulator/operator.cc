@@ -8,17 +8,10 @@
 #include "cli/operate/switchover.h"
 #include "cli/operate/verify.h"
 #include "core/runtime/promise.h"
+#include "testkit/simulator/console.h"
 #include "testkit/simulator/settle.h"
 
 namespace harbor::simulate {
-namespace {
-
-struct Console : harbor::Site {
-  explicit Console(simulate::Site& site)
-      : harbor::Site(site.name(), site.admin().network(), site.admin().meta()) {}
-};
-
-}  // namespace
 
 // Loses what was not synced when its command dies.
 class Operator::Exporter final : public Export {

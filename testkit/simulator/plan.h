@@ -38,6 +38,7 @@ struct Plan {
   double cold_share = 0;  // Of lookups, those that miss the caches.
   Duration longest_cold_read{};
   int cpu_percent = 0;  // Of a core, which each node seems to use.
+  bool drills = false;  // Whether branches are made and dropped beside the story.
 };
 
 enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };

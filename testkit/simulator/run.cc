@@ -43,6 +43,7 @@ RunSummary RunSeed(uint64_t seed) {
   sim::Rng rng(~seed);
   Plan plan = DrawPlan(rng);
   if (seed % 4 == 0) plan.first_compaction_delay = 5s;
+
   const bool loses_too_many = rng.Chance(0.05);
   std::optional<Rivalry::Kind> rivalry;
   if (!loses_too_many && rng.Chance(0.06)) {
@@ -68,6 +69,7 @@ RunSummary RunSeed(uint64_t seed) {
     Story(deployment).LoseTooManyDisks();
   } else {
     Story(deployment).Tell();
+    deployment.drills().Finish();
   }
   sim::World& world = deployment.world();
   return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),

@@ -70,7 +70,11 @@ void AwaitRepaired(Deployment& deployment, Site& site) {
   // Nothing but rot may need a scrub to be found.
   const bool has_rot = std::ranges::any_of(
       site.nodes(), [](const Node& node) { return node.machine.drive().rotted(); });
-  for (const LogId log : LogsAndStreams(site.view())) {
+  const View view = site.view();
+  for (const LogId log : AllLogs(view)) {
+    // Its parent may have gone back before it had its files.
+    const Branch* branch = view.settings.branches.Of(log);
+    if (branch != nullptr && branch->stage < Branch::Stage::kOpen) continue;
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
                  [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });
   }
@@ -90,6 +94,7 @@ void AwaitTrimmed(Deployment& deployment, Site& site) {
 
 void Settle(Deployment& deployment, Site& primary) {
   deployment.clients().Stop();
+  deployment.drills().Stop();
   AwaitMirrored(deployment, primary);
   deployment.Await("an answer to every request",
                    [&] { return deployment.clients().waiting() == 0; });

@@ -45,6 +45,15 @@ Site::Site(Deployment& deployment, SitePlan plan)
   }
 }
 
+void Site::AddBranchLedger(LogId log, Position fork) {
+  if (branch_ledgers_.contains(log)) return;
+  const std::string label =
+      fmt::format("{} branch {} log {}", name(), BranchNumberOf(log), Raw(ParentOf(log)));
+  branch_ledgers_.try_emplace(log, deployment_.verdict(), label, plan_.filter,
+                              ledger(ParentOf(log)).timeline()->Through(fork));
+  ledger(log).Promise(fork);
+}
+
 Node& Site::node(NodeId id) { return *std::ranges::find(nodes_, id, &Node::id); }
 
 sim::Etcd& Site::etcd() { return deployment_.world().etcd(name()); }

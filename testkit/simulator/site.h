@@ -35,7 +35,12 @@ class Site {
   std::deque<Node>& nodes() { return nodes_; }
   std::deque<Node>& twins() { return twins_; }
   Node& node(NodeId id);
-  Ledger& ledger(LogId log) { return ledgers_.at(Raw(log)); }
+  Ledger& ledger(LogId log) {
+    return IsBranchLog(log) ? branch_ledgers_.at(log) : ledgers_.at(Raw(log));
+  }
+  // Of all branches that there have been.
+  const std::map<LogId, Ledger>& branch_ledgers() const { return branch_ledgers_; }
+  void AddBranchLedger(LogId log, Position fork);
   sim::Etcd& etcd();
   // Where an operator's commands run.
   sim::Machine& admin() { return admin_; }
@@ -49,6 +54,8 @@ class Site {
   bool nodes_are_crowded = false;  // With full write buffers.
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.
   Duration core_wait{};            // Of each node, at each turn of its loop.
+
+  std::set<uint32_t> dropped_branches;  // Those that an operator was told are gone.
 
   // What etcd holds now.
   View view();
@@ -116,6 +123,7 @@ class Site {
   std::deque<Node> nodes_;
   std::deque<Node> twins_;
   std::deque<Ledger> ledgers_;
+  std::map<LogId, Ledger> branch_ledgers_;
 };
 
 }  // namespace harbor::simulate

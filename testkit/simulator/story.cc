@@ -94,6 +94,7 @@ void Story::RestoreBackup(Site& site) {
 
 void Story::StartLoadAndFaults(Faults& faults) {
   deployment_.clients().Start(rng_.OneOf<Duration>({20ms, 60ms, 60ms, 300ms}));
+  if (deployment_.plan().drills) deployment_.drills().Start();
   deployment_.RunFor(rng_.Between(0s, 2s));
   faults.Start();
 }

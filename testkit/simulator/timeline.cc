@@ -18,6 +18,14 @@ Timeline::Version Timeline::VersionAt(const Bytes& key, Position position) const
   return after == found->second.begin() ? Version{} : *std::prev(after);
 }
 
+std::shared_ptr<Timeline> Timeline::Through(Position last) const {
+  auto prefix = std::make_shared<Timeline>();
+  for (Position position = 1; position <= std::min(last, this->last()); ++position) {
+    prefix->Append(At(position));
+  }
+  return prefix;
+}
+
 void Timeline::Append(const Entry& entry) {
   entries_.emplace_back(entry.encoded);
   BytesView effects = entry.effects;

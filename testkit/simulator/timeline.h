@@ -27,6 +27,8 @@ class Timeline {
   // The change to `key` that is in force at `position`.
   Version VersionAt(const Bytes& key, Position position) const;
   const std::map<Bytes, std::vector<Version>>& keys() const { return keys_; }
+  // A copy of the entries that it has up to there.
+  std::shared_ptr<Timeline> Through(Position last) const;
 
   void Append(const Entry& entry);
   // Runs `check` as soon as the timeline reaches `position`.

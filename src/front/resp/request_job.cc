@@ -127,7 +127,8 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   try {
     Call call{transaction,       args,         reply, context_->cursors,
               context_->scripts, script_time_, used,  tally};
-    if (request.command->may_block && &request == &plan_.list->requests().back()) call.blocking = &blocking_;
+    if (request.command->may_block && &request == &plan_.list->requests().back())
+      call.blocking = &blocking_;
     call.Run(*request.command);
   } catch (const Abort&) {
     throw;
