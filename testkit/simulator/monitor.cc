@@ -7,6 +7,7 @@
 #include "cluster/members/landing_streams.h"
 #include "log/format/formats.h"
 #include "log/landing/lander.h"
+#include "log/owner/branch_messages.h"
 #include "node/log_messages.h"
 #include "node/status_messages.h"
 #include "storage/blocks/copy_files.h"
@@ -36,6 +37,11 @@ void Monitor::SawMessage(const sim::Fabric::Message& message) {
     Rewind(deployment_.site(message.from.site), rewind.log) = rewind.last;
   }
   if (message.method == AcceptLoss::kMethod) grants(deployment_.site(message.to.site)).Excuse();
+  if (message.method == PinForBranch::kMethod && message.reply != nullptr && message.reply->ok()) {
+    const auto pin = Unpack<PinForBranch>(message.request);
+    deployment_.site(message.from.site)
+        .AddBranchLedger(Branch{pin.branch}.LogFor(pin.log), pin.at.position);
+  }
   if (message.method != AppendBlocks::kMethod || message.reply == nullptr || !message.reply->ok()) {
     return;
   }
@@ -88,6 +94,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
     Stored(site, log).history = state.history;
   }
   if (state.seed.copying) SawSeed(site, log, state.trimmed.position);
+  if (state.fork) SawSeed(site, log, state.fork->position);
 
   // A peer binds the log just until its removal is stored, which may be between two polls.
   const auto removed = [&state](const Peer& peer) {
