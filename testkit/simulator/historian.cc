@@ -11,6 +11,9 @@ namespace harbor::simulate {
 namespace {
 
 constexpr int kAuditsOfALog = 2;
+constexpr Duration kFoundingTime = 200ms;
+// It ages and is thinned within a run.
+constexpr HistoryPolicy kShortHistory{.keep_ms = 8000, .floor_ms = 2000};
 
 // As a Timeline has it.
 std::optional<Cell> CellOf(const Rows& rows) {
@@ -58,6 +61,11 @@ void Historian::Start() { scope_.Spawn(Run()); }
 
 Task<> Historian::Run() {
   sim::Rng& rng = deployment_.rng();
+  co_await Sleep(kFoundingTime);
+  for (Site& site : deployment_.sites()) {
+    if (site.view().settings.version == 0 || !rng.Chance(0.4)) continue;
+    site.ChangeSettings([](Settings& settings) { settings.history = kShortHistory; });
+  }
   while (true) {
     co_await Sleep(rng.Between(200ms, 2s));
     Site& site = rng.Pick(deployment_.sites());

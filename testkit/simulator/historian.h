@@ -10,7 +10,8 @@ class Historian {
  public:
   explicit Historian(Deployment& deployment) : deployment_(deployment) {}
 
-  // Reads at random from now on, whatever goes on. Any of these reads may fail.
+  // Gives some sites a short history, and reads at random from now on, whatever goes on. Any of
+  // these reads may fail.
   void Start();
   // For sites that have settled: reads must succeed, as far back as each says that it reaches.
   void Audit();

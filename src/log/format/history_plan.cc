@@ -9,6 +9,7 @@
 namespace harbor {
 namespace {
 
+// The newest stretches are this long, or less in proportion if less than a day is kept.
 constexpr int64_t kShortestMs = 1min / 1ms;
 // A past read replays its stretch, which takes minutes for a busy log's six hours.
 constexpr int64_t kLongestMs = 6h / 1ms;
@@ -37,7 +38,8 @@ bool MayReach(const DirectoryState& state, const PastStretch& first, Position en
   int64_t longest_ms = std::max(std::min(kLongestMs, keep_ms / 4), keep_ms / kMostOfTheLongest);
   if (age_ms < floor_ms) longest_ms = std::min(longest_ms, floor_ms / 4);
   if (!AreFew(state, first.low, end)) {
-    longest_ms = std::min(longest_ms, std::max(age_ms, kShortestMs));
+    const int64_t shortest_ms = std::min(kShortestMs, keep_ms / (24h / 1min));
+    longest_ms = std::min(longest_ms, std::max(age_ms, shortest_ms));
   }
   return until_ms - first.since_ms <= longest_ms && KeepsEntries(state, first.low, end);
 }

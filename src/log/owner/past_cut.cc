@@ -8,7 +8,9 @@
 namespace harbor {
 namespace {
 
-[[noreturn]] void FailAsAbsent() { Fail(Fault::kNotFound, "history does not have that time"); }
+[[noreturn]] void FailAsAbsent() {
+  Fail(Fault::kNotFound, "history does not have that time; `harbor status` shows its reach");
+}
 
 // Only a later entry shows that the log has all that are not later.
 Task<> AwaitEntryAfter(OpenLog& open_log, std::function<WallMs()> time_ms) {
