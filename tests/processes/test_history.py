@@ -31,12 +31,19 @@ def test_a_standby_gives_past_values_through_trims_failures_and_a_promotion(star
     fields = {f"f{i:02}": os.urandom(100_000).hex() for i in range(50)}
     client.pipeline([("HSET", "hash", *field) for field in fields.items()])
     client.pipeline([("SET", "balance", "100"), ("SET", "text", "a" * 1000)])
+    client.pipeline([("ZADD", "zset", 1, "a", 2, "b"), ("RPUSH", "list", "a", "b"),
+                     ("SADD", "set", "a", "b"), ("XADD", "stream", "1-1", "f", "a"),
+                     ("XADD", "stream", "2-1", "f", "b"), ("XGROUP", "CREATE", "stream", "g", 0)])
     trim()
+    client.pipeline([("ZPOPMIN", "zset"), ("ZADD", "zset", 0, "c"), ("LPOP", "list"),
+                     ("RPUSH", "list", "c"), ("SREM", "set", "a"), ("SADD", "set", "c"),
+                     ("XDEL", "stream", "1-1"), ("XADD", "stream", "3-1", "f", "c")])
     client.pipeline([("SETRANGE", "text", 1, "b"), ("HDEL", "hash", "f07"),
                      ("SET", "brief", "here", "PX", 3000)])
     del fields["f07"]
     good = mark()
     client.pipeline([("SET", "balance", "0"), ("DEL", "hash"), ("DEL", "text"), ("SET", "new", 1)])
+    client.pipeline([("DEL", "zset"), ("SET", "list", 1), ("SADD", "set", "d"), ("DEL", "stream")])
     wait_until(lambda: client.call("GET", "brief") is None, "the key to expire")
     bad = mark()
     trim()
@@ -48,6 +55,10 @@ def test_a_standby_gives_past_values_through_trims_failures_and_a_promotion(star
         members = json.loads(get("hash", good, "--json"))["fields"]
         assert {member["field"]: member["value"] for member in members} == fields
         assert json.loads(get("hash", bad, "--json"))["type"] == "none"
+        for key in ("zset", "list", "set", "stream"):
+            text = get(key, good, "--json")
+            assert (json.loads(text)["type"], json.loads(text)["count"]) == (key, 2)
+            assert [letter for letter in "abcd" if f'"{letter}"' in text] == ["b", "c"]
 
     assert_remembers()
     assert get("balance", "0") == "0"
