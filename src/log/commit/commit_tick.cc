@@ -54,11 +54,10 @@ void CommitTick::NoteCommit(Duration took) {
   *load_->usual_commit += took > *load_->usual_commit ? step : -step;
 }
 
-// A log then spends a quarter to a half of its time committing. Jobs that read are often steps in
-// a chain, whose waits add up.
+// A log then spends a quarter to a half of its time committing.
 Duration CommitTick::Period() const {
   if (load_->short_batches > 0 || shortest_ == 0s) return shortest_;
-  const bool brisk = *load_->usual_commit < kQuickCommit || Fetches();
+  const bool brisk = *load_->usual_commit < kQuickCommit;
   const Duration longest =
       std::min({4 * *load_->usual_commit, (brisk ? kBriskStretch : kMostStretch) * shortest_,
                 kLongestStretched});

@@ -173,8 +173,11 @@ TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
   EXPECT_LT(stretched, 40);
   RunBatches(tick, 200, 5ms);
   EXPECT_EQ(tick.Period(), 16ms);
+  EXPECT_TRUE(tick.awaits_tick());
+  // Their rows are fetched while they wait, so their connections must still be read.
   tick.NoteFetch();
-  EXPECT_EQ(tick.Period(), 4ms);
+  EXPECT_EQ(tick.Period(), 16ms);
+  EXPECT_FALSE(tick.awaits_tick());
 }
 
 }  // namespace
