@@ -59,6 +59,7 @@ void PendingLog::Add(const Effect& effect) {
   last_effect_offset_ = effects_.size();
   AppendEffect(effects_, effect);
   patched_.Note(effect);
+  index_.lacks_only_strings &= effect.kind == EffectKind::kPutString;
   if (effects_.size() > kMaxEffectsBytes) {
     Spoil({Fault::kInvalid,
            fmt::format("the changes of one command or transaction are over the limit of {} MiB",
@@ -152,17 +153,20 @@ void PendingLog::UpdateIndex() const {
     index_.rows->Apply(*effect);
   }
   index_.effects_bytes = effects_.size();
+  index_.lacks_only_strings = true;
 }
 
-void PendingLog::SpareLoop() const {
-  const size_t bytes =
-      runs_bytes_ - index_.runs_bytes + batch_.entries.size() + effects_.size() + read_bytes_;
+void PendingLog::SpareLoop(bool indexes) const {
+  const size_t to_index = indexes ? runs_bytes_ - index_.runs_bytes : 0;
+  const size_t bytes = to_index + batch_.entries.size() + effects_.size() + read_bytes_;
   if (base_.on_loop && bytes > kLoopBytes) throw NeedsThread();
 }
 
 std::optional<Bytes> PendingLog::Get(BytesView row_key) const {
-  SpareLoop();
-  UpdateIndex();
+  // Each SET looks for a header, and need not have the ones before it indexed for that.
+  const bool indexes = !index_.lacks_only_strings || !row_key.starts_with(Raw(RowKind::kHash));
+  SpareLoop(indexes);
+  if (indexes) UpdateIndex();
   std::optional<Bytes> value = index_.view->GetOver(base_, row_key);
   read_bytes_ += kLeastReadBytes + (value ? value->size() : 0);
   return value;

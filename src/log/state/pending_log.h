@@ -63,12 +63,13 @@ class PendingLog final : public Snapshot {
     size_t runs_bytes = 0;
     size_t batch_bytes = 0;
     size_t effects_bytes = 0;
-    bool has_retracted = false;  // A header that the open entry has dropped since.
-    size_t stale_bytes = 0;      // Of the runs in `rows` that were forgotten since.
+    bool lacks_only_strings = false;  // All effects beyond the marks put whole ones.
+    bool has_retracted = false;       // A header that the open entry has dropped since.
+    size_t stale_bytes = 0;           // Of the runs in `rows` that were forgotten since.
   };
 
   void UpdateIndex() const;
-  void SpareLoop() const;
+  void SpareLoop(bool indexes) const;
   void ClearEntry();
 
   ReadAhead base_;

@@ -59,7 +59,7 @@ class Prefetched::Rounds {
     std::iota(open_.begin(), open_.end(), 0);
     owner.position_ = std::min(owner.position_, snapshot.applied().position);
     owner.time_ms_ = std::max(owner.time_ms_, snapshot.applied().time_ms);
-    owner.rows_.reserve(owner.rows_.size() + 2 * hints.size());
+    owner.rows_.Reserve(hints.size() * 3 / 2);
   }
 
   // Chooses the rows to ask for. False if there are none.
@@ -80,10 +80,8 @@ class Prefetched::Rounds {
           row_keys.push_back(std::move(*row_key));
           break;
         }
-        // The job can ask the filters again for less than it costs to keep their answer.
-        if (hints_[i].only_replaced) break;
         owner_.bytes_ += kRowOverheadBytes + row_key->size();
-        owner_.rows_.try_emplace(std::move(*row_key));
+        owner_.rows_.Add(*row_key);
       }
     }
     return !asking_.empty();
@@ -91,12 +89,12 @@ class Prefetched::Rounds {
 
   // Returns whether all that were asked for have come.
   bool Take(FetchedRows got) {
-    for (const auto& [key, value] : got) {
+    for (auto& [key, value] : got) {
       owner_.bytes_ += kRowOverheadBytes + key.size() + (value ? value->size() : 0);
+      owner_.rows_.Add(key, std::move(value));
     }
-    owner_.rows_.merge(got);
     for (size_t i = 0; i < asking_.size(); ++i) {
-      if (owner_.rows_.contains(row_keys[i])) {
+      if (owner_.rows_.Find(row_keys[i])) {
         open_.push_back(asking_[i]);
       } else {
         lacking[asking_[i]] = true;
@@ -163,23 +161,24 @@ std::optional<Bytes> Prefetched::NextLacking(const ReadHint& hint, bool may_have
   bool is_string = false;
   if (!hint.only_replaced) {
     Bytes string_key = RowKey(RowKind::kString, hint.key);
-    const auto string = rows_.find(string_key);
-    if (string == rows_.end()) return string_key;
-    is_string = may_have_hashes && string->second &&
-                !ParseRow(string_key, *string->second).deadline.IsReachedBy(time_ms_);
+    const auto string = rows_.Find(string_key);
+    if (!string) return string_key;
+    is_string = may_have_hashes && *string &&
+                !ParseRow(string_key, **string).deadline.IsReachedBy(time_ms_);
   }
   if (!may_have_hashes) return std::nullopt;
 
   // Only an expired string can have a hash beside it, and only a hash has fields.
   Bytes hash_key = RowKey(RowKind::kHash, hint.key);
-  const auto hash = is_string ? rows_.try_emplace(hash_key).first : rows_.find(hash_key);
-  if (hash == rows_.end()) return hash_key;
-  if (!hash->second && (hint.field || hint.all_fields) && !hint.only_replaced) {
+  if (is_string) rows_.Add(hash_key);
+  const auto hash = rows_.Find(hash_key);
+  if (!hash) return hash_key;
+  if (!*hash && (hint.field || hint.all_fields) && !hint.only_replaced) {
     const bool of_hash = hint.member == MemberKind::kField;
     hashes_.try_emplace(of_hash ? RowKey(RowKind::kField, hint.key) : MembersPrefix(hint.key));
   }
-  if (hint.end != 0 && hash->second) {
-    std::optional<Bytes> end_key = RowAtEnd(ParseRow(hash_key, *hash->second), hint.end);
+  if (hint.end != 0 && *hash) {
+    std::optional<Bytes> end_key = RowAtEnd(ParseRow(hash_key, **hash), hint.end);
     if (end_key && !Find(*end_key)) return end_key;
   }
   if (!hint.field) return std::nullopt;
@@ -189,9 +188,10 @@ std::optional<Bytes> Prefetched::NextLacking(const ReadHint& hint, bool may_have
 
 bool Prefetched::WantsAllFields(const ReadHint& hint) const {
   if (!hint.all_fields) return false;
-  const auto hash = rows_.find(RowKey(RowKind::kHash, hint.key));
-  if (hash == rows_.end() || !hash->second) return false;
-  const Row header = ParseRow(hash->first, *hash->second);
+  const Bytes hash_key = RowKey(RowKind::kHash, hint.key);
+  const auto hash = rows_.Find(hash_key);
+  if (!hash || !*hash) return false;
+  const Row header = ParseRow(hash_key, **hash);
   if (header.type != KeyType::kHash) return !warmed_.contains(hint.key);
   return header.field_count <= kMostFields && !hashes_.contains(RowKey(RowKind::kField, hint.key));
 }
@@ -203,7 +203,8 @@ void Prefetched::FetchNamedFields(const Snapshot& snapshot, std::span<const Read
   size_t key_bytes = 0;
   for (const ReadHint& hint : hints) {
     if (key_bytes >= kFullBytes || !WantsAllFields(hint)) continue;
-    const auto& [hash_key, hash] = *rows_.find(RowKey(RowKind::kHash, hint.key));
+    const Bytes hash_key = RowKey(RowKind::kHash, hint.key);
+    const RowLayer::Value hash = rows_.Find(hash_key).value();
     for (const BytesView name : SplitFieldNames(ParseRow(hash_key, hash.value()).names)) {
       named[RowKey(RowKind::kField, hint.key)].insert(
           row_keys.emplace_back(RowKey(RowKind::kField, hint.key, name)));
@@ -226,7 +227,8 @@ void Prefetched::FetchNamedFields(const Snapshot& snapshot, std::span<const Read
 }
 
 void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {
-  const auto& [header_key, stored] = *rows_.find(RowKey(RowKind::kHash, key));
+  const Bytes header_key = RowKey(RowKind::kHash, key);
+  const RowLayer::Value stored = rows_.Find(header_key).value();
   if (const Row header = ParseRow(header_key, stored.value()); header.type != KeyType::kHash) {
     // Scans of these start from an end, so that is brought into the cache of blocks.
     ScanPage(snapshot, FirstRowOf(header), PrefixEnd(MembersPrefix(key)), /*most_rows=*/1,
@@ -249,7 +251,7 @@ void Prefetched::FetchAllFields(const Snapshot& snapshot, BytesView key) {
 }
 
 void Prefetched::Merge(Prefetched other) {
-  rows_.merge(other.rows_);
+  rows_.Merge(std::move(other.rows_));
   hashes_.merge(other.hashes_);
   warmed_.merge(other.warmed_);
   position_ = std::min(position_, other.position_);
@@ -264,7 +266,7 @@ const Rows* Prefetched::HashOf(BytesView row_key) const {
 }
 
 std::optional<RowLayer::Value> Prefetched::Find(BytesView row_key) const {
-  if (const auto row = rows_.find(row_key); row != rows_.end()) return RowLayer::Value(row->second);
+  if (const auto row = rows_.Find(row_key)) return row;
   const Rows* fields = HashOf(row_key);
   if (fields == nullptr) return std::nullopt;
   const auto field = FirstFrom(*fields, row_key);

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "log/state/row_layer.h"
+#include "log/state/fetched_table.h"
 #include "log/state/transaction.h"
 
 namespace harbor {
@@ -43,7 +43,7 @@ class Prefetched {
   void FetchAllFields(const Snapshot& snapshot, BytesView key);
   const Rows* HashOf(BytesView row_key) const;
 
-  FetchedRows rows_;
+  FetchedTable rows_;
   // By the prefix of their row keys, all the fields of some hashes, in order.
   std::unordered_map<Bytes, Rows, BytesHash, std::equal_to<>> hashes_;
   std::set<Bytes, std::less<>> warmed_;  // The other collections whose first rows are cached.

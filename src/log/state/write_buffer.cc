@@ -50,6 +50,8 @@ Bytes WithFirstByte(char first, BytesView key) {
 
 uint64_t HashOf(BytesView key) { return std::hash<BytesView>()(key); }
 
+bool IsHeader(BytesView key) { return key.starts_with(Raw(RowKind::kHash)); }
+
 // Yields the hash of the key that the change is kept under.
 uint64_t Stage(const Effect& effect, RowChange& change) {
   change.Assign(effect);
@@ -122,7 +124,8 @@ WriteBuffer::WriteBuffer(size_t expected_rows)
                {Raw(RowKind::kDeadline)},
                {Raw(RowKind::kFiledBelow)},
                {Raw(RowKind::kLife)}}} {
-  Grow(std::bit_ceil(std::max(kMinSlots, expected_rows * 4 / 3)));
+  Grow(headers_, kMinSlots / 4);
+  Grow(others_, std::bit_ceil(std::max(kMinSlots, expected_rows * 4 / 3)));
 }
 
 WriteBuffer::~WriteBuffer() = default;
@@ -139,7 +142,8 @@ void WriteBuffer::Apply(BytesView entries) {
   };
   ForEachEffect(entries, [&](const Effect& effect) {
     hashes[staged] = Stage(effect, staged_[staged]);
-    __builtin_prefetch(&tables_.back()->SlotAt(hashes[staged]));
+    const Index& index = IsHeader(staged_[staged].key) ? headers_ : others_;
+    __builtin_prefetch(&index.tables.back()->SlotAt(hashes[staged]));
     if (++staged == staged_.size()) add_staged();
   });
   add_staged();
@@ -203,13 +207,14 @@ Bytes WriteBuffer::StepsOf(const Version* latest, uint32_t since) {
 
 void WriteBuffer::Add(BytesView bytes, uint64_t hash, bool deleted, BytesView value_head,
                       BytesView value_tail) {
-  Table& table = *tables_.back();
+  Index& index = IsHeader(bytes) ? headers_ : others_;
+  Table& table = *index.tables.back();
   auto [slot, key] = table.Probe(bytes, hash);
   if (key == nullptr) {
     key = NewKey(bytes);
     slot->hash = hash;
     slot->key.store(key, std::memory_order_release);
-    if (++rows_ > table.slots.size() * 3 / 4) Grow(2 * table.slots.size());
+    if (++index.rows > table.slots.size() * 3 / 4) Grow(index, 2 * table.slots.size());
   }
   const auto size = static_cast<uint32_t>(value_head.size() + value_tail.size());
   largest_value_ = std::max<size_t>(largest_value_, size);
@@ -245,11 +250,11 @@ void* WriteBuffer::Allocate(size_t size) {
   return std::exchange(free_, free_.subspan(size)).data();
 }
 
-void WriteBuffer::Grow(size_t slots) {
+void WriteBuffer::Grow(Index& index, size_t slots) {
   auto table = std::make_unique<Table>(Table{std::vector<Table::Slot>(slots)});
   bytes_ += slots * sizeof(Table::Slot);
-  if (!tables_.empty()) {
-    for (const Table::Slot& old : tables_.back()->slots) {
+  if (!index.tables.empty()) {
+    for (const Table::Slot& old : index.tables.back()->slots) {
       Key* const key = old.key.load(std::memory_order_relaxed);
       if (key == nullptr) continue;
       // No key is empty, so this finds a free slot without touching the key's own memory.
@@ -258,11 +263,12 @@ void WriteBuffer::Grow(size_t slots) {
       slot->key.store(key, std::memory_order_relaxed);
     }
   }
-  table_.store(tables_.emplace_back(std::move(table)).get(), std::memory_order_release);
+  index.table.store(index.tables.emplace_back(std::move(table)).get(), std::memory_order_release);
 }
 
 const WriteBuffer::Key* WriteBuffer::Lookup(BytesView key) const {
-  return table_.load(std::memory_order_acquire)->Probe(key, HashOf(key)).second;
+  const Index& index = IsHeader(key) ? headers_ : others_;
+  return index.table.load(std::memory_order_acquire)->Probe(key, HashOf(key)).second;
 }
 
 // Sorts the keys added since the last call. Each key is merged a logarithmic number of times.

@@ -32,7 +32,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   size_t largest_value() const { return largest_value_; }
   // Of the strings that the flush has to write again, but for the longest.
   uint64_t patched_bytes() const { return patched_bytes_ - longest_patched_; }
-  size_t rows() const { return rows_; }
+  size_t rows() const { return headers_.rows + others_.rows; }
 
   // The changes so far. Later ones do not show.
   class View : public RowLayer {
@@ -62,6 +62,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
     std::vector<std::shared_ptr<const Sorted>> segments;  // Each under half of the one before.
   };
 
+  struct Index {
+    std::atomic<Table*> table = nullptr;
+    std::vector<std::unique_ptr<Table>> tables;  // Readers may still be in an outgrown one.
+    size_t rows = 0;
+  };
+
   void Add(BytesView key, uint64_t hash, bool deleted, BytesView value_head, BytesView value_tail);
   void AddChange(const RowChange& change, uint64_t hash);
   void AddPatch(const RowChange& change, uint64_t hash);
@@ -71,19 +77,20 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   static Bytes StepsOf(const Version* latest, uint32_t since);
   Key* NewKey(BytesView bytes);
   void* Allocate(size_t size);
-  void Grow(size_t slots);
+  void Grow(Index& index, size_t slots);
   const Key* Lookup(BytesView key) const;
   static std::vector<std::shared_ptr<const Sorted>> SortedSegments(Range& range);
 
-  std::atomic<Table*> table_ = nullptr;
-  std::vector<std::unique_ptr<Table>> tables_;  // Readers may still be in an outgrown one.
+  // Each SET looks for a collection's header. Those are often few, and apart they stay in the CPU's
+  // cache.
+  Index headers_;
+  Index others_;
   mutable std::array<Range, 8> ranges_;
 
   std::vector<std::unique_ptr<char[]>> chunks_;
   std::span<char> free_;
   std::array<RowChange, 16> staged_;
   uint32_t changes_ = 0;
-  size_t rows_ = 0;
   size_t largest_value_ = 0;
   uint64_t patched_bytes_ = 0;
   size_t longest_patched_ = 0;
