@@ -72,15 +72,13 @@ struct Empty {
   HARBOR_FIELDS();
 };
 
+void AppendPacked(Bytes& out, BytesView bytes);
+
 template <class T>
 void PackInto(Bytes& out, const T& value) {
   struct Appender {
     Bytes& out;
-    void write(const char* data, size_t size) {
-      // Without room for the fields after it, a large string would be moved to one twice its size.
-      if (size > kKiB && out.size() + size > out.capacity()) out.reserve(out.size() + size + 256);
-      out.append(data, size);
-    }
+    void write(const char* data, size_t size) { AppendPacked(out, {data, size}); }
   } appender{out};
   msgpack::pack(appender, value);
 }

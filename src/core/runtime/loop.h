@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/base/types.h"
+#include "core/runtime/link.h"
 
 namespace harbor {
 
@@ -41,6 +42,11 @@ class Loop {
 
   // The loop that is running on this thread.
   static inline thread_local Loop* current = nullptr;
+
+ private:
+  friend class Signal;
+  Link notified_;  // Waiters that are posted to resume, by their tickets.
+  uint64_t last_ticket_ = 0;
 };
 
 inline Instant Now() { return Loop::current->Now(); }

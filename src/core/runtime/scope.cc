@@ -4,12 +4,12 @@ namespace harbor {
 
 // A coroutine that is listed in its scope for as long as its frame exists.
 struct Scope::Root {
-  struct promise_type {
+  struct promise_type : Link {
     promise_type(Scope& owner, Task<>& /*task*/) : scope(owner) {
-      const auto self = std::coroutine_handle<promise_type>::from_promise(*this);
-      place = scope.running_.insert(scope.running_.end(), self);
+      scope.running_.PutBefore(*this);
+      ++scope.size_;
     }
-    ~promise_type() { scope.running_.erase(place); }
+    ~promise_type() { --scope.size_; }
 
     Root get_return_object() { return {}; }
     std::suspend_never initial_suspend() { return {}; }
@@ -18,7 +18,6 @@ struct Scope::Root {
     void unhandled_exception() { std::terminate(); }
 
     Scope& scope;
-    std::list<std::coroutine_handle<>>::iterator place;
   };
 };
 
@@ -34,8 +33,9 @@ Scope::Root Scope::Run(Task<> task) {
 void Scope::Spawn(Task<> task) { Run(std::move(task)); }
 
 void Scope::Cancel() {
-  while (!running_.empty()) {
-    running_.back().destroy();
+  while (!running_.alone()) {
+    auto& newest = static_cast<Root::promise_type&>(*running_.previous());
+    std::coroutine_handle<Root::promise_type>::from_promise(newest).destroy();
   }
 }
 

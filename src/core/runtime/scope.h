@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <list>
 
+#include "core/runtime/link.h"
 #include "core/runtime/task.h"
 
 namespace harbor {
@@ -21,14 +21,15 @@ class Scope {
   // Runs `task` at once, until it first waits.
   void Spawn(Task<> task);
   void Cancel();
-  size_t size() const { return running_.size(); }
+  size_t size() const { return size_; }
 
  private:
   struct Root;
   Root Run(Task<> task);
 
   std::function<void(const Error&)> on_error_;
-  std::list<std::coroutine_handle<>> running_;
+  Link running_;
+  size_t size_ = 0;
 };
 
 }  // namespace harbor

@@ -2,38 +2,39 @@
 
 namespace harbor {
 
-void Signal::Waiter::Resume() {
-  if (handle) std::exchange(handle, nullptr).resume();
-}
-
-Signal::Awaiter::~Awaiter() {
-  if (waiter_) waiter_->handle = nullptr;
-  if (timer_) loop_->Cancel(*timer_);
-}
-
 void Signal::Awaiter::await_suspend(std::coroutine_handle<> handle) {
-  loop_ = Loop::current;
-  waiter_ = std::make_shared<Waiter>(Waiter{handle});
-  if (signal_ != nullptr) {
-    auto& waiters = signal_->waiters_;
-    // Waiters that timed out would pile up on a signal that is never notified.
-    if (waiters.size() == waiters.capacity()) {
-      std::erase_if(waiters, [](const auto& waiter) { return !waiter->handle; });
-    }
-    waiters.push_back(waiter_);
-  }
-  if (deadline_ != kNever) {
-    timer_ = loop_->At(deadline_, [waiter = waiter_] { waiter->Resume(); });
-  }
+  handle_ = handle;
+  if (signal_ != nullptr) signal_->waiters_.PutBefore(*this);
+  if (deadline_ == kNever) return;
+  timed_by_ = Loop::current;
+  timer_ = timed_by_->At(deadline_, [this] { Resume(); });
 }
 
-void Signal::Notify() {
-  for (auto& waiter : waiters_) {
-    if (!waiter->handle) continue;
-    waiter->notified = true;
-    Loop::current->Post([waiter = std::move(waiter)] { waiter->Resume(); });
+void Signal::Awaiter::EndWait() {
+  Leave();
+  if (timed_by_ != nullptr) std::exchange(timed_by_, nullptr)->Cancel(timer_);
+}
+
+void Signal::Awaiter::Resume() {
+  EndWait();
+  handle_.resume();
+}
+
+// The waiter may be cancelled before its turn, so the callback has its ticket and not its address.
+void Signal::NotifyFirst() {
+  Loop& loop = *Loop::current;
+  auto& waiter = static_cast<Awaiter&>(*waiters_.next());
+  loop.notified_.PutBefore(waiter);
+  waiter.ticket_ = ++loop.last_ticket_;
+  loop.Post([&loop, ticket = waiter.ticket_] { ResumeIfWaiting(loop, ticket); });
+}
+
+void Signal::ResumeIfWaiting(Loop& loop, uint64_t ticket) {
+  for (Link* link = loop.notified_.next(); link != &loop.notified_; link = link->next()) {
+    auto& waiter = static_cast<Awaiter&>(*link);
+    if (waiter.ticket_ == ticket) return waiter.Resume();
+    if (waiter.ticket_ > ticket) return;
   }
-  waiters_.clear();
 }
 
 void Mutex::Unlock::operator()(Mutex* mutex) const {

@@ -11,41 +11,48 @@
 
 namespace harbor {
 
-// A condition variable for coroutines. Waiters resume from the loop, never inside Notify.
+// A condition variable for coroutines. Waiters resume from the loop, never inside Notify. Neither
+// waiting nor notifying allocates.
 class Signal {
-  struct Waiter {
-    std::coroutine_handle<> handle;  // Null once resumed or cancelled.
-    bool notified = false;
-    void Resume();
-  };
-
  public:
   // Yields true if notified, false at the deadline.
-  class [[nodiscard]] Awaiter {
+  class [[nodiscard]] Awaiter : private Link {
    public:
     Awaiter(Signal* signal, Instant deadline) : signal_(signal), deadline_(deadline) {}
     Awaiter(const Awaiter&) = delete;
-    ~Awaiter();
+    ~Awaiter() { EndWait(); }
 
     bool await_ready() const { return false; }
     void await_suspend(std::coroutine_handle<> handle);
-    bool await_resume() const { return waiter_->notified; }
+    bool await_resume() const { return ticket_ != 0; }
 
    private:
+    friend Signal;
+    void EndWait();
+    void Resume();
+
     Signal* signal_;
     Instant deadline_;
-    Loop* loop_ = nullptr;
-    std::optional<Loop::TimerId> timer_;
-    std::shared_ptr<Waiter> waiter_;
+    std::coroutine_handle<> handle_;
+    Loop* timed_by_ = nullptr;
+    Loop::TimerId timer_{};
+    uint64_t ticket_ = 0;  // Given when it is notified.
   };
 
   Awaiter Wait(Instant deadline = kNever) { return {this, deadline}; }
   Awaiter WaitFor(Duration limit) { return {this, Now() + limit}; }
   // Wakes all who wait now.
-  void Notify();
+  void Notify() {
+    while (!waiters_.alone()) {
+      NotifyFirst();
+    }
+  }
 
  private:
-  std::vector<std::shared_ptr<Waiter>> waiters_;
+  void NotifyFirst();
+  static void ResumeIfWaiting(Loop& loop, uint64_t ticket);
+
+  Link waiters_;
 };
 
 inline Signal::Awaiter SleepUntil(Instant when) { return {nullptr, when}; }

@@ -86,9 +86,10 @@ void AsioLoop::Turn() {
   } while (!posted_.empty() && Now() < end);
   RunAll(at_end_of_turn_);
   turn_scheduled_ = false;
-  if (!posted_.empty() || !at_end_of_turn_.empty()) return ScheduleTurn();
-  // Its timer was cancelled, and waking for nothing costs more than setting it again.
-  if (timers_.Earliest() > alarm_time_) SetAlarm(timers_.Earliest());
+  if (!posted_.empty() || !at_end_of_turn_.empty()) ScheduleTurn();
+  // If its timer was cancelled, waking for nothing would cost more than setting it again.
+  const Instant earliest = timers_.Earliest();
+  if (earliest < alarm_time_ || (earliest > alarm_time_ && !turn_scheduled_)) SetAlarm(earliest);
 }
 
 void AsioLoop::RunAll(std::vector<Callback>& callbacks) {
@@ -99,9 +100,10 @@ void AsioLoop::RunAll(std::vector<Callback>& callbacks) {
   running_.clear();
 }
 
-// There is one system timer, so a time-out that is not the earliest costs no system call.
+// There is one system timer, so a time-out that is not the earliest costs no system call. A turn
+// sets it once, at its end.
 Loop::TimerId AsioLoop::At(Instant when, Callback callback) {
-  if (when < alarm_time_) SetAlarm(when);
+  if (when < alarm_time_ && !turn_scheduled_) SetAlarm(when);
   return timers_.Add(when, std::move(callback));
 }
 
@@ -125,7 +127,7 @@ void AsioLoop::FireTimers() {
     timers_.PopEarliest()();
   }
   alarm_time_ = kNever;
-  if (timers_.Earliest() != kNever) SetAlarm(timers_.Earliest());
+  if (timers_.Earliest() != kNever && !turn_scheduled_) SetAlarm(timers_.Earliest());
 }
 
 void AsioLoop::Offload(Callback work, Callback then, Lane lane) {

@@ -39,6 +39,11 @@ struct Scratch {
 };
 thread_local Scratch scratch;
 
+// SSL_get_error needs that. Looking is much cheaper than clearing.
+void ForgetOpenSslErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 void SetOptions(int socket) {
   const auto set = [socket](int level, int name, int value) {
     setsockopt(socket, level, name, &value, sizeof value);
@@ -176,7 +181,7 @@ void TlsChannel::Read() {
 }
 
 void TlsChannel::Handshake() {
-  ERR_clear_error();
+  ForgetOpenSslErrors();
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) FailTls();
     return SendCiphertext();
@@ -188,7 +193,7 @@ void TlsChannel::Handshake() {
 
 void TlsChannel::Decrypt() {
   while (user_ != nullptr && !received_.empty()) {
-    ERR_clear_error();
+    ForgetOpenSslErrors();
     const int count = SSL_read(ssl_.get(), scratch.record.get(), SSL3_RT_MAX_PLAIN_LENGTH);
     if (count > 0) {
       user_->OnBytes(BytesView(scratch.record.get(), count));
@@ -225,7 +230,7 @@ void TlsChannel::Encrypt(BytesView plain) {
   constexpr size_t kRoomForRecordHeaders = 512;
   if (unsent_.empty()) unsent_.swap(scratch.spare);
   unsent_.reserve(unsent_.size() + plain.size() + kRoomForRecordHeaders);
-  ERR_clear_error();
+  ForgetOpenSslErrors();
   if (++writes_under_key_ > kWritesPerKey &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     writes_under_key_ = 0;

@@ -11,7 +11,11 @@
 
 // Threads share one arena, so that each reuses what the others have freed. With one for each, a
 // node holds the sum of their peaks. Small blocks still come from each thread's own cache.
-const char* malloc_conf = "narenas:1";
+// That cache is trimmed after each MiB allocated. The default, 64 KiB, is four TLS buffers.
+// It keeps few of each of the larger sizes: by default those of 50 threads held 21 MiB.
+const char* malloc_conf =
+    "narenas:1,tcache_gc_incr_bytes:1048576,"
+    "tcache_nslots_large:4,tcache_nslots_small_min:4,lg_tcache_nslots_mul:0";
 
 namespace harbor {
 namespace {
