@@ -32,6 +32,8 @@ class Loop {
   // Runs `callback` once the work posted so far has sent its messages, and waiting ones are read.
   virtual void PostNextTurn(Callback callback) = 0;
 
+  // When a sleep of that length ends. A long one may end a little later, to share a wake-up.
+  virtual Instant EndOfSleep(Duration time) { return Now() + time; }
   virtual TimerId At(Instant when, Callback callback) = 0;
   // Does nothing if the timer has fired.
   virtual void Cancel(TimerId timer) = 0;

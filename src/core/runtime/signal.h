@@ -56,7 +56,7 @@ class Signal {
 };
 
 inline Signal::Awaiter SleepUntil(Instant when) { return {nullptr, when}; }
-inline Signal::Awaiter Sleep(Duration time) { return {nullptr, Now() + time}; }
+inline Signal::Awaiter Sleep(Duration time) { return {nullptr, Loop::current->EndOfSleep(time)}; }
 
 // Lets coroutines take turns, first come first served.
 class Mutex {

@@ -10,6 +10,8 @@ namespace {
 
 // Callbacks that keep posting get this long before sockets and timers have their turn.
 constexpr Duration kLongestTurn = 250us;
+// A node's pulse wakes it this often in any case.
+constexpr Duration kSleepTick = 50ms;
 
 std::mt19937_64 SeededGenerator() {
   std::random_device device;
@@ -98,6 +100,11 @@ void AsioLoop::RunAll(std::vector<Callback>& callbacks) {
     std::exchange(callback, nullptr)();
   }
   running_.clear();
+}
+
+Instant AsioLoop::EndOfSleep(Duration time) {
+  const Instant end = Now() + time;
+  return time < 10 * kSleepTick ? end : end + kSleepTick - end.time_since_epoch() % kSleepTick;
 }
 
 // There is one system timer, so a time-out that is not the earliest costs no system call. A turn

@@ -50,6 +50,7 @@ class AsioLoop final : public Loop {
   void Post(Callback callback) override;
   void PostFromThread(Callback callback) override;
   void PostNextTurn(Callback callback) override;
+  Instant EndOfSleep(Duration time) override;
   TimerId At(Instant when, Callback callback) override;
   void Cancel(TimerId timer) override { timers_.Remove(timer); }
   void Offload(Callback work, Callback then, Lane lane) override;

@@ -50,6 +50,20 @@ TEST(AsioLoop, TheNextTurnFollowsTheSendsOfThisOne) {
   EXPECT_EQ(order, "call reply next");
 }
 
+TEST(AsioLoop, LongSleepsEndTogetherAndNeverEarly) {
+  AsioLoop loop;
+  std::set<Instant> ends;
+  const Instant start = Now();
+  for (Duration time = 1ms; time < 1500ms; time += 1ms) {
+    const Instant before = Now();
+    const Instant end = loop.EndOfSleep(time);
+    EXPECT_GE(end, before + time);
+    EXPECT_LE(end, Now() + time + time / 10);
+    if (time >= 500ms) ends.insert(end);
+  }
+  EXPECT_LE(ends.size(), 2 + (1s + Now() - start) / 50ms);
+}
+
 TEST(AsioLoop, TimersFireInOrderNeverEarlyAndNotWhenCancelled) {
   AsioLoop loop;
   const Instant start = Now();

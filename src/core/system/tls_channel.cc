@@ -9,6 +9,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include "core/runtime/ticks.h"
 #include "core/system/host_names.h"
 #include "core/system/keepalive.h"
 
@@ -265,7 +266,7 @@ void TlsChannel::SendCiphertext() {
 
 void TlsChannel::WatchForStall() {
   if (stall_watch_) return;
-  stall_watch_ = loop_.At(loop_.Now() + kUnacknowledgedLimit / kLooksPerLimit, [this] {
+  stall_watch_ = loop_.At(NextTick(kUnacknowledgedLimit / kLooksPerLimit), [this] {
     const auto self = shared_from_this();
     stall_watch_.reset();
     Guarded(&TlsChannel::LookForStall);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/runtime/ticks.h"
 #include "core/system/user_port.h"
 #include "front/resp/connection.h"
 #include "front/resp/refusals.h"
@@ -120,7 +121,7 @@ class Server final : public RespServer {
       }
       refusals_.CloseOlderThan(now - kLongestRefusal);
       node_.counters.buffered_bytes = node_.jobs->used_bytes();
-      co_await Sleep(kSweepPeriod);
+      co_await SleepUntil(NextTick(kSweepPeriod));
     }
   }
 

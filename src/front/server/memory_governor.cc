@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/runtime/future.h"
+#include "core/runtime/ticks.h"
 #include "front/server/allocator.h"
 #include "front/web/process.h"
 
@@ -62,7 +63,7 @@ Task<> GovernMemory(size_t limit, std::function<void(MemoryShares)> apply) {
     const bool was_active = squeeze.active();
     squeeze.Observe(used);
     if (was_active || squeeze.active()) apply(squeeze.shares());
-    co_await Sleep(squeeze.active() || used > limit / 3 ? kBusyPeriod : kCalmPeriod);
+    co_await SleepUntil(NextTick(squeeze.active() || used > limit / 3 ? kBusyPeriod : kCalmPeriod));
   }
 }
 
