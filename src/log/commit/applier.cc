@@ -67,9 +67,11 @@ Task<> Applier::OpenAndFollow() {
 Task<> Applier::MeasureRate() {
   while (true) {
     const uint64_t before = entries_.bytes_to_flush();
+    const uint64_t appended = entries_.bytes_appended();
     backlog_.Note(Now(), Next() - 1, entries_.last());
     co_await Sleep(1s);
     bytes_per_second_ = entries_.bytes_to_flush() - before;
+    context_.NoteNewEntries(entries_.bytes_appended() - appended);
   }
 }
 

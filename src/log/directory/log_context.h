@@ -54,8 +54,9 @@ class LogContext {
   // Returns once enough nodes have taken a trial extent.
   Task<> AwaitNodes();
   size_t TailBytes() const {
-    return std::min(options.tail_bytes, options.all_tails_bytes / node->logs);
+    return std::min(options.tail_bytes, tail_.ShareOf(options.all_tails_bytes));
   }
+  void NoteNewEntries(size_t bytes) { tail_.Add(bytes, options.all_tails_bytes); }
   // How much of patched strings may wait at each stage between a batch and its flush. No disk
   // counts those bytes yet, so all stages of all logs together must fit in what is left.
   uint64_t PatchBytes() const {
@@ -97,6 +98,7 @@ class LogContext {
   UnsureKeys unsure;
 
  private:
+  DemandShares::User tail_{node->tails};
   Consent consent_;
   Position mark_ = 0;
   std::optional<Instant> opening_failed_at_;  // Of an extent, unless one has opened since.

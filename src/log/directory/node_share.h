@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/members/joint_commits.h"
+#include "core/base/demand_shares.h"
 #include "core/runtime/credit.h"
 #include "log/directory/flush_pace.h"
 #include "log/directory/shortage.h"
@@ -21,6 +22,7 @@ struct NodeShare {
   NewcomerDesk* newcomers = nullptr;
   StreamSender* sender = nullptr;
   std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
+  DemandShares tails;
   JointCommits marks;
   FlushPace quiet_flushes;
   Shortage holders_short;

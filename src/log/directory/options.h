@@ -16,7 +16,7 @@ struct LogOptions {
   size_t extent_bytes = 4 * kMiB;      // Of log. Takeover reads the open extent whole.
   size_t directory_bytes = 1 * kMiB;   // Of edits, before the directory is written afresh.
   size_t tail_bytes = 16 * kMiB;       // Of recent entries kept in memory.
-  size_t all_tails_bytes = 64 * kMiB;  // Shared equally by the logs of a node.
+  size_t all_tails_bytes = 64 * kMiB;  // Shared by the logs of a node, by their rates.
   size_t census_fanout = 16;           // How many nodes a census asks through one. See CensusTree.
   // Whether a standby lets landers confirm small batches. Without, its reads are quicker, but each
   // batch waits for its log's owner and costs k+m messages. See journal/landing.md.
