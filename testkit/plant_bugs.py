@@ -38,6 +38,9 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/stream/extent_writer.cc", "const BlockSet whole = Whole();",
              "const BlockSet whole = feeds_.Having(0);"),
     ],
+    "past-read-skips-patches": [
+        Edit("cli/operate/past_key.cc", "ApplyPatch(value, row->second);", ""),
+    ],
     "narrowed-unchecked": [
         Edit("storage/repair/narrower.cc", "intact[check->tag] = *check->result;",
              "intact[check->tag] = true;"),
