@@ -83,6 +83,8 @@ bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
 
 std::span<const LogId> OwnGrant::Wanted() const {
   if (retired_ || !directory_.state().settings.TakesWrites()) return {};
+  // A branch that is dropped has no owner left to free its batches.
+  if (IsBranchLog(context_.claim.log())) return {};
   return context_.node->sender->wanted();
 }
 
