@@ -70,7 +70,10 @@ Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
 bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
   size_t bytes = 0;
   size_t raw_bytes = 0;
+  const bool is_alone = NeedsCompany() && context_.node->sender->load()->paced_batches == 0;
   for (const auto& [chunk, run] : batch) {
+    // Heartbeats come in company, and nobody waits for them.
+    if (is_alone && HasEffects(run->entries)) return false;
     bytes += chunk.bytes.size();
     raw_bytes += run->entries.size();
   }
@@ -81,8 +84,14 @@ bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
          HasRoom(context_.cluster);
 }
 
+// With any other code, a stream saves at least the trailer.
+bool OwnGrant::NeedsCompany() const {
+  return directory_.state().settings.code.k == 1 && !context_.options.lands_alone;
+}
+
 std::span<const LogId> OwnGrant::Wanted() const {
   if (retired_ || !directory_.state().settings.TakesWrites()) return {};
+  if (NeedsCompany() && directory_.state().settings.logs == 1) return {};
   // A branch that is dropped has no owner left to free its batches.
   if (IsBranchLog(context_.claim.log())) return {};
   return context_.node->sender->wanted();

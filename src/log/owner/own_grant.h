@@ -34,6 +34,7 @@ class OwnGrant {
   const Grant& grant() const { return directory_.state().grant; }
   Task<bool> Land(std::span<const Unpacked> batch);
   bool SuitsAStream(std::span<const Unpacked> batch) const;
+  bool NeedsCompany() const;
   std::span<const LogId> Wanted() const;
   void Wake();
   Task<> FollowSender();
