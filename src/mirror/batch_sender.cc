@@ -89,7 +89,7 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
     if (!stored.back()) bytes_to_compress += run->entries.size();
   }
   // Under a limit each batch waits for its own turn, and is charged for its own bytes.
-  if (raw_bytes < kTinyBatchBytes && peer_.bytes_per_second == 0 &&
+  if (raw_bytes < kTinyBytes && peer_.bytes_per_second == 0 &&
       open_log_.context.node->logs >= kLeastLogsToBundle) {
     co_return PlainChunk(JoinFiltered(runs, terms_->filter));
   }

@@ -145,7 +145,7 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   Mutex::Guard turn = co_await sink_order_.Lock();
   co_await PayForCopy(*flying);
   Chunk& chunk = flying->batch->chunk;
-  if (chunk.bytes.size() < kTinyBatchBytes) CompressIfPlain(chunk);
+  if (IsTinyAndPlain(chunk)) CompressIfPlain(chunk);
   *bytes_sent_ += chunk.bytes.size();
   flying->batch->route.pass_on = IsDoor(sink_);
   Task<BatchReceipt> call = network_.Call(sink_.owner, *flying->batch, kBatchCall);

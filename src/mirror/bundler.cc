@@ -10,8 +10,7 @@ constexpr CallOptions kLandCall{Priority::kCommit, 5s};
 void PutBatches(const std::vector<LandingBatch>& batches, Land& message) {
   size_t tiny_bytes = 0;
   for (const LandingBatch& batch : batches) {
-    const Chunk& chunk = batch.chunk;
-    if (!chunk.compressed && chunk.bytes.size() < kTinyBatchBytes) tiny_bytes += chunk.bytes.size();
+    if (IsTinyAndPlain(batch.chunk)) tiny_bytes += batch.chunk.bytes.size();
   }
   message.batches = Pack(batches);
   message.compressed = 8 * tiny_bytes > message.batches.size();

@@ -5,9 +5,6 @@
 
 namespace harbor {
 
-// A smaller batch compresses poorly by itself, so it may be left for its bundle to compress.
-constexpr size_t kTinyBatchBytes = 6 * kKiB;
-
 // Sends the batches that a node's logs have for one lander, at one moment, as one message with one
 // receipt. See journal/shipping-by-node.md.
 class Bundler {

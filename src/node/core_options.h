@@ -19,6 +19,9 @@ struct CoreOptions {
   bool moved = false;  // The operator says that the node's address has changed.
 
   NodeTreeShape relays{.roots = 24, .fanout = 16};  // See Uplink.
+  // Of entries, from which a node commits in a landing stream of its own. See
+  // journal/stream-placement.md.
+  uint64_t busy_bytes_per_second = 4 * kMiB;
   BlockStoreOptions blocks;
   DetectorOptions detector;
   LogOptions open_log;

@@ -14,6 +14,7 @@
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
 #include "mirror/recollection.h"
+#include "node/busy_watch.h"
 
 namespace harbor {
 namespace {
@@ -125,7 +126,11 @@ LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
 Task<> LogHost::Run() {
   Scope logs;
   logs.Spawn(ForwardViewChanges());
-  if (share_->sender != nullptr) logs.Spawn(sender_.Run());
+  if (share_->sender != nullptr) {
+    logs.Spawn(sender_.Run());
+    logs.Spawn(KeepBusyFlag(cluster_, options_.busy_bytes_per_second,
+                            [this] { return sender_.raw_bytes(); }));
+  }
   logs.Spawn(AskPeersWhileFounding(cluster_, links_));
   uint64_t members = 0;
   Instant settled_at{};

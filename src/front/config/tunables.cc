@@ -182,6 +182,8 @@ std::vector<Tunable> TunablesOf(Config& config) {
   Rows rows;
   AddStorage(rows, config);
   AddLog(rows, config.core.open_log);
+  rows.Rate("own_stream_rate", config.core.busy_bytes_per_second, 1 * kKiB,
+            "A node whose small commits reach this rate gets a landing stream of its own.");
   AddMirror(rows, config.core.mirror, config.core.open_log.landing);
   AddRepair(rows, config.core.repair);
   AddDetector(rows, config.core.detector);

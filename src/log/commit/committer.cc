@@ -50,6 +50,9 @@ Future<> Committer::Add(const Place& place, Part part) {
     next_commit_bytes_ += run->entries.size();
     next_patched_bytes_ += run->patched_bytes;
   }
+  if (part.run && !part.chunk && part.run->entries.size() < kTinyBytes) {
+    part.chunk = PlainChunk(*part.run);
+  }
   Waiting& waiting = parts_.emplace_back(std::move(part));
   if (!waiting.ready()) scope_.Spawn(Compress(waiting.part));
   ready_.Notify();

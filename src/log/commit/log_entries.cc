@@ -14,6 +14,14 @@ constexpr size_t kRunOverheadBytes = 128;
 // A much longer stripe would hold up the commits that share its holders.
 constexpr size_t kGoodStripeBytes = 512 * kKiB;
 
+std::vector<Chunk> ChunksToStore(std::vector<Unpacked> parts) {
+  std::vector<Chunk> chunks;
+  for (Unpacked& part : JoinTiny(std::move(parts))) {
+    chunks.push_back(std::move(part.chunk));
+  }
+  return chunks;
+}
+
 }  // namespace
 
 LogEntries::LogEntries(LogContext& context, Directory& directory, LogWriter* writer,
@@ -91,14 +99,19 @@ Task<> LogEntries::Store() {
   for (const Position wanted = queued_; stored() < wanted;) {
     const auto turn = co_await storing_.Lock();
     if (stored() >= wanted) break;
-    std::vector<Chunk> chunks;
+    std::vector<Unpacked> parts;
+    size_t tiny_bytes = 0;
     std::vector<std::pair<RunPtr, Frames>> runs;
     for (size_t bytes = 0; !unstored_.empty() && bytes < kFullCommitBytes; unstored_.pop_front()) {
       auto& [chunk, run] = unstored_.front();
       bytes += chunk.bytes.size();
       if (run->last > shown_.position) runs.emplace_back(run, FramesToKeep(unstored_.front()));
-      chunks.push_back(std::move(chunk));
+      if (IsTinyAndPlain(chunk)) tiny_bytes += chunk.bytes.size();
+      parts.push_back(std::move(unstored_.front()));
     }
+    std::vector<Chunk> chunks = co_await BlockingIf(
+        tiny_bytes > kInlineBytes,
+        [parts = std::move(parts)]() mutable { return ChunksToStore(std::move(parts)); });
     HARBOR_CHECK(writer_ != nullptr);
     co_await writer_->Append(std::move(chunks));
     context_.unsure.NoteStored(stored());

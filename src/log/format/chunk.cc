@@ -171,16 +171,17 @@ std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks) {
   return unpacked;
 }
 
-std::vector<Unpacked> JoinPlain(std::vector<Unpacked> parts) {
+std::vector<Unpacked> JoinTiny(std::vector<Unpacked> parts) {
   // A run is applied whole, so patches, which cost more than their bytes, are left apart.
   const auto may_join = [](const Unpacked& part) {
-    return !part.chunk.compressed && part.run->patched_bytes == 0;
+    return IsTinyAndPlain(part.chunk) && part.run->patched_bytes == 0;
   };
   std::vector<Unpacked> joined;
   for (auto next = parts.begin(); next != parts.end();) {
-    const bool is_plain = may_join(*next);
+    const bool is_tiny = IsTinyAndPlain(next->chunk);
+    const bool joins = may_join(*next);
     auto& [chunk, run] = joined.emplace_back(std::move(*next++));
-    for (; is_plain && next != parts.end() && may_join(*next); ++next) {
+    for (; joins && next != parts.end() && may_join(*next); ++next) {
       if (next->chunk.first != chunk.last + 1) break;
       if (chunk.bytes.size() + next->chunk.bytes.size() > kInlineBytes) break;
       chunk.last = next->chunk.last;
@@ -191,7 +192,7 @@ std::vector<Unpacked> JoinPlain(std::vector<Unpacked> parts) {
       run = std::make_shared<const Run>(
           Run{chunk.first, chunk.last, chunk.first_time_ms, chunk.last_time_ms, chunk.bytes});
     }
-    if (chunk.bytes.size() <= kInlineBytes) CompressIfPlain(chunk);
+    if (is_tiny) CompressIfPlain(chunk);
   }
   return joined;
 }

@@ -27,6 +27,14 @@ struct Chunk {
 // Up to this size, compressing or checking a chunk is quicker than handing it to another thread.
 inline constexpr size_t kInlineBytes = 64 * kKiB;
 
+// A smaller run compresses poorly, and most of the cost is the call's. So it travels plain, and is
+// compressed with others: in a stream's record, in a message to a peer, and in its log's stripe.
+inline constexpr size_t kTinyBytes = 6 * kKiB;
+
+inline bool IsTinyAndPlain(const Chunk& chunk) {
+  return !chunk.compressed && chunk.bytes.size() < kTinyBytes;
+}
+
 // These may be called from any thread.
 Bytes Compress(BytesView bytes);
 Bytes Decompress(BytesView frames);  // Throws kCorrupt.
@@ -52,8 +60,8 @@ struct Unpacked {
   RunPtr run;
 };
 std::vector<Unpacked> UnpackChunks(std::vector<Chunk> chunks);  // Throws kCorrupt.
-// Joins the small plain ones that follow each other, and compresses them.
-std::vector<Unpacked> JoinPlain(std::vector<Unpacked> parts);
+// Joins the tiny plain ones that follow each other, and compresses them.
+std::vector<Unpacked> JoinTiny(std::vector<Unpacked> parts);
 
 // Whether any entry is more than a heartbeat.
 bool HasEffects(BytesView entries);

@@ -171,7 +171,7 @@ Duration Lander::lag() const {
 Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
   const Position record = writer->end().position + 1;
   std::vector<Chunk> chunks(1);
-  chunks[0] = {.first = record, .last = record, .bytes = Pack(pieces)};
+  chunks[0] = RecordOf(pieces, record);
   HARBOR_CHECK(context.writable() && committing_.locked() && !pieces.empty());
   co_await writer->Append(std::move(chunks));
   HARBOR_CHECK(writer->end().position == record);

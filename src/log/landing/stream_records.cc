@@ -5,6 +5,9 @@
 namespace harbor {
 namespace {
 
+// Less takes a page of each holder's journal either way.
+constexpr size_t kLeastCompressedBytes = 4 * kKiB;
+
 Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
   for (uint64_t offset = 0; offset < extent.length;) {
     const std::vector<Stripe> stripes =
@@ -19,8 +22,22 @@ Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
 
 }  // namespace
 
+Chunk RecordOf(const std::vector<Piece>& pieces, Position position) {
+  Chunk record{.first = position, .last = position, .bytes = Pack(pieces)};
+  size_t tiny_bytes = 0;
+  for (const Piece& piece : pieces) {
+    if (IsTinyAndPlain(piece.chunk)) tiny_bytes += piece.chunk.bytes.size();
+  }
+  if (record.bytes.size() >= kLeastCompressedBytes && 4 * tiny_bytes > record.bytes.size()) {
+    CompressIfPlain(record);
+  }
+  return record;
+}
+
 std::vector<Piece> PiecesOf(const Chunk& record) {
-  return UnpackWhole<std::vector<Piece>>("a landing record", record.bytes);
+  const Bytes plain = record.compressed ? Decompress(record.bytes) : Bytes();
+  return UnpackWhole<std::vector<Piece>>("a landing record",
+                                         record.compressed ? plain : record.bytes);
 }
 
 StoredPieces PiecesIn(const Stripe& stripe) {

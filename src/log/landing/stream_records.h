@@ -1,6 +1,6 @@
 #pragma once
 
-// Reading what a landing stream has stored. Each of its commits is one record: a list of pieces.
+// What a landing stream stores. Each of its commits is one record: a list of pieces.
 
 #include "log/commit/collection.h"
 #include "log/directory/log_context.h"
@@ -10,6 +10,8 @@ namespace harbor {
 // Each with its record's position.
 using StoredPieces = std::vector<std::pair<Piece, Position>>;
 
+// Tiny pieces come plain, since they compress better and for less CPU together.
+Chunk RecordOf(const std::vector<Piece>& pieces, Position position);
 std::vector<Piece> PiecesOf(const Chunk& record);
 StoredPieces PiecesIn(const Stripe& stripe);
 // In any order. Throws kUnavailable.

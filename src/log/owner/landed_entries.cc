@@ -250,7 +250,7 @@ Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
   // Keys are unsure by whole runs.
   auto unpack = [chunks = std::move(chunks), may_join = !context_.unsure.since()]() mutable {
     std::vector<Unpacked> unpacked = UnpackChunks(std::move(chunks));
-    return may_join ? JoinPlain(std::move(unpacked)) : std::move(unpacked);
+    return may_join ? JoinTiny(std::move(unpacked)) : std::move(unpacked);
   };
   std::vector<Unpacked> landed =
       co_await BlockingIf(bytes > kInlineCollectedBytes, std::move(unpack));
