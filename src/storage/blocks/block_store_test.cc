@@ -482,6 +482,30 @@ TEST(BlockStore, AScrubbedCopyNoLongerDependsOnTheJournal) {
   EXPECT_EQ(*rig.Read(Id(1)), "first second");
 }
 
+TEST(BlockStore, AScrubPassesNoBytesThatAFailedAppendLeftUnsynced) {
+  Rig rig;
+  const Bytes large(2 * kMiB, 'x');
+  std::vector<CopyId> passed;
+  for (uint64_t serial = 1; serial <= 40; ++serial) {
+    rig.node.drive().error_chance = 0.3;
+    const bool failed = !rig.Append(Id(serial), 0, large).ok();
+    rig.node.drive().error_chance = 0;
+    if (failed) passed.push_back(Id(serial));
+  }
+  rig.node.Crash();
+  rig.Start();
+  std::erase_if(passed, [&](const CopyId& copy) {
+    Result<Bytes> read = rig.Ask(ReadBlocks{copy, 0, kKiB, Priority::kScrub});
+    return !read.ok() || read->size() < kKiB;
+  });
+  ASSERT_FALSE(passed.empty());
+  rig.node.LosePower(Unsynced::kLost);
+  rig.Start();
+  for (const CopyId& copy : passed) {
+    EXPECT_EQ(rig.Ask(ReadBlocks{copy, 0, kKiB})->size(), kKiB);
+  }
+}
+
 TEST(BlockStore, AJournalOfAnotherVersionIsRefused) {
   Rig rig;
   Bytes group = EncodeGroup(1, {});

@@ -32,15 +32,14 @@ Task<Bytes> Store::ReadMany(ReadRanges request) {
 }
 
 // What a scrub passes must be on the disk itself, and not only in the journal or the system's
-// cache.
+// cache. An append whose sync failed has left its bytes there too.
 Task<> Store::PrepareForScrub(CopyId id) {
-  if (journal_.Holds(id)) {
-    auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
-    const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
-    if (!synced.ok()) {
-      journal_.Distrust();
-      throw Error(synced.error());
-    }
+  auto sync = [files = files_, id] { SyncCopies(*files, {id}); };
+  const Result<> synced = co_await Try(scheduler_.Run(Priority::kScrub, 0, std::move(sync)));
+  if (!synced.ok()) {
+    if (journal_.Holds(id)) journal_.Distrust();
+    // That is no sign of damage: the disk may only have turned read-only.
+    Fail(Fault::kUnavailable, "{} cannot be synced: {}", PathOf(id), synced.error().what());
   }
   co_await scheduler_.Run(Priority::kScrub, 0,
                           [files = files_, id] { files->OpenToRead(id)->Uncache(); });
