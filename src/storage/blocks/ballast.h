@@ -34,9 +34,10 @@ class Ballast {
   uint64_t held_ = 0;
   uint64_t left_by_others_ = 0;  // All of the device that is free or this node's.
   int quiet_measures_ = 0;       // In a row, in which others took little.
-  uint64_t left_with_room_ = 0;  // The most that others left since there last was room to spare.
-  uint64_t appended_ = 0;        // At the last measure.
-  bool needed_ = false;          // By the node's own writes, since there last was room to spare.
+  // The most that others left since there last was room to spare. At a start, it may be any.
+  uint64_t left_with_room_ = std::numeric_limits<uint64_t>::max();
+  uint64_t appended_ = 0;  // At the last measure.
+  bool needed_ = false;    // By the node's own writes, since there last was room to spare.
 };
 
 }  // namespace harbor

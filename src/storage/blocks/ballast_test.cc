@@ -61,6 +61,18 @@ TEST_F(BallastTest, OutlastsASlowProgramThoughTheNodeWantsTheRoom) {
   EXPECT_TRUE(AddTable(11, kMiB / 4, Priority::kCompaction));
 }
 
+TEST_F(BallastTest, OutlastsASlowProgramAcrossARestart) {
+  drive_.capacity = drive_.UsedBytes() + kMiB / 8;
+  rig_.node.LosePower();
+  rig_.Start();
+  while (DeviceFree() > 0) {
+    drive_.capacity -= std::min(DeviceFree(), 4 * kKiB);
+    RunFor(500ms);
+  }
+  RunFor(4s);
+  EXPECT_TRUE(AddTable(11, kMiB / 4, Priority::kCompaction));
+}
+
 TEST_F(BallastTest, GivesWayToAMergeThatDoesNotFitInWhatAnotherProgramLeft) {
   drive_.capacity = drive_.UsedBytes() + kMiB / 8;
   RunFor(10s);
