@@ -140,6 +140,10 @@ Task<> RemovePeer(Site& site, std::string name) {
   Settings known = site.settings();
   Named(known, name);
   co_await site.Update([&name](Settings& settings) {
+    const auto* founding = settings.role.As<roles::Founding>();
+    if (founding != nullptr && std::ranges::count(founding->awaited, name) > 0) {
+      Fail(Fault::kRefused, "{}. {}", WaitOf(*founding), RemedyFor(*founding));
+    }
     std::erase_if(settings.peers, [&name](const Peer& peer) { return peer.name == name; });
   });
   co_await DescribeOwnLogs(site);

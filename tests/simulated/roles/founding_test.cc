@@ -77,6 +77,14 @@ TEST_F(RebuiltPrimary, DoesNotTakeAnEmptiedNodesWordForItsCluster) {
   ExpectToAwait("dr");
 }
 
+TEST_F(RebuiltPrimary, KeepsThePeerThatItAwaits) {
+  Rebuild(Topology::kPair, "dr");
+  const Result<> removed = scenario_->Attempt(Operator(*scenario_).RemovePeer(primary(), "dr"));
+  ASSERT_TRUE(removed.Is(Fault::kRefused));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "--force", removed.error().what());
+  ExpectStandbyOnceHealed();
+}
+
 TEST_F(RebuiltPrimary, IsNotPromotedWithoutForce) {
   Rebuild(Topology::kPair, "dr");
   harbor::Site console("primary", primary().admin().network(), primary().admin().meta());
