@@ -17,7 +17,8 @@ Gap GapAfter(const Term& term, WallMs at_ms) {
   return {.spell_before = term.spell(),
           .at_ms = at_ms,
           .ahead_of_date_ms = term.AheadOfDate(),
-          .counted_ms = term.doubted_ms};
+          .counted_ms = term.doubted_ms,
+          .date_was_denied = term.gaps.date_is_denied};
 }
 
 }  // namespace
@@ -95,7 +96,9 @@ LogClock::Timing LogClock::Wanted() const {
   // A branch's time runs on from its fork, as if it had been made at that moment.
   const std::optional<LogPoint>& fork = directory_.state().fork;
   if (!LeadOf(term.spell()) && !(fork && fork->position == entries_.last())) {
-    timing.gaps.Add(GapAfter(term, entries_.end().time_ms), next_spell_);
+    Gap gap = GapAfter(term, entries_.end().time_ms);
+    gap.seen_ms = site().Steady() + timing.lead_ms - gap.at_ms;
+    timing.gaps.Add(gap, next_spell_);
   }
   // Within one steady clock, a log that is a little ahead waits for it.
   const int64_t behind_ms =
@@ -105,6 +108,7 @@ LogClock::Timing LogClock::Wanted() const {
     timing.date_lead_ms = timing.lead_ms - term.AheadOfDate();
   }
   Measure(timing);
+  timing.gaps.date_is_denied = IsDateDenied();
   return timing;
 }
 

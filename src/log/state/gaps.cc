@@ -7,6 +7,14 @@ namespace {
 
 constexpr int64_t kLongestOutageMs = std::chrono::years(100) / std::chrono::milliseconds(1);
 
+bool IsOpen(const Gap& gap) { return !gap.length_ms; }
+
+void CheckLength(int64_t total_ms) {
+  if (total_ms < 0 || total_ms > kLongestOutageMs) {
+    Fail(Fault::kInvalid, "an outage must be between 0 and 100 years long");
+  }
+}
+
 }  // namespace
 
 SpellId Gaps::SpellAfter(size_t index) const {
@@ -84,15 +92,29 @@ void Gaps::SettleByDates(int64_t ahead_of_date_ms) {
          "the date went back across an outage, so it cannot tell the length; correct the "
          "clocks, or give the length with --outage");
   }
-  SettleAs(std::max<int64_t>(total_ms, 0));
+  const auto first = std::ranges::find_if(remembered, IsOpen);
+  if (first != remembered.end() && first->date_was_denied) {
+    Fail(
+        Fault::kRefused,
+        "the cluster's date differed from its machines' clocks when the outage began, so it cannot "
+        "tell the length; give the length with --outage");
+  }
+  CheckLength(std::max<int64_t>(total_ms, 0));
+  GiveToOpen(total_ms);
 }
 
 void Gaps::SettleAs(int64_t total_ms) {
-  if (total_ms < 0 || total_ms > kLongestOutageMs) {
-    Fail(Fault::kInvalid, "an outage must be between 0 and 100 years long");
+  CheckLength(total_ms);
+  for (const Gap& gap : remembered) {
+    if (IsOpen(gap)) total_ms -= gap.seen_ms;
   }
-  const auto open = std::ranges::find_if(remembered, [](auto& gap) { return !gap.length_ms; });
-  if (open != remembered.end()) Share(open - remembered.begin(), remembered.size() - 1, total_ms);
+  GiveToOpen(total_ms);
+}
+
+void Gaps::GiveToOpen(int64_t total_ms) {
+  const size_t first = std::ranges::find_if(remembered, IsOpen) - remembered.begin();
+  if (first < remembered.size())
+    Share(first, remembered.size() - 1, std::max<int64_t>(total_ms, 0));
 }
 
 void Gaps::Measure(size_t first, size_t last, int64_t total_ms) {

@@ -29,9 +29,14 @@ struct Gap {
   // An outage that 0.3.0 was still doubting. The deadlines that it set meanwhile include this,
   // and older ones do not. Nothing tells them apart.
   int64_t counted_ms = 0;
+  // How far the log's time ran on after `at_ms`, before writes began again. An operator's length
+  // includes this, so it is taken off, or the log would run ahead of true time.
+  int64_t seen_ms = 0;
+  bool date_was_denied = false;  // As in Gaps, when it began.
 
   bool operator==(const Gap&) const = default;
-  HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms, shared_ms, counted_ms);
+  HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms, shared_ms, counted_ms, seen_ms,
+                date_was_denied);
 };
 
 // What a log's gaps may have taken, beyond the log's time.
@@ -63,6 +68,8 @@ struct Gaps {
   std::vector<Gap> remembered;  // Oldest first.
   uint32_t forgotten = 0;       // How many came before those.
   int64_t forgotten_ms = 0;     // Their lengths, by the dates where nothing measured them.
+  // Most machines' clocks deny the term's date, so no later gap may be settled from it.
+  bool date_is_denied = false;
 
   uint32_t count() const { return forgotten + remembered.size(); }
   SpellId SpellAfter(size_t index) const;
@@ -73,17 +80,19 @@ struct Gaps {
   std::optional<OpenGaps> Unmeasured(int64_t ahead_of_date_ms) const;
 
   void Add(Gap gap, SpellId spell_after);
-  // Gives the open gaps the total that the dates show. Throws kRefused if they ran backwards.
+  // Gives the open gaps the total that the dates show. Throws kRefused if they cannot be right.
   void SettleByDates(int64_t ahead_of_date_ms);
+  // The total is from the last entry before each open gap until writes began again.
   void SettleAs(int64_t total_ms);
   // Records that the gaps from `first` through `last` took this long in all. `first` must be open.
   void Measure(size_t first, size_t last, int64_t total_ms);
 
   bool operator==(const Gaps&) const = default;
-  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms);
+  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied);
 
  private:
   int64_t ByDates(size_t index, int64_t ahead_of_date_ms) const;
+  void GiveToOpen(int64_t total_ms);
   void Share(size_t first, size_t last, int64_t open_ms);
 };
 

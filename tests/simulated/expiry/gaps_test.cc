@@ -120,6 +120,34 @@ TEST(Gap, IsNotSettledByADateThatTheMachinesDeny) {
   cut.ExpectExactExpiry(site);
 }
 
+TEST(Gap, IsNotSettledByADateThatTheMachinesDeniedBeforeIt) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.Skew(site, -2h);
+  clocks.RunFor(40s);
+  clocks.Skew(site, 0s);
+  clocks.RunFor(10s);
+  clocks.SetFor(site, "lease", 1h);
+  clocks.Restart(site, /*new_boot=*/true);
+  clocks.RunFor(3s);
+  EXPECT_TRUE(clocks.SettleOutage(site).Is(Fault::kRefused));
+  EXPECT_TRUE(clocks.Keeps(site, "lease"));
+  ASSERT_TRUE(clocks.SettleOutage(site, 0).ok());
+  EXPECT_EQ(clocks.FateOf(site, "lease"), kLive);
+}
+
+TEST(Gap, CountsTheWaitForAPromotionOnce) {
+  PowerCut cut(Topology::kPair);
+  cut.Restart(cut.dr(), /*new_boot=*/true);
+  cut.RunFor(6min);
+  ASSERT_TRUE(cut.Attempt(Operator(cut).Promote(cut.dr(), false)).ok());
+  ASSERT_TRUE(cut.SettleOutage(cut.dr(), 16min / 1ms).ok());
+  cut.RunFor(3min);
+  EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kLive);
+  cut.RunFor(1min);
+  EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kExpired);
+}
+
 TEST(Gap, TwoInARowAreMeasuredTogetherByAPeerThatHeardNeither) {
   PowerCut cut(Topology::kPair);
   cut.world().fabric().Cut("primary", "dr");
