@@ -16,7 +16,9 @@ struct PeerStatus {
   uint64_t bytes_sent = 0;
   std::string problem;  // Why shipping is not moving, or empty.
   Obstacle obstacle = Obstacle::kOther;
-  HARBOR_FIELDS(watermark, lag_ms, seeding, bytes_sent, problem, obstacle);
+  // It lacks entries from before it was resumed or added, which may have been confirmed without it.
+  bool catching_up = false;
+  HARBOR_FIELDS(watermark, lag_ms, seeding, bytes_sent, problem, obstacle, catching_up);
 };
 
 }  // namespace harbor

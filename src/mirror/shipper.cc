@@ -299,12 +299,14 @@ Duration Shipper::active_lag() const {
 PeerStatus Shipper::status() const {
   // The promotion may have dropped what the peer confirmed before it.
   const bool has_ended = open_log_.IsOutranked() && !asked_while_outranked_;
-  return {.watermark = has_ended ? std::nullopt : WatermarkOf(open_log_.watermarks, peer_.name),
+  const std::optional<Position> watermark = WatermarkOf(open_log_.watermarks, peer_.name);
+  return {.watermark = has_ended ? std::nullopt : watermark,
           .lag_ms = sender_.LagMs(seeding_),
           .seeding = seeding_,
           .bytes_sent = seed_bytes_ + sender_.bytes_sent(),
           .problem = problem_.text,
-          .obstacle = problem_.obstacle};
+          .obstacle = problem_.obstacle,
+          .catching_up = watermark.value_or(0) < end_at_start_};
 }
 
 }  // namespace harbor

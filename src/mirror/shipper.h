@@ -48,6 +48,8 @@ class Shipper {
   const Peer peer_;
   PeerLink& link_;
   const MirrorOptions& options_;
+  // Each change of the peer, or of the log's owner, starts a new shipper.
+  const Position end_at_start_ = open_log_.entries.last();
 
   std::optional<EarlyProbe> early_;
   BatchSender sender_;

@@ -70,6 +70,7 @@ class FakeCore final : public Core {
   Cluster& cluster() override { return cluster_; }
   RpcServer& server() override { return server_; }
   NodeStatus Status() override { return status; }
+  Task<std::optional<PrimaryMap>> FindPrimaryMap() override { co_return std::nullopt; }
   Task<> Leave() override { co_return; }
   Task<> UntilDismissed() override { std::abort(); }
 

@@ -126,8 +126,8 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   if (report.open) report.staleness_ms = log.staleness_ms;
   if (report.open) report.backlog_ms = log.backlog_ms;
   for (const auto& [name, peer] : log.peers) {
-    report.peers[name] = {peer.watermark, peer.lag_ms, peer.seeding, UnlessEmpty(peer.problem),
-                          peer.obstacle};
+    report.peers[name] = {peer.watermark, peer.lag_ms,     peer.seeding, UnlessEmpty(peer.problem),
+                          peer.obstacle,  peer.catching_up};
   }
   return report;
 }
@@ -175,6 +175,8 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
     return log.peers.at(peer.name).obstacle == Obstacle::kTooNarrow;
   });
   result.lag.current &= !result.too_narrow;
+  result.lag.current &= std::ranges::none_of(
+      report.logs, [&](const LogReport& log) { return log.peers.at(peer.name).catching_up; });
   result.entries_behind = 0;
   for (const LogReport& log : report.logs) {
     const std::optional<Position> watermark = log.peers.at(peer.name).watermark;

@@ -49,6 +49,7 @@ struct LogPeerReport {
   std::optional<bool> seeding;
   std::optional<std::string> problem;
   Obstacle obstacle = Obstacle::kOther;
+  bool catching_up = false;
 };
 
 struct LogReport {

@@ -75,6 +75,11 @@ TEST_F(ReportTest, HealthyPrimaryIsCurrentAndSaysWhatWouldBeLost) {
   EXPECT_EQ(status["nodes"][10]["name"], "n10");
 }
 
+TEST_F(ReportTest, AResumedPeerIsNotCurrentUntilItHasCaughtUpHoweverSmallItsLag) {
+  Log(7).peers["dr"].catching_up = true;
+  EXPECT_EQ(Status()["current"], false);
+}
+
 TEST_F(ReportTest, AStandbyThatIsSlowToApplyIsNotCurrentAndDoesNotBlameItsSource) {
   MakeStandby();
   EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "Promotion   would serve at once");
