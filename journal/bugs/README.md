@@ -208,6 +208,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [One bad sector made `recover` fail](one-bad-disk-makes-recover-fail.md)
 - [A read-only disk served no reads](read-only-disk-serves-no-reads.md)
 - [The scrub checked the kernel's cache, and not the disk](scrub-reads-the-page-cache.md)
+- [A check passed bytes that a failed append had left unsynced](scrub-passes-unsynced-bytes.md)
 
 ## 14. Knowing nothing was taken for knowing of nothing
 
@@ -236,6 +237,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
 - [A short dip disarmed the wait for the power cut that followed it](dip-disarms-the-wait-for-a-power-cut.md)
 - [A program that filled the disk slowly got the reserve's file](slow-filler-gets-the-reserve-file.md)
+- [A restart handed a slow filler the reserve's file](restart-hands-a-filler-the-reserve-file.md)
 - [`recover` crashed when built without optimisation](two-types-with-one-name.md)
 - [A firewall forgot an idle client's connection](firewall-forgets-an-idle-client.md)
 - [Clients with an old password locked out everyone else](old-password-locks-out-the-new-one.md)
@@ -425,6 +427,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
 - [Two emptied etcd members of five never rejoined](two-emptied-etcd-members-never-rejoin.md)
 - [With two standbys, neither had every confirmed write](two-standbys-each-lack-confirmed-writes.md)
+- [A resumed peer was current while it lacked confirmed writes](resumed-peer-is-current-too-soon.md)
 - [Two steady times chased each other round the nodes for good](two-times-chase-each-other.md)
 - [One closed log with no mark blocked the promotion of all](unmarked-closed-log-blocks-promotion.md)
 - [One client's unread replies took a small node past its memory](unread-replies-pass-a-small-memory.md)
@@ -446,12 +449,15 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Asking every address of a peer asked the same dead ones](asking-every-address-asks-two.md)
 - [A consistent cut compared times from two clocks](cut-compares-two-clocks.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
+- [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
 - [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
 - [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)
 - [settle-outage straight after promote found no outage](settle-after-promote-finds-no-outage.md)
 - [settle-outage believed a date that every machine denied](settle-believes-a-denied-date.md)
 - [settle-outage gave every log the same total](settle-gives-all-logs-one-total.md)
+- [settle-outage believed a date that was denied before the outage](settle-believes-a-date-denied-before-the-outage.md)
+- [settle-outage counted the wait for a promotion twice](settle-counts-the-wait-for-promotion-twice.md)
 - [An heir that was slow just before it got a log was excused](slow-heir-is-excused.md)
 - [The total of two outages was split wrongly](total-of-outages-is-split-wrongly.md)
 - [An upgrade during a doubt of 0.3.0 misplaced new keys](upgrade-in-a-doubt-misplaces-keys.md)

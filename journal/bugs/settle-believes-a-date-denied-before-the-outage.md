@@ -1,0 +1,11 @@
+# settle-outage believed a date that was denied before the outage
+
+**Found by** a model testing the fixes.
+
+**Showed** Clocks that were 2 h behind were mended 10 s before a boot. An outage of a second was settled as 2 h.
+
+**Cause** Only the date at the gap's end was checked.
+
+**Fix** A term records whether its date is denied, and a gap that begins so cannot be settled by dates. An idle log records that with its next heartbeat.
+
+**Test** `Gap.IsNotSettledByADateThatTheMachinesDeniedBeforeIt`.
