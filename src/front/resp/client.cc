@@ -82,7 +82,8 @@ Task<> Client::WithLog(uint16_t slot, LogWork work) {
       // Only the time without a log counts.
       if (give_up != kNever) give_up += Now() - began;
       if (result.ok()) co_return;
-      if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome)) {
+      const bool role_changes = follows && result.Is(Fault::kReadOnly);
+      if (!result.Is(Fault::kNotOwner) && !result.Is(Fault::kUnknownOutcome) && !role_changes) {
         throw Error(result.error());
       }
       if (route.here->closed()) continue;
