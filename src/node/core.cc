@@ -102,13 +102,9 @@ class RunningCore final : public Core {
 
   NodeStatus Status() override {
     const BlockStore::Usage usage = store_->usage();
-    NodeStatus status{options_.self.name,    usage.disk_bytes, usage.free_bytes,
-                      repairer_->counters(), host_->Status(),  store_->write_problem(),
-                      host_->StreamStatus()};
-    const auto first = std::ranges::find_if(status.streams, IsBranchLog, &LogStatus::id);
-    status.branch_logs.assign(first, status.streams.end());
-    status.streams.erase(first, status.streams.end());
-    return status;
+    return {options_.self.name,    usage.disk_bytes,     usage.free_bytes,
+            repairer_->counters(), host_->Status(),      store_->write_problem(),
+            host_->StreamStatus(), host_->BranchStatus()};
   }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }

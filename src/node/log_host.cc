@@ -264,8 +264,8 @@ Task<> LogHost::Serve(Held& held) {
   if (IsLandingStream(log)) {
     held.lander = co_await Lander::Open(context, repairer_);
   } else {
-    if (view().settings.TakesWrites()) {
-      for (const Peer& peer : view().settings.peers) {
+    if (const Settings own = view().settings.OfLog(log); own.TakesWrites()) {
+      for (const Peer& peer : own.peers) {
         links_.To(peer).ProbeEarly(log);
       }
     }
@@ -398,7 +398,7 @@ Task<> LogHost::Stop() {
 Task<> LogHost::ConnectToSinks(LogId log) {
   const Instant give_up = Now() + kPrepareWait / 2;
   Gather<> peers;
-  for (const Peer& peer : view().settings.peers) {
+  for (const Peer& peer : view().settings.OfLog(log).peers) {
     peers.Add(0, links_.To(peer).ConnectToSink(peer, log));
   }
   while (co_await peers.Next(give_up)) {
@@ -472,10 +472,10 @@ Task<> LogHost::WaitIfOpening(LogId log) {
   }
 }
 
-std::vector<LogStatus> LogHost::StatusWhere(bool of_streams) const {
+std::vector<LogStatus> LogHost::StatusWhere(bool (*is_wanted)(LogId)) const {
   std::vector<LogStatus> logs;
   for (const auto& [id, held] : held_) {
-    if (!held.context || (IsLandingStream(id) || IsBranchLog(id)) != of_streams) continue;
+    if (!held.context || !is_wanted(id)) continue;
     LogStatus status;
     if (held.open) status = StatusOf(*held.open);
     if (held.lander) status = StatusOf(*held.lander);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/members/landing_streams.h"
 #include "core/runtime/backoff.h"
 #include "log/landing/lander.h"
 #include "mirror/following.h"
@@ -65,8 +66,11 @@ class LogHost final : public LogRouter {
   EngineFactory& engines() { return engines_; }
   NodeShare& share() { return *share_; }
   size_t log_count() const { return held_.size(); }
-  std::vector<LogStatus> Status() const { return StatusWhere(false); }
-  std::vector<LogStatus> StreamStatus() const { return StatusWhere(true); }
+  std::vector<LogStatus> Status() const {
+    return StatusWhere([](LogId log) { return !IsLandingStream(log) && !IsBranchLog(log); });
+  }
+  std::vector<LogStatus> StreamStatus() const { return StatusWhere(IsLandingStream); }
+  std::vector<LogStatus> BranchStatus() const { return StatusWhere(IsBranchLog); }
   Duration active_lag() const;
 
  private:
@@ -89,7 +93,7 @@ class LogHost final : public LogRouter {
     }
   };
 
-  std::vector<LogStatus> StatusWhere(bool of_streams) const;
+  std::vector<LogStatus> StatusWhere(bool (*is_wanted)(LogId)) const;
   [[noreturn]] void FailNotOpen(LogId log) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);

@@ -66,6 +66,7 @@ Task<Empty> OnCheckHeir(Cluster& cluster) {
 void CheckRoute(const LogHost& host, const Route& route) {
   const ClusterId own = host.view().settings.id;
   if (route.to != own || route.from == own) Fail(Fault::kRefused, "this is not the peer meant");
+  if (IsBranchLog(route.log)) Fail(Fault::kRefused, "a branch has no peers");
 }
 
 Sink& SinkFor(LogHost& host, const Route& route) {
