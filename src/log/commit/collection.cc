@@ -33,10 +33,16 @@ Task<Collected> CollectOnce(Cluster& cluster, Collect request) {
 }
 
 Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request) {
+  return CollectAndReport(cluster, std::move(request), [](const Error&) {});
+}
+
+Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
+                                 std::function<void(const Error&)> on_failure) {
   while (true) {
     const Epoch asked = cluster.view().OwnerOf(request.stream).epoch;
     auto answer = co_await Try(CollectOnce(cluster, request));
     if (answer.ok() || answer.Is(Fault::kFenced)) co_return std::move(*answer);
+    on_failure(answer.error());
     if (cluster.view().OwnerOf(request.stream).epoch == asked) {
       co_await cluster.changed().WaitFor(kRetryInterval);
     }

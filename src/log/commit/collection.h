@@ -108,6 +108,9 @@ struct VoidGrants {
 Task<Collected> CollectOnce(Cluster& cluster, Collect request);
 // Asks until a lander answers. Throws kFenced.
 Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request);
+// The same, and reports each attempt that fails.
+Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
+                                 std::function<void(const Error&)> on_failure);
 
 // Removes from `pool`, and yields in order, the chunks that carry a log on from `last` with no gap.
 // They may overlap it and each other.

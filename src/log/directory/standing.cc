@@ -54,7 +54,8 @@ std::string Message(const Standing::Searching& searching) {
     case Wait::kSilentNodes:
       return fmt::format("waiting for {}, which may have a later directory of it", names);
     case Wait::kStreams:
-      return "its landing streams are not open";
+      return fmt::format("its landing streams are not open{}{}",
+                         searching.reason.empty() ? "" : ": ", searching.reason);
     case Wait::kFullWidth:
       return "too few nodes are up to store its last stripe, which is too large for etcd";
     case Wait::kNone:

@@ -67,6 +67,7 @@ class Standing {
     Wait wait = Wait::kNone;
     std::vector<NodeId> nodes;
     std::vector<std::string> names;  // Of those nodes.
+    std::string reason;              // What a stream last said in place of an answer.
   };
   // etcd's pointer may not lead to the log's latest directory.
   struct Stale {
@@ -142,7 +143,7 @@ class Standing {
   bool IsUndecided() const { return Is<Searching>() || Is<Stale>() || Is<Lost>(); }
 
   std::variant<Searching, Stale, Lost, Establishing, ReadOnly, Writable, Failed> state_{
-      Searching{Searching::Wait::kNone, {}, {}}};
+      Searching{Searching::Wait::kNone, {}, {}, {}}};
 };
 
 }  // namespace harbor

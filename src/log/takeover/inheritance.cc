@@ -77,8 +77,8 @@ struct Look {
   Evidence evidence;
 };
 
-Task<Look> TakeALook(LogContext& context, Intent intent, const AskPeers& ask_peers) {
-  Searched search = co_await SearchExtents(context, intent);
+Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_peers,
+                       Searched search) {
   Look look;
   const bool is_own = search.found.state.grant.is_own();
   if (is_own) look.streams = co_await CollectLanded(context, intent, search.found);
@@ -112,11 +112,14 @@ Loss LossOfEnd(const Look& look) {
 
 }  // namespace
 
-Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers) {
+Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers,
+                          Lineage* ancestors) {
   if (context.claim.pointer().empty()) co_return {};
   const auto log = Raw(context.claim.log());
   while (true) {
-    Look look = co_await TakeALook(context, intent, ask_peers);
+    Searched search = co_await SearchExtents(context, intent);
+    if (ancestors != nullptr) *ancestors = search.found.state.ancestors;
+    Look look = co_await LookFurther(context, intent, ask_peers, std::move(search));
     const Evidence& evidence = look.evidence;
     const Decision decision = Decide(Examine(evidence), context.consent().loss);
     if (!Waits(decision)) context.standing.Become(Standing::Searching{});

@@ -19,7 +19,9 @@ using AskPeers = std::function<Task<Recollection>(const DirectoryState&, Positio
 
 // Searches the log's extents and streams. Never yields a log that ends before an entry which a
 // holder, the directory, etcd or a peer knows to be committed: it stands as lost until disks return
-// or an operator accepts the loss. Throws kFenced.
-Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers);
+// or an operator accepts the loss. Throws kFenced. `ancestors`, if given, is set
+// as soon as the directory is read, before any wait for streams.
+Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers,
+                          Lineage* ancestors = nullptr);
 
 }  // namespace harbor

@@ -5,6 +5,8 @@
 namespace harbor {
 namespace {
 
+constexpr Duration kReportInterval = 500ms;
+
 // Where the log's own extents end, without a stripe that is unsure.
 Position SureEnd(const Inheritance& found) {
   for (size_t i = found.last_stripes.size(); found.last_is_unsure && i > 0; --i) {
@@ -28,6 +30,7 @@ void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected&
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   const DirectoryState& state = found.state;
   const Position stored = SureEnd(found);
+  std::map<LogId, std::string> awaited;  // With what each last said.
   Gather<Collected> answers;
   for (const LogId stream : state.grant.streams) {
     const Collect request{.stream = stream,
@@ -38,19 +41,22 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
                           .linearizable = true,
                           .shown = stored,
                           .stores_all = state.grant.is_own() && intent == Intent::kWrite};
-    answers.Add(Raw(stream), CollectUntilAnswered(context.cluster, request));
+    const auto note = [&said = awaited[stream]](const Error& error) { said = error.what(); };
+    answers.Add(Raw(stream), CollectAndReport(context.cluster, request, note));
   }
   StreamsWord word;
   std::vector<Chunk> pool;
   while (answers.pending() > 0) {
-    if (auto answer = co_await answers.Next(Now() + 1s)) {
+    if (auto answer = co_await answers.Next(Now() + kReportInterval)) {
       Collected& collected = *answer->result;
       const auto stream = static_cast<LogId>(answer->tag);
+      awaited.erase(stream);
       context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
       if (state.grant.is_own()) Weigh(word, state.grant, stream, collected);
       std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.standing.HasLost()) {
-      context.standing.Become(Standing::Searching{Standing::Searching::Wait::kStreams});
+      context.standing.Become(Standing::Searching{.wait = Standing::Searching::Wait::kStreams,
+                                                  .reason = awaited.begin()->second});
     }
   }
   if (word.committed > 0 && word.committed >= state.SealedEnd().position)

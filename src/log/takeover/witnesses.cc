@@ -220,17 +220,18 @@ Task<> StayClosedIfMarked(LogContext& context, const Lineage& ancestors) {
   }
 }
 
-// A search that follows an old pointer may wait for ever, for blocks that were rightly deleted.
-Task<> WatchForWitness(LogContext& context, CopyId directory) {
+// A search that follows an old pointer may wait for ever, for blocks that were rightly deleted, or
+// for streams whose pointers are as old. It fills in `ancestors` meanwhile.
+Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, CopyId directory) {
   while (true) {
     co_await Sleep(kLookAgainInterval);
-    auto looked = co_await Try(RequireNoWitness(context, LineageThrough({}, directory)));
+    auto looked = co_await Try(RequireNoWitness(context, LineageThrough(ancestors, directory)));
     if (context.closed()) *looked;
   }
 }
 
 Task<> InheritInto(Inheritance& found, LogContext& context, Intent intent, AskPeers ask_peers) {
-  found = co_await Inherit(context, intent, std::move(ask_peers));
+  found = co_await Inherit(context, intent, std::move(ask_peers), &found.state.ancestors);
 }
 
 // Of a pointer that is in doubt.
@@ -266,7 +267,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   vouched.Add(0, HoldersVouchFor(context, pointer.directory));
   Inheritance found;
   co_await FirstOf(InheritInto(found, context, intent, ask_peers),
-                   WatchForWitness(context, pointer.directory.id));
+                   WatchForWitness(context, found.state.ancestors, pointer.directory.id));
   Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
   // Only now, since the search may have waited for the nodes that know.
