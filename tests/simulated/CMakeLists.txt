@@ -11,5 +11,11 @@ foreach(group ${groups})
     add_test(NAME sim_${group}_${shard} COMMAND sim_${group}_test)
     set_tests_properties(sim_${group}_${shard} PROPERTIES
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${index}")
+    # Small writes go to landing streams, which would leave faults in a log's own extents untried.
+    if(group MATCHES "availability|durability|identity|mirroring|repair|restores")
+      add_test(NAME sim_${group}_in_own_stripes_${shard} COMMAND sim_${group}_test)
+      set_tests_properties(sim_${group}_in_own_stripes_${shard} PROPERTIES ENVIRONMENT
+        "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${index};HARBOR_SIM_LANDING_BYTES=0")
+    endif()
   endforeach()
 endforeach()

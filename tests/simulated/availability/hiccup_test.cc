@@ -16,6 +16,7 @@ constexpr Duration kHiccup = 200ms;
 Plan PatientSite(Code code, size_t nodes) {
   Plan plan = QuietSite(code, nodes);
   plan.options.open_log.slow_holder = 300ms;
+  plan.options.open_log.store_interval = 1us;
   return plan;
 }
 

@@ -172,6 +172,7 @@ TEST(Outage, BriefOneStartsNoRebuildAndLongOneDoes) {
   Plan plan = QuietSite({2, 2}, 5);
   plan.options.repair.delay = 60s;
   plan.options.open_log.extent_bytes = kKiB;
+  plan.options.open_log.store_interval = 1us;
   plan.options.open_log.retention = 24h;
   Scenario scenario(plan);
   Site& site = scenario.primary();

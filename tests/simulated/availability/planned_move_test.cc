@@ -9,7 +9,9 @@ namespace {
 
 TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
   for (const Duration sync_time : {1s, 2s, 4s}) {
-    Scenario scenario(QuietSite({1, 2}, 5));
+    // A holder gets 5 s, which is too little for a hedged batch's two syncs of 4 s.
+    const Plan plan = QuietSite({1, 2}, 5);
+    Scenario scenario(sync_time < 4s ? plan : InOwnStripes(plan));
     Site& site = scenario.primary();
     scenario.Write(3);
     scenario.RunFor(5s);
@@ -31,7 +33,7 @@ TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
 }
 
 TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {
-  Scenario scenario(QuietSite({1, 2}, 5));
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 5)));
   Site& site = scenario.primary();
   scenario.Write(3);
   scenario.RunFor(5s);

@@ -93,7 +93,7 @@ TEST(StuckLog, StaysWithAnOwnerThatSeemsSlow) {
 }
 
 TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
-  Scenario scenario(QuietSite({1, 2}, 4));
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 4)));
   Site& site = scenario.primary();
   scenario.RunFor(15s);
   const Position last = scenario.Write();

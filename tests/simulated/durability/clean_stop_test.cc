@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/members/landing_streams.h"
 #include "log/format/formats.h"
 #include "node/log_host.h"
 #include "testkit/simulator/scenario.h"
@@ -80,7 +81,8 @@ class StopInADirectory {
     scenario.intercept = [this, old](const Scenario::Message& message) {
       if (message.method != AppendBlocks::kMethod) return Scenario::Fate{};
       const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
-      if (copy.kind != StreamKind::kDirectory) return Scenario::Fate{};
+      if (copy.kind != StreamKind::kDirectory || copy.log != Scenario::kLog)
+        return Scenario::Fate{};
       return Scenario::Fate{.lost = copy == old ? old_is_dead : ++seen_ > messages_};
     };
   }
@@ -92,6 +94,10 @@ class StopInADirectory {
     if (!scenario.RunUntil([this] { return seen_ > messages_; }, 10s)) return false;
     Node& owner = site.node(site.view().OwnerOf(Scenario::kLog).node);
     *scenario.Attempt(owner.machine.Call(HostOf(owner).Stop()));
+    for (const LogId stream : ExistingStreams(site.view())) {
+      Node& lander = site.node(site.view().OwnerOf(stream).node);
+      *scenario.Attempt(lander.machine.Call(HostOf(lander).Stop()));
+    }
     for (Node& node : site.nodes()) {
       node.machine.LosePower();
     }

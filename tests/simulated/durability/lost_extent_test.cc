@@ -14,6 +14,7 @@ Plan ShortExtents(size_t buffer_bytes) {
   Plan plan = QuietSite({1, 2}, 3);
   plan.options.open_log.extent_bytes = kKiB;
   plan.options.open_log.retention = 24h;
+  plan.options.open_log.store_interval = 1us;
   plan.engine.buffer_bytes = buffer_bytes;
   return plan;
 }

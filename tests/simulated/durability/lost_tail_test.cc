@@ -44,7 +44,7 @@ void ExpectToWait(Scenario& scenario, Site& site, std::string_view reason) {
 }
 
 TEST(LostTail, AMarkInEtcdStopsTheLog) {
-  Scenario scenario(QuietSite({1, 2}, 5));
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 5)));
   Site& site = scenario.primary();
   scenario.Write(3);
   Backup backup(site);

@@ -17,7 +17,7 @@ constexpr LogId kLog = Scenario::kLog;
 
 TEST(PartialFailure, AnOldAppendThatReachesAnUnfencedHolderIsNeverAcknowledged) {
   for (size_t unfenced = 1; unfenced < 4; ++unfenced) {
-    Scenario scenario(QuietSite({2, 2}, 7));
+    Scenario scenario(InOwnStripes(QuietSite({2, 2}, 7)));
     Site& site = scenario.primary();
     scenario.Write(3);
     Node& old = scenario.Owner(site);

@@ -58,6 +58,12 @@ std::vector<Node*> TearAndRestart(Scenario& scenario, Site& site, size_t missed,
   scenario.RunFor(150ms);
   const Node* writer = site.Owner(kLog);
   const NodeId lander = site.view().OwnerOf(kStream).node;
+  if (lander != NodeId{} && &site == &scenario.primary()) {
+    // The log's owner has the entry in memory, so its claim ends too.
+    Owner owner = site.view().OwnerOf(kLog);
+    owner.epoch = Epoch{Raw(owner.epoch) + 1};
+    site.etcd().Apply({.put = {{OwnerKey(kLog), PackMeta(owner)}}});
+  }
   if (lander != NodeId{}) writer = &site.node(lander);
   for (Site& each : scenario.sites()) {
     for (Node& node : each.nodes()) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/detector.h"
+#include "cluster/members/landing_streams.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
@@ -16,14 +17,19 @@ constexpr Code kWide{10, 4};
 constexpr LogId kLog = Scenario::kLog;
 
 // Starts a write, lets only `blocks` blocks of its stripe in `site` out, and kills that site's
-// owner once they are synced. Returns the nodes that have them.
+// owner once they are synced, and the stripe's writer. Returns the nodes that have them.
 std::vector<Node*> TearStripe(Scenario& scenario, Site& site, size_t blocks) {
   Node& owner = scenario.Owner(site);
+  const Grant& grant = scenario.monitor().grants(site).GrantOf(kLog);
+  const LogId torn = grant.is_own() ? SharedStreamsFor(site.view(), owner.id()).front() : kLog;
+  Node& writer = site.node(site.view().OwnerOf(torn).node);
   std::vector<Node*> reached;
   size_t sent = 0;
   scenario.intercept = [&](const Message& message) {
-    if (message.to.name == owner.name() && message.reply != nullptr) return Fate{.lost = sent > 0};
-    if (message.from.name != owner.name() || !AppendsEntries(message)) return Fate{};
+    if (message.to.name == writer.name() && message.reply != nullptr) return Fate{.lost = sent > 0};
+    if (!AppendsEntries(message)) return Fate{};
+    const bool is_hedge = torn != kLog && Unpack<AppendBlocks>(message.request).copy.log != torn;
+    if (is_hedge || message.from.name != writer.name()) return Fate{.lost = is_hedge};
     if (sent++ >= blocks) return Fate{.lost = true};
     reached.push_back(&site.node(NodeIdOf(message.to.name)));
     return Fate{};
@@ -32,6 +38,7 @@ std::vector<Node*> TearStripe(Scenario& scenario, Site& site, size_t blocks) {
   EXPECT_TRUE(scenario.RunUntil([&] { return sent > 0; }, 1s));
   scenario.RunFor(30ms);
   owner.machine.Crash();
+  writer.machine.Crash();
   scenario.intercept = nullptr;
   return reached;
 }
@@ -230,7 +237,7 @@ TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
 }
 
 TEST(Takeover, TornStripeIsWithheldBelowFullWidthAndSurvivesItsOnlyHolder) {
-  Scenario scenario(QuietSite({1, 2}, 3));
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 3)));
   Site& site = scenario.primary();
   const Position before = scenario.Write(3);
   const std::vector<Node*> holders = scenario.Holders(site);
@@ -255,7 +262,7 @@ TEST(Takeover, TornStripeIsWithheldBelowFullWidthAndSurvivesItsOnlyHolder) {
 }
 
 TEST(Takeover, FencesAnAppendThatArrivesLate) {
-  Scenario scenario(QuietSite({2, 2}, 6));
+  Scenario scenario(InOwnStripes(QuietSite({2, 2}, 6)));
   Site& site = scenario.primary();
   scenario.Write(3);
   Node& old = scenario.Owner(site);

@@ -1,5 +1,6 @@
 // A full disk has millions of files, and listing one log's can take longer than most calls may.
 
+#include "cluster/members/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
@@ -40,9 +41,10 @@ TEST_F(ColdDisks, OnlySlowARecoverDown) {
   for (Node& node : site_->nodes()) {
     node.machine.drive().list_time = kListTime;
   }
+  const auto logs = std::ssize(LogsAndStreams(site_->view()));
   LoseEtcdAnd({});
   // Until they have listed their logs' folders. They go on to count their tables.
-  scenario_->RunFor(6 * kListTime);
+  scenario_->RunFor((logs + 2) * kListTime);
   const Result<> recovered = TryToRecover();
   ASSERT_TRUE(recovered.ok()) << recovered.error().what();
   EXPECT_GE(scenario_->ReadAll(*site_), last_);

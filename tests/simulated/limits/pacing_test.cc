@@ -83,7 +83,7 @@ TEST(Pacing, IdleLogsBeatOnceAnIntervalOnFourTicks) {
   Plan plan = QuietSite({1, 2}, 3);
   plan.logs = 8;
   plan.options.open_log.heartbeat_interval = 1s;
-  Scenario scenario(plan);
+  Scenario scenario(InOwnStripes(plan));
   scenario.Write();
   scenario.RunFor(5s);
   std::map<LogId, size_t> appends;

@@ -406,7 +406,9 @@ TEST(Shipping, LargeCommitsGoAsTheyWereStoredAmongSmallOnes) {
   size_t reused = 0;
   scenario.intercept = [&](const Message& message) {
     if (AppendsEntries(message) && message.from.site == "primary") {
-      const Bytes block = Unpack<AppendBlocks>(message.request).bytes;
+      const auto append = Unpack<AppendBlocks>(message.request);
+      if (append.copy.log != Scenario::kLog) return Fate{};
+      const Bytes& block = append.bytes;
       const Stripe stripe{.payload = block.substr(kBlockHeaderBytes)};
       const Bytes frames = UnpackStripe<LogStripe>(stripe).chunks.at(0).bytes;
       if (frames.size() > 16 * kKiB) stored.push_back(frames);

@@ -19,6 +19,7 @@ Plan KeepingSite() {
   plan.options.repair.scrub_period = kPeriod;
   plan.options.open_log.retention = 24h;
   plan.options.open_log.extent_bytes = 4 * kKiB;
+  plan.options.open_log.store_interval = 1us;
   plan.every_value_bytes = 4 * kKiB;
   return plan;
 }

@@ -106,14 +106,14 @@ class AbsentHolders : public LostEtcdTest {
 };
 
 TEST_F(AbsentHolders, AreAwaitedAfterEtcdIsRestored) {
-  Start(QuietSite({1, 2}, 14));
+  Start(InOwnStripes(QuietSite({1, 2}, 14)));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/0);
   ExpectClosed(kWaiting);
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
 TEST_F(AbsentHolders, AreAwaitedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
-  Start(QuietSite({4, 2}, 24));
+  Start(InOwnStripes(QuietSite({4, 2}, 24)));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
   ExpectClosed(kWaiting);
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
@@ -143,7 +143,8 @@ TEST_F(AbsentHolders, AreHeardThoughTheirDirectoryNeverGotASpareExtent) {
     if (message.method != AppendBlocks::kMethod || message.reply != nullptr)
       return Scenario::Fate{};
     const auto append = Unpack<AppendBlocks>(message.request);
-    if (append.copy.epoch <= epoch || append.offset > 0) return Scenario::Fate{};
+    if (append.copy.log != kLog || append.copy.epoch <= epoch || append.offset > 0)
+      return Scenario::Fate{};
     if (append.copy.kind == StreamKind::kDirectory) with_directory.insert(append.copy.epoch);
     return Scenario::Fate{.lost = append.copy.kind == StreamKind::kLog &&
                                   with_directory.contains(append.copy.epoch)};
@@ -158,7 +159,7 @@ TEST_F(AbsentHolders, AreHeardThoughTheirDirectoryNeverGotASpareExtent) {
 }
 
 TEST_F(AbsentHolders, AreGivenUpByEvictingThem) {
-  Start(QuietSite({1, 2}, 14));
+  Start(InOwnStripes(QuietSite({1, 2}, 14)));
   const Position last = scenario_->Write(3);
   scenario_->RunFor(2s);
   const Nodes off = ThreeBystanders();

@@ -35,7 +35,7 @@ class LaterBlocks : public LostEtcdTest, public testing::WithParamInterface<bool
     plan.options.open_log.directory_bytes = 1 * kMiB;
     plan.options.open_log.extent_bytes = 1 * kKiB;
     plan.options.open_log.retention = 24h;
-    Start(plan);
+    Start(InOwnStripes(plan));
     kept_ = scenario_->Write(3);
     scenario_->RunFor(15s);
     const Images past = TakeImages();

@@ -47,6 +47,9 @@ TEST_F(Witnesses, AreHeardThoughTheOldHoldersNeverRestarted) {
   const auto restore = site_->etcd().Backup();
   Nodes apart = scenario_->Holders(*site_);
   std::erase(apart, &scenario_->Owner(*site_));
+  for (const LogId stream : ExistingStreams(site_->view())) {
+    std::erase(apart, &site_->node(site_->view().OwnerOf(stream).node));
+  }
   apart.resize(2);
   const auto is_apart = [&](const sim::Host& host) {
     return std::ranges::count(apart, host.name, &Node::name) > 0;
@@ -123,9 +126,13 @@ TEST_F(Witnesses, ThatRecoverMissedStopTheLogWhenTheyReturn) {
     site_->Boot(*node);
   }
   ExpectClosed("harbor accept-loss");
-  const harbor::Owner owner = site_->view().OwnerOf(kLog);
-  std::ignore = scenario_->Attempt(
-      Call(site_->node(owner.node), AcceptLoss{kLog, owner.epoch, AcceptedLoss::kTail}));
+  std::vector<LogId> logs = ExistingStreams(site_->view());
+  logs.push_back(kLog);
+  for (const LogId log : logs) {
+    const harbor::Owner owner = site_->view().OwnerOf(log);
+    std::ignore = scenario_->Attempt(
+        Call(site_->node(owner.node), AcceptLoss{log, owner.epoch, AcceptedLoss::kTail}));
+  }
   scenario_->RunFor(60s);
   EXPECT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
 }
@@ -273,7 +280,7 @@ TEST_F(Witnesses, RecoverDoesNotFallBackToAnOldDirectory) {
 }
 
 TEST_F(Witnesses, ForcedRecoverKeepsEtcdsMark) {
-  Start(QuietSite({1, 2}, 4));
+  Start(InOwnStripes(QuietSite({1, 2}, 4)));
   scenario_->Write(3);
   std::map<Node*, sim::Drive::Image> images;
   for (Node* node : AllOf(*site_)) {
