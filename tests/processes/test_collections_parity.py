@@ -1,7 +1,5 @@
 """Lists, sets, sorted sets and streams answer as redis-server's do, wherever their log goes."""
 
-import pytest
-
 from harness import wait_until
 from harness.collection_commands import CollectionCommands
 from harness.parity import Comparison, redis_cluster
