@@ -5,8 +5,9 @@ from harness.collection_commands import CollectionCommands
 from harness.parity import Comparison, redis_cluster
 
 UNORDERED = {"SMEMBERS", "SINTER", "SUNION", "SDIFF", "SPOP", "SRANDMEMBER", "ZRANDMEMBER"}
-# The values of these depend on the moment, or on how Redis stores a stream.
-UNCOMPARED = [("$", name) for name in (b"idle", b"radix-tree-keys", b"radix-tree-nodes")]
+# The values of these depend on the moment or on how Redis stores a stream, or 7.0 miscounts them.
+UNCOMPARED = [("$", name) for name in (
+    b"idle", b"radix-tree-keys", b"radix-tree-nodes", b"lag", b"entries-read")]
 
 
 def evened(reply):

@@ -145,6 +145,26 @@ TEST_F(CollectionsTest, AStreamThatIsTrimmedRoughlyStaysNearItsLength) {
   EXPECT_EQ(StoredRows(), 1);
 }
 
+TEST_F(CollectionsTest, AGroupsLagIsUnknownOrWhatItHasYetToRead) {
+  caller.Ask("XGROUP CREATE b g 0 MKSTREAM");
+  std::mt19937 random(1);
+  int known = 0;
+  for (int last = 3; last < 1000;) {
+    const std::string changes[] = {"XREADGROUP GROUP g ann COUNT 3 STREAMS b >",
+                                   fmt::format("XTRIM b MAXLEN {}", random() % 6),
+                                   fmt::format("XDEL b {}", last - random() % 4)};
+    caller.Ask(random() % 2 ? changes[random() % 3] : fmt::format("XADD b {} f v", ++last));
+    const std::string info = caller.Ask("XINFO GROUPS b");
+    if (info.ends_with("$-1")) continue;
+    const auto words = Words(info);
+    const std::string place = std::ranges::find(words, "last-delivered-id")[1];
+    const size_t unread = Words(caller.Ask(fmt::format("XRANGE b ({} +", place))).size() / 3;
+    ASSERT_EQ(words.back(), fmt::format(":{}", unread));
+    ++known;
+  }
+  EXPECT_GT(known, 1000);
+}
+
 TEST_F(CollectionsTest, ALongReadLeavesTheLogsTurnAndKeepsItsPlaceAmongWrites) {
   AskWithNumbers({"RPUSH", "b"}, 20'000);
   FakeLog& log = router.log(0);

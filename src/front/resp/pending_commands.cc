@@ -131,8 +131,9 @@ void XClaim(const Call& call) {
     ids.push_back(IdArg(rest[0]));
   }
   ParseClaimOptions(rest, call.data.time(), options);
-  group.SetPlace(std::max(group.state().last_delivered, options.last_delivered),
-                 group.state().read);
+  if (options.last_delivered > group.state().last_delivered) {
+    group.SetPlace(options.last_delivered, std::nullopt);
+  }
 
   const Reply::Mark start = call.reply.mark();
   size_t claimed = 0;

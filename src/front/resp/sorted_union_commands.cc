@@ -31,19 +31,20 @@ class Operand {
   std::optional<double> WeightedScoreOf(BytesView member) const {
     if (plain_) return plain_->Has(member) ? std::optional(weight) : std::nullopt;
     const std::optional<double> score = sorted_->ScoreOf(member);
-    return score ? std::optional(*score * weight) : std::nullopt;
+    return score ? std::optional(Weighted(*score)) : std::nullopt;
   }
 
   void VisitWeighted(const SortedSet::ScoreVisitor& visit) const {
     if (plain_) return plain_->Visit([&](BytesView member) { return visit(member, weight); });
-    sorted_->Visit({}, ScanOrder::kAscending, [&](BytesView member, double score) {
-      return visit(member, std::isnan(score * weight) ? 0 : score * weight);
-    });
+    sorted_->Visit({}, ScanOrder::kAscending,
+                   [&](BytesView member, double score) { return visit(member, Weighted(score)); });
   }
 
   double weight = 1;
 
  private:
+  double Weighted(double score) const { return std::isnan(score * weight) ? 0 : score * weight; }
+
   std::optional<MemberSet> plain_;
   std::optional<SortedSet> sorted_;
 };

@@ -24,11 +24,15 @@ void ConsumerGroup::VisitAll(MessageStream& stream,
   });
 }
 
+bool ConsumerGroup::KeepsCount() const {
+  const MessageId place = state_.last_delivered;
+  return state_.read && stream_->size() > 0 && place >= stream_->state().first &&
+         !stream_->HasHolesFrom(place);
+}
+
 std::optional<uint64_t> ConsumerGroup::Lag() const {
-  const uint64_t added = stream_->state().added;
-  const bool counted = added > 0 && state_.read && !stream_->HasHolesFrom(state_.last_delivered);
-  const auto read = counted ? state_.read : stream_->AddedThrough(state_.last_delivered);
-  return read ? std::optional(added - *read) : std::nullopt;
+  const auto read = KeepsCount() ? state_.read : stream_->AddedThrough(state_.last_delivered);
+  return read ? std::optional(stream_->state().added - *read) : std::nullopt;
 }
 
 void ConsumerGroup::VisitConsumers(
@@ -87,8 +91,7 @@ void ConsumerGroup::SetPlace(MessageId last_delivered, std::optional<uint64_t> r
 }
 
 void ConsumerGroup::Advance(MessageId id) {
-  const bool counted = state_.read && !stream_->HasHolesFrom(id);
-  SetPlace(id, counted ? *state_.read + 1 : stream_->AddedThrough(id));
+  SetPlace(id, KeepsCount() ? *state_.read + 1 : stream_->AddedThrough(id));
 }
 
 ConsumerState* ConsumerGroup::FindConsumer(BytesView consumer) {

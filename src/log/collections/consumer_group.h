@@ -59,6 +59,8 @@ class ConsumerGroup {
   ConsumerGroup(MessageStream& stream, BytesView name, BytesView stored);
 
   Bytes OwnedPrefix(BytesView consumer) const { return prefix_ + GroupPrefix(consumer); }
+  // Whether it knows how many messages it has read, and none after those has been removed.
+  bool KeepsCount() const;
   // Null if there is none.
   ConsumerState* FindConsumer(BytesView consumer);
   ConsumerState& OwnerNamed(BytesView consumer);

@@ -1,5 +1,7 @@
 #include "log/collections/list.h"
 
+#include "log/state/coming_rows.h"
+
 namespace harbor {
 namespace {
 
@@ -14,7 +16,7 @@ int64_t Inward(ScanOrder end) { return end == List::kHead ? 1 : -1; }
 }  // namespace
 
 List::List(Transaction& data, BytesView key, Transaction::Key found)
-    : Collection(data, key, std::move(found), kType) {
+    : Collection(data, key, std::move(found), kType), coming_(data.coming_rows()) {
   if (exists()) bounds_ = ListBounds::Decode(summary());
 }
 
@@ -80,6 +82,7 @@ void List::Pop(ScanOrder end, uint64_t count, const std::function<void(BytesView
   VisitPlaces(end, 0, count, [&](int64_t place, BytesView element) {
     places.push_back(place);
     take(element);
+    if (coming_) coming_->NotePop(key(), place, Inward(end), element.size(), size_ - places.size());
     return true;
   });
   for (const int64_t place : places) {

@@ -45,6 +45,7 @@ class List : public Collection {
   int64_t PlaceOf(ScanOrder end, uint64_t index) const;
   void Drop(ScanOrder end, uint64_t count);
 
+  ComingRows* coming_;
   ListBounds bounds_;
 };
 

@@ -273,6 +273,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
   }
   workspace_end_ = workspace_->last();
   fetcher_.may_have_hashes = !workspace_->SetsAreBlind();
+  fetcher_.Warm(workspace_->TakeComingRows());
   started_.push_back(waiting_.TakeStarted(execution->outcomes.size()));
   jobs_in_commits_ += started_.back().size();
   tick_.SetCommitting(jobs_in_commits_ > 0);

@@ -44,7 +44,8 @@ Fetcher::Fetcher(LogContext& context, LogEntries& entries, Applier& applier, Job
       line_(line),
       on_ready_(std::move(on_ready)),
       looking_(context.CloseOnError()),
-      reading_(context.CloseOnError()) {}
+      reading_(context.CloseOnError()),
+      warming_(context.CloseOnError()) {}
 
 Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
   const bool reads = MayRead(*job);
@@ -64,6 +65,20 @@ Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
     if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
   }
   return done;
+}
+
+void Fetcher::Warm(std::vector<Bytes> row_keys) {
+  if (row_keys.empty() || warming_.size() >= kLooksAtOnce) return;
+  warming_.Spawn(ReadAndDrop(std::move(row_keys)));
+}
+
+Task<> Fetcher::ReadAndDrop(std::vector<Bytes> row_keys) {
+  auto snapshot = applier_.SnapshotNow();
+  if (!snapshot) co_return;
+  auto read = [snapshot = std::move(snapshot), row_keys = std::move(row_keys)]() mutable {
+    snapshot->GetMany(std::move(row_keys));
+  };
+  co_await BlockingOnTables(std::move(read));
 }
 
 // A blind write reads only to drop a hash that it replaces, and filters in memory mostly show that

@@ -18,6 +18,8 @@ class Fetcher {
           std::function<void()> on_ready);
 
   Future<Position> Add(std::shared_ptr<Job> job);
+  // Brings the blocks of these rows into the cache, unless it is busy with such.
+  void Warm(std::vector<Bytes> row_keys);
   bool empty() const { return senders_.empty(); }
   // The position after which changes must be remembered for the fetched rows to be of use. It
   // gives up on those that would keep too much in memory.
@@ -69,6 +71,7 @@ class Fetcher {
   Task<> LookInCaches();
   void StartReading();
   Task<> ReadCold();
+  Task<> ReadAndDrop(std::vector<Bytes> row_keys);
   Task<std::shared_ptr<const Snapshot>> BeginFetch(Group& group);
   Task<bool> FetchOnLoop(Group& group);
   Task<std::optional<Fetched>> Fetch(Group& group, Prefetched::Reach reach);
@@ -87,6 +90,7 @@ class Fetcher {
   std::vector<std::weak_ptr<Lot>> lots_;
   Scope looking_;
   Scope reading_;
+  Scope warming_;
 };
 
 }  // namespace harbor

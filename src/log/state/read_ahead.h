@@ -34,7 +34,7 @@ class ReadAhead final : public Snapshot {
   }
   void Walk(BytesView from, BytesView to, const RowVisitor& visit,
             const GapVisitor& gap) const override {
-    base_->Walk(from, to, visit, gap);
+    if (!fetched_ || !fetched_->Scan(from, to, visit)) base_->Walk(from, to, visit, gap);
   }
   void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
                 const GapVisitor& gap) const override {

@@ -198,12 +198,13 @@ void RowLayer::ScanOver(const Snapshot& base, BytesView from, BytesView to, cons
     return wanted;
   };
   const GapVisitor on_gap = [&](BytesView key, size_t deleted) {
-    wanted = VisitBelow(*cursor, key, visit_patched, gap) && gap(key, deleted);
+    wanted = VisitBelow(*cursor, key, visit_patched, gap) && (!gap || gap(key, deleted));
     return wanted;
   };
   while (restart && (to.empty() || *restart < to)) {
     const Bytes start = *std::exchange(restart, std::nullopt);
-    gap ? base.Walk(start, to, on_row, on_gap) : base.Scan(start, to, on_row);
+    // A row of this layer may end the scan, before the base has passed all its deleted ones.
+    gap || cursor->valid() ? base.Walk(start, to, on_row, on_gap) : base.Scan(start, to, on_row);
   }
   if (wanted) VisitBelow(*cursor, to, visit_patched, gap);
 }

@@ -7,6 +7,7 @@ namespace harbor {
 
 // Notes whether a key has changed, for WATCH.
 struct KeyWatch;
+class ComingRows;
 
 // A key that a command is going to use.
 struct ReadHint {
@@ -94,6 +95,9 @@ class Transaction {
   // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
   // changes no result and never throws. It replaces the last call's hints.
   virtual void Prefetch(std::span<const ReadHint> hints) = 0;
+
+  // Null unless it may write.
+  virtual ComingRows* coming_rows() { return nullptr; }
 
   // Those of the open entry.
   virtual BytesView effects() const { return {}; }

@@ -1,5 +1,6 @@
 #include "log/state/workspace.h"
 
+#include "log/state/coming_rows.h"
 #include "log/state/field_names.h"
 #include "log/state/key_reader.h"
 #include "log/state/patch.h"
@@ -68,6 +69,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   size_t batch_bytes() const override { return bytes_to_flush() - log_.patched().longest(); }
   uint64_t bytes_to_flush() const override { return log_.batch_bytes() + log_.patched().bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
+  std::vector<Bytes> TakeComingRows() override { return coming_rows_.Take(); }
 
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
     AbandonEntry();
@@ -78,6 +80,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
  private:
   const Snapshot& rows() override { return log_; }
   ReadAhead& base() override { return log_.base(); }
+  ComingRows* coming_rows() override { return &coming_rows_; }
   bool MayHaveHashes() const override { return may_have_hashes_; }
   BytesView effects() const override { return log_.effects(); }
   bool CommitIsFull() const override {
@@ -328,6 +331,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   PendingLog log_;
   WatchTable watches_;
+  ComingRows coming_rows_;
   bool disks_full_ = false;
   bool deletes_wait_ = false;
   uint64_t patch_bytes_ = UINT64_MAX;

@@ -58,6 +58,8 @@ class Workspace {
   virtual uint64_t bytes_to_flush() const = 0;
   // As Reading's, for this batch.
   virtual WallMs latest_expiry_seen() const = 0;
+  // As ComingRows::Take.
+  virtual std::vector<Bytes> TakeComingRows() = 0;
   // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
   virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
 };
