@@ -50,3 +50,4 @@ All ran on one machine of 32 cores that was busy with other work. [Capacity](../
 | --- | --- |
 | Worst log's lag p99 at 20,000 writes a second, 4 logs, 2 MiB flushes, 20 s, in turns | Without history 62, 62 and 68 ms; with 40 s of it 61, 64 and 77 ms |
 | `history get` at the end of a stretch of 3 million entries | 1.35, 0.99 and 0.91 s |
+| The same lag on the scaled log, with 256 KiB flushes | p50 49 ms, but p99 6.4 s. Two such logs side by side at a load average of up to 100 had p99 8.7 s without history, and 11.1 s with it. So the seconds are not history's, but I did not find their cause. |

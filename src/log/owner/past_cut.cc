@@ -54,6 +54,8 @@ Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
   const History& history = open_log.state().history;
   const Position last = open_log.entries.last();
   Applied kept{SearchStart(open_log.state(), moment.time_ms) - 1, moment.time_ms};
+  // Even the last entry is trimmed.
+  if (kept.position == last) FailAsAbsent();
   if (kept.position > 0) {
     kept.time_ms = RecordedTime(open_log.state(), kept.position).value_or(INT64_MAX);
   }

@@ -59,6 +59,14 @@ TEST(PastTimes, OneThatTheCopyHasNotReachedIsRefused) {
   EXPECT_TRUE(run.Remembers(run.dr(), {shipped, unshipped}));
 }
 
+TEST(PastTimes, ALogThatKeepsNoEntryAtAllHasNone) {
+  Pasts run(QuietSite({1, 2}, 3));
+  const Mark trimmed = run.Change(run.primary());
+  run.Change(run.primary());
+  run.TrimAll(run.primary());
+  EXPECT_TRUE(run.Read(run.primary(), trimmed).Is(Fault::kNotFound));
+}
+
 TEST(PastTimes, AnOutageThatAPeerMeasuredCountsInAges) {
   Pasts run;
   const Mark before = run.Change(run.primary());
