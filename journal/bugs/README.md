@@ -463,3 +463,4 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [The total of two outages was split wrongly](total-of-outages-is-split-wrongly.md)
 - [An upgrade during a doubt of 0.3.0 misplaced new keys](upgrade-in-a-doubt-misplaces-keys.md)
 - [A past read of a log that kept no entry stopped its node](past-read-of-a-wholly-trimmed-log-aborts.md)
+- [A past read failed for an outage that had since been settled](settled-outage-still-fails-past-reads.md)

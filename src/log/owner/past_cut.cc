@@ -48,6 +48,14 @@ Position SearchStart(const DirectoryState& state, WallMs time_ms) {
   return state.SealedEnd().position + 1;
 }
 
+// Takes in what has been measured since, unless a total may include later gaps.
+void LearnLengths(Gaps& then, const Gaps& now) {
+  const size_t count = then.remembered.size();
+  if (now.forgotten != then.forgotten || now.remembered.size() < count) return;
+  if (now.remembered.size() > count && now.remembered[count].shared_ms > 0) return;
+  std::copy_n(now.remembered.begin(), count, then.remembered.begin());
+}
+
 // The log must have a later entry.
 Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
   const auto turn = co_await open_log.context.node->past_reads.Take();
@@ -75,6 +83,7 @@ Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
                    .kept = {*term, kept.time_ms},
                    .dropped = {history.TimesAt(kept.position + 1), entry->time_ms},
                    .time_ms = moment.time_ms + moment.into_gap_ms};
+        LearnLengths(cut.kept.term.gaps, history.TimesAt(last).gaps);
         co_return cut;
       }
     }

@@ -100,6 +100,19 @@ TEST(PastTimes, ThoseThatAnUnmeasuredOutageDecidesAreAmbiguousUntilItIsSettled) 
   EXPECT_EQ(*run.Read(run.dr(), Pasts::AgeOf(before)), before.value);
 }
 
+TEST(PastTimes, AKeyThatWasInDoubtAfterAnOutageIsJudgedOnceThatIsSettled) {
+  Pasts run;
+  run.SetFor(run.primary(), Pasts::kKey, 50s);
+  run.RunFor(2s);
+  CutAllPower(run, 1min);
+  const Mark in_doubt{WallNow(), "nil"};
+  run.RunFor(2s);
+  EXPECT_THROW(*run.Read(run.dr(), in_doubt), Error);
+  ASSERT_TRUE(run.SettleOutage(run.primary()).ok());
+  run.RunFor(2s);
+  EXPECT_TRUE(run.Remembers(run.dr(), {in_doubt}));
+}
+
 TEST(PastTimes, AnAgeIsAmbiguousOnAStandbyThatHasBootedAndHeardNothing) {
   Pasts run;
   const Mark mark = run.Change(run.primary());
