@@ -262,7 +262,9 @@ Task<> LogHost::Serve(Held& held) {
   const Instant start = Now();
   const LogId log = context.claim.log();
   if (IsLandingStream(log)) {
-    held.lander = co_await Lander::Open(context, repairer_);
+    const auto found = std::make_shared<FoundPieces>(context);
+    held.found = found;
+    held.lander = co_await Lander::Open(context, repairer_, *found);
   } else {
     if (const Settings own = view().settings.OfLog(log); own.TakesWrites()) {
       for (const Peer& peer : own.peers) {
@@ -437,6 +439,16 @@ Lander& LogHost::GetLander(LogId stream) {
 Task<Appended> LogHost::Append(AppendPieces request) {
   Lander& lander = GetLander(request.stream);
   co_return co_await lander.Append(std::move(request));
+}
+
+Task<Collected> LogHost::Answer(Collect request) {
+  const auto held = held_.find(request.stream);
+  if (request.stores_all && held != held_.end() && !held->second.found.expired()) {
+    const Future<Collected> early = held->second.found.lock()->Answer(request);
+    if (auto answer = co_await early.Outcome(); answer.ok()) co_return std::move(*answer);
+  }
+  co_await WaitIfOpening(request.stream);
+  co_return co_await GetLander(request.stream).Answer(request).Get();
 }
 
 void LogHost::FailNotOpen(LogId log) const {

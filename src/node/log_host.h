@@ -52,6 +52,7 @@ class LogHost final : public LogRouter {
   Hosted& Get(LogId log);
   Lander& GetLander(LogId stream);
   Task<Appended> Append(AppendPieces request);
+  Task<Collected> Answer(Collect request);
   // Whether this node holds the log, and knows it to have lost committed data.
   bool HasLost(LogId log) const;
   // Returns once the log is open here, or soon if it is not about to be.
@@ -79,9 +80,10 @@ class LogHost final : public LogRouter {
     std::optional<LogContext> context;
     std::unique_ptr<Hosted> open;
     std::unique_ptr<Lander> lander;
-    NodeId heir{};                // Set once it is being handed over.
-    bool quiet = false;           // No commit is in flight, and none will start.
-    bool recording_ends = false;  // From then until it is let go, a stop waits for it.
+    std::weak_ptr<FoundPieces> found;  // Until the lander opens.
+    NodeId heir{};                     // Set once it is being handed over.
+    bool quiet = false;                // No commit is in flight, and none will start.
+    bool recording_ends = false;       // From then until it is let go, a stop waits for it.
 
     // Null until it is open.
     LogStore* store() const {

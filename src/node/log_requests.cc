@@ -108,11 +108,6 @@ Task<Landed> OnLand(LogHost& host, Land request) {
   co_return co_await LandFromPeer(lander, std::move(request));
 }
 
-Task<Collected> OnCollect(LogHost& host, Collect request) {
-  co_await host.WaitIfOpening(request.stream);
-  co_return co_await host.GetLander(request.stream).Answer(request).Get();
-}
-
 Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
   host.GetLander(request.stream).Void(request.lost);
   co_return {};
@@ -326,7 +321,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
   server.Handle<AppendPieces>(
       [&host](AppendPieces request) { return host.Append(std::move(request)); });
-  server.Handle<Collect>([&host](Collect request) { return OnCollect(host, request); });
+  server.Handle<Collect>([&host](Collect request) { return host.Answer(std::move(request)); });
   server.Handle<VoidGrants>(
       [&host](VoidGrants request) { return OnVoidGrants(host, std::move(request)); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });

@@ -30,8 +30,8 @@ Task<> AwaitThoseDue(const ArrivalsOf<Writer>& arrivals, Instant first, Signal& 
 
 }  // namespace
 
-Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer) {
-  FoundPieces found(context);
+Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer,
+                                           FoundPieces& found) {
   TakenOver taken = co_await TakeOver(context, {}, std::bind_front(&FoundPieces::Read, &found));
   auto lander = std::make_unique<Lander>(context, taken, repairer);
   const Result<> replayed = co_await Try(lander->Replay(found));

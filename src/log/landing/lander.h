@@ -11,7 +11,8 @@ namespace harbor {
 // confirms them, so that a watermark waits for no log's owner. The owners collect them later.
 class Lander : public LogStore {
  public:
-  static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer);
+  static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer,
+                                            FoundPieces& found);
   Lander(LogContext& own_context, TakenOver& taken, Repairer& repairer);
 
   // Succeeds once the piece is committed, if its grant is still open then. kRefused: it is not open
