@@ -1,4 +1,5 @@
 #include "cli/operate/given_up.h"
+#include "cli/operate/lost_streams.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/landing_streams.h"
@@ -24,6 +25,7 @@ class AcceptLossVerb : public Verb {
     Admin admin(path_);
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
+    const std::set<LogId> waiting = log_ ? std::set<LogId>{} : WaitingForLostStreams(logs);
     std::erase_if(logs, [this](const LogStatus& log) {
       return !(log.has_lost || IsUnfilled(log)) || (log_ && *log_ != Raw(log.id));
     });
@@ -42,12 +44,14 @@ class AcceptLossVerb : public Verb {
                                            ? "its history"
                                            : "the part of its history that needs what is lost");
     }
+    for (const LogId log : waiting) {
+      fmt::print("Log {}: its last writes may have been only in a stream that is lost\n", Raw(log));
+    }
     RequireYes();
 
     Outcomes outcomes;
-    for (; !logs.empty(); logs = NeedMore(admin, logs, outcomes)) {
-      GiveUp(admin, logs, outcomes);
-    }
+    GiveUpEnough(admin, logs, outcomes);
+    GiveUpEnough(admin, admin.Run(TurnOutLost(admin.site(), waiting)), outcomes);
     int code = kExitSuccess;
     for (auto& [log, outcome] : outcomes) {
       if (outcome.ok()) {
@@ -61,6 +65,12 @@ class AcceptLossVerb : public Verb {
   }
 
  private:
+  void GiveUpEnough(Admin& admin, std::vector<LogStatus> logs, Outcomes& outcomes) const {
+    for (; !logs.empty(); logs = NeedMore(admin, logs, outcomes)) {
+      GiveUp(admin, logs, outcomes);
+    }
+  }
+
   void GiveUp(Admin& admin, const std::vector<LogStatus>& logs, Outcomes& outcomes) const {
     for (const LogStatus& log : logs) {
       admin.Run(NoteGivenUp(admin.site(), log.id, LossOf(log)));

@@ -1,0 +1,169 @@
+// More than m disks lose a part of a landing stream that a primary's logs commit in.
+
+#include "cli/operate/lost_streams.h"
+#include "mirror/messages.h"
+#include "testkit/simulator/lost_extents.h"
+#include "testkit/simulator/stream_commit_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+class LostStream : public StreamCommitTest {
+ protected:
+  using Images = std::map<Node*, sim::Drive::Image>;
+
+  Images ImagesOfAll() {
+    Images images;
+    for (Node& node : site().nodes()) {
+      images[&node] = node.machine.drive().SyncedImage();
+    }
+    return images;
+  }
+
+  void RestartWith(const Images& images) {
+    CutAllPower();
+    for (const auto& [node, image] : images) {
+      node->machine.drive().Restore(image);
+    }
+    site().etcd().down = false;
+    site().BootStopped();
+  }
+
+  void ExpectLost(LogId log, std::string_view reason) {
+    scenario_->RunFor(20s);
+    EXPECT_EQ(site().Owner(log), nullptr);
+    const std::optional<LogStatus> lost = FindLost(site(), log);
+    ASSERT_TRUE(lost) << scenario_->Describe();
+    EXPECT_NE(lost->problem.find(reason), std::string::npos) << lost->problem;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Codes, LostStream, BothCodes());
+
+TEST_P(LostStream, IsNoticedByEachLogThatItServed) {
+  for (const AcceptedLoss given_up : {AcceptedLoss::kTail, AcceptedLoss::kWholeLog}) {
+    Plan plan = WithSpareNodes(3);
+    plan.logs = 3;
+    Start(plan);
+    const CopyId extent = OpenExtentOf(streams_[0]).id;
+    site().etcd().down = true;
+    std::map<LogId, Position> lasts;
+    for (const LogId log : scenario_->logs()) {
+      lasts[log] = WriteToStream(log);
+    }
+    Lose(site(), extent);
+    site().etcd().down = false;
+    scenario_->RunFor(20s);
+    EXPECT_EQ(site().Owner(kLog), nullptr);
+    harbor::Site console("primary", site().admin().network(), site().admin().meta());
+    const std::set<LogId> waiting = WaitingForLostStreams(*scenario_->Attempt(console.HeldLogs()));
+    ASSERT_TRUE(Accept(*scenario_, site(), streams_[0], given_up).ok());
+    EXPECT_EQ(scenario_->Attempt(TurnOutLost(console, waiting))->size(), plan.logs);
+    // The stream's next owner knows of the loss too.
+    RestartWith({});
+    for (const auto& [log, last] : lasts) {
+      ExpectLost(log, "harbor accept-loss`");
+    }
+    for (const auto& [log, last] : lasts) {
+      site().ledger(log).Fork(Epoch{}, grants().StoredThrough(log));
+      EXPECT_LT(*Accept(*scenario_, site(), log, AcceptedLoss::kTail), last);
+    }
+  }
+}
+
+TEST_P(LostStream, StopsALogThatNoMarkWouldStop) {
+  Start(WithSpareNodes(3));
+  scenario_->Checkpoint(site());
+  scenario_->RunFor(1s);
+  const CopyId extent = OpenExtentOf(streams_[0]).id;
+  site().etcd().down = true;
+  WriteToStream();
+  Lose(site(), extent);
+  site().etcd().down = false;
+  ASSERT_TRUE(Accept(*scenario_, site(), streams_[0], AcceptedLoss::kTail).ok());
+  RestartWith({});
+  ExpectLost(kLog, fmt::format("stream {}", Raw(streams_[0])));
+}
+
+TEST_P(LostStream, ThatLeftNoTraceIsNoticedByAMark) {
+  Start(WithSpareNodes(3));
+  const Images backup = ImagesOfAll();
+  const Position last = WriteToStream();
+  scenario_->RunFor(2s);
+  RestartWith(backup);
+  scenario_->RunFor(20s);
+  if (FindLost(site(), streams_[0])) *Accept(*scenario_, site(), streams_[0], AcceptedLoss::kTail);
+  ExpectLost(kLog, fmt::format("knows that {} was committed", last));
+}
+
+TEST_P(LostStream, ThatLeftNoTraceNorMarkIsNoticedByAPeer) {
+  Plan plan = SlowToStore(MakePlan());
+  plan.sites[0].code = GetParam();
+  plan.sites[0].nodes = GetParam().width() + 3;
+  Start(plan);
+  const Images backup = ImagesOfAll();
+  site().etcd().down = true;
+  const Position last = WriteToStream();
+  scenario_->AwaitWatermark(last);
+  RestartWith(backup);
+  scenario_->intercept = [](const Message& message) {
+    return Fate{.lost = message.method == Probe::kMethod};
+  };
+  ExpectLost(kLog, fmt::format("knows that {} was committed", last));
+}
+
+// The site is so large that the log has holders that the stream has not.
+class LostStreamOfCopies : public LostStream {
+ protected:
+  // Yields the holders of the first stream, once the log has more than m others.
+  std::vector<Node*> StartApart(Plan plan) {
+    plan.sites[0].nodes = 30;
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      Start(plan, seed);
+      const std::vector<Node*> holders = HoldersOf(streams_[0]);
+      const auto is_shared = [&](Node* node) { return std::ranges::count(holders, node) > 0; };
+      const std::vector<Node*> of_log = HoldersOf(kLog);
+      if (!is_shared(of_log[0]) && std::ranges::count_if(of_log, is_shared) <= 1) return holders;
+    }
+    throw Violation("the log and its stream always share holders");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Three, LostStreamOfCopies, testing::Values(Code{1, 2}));
+
+TEST_P(LostStreamOfCopies, CostsNothingIfTheOwnerOutlivesIt) {
+  const std::vector<Node*> holders = StartApart(WithSpareNodes(0));
+  const Position last = WriteToStream();
+  for (Node* node : holders) {
+    node->machine.LosePower();
+    node->machine.drive().Wipe();
+  }
+  site().BootStopped();
+  scenario_->Await("a loss", [&] { return FindLost(site(), streams_[0]).has_value(); });
+  scenario_->RunFor(10s);
+  scenario_->Owner(site()).machine.LosePower();
+  EXPECT_GE(scenario_->ReadAll(site()), last);
+  scenario_->Write();
+}
+
+TEST_P(LostStreamOfCopies, IsNoticedByAPeerThoughTheLogsOwnHoldersVouchForItsEnd) {
+  const std::vector<Node*> holders = StartApart(SlowToStore(MakePlan()));
+  Images backup = ImagesOfAll();
+  std::erase_if(backup, [&](const auto& one) { return !std::ranges::count(holders, one.first); });
+  site().etcd().down = true;
+  const Position last = WriteToStream();
+  scenario_->AwaitWatermark(last);
+  scenario_->Owner(site()).machine.LosePower();
+  for (Node* node : holders) {
+    node->machine.LosePower();
+    node->machine.drive().Restore(backup.at(node));
+  }
+  site().etcd().down = false;
+  site().BootStopped();
+  // A probe would find the loss a moment after the log had opened.
+  scenario_->intercept = [](const Message& message) {
+    return Fate{.lost = message.method == Probe::kMethod};
+  };
+  ExpectLost(kLog, fmt::format("knows that {} was committed", last));
+}
+
+}  // namespace
+}  // namespace harbor::simulate
