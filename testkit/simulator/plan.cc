@@ -66,6 +66,7 @@ Plan MakePlan(Topology topology, Code code) {
   plan.options.blocks.rest_after = 5s;
   plan.options.open_log.retention = 0s;
   plan.options.open_log.extent_bytes = 16 * kKiB;
+  plan.options.open_log.lands_alone = true;
   // With 0, every batch of a primary goes the way of a large one.
   if (const char* bytes = std::getenv("HARBOR_SIM_LANDING_BYTES")) {
     plan.options.open_log.landing_bytes = std::stoul(bytes);

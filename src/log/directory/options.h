@@ -23,7 +23,7 @@ struct LogOptions {
   bool landing = true;
   // The largest batch, once compressed, that a log which takes writes commits in a landing stream.
   // With 0, every batch makes a stripe of the log's own.
-  size_t landing_bytes = 0;
+  size_t landing_bytes = 32 * kKiB;
   // Whether, on `3x`, batches land even if no other log is likely to share their commit. That costs
   // a lone client a third of its rate, so only tests turn it on. See journal/shared-commits.md.
   bool lands_alone = false;

@@ -70,7 +70,8 @@ Task<TakenOver> OpenForReads(LogContext& context, Inheritance found, std::set<In
   for (const Unpacked& entries : taken.landed) {
     // These would outlive the stripe, so they are as sure as their landers say.
     if (entries.run->last <= found.landed_through) continue;
-    if (found.last_is_unsure && entries.run->last <= last) context.unsure.Add(*entries.run);
+    if (!found.last_is_unsure || entries.run->last > last) continue;
+    context.unsure.Add(*Slice(entries.run, found.landed_through + 1, last));
   }
   co_return taken;
 }

@@ -63,6 +63,7 @@ std::vector<Node*> TearAndRestart(Scenario& scenario, Site& site, size_t missed,
     Owner owner = site.view().OwnerOf(kLog);
     owner.epoch = Epoch{Raw(owner.epoch) + 1};
     site.etcd().Apply({.put = {{OwnerKey(kLog), PackMeta(owner)}}});
+    scenario.RunUntil([&] { return site.Owner(kLog) == nullptr; }, 1s);
   }
   if (lander != NodeId{}) writer = &site.node(lander);
   for (Site& each : scenario.sites()) {
@@ -87,7 +88,7 @@ void LoseADiskAndBootAll(Scenario& scenario, Site& site) {
 }
 
 TEST(ReadsOnly, TheLastStripeIsServedFromEtcdOnceItNoLongerDecodes) {
-  Scenario scenario(WithValuesOf(100, QuietSite({1, 2}, 3)));
+  Scenario scenario(InOwnStripes(WithValuesOf(100, QuietSite({1, 2}, 3))));
   Site& site = scenario.primary();
   scenario.Write(3);
   Node& away = *TearAndRestart(scenario, site, 1).front();
@@ -195,7 +196,9 @@ TEST(ReadsOnly, ALargeTornStripeOfLandedEntriesIsNotNeededLater) {
   Node& away = &owner == &dr.nodes().front() ? dr.nodes().back() : dr.nodes().front();
   // The owner collects all of these at once.
   scenario.intercept = [](const Message& message) {
-    return Fate{.lost = message.method == Collect::kMethod};
+    const bool hedges =
+        message.method == Land::kMethod && Unpack<Land>(message.request).stream != kStream;
+    return Fate{.lost = hedges || message.method == Collect::kMethod};
   };
   const Position last = scenario.Status(dr).last + 50;
   for (int i = 0; i < 50; ++i) {
@@ -586,7 +589,7 @@ TEST(OpenBug, TheLastNodeWithholdsWhatABusyStreamConfirmedLast) {
 
 // Clients' ports hold a request that gets kNotOwner, and send it again.
 TEST(ReadsOnly, AWriteIsHeldUnlessNodesStayAway) {
-  Scenario scenario(QuietSite({1, 2}, 3));
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 3)));
   Site& site = scenario.primary();
   scenario.Write(3);
   TearAndRestart(scenario, site, 1);

@@ -410,7 +410,7 @@ TEST(Shipping, LargeCommitsGoAsTheyWereStoredAmongSmallOnes) {
       if (append.copy.log != Scenario::kLog) return Fate{};
       const Bytes& block = append.bytes;
       const Stripe stripe{.payload = block.substr(kBlockHeaderBytes)};
-      const Bytes frames = UnpackStripe<LogStripe>(stripe).chunks.at(0).bytes;
+      const Bytes frames = UnpackStripe<LogStripe>(stripe).chunks.back().bytes;
       if (frames.size() > 16 * kKiB) stored.push_back(frames);
     }
     if (message.method != Batch::kMethod || message.reply != nullptr) return Fate{};

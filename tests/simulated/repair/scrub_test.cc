@@ -60,7 +60,7 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
   Plan plan = KeepingSite();
   plan.options.open_log.extent_bytes = kMiB;
   plan.every_value_bytes = 20 * kKiB;
-  Scenario scenario(plan);
+  Scenario scenario(InOwnStripes(plan));
   Site& site = scenario.primary();
   scenario.Write(3);
   scenario.Owner(site).machine.Crash();
